@@ -1,0 +1,1 @@
+//! Base-chain headers, work, bundles and slices.

@@ -1,0 +1,1 @@
+//! The network file: genesis, roster and release pin.

@@ -1,0 +1,1 @@
+//! The lite node: sockets, workers and the HTTP API.

@@ -1,0 +1,1 @@
+//! Messages, sync, cross-check and swarm, with no I/O.

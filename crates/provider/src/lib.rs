@@ -1,0 +1,1 @@
+//! A node with a block source and a signer.

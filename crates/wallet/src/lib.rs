@@ -1,0 +1,1 @@
+//! Keys, coins, offers and swaps, with no I/O.

@@ -1,0 +1,1 @@
+//! Runs the protocol's jobs against the store.

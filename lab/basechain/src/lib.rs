@@ -1,0 +1,1 @@
+//! A simulated base chain behind a full node's RPC.

@@ -1,0 +1,1 @@
+//! Dishonest providers and peers.

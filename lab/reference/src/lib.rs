@@ -1,0 +1,1 @@
+//! The reference full validator.

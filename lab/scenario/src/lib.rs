@@ -1,0 +1,1 @@
+//! Scenario files, records, promise checkers and reports.

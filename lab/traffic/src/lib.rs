@@ -1,0 +1,1 @@
+//! Base-chain and token traffic from a seed.
