@@ -1,3 +1,44 @@
-//! The `kestrel` binary. Each command has a file of its own.
+//! The `kestrel` binary. Each command has a file of its own, and `cli` holds what they share.
 
-fn main() {}
+mod cli;
+mod completions;
+#[cfg(feature = "lab")]
+mod lab;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+use cli::Context;
+
+/// A peer-to-peer token ledger for lite nodes that trust no server.
+#[derive(Parser)]
+#[command(name = "kestrel", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    context: Context,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Print a completion script for a shell
+    Completions(completions::Args),
+
+    /// Simulated chains, scenarios and benchmarks
+    #[cfg(feature = "lab")]
+    #[command(subcommand)]
+    Lab(lab::Command),
+}
+
+fn main() -> ExitCode {
+    let Cli { command, context } = Cli::parse();
+    let result = match command {
+        Command::Completions(args) => completions::run(args),
+
+        #[cfg(feature = "lab")]
+        Command::Lab(command) => lab::run(command, &context),
+    };
+    result.map_or_else(|error| context.report(&error), |()| ExitCode::SUCCESS)
+}

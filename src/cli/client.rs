@@ -1,0 +1,109 @@
+//! A small blocking client for a node's HTTP API.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Context as _;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use ureq::http::Response;
+use ureq::{Agent, Body, RequestBuilder};
+
+/// Longer than any long poll or swap negotiation.
+const CALL_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_REPLY_BYTES: u64 = 256 << 20;
+
+pub struct Client {
+    agent: Agent,
+    address: SocketAddr,
+    token: Option<String>,
+}
+
+/// A reply whose status is not 2xx. Reach it with `anyhow::Error::downcast_ref`.
+#[derive(Debug, thiserror::Error)]
+#[error("{}", self.message())]
+pub struct ApiError {
+    pub status: u16,
+    pub body: Value,
+}
+
+impl ApiError {
+    fn message(&self) -> String {
+        let field = |name| self.body.get(name).and_then(Value::as_str);
+        match (field("message"), field("state"), field("reason")) {
+            (Some(message), ..) => message.to_owned(),
+            (None, Some(state), Some(reason)) => format!("the node is {state}: {reason}"),
+            _ => format!("the node answered with HTTP status {}", self.status),
+        }
+    }
+}
+
+impl Client {
+    /// Reads the API's token, and its address unless `address` gives one, from a node's data folder.
+    pub fn find(folder: &Path, address: Option<SocketAddr>) -> anyhow::Result<Self> {
+        let read = |name| {
+            std::fs::read_to_string(folder.join(name)).ok().map(|text| text.trim().to_owned())
+        };
+        let address = address.or_else(|| read("api.address")?.parse().ok()).with_context(|| {
+            format!("no node is running in {}; start one with `kestrel node`", folder.display())
+        })?;
+        // A proxy from the environment must never see the token.
+        let config = Agent::config_builder()
+            .proxy(None)
+            .max_redirects(0)
+            .http_status_as_error(false)
+            .timeout_global(Some(CALL_TIMEOUT));
+        Ok(Self { agent: config.build().into(), address, token: read("api.token") })
+    }
+
+    pub fn get<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: &[(&str, &str)],
+    ) -> anyhow::Result<T> {
+        let request = self.agent.get(self.url(path)).query_pairs(query.iter().copied());
+        self.decode(self.authorised(request).call())
+    }
+
+    pub fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> anyhow::Result<T> {
+        self.decode(self.authorised(self.agent.post(self.url(path))).send_json(body))
+    }
+
+    fn url(&self, path: &str) -> String {
+        format!("http://{}{path}", self.address)
+    }
+
+    fn authorised<B>(&self, request: RequestBuilder<B>) -> RequestBuilder<B> {
+        match &self.token {
+            Some(token) => request.header("authorization", format!("Bearer {token}")),
+            None => request,
+        }
+    }
+
+    fn decode<T: DeserializeOwned>(
+        &self,
+        reply: Result<Response<Body>, ureq::Error>,
+    ) -> anyhow::Result<T> {
+        let no_answer =
+            || format!("no answer from a node at {}; is `kestrel node` running?", self.address);
+        let mut reply = reply.with_context(no_answer)?;
+        let bytes = reply
+            .body_mut()
+            .with_config()
+            .limit(MAX_REPLY_BYTES)
+            .read_to_vec()
+            .with_context(no_answer)?;
+        if !reply.status().is_success() {
+            let body = serde_json::from_slice(&bytes).unwrap_or_default();
+            return Err(ApiError { status: reply.status().as_u16(), body }.into());
+        }
+        serde_json::from_slice(&bytes)
+            .with_context(|| format!("{} did not answer as a Kestrel node", self.address))
+    }
+}

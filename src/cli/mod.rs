@@ -1,0 +1,80 @@
+//! What the commands share: global options, output, and a client for a running node's API.
+#![allow(dead_code, unused_imports)]
+
+mod client;
+
+use std::io::{ErrorKind, Write};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context as _;
+use serde::Serialize;
+
+pub use client::{ApiError, Client};
+
+/// The options that every command takes.
+#[derive(clap::Args, Clone)]
+#[command(next_help_heading = "Global options")]
+pub struct Context {
+    /// The node's data folder [default: the platform's folder for application data]
+    #[arg(long, global = true, env = "KESTREL_DATA_DIR", value_name = "DIR")]
+    pub data_dir: Option<PathBuf>,
+
+    /// The address of the node's HTTP API [default: the one that the node wrote to its folder]
+    #[arg(long, global = true, env = "KESTREL_API", value_name = "IP:PORT")]
+    pub api: Option<SocketAddr>,
+
+    /// Print JSON
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl Context {
+    /// The data folder, which need not exist yet.
+    pub fn folder(&self) -> anyhow::Result<PathBuf> {
+        let default =
+            || Some(directories::ProjectDirs::from("", "", "kestrel")?.data_local_dir().to_owned());
+        self.data_dir
+            .clone()
+            .or_else(default)
+            .context("this user has no home folder; name a data folder with --data-dir")
+    }
+
+    /// A client for the node that runs in the data folder, or at `--api`.
+    pub fn client(&self) -> anyhow::Result<Client> {
+        Client::find(&self.folder()?, self.api)
+    }
+
+    /// Prints `value` as JSON under `--json`, and otherwise what `text` makes of it.
+    pub fn show<T: Serialize>(
+        &self,
+        value: &T,
+        text: impl FnOnce(&T) -> String,
+    ) -> anyhow::Result<()> {
+        if self.json {
+            print(&serde_json::to_string_pretty(value)?)
+        } else {
+            print(text(value).trim_end())
+        }
+    }
+
+    /// Reports a command's failure: always in words on stderr, and under `--json` a node's refusal on stdout too.
+    pub fn report(&self, error: &anyhow::Error) -> ExitCode {
+        if let Some(refusal) = error.downcast_ref::<ApiError>().filter(|_| self.json) {
+            let _ = print(&format!("{:#}", refusal.body));
+        }
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    }
+}
+
+/// Prints a line. A reader that has gone, as `head` does, is no error.
+pub fn print(text: &str) -> anyhow::Result<()> {
+    match writeln!(std::io::stdout(), "{text}") {
+        Err(error) if error.kind() != ErrorKind::BrokenPipe => {
+            Err(error).context("cannot write the output")
+        }
+        _ => Ok(()),
+    }
+}
