@@ -1,1 +1,28 @@
-//! Scenario files, records, promise checkers and reports.
+//! Scenario files, records, promise checkers and reports, shared by both players: the runner
+//! (real processes) and the model (a simulation).
+//!
+//! A player loads a [`Timeline`], carries out its [`Step`]s, and hands what it sees to a
+//! [`Checker`] as a stream of [`Observation`]s. The checker ends in a small [`Summary`].
+//! Summaries of disjoint sets of nodes merge, and the merged one becomes the [`Report`].
+
+mod action;
+mod check;
+mod expand;
+mod file;
+mod lie;
+mod record;
+mod report;
+mod summary;
+mod timeline;
+
+pub use action::{Action, BlockShape, BlockSize, ChainEvent, Damage, Files, Host, HostEvent};
+pub use check::{Checker, Truth};
+pub use file::ScenarioError;
+pub use lie::{Lie, Lying};
+pub use record::{Block, Counters, Figures, Hash, Observation, Reply, Seen, State, SwapEntry};
+pub use report::Report;
+pub use summary::{Promise, Summary};
+pub use timeline::{
+    Event, EventId, Limits, Line, Millis, Mode, NodeSpec, Options, Run, Size, Start, Step,
+    Timeline, World, millis,
+};

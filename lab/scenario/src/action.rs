@@ -1,0 +1,182 @@
+//! Everything that a scenario can make happen.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Line, Lying, State};
+
+/// A lite node or a provider, by its index in the timeline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Host {
+    Node(u32),
+    Provider(u32),
+}
+
+impl fmt::Display for Host {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Host::Node(index) => write!(f, "node {index}"),
+            Host::Provider(index) => write!(f, "provider {index}"),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Action {
+    Chain(ChainEvent),
+    Host(Host, HostEvent),
+}
+
+/// Something that happens to the base chain. All blocks of one event are published at once.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case", deny_unknown_fields)]
+pub enum ChainEvent {
+    /// Extends the best chain.
+    Mine {
+        #[serde(default = "one")]
+        blocks: u32,
+        #[serde(default)]
+        size: BlockSize,
+        #[serde(default)]
+        shape: BlockShape,
+    },
+    /// Mines `blocks` blocks on the block `depth` below the best tip. Equal numbers make a tie.
+    Reorg {
+        depth: u32,
+        blocks: u32,
+        #[serde(default)]
+        size: BlockSize,
+        /// The share of the displaced transactions that the new branch mines again.
+        #[serde(default)]
+        reuse: f64,
+    },
+    /// Extends the branch that last lost or tied until it leads by one block.
+    Switch {},
+    /// Mines `blocks` blocks with real work on the best tip. The first breaks a base-chain rule
+    /// that only a full node can see, and moves tokens.
+    MineInvalid {
+        #[serde(default = "one")]
+        blocks: u32,
+    },
+    /// Lets the miners compete by themselves, at the world's block interval.
+    StartMiners {
+        #[serde(default)]
+        size: BlockSize,
+        /// The share of the hash power that builds invalid branches.
+        #[serde(default)]
+        invalid_share: f64,
+    },
+    StopMiners {},
+}
+
+fn one() -> u32 {
+    1
+}
+
+/// How many token transactions a block holds; see [`World::transfers`](crate::World::transfers).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum BlockSize {
+    Empty,
+    #[default]
+    Mean,
+    Full,
+}
+
+/// Valid blocks that are easy to get wrong.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum BlockShape {
+    #[default]
+    Plain,
+    /// Nothing but the coinbase.
+    CoinbaseOnly,
+    /// Holds a transaction of exactly 64 bytes, the size of an inner Merkle node.
+    SixtyFourBytes,
+    /// One more transaction than a power of two, so every level of the tree has an odd tail.
+    OddTail,
+    /// Each token transaction spends the one before.
+    Chained,
+}
+
+/// Something that happens to one host. An event that does not fit the host's state, such as
+/// starting a running host, does nothing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case", deny_unknown_fields)]
+pub enum HostEvent {
+    /// Starts the process on whatever its disk holds.
+    Start {},
+    /// Shuts it down cleanly.
+    Stop {},
+    /// Ends the process at once. Its writes survive.
+    Kill {},
+    /// Ends the process at once and loses its unsynced writes.
+    PowerLoss {},
+    /// Freezes the process. Its connections stay open.
+    Pause {},
+    Resume {},
+    /// Freezes the process and breaks its connections, as closing a laptop does.
+    Sleep {},
+    Wake {},
+    /// Moves the host to a side of the network. Only hosts on one side reach each other, and
+    /// all begin on side 0. A provider always reaches its full node.
+    Partition {
+        #[serde(default = "far_side")]
+        side: u8,
+    },
+    /// Moves the host back to side 0.
+    Heal {},
+    /// Sets the error of the wall clock.
+    Clock {
+        offset_s: i64,
+    },
+    /// Changes the host's line.
+    Line(Line),
+    /// Makes every write that needs more space fail.
+    FillDisk {},
+    FreeDisk {},
+    /// Harms ledger files of a host that is not running. Wallet files are never touched.
+    Damage {
+        how: Damage,
+        #[serde(default)]
+        files: Files,
+    },
+    Lie(Lying),
+    Honest {},
+    /// Has the node make a swap with another of the world's traders, through its API.
+    Swap {},
+    /// Asks the player for nothing but a reply from the node: the checker requires that the
+    /// next one is in this state.
+    Expect {
+        state: State,
+    },
+}
+
+fn far_side() -> u8 {
+    1
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Damage {
+    /// Flips bits.
+    Corrupt,
+    Truncate,
+    Delete,
+    /// Puts back what the host had at time zero, as restoring an old backup does.
+    Stale,
+}
+
+/// Which of a host's ledger files are damaged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Files {
+    /// One, drawn from the seed.
+    #[default]
+    Any,
+    /// The one written last.
+    Newest,
+    All,
+}

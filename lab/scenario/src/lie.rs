@@ -1,0 +1,66 @@
+//! The ways in which a provider or a relaying peer can misbehave.
+
+use serde::{Deserialize, Serialize};
+
+/// One kind of misbehaviour. Those about statements have no effect on a peer, which signs none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case", deny_unknown_fields)]
+pub enum Lie {
+    /// Hides a token transaction of each block that has one.
+    Omit,
+    /// Adds a token transaction that the block does not hold.
+    Invent,
+    /// Swaps two transactions of each block.
+    Reorder,
+    /// Cuts block data short.
+    Truncate,
+    /// Flips bits in block data.
+    Corrupt,
+    /// Signs a ledger hash that no replay gives.
+    WrongLedgerHash,
+    /// Stays this many blocks behind its full node.
+    Stale { blocks: u32 },
+    /// Keeps signing fresh heartbeats for the tip that it had when the lie began.
+    Frozen,
+    /// Keeps its connections open and sends nothing.
+    Silent,
+    /// Holds every message back.
+    Slow { delay_ms: u32 },
+    /// Announces blocks and never serves their data.
+    Withhold,
+    /// Serves block data just often enough to look alive.
+    Trickle,
+    /// Sends messages that nobody asked for, as fast as its line allows.
+    Flood,
+    /// Acknowledges transactions and never passes them on.
+    DropSwaps,
+    /// Sends old statements in place of new ones.
+    ReplayStatements,
+    /// Offers a long branch of headers with too little work.
+    LowWorkHeaders,
+    /// Dissents from valid blocks.
+    FalseDissent,
+    /// Follows, signs and serves the branch of the invalid miner, when that has the most work.
+    InvalidBlocks,
+}
+
+/// What one host lies about from now on. It replaces the host's earlier lies.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Lying {
+    pub lies: Vec<Lie>,
+    /// The share of its peers that it lies to. The rest get honest answers.
+    #[serde(default = "everyone")]
+    pub toward: f64,
+    /// Whether all hosts of the step tell the very same lies.
+    #[serde(default)]
+    pub together: bool,
+    /// Decides which transaction is hidden, which hash is signed and who is lied to. The
+    /// expansion fills it in, with one value for all hosts that lie `together`.
+    #[serde(default)]
+    pub plot: u64,
+}
+
+fn everyone() -> f64 {
+    1.0
+}

@@ -1,0 +1,153 @@
+//! The record of a run: what the world did, and what clients asked and got back.
+
+use std::{fmt, str::FromStr, sync::Arc};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use crate::{Host, Millis};
+
+/// A block hash or txid, in hash order. Its text is reversed, as the base chain prints it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Hash(pub [u8; 32]);
+
+impl fmt::Display for Hash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().rev().try_for_each(|byte| write!(f, "{byte:02x}"))
+    }
+}
+
+impl fmt::Debug for Hash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+impl FromStr for Hash {
+    type Err = hex::FromHexError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let mut bytes = [0; 32];
+        hex::decode_to_slice(text, &mut bytes)?;
+        bytes.reverse();
+        Ok(Hash(bytes))
+    }
+}
+
+impl Serialize for Hash {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Hash {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+    }
+}
+
+/// One line of the record. A checker takes them in order of time, and needs all that concern
+/// the chain and the providers, but only those of the nodes that it checks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Observation {
+    /// All that happens before time zero is stamped 0.
+    pub at: Millis,
+    pub seen: Seen,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Seen {
+    /// A block was published. Parents come first, from the release snapshot's block or earlier.
+    Block(Block),
+    /// The step with this index in the timeline was carried out. A chain event comes after its
+    /// blocks, stamped with the moment of their publication. A fault is stamped before it
+    /// strikes, and a start before the process exists.
+    Did { step: usize },
+    /// A node answered a balance call.
+    Reply { node: u32, reply: Reply },
+    /// A running node gave no answer to a balance call.
+    NoReply { node: u32 },
+    /// A node's process ended although no step ended it.
+    Died { host: Host, cause: String },
+    /// A node said that its snapshot of this block is complete.
+    Snapshot { node: u32, block: Hash },
+    /// A node that has just started said which block its disk gave it.
+    Resumed {
+        node: u32,
+        block: Hash,
+        /// In the order of its bytes, if the node tells it.
+        ledger_hash: Option<[u8; 32]>,
+    },
+    /// A node was asked to sign a swap. `txid` is `None` if it refused.
+    Swap { node: u32, sent: Millis, txid: Option<Hash> },
+    /// A node listed all its swaps, as of `block`.
+    History { node: u32, block: Hash, swaps: Vec<SwapEntry> },
+    /// A node's counters. Send them at time zero, before ending its process, and at the end.
+    Counters { node: u32, counters: Counters },
+    /// All bytes of one new block's data that a provider sent, over the size of one copy.
+    Copies { provider: u32, block: Hash, copies: f64 },
+    /// The share of one machine's cores, from 0 to 1, that was busy since the last such line.
+    HostCpu { busy: f64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Block {
+    pub hash: Hash,
+    pub parent: Hash,
+    pub height: u32,
+    /// The work of this block alone, in any one unit.
+    pub work: u64,
+    /// False if full nodes reject this block itself.
+    pub valid: bool,
+    /// The txids of the traders' swaps in it.
+    pub swaps: Vec<Hash>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    Synced,
+    Unsynced,
+    Conflict,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reply {
+    /// When the call was made; for a long poll, when the answer came.
+    pub sent: Millis,
+    pub state: State,
+    /// Whether the figures were given as confirmed (status 200) or as last verified (503).
+    pub confirmed: bool,
+    /// Shared, so that the model builds one for all nodes that are at one block.
+    pub figures: Option<Arc<Figures>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Figures {
+    pub block: Hash,
+    pub height: u32,
+    /// Token addresses, each with its balance in the smallest unit.
+    pub balances: Vec<(String, u64)>,
+    /// In the order of its bytes, if the node tells it.
+    pub ledger_hash: Option<[u8; 32]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SwapEntry {
+    pub txid: Hash,
+    /// The height of the block that holds it, if the node says that one does.
+    pub height: Option<u32>,
+}
+
+/// Totals since the process started, apart from memory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Times that the ledger went back, for a reorganisation or to revalidate.
+    pub rollbacks: u64,
+    /// All bytes from peers and providers, wallet filters and offers aside.
+    pub bytes_received: u64,
+    /// Uncompressed bytes of the bundles applied.
+    pub bundle_bytes: u64,
+    /// Private memory now, or 0 if it is not measured.
+    pub memory_bytes: u64,
+}

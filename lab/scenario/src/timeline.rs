@@ -1,0 +1,228 @@
+//! A scenario made concrete for one node count and seed.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Action, BlockSize};
+
+/// Milliseconds since time zero: the moment when the providers and every node that starts as
+/// [`Start::Following`] are synced.
+pub type Millis = u64;
+
+/// Converts the seconds of a scenario file.
+pub fn millis(seconds: f64) -> Millis {
+    (seconds * 1000.0).round() as Millis
+}
+
+/// Who plays the scenario.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mode {
+    /// Real processes, sampled by polling.
+    Real,
+    /// A simulation, which reports every change of a node's reply.
+    Model,
+}
+
+/// Which side of each `{ full = .., small = .. }` value applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Size {
+    Full,
+    Small,
+}
+
+/// What the command line adds to a scenario file.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    pub mode: Mode,
+    /// Defaults to [`Run::nodes`] in the model and [`Run::real_nodes`] otherwise.
+    pub nodes: Option<u32>,
+    pub seed: u64,
+    /// Defaults to [`Size::Small`] when there are fewer nodes than [`Run::nodes`].
+    pub size: Option<Size>,
+}
+
+/// All that a player needs. Equal files and options give equal timelines on every machine.
+///
+/// The run lasts until [`end`](Self::end), then while the checker
+/// [is waiting](crate::Checker::is_waiting), but never past [`give_up`](Self::give_up).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Timeline {
+    pub name: String,
+    pub mode: Mode,
+    pub size: Size,
+    pub seed: u64,
+    pub run: Run,
+    pub world: World,
+    /// Each provider's line. Providers run, honest, from before time zero.
+    pub providers: Vec<Line>,
+    pub nodes: Vec<NodeSpec>,
+    /// In order of time.
+    pub steps: Vec<Step>,
+    pub events: Vec<Event>,
+    /// Limits over the whole run.
+    pub limits: Limits,
+}
+
+impl Timeline {
+    /// The earliest moment at which the run may end.
+    pub fn end(&self) -> Millis {
+        self.steps.last().map_or(0, |step| step.at) + millis(self.run.linger_s)
+    }
+
+    /// The moment at which nodes that are still not ready count as never ready.
+    pub fn give_up(&self) -> Millis {
+        self.end() + millis(self.run.give_up_s)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Step {
+    pub at: Millis,
+    pub action: Action,
+    /// The event whose waits this step starts: every awake node's for a chain event, and the
+    /// one node's for a host event.
+    pub event: Option<EventId>,
+}
+
+/// An index into [`Timeline::events`].
+pub type EventId = usize;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    pub name: String,
+    pub limits: Limits,
+}
+
+/// Pass limits. Each one that is left out is not checked.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Limits {
+    pub p50_s: Option<f64>,
+    pub p99_s: Option<f64>,
+    pub max_s: Option<f64>,
+    /// The least share of awake time, outside catch-up, in which nodes can trade.
+    pub availability: Option<f64>,
+    /// Copies of one new bundle that one provider sends.
+    pub copies: Option<f64>,
+    /// Bytes that following nodes receive, over their bundles' uncompressed bytes.
+    pub bytes_ratio: Option<f64>,
+    /// Private memory of any one node.
+    pub memory_mb: Option<f64>,
+    pub rollbacks: Option<u64>,
+}
+
+/// The size and patience of a run.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Run {
+    /// The scenario's full size.
+    pub nodes: u32,
+    /// The default size with real processes.
+    pub real_nodes: u32,
+    /// How long the run goes on after its last step.
+    pub linger_s: f64,
+    /// How long an undisturbed node with an honest provider may take to get ready.
+    pub give_up_s: f64,
+}
+
+impl Default for Run {
+    fn default() -> Self {
+        Run { nodes: 200_000, real_nodes: 1_000, linger_s: 2.0, give_up_s: 300.0 }
+    }
+}
+
+/// The base chain and the token. The defaults are the standard world.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct World {
+    /// The chain's target spacing. Blocks come only from chain events.
+    pub block_interval_s: u32,
+    /// Blocks between retargets.
+    pub retarget_blocks: u32,
+    pub miners: u32,
+    /// Transactions in each block that have nothing to do with the token.
+    pub other_transactions: u32,
+    pub mean_transfers: u32,
+    pub full_transfers: u32,
+    /// Entries in the ledger at the release snapshot.
+    pub live_outputs: u32,
+    /// Blocks from the release snapshot to the tip at time zero.
+    pub snapshot_age_blocks: u32,
+    /// The size of those blocks.
+    pub history: BlockSize,
+    /// The first this many nodes have funded wallets.
+    pub traders: u32,
+}
+
+impl World {
+    /// Token transactions in a block of this size.
+    pub fn transfers(&self, size: BlockSize) -> u32 {
+        match size {
+            BlockSize::Empty => 0,
+            BlockSize::Mean => self.mean_transfers,
+            BlockSize::Full => self.full_transfers,
+        }
+    }
+}
+
+impl Default for World {
+    fn default() -> Self {
+        World {
+            block_interval_s: 63,
+            retarget_blocks: 2016,
+            miners: 3,
+            other_transactions: 2_000,
+            mean_transfers: 140,
+            full_transfers: 3_000,
+            live_outputs: 2_000_000,
+            snapshot_age_blocks: 100,
+            history: BlockSize::Mean,
+            traders: 0,
+        }
+    }
+}
+
+/// A host's connection. The defaults are the standard laptop's.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Line {
+    pub down_mbit: f64,
+    pub up_mbit: f64,
+    /// The round trip between two hosts is the mean of their values.
+    pub round_trip_ms: u32,
+}
+
+impl Line {
+    pub const LAPTOP: Line = Line { down_mbit: 100.0, up_mbit: 20.0, round_trip_ms: 80 };
+    pub const PROVIDER: Line = Line { up_mbit: 100.0, ..Line::LAPTOP };
+}
+
+impl Default for Line {
+    fn default() -> Self {
+        Line::LAPTOP
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeSpec {
+    pub line: Line,
+    /// Whether it accepts connections.
+    pub reachable: bool,
+    pub start: Start,
+}
+
+/// A node at time zero. Only a following one runs; the others wait for a `start` step.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case", deny_unknown_fields)]
+pub enum Start {
+    /// Running, and synced at the tip.
+    #[default]
+    Following,
+    /// Its disk is as it left it this many blocks before the tip.
+    Away { blocks: u32 },
+    /// It has the release snapshot and nothing else.
+    Release,
+    /// It has only the network file.
+    Empty,
+}
