@@ -1,1 +1,3 @@
 //! Plays a scenario with real processes.
+
+pub mod line;

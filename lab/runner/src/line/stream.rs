@@ -1,0 +1,118 @@
+//! One TCP connection on a shaped line.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, Bytes};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, Sleep, sleep_until};
+
+use super::Line;
+use super::uplink::FlowId;
+
+/// The most that one socket reads in its turn on the downlink.
+const TURN_BYTES: usize = 16 * 1024;
+
+pub struct ShapedStream {
+    line: Line,
+    id: FlowId,
+    tcp: Arc<TcpStream>,
+    dialed: Option<SocketAddr>,
+    /// Bytes that were read before their turn on the downlink.
+    held: Bytes,
+    turn: Option<Pin<Box<Sleep>>>,
+}
+
+impl ShapedStream {
+    pub(super) fn new(line: Line, tcp: TcpStream, dialed: Option<SocketAddr>) -> Self {
+        let tcp = Arc::new(tcp);
+        let id = line.wire().attach(tcp.clone(), dialed);
+        Self { line, id, tcp, dialed, held: Bytes::new(), turn: None }
+    }
+
+    fn poll_receive(&self, cx: &mut Context, buf: &mut [u8]) -> Poll<io::Result<usize>> {
+        loop {
+            ready!(self.tcp.poll_read_ready(cx))?;
+            if let Some(address) = self.dialed {
+                ready!(self.line.wire().poll_route(self.id, address, cx));
+            }
+            match self.tcp.try_read(buf) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result),
+            }
+        }
+    }
+}
+
+impl AsyncRead for ShapedStream {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        buf: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        if self.held.is_empty() {
+            // A whole turn is read even into a small buffer, so that it costs one system call.
+            let mut turn = [0; TURN_BYTES];
+            let len = ready!(self.poll_receive(cx, &mut turn))?;
+            let until = {
+                let mut wire = self.line.wire();
+                wire.traffic.received += len as u64;
+                wire.downlink.book(len, Instant::now())
+            };
+            if len == 0 || until.is_none() && len <= buf.remaining() {
+                buf.put_slice(&turn[..len]);
+                return Poll::Ready(Ok(()));
+            }
+            self.held = Bytes::copy_from_slice(&turn[..len]);
+            self.turn = until.map(|until| Box::pin(sleep_until(until)));
+        }
+        if let Some(turn) = &mut self.turn {
+            ready!(turn.as_mut().poll(cx));
+            self.turn = None;
+        }
+        let len = self.held.len().min(buf.remaining());
+        buf.put_slice(&self.held[..len]);
+        self.held.advance(len);
+        if self.held.is_empty() {
+            self.held = Bytes::new();
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for ShapedStream {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, buf: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[io::IoSlice::new(buf)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context,
+        parts: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.line.wire().poll_write(self.id, cx, parts)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        self.line.wire().end(self.id);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Drop for ShapedStream {
+    fn drop(&mut self) {
+        self.line.wire().release(self.id);
+    }
+}
