@@ -1,1 +1,24 @@
 //! Messages, sync, cross-check and swarm, with no I/O.
+//!
+//! A [`Machine`] takes [`Input`]s and the time, and gives [`Output`]s. It holds ids, headers and
+//! opaque bytes; whatever reads those bytes or a disk is a [`Job`]. The node and the simulator
+//! drive the same machine.
+
+mod config;
+mod io;
+mod job;
+pub mod limits;
+mod machine;
+mod message;
+mod slice_set;
+mod statement;
+mod status;
+
+pub use config::*;
+pub use io::*;
+pub use job::*;
+pub use machine::Machine;
+pub use message::*;
+pub use slice_set::SliceSet;
+pub use statement::*;
+pub use status::*;

@@ -1,0 +1,79 @@
+//! What a [`Machine`](crate::Machine) is told when it starts.
+
+use std::sync::Arc;
+
+use ed25519_dalek::{SigningKey, VerifyingKey};
+use kestrel_chain::{Chain, Header, HeaderError, Params};
+use kestrel_ledger::LedgerHash;
+
+use crate::{Blame, Statement};
+
+/// Identifies a network. Peers of other networks are refused, and statements are bound to it.
+pub type NetworkId = [u8; 32];
+
+/// A provider's place in the roster.
+pub type ProviderId = u8;
+
+/// What every node of one network has in common.
+#[derive(Clone, Debug)]
+pub struct Rules {
+    pub network: NetworkId,
+    pub params: Params,
+    /// The providers' keys, at most [`MAX_PROVIDERS`](crate::limits::MAX_PROVIDERS).
+    pub roster: Vec<VerifyingKey>,
+    /// Whether referrals to loopback and private addresses may be dialled.
+    pub private_addresses: bool,
+}
+
+#[derive(Clone, Debug)]
+pub enum Role {
+    /// A lite node that accepts no connections.
+    Leaf,
+    /// A lite node that accepts connections on this port and serves others.
+    Relay { port: u16 },
+    /// Follows its own full node, and signs what it replays.
+    Provider { id: ProviderId, key: Box<SigningKey> },
+}
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub rules: Arc<Rules>,
+    pub role: Role,
+    /// Upload cap in bytes a second, framing included.
+    pub upload_rate: u64,
+    /// Cap on admitted inbound peers. `None` derives it from the role and the upload rate.
+    pub max_inbound: Option<usize>,
+    /// Seeds nonces and peer choice. It must be secret and new at every start.
+    pub seed: [u8; 32],
+    /// Blame kept from earlier runs, as [`Event::Blamed`](crate::Event::Blamed) gave it.
+    pub blame: Vec<Blame>,
+}
+
+/// Where the ledger on disk stands.
+#[derive(Clone, Debug)]
+pub struct Resume {
+    /// The release snapshot's block, or the genesis. Only headers that build on it are accepted.
+    pub anchor: Chain,
+    /// The last applied block, with the ancestors that the store has at hand.
+    pub tip: Chain,
+    pub ledger: LedgerHash,
+    /// Bundles from this height up to the tip are on disk. One above the tip if there are none.
+    pub held_from: u32,
+}
+
+/// The two costly checks, behind a seam so that a simulation can share their results among nodes.
+pub trait Verifier: Send + Sync {
+    fn extend(&self, rules: &Rules, parent: &Chain, header: &Header) -> Result<Chain, HeaderError> {
+        parent.extend(&rules.params, header)
+    }
+
+    fn is_signed(&self, rules: &Rules, statement: &Statement) -> bool {
+        statement.is_signed(rules)
+    }
+}
+
+/// Does every check itself.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DirectVerifier;
+
+impl Verifier for DirectVerifier {}

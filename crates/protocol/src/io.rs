@@ -1,0 +1,147 @@
+//! The machine's inputs and outputs.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kestrel_chain::{BlockId, Chain};
+
+use crate::{Blame, Done, Job, Machine, Message, ProviderId, Service, Status};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Now {
+    /// Since any fixed instant. It never goes back, and it counts sleep. Every deadline is in it.
+    pub elapsed: Duration,
+    /// The wall clock, since the Unix epoch. It may be wrong and may jump.
+    pub unix: Duration,
+}
+
+/// Names one connection, and is never used again. The machine numbers the ones that it dials.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PeerId(pub u64);
+
+impl PeerId {
+    /// The id of the driver's `n`th accepted connection.
+    pub fn accepted(n: u64) -> Self {
+        Self(2 * n + 1)
+    }
+
+    pub(crate) fn dialled(n: u64) -> Self {
+        Self(2 * n)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Target {
+    /// The driver knows the address, and must check the provider's key.
+    Provider(ProviderId),
+    Relay(SocketAddr),
+    /// A provider's own full node. The driver plays this peer: there is no `Hello`. It sends `Tip`
+    /// (headers may be empty) once connected and whenever the full node's tip changes, answers
+    /// `GetHeaders` with `Headers` and `GetBundle` with a one-part `Bundle` or `NotHeld`, and
+    /// closes while the full node is down or warming up.
+    Source,
+}
+
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// A dial succeeded, TLS included. A failed one gives `Closed`.
+    Connected { peer: PeerId },
+    Accepted { peer: PeerId, from: SocketAddr },
+    /// The connection ended, or its bytes did not decode. Not needed after `Output::Close`.
+    Closed { peer: PeerId },
+    Received { peer: PeerId, message: Message },
+    /// The socket has taken one message that was sent with `confirm`.
+    Flushed { peer: PeerId },
+    Done(Done),
+    Command(Command),
+    /// The process was asleep or stopped. Give this before any other input after the gap.
+    Woke,
+    /// The deadline has come.
+    Tick,
+}
+
+#[derive(Clone, Debug)]
+pub enum Output {
+    Dial { peer: PeerId, target: Target },
+    /// The machine paces bulk data itself, so the driver sends at once and in order.
+    Send { peer: PeerId, message: Message, confirm: bool },
+    /// Sends what is queued if that is quick, then closes. Also ends a dial.
+    Close { peer: PeerId },
+    Job(Job),
+    /// To publish with the view at its block. That block is the previous status's, or one of the
+    /// last 16 applied with no rewind under way, so take the view before running later jobs.
+    Status(Status),
+    Event(Event),
+}
+
+/// Who is asked in a call. The machine dials if it has no connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Callee {
+    Provider(ProviderId),
+    Relay(SocketAddr),
+    Peer(PeerId),
+}
+
+/// What the services above the protocol ask of it.
+#[derive(Clone, Debug)]
+pub enum Command {
+    /// Gets exactly one `Event::Answered`. `call` must differ from every open call.
+    Ask { call: u64, to: Callee, service: Service, body: Bytes },
+    /// Replies to `Event::Asked`. Every one needs a reply, if only `None`.
+    Answer { peer: PeerId, call: u64, body: Option<Bytes> },
+    /// One way, and dropped if the peer's queue is full.
+    Tell { peer: PeerId, service: Service, body: Bytes },
+    /// A service caught this peer misbehaving.
+    Expel { peer: PeerId },
+    /// The provider's full node rejected this block.
+    Dissent { block: BlockId },
+}
+
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// A lasting peer. `dialled` is where it accepts connections, if this node dialled it.
+    PeerUp { peer: PeerId, dialled: Option<Target>, relays: bool },
+    PeerDown { peer: PeerId },
+    Asked { peer: PeerId, call: u64, service: Service, body: Bytes },
+    /// `None` if the callee was unreachable, refused or took too long.
+    Answered { call: u64, body: Option<Bytes> },
+    Told { peer: PeerId, service: Service, body: Bytes },
+    /// Worth keeping on disk, for [`Config::blame`](crate::Config::blame).
+    Blamed(Box<Blame>),
+    RolledBack { from: BlockId, to: BlockId, cause: RollbackCause },
+    /// A provider heard of a heavier branch that its full node has not followed. It should get
+    /// `blocks` (oldest first) from the signers, submit them, and dissent from one that is rejected.
+    /// The machine dissents by itself if the full node still has not followed after 10 s.
+    Doubt { blocks: Vec<Chain>, signers: Vec<ProviderId> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RollbackCause {
+    Reorganisation,
+    /// No provider agreed with the ledger hash.
+    Revalidation,
+    /// The store found damage.
+    Damage,
+}
+
+/// Stands between a driver and its machine. The lab uses it to make nodes lie.
+pub trait Tap: Send {
+    fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
+        machine.handle(now, input);
+    }
+
+    fn poll(&mut self, machine: &mut Machine, _now: Now) -> Option<Output> {
+        machine.poll()
+    }
+
+    fn deadline(&self, machine: &Machine) -> Duration {
+        machine.deadline()
+    }
+}
+
+/// The tap that changes nothing.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NoTap;
+
+impl Tap for NoTap {}

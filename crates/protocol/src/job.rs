@@ -1,0 +1,90 @@
+//! Work on bytes and disks that the machine hands out, and its results.
+//!
+//! Every job but `Forget` and `Pool` gets exactly one [`Done`]. Ledger jobs run one at a time, in
+//! the order given. The others may run on any thread and finish in any order, except that a
+//! `Pool` takes effect before any later job starts.
+
+use bytes::Bytes;
+use kestrel_chain::{BlockId, Chain, Header};
+use kestrel_ledger::LedgerHash;
+
+use crate::{Form, PeerId};
+
+#[derive(Clone, Debug)]
+pub enum Job {
+    /// Joins the parts, checks them against the header, and holds the bundle until it is applied.
+    CheckBundle { from: PeerId, block: Chain, parts: Vec<Bytes> },
+    /// Checks an outline, and holds it for the block's slices.
+    CheckOutline { from: PeerId, block: Chain, bytes: Bytes },
+    /// Checks and holds a slice. Given only after the block's outline was found good.
+    CheckSlice { from: PeerId, block: Chain, index: u8, form: Form, bytes: Bytes },
+    /// Drops what is held of a block that won't be applied.
+    Forget { block: BlockId },
+    /// Replaces the pool for thin slices with the transactions of these logged blocks.
+    Pool { blocks: Vec<BlockId> },
+
+    /// Reads a piece of a held or logged block, to serve it.
+    Read { block: BlockId, piece: Piece },
+    /// Reads up to `limit` headers of the applied chain, after the first locator block that is on it.
+    ReadHeaders { to: PeerId, locator: Vec<BlockId>, limit: usize },
+
+    /// Ledger job: applies and logs a child of the ledger's tip, from a held bundle, a full set of
+    /// held slices, or the log. Several may be queued; one that does not extend the tip is `Stalled`.
+    Apply { block: Chain },
+    /// Ledger job: goes back to the newest state that is on this branch.
+    Rewind { toward: Chain },
+    /// Ledger job: distrusts memory, and goes back to an older snapshot on this branch. The machine
+    /// then applies the blocks after it again.
+    Revalidate { toward: Chain },
+}
+
+impl Job {
+    pub fn is_ledger_job(&self) -> bool {
+        matches!(self, Self::Apply { .. } | Self::Rewind { .. } | Self::Revalidate { .. })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Piece {
+    Bundle,
+    Outline,
+    Slice(u8, Form),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// `slices` is how many the whole block has.
+    Good { slices: u16 },
+    /// The bytes don't match the header, which convicts their sender.
+    Bad,
+    /// No proof either way: a thin slice that can't be rebuilt, or a slice of a forgotten block.
+    Unusable,
+}
+
+#[derive(Clone, Debug)]
+pub enum Done {
+    Checked { from: PeerId, block: BlockId, piece: Piece, verdict: Verdict },
+    /// `None` if the piece is missing or damaged.
+    Read { block: BlockId, piece: Piece, bytes: Option<Bytes> },
+    /// The block that the headers follow, and the headers. `None` if no locator block is known.
+    ReadHeaders { to: PeerId, found: Option<(BlockId, Vec<Header>)> },
+
+    /// `held_from` is as in [`Resume`](crate::Resume).
+    Applied { block: BlockId, ledger: LedgerHash, held_from: u32 },
+    /// The block was not applied, and the ledger did not move.
+    Stalled { block: BlockId, cause: Stall },
+    /// The ledger now stands at `tip`, and the log holds the bundles of the branch asked for up to
+    /// height `held_to`. This answers `Rewind` and `Revalidate`. It may also answer an `Apply`, or
+    /// come unasked, when the store found damage and fell back.
+    Rewound { tip: Chain, ledger: LedgerHash, held_to: u32 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Stall {
+    /// The bundle is not held or is damaged. The machine fetches it again.
+    Missing,
+    /// The block is not a child of the ledger's tip.
+    NotNext,
+    /// A local fault, such as a full disk. The machine tries again later.
+    Fault(String),
+}

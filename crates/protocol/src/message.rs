@@ -1,0 +1,151 @@
+//! What nodes say to each other. `docs/wire.md` gives the bytes and the rules.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_chain::{BlockId, Header};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::MAX_MESSAGE_BYTES;
+use crate::{NetworkId, Nonce, SliceSet, Statement};
+
+/// Peers with another version are refused, and a node that meets only newer ones says "upgrade".
+pub const VERSION: u16 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// The dialler's first message.
+    Hello(Box<Hello>),
+    /// The reply to a `Hello` of another version. Its bytes are the same in every version.
+    WrongVersion { speaks: u16 },
+    Welcome(Box<Welcome>),
+
+    /// The sender's best header, with the newest few headers that lead to it, oldest first.
+    Tip { tip: BlockId, headers: Vec<Header> },
+    /// Asks for the headers towards `want`, after the first block of `locator` that is on its branch.
+    GetHeaders { want: BlockId, locator: Vec<BlockId> },
+    /// Children of `parent`, oldest first. Empty if the sender can't help.
+    Headers { parent: BlockId, headers: Vec<Header> },
+
+    /// Sets which statements the sender wants pushed to it.
+    Subscribe(Feed),
+    Statements(Vec<Arc<Statement>>),
+
+    /// The sender can serve the bundles from height `from` up to `to`, on the branch of `to`.
+    Holds { from: u32, to: BlockId },
+    GetBundle { block: BlockId },
+    /// One part of a bundle. Parts come in order, and join to its wire form.
+    Bundle { block: BlockId, part: u8, parts: u8, bytes: Bytes },
+    /// The sender won't serve what was asked of this block.
+    NotHeld { block: BlockId },
+
+    /// All the slices of a recent block that the sender has checked.
+    Have { block: BlockId, slices: SliceSet },
+    GetSlices { block: BlockId, slices: SliceSet, outline: bool, form: Form },
+    Outline { block: BlockId, bytes: Bytes },
+    Slice { block: BlockId, index: u8, form: Form, bytes: Bytes },
+
+    GetPeers,
+    Peers(Vec<SocketAddr>),
+
+    Ask { call: u64, service: Service, body: Bytes },
+    /// `None` if the sender does not offer the service or is too busy.
+    Answer { call: u64, body: Option<Bytes> },
+    Tell { service: Service, body: Bytes },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// Comes first in every version.
+    pub version: u16,
+    pub network: NetworkId,
+    /// Asks a provider for a statement that holds this nonce.
+    pub nonce: Option<Nonce>,
+    /// Whether the sender asks to stay as a peer, or only visits.
+    pub join: bool,
+    /// Where the sender accepts connections, if it relays.
+    pub port: Option<u16>,
+    /// Set by a provider that dials another. It proves itself by its statements.
+    pub provider: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Welcome {
+    pub admission: Admission,
+    /// A provider's answer to the nonce. `None` from a relay, or while a provider catches up.
+    pub fresh: Option<Statement>,
+    /// Relays to try.
+    pub referrals: Vec<SocketAddr>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Admission {
+    /// The dialler may ask for things for a short while, and gets nothing pushed.
+    Visitor,
+    Admitted,
+    /// Admitted by a provider that has too few relays to be heard, so the dialler should stay.
+    Needed,
+}
+
+/// Which statements a peer gets pushed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Feed {
+    Nothing,
+    /// Those that change a provider's tip, ledger hash or dissents.
+    Changes,
+    /// Heartbeats too.
+    Everything,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Form {
+    /// Checks with nothing but the header and the outline.
+    Plain,
+    /// Has short ids in place of what the sender found in its pool.
+    Thin,
+}
+
+/// Who reads an opaque body. The protocol only carries, paces and bounds it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Service {
+    Wallet,
+    Market,
+    Snapshot,
+    Roster,
+    /// Whole base blocks, between providers.
+    Blocks,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    #[error("a message of {0} bytes is over the limit of {MAX_MESSAGE_BYTES}")]
+    TooLong(usize),
+    #[error("malformed message: {0}")]
+    Malformed(#[from] postcard::Error),
+    #[error("{0} bytes follow the end of the message")]
+    Trailing(usize),
+}
+
+impl Message {
+    /// Appends the message's bytes. The transport adds the length in front.
+    pub fn encode(&self, buffer: &mut Vec<u8>) {
+        postcard::to_io(self, buffer).expect("a vector takes any message");
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        if bytes.len() > MAX_MESSAGE_BYTES {
+            return Err(DecodeError::TooLong(bytes.len()));
+        }
+        match postcard::take_from_bytes(bytes)? {
+            (message, []) => Ok(message),
+            (_, rest) => Err(DecodeError::Trailing(rest.len())),
+        }
+    }
+
+    /// The length of its encoding. It does not touch bundle or slice bytes.
+    pub fn wire_len(&self) -> usize {
+        postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default())
+            .expect("any message can be measured")
+    }
+}

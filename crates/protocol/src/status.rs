@@ -1,0 +1,153 @@
+//! What a node says about itself and its providers.
+
+use std::time::Duration;
+
+use kestrel_chain::BlockId;
+use kestrel_ledger::LedgerHash;
+use serde::{Deserialize, Serialize};
+
+use crate::{ProviderId, Statement};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// The only state that confirms a balance or signs a swap.
+    Synced,
+    Unsynced,
+    Conflict,
+}
+
+/// Why a node is in its state. Serde gives the stable code, and `Display` the sentence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    #[error("the ledger is verified and current")]
+    Current,
+    #[error("just started or woke, and is asking the providers for the current block")]
+    Starting,
+    #[error("fetching and checking blocks")]
+    CatchingUp,
+    #[error("no provider has been heard lately")]
+    NoProvider,
+    #[error("every provider that can be heard is blamed or behind")]
+    NoCurrentProvider,
+    #[error("waiting for the providers to confirm the newest blocks")]
+    AwaitingProviders,
+    #[error("no block has come for 13 block intervals")]
+    ChainQuiet,
+    #[error("the providers speak a newer protocol: upgrade Kestrel")]
+    Upgrade,
+    #[error("the ledger can't be read or written: see the log")]
+    LocalFault,
+    #[error("the provider's full node is unreachable or not ready")]
+    NoFullNode,
+    #[error("no provider agrees with this node's ledger hash")]
+    LedgerMismatch,
+    #[error("most providers say that the heaviest branch is invalid")]
+    DisputedBranch,
+}
+
+impl Reason {
+    pub fn state(self) -> State {
+        match self {
+            Self::Current => State::Synced,
+            Self::LedgerMismatch | Self::DisputedBranch => State::Conflict,
+            _ => State::Unsynced,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Status {
+    pub reason: Reason,
+    /// The block shown when synced; otherwise the last one verified.
+    pub block: BlockId,
+    /// The best undisputed header.
+    pub target: BlockId,
+    /// From this elapsed time on, `Current` no longer holds. Read it through [`Status::reason_at`].
+    pub valid_until: Duration,
+}
+
+impl Status {
+    /// The reason as a reply at this elapsed time must give it.
+    pub fn reason_at(&self, elapsed: Duration) -> Reason {
+        match self.reason {
+            Reason::Current if elapsed >= self.valid_until => Reason::NoProvider,
+            reason => reason,
+        }
+    }
+}
+
+/// Whether a provider's word counts, and if not, why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    #[error("up to date")]
+    Current,
+    #[error("not heard in the last 45 s")]
+    Silent,
+    #[error("more than 2 blocks from the best chain")]
+    Behind,
+    #[error("habitually late with new blocks")]
+    Late,
+    #[error("signs a block whose header nobody supplies")]
+    Unproven,
+    #[error("caught in a lie")]
+    Blamed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Blame {
+    pub provider: ProviderId,
+    pub evidence: Evidence,
+    /// How often it has been blamed. Each time doubles how long the blame lasts.
+    pub count: u32,
+    /// When the blame lapses, in Unix seconds by this node's clock.
+    pub until_unix: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Evidence {
+    /// The bytes came over the provider's own authenticated connection.
+    #[error("sent contents for block {} that don't match its header", block.height)]
+    BadContents { block: BlockId },
+    #[error("sent an invalid header after block {}: {cause}", parent.height)]
+    BadHeader { parent: BlockId, cause: String },
+    /// `agreed_by` signed the same hash as this node's replay.
+    #[error("signed a wrong ledger hash for block {}", statement.claim.block.height)]
+    WrongLedger { statement: Box<Statement>, replayed: LedgerHash, agreed_by: ProviderId },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProviderReport {
+    pub provider: ProviderId,
+    pub standing: Standing,
+    pub tip: Option<BlockId>,
+    /// The last block that its tip shares with the best chain.
+    pub fork_height: Option<u32>,
+    pub heard_ms_ago: Option<u64>,
+    pub dissents: Vec<BlockId>,
+    /// Work has overruled one of its dissents, so new ones don't count for now.
+    pub overruled: bool,
+    /// The latest blame, kept after it lapses.
+    pub blame: Option<Blame>,
+}
+
+/// Counters since the start, and a few gauges.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stats {
+    pub applied_height: u32,
+    pub blocks_applied: u64,
+    pub reorganisations: u64,
+    pub revalidations: u64,
+    pub outbound_peers: usize,
+    pub inbound_peers: usize,
+    pub peers_expelled: u64,
+    /// Bytes of slices, outlines and bundles of the newest few blocks.
+    pub fresh_bytes_sent: u64,
+    /// Bytes of older bundles.
+    pub history_bytes_sent: u64,
+    /// The most copies of one new block that this node has sent, in hundredths.
+    pub most_copies_percent: u64,
+}
