@@ -1,0 +1,130 @@
+//! A real folder.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+
+use super::{Appender, Disk, FileInfo, map_file};
+
+/// A folder on the real file system. Its files are readable by their owner alone.
+#[derive(Clone, Debug)]
+pub struct Folder {
+    path: PathBuf,
+}
+
+impl Folder {
+    /// Opens the folder, creating it and its parents durably if need be.
+    pub fn open(path: impl Into<PathBuf>) -> io::Result<Folder> {
+        let path = std::path::absolute(path.into())?;
+        create_durably(&path)?;
+        Ok(Folder { path })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+}
+
+/// A synced file is still lost in a power cut if the folder that holds it was never synced itself.
+fn create_durably(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_durably(parent)?;
+    fs::create_dir_all(path)?;
+    platform::sync_folder(parent)
+}
+
+impl Disk for Folder {
+    fn list(&self) -> io::Result<Vec<FileInfo>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            // Other threads remove files while this one lists them.
+            let Ok(metadata) = fs::metadata(entry.path()) else { continue };
+            if let (true, Ok(name)) = (metadata.is_file(), entry.file_name().into_string()) {
+                files.push(FileInfo { name, bytes: metadata.len() });
+            }
+        }
+        files.sort_by(|a, b| a.name.cmp(&b.name));
+        Ok(files)
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn Appender>> {
+        let path = self.path.join(name);
+        let mut options = OpenOptions::new();
+        platform::make_private(options.write(true).create_new(true));
+        let file = match options.open(&path) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                fs::remove_file(&path)?;
+                options.open(&path)
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                create_durably(&self.path)?;
+                options.open(&path)
+            }
+            other => other,
+        };
+        Ok(Box::new(file?))
+    }
+
+    fn map(&self, name: &str) -> io::Result<Bytes> {
+        map_file(&self.path.join(name))
+    }
+
+    fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let mut file = File::open(self.path.join(name))?;
+        file.seek(SeekFrom::Start(offset))?;
+        file.read_exact(buffer)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        platform::sync_folder(&self.path)
+    }
+}
+
+impl Appender for File {
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.write_all(bytes)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.sync_all()
+    }
+}
+
+#[cfg(unix)]
+mod platform {
+    use std::os::unix::fs::OpenOptionsExt;
+
+    use super::*;
+
+    pub fn sync_folder(path: &Path) -> io::Result<()> {
+        File::open(path)?.sync_all()
+    }
+
+    pub fn make_private(options: &mut OpenOptions) {
+        options.mode(0o600);
+    }
+}
+
+/// The standard library can't sync a folder on Windows, where a file inherits the access list
+/// of the user's profile.
+#[cfg(not(unix))]
+mod platform {
+    use super::*;
+
+    pub fn sync_folder(_: &Path) -> io::Result<()> {
+        Ok(())
+    }
+
+    pub fn make_private(_: &mut OpenOptions) {}
+}

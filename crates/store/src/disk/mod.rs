@@ -1,0 +1,85 @@
+//! The seam between stored data and the operating system.
+
+mod folder;
+mod map;
+mod memory;
+
+use std::io;
+
+use bytes::Bytes;
+
+pub use folder::Folder;
+pub use map::map_file;
+pub use memory::MemoryDisk;
+
+/// One flat folder of files that only ever grow at their end.
+///
+/// No file can be reopened for writing, so a file that has been closed may be mapped by any
+/// number of processes and cloned with a hard link.
+pub trait Disk: Send + Sync {
+    /// Every file, in order of name.
+    fn list(&self) -> io::Result<Vec<FileInfo>>;
+
+    /// Starts an empty file. An older file of that name is unlinked, not overwritten.
+    fn create(&self, name: &str) -> io::Result<Box<dyn Appender>>;
+
+    /// The file's present contents, without a copy. They stay readable after a rename or removal.
+    fn map(&self, name: &str) -> io::Result<Bytes>;
+
+    /// Fills `buffer` from `offset`, or fails with `UnexpectedEof`.
+    fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Renames atomically, replacing any file called `to`.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Makes every earlier `create`, `rename` and `remove` survive a power cut.
+    fn sync_names(&self) -> io::Result<()>;
+}
+
+/// The writing end of a new file.
+pub trait Appender: Send + Sync {
+    /// After a failure any prefix of `bytes` may have been written.
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()>;
+
+    /// Makes the contents survive a power cut. The name needs [`Disk::sync_names`] as well.
+    fn sync(&mut self) -> io::Result<()>;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FileInfo {
+    pub name: String,
+    pub bytes: u64,
+}
+
+/// Replaces a small file in one step: after a crash it has its old contents or its new ones.
+pub fn replace_file(disk: &dyn Disk, name: &str, contents: &[u8]) -> io::Result<()> {
+    let draft = format!("{name}.draft");
+    let mut file = disk.create(&draft)?;
+    file.append(contents)?;
+    publish(disk, file, &draft, name)
+}
+
+/// The atomic step behind every durable file: its name appears only after its bytes are safe.
+pub(crate) fn publish(
+    disk: &dyn Disk,
+    mut file: Box<dyn Appender>,
+    draft: &str,
+    name: &str,
+) -> io::Result<()> {
+    file.sync()?;
+    drop(file);
+    disk.rename(draft, name)?;
+    disk.sync_names()
+}
+
+/// Removes a file that nothing depends on. One that stays behind is swept up by the next start.
+pub(crate) fn discard(disk: &dyn Disk, name: &str) {
+    match disk.remove(name) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => {
+            tracing::debug!(file = name, %error, "could not remove an unused file");
+        }
+        _ => {}
+    }
+}
