@@ -1,0 +1,69 @@
+//! Just enough HTTP/1.1 to call a node's API on loopback.
+//!
+//! The runner keeps a call open to each of thousands of nodes, on the cores that they use too. A
+//! general client costs a task and several buffers for each; this costs a socket.
+
+use std::net::SocketAddr;
+
+use anyhow::{Context, Result, ensure};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+const MAX_REPLY_BYTES: usize = 64 << 20;
+
+pub struct Response {
+    pub status: u16,
+    pub body: Vec<u8>,
+}
+
+pub struct Connection {
+    address: SocketAddr,
+    token: Option<String>,
+    /// Absent while a call is under way, so that a cancelled call leaves no half-read reply.
+    idle: Option<TcpStream>,
+}
+
+impl Connection {
+    pub fn new(address: SocketAddr, token: Option<String>) -> Self {
+        Self { address, token, idle: None }
+    }
+
+    pub async fn call(&mut self, method: &str, path: &str, json: &str) -> Result<Response> {
+        let mut stream = match self.idle.take() {
+            Some(stream) => stream,
+            None => TcpStream::connect(self.address).await?,
+        };
+        let mut request = format!("{method} {path} HTTP/1.1\r\nhost: {}\r\n", self.address);
+        if let Some(token) = &self.token {
+            request += &format!("authorization: Bearer {token}\r\n");
+        }
+        if method != "GET" {
+            let len = json.len();
+            request += &format!("content-type: application/json\r\ncontent-length: {len}\r\n");
+        }
+        stream.write_all((request + "\r\n" + json).as_bytes()).await?;
+
+        let mut bytes = Vec::with_capacity(1024);
+        loop {
+            ensure!(stream.read_buf(&mut bytes).await? > 0, "the node closed the connection");
+            ensure!(bytes.len() <= MAX_REPLY_BYTES, "the reply is too long");
+            if let Some(response) = parse(&bytes)? {
+                self.idle = Some(stream);
+                return Ok(response);
+            }
+        }
+    }
+}
+
+/// `None` until the reply is whole.
+fn parse(bytes: &[u8]) -> Result<Option<Response>> {
+    let mut headers = [httparse::EMPTY_HEADER; 32];
+    let mut head = httparse::Response::new(&mut headers);
+    let httparse::Status::Complete(start) = head.parse(bytes)? else { return Ok(None) };
+    let len: usize = (head.headers.iter())
+        .find(|header| header.name.eq_ignore_ascii_case("content-length"))
+        .and_then(|header| str::from_utf8(header.value).ok()?.parse().ok())
+        .context("the reply gives no length")?;
+    let status = head.code.context("the reply has no status")?;
+    Ok(bytes[start..].get(..len).map(|body| Response { status, body: body.to_vec() }))
+}

@@ -1,0 +1,204 @@
+//! Which machine plays which host, and on which ports. Every machine works this out alone.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs};
+use std::ops::Range;
+
+use anyhow::{Context, Result, ensure};
+use kestrel_scenario::Host;
+
+/// The first port of a machine that the host list gives none.
+const DEFAULT_FIRST_PORT: u16 = 7000;
+/// Where a run on one machine looks for ports: below those that systems give to outgoing sockets.
+const LOCAL_PORTS: Range<u16> = 10_240..32_768;
+/// Ports are claimed in blocks. A run listens on each block's first port to keep other runs out.
+const BLOCK_PORTS: u16 = 128;
+/// Ports set aside for the base chain's full nodes.
+pub const MAX_FULL_NODES: u32 = 16;
+
+const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
+
+pub struct Layout {
+    /// Each machine's address and first port.
+    machines: Vec<SocketAddr>,
+    /// The first this many machines play the providers. The very first has the base chain too.
+    servers: usize,
+    pub me: usize,
+    providers: u32,
+    nodes: u32,
+    _claims: Vec<TcpListener>,
+}
+
+impl Layout {
+    /// Everything on this machine, on ports that no other run has.
+    pub fn local(providers: u32, nodes: u32) -> Result<Self> {
+        let ports = offset(MAX_FULL_NODES + 2 * (providers + nodes));
+        let blocks = ports.div_ceil(BLOCK_PORTS.into()) as usize;
+        let mut claims = Vec::new();
+        for first in LOCAL_PORTS.step_by(BLOCK_PORTS.into()) {
+            let bind = |port| TcpListener::bind((LOOPBACK, port)).ok();
+            match bind(first).filter(|_| (1..BLOCK_PORTS).all(|i| bind(first + i).is_some())) {
+                Some(claim) => claims.push(claim),
+                None => claims.clear(),
+            }
+            if claims.len() == blocks {
+                let machines = vec![claims[0].local_addr()?];
+                return Ok(Self { machines, servers: 1, me: 0, providers, nodes, _claims: claims });
+            }
+        }
+        anyhow::bail!("{nodes} nodes need {ports} free ports in a row within {LOCAL_PORTS:?}")
+    }
+
+    /// Machine `me` of `hosts`, each `NAME` or `NAME:FIRST_PORT`.
+    pub fn spread(
+        hosts: &[String],
+        servers: usize,
+        me: usize,
+        providers: u32,
+        nodes: u32,
+    ) -> Result<Self> {
+        let count = hosts.len();
+        ensure!(me < count, "machine {me} is not among the {count} hosts, which count from 0");
+        ensure!(
+            (1..count).contains(&servers),
+            "{servers} servers among {count} hosts: servers and lite nodes each need at least one"
+        );
+        let machines = hosts.iter().map(|host| resolve(host)).collect::<Result<Vec<_>>>()?;
+        let most = nodes.div_ceil((count - servers) as u32);
+        let ports = offset(MAX_FULL_NODES + 2 * (providers + most));
+        for machine in &machines {
+            let last = u32::from(machine.port()) + ports;
+            ensure!(last <= u16::MAX.into(), "{machine} has no room for {ports} ports");
+        }
+        Ok(Self { machines, servers, me, providers, nodes, _claims: Vec::new() })
+    }
+
+    pub fn machines(&self) -> usize {
+        self.machines.len()
+    }
+
+    /// The lite nodes of this machine.
+    pub fn my_nodes(&self) -> Range<u32> {
+        self.nodes_of(self.me)
+    }
+
+    pub fn my_providers(&self) -> impl Iterator<Item = u32> {
+        (0..self.providers).filter(|&index| self.machine_of(Host::Provider(index)) == self.me)
+    }
+
+    pub fn has_base_chain(&self) -> bool {
+        self.me == 0
+    }
+
+    /// Where others reach a host.
+    pub fn peer_address(&self, host: Host) -> SocketAddr {
+        self.address(self.machine_of(host), self.slot(host))
+    }
+
+    /// Where the runner on the host's own machine reaches its HTTP API.
+    pub fn api_address(&self, host: Host) -> SocketAddr {
+        on_loopback(self.address(self.machine_of(host), self.slot(host) + 1))
+    }
+
+    pub fn full_node_address(&self, index: u32) -> SocketAddr {
+        self.address(0, index)
+    }
+
+    /// What to listen on to be reached at `address`. A run on one machine stays on loopback.
+    pub fn listen_address(address: SocketAddr) -> SocketAddr {
+        let ip = if address.ip().is_loopback() { LOOPBACK } else { Ipv4Addr::UNSPECIFIED.into() };
+        SocketAddr::new(ip, address.port())
+    }
+
+    /// The first machine with lite nodes, and how many have them.
+    fn node_machines(&self) -> (usize, u64) {
+        let first = if self.machines.len() == 1 { 0 } else { self.servers };
+        (first, (self.machines.len() - first) as u64)
+    }
+
+    fn nodes_of(&self, machine: usize) -> Range<u32> {
+        let (first, count) = self.node_machines();
+        let Some(rank) = machine.checked_sub(first) else { return 0..0 };
+        let edge = |rank: usize| (rank as u64 * u64::from(self.nodes)).div_ceil(count) as u32;
+        edge(rank)..edge(rank + 1)
+    }
+
+    fn machine_of(&self, host: Host) -> usize {
+        match host {
+            Host::Provider(index) => index as usize % self.servers,
+            Host::Node(index) => {
+                let (first, count) = self.node_machines();
+                first + (u64::from(index) * count / u64::from(self.nodes)) as usize
+            }
+        }
+    }
+
+    fn slot(&self, host: Host) -> u32 {
+        let rank = match host {
+            Host::Provider(index) => index,
+            Host::Node(index) => self.providers + index - self.nodes_of(self.machine_of(host)).start,
+        };
+        MAX_FULL_NODES + 2 * rank
+    }
+
+    fn address(&self, machine: usize, slot: u32) -> SocketAddr {
+        let first = self.machines[machine];
+        SocketAddr::new(first.ip(), first.port() + offset(slot) as u16)
+    }
+}
+
+pub fn on_loopback(address: SocketAddr) -> SocketAddr {
+    SocketAddr::new(LOOPBACK, address.port())
+}
+
+/// A slot's distance from the first port, stepping over the first port of each block.
+fn offset(slot: u32) -> u32 {
+    slot + slot / u32::from(BLOCK_PORTS - 1) + 1
+}
+
+fn resolve(host: &str) -> Result<SocketAddr> {
+    let found = if host.contains(':') {
+        host.to_socket_addrs()
+    } else {
+        (host, DEFAULT_FIRST_PORT).to_socket_addrs()
+    };
+    found
+        .with_context(|| format!("cannot find the host {host:?}"))?
+        .find(SocketAddr::is_ipv4)
+        .with_context(|| format!("the host {host:?} has no IPv4 address"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn addresses(layout: &Layout) -> Vec<SocketAddr> {
+        let hosts = layout.my_nodes().map(Host::Node).chain(layout.my_providers().map(Host::Provider));
+        hosts.flat_map(|host| [layout.peer_address(host), layout.api_address(host)]).collect()
+    }
+
+    #[test]
+    fn machines_share_out_every_host_once() {
+        let hosts: Vec<_> = (1..=9).map(|i| format!("127.0.0.1:{}", i * 1000)).collect();
+        for nodes in [3, 700, 1003] {
+            let mut all = Vec::new();
+            for me in 0..hosts.len() {
+                let layout = Layout::spread(&hosts, 2, me, 14, nodes).unwrap();
+                let mine = addresses(&layout);
+                assert!(mine.iter().all(|address| usize::from(address.port()) / 1000 == me + 1));
+                all.extend(mine);
+            }
+            assert_eq!(all.len() as u32, 2 * (14 + nodes));
+            assert_eq!(all.iter().collect::<BTreeSet<_>>().len(), all.len());
+        }
+    }
+
+    #[test]
+    fn two_runs_on_one_machine_share_no_port() {
+        let runs = [Layout::local(14, 200).unwrap(), Layout::local(14, 200).unwrap()];
+        let all: BTreeSet<_> = runs.iter().flat_map(addresses).collect();
+        assert_eq!(all.len(), 2 * 2 * 214);
+        assert!(all.iter().all(|address| address.port() % BLOCK_PORTS != 0));
+    }
+}
