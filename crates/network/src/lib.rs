@@ -1,1 +1,17 @@
-//! The network file: genesis, roster and release pin.
+//! The network file, the keys that it names, and the signed notices that update its roster.
+
+mod endpoint;
+mod file;
+mod key;
+mod network;
+mod roster;
+mod signed;
+
+pub use ed25519_dalek::SigningKey;
+
+pub use endpoint::{Endpoint, EndpointError, is_public};
+pub use file::{FileError, read_toml, write_whole};
+pub use key::{KeyError, PublicKey, generate_key, read_key, write_key};
+pub use network::{Network, NetworkError, Release};
+pub use roster::{Provider, Roster, RosterError, Whereabouts};
+pub use signed::{Notice, Signed};

@@ -1,0 +1,99 @@
+//! Where a provider accepts connections.
+
+use std::fmt;
+use std::net::{IpAddr, SocketAddr};
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+const MAX_HOST_BYTES: usize = 253;
+
+/// An IP address or a host name, and a port.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Endpoint {
+    Ip(SocketAddr),
+    Name(String, u16),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "{0:?} is not HOST:PORT, such as provider.example.org:7411, 203.0.113.5:7411 or [2001:db8::5]:7411"
+)]
+pub struct EndpointError(String);
+
+impl FromStr for Endpoint {
+    type Err = EndpointError;
+
+    fn from_str(text: &str) -> Result<Self, EndpointError> {
+        let text = text.trim();
+        let named = || {
+            let (host, port) = text.rsplit_once(':')?;
+            let plain =
+                host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-.".contains(&byte));
+            let has_letter = host.bytes().any(|byte| byte.is_ascii_alphabetic());
+            (plain && has_letter && host.len() <= MAX_HOST_BYTES)
+                .then_some(Self::Name(host.to_ascii_lowercase(), port.parse().ok()?))
+        };
+        let endpoint = text.parse().ok().map(Self::Ip).or_else(named);
+        endpoint
+            .filter(|endpoint| endpoint.port() != 0)
+            .ok_or_else(|| EndpointError(text.to_owned()))
+    }
+}
+
+impl Endpoint {
+    pub fn port(&self) -> u16 {
+        match self {
+            Self::Ip(address) => address.port(),
+            Self::Name(_, port) => *port,
+        }
+    }
+}
+
+impl fmt::Display for Endpoint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Ip(address) => address.fmt(f),
+            Self::Name(host, port) => write!(f, "{host}:{port}"),
+        }
+    }
+}
+
+impl From<SocketAddr> for Endpoint {
+    fn from(address: SocketAddr) -> Self {
+        Self::Ip(address)
+    }
+}
+
+impl TryFrom<String> for Endpoint {
+    type Error = EndpointError;
+
+    fn try_from(text: String) -> Result<Self, EndpointError> {
+        text.parse()
+    }
+}
+
+impl From<Endpoint> for String {
+    fn from(endpoint: Endpoint) -> Self {
+        endpoint.to_string()
+    }
+}
+
+/// Whether an address is on the open internet, and not on the dialler's own machine or network.
+pub fn is_public(ip: IpAddr) -> bool {
+    match ip.to_canonical() {
+        IpAddr::V4(ip) => {
+            let [first, second, ..] = ip.octets();
+            let carrier_nat = first == 100 && second & 0xc0 == 64;
+            !(ip.is_private()
+                || ip.is_loopback()
+                || ip.is_link_local()
+                || carrier_nat
+                || first == 0
+                || first >= 224)
+        }
+        // Global unicast is 2000::/3.
+        IpAddr::V6(ip) => ip.segments()[0] & 0xe000 == 0x2000,
+    }
+}

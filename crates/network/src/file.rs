@@ -1,0 +1,107 @@
+//! Small versioned TOML files, which people copy, edit and send to each other.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// The format of every file in this crate.
+const VERSION: u32 = 1;
+const MAX_FILE_BYTES: u64 = 4 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum FileError {
+    #[error("cannot read {}: {cause}", path.display())]
+    Read { path: PathBuf, cause: io::Error },
+    #[error("cannot write {}: {cause}", path.display())]
+    Write { path: PathBuf, cause: io::Error },
+    #[error("{} exists already, and is left as it is", path.display())]
+    Exists { path: PathBuf },
+    #[error("{} has format version {version}, which this release can't read: upgrade Kestrel", path.display())]
+    Version { path: PathBuf, version: u32 },
+    #[error("{} is not a valid {kind}: {cause}", path.display())]
+    Invalid { path: PathBuf, kind: &'static str, cause: String },
+}
+
+impl FileError {
+    pub(crate) fn invalid(path: &Path, kind: &'static str, cause: impl ToString) -> Self {
+        Self::Invalid { path: path.to_owned(), kind, cause: cause.to_string() }
+    }
+
+    pub fn is_missing(&self) -> bool {
+        matches!(self, Self::Read { cause, .. } if cause.kind() == io::ErrorKind::NotFound)
+    }
+}
+
+/// Reads a TOML file. `kind` names it in errors, which give a line's number but never quote it, as it may be secret.
+pub fn read_toml<T: DeserializeOwned>(path: &Path, kind: &'static str) -> Result<T, FileError> {
+    parse(&read_text(path, kind)?, path, kind)
+}
+
+/// Reads a file that [`versioned`] made.
+pub(crate) fn read_versioned<T: DeserializeOwned>(
+    path: &Path,
+    kind: &'static str,
+) -> Result<T, FileError> {
+    #[derive(Deserialize)]
+    struct Head {
+        version: u32,
+    }
+    let text = read_text(path, kind)?;
+    match parse::<Head>(&text, path, kind)?.version {
+        VERSION => {
+            let mut table: toml::Table = parse(&text, path, kind)?;
+            table.remove("version");
+            table.try_into().map_err(|error| {
+                FileError::invalid(path, kind, error.to_string().trim().replace('\n', " "))
+            })
+        }
+        version => Err(FileError::Version { path: path.to_owned(), version }),
+    }
+}
+
+pub(crate) fn versioned(comment: &str, value: &impl Serialize) -> String {
+    let body = toml::to_string(value)
+        .expect("these types hold only tables, arrays, text and small numbers");
+    format!("# {comment}\nversion = {VERSION}\n{body}")
+}
+
+fn read_text(path: &Path, kind: &'static str) -> Result<String, FileError> {
+    let mut bytes = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes))
+        .map_err(|cause| FileError::Read { path: path.to_owned(), cause })?;
+    if bytes.len() as u64 > MAX_FILE_BYTES {
+        return Err(FileError::invalid(path, kind, "it is far too long"));
+    }
+    String::from_utf8(bytes)
+        .map_err(|_| FileError::invalid(path, kind, "it is not UTF-8 text; save it as UTF-8"))
+}
+
+fn parse<T: DeserializeOwned>(text: &str, path: &Path, kind: &'static str) -> Result<T, FileError> {
+    toml::from_str(text).map_err(|error| {
+        let start = error.span().map_or(0, |span| span.start);
+        let line = 1 + text.bytes().take(start).filter(|&byte| byte == b'\n').count();
+        FileError::invalid(path, kind, format!("line {line}: {}", error.message()))
+    })
+}
+
+/// Writes a file that only its owner can read. Its name appears once all its bytes are on disk.
+pub fn write_whole(path: &Path, text: &str, replace: bool) -> Result<(), FileError> {
+    let folder =
+        path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let write = || {
+        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+        draft.write_all(text.as_bytes())?;
+        draft.as_file().sync_all()?;
+        if replace { draft.persist(path) } else { draft.persist_noclobber(path) }?;
+        // Windows can't open a folder, and needs no such step.
+        if cfg!(unix) { File::open(folder)?.sync_all() } else { Ok(()) }
+    };
+    write().map_err(|cause| match cause.kind() {
+        io::ErrorKind::AlreadyExists => FileError::Exists { path: path.to_owned() },
+        _ => FileError::Write { path: path.to_owned(), cause },
+    })
+}

@@ -1,0 +1,118 @@
+//! The network file: all that a node takes on trust.
+
+use std::path::Path;
+
+use kestrel_chain::{BlockId, Checkpoint, Params, ParamsError};
+use kestrel_ledger::{Genesis, GenesisError};
+use kestrel_protocol::{NetworkId, Rules};
+use serde::{Deserialize, Serialize};
+
+use crate::file::{FileError, read_versioned, versioned, write_whole};
+use crate::{Notice, PublicKey, Roster, RosterError};
+
+/// The fields are written in this order, so a file that is cut short lacks its checkpoint and is refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Network {
+    /// For people.
+    pub name: String,
+    /// The first byte, in hash order, of every token transaction's id.
+    #[serde(with = "hex_byte")]
+    pub mark: u8,
+    /// What base-coin addresses start with, such as `bc` or `rltc`.
+    pub coin_prefix: String,
+    /// Whether nodes may dial loopback and private addresses that they hear of. For test networks.
+    #[serde(default)]
+    pub private_addresses: bool,
+    /// Signs later rosters. Without one, the roster changes only with this file.
+    pub maintainer: Option<PublicKey>,
+    pub release: Option<Release>,
+    pub roster: Roster,
+    pub chain: Params,
+    pub genesis: Genesis,
+    /// The base block that holds the genesis transaction.
+    pub checkpoint: Checkpoint,
+}
+
+/// The pin of the snapshot that ships with a release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Release {
+    #[serde(with = "hex")]
+    pub hash: [u8; 32],
+    pub bytes: u64,
+    pub block: BlockId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NetworkError {
+    #[error("{0}")]
+    Params(#[from] ParamsError),
+    #[error("{0}")]
+    Genesis(#[from] GenesisError),
+    #[error("{0}")]
+    Roster(#[from] RosterError),
+    #[error("the checkpoint is not the block of the genesis")]
+    Checkpoint,
+    #[error("the release snapshot is older than the genesis")]
+    Release,
+}
+
+impl Network {
+    /// Covers what decides a balance. The roster and the release are left out, because they change.
+    pub fn id(&self) -> NetworkId {
+        let identity = postcard::to_stdvec(&(&self.chain, self.mark, &self.genesis))
+            .expect("a vector takes any network");
+        blake3::derive_key("kestrel network id 1", &identity)
+    }
+
+    /// The protocol's view of this network, under its own roster or a later one.
+    pub fn rules(&self, roster: &Roster) -> Rules {
+        Rules {
+            network: self.id(),
+            params: self.chain.clone(),
+            roster: roster.providers.iter().map(|provider| provider.key.0).collect(),
+            private_addresses: self.private_addresses,
+        }
+    }
+
+    pub fn validate(&self) -> Result<(), NetworkError> {
+        self.chain.validate()?;
+        self.genesis.validate()?;
+        self.roster.validate()?;
+        let Checkpoint { id, header, times, .. } = self.checkpoint;
+        if id != self.genesis.block || header.block_hash() != id.hash || times[0] != header.time {
+            return Err(NetworkError::Checkpoint);
+        }
+        if self.release.is_some_and(|release| release.block.height < id.height) {
+            return Err(NetworkError::Release);
+        }
+        Ok(())
+    }
+
+    pub fn read(path: &Path) -> Result<Self, FileError> {
+        const KIND: &str = "network file";
+        let network: Self = read_versioned(path, KIND)?;
+        network.validate().map_err(|cause| FileError::invalid(path, KIND, cause))?;
+        Ok(network)
+    }
+
+    pub fn to_toml(&self) -> String {
+        versioned("A Kestrel network. Take this file only from someone you trust.", self)
+    }
+
+    /// Replaces any file at `path` in one step.
+    pub fn write(&self, path: &Path) -> Result<(), FileError> {
+        write_whole(path, &self.to_toml(), true)
+    }
+}
+
+mod hex_byte {
+    pub fn serialize<S: serde::Serializer>(byte: &u8, to: S) -> Result<S::Ok, S::Error> {
+        hex::serialize([*byte], to)
+    }
+
+    pub fn deserialize<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u8, D::Error> {
+        hex::deserialize(from).map(|[byte]: [u8; 1]| byte)
+    }
+}

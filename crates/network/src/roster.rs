@@ -1,0 +1,110 @@
+//! Who the providers are, and where.
+
+use kestrel_protocol::ProviderId;
+use kestrel_protocol::limits::MAX_PROVIDERS;
+use serde::{Deserialize, Serialize};
+
+use crate::{Endpoint, Notice, PublicKey};
+
+const MAX_ADDRESSES: usize = 4;
+const MAX_NAME_CHARS: usize = 40;
+
+/// The maintainer's list of providers. It says whose statements count, and has no say in any balance.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Roster {
+    /// A node only ever moves to a roster with a higher number.
+    pub number: u32,
+    pub providers: Vec<Provider>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Provider {
+    pub name: String,
+    pub key: PublicKey,
+    pub addresses: Vec<Endpoint>,
+}
+
+/// A provider's own word on where it is now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Whereabouts {
+    pub key: PublicKey,
+    /// A higher number replaces a lower. Providers use the time, so that it survives the loss of their disk.
+    pub number: u64,
+    pub addresses: Vec<Endpoint>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RosterError {
+    #[error("a roster has 1 to {MAX_PROVIDERS} providers, not {0}")]
+    Size(usize),
+    #[error(
+        "the name {0:?} is not 1 to {MAX_NAME_CHARS} letters, digits, spaces, dots, hyphens or underscores"
+    )]
+    Name(String),
+    #[error("provider {0:?} has the name or the key of an earlier one")]
+    Repeated(String),
+    #[error("a provider has 1 to {MAX_ADDRESSES} addresses, not {0}")]
+    Addresses(usize),
+}
+
+fn check_addresses(addresses: &[Endpoint]) -> Result<(), RosterError> {
+    match addresses.len() {
+        1..=MAX_ADDRESSES => Ok(()),
+        count => Err(RosterError::Addresses(count)),
+    }
+}
+
+impl Provider {
+    pub fn validate(&self) -> Result<(), RosterError> {
+        let plain = self.name.chars().all(|c| c.is_alphanumeric() || " .-_".contains(c));
+        if !plain || !(1..=MAX_NAME_CHARS).contains(&self.name.chars().count()) {
+            return Err(RosterError::Name(self.name.clone()));
+        }
+        check_addresses(&self.addresses)
+    }
+}
+
+impl Roster {
+    /// The place of the provider with this key.
+    pub fn id_of(&self, key: &PublicKey) -> Option<ProviderId> {
+        self.providers.iter().position(|provider| provider.key == *key)?.try_into().ok()
+    }
+
+    pub fn get(&self, id: ProviderId) -> Option<&Provider> {
+        self.providers.get(usize::from(id))
+    }
+}
+
+impl Notice for Roster {
+    const DOMAIN: &[u8] = b"kestrel roster 1\0";
+    const KIND: &str = "signed roster";
+
+    fn validate(&self) -> Result<(), RosterError> {
+        if !(1..=MAX_PROVIDERS).contains(&self.providers.len()) {
+            return Err(RosterError::Size(self.providers.len()));
+        }
+        for (place, provider) in self.providers.iter().enumerate() {
+            provider.validate()?;
+            // One key in two places would get two votes.
+            if self.providers[..place]
+                .iter()
+                .any(|other| other.key == provider.key || other.name == provider.name)
+            {
+                return Err(RosterError::Repeated(provider.name.clone()));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Notice for Whereabouts {
+    const DOMAIN: &[u8] = b"kestrel whereabouts 1\0";
+    const KIND: &str = "signed address";
+
+    fn validate(&self) -> Result<(), RosterError> {
+        check_addresses(&self.addresses)
+    }
+}

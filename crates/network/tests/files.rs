@@ -1,0 +1,131 @@
+use std::fs;
+
+use bitcoin::hashes::Hash;
+use kestrel_chain::{Checkpoint, Params, Txid};
+use kestrel_ledger::{Allocation, Genesis, Owner, Tokens};
+use kestrel_network::*;
+
+fn key(seed: u8) -> SigningKey {
+    SigningKey::from_bytes(&[seed; 32])
+}
+
+fn provider(seed: u8) -> Provider {
+    let addresses = vec![format!("p{seed}.example.org:7411").parse().unwrap()];
+    Provider { name: format!("provider {seed}"), key: (&key(seed)).into(), addresses }
+}
+
+fn network() -> Network {
+    let checkpoint =
+        Checkpoint::genesis(bitcoin::constants::genesis_block(bitcoin::Network::Regtest).header);
+    let owner = Owner::from_script(&[&[0x51, 32][..], &[9; 32]].concat()).unwrap();
+    Network {
+        name: "test".into(),
+        mark: 0x4b,
+        coin_prefix: "bcrt".into(),
+        private_addresses: false,
+        maintainer: Some((&key(0)).into()),
+        release: Some(Release { hash: [3; 32], bytes: 1_000, block: checkpoint.id }),
+        roster: Roster { number: 1, providers: vec![provider(1), provider(2)] },
+        chain: Params::bitcoin_regtest(),
+        genesis: Genesis {
+            block: checkpoint.id,
+            txid: Txid::from_byte_array([0x4b; 32]),
+            allocations: vec![Allocation { vout: 1, amount: Tokens(21_000_000), owner }],
+        },
+        checkpoint,
+    }
+}
+
+fn read(bytes: impl AsRef<[u8]>) -> Result<Network, String> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, bytes).unwrap();
+    Network::read(file.path()).map_err(|error| error.to_string())
+}
+
+#[test]
+fn a_network_file_survives_editors() {
+    let text = network().to_toml();
+    for saved in [
+        text.clone(),
+        format!("\u{feff}{text}"),
+        text.replace('\n', "\r\n"),
+        text.trim_end().to_owned(),
+    ] {
+        assert_eq!(read(saved), Ok(network()));
+    }
+    let utf16: Vec<u8> =
+        format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    assert!(read(utf16).unwrap_err().contains("save it as UTF-8"));
+}
+
+#[test]
+fn a_network_file_that_is_cut_short_or_wrong_is_refused() {
+    let text = network().to_toml();
+    for (end, _) in text.trim_end().match_indices('\n') {
+        assert!(read(&text[..end]).is_err(), "cut at byte {end}");
+    }
+    for (from, to, complaint) in [
+        ("version = 1\nname", "version = 2\nname", "upgrade Kestrel"),
+        ("private_addresses", "private_adresses", "private_adresses"),
+        ("provider 2", "provider 1", "of an earlier one"),
+        ("provider 2", "<b>", "letters, digits"),
+        ("p1.example.org:7411", "p1.example.org", "HOST:PORT"),
+        ("nonce = 2", "nonce = 3", "checkpoint"),
+    ] {
+        let error = read(text.replace(from, to)).unwrap_err();
+        assert!(error.contains(complaint), "{error}");
+    }
+}
+
+#[test]
+fn the_id_follows_the_rules_but_not_the_roster_or_the_release() {
+    let id = network().id();
+    let roster = Roster { number: 9, providers: vec![provider(3)] };
+    assert_eq!(Network { roster, release: None, maintainer: None, ..network() }.id(), id);
+    assert_ne!(Network { mark: 0, ..network() }.id(), id);
+    assert_ne!(Network { chain: Params::bitcoin(), ..network() }.id(), id);
+}
+
+#[test]
+fn a_key_file_is_never_replaced_and_damage_is_noticed() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("provider.key");
+    write_key(&path, &key(1)).unwrap();
+    assert!(matches!(write_key(&path, &key(2)), Err(FileError::Exists { .. })));
+    assert_eq!(read_key(&path).unwrap(), key(1));
+
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("\"0101", "\"0102")).unwrap();
+    assert!(read_key(&path).unwrap_err().to_string().contains("halves"));
+}
+
+#[test]
+fn a_signed_roster_holds_for_one_signer_one_network_and_its_own_contents() {
+    let (id, maintainer) = (network().id(), PublicKey::from(&key(0)));
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("roster.toml");
+    Signed::new(network().roster, &id, &key(0)).unwrap().write(&path).unwrap();
+
+    let mut signed = Signed::<Roster>::read(&path).unwrap();
+    assert!(signed.is_by(&maintainer, &id));
+    assert!(!signed.is_by(&(&key(1)).into(), &id));
+    assert!(!signed.is_by(&maintainer, &[0; 32]));
+    signed.notice.number += 1;
+    assert!(!signed.is_by(&maintainer, &id));
+}
+
+#[test]
+fn only_internet_addresses_are_public() {
+    for (ip, public) in [
+        ("203.0.113.5", true),
+        ("2001:db8::5", true),
+        ("127.0.0.1", false),
+        ("10.1.2.3", false),
+        ("169.254.0.9", false),
+        ("100.64.0.1", false),
+        ("0.0.0.0", false),
+        ("::ffff:192.168.0.1", false),
+        ("fd00::1", false),
+    ] {
+        assert_eq!(is_public(ip.parse().unwrap()), public, "{ip}");
+    }
+}
