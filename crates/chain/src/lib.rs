@@ -1,18 +1,37 @@
 //! The base chain as a lite node sees it: checked headers, and bundles that prove a block's token
 //! data complete against its header. No I/O, clock or randomness. `docs/protocol.md` has the rules.
 
+mod block;
 mod bundle;
 mod chain;
 mod checkpoint;
+mod error;
+mod hash;
+mod limits;
+mod list;
+mod merkle;
+mod outline;
 mod params;
+mod pool;
 mod pow;
+mod reader;
+mod run;
+mod slice;
 mod tx;
 
 pub use bitcoin::block::Header;
 pub use bitcoin::{BlockHash, CompactTarget, OutPoint, TxMerkleNode, Txid, Work};
 
-pub use bundle::*;
+pub use bundle::{Bundle, encode_leaves};
 pub use chain::Chain;
 pub use checkpoint::{BlockId, Checkpoint, HeaderError, MAX_FUTURE_S, MEDIAN_SPAN};
+pub use error::BundleError;
+pub use limits::*;
+pub use list::{Leaf, is_marked};
+pub use merkle::{is_included, merkle_root};
+pub use outline::Outline;
 pub use params::{Params, ParamsError, Pow, Retarget, VersionFloor};
+pub use pool::Pool;
+pub use reader::{Reader, write_varint};
+pub use slice::Slice;
 pub use tx::{Input, Tx};

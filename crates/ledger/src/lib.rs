@@ -2,11 +2,24 @@
 //! randomness. `docs/protocol.md` has the rules.
 
 mod address;
-mod api;
+mod delta;
 mod entry;
+mod genesis;
+mod moves;
+mod payload;
+mod proof;
+mod rules;
 mod text;
+mod view;
+
+pub use kestrel_chain::OutPoint;
 
 pub use address::{Address, AddressError};
-pub use api::*;
+pub use delta::{Delta, LedgerHash};
 pub use entry::{Entry, Owner, Tokens};
-pub use kestrel_chain::OutPoint;
+pub use genesis::{Allocation, Genesis, GenesisError};
+pub use moves::Moves;
+pub use payload::{Payload, find_nonce};
+pub use proof::SpendProof;
+pub use rules::{LedgerError, RECOVERY_BLOCKS, Void, apply, preview};
+pub use view::{MemoryLedger, View};

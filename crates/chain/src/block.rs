@@ -1,0 +1,66 @@
+//! Raw blocks, as a full node gives them.
+
+use bitcoin::Txid;
+use bitcoin::block::Header;
+use bitcoin::consensus::deserialize;
+use bitcoin::hashes::Hash;
+
+use crate::list::List;
+use crate::{BundleError, Leaf, MAX_LEAVES, Reader, is_marked, tx};
+
+const WITNESS_FLAG: u8 = 1;
+/// Litecoin sets this on a block's last transaction when an MWEB extension block follows it. The
+/// header's Merkle root covers nothing in the extension.
+const MWEB_FLAG: u8 = 8;
+
+/// A block's header, and the leaves of its bundle.
+pub(crate) fn read(raw: &[u8], mark: u8) -> Result<(Header, List), BundleError> {
+    use BundleError::{Malformed, TooLarge};
+    let mut reader = Reader::new(raw);
+    let header = reader.take(Header::SIZE).and_then(|bytes| deserialize(bytes).ok()).ok_or(Malformed)?;
+    let count = reader.compact_size().ok_or(Malformed)?;
+    if count > MAX_LEAVES {
+        return Err(TooLarge);
+    }
+    let mut all = List::with_capacity(count, 0);
+    let mut flags = 0;
+    for _ in 0..count {
+        flags = strip(&mut reader, &mut all).ok_or(Malformed)?;
+        all.check_size()?;
+    }
+    if !reader.is_empty() && flags & MWEB_FLAG == 0 {
+        return Err(Malformed);
+    }
+    all.hash();
+    let mut list = List::with_capacity(count, 0);
+    for (position, tx) in all.full().enumerate() {
+        let txid = Txid::from_byte_array(tx.id);
+        list.push(if position == 0 || is_marked(txid, mark) { Leaf::Full(tx) } else { Leaf::Bare(txid) });
+    }
+    Ok((header, list))
+}
+
+/// Appends one transaction to `list` without its witnesses, and returns its flags.
+fn strip(reader: &mut Reader<'_>, list: &mut List) -> Option<u8> {
+    let version = reader.array::<4>()?;
+    let flags = if reader.rest().first() == Some(&0) { reader.array::<2>()?[1] } else { 0 };
+    let from = reader.rest();
+    let inputs = tx::skip_inputs(reader)?;
+    let outputs_at = u32::try_from(version.len() + from.len() - reader.rest().len()).ok()?;
+    tx::skip_outputs(reader)?;
+    let body = &from[..from.len() - reader.rest().len()];
+    if flags & WITNESS_FLAG != 0 {
+        for _ in 0..inputs {
+            (0..reader.compact_size()?).try_for_each(|_| reader.script().map(drop))?;
+        }
+    }
+    // In a block, MWEB's own transaction data is always absent, which one zero byte says.
+    if flags & !(WITNESS_FLAG | MWEB_FLAG) != 0 || (flags & MWEB_FLAG != 0 && reader.byte()? != 0) {
+        return None;
+    }
+    for part in [version, body, reader.take(4)?] {
+        list.bytes.extend_from_slice(part);
+    }
+    list.push_appended(outputs_at);
+    Some(flags)
+}
