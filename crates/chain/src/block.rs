@@ -17,7 +17,8 @@ const MWEB_FLAG: u8 = 8;
 pub(crate) fn read(raw: &[u8], mark: u8) -> Result<(Header, List), BundleError> {
     use BundleError::{Malformed, TooLarge};
     let mut reader = Reader::new(raw);
-    let header = reader.take(Header::SIZE).and_then(|bytes| deserialize(bytes).ok()).ok_or(Malformed)?;
+    let header =
+        reader.take(Header::SIZE).and_then(|bytes| deserialize(bytes).ok()).ok_or(Malformed)?;
     let count = reader.compact_size().ok_or(Malformed)?;
     if count > MAX_LEAVES {
         return Err(TooLarge);
@@ -35,7 +36,11 @@ pub(crate) fn read(raw: &[u8], mark: u8) -> Result<(Header, List), BundleError> 
     let mut list = List::with_capacity(count, 0);
     for (position, tx) in all.full().enumerate() {
         let txid = Txid::from_byte_array(tx.id);
-        list.push(if position == 0 || is_marked(txid, mark) { Leaf::Full(tx) } else { Leaf::Bare(txid) });
+        list.push(if position == 0 || is_marked(txid, mark) {
+            Leaf::Full(tx)
+        } else {
+            Leaf::Bare(txid)
+        });
     }
     Ok((header, list))
 }

@@ -53,7 +53,10 @@ impl Wire {
 /// The wire form of any list of leaves, true or not.
 pub fn encode_leaves(leaves: &[Leaf<'_>]) -> Bytes {
     let count = leaves.len();
-    Wire::build(count, |out, index| run::write(out, leaves[slice::range(index, count)].iter().copied(), None)).bytes
+    Wire::build(count, |out, index| {
+        run::write(out, leaves[slice::range(index, count)].iter().copied(), None)
+    })
+    .bytes
 }
 
 /// Reads the count of leaves that starts a bundle or an outline.
@@ -73,7 +76,11 @@ impl Bundle {
     }
 
     /// Checks a list of leaves against a header.
-    pub fn from_leaves(header: &Header, mark: u8, leaves: &[Leaf<'_>]) -> Result<Self, BundleError> {
+    pub fn from_leaves(
+        header: &Header,
+        mark: u8,
+        leaves: &[Leaf<'_>],
+    ) -> Result<Self, BundleError> {
         let mut list = List::with_capacity(leaves.len(), 0);
         leaves.iter().for_each(|&leaf| list.push(leaf));
         Self::check(header, mark, list, None)
@@ -96,7 +103,12 @@ impl Bundle {
         Self::check(header, mark, list, Some(Wire { bytes: wire, bounds }))
     }
 
-    fn check(header: &Header, mark: u8, list: List, wire: Option<Wire>) -> Result<Self, BundleError> {
+    fn check(
+        header: &Header,
+        mark: u8,
+        list: List,
+        wire: Option<Wire>,
+    ) -> Result<Self, BundleError> {
         list.check_size()?;
         list.check_marks(0, mark)?;
         let slice_roots = merkle::climb(list.ids(), merkle::depth(list.len()).min(SLICE_DEPTH))?;
@@ -115,12 +127,14 @@ impl Bundle {
 
     /// Joins all of a block's slices, in order, without hashing them again.
     pub fn from_slices(outline: &Outline, slices: Vec<Slice>) -> Result<Self, BundleError> {
-        let fits = |(index, slice): (usize, &Slice)| slice.index() == index && slice.belongs_to(outline);
+        let fits =
+            |(index, slice): (usize, &Slice)| slice.index() == index && slice.belongs_to(outline);
         if slices.len() != outline.slices() || !slices.iter().enumerate().all(fits) {
             return Err(BundleError::WrongSlices);
         }
         let bytes = slices.iter().map(|slice| slice.list().bytes.len()).sum::<usize>();
-        let mut list = List::with_capacity(outline.transactions(), bytes.min(crate::MAX_BLOCK_BYTES));
+        let mut list =
+            List::with_capacity(outline.transactions(), bytes.min(crate::MAX_BLOCK_BYTES));
         for slice in &slices {
             slice.leaves().for_each(|leaf| list.push(leaf));
             list.check_size()?;
@@ -144,7 +158,9 @@ impl Bundle {
     }
 
     fn encoded(&self) -> &Wire {
-        self.0.wire.get_or_init(|| Wire::build(self.transactions(), |out, index| self.write_run(out, index, None)))
+        self.0.wire.get_or_init(|| {
+            Wire::build(self.transactions(), |out, index| self.write_run(out, index, None))
+        })
     }
 
     fn write_run(&self, out: &mut Vec<u8>, index: usize, pool: Option<&Pool>) {
@@ -180,7 +196,8 @@ impl Bundle {
         (position < count).then(|| {
             let index = position / SLICE_LEAVES;
             let ids = &self.0.list.ids()[slice::range(index, count)];
-            let lower = merkle::branch(ids, position % SLICE_LEAVES, merkle::depth(count).min(SLICE_DEPTH));
+            let lower =
+                merkle::branch(ids, position % SLICE_LEAVES, merkle::depth(count).min(SLICE_DEPTH));
             [&lower, self.slice_branch(index)].concat()
         })
     }
@@ -224,6 +241,12 @@ impl Bundle {
 
 impl fmt::Debug for Bundle {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Bundle({}, {} of {} marked)", self.block_hash(), self.marked().len(), self.transactions())
+        write!(
+            f,
+            "Bundle({}, {} of {} marked)",
+            self.block_hash(),
+            self.marked().len(),
+            self.transactions()
+        )
     }
 }

@@ -93,7 +93,8 @@ impl List {
     /// Finds the txids of the leaves that [`Self::push_appended`] made. The calls below need them.
     pub(crate) fn hash(&mut self) {
         let due = self.full.iter().filter(|full| !full.hashed);
-        let messages = due.map(|full| (full.index as usize, &self.bytes[full.start as usize..full.end as usize]));
+        let messages = due
+            .map(|full| (full.index as usize, &self.bytes[full.start as usize..full.end as usize]));
         hash::many(messages, |index, id| self.ids[index] = id);
         self.full.iter_mut().for_each(|full| full.hashed = true);
     }
@@ -113,7 +114,10 @@ impl List {
         self.full.iter().map(|full| self.tx(full))
     }
 
-    pub(crate) fn leaves(&self, range: Range<usize>) -> impl ExactSizeIterator<Item = Leaf<'_>> + Clone {
+    pub(crate) fn leaves(
+        &self,
+        range: Range<usize>,
+    ) -> impl ExactSizeIterator<Item = Leaf<'_>> + Clone {
         let skipped = self.full.partition_point(|full| (full.index as usize) < range.start);
         let mut full = self.full[skipped..].iter().peekable();
         range.map(move |index| match full.next_if(|full| full.index as usize == index) {
@@ -129,8 +133,12 @@ impl List {
             match (position, leaf) {
                 (0, Leaf::Full(tx)) if tx.is_coinbase() => {}
                 (0, _) => return Err(BundleError::NoCoinbase),
-                (_, Leaf::Bare(txid)) if is_marked(txid, mark) => return Err(BundleError::Hidden { position }),
-                (_, Leaf::Full(tx)) if !is_marked(tx.txid(), mark) => return Err(BundleError::Unmarked { position }),
+                (_, Leaf::Bare(txid)) if is_marked(txid, mark) => {
+                    return Err(BundleError::Hidden { position });
+                }
+                (_, Leaf::Full(tx)) if !is_marked(tx.txid(), mark) => {
+                    return Err(BundleError::Unmarked { position });
+                }
                 _ => {}
             }
         }

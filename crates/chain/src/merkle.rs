@@ -25,10 +25,11 @@ fn parents(nodes: &[Hash]) -> Vec<Hash> {
 
 /// The nodes `levels` above `nodes`.
 pub(crate) fn climb(nodes: &[Hash], levels: usize) -> Result<Vec<Hash>, BundleError> {
-    let checked = |nodes: &[Hash]| match nodes.as_chunks().0.iter().any(|[left, right]| left == right) {
-        true => Err(BundleError::EqualSiblings),
-        false => Ok(parents(nodes)),
-    };
+    let checked =
+        |nodes: &[Hash]| match nodes.as_chunks().0.iter().any(|[left, right]| left == right) {
+            true => Err(BundleError::EqualSiblings),
+            false => Ok(parents(nodes)),
+        };
     match levels {
         0 => Ok(nodes.to_vec()),
         _ => (1..levels).try_fold(checked(nodes)?, |nodes, _| checked(&nodes)),
@@ -58,7 +59,8 @@ pub(crate) fn all_branches(nodes: &[Hash]) -> Vec<Vec<Hash>> {
 
 /// The index of a node's ancestor at each level below the root, and whether it has a real sibling.
 fn path(index: usize, width: usize) -> impl Iterator<Item = (usize, bool)> {
-    (0..depth(width)).map(move |level| (index >> level, (index >> level) ^ 1 <= (width - 1) >> level))
+    (0..depth(width))
+        .map(move |level| (index >> level, (index >> level) ^ 1 <= (width - 1) >> level))
 }
 
 /// Appends the real siblings in the `branch` of node `index` among `width`.
@@ -75,7 +77,11 @@ pub(crate) struct WireBranch<'a> {
 }
 
 impl<'a> WireBranch<'a> {
-    pub(crate) fn read(reader: &mut Reader<'a>, index: usize, width: usize) -> Result<Self, BundleError> {
+    pub(crate) fn read(
+        reader: &mut Reader<'a>,
+        index: usize,
+        width: usize,
+    ) -> Result<Self, BundleError> {
         let real = path(index, width).filter(|&(_, real)| real).count();
         let siblings = reader.take(32 * real).ok_or(BundleError::Malformed)?.as_chunks().0;
         Ok(Self { siblings, index, width })
@@ -121,7 +127,8 @@ pub fn is_included(
 ) -> bool {
     let reaches_root = |leaf: Hash, position: usize, branch: &[Hash]| {
         let levels = branch.iter().enumerate();
-        levels.fold(leaf, |node, (level, &sibling)| join(node, sibling, position >> level)) == root.to_byte_array()
+        levels.fold(leaf, |node, (level, &sibling)| join(node, sibling, position >> level))
+            == root.to_byte_array()
     };
     branch.len() <= MAX_DEPTH
         && branch.len() == coinbase_branch.len()

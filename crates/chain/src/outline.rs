@@ -24,7 +24,12 @@ pub(crate) fn encode(bundle: &Bundle) -> Bytes {
     write_varint(&mut out, count as u64);
     for (position, leaf) in [(0, bundle.coinbase().bytes()), (count - 1, last.as_byte_array())] {
         out.extend_from_slice(leaf);
-        merkle::write_branch(&mut out, &bundle.branch(position).expect("in range"), position, count);
+        merkle::write_branch(
+            &mut out,
+            &bundle.branch(position).expect("in range"),
+            position,
+            count,
+        );
     }
     out.into()
 }
@@ -34,7 +39,8 @@ impl Outline {
     pub fn verify(header: &Header, wire: &[u8]) -> Result<Self, BundleError> {
         let mut reader = Reader::new(wire);
         let count = read_count(&mut reader)?;
-        let coinbase = Tx::read(&mut reader).filter(Tx::is_coinbase).ok_or(BundleError::NoCoinbase)?;
+        let coinbase =
+            Tx::read(&mut reader).filter(Tx::is_coinbase).ok_or(BundleError::NoCoinbase)?;
         if coinbase.bytes().len() > MAX_BLOCK_BYTES {
             return Err(BundleError::TooLarge);
         }

@@ -30,7 +30,8 @@ pub(crate) fn write<'a>(
     pool: Option<&Pool>,
 ) {
     let count = leaves.len();
-    let short: Vec<_> = leaves.clone().map(|leaf| pool.and_then(|pool| pool.short_id(leaf))).collect();
+    let short: Vec<_> =
+        leaves.clone().map(|leaf| pool.and_then(|pool| pool.short_id(leaf))).collect();
     if pool.is_some() {
         write_bits(out, short.iter().map(Option::is_some), count);
     }

@@ -34,7 +34,13 @@ struct Inner {
 
 impl Slice {
     /// Checks a peer's bytes against a header and its outline.
-    pub fn verify(header: &Header, outline: &Outline, mark: u8, index: usize, wire: Bytes) -> Result<Self, BundleError> {
+    pub fn verify(
+        header: &Header,
+        outline: &Outline,
+        mark: u8,
+        index: usize,
+        wire: Bytes,
+    ) -> Result<Self, BundleError> {
         Self::check(header, outline, mark, index, wire, None).map(|inner| Self(Arc::new(inner)))
     }
 
@@ -49,10 +55,12 @@ impl Slice {
     ) -> Result<Self, BundleError> {
         // A short id may name another transaction here than at an honest sender, and then any check
         // of the contents can fail. A liar gains nothing: the full slice convicts it.
-        let mut inner = Self::check(header, outline, mark, index, wire, Some(pool)).map_err(|error| match error {
-            BundleError::Malformed | BundleError::WrongSlices => error,
-            _ => BundleError::Miss,
-        })?;
+        let mut inner = Self::check(header, outline, mark, index, wire, Some(pool)).map_err(
+            |error| match error {
+                BundleError::Malformed | BundleError::WrongSlices => error,
+                _ => BundleError::Miss,
+            },
+        )?;
         inner.wire = inner.encode(None);
         Ok(Self(Arc::new(inner)))
     }
@@ -80,7 +88,8 @@ impl Slice {
         }
         list.hash();
         list.check_marks(positions.start, mark)?;
-        let root = merkle::climb(list.ids(), merkle::depth(outline.transactions()).min(SLICE_DEPTH))?[0];
+        let root =
+            merkle::climb(list.ids(), merkle::depth(outline.transactions()).min(SLICE_DEPTH))?[0];
         branch.check(root, block_root)?;
         Ok(Inner { block_root, index, root, list, wire, run_at })
     }

@@ -107,14 +107,16 @@ impl<'a> Tx<'a> {
     #[inline]
     pub fn inputs(&self) -> impl ExactSizeIterator<Item = Input<'a>> + Clone + use<'a> {
         let mut reader = Reader::new(&self.bytes[4..]);
-        (0..reader.compact_size().expect(CHECKED)).map(move |_| read_input(&mut reader).expect(CHECKED))
+        (0..reader.compact_size().expect(CHECKED))
+            .map(move |_| read_input(&mut reader).expect(CHECKED))
     }
 
     /// Each output's value and script.
     #[inline]
     pub fn outputs(&self) -> impl ExactSizeIterator<Item = (u64, &'a [u8])> + Clone + use<'a> {
         let mut reader = Reader::new(&self.bytes[self.outputs_at as usize..]);
-        (0..reader.compact_size().expect(CHECKED)).map(move |_| read_output(&mut reader).expect(CHECKED))
+        (0..reader.compact_size().expect(CHECKED))
+            .map(move |_| read_output(&mut reader).expect(CHECKED))
     }
 
     /// One input, with the null outpoint.

@@ -24,7 +24,9 @@ pub struct Delta {
 impl Delta {
     /// Whether it adds as many tokens as it removes.
     pub fn keeps_supply(&self) -> bool {
-        let total = |rows: &[(OutPoint, Entry)]| rows.iter().map(|row| u128::from(row.1.amount.0)).sum::<u128>();
+        let total = |rows: &[(OutPoint, Entry)]| {
+            rows.iter().map(|row| u128::from(row.1.amount.0)).sum::<u128>()
+        };
         total(&self.spent) == total(&self.created)
     }
 }

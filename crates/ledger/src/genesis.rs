@@ -37,7 +37,10 @@ pub enum GenesisError {
 
 impl Genesis {
     /// Reads the allocations from a transaction with a [`Payload::Issue`], mined in `block`.
-    pub fn from_transaction(block: BlockId, transaction: &Transaction) -> Result<Self, GenesisError> {
+    pub fn from_transaction(
+        block: BlockId,
+        transaction: &Transaction,
+    ) -> Result<Self, GenesisError> {
         let Ok(Payload::Issue { amounts }) = Payload::from_transaction(transaction) else {
             return Err(GenesisError::NotAnIssue);
         };
@@ -64,7 +67,9 @@ impl Genesis {
     }
 
     pub fn entries(&self) -> impl Iterator<Item = (OutPoint, Entry)> + '_ {
-        self.allocations.iter().map(|a| (OutPoint::new(self.txid, a.vout), Entry::new(a.amount, a.owner)))
+        self.allocations
+            .iter()
+            .map(|a| (OutPoint::new(self.txid, a.vout), Entry::new(a.amount, a.owner)))
     }
 
     /// The tokens that exist, now and ever. Exact for a genesis that passes [`Genesis::validate`].
@@ -74,6 +79,7 @@ impl Genesis {
 
     /// The ledger hash at the genesis block.
     pub fn ledger_hash(&self) -> LedgerHash {
-        LedgerHash::default().next(self.block, &Delta { created: self.entries().collect(), ..Delta::default() })
+        LedgerHash::default()
+            .next(self.block, &Delta { created: self.entries().collect(), ..Delta::default() })
     }
 }

@@ -38,8 +38,16 @@ pub(crate) struct Target {
 #[derive(Clone, Debug)]
 pub(crate) enum Move {
     /// `needed` is the sum of the amounts.
-    Transfer { sources: Range<u32>, targets: Range<u32>, needed: Tokens },
-    Recovery { from: u32, target: u32, proof: Box<SpendProof> },
+    Transfer {
+        sources: Range<u32>,
+        targets: Range<u32>,
+        needed: Tokens,
+    },
+    Recovery {
+        from: u32,
+        target: u32,
+        proof: Box<SpendProof>,
+    },
 }
 
 /// A bundle's transfers and recoveries, read without the ledger: the half of [`apply`](crate::apply)
@@ -91,13 +99,20 @@ impl<'a> Builder<'a> {
             moves: Vec::with_capacity(transactions),
         };
         let slots = HashTable::with_capacity(moves.outpoints.capacity());
-        Self { moves, slots, hasher: FixedState::with_seed(seed), scripts: Vec::new(), amounts: Vec::new() }
+        Self {
+            moves,
+            slots,
+            hasher: FixedState::with_seed(seed),
+            scripts: Vec::new(),
+            amounts: Vec::new(),
+        }
     }
 
     #[inline]
     fn slot(&mut self, outpoint: OutPoint) -> u32 {
         let Self { moves: Moves { outpoints, .. }, slots, hasher, .. } = self;
-        let hash = |outpoint: &OutPoint| hasher.hash_one((outpoint.txid.as_byte_array(), outpoint.vout));
+        let hash =
+            |outpoint: &OutPoint| hasher.hash_one((outpoint.txid.as_byte_array(), outpoint.vout));
         let entry = slots.entry(
             hash(&outpoint),
             |&slot| outpoints[slot as usize] == outpoint,
@@ -120,7 +135,8 @@ impl<'a> Builder<'a> {
             Head::Issue => return Err(Void::Issue),
             Head::Transfer { remainder } => self.transfer(tx, remainder)?,
             Head::Recovery { vout, input, proof } => {
-                let spent = Tx::parse(&proof.spender).and_then(|spender| spender.inputs().nth(input as usize));
+                let spent = Tx::parse(&proof.spender)
+                    .and_then(|spender| spender.inputs().nth(input as usize));
                 let from = self.slot(spent.ok_or(Void::BadProof)?.outpoint);
                 Move::Recovery { from, target: self.target(tx, vout, None)?, proof }
             }
@@ -142,7 +158,8 @@ impl<'a> Builder<'a> {
                 self.target(tx, vout, Some(amount))?;
             }
         }
-        let needed = Tokens::checked_sum(self.amounts.iter().map(|&(_, amount)| amount)).ok_or(Void::NotCovered)?;
+        let needed = Tokens::checked_sum(self.amounts.iter().map(|&(_, amount)| amount))
+            .ok_or(Void::NotCovered)?;
         let first_source = self.moves.sources.len() as u32;
         for input in tx.inputs() {
             let locked = tx.version() >= 2
@@ -152,7 +169,11 @@ impl<'a> Builder<'a> {
             self.moves.sources.push(Source { slot, locked });
         }
         let sources = first_source..self.moves.sources.len() as u32;
-        Ok(Move::Transfer { sources, targets: first_target..self.moves.targets.len() as u32, needed })
+        Ok(Move::Transfer {
+            sources,
+            targets: first_target..self.moves.targets.len() as u32,
+            needed,
+        })
     }
 
     /// Adds a target, and returns its number.

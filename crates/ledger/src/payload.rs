@@ -56,7 +56,8 @@ pub(crate) fn carried(script: &[u8]) -> Option<&[u8]> {
 /// The output that carries the only payload among `scripts`, and what follows its magic.
 #[inline]
 pub(crate) fn sole<'a>(scripts: impl Iterator<Item = &'a [u8]>) -> Result<(usize, &'a [u8]), Void> {
-    let mut payloads = scripts.enumerate().filter_map(|(vout, script)| Some((vout, carried(script)?)));
+    let mut payloads =
+        scripts.enumerate().filter_map(|(vout, script)| Some((vout, carried(script)?)));
     let first = payloads.next().ok_or(Void::NoPayload)?;
     if payloads.next().is_some() { Err(Void::TwoPayloads) } else { Ok(first) }
 }
@@ -71,7 +72,8 @@ pub(crate) fn parse(data: &[u8], amounts: &mut Vec<(u32, Tokens)>) -> Option<(He
         ISSUE => read_amounts(&mut reader, None, amounts).map(|()| Head::Issue)?,
         TRANSFER => {
             let remainder = reader.varint32()?;
-            read_amounts(&mut reader, Some(remainder), amounts).map(|()| Head::Transfer { remainder })?
+            read_amounts(&mut reader, Some(remainder), amounts)
+                .map(|()| Head::Transfer { remainder })?
         }
         RECOVERY => {
             let (vout, input) = (reader.varint32()?, reader.varint32()?);
@@ -83,7 +85,11 @@ pub(crate) fn parse(data: &[u8], amounts: &mut Vec<(u32, Tokens)>) -> Option<(He
 }
 
 #[inline]
-fn read_amounts(reader: &mut Reader<'_>, remainder: Option<u32>, amounts: &mut Vec<(u32, Tokens)>) -> Option<()> {
+fn read_amounts(
+    reader: &mut Reader<'_>,
+    remainder: Option<u32>,
+    amounts: &mut Vec<(u32, Tokens)>,
+) -> Option<()> {
     while !reader.is_empty() {
         let (vout, amount) = (reader.varint32()?, reader.varint()?);
         let rises = amounts.last().is_none_or(|&(last, _)| last < vout);
@@ -149,7 +155,8 @@ impl Payload {
 
     /// A transaction's only payload, checked against its outputs.
     pub fn from_transaction(transaction: &Transaction) -> Result<Self, Void> {
-        let (payload, _) = Self::from_data(sole(scripts(transaction))?.1).ok_or(Void::BadPayload)?;
+        let (payload, _) =
+            Self::from_data(sole(scripts(transaction))?.1).ok_or(Void::BadPayload)?;
         let (amounts, other) = match &payload {
             Self::Issue { amounts } => (&amounts[..], None),
             Self::Transfer { amounts, remainder } => (&amounts[..], Some(*remainder)),
@@ -157,7 +164,9 @@ impl Payload {
         };
         for vout in amounts.iter().map(|&(vout, _)| vout).chain(other) {
             let output = transaction.output.get(vout as usize);
-            output.and_then(|output| Owner::from_script(output.script_pubkey.as_bytes())).ok_or(Void::BadOutput)?;
+            output
+                .and_then(|output| Owner::from_script(output.script_pubkey.as_bytes()))
+                .ok_or(Void::BadOutput)?;
         }
         Ok(payload)
     }

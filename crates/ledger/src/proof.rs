@@ -35,14 +35,16 @@ impl SpendProof {
     /// The spender, if the proof holds for the block with this Merkle root.
     pub fn verify(&self, root: TxMerkleNode) -> Option<Tx<'_>> {
         let (spender, coinbase) = (Tx::parse(&self.spender)?, Tx::parse(&self.coinbase)?);
-        is_included(root, spender, self.position, &self.branch, coinbase, &self.coinbase_branch).then_some(spender)
+        is_included(root, spender, self.position, &self.branch, coinbase, &self.coinbase_branch)
+            .then_some(spender)
     }
 
     pub(crate) fn write(&self, out: &mut Vec<u8>) {
         for number in [self.height.into(), self.position.into(), self.branch.len() as u64] {
             write_varint(out, number);
         }
-        for (tx, branch) in [(&self.spender, &self.branch), (&self.coinbase, &self.coinbase_branch)] {
+        for (tx, branch) in [(&self.spender, &self.branch), (&self.coinbase, &self.coinbase_branch)]
+        {
             out.extend_from_slice(tx);
             out.extend_from_slice(branch.as_flattened());
         }
@@ -50,7 +52,8 @@ impl SpendProof {
 
     pub(crate) fn read(reader: &mut Reader<'_>) -> Option<Self> {
         let (height, position) = (reader.varint32()?, reader.varint32()?);
-        let depth = reader.varint32().map(|depth| depth as usize).filter(|&depth| depth <= MAX_DEPTH)?;
+        let depth =
+            reader.varint32().map(|depth| depth as usize).filter(|&depth| depth <= MAX_DEPTH)?;
         let mut tx_and_branch = || {
             let tx = Tx::read(reader)?.bytes().to_vec();
             Some((tx, reader.take(32 * depth)?.as_chunks().0.to_vec()))

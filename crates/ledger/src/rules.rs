@@ -139,7 +139,9 @@ impl<'a, V: View> Replay<'a, V> {
             Move::Transfer { sources, targets, needed } => {
                 self.transfer(part(all_sources, sources), part(all_targets, targets), *needed)
             }
-            Move::Recovery { from, target, proof } => self.recover(*from, &all_targets[*target as usize], proof),
+            Move::Recovery { from, target, proof } => {
+                self.recover(*from, &all_targets[*target as usize], proof)
+            }
         }
     }
 
@@ -150,7 +152,12 @@ impl<'a, V: View> Replay<'a, V> {
     }
 
     #[inline]
-    fn transfer(&mut self, sources: &[Source], targets: &[Target], needed: Tokens) -> Result<Result<(), Void>, LedgerError> {
+    fn transfer(
+        &mut self,
+        sources: &[Source],
+        targets: &[Target],
+        needed: Tokens,
+    ) -> Result<Result<(), Void>, LedgerError> {
         if self.is_repeat(targets) {
             return Ok(Err(Void::Repeated));
         }
@@ -160,7 +167,9 @@ impl<'a, V: View> Replay<'a, V> {
             // Two recoveries can race, so which one holds the entry is settled only 100 blocks on.
             // The lock keeps this transaction out of every fork where that is still open.
             let counts = |entry: &mut Entry| {
-                entry.recovered.is_none_or(|at| source.locked && self.height.saturating_sub(at.get()) >= RECOVERY_BLOCKS)
+                entry.recovered.is_none_or(|at| {
+                    source.locked && self.height.saturating_sub(at.get()) >= RECOVERY_BLOCKS
+                })
             };
             // Taking it makes an input that is listed twice count once.
             if let Some(entry) = self.entries[source.slot as usize].take_if(counts) {
@@ -190,7 +199,12 @@ impl<'a, V: View> Replay<'a, V> {
         Ok(Ok(()))
     }
 
-    fn recover(&mut self, from: u32, target: &Target, proof: &SpendProof) -> Result<Result<(), Void>, LedgerError> {
+    fn recover(
+        &mut self,
+        from: u32,
+        target: &Target,
+        proof: &SpendProof,
+    ) -> Result<Result<(), Void>, LedgerError> {
         let Some(entry) = self.entries[from as usize] else { return Ok(Err(Void::NoTokens)) };
         if entry.owner != target.owner {
             return Ok(Err(Void::OtherOwner));
@@ -204,7 +218,8 @@ impl<'a, V: View> Replay<'a, V> {
         if proof.height < self.view.genesis_height() {
             return Ok(Err(Void::BadProof));
         }
-        let root = self.view.merkle_root(proof.height).ok_or(LedgerError::MissingHeader(proof.height))?;
+        let root =
+            self.view.merkle_root(proof.height).ok_or(LedgerError::MissingHeader(proof.height))?;
         if proof.verify(root).is_none() {
             return Ok(Err(Void::BadProof));
         }
@@ -236,7 +251,9 @@ impl<'a, V: View> Replay<'a, V> {
     fn finish(mut self) -> Result<Delta, LedgerError> {
         self.delta.created.reserve_exact(self.created.len() - self.delta.transient.len());
         let left = self.created.iter().filter(|&&slot| slot != GONE).map(|&slot| slot as usize);
-        self.delta.created.extend(left.filter_map(|slot| Some((self.moves.outpoints[slot], self.entries[slot]?))));
+        self.delta.created.extend(
+            left.filter_map(|slot| Some((self.moves.outpoints[slot], self.entries[slot]?))),
+        );
         if self.delta.keeps_supply() { Ok(self.delta) } else { Err(LedgerError::Supply) }
     }
 }

@@ -32,7 +32,11 @@ pub struct MemoryLedger {
 
 impl MemoryLedger {
     pub fn new(genesis: &Genesis) -> Self {
-        Self { entries: genesis.entries().collect(), genesis_height: genesis.block.height, ..Self::default() }
+        Self {
+            entries: genesis.entries().collect(),
+            genesis_height: genesis.block.height,
+            ..Self::default()
+        }
     }
 
     pub fn commit(&mut self, delta: &Delta) {
