@@ -1,14 +1,35 @@
 //! Snapshots, the bundle log and the wallet's journal, over a disk trait.
+//!
+//! A [`Store`] holds the ledger as a stack of immutable layers and hands out [`LedgerView`]s of it.
+//! A [`BundleLog`] keeps recent bundles, and a [`Journal`] keeps what can't be fetched again. They
+//! may share one [`Disk`]. `docs/storage.md` has the formats.
 
 mod disk;
 mod error;
+mod files;
 mod journal;
+mod layer;
+mod limits;
+mod log;
+mod overlay;
+mod release;
+mod resume;
+mod store;
+mod table;
+mod upkeep;
+mod view;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use disk::{Appender, Disk, FileInfo, Folder, MemoryDisk, map_file, replace_file};
 pub use error::{Error, Result};
 pub use journal::Journal;
+pub use limits::{LOG_BYTES, Limits, PIECE_BYTES, RELEASE_DEPTH_BLOCKS};
+pub use log::BundleLog;
+pub use release::{Pin, Release};
+pub use store::{Options, Store};
+pub use upkeep::Task;
+pub use view::{LedgerView, Reader};
 
 /// No critical section in this crate leaves its data half changed, so poisoning is ignored.
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -1,0 +1,83 @@
+//! The store's folder: what its files are called, and how each comes to be.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use crate::disk::{Disk, discard, publish};
+use crate::error::{During, Result};
+use crate::layer::{Layer, combine};
+use crate::release::Pin;
+use crate::table::{SumKind, Table, write_file};
+
+/// A durable table, named by the block that it leads to.
+pub const SNAPSHOT_SUFFIX: &str = ".table";
+/// A table that is being written, or that only this process will read.
+pub const SCRATCH_SUFFIX: &str = ".scratch";
+pub const RELEASE_PREFIX: &str = "release-";
+pub const RELEASE_SUFFIX: &str = ".snapshot";
+/// A release snapshot with bad pages. The good ones save fetching them again.
+pub const DAMAGED_SUFFIX: &str = ".damaged";
+
+pub struct Files {
+    pub disk: Arc<dyn Disk>,
+    pub pin: Option<Pin>,
+    scratch_count: AtomicU64,
+}
+
+impl Files {
+    pub fn new(disk: Arc<dyn Disk>, pin: Option<Pin>) -> Files {
+        Files { disk, pin, scratch_count: AtomicU64::new(0) }
+    }
+
+    pub fn open(&self, name: &str) -> Result<Table> {
+        Table::open(name, self.disk.map(name).during("read", name)?)
+    }
+
+    /// Moves layers out of memory, without waiting for the disk. The file has no name afterwards,
+    /// so it goes when the last view of it does.
+    pub fn write_scratch(&self, layers: &[Arc<Layer>]) -> Result<Table> {
+        let (span, source) = combine(layers);
+        let name = self.scratch_name();
+        let table = write_file(&*self.disk, &name, SumKind::Fast, &span, &source)
+            .and_then(|_| self.open(&name));
+        discard(&*self.disk, &name);
+        table
+    }
+
+    /// Writes layers as one durable table. A crash leaves all of it or nothing.
+    pub fn write_snapshot(&self, layers: &[Arc<Layer>]) -> Result<Table> {
+        let (span, source) = combine(layers);
+        let from =
+            span.from.map_or("whole".to_owned(), |(block, _)| format!("{:08}", block.height));
+        let name = format!("{:08}-{}-{from}{SNAPSHOT_SUFFIX}", span.height(), span.to.id.hash);
+        let draft = self.scratch_name();
+        write_file(&*self.disk, &draft, SumKind::Fast, &span, &source)
+            .and_then(|file| publish(&*self.disk, file, &draft, &name).during("save", &name))
+            .inspect_err(|_| discard(&*self.disk, &draft))?;
+        self.open(&name)
+    }
+
+    /// Removes a durable table that is no longer needed. The pinned release stays, for peers.
+    pub fn retire(&self, name: &str) {
+        if !self.is_pinned(name) {
+            discard(&*self.disk, name);
+        }
+    }
+
+    /// Takes a damaged file out of use.
+    pub fn condemn(&self, name: &str) {
+        if !self.is_pinned(name)
+            || self.disk.rename(name, &format!("{name}{DAMAGED_SUFFIX}")).is_err()
+        {
+            discard(&*self.disk, name);
+        }
+    }
+
+    pub fn is_pinned(&self, name: &str) -> bool {
+        self.pin.is_some_and(|pin| pin.file_name() == name)
+    }
+
+    fn scratch_name(&self) -> String {
+        format!("{}{SCRATCH_SUFFIX}", self.scratch_count.fetch_add(1, Relaxed))
+    }
+}

@@ -1,0 +1,99 @@
+//! The ledger is a stack of layers, each holding what a run of blocks changed.
+
+use std::sync::{Arc, OnceLock};
+
+use kestrel_ledger::Delta;
+
+use crate::table::{Source, Span, Table, build_in_memory};
+
+#[expect(
+    clippy::large_enum_variant,
+    reason = "always behind an `Arc`, and tables are the hot path"
+)]
+pub enum Layer {
+    /// One block, as replay gave it. It is sorted only if a view reads it, which catch-up seldom does.
+    Block {
+        span: Span,
+        delta: Arc<Delta>,
+        sorted: OnceLock<Box<Table>>,
+    },
+    Table(Table),
+}
+
+impl Layer {
+    pub fn of_block(span: Span, delta: Arc<Delta>) -> Arc<Layer> {
+        Arc::new(Layer::Block { span, delta, sorted: OnceLock::new() })
+    }
+
+    pub fn of_table(table: Table) -> Arc<Layer> {
+        Arc::new(Layer::Table(table))
+    }
+
+    pub fn span(&self) -> &Span {
+        match self {
+            Layer::Block { span, .. } => span,
+            Layer::Table(table) => table.span(),
+        }
+    }
+
+    pub fn delta(&self) -> Option<&Arc<Delta>> {
+        match self {
+            Layer::Block { delta, .. } => Some(delta),
+            Layer::Table(_) => None,
+        }
+    }
+
+    #[inline]
+    pub fn table(&self) -> &Table {
+        match self {
+            Layer::Block { span, delta, sorted } => sorted.get_or_init(|| {
+                build_in_memory(span, &Source::Blocks(vec![(&span.to.header, delta)]))
+                    .map(Box::new)
+                    .expect("neither the source nor the result is on disk")
+            }),
+            Layer::Table(table) => table,
+        }
+    }
+
+    /// The table, if it is mapped from a file.
+    pub fn on_disk(&self) -> Option<&Table> {
+        match self {
+            Layer::Table(table) if table.pages().footer().is_some() => Some(table),
+            _ => None,
+        }
+    }
+
+    pub fn file_name(&self) -> Option<&str> {
+        self.on_disk().map(|table| table.pages().name())
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.on_disk().is_some_and(|table| table.pages().is_damaged())
+    }
+
+    /// How many changes to entries this layer holds unsorted.
+    pub fn unsorted_changes(&self) -> usize {
+        self.delta()
+            .map_or(0, |delta| delta.spent.len() + delta.created.len() + delta.transient.len())
+    }
+}
+
+/// Consecutive layers, oldest first, as the makings of one table. There must be at least one.
+pub fn combine(layers: &[Arc<Layer>]) -> (Span, Source<'_>) {
+    let span =
+        layers[1..].iter().fold(layers[0].span().clone(), |span, layer| span.join(layer.span()));
+    let blocks = layers.iter().map(|layer| Some((&layer.span().to.header, &**layer.delta()?)));
+    let source = match blocks.collect() {
+        Some(blocks) => Source::Blocks(blocks),
+        None => Source::Tables(layers.iter().map(|layer| layer.table()).collect()),
+    };
+    (span, source)
+}
+
+/// Where `run` lies in `stack`, if all of it does.
+pub fn locate(stack: &[Arc<Layer>], run: &[Arc<Layer>]) -> Option<std::ops::Range<usize>> {
+    let start = stack
+        .windows(run.len())
+        .position(|window| window.iter().zip(run).all(|(a, b)| Arc::ptr_eq(a, b)))?;
+    Some(start..start + run.len())
+}

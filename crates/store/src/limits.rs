@@ -1,0 +1,60 @@
+//! Every limit of the store.
+
+/// A release snapshot's block has at least this many on top.
+pub const RELEASE_DEPTH_BLOCKS: u32 = 100;
+/// The newest snapshots that compaction leaves alone. The one below them stays as well.
+pub(crate) const UNMERGED_SNAPSHOTS: usize = 2;
+/// A table is merged with those above it once they are this many times its size.
+pub(crate) const MERGE_RATIO: u64 = 2;
+/// More scratch tables than this are merged in the background.
+pub(crate) const SCRATCH_TABLES: usize = 10;
+/// With more than this, the background has fallen behind and a commit merges them itself.
+pub(crate) const MAX_SCRATCH_TABLES: usize = 32;
+/// The most that tables may take in memory while the disk refuses them.
+pub(crate) const MAX_UNSAVED_BYTES: u64 = 64 << 20;
+/// A failed snapshot or compaction is tried again after this many blocks.
+pub(crate) const RETRY_BLOCKS: u64 = 10;
+
+/// Tables keep checkpoints at multiples of this height, from which a chain can be rebuilt.
+pub(crate) const MARK_BLOCKS: u32 = 1024;
+/// How many ancestors a resumed chain has, where the store holds that many.
+pub(crate) const ANCESTOR_BLOCKS: u32 = 2000;
+pub(crate) const MARKS_PER_TABLE: usize = ANCESTOR_BLOCKS.div_ceil(MARK_BLOCKS) as usize + 1;
+
+/// The unit of checksums.
+pub(crate) const PAGE_BYTES: usize = 4096;
+/// Tables are written, and release snapshots travel, in pieces of this size.
+pub const PIECE_BYTES: usize = 32 * PAGE_BYTES;
+/// Enough for a table of 60 GB.
+pub(crate) const MAX_FOOTER_BYTES: usize = 1 << 20;
+
+pub(crate) const LOG_SEGMENT_BYTES: u64 = 8 << 20;
+pub(crate) const LOG_SEGMENT_BLOCKS: usize = 256;
+/// How many segments of the bundle log have their index in memory.
+pub(crate) const LOG_INDEXED_SEGMENTS: usize = 32;
+/// The default cap on the bundle log: about two days of ordinary blocks.
+pub const LOG_BYTES: u64 = 256 << 20;
+
+/// The sizes that a simulation shrinks, so that short runs cross them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// A snapshot is taken at each multiple of this height.
+    pub snapshot_blocks: u32,
+    /// How many blocks below the tip can be viewed, and undone without a snapshot.
+    pub undo_blocks: usize,
+    /// Changes to entries that stay in memory before they go to a scratch table.
+    pub overlay_changes: usize,
+    /// Changes that may stay in memory after that, for the sake of `undo_blocks`.
+    pub undo_changes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Limits {
+            snapshot_blocks: 100,
+            undo_blocks: 16,
+            overlay_changes: 8_000,
+            undo_changes: 10_000,
+        }
+    }
+}

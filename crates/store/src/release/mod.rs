@@ -1,0 +1,140 @@
+//! Release snapshots: the whole ledger and every header at one block, as one pinned table.
+
+use std::fmt;
+use std::io;
+use std::path::Path;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_chain::{BlockId, Checkpoint};
+use kestrel_ledger::LedgerHash;
+use serde::{Deserialize, Serialize};
+
+use crate::disk::{Disk, Folder, discard, publish};
+use crate::error::{During, Error, Result};
+use crate::files::{DAMAGED_SUFFIX, RELEASE_PREFIX, RELEASE_SUFFIX};
+use crate::layer::{Layer, combine};
+use crate::limits::PIECE_BYTES;
+use crate::table::{Check, SumKind, Table, write_file};
+use crate::view::LedgerView;
+
+/// The hash that stands for every byte of a release snapshot. Its text is hexadecimal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Pin(#[serde(with = "hex")] pub [u8; 32]);
+
+impl Pin {
+    /// What the snapshot is called in a store's folder.
+    pub fn file_name(&self) -> String {
+        format!("{RELEASE_PREFIX}{self}{RELEASE_SUFFIX}")
+    }
+
+    /// Puts the snapshot that came with the release into a store's folder, as a hard link where
+    /// the file system allows. It does nothing if that was done before, even if the file proved damaged.
+    pub fn install(&self, shipped: &Path, folder: &Folder) -> io::Result<()> {
+        let name = self.file_name();
+        let target = folder.path().join(&name);
+        if target.exists() || folder.path().join(format!("{name}{DAMAGED_SUFFIX}")).exists() {
+            return Ok(());
+        }
+        if std::fs::hard_link(shipped.canonicalize()?, &target).is_ok() {
+            return Ok(());
+        }
+        crate::replace_file(folder, &name, &crate::map_file(shipped)?)
+    }
+}
+
+impl fmt::Display for Pin {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&hex::encode(self.0))
+    }
+}
+
+impl FromStr for Pin {
+    type Err = hex::FromHexError;
+
+    fn from_str(text: &str) -> std::result::Result<Self, Self::Err> {
+        hex::FromHex::from_hex(text.trim()).map(Pin)
+    }
+}
+
+/// An open release snapshot. Clones are cheap.
+#[derive(Clone)]
+pub struct Release(Arc<Layer>);
+
+impl Release {
+    pub(crate) fn new(layer: Arc<Layer>) -> Release {
+        Release(layer)
+    }
+
+    pub(crate) fn into_layer(self) -> Arc<Layer> {
+        self.0
+    }
+
+    /// Writes the snapshot of `view` as the file `name`. The bytes depend on the block alone.
+    /// Whether the block is deep enough to publish is the caller's to judge.
+    pub fn build(view: &LedgerView, disk: &dyn Disk, name: &str) -> Result<Release> {
+        let (span, source) = combine(view.layers());
+        let draft = format!("{name}.draft");
+        write_file(disk, &draft, SumKind::Secure, &span, &source)
+            .and_then(|file| publish(disk, file, &draft, name).during("save", name))
+            .inspect_err(|_| discard(disk, &draft))?;
+        Release::open(disk, name, None)
+    }
+
+    /// Opens the file `name`, and compares it with `pin` if there is one. Pages are checked as
+    /// they are read, or all at once by [`Release::verify`].
+    pub fn open(disk: &dyn Disk, name: &str, pin: Option<Pin>) -> Result<Release> {
+        Release::from_bytes(name, disk.map(name).during("read", name)?, pin)
+    }
+
+    pub fn from_bytes(name: &str, bytes: Bytes, pin: Option<Pin>) -> Result<Release> {
+        let table = Table::open(name, bytes)?;
+        let secure = table.pages().footer().is_some_and(|footer| footer.kind == SumKind::Secure);
+        if !secure || table.span().from.is_some() {
+            return Err(Error::damaged(name, "it is a node's own table, not a release snapshot"));
+        }
+        let release = Release(Layer::of_table(table));
+        match pin {
+            Some(pin) if pin != release.pin() => Err(Error::WrongPin { file: name.to_owned() }),
+            _ => Ok(release),
+        }
+    }
+
+    pub fn pin(&self) -> Pin {
+        Pin(self.0.table().pages().hash().expect("a release is a file"))
+    }
+
+    pub fn block(&self) -> BlockId {
+        self.checkpoint().id
+    }
+
+    pub fn checkpoint(&self) -> Checkpoint {
+        self.0.span().to
+    }
+
+    pub fn ledger_hash(&self) -> LedgerHash {
+        self.0.span().ledger
+    }
+
+    /// The ledger hash of the genesis that the snapshot descends from.
+    pub fn network(&self) -> LedgerHash {
+        self.0.span().network
+    }
+
+    /// The size of the file.
+    pub fn bytes(&self) -> u64 {
+        self.0.table().bytes()
+    }
+
+    /// Checks every byte against the pin, and reports how many are done as it goes.
+    pub fn verify(&self, mut progress: impl FnMut(u64)) -> Result<()> {
+        let pages = self.0.table().pages();
+        for start in (0..pages.body_bytes()).step_by(PIECE_BYTES) {
+            let end = pages.body_bytes().min(start + PIECE_BYTES);
+            pages.read(start..end, Check::Always)?;
+            progress(end as u64);
+        }
+        Ok(())
+    }
+}

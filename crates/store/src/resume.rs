@@ -1,0 +1,154 @@
+//! Finding the newest whole snapshot among whatever files there are.
+//!
+//! There is no manifest for the files to disagree with. Each table names the state that it starts
+//! from, and a snapshot exists exactly if an unbroken run of tables leads to it from a whole ledger.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use kestrel_chain::{Chain, Checkpoint, Params};
+
+use crate::disk::discard;
+use crate::error::{During, Error, Result};
+use crate::files::{Files, RELEASE_PREFIX, RELEASE_SUFFIX, SCRATCH_SUFFIX, SNAPSHOT_SUFFIX};
+use crate::layer::Layer;
+use crate::limits::ANCESTOR_BLOCKS;
+use crate::view::read_headers;
+
+pub struct Resumed {
+    pub layers: Vec<Arc<Layer>>,
+    pub chain: Chain,
+    /// The pinned release snapshot, if it is there.
+    pub release: Option<Arc<Layer>>,
+}
+
+/// Picks the snapshot with the most work, and removes the files that it does not need.
+/// `condemned` files are passed over even if they can't be removed.
+pub fn resume(
+    files: &Files,
+    params: &Params,
+    genesis: &Arc<Layer>,
+    condemned: &BTreeSet<String>,
+) -> Result<Resumed> {
+    let mut tables = open_tables(files, genesis, condemned)?;
+    loop {
+        let release = tables
+            .iter()
+            .find(|layer| layer.file_name().is_some_and(|name| files.is_pinned(name)))
+            .cloned();
+        let anchor = release.as_ref().unwrap_or(genesis).span().to;
+        let newest = snapshots(genesis, &tables).into_iter().find_map(|layers| {
+            let chain = chain_at(params, &anchor, &layers).ok()??;
+            Some((layers, chain))
+        });
+        let damaged: Vec<_> = tables.extract_if(.., |layer| layer.is_damaged()).collect();
+        if !damaged.is_empty() {
+            damaged
+                .iter()
+                .filter_map(|layer| layer.file_name())
+                .for_each(|name| files.condemn(name));
+            continue;
+        }
+        let (layers, chain) =
+            newest.expect("the anchor is a snapshot, and reading it touches no page");
+        // Tables that stand on a missing release will be of use again once it has been fetched.
+        if release.is_some() || files.pin.is_none() {
+            let unused =
+                tables.iter().filter(|table| !layers.iter().any(|layer| Arc::ptr_eq(layer, table)));
+            unused.filter_map(|layer| layer.file_name()).for_each(|name| files.retire(name));
+        }
+        return Ok(Resumed { layers, chain, release });
+    }
+}
+
+fn open_tables(
+    files: &Files,
+    genesis: &Layer,
+    condemned: &BTreeSet<String>,
+) -> Result<Vec<Arc<Layer>>> {
+    let mut tables = Vec::new();
+    for file in files.disk.list().during("list", "the ledger's folder")? {
+        let name = &file.name;
+        let is_release = name.starts_with(RELEASE_PREFIX) && name.ends_with(RELEASE_SUFFIX);
+        if name.ends_with(SCRATCH_SUFFIX) {
+            discard(&*files.disk, name);
+        } else if condemned.contains(name) {
+            files.condemn(name);
+        } else if is_release || name.ends_with(SNAPSHOT_SUFFIX) {
+            let table = files.open(name).and_then(|table| {
+                let pin = table.pages().hash().map(crate::Pin);
+                if is_release && pin.is_none_or(|pin| pin.file_name() != *name) {
+                    Err(Error::WrongPin { file: name.clone() })
+                } else if table.span().network != genesis.span().network {
+                    Err(Error::WrongNetwork { file: name.clone() })
+                } else {
+                    Ok(table)
+                }
+            });
+            match table {
+                Ok(table) => tables.push(Layer::of_table(table)),
+                Err(error) => {
+                    tracing::warn!(%error, "passing over a snapshot");
+                    // The file may be sound if it merely could not be read just now.
+                    if !matches!(error, Error::Disk { .. }) {
+                        files.condemn(name);
+                    }
+                }
+            }
+        }
+    }
+    Ok(tables)
+}
+
+/// Every snapshot, as the shortest stack that leads to it, with the most work first.
+fn snapshots(genesis: &Arc<Layer>, tables: &[Arc<Layer>]) -> Vec<Vec<Arc<Layer>>> {
+    let mut tables: Vec<_> = std::iter::once(genesis).chain(tables).collect();
+    tables.sort_by_key(|layer| layer.span().height());
+    let mut stacks: BTreeMap<_, Vec<Arc<Layer>>> = BTreeMap::new();
+    for table in tables {
+        let below =
+            table.span().from.map_or(Some(&[][..]), |from| stacks.get(&from).map(Vec::as_slice));
+        let Some(below) = below else { continue };
+        if stacks.get(&table.span().end()).is_none_or(|known| known.len() > below.len() + 1) {
+            let stack = below.iter().chain([table]).cloned().collect();
+            stacks.insert(table.span().end(), stack);
+        }
+    }
+    let mut stacks: Vec<_> = stacks.into_values().collect();
+    stacks.sort_by_key(|stack| Reverse(stack.last().map(|top| top.span().to.work)));
+    stacks
+}
+
+/// The chain at the top of `layers`, with its recent ancestors. `None` if it does not build on `anchor`.
+pub fn chain_at(
+    params: &Params,
+    anchor: &Checkpoint,
+    layers: &[Arc<Layer>],
+) -> Result<Option<Chain>> {
+    let top = layers.last().expect("a stack has a layer");
+    let tip = top.span().to;
+    if tip.id == anchor.id {
+        return Ok(Some(Chain::from_checkpoint(tip)));
+    }
+    if read_headers(layers, anchor.id.height, 1)? != [anchor.header] {
+        return Ok(None);
+    }
+
+    let root_height = tip.id.height.saturating_sub(ANCESTOR_BLOCKS);
+    let known = layers.iter().flat_map(|layer| layer.span().marks.iter().chain([&layer.span().to]));
+    let usable = known.filter(|point| (anchor.id.height..=root_height).contains(&point.id.height));
+    let start = usable.max_by_key(|point| point.id.height).unwrap_or(anchor);
+
+    let mut chain = Some(Chain::from_checkpoint(*start));
+    for header in read_headers(layers, start.id.height.saturating_add(1), usize::MAX)? {
+        chain = chain.and_then(|chain| match chain.height() < root_height {
+            true => {
+                chain.checkpoint().next_trusted(params, &header).map(Chain::from_checkpoint).ok()
+            }
+            false => chain.extend_trusted(params, &header).ok(),
+        });
+    }
+    let chain = chain.filter(|chain| chain.checkpoint() == tip);
+    chain.map(Some).ok_or_else(|| top.table().pages().report("its headers don't lead to its block"))
+}

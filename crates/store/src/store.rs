@@ -1,0 +1,414 @@
+//! The ledger's one writer.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use kestrel_chain::{BlockId, Chain, Checkpoint, Params};
+use kestrel_ledger::{Delta, Genesis, LedgerHash, Tokens};
+
+use crate::disk::Disk;
+use crate::error::{Error, Result};
+use crate::files::Files;
+use crate::layer::{Layer, combine, locate};
+use crate::limits::{Limits, MAX_SCRATCH_TABLES, MAX_UNSAVED_BYTES, RETRY_BLOCKS};
+use crate::overlay::Overlay;
+use crate::release::{Pin, Release};
+use crate::resume::{Resumed, chain_at, resume};
+use crate::table::{Span, build_in_memory};
+use crate::upkeep::{Task, Work, plan, plan_relief};
+use crate::view::{LedgerView, Reader};
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub params: Params,
+    pub genesis: Genesis,
+    /// The checkpoint of the genesis's block.
+    pub genesis_point: Checkpoint,
+    /// The release snapshot to look for on the disk, under [`Pin::file_name`].
+    pub pin: Option<Pin>,
+    pub limits: Limits,
+}
+
+impl Options {
+    /// With no release snapshot, and the default limits.
+    pub fn new(params: Params, genesis: Genesis, genesis_point: Checkpoint) -> Options {
+        Options { params, genesis, genesis_point, pin: None, limits: Limits::default() }
+    }
+}
+
+/// The ledger at the last applied block, and the ways back from it.
+///
+/// The tip is a stack of layers: durable tables, then scratch tables, then blocks in memory.
+/// No method waits for the disk to sync; that is left to [`Task`]s.
+pub struct Store {
+    files: Arc<Files>,
+    params: Params,
+    limits: Limits,
+    supply: Tokens,
+    genesis: Arc<Layer>,
+    release: Option<Arc<Layer>>,
+    /// The views of the last blocks, oldest first. The last is the tip.
+    recent: VecDeque<LedgerView>,
+    /// How many of the tip's layers survive a crash.
+    durable: usize,
+    overlay: Overlay,
+    running: Option<Arc<Work>>,
+    /// Commits to wait before a failed task is tried again.
+    retry_in: u64,
+}
+
+impl Store {
+    /// Resumes from the newest whole snapshot, else the release snapshot, else the genesis.
+    /// It fails only if the disk can't be listed.
+    pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Store> {
+        let Options { params, genesis, genesis_point, pin, limits } = options;
+        let ledger = genesis.ledger_hash();
+        let span =
+            Span { network: ledger, from: None, to: genesis_point, ledger, marks: Vec::new() };
+        let first = Layer::of_block(
+            span,
+            Arc::new(Delta { created: genesis.entries().collect(), ..Delta::default() }),
+        );
+        let mut store = Store {
+            files: Arc::new(Files::new(disk, pin)),
+            params,
+            limits,
+            supply: genesis.supply(),
+            genesis: merge_in_memory(&[first])?,
+            release: None,
+            recent: VecDeque::new(),
+            durable: 0,
+            overlay: Overlay::default(),
+            running: None,
+            retry_in: 0,
+        };
+        store.resume(&BTreeSet::new())?;
+        Ok(store)
+    }
+
+    /// The ledger at the last applied block.
+    pub fn view(&self) -> &LedgerView {
+        self.recent.back().expect("there is always a tip")
+    }
+
+    /// The ledger at one of the last blocks applied since the store was opened.
+    pub fn view_at(&self, block: BlockId) -> Option<LedgerView> {
+        self.recent.iter().rfind(|view| view.block() == block).cloned()
+    }
+
+    /// The last applied block.
+    pub fn chain(&self) -> &Chain {
+        self.view().chain()
+    }
+
+    pub fn ledger_hash(&self) -> LedgerHash {
+        self.view().ledger_hash()
+    }
+
+    /// The release snapshot's block, or the genesis's. The store never goes below it.
+    pub fn anchor(&self) -> Checkpoint {
+        self.anchor_layer().span().to
+    }
+
+    /// The pinned release snapshot, unless it is missing or was found damaged.
+    pub fn release(&self) -> Option<Release> {
+        self.release.clone().map(Release::new)
+    }
+
+    /// The blocks that the store could resume from after a crash, oldest first.
+    pub fn snapshots(&self) -> Vec<BlockId> {
+        self.layers()[..self.durable].iter().map(|layer| layer.span().to.id).collect()
+    }
+
+    /// Runs token rules on the tip: `store.read(|view| apply(view, height, &bundle))`.
+    /// After an error, call [`Store::repair`].
+    pub fn read<T>(&self, rules: impl FnOnce(&Reader) -> T) -> Result<T> {
+        self.view().read_through(&self.overlay, rules)
+    }
+
+    /// Adds a child of the tip, and returns the new ledger hash. An error leaves the tip where it was.
+    pub fn commit(&mut self, block: &Chain, delta: impl Into<Arc<Delta>>) -> Result<LedgerHash> {
+        if block.header().prev_blockhash != self.chain().hash()
+            || block.height() != self.chain().height() + 1
+        {
+            return Err(Error::NotNext { height: block.height() });
+        }
+        self.collect();
+        self.retry_in = self.retry_in.saturating_sub(1);
+        self.make_room()?;
+
+        let delta = delta.into();
+        let ledger = self.ledger_hash().next(block.id(), &delta);
+        let layer = Layer::of_block(self.view().top().next(block.checkpoint(), ledger), delta);
+        self.overlay.push(&layer);
+        let layers = self.layers().iter().cloned().chain([layer]).collect();
+        self.recent.push_back(LedgerView::new(block.clone(), self.supply, layers));
+        if self.recent.len() > self.limits.undo_blocks + 1 {
+            self.recent.pop_front();
+        }
+        if self.overlay.changes() >= self.limits.overlay_changes
+            || block.height().is_multiple_of(self.limits.snapshot_blocks)
+        {
+            self.flush();
+        }
+        Ok(ledger)
+    }
+
+    /// Goes back to the newest state on the branch of `toward`: in memory, else a snapshot, else
+    /// the anchor. Snapshots that are not on that branch are removed.
+    pub fn rewind(&mut self, toward: &Chain) -> Result<()> {
+        self.collect();
+        let fork = self.fork_height(toward);
+        match self.recent.iter().rposition(|view| view.block().height <= fork) {
+            Some(position) => {
+                let old = self.view().clone();
+                self.recent.truncate(position + 1);
+                self.moved_back_from(&old);
+            }
+            None => self.roll_back(fork),
+        }
+        self.repair().map(drop)
+    }
+
+    /// Distrusts memory and checks every page again. Goes back to the newest sound snapshot that is
+    /// below the tip and on the branch of `toward`.
+    pub fn revalidate(&mut self, toward: &Chain) -> Result<()> {
+        self.collect();
+        self.roll_back(self.fork_height(toward).min(self.chain().height().saturating_sub(1)));
+        while let Err(error) = self.view().scrub() {
+            tracing::warn!(%error, "revalidation found damage");
+            self.repair()?;
+        }
+        self.repair().map(drop)
+    }
+
+    /// If any read, on any thread, has found damage: goes back to the newest snapshot without it,
+    /// and returns true. Otherwise it costs next to nothing.
+    pub fn repair(&mut self) -> Result<bool> {
+        let in_use = self.layers().iter().chain(&self.release);
+        let damaged: BTreeSet<String> = in_use
+            .filter(|layer| layer.is_damaged())
+            .filter_map(|layer| layer.file_name())
+            .map(str::to_owned)
+            .collect();
+        if !self.layers().iter().any(|layer| layer.is_damaged()) {
+            // Only older views suffer, or a release that the ledger no longer stands on.
+            damaged.iter().for_each(|name| self.files.condemn(name));
+            self.release.take_if(|release| release.is_damaged());
+            let sound = |view: &LedgerView| !view.layers().iter().any(|layer| layer.is_damaged());
+            while self.recent.len() > 1 && !self.recent.iter().all(sound) {
+                self.recent.pop_front();
+            }
+            return Ok(false);
+        }
+        tracing::warn!(files = ?damaged, "falling back from damaged files");
+        self.resume(&damaged)?;
+        Ok(true)
+    }
+
+    /// Takes up a release snapshot that has just arrived on the disk. Returns true if that moved
+    /// the tip, which happens unless the ledger is already past the release's block.
+    pub fn adopt_release(&mut self) -> Result<bool> {
+        self.collect();
+        let Some(pin) = self.files.pin else { return Ok(false) };
+        let release = Release::open(&*self.files.disk, &pin.file_name(), Some(pin))?;
+        if self.view().contains(release.block()).unwrap_or(false) {
+            self.release = Some(release.into_layer());
+            return Ok(false);
+        }
+        self.resume(&BTreeSet::new())?;
+        Ok(true)
+    }
+
+    /// The next snapshot or compaction, if one is due and none is running. Ask after each commit
+    /// and after each task has run; the result is picked up without being handed back.
+    pub fn next_task(&mut self) -> Option<Task> {
+        self.collect();
+        if self.running.is_some() || self.retry_in > 0 {
+            return None;
+        }
+        let (run, durable) = plan(self.tables(), self.durable, self.limits.snapshot_blocks)?;
+        let (task, work) = Task::new(self.files.clone(), &self.layers()[run], durable);
+        self.running = Some(work);
+        Some(task)
+    }
+
+    /// Runs every task that is due, on this thread.
+    pub fn run_tasks(&mut self) -> Result<()> {
+        while let Some(task) = self.next_task() {
+            task.run()?;
+        }
+        Ok(())
+    }
+
+    fn layers(&self) -> &[Arc<Layer>] {
+        self.view().layers()
+    }
+
+    /// The tip's layers below the overlay.
+    fn tables(&self) -> &[Arc<Layer>] {
+        &self.layers()[..self.layers().len() - self.overlay.blocks()]
+    }
+
+    fn anchor_layer(&self) -> &Arc<Layer> {
+        self.release.as_ref().unwrap_or(&self.genesis)
+    }
+
+    fn resume(&mut self, condemned: &BTreeSet<String>) -> Result<()> {
+        let Resumed { layers, chain, release } =
+            resume(&self.files, &self.params, &self.genesis, condemned)?;
+        self.release = release;
+        self.durable = layers.len();
+        self.recent = [LedgerView::new(chain, self.supply, layers)].into();
+        self.overlay.clear();
+        Ok(())
+    }
+
+    /// The height of the last applied block that `toward` has too, or else the anchor's.
+    fn fork_height(&self, toward: &Chain) -> u32 {
+        let start = toward.ancestor(toward.height().min(self.chain().height()));
+        // Damage makes this go further back than it need, and is repaired afterwards.
+        let shared = start
+            .into_iter()
+            .flat_map(Chain::iter)
+            .find(|block| self.view().contains(block.id()).unwrap_or(false));
+        shared.map_or(0, Chain::height).max(self.anchor().id.height)
+    }
+
+    /// Goes back to the newest snapshot at or below `height`.
+    fn roll_back(&mut self, height: u32) {
+        let old = self.view().clone();
+        let kept =
+            old.layers()[..self.durable].iter().take_while(|layer| layer.span().height() <= height);
+        let layers: Vec<_> = kept.cloned().collect();
+        let chain = (!layers.is_empty())
+            .then(|| chain_at(&self.params, &self.anchor(), &layers).ok()?)
+            .flatten();
+        let view = match chain {
+            Some(chain) => LedgerView::new(chain, self.supply, layers),
+            None => LedgerView::new(
+                Chain::from_checkpoint(self.anchor()),
+                self.supply,
+                vec![self.anchor_layer().clone()],
+            ),
+        };
+        self.recent = [view].into();
+        self.moved_back_from(&old);
+    }
+
+    fn moved_back_from(&mut self, old: &LedgerView) {
+        let tip = self.view().clone();
+        let durable = &old.layers()[..self.durable];
+        let shared =
+            durable.iter().zip(tip.layers()).take_while(|(a, b)| Arc::ptr_eq(a, b)).count();
+        durable[shared..]
+            .iter()
+            .rev()
+            .filter_map(|layer| layer.file_name())
+            .for_each(|name| self.files.retire(name));
+        self.durable = shared.max(usize::from(Arc::ptr_eq(&tip.layers()[0], self.anchor_layer())));
+        self.overlay.rebuild(tip.layers());
+    }
+
+    /// Turns the overlay into a scratch table, and sheds what the recent views keep in memory.
+    fn flush(&mut self) {
+        self.merge_now(self.tables().len()..self.layers().len());
+        self.overlay.rebuild(self.view().clone().layers());
+
+        let mut blocks: Vec<_> =
+            self.recent.iter().filter_map(|view| view.layers().last().cloned()).collect();
+        blocks.sort_by_key(|layer| layer.unsorted_changes());
+        let mut changes = 0;
+        for block in blocks {
+            changes += block.unsorted_changes();
+            if changes > self.limits.undo_changes
+                && let Ok(table) = self.files.write_scratch(std::slice::from_ref(&block))
+            {
+                self.replace(&[block], &Layer::of_table(table));
+            }
+        }
+
+        let idle = self.idle_scratch();
+        if idle.len() > MAX_SCRATCH_TABLES {
+            let run = plan_relief(&self.layers()[idle.clone()], self.limits.snapshot_blocks);
+            self.merge_now(idle.start + run.start..idle.start + run.end);
+        }
+    }
+
+    /// Merges some of the tip's layers into a scratch table, which stays in memory if the disk refuses it.
+    fn merge_now(&mut self, run: Range<usize>) {
+        let inputs = self.layers()[run].to_vec();
+        let merged = self.files.write_scratch(&inputs).map(Layer::of_table).or_else(|error| {
+            tracing::debug!(%error, "keeping blocks in memory");
+            if inputs.iter().all(|layer| layer.on_disk().is_none()) {
+                merge_in_memory(&inputs)
+            } else {
+                Err(error)
+            }
+        });
+        if let Ok(merged) = merged {
+            self.replace(&inputs, &merged);
+        }
+    }
+
+    /// Refuses to go on once tables that the disk would not take have filled their share of memory.
+    fn make_room(&mut self) -> Result<()> {
+        let in_memory =
+            self.tables()[self.durable..].iter().filter(|layer| layer.on_disk().is_none());
+        if in_memory.map(|layer| layer.table().bytes()).sum::<u64>() > MAX_UNSAVED_BYTES {
+            let inputs = self.tables()[self.durable..].to_vec();
+            let table = self.files.write_scratch(&inputs).map_err(|_| Error::OutOfSpace)?;
+            self.replace(&inputs, &Layer::of_table(table));
+        }
+        Ok(())
+    }
+
+    /// The tip's scratch tables above those that a task is working on.
+    fn idle_scratch(&self) -> Range<usize> {
+        let busy = self.running.as_ref().and_then(|work| locate(self.layers(), &work.inputs));
+        busy.map_or(0, |busy| busy.end).max(self.durable)..self.tables().len()
+    }
+
+    /// Puts a finished task's table in the place of its inputs, unless a rewind took them away.
+    fn collect(&mut self) {
+        let Some(work) = self.running.take_if(|work| Arc::strong_count(work) == 1) else { return };
+        let Some(output) = work.output.get() else {
+            self.retry_in = RETRY_BLOCKS;
+            return;
+        };
+        let run = locate(self.layers(), &work.inputs)
+            .filter(|run| !work.durable || run.start <= self.durable);
+        let obsolete = match run {
+            Some(run) => {
+                if work.durable {
+                    self.durable = self.durable.max(run.end) + 1 - run.len();
+                }
+                self.replace(&work.inputs, output);
+                &work.inputs[..]
+            }
+            None => std::slice::from_ref(output),
+        };
+        let in_use = |name: &str| {
+            self.layers()[..self.durable].iter().any(|layer| layer.file_name() == Some(name))
+        };
+        let names = obsolete.iter().filter_map(|layer| layer.file_name());
+        names.filter(|name| work.durable && !in_use(name)).for_each(|name| self.files.retire(name));
+    }
+
+    /// Swaps a run of layers for their merger, in every view that has the whole run.
+    fn replace(&mut self, inputs: &[Arc<Layer>], merged: &Arc<Layer>) {
+        for view in &mut self.recent {
+            if let Some(run) = locate(view.layers(), inputs) {
+                let mut layers = view.layers().to_vec();
+                layers.splice(run, [merged.clone()]);
+                *view = LedgerView::new(view.chain().clone(), self.supply, layers);
+            }
+        }
+    }
+}
+
+fn merge_in_memory(layers: &[Arc<Layer>]) -> Result<Arc<Layer>> {
+    let (span, source) = combine(layers);
+    build_in_memory(&span, &source).map(Layer::of_table)
+}

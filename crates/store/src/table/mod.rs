@@ -1,0 +1,273 @@
+//! An immutable, sorted account of what a run of blocks changed. `docs/storage.md` has the format.
+
+mod merge;
+mod pages;
+mod record;
+mod write;
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use kestrel_chain::{BlockId, Checkpoint, Header, OutPoint};
+use kestrel_ledger::{Entry, LedgerHash, Owner};
+use serde::{Deserialize, Serialize};
+use zerocopy::FromBytes;
+
+pub use merge::Merge;
+pub use pages::{Check, Footer, Pages, SumKind};
+pub use record::{Posting, Record, Row, entry_key};
+pub use write::{Source, build_in_memory, write_file};
+
+use crate::error::{Error, Result};
+use crate::limits::{MARK_BLOCKS, MARKS_PER_TABLE};
+use record::{Balance, Bucket, Indexed, SECTIONS, Section, owner_key};
+
+/// Which blocks a table covers, and where the ledger stands after them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    /// The ledger hash of the genesis.
+    pub network: LedgerHash,
+    /// The state that the changes apply to. `None` for a whole ledger.
+    pub from: Option<(BlockId, LedgerHash)>,
+    pub to: Checkpoint,
+    pub ledger: LedgerHash,
+    /// The newest few checkpoints at round heights, oldest first.
+    pub marks: Vec<Checkpoint>,
+}
+
+impl Span {
+    pub fn end(&self) -> (BlockId, LedgerHash) {
+        (self.to.id, self.ledger)
+    }
+
+    pub fn height(&self) -> u32 {
+        self.to.id.height
+    }
+
+    /// The span of the one block after this span.
+    pub fn next(&self, to: Checkpoint, ledger: LedgerHash) -> Span {
+        let marks = Vec::from_iter(to.id.height.is_multiple_of(MARK_BLOCKS).then_some(to));
+        Span { network: self.network, from: Some(self.end()), to, ledger, marks }
+    }
+
+    /// This span and the one that follows it, as one.
+    pub fn join(mut self, next: &Span) -> Span {
+        self.marks.extend(&next.marks);
+        self.marks.drain(..self.marks.len().saturating_sub(MARKS_PER_TABLE));
+        Span { to: next.to, ledger: next.ledger, ..self }
+    }
+}
+
+/// What a table's footer says about its body.
+#[derive(Serialize, Deserialize)]
+pub struct Contents {
+    pub span: Span,
+    /// The offset and length of each [`Section`], in bytes.
+    sections: [(u64, u64); SECTIONS],
+}
+
+impl Contents {
+    pub fn decode(file: &str, footer: &Footer) -> Result<Contents> {
+        let inside = |&(start, length): &(u64, u64)| {
+            start.checked_add(length).is_some_and(|end| end <= footer.body().end as u64)
+        };
+        let contents = postcard::from_bytes::<Contents>(&footer.contents).ok();
+        let contents = contents
+            .filter(|contents| contents.sections.iter().all(inside) && contents.has_its_headers());
+        contents.ok_or_else(|| Error::damaged(file, "its table of contents is malformed"))
+    }
+
+    fn has_its_headers(&self) -> bool {
+        let headers = self.sections[Section::Headers as usize].1 / Header::SIZE as u64;
+        let height = u64::from(self.span.height());
+        match self.span.from {
+            Some((from, _)) => headers > 0 && u64::from(from.height) + headers == height,
+            None => (1..=height + 1).contains(&headers),
+        }
+    }
+}
+
+pub struct Table {
+    contents: Contents,
+    pages: Pages,
+}
+
+impl Table {
+    /// Reads the footer and nothing else.
+    pub fn open(name: &str, bytes: Bytes) -> Result<Table> {
+        let pages = Pages::open(name, bytes)?;
+        let contents = Contents::decode(name, pages.footer().expect("a file has a footer"))?;
+        Ok(Table { contents, pages })
+    }
+
+    pub fn span(&self) -> &Span {
+        &self.contents.span
+    }
+
+    pub fn pages(&self) -> &Pages {
+        &self.pages
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.pages.raw().len() as u64
+    }
+
+    /// `None` if this table does not mention the outpoint, and `Some(None)` if it spends it.
+    #[inline]
+    pub fn entry(&self, outpoint: &OutPoint, check: Check) -> Result<Option<Option<Entry>>> {
+        let mut found: Option<&Row> = None;
+        self.find(entry_key(outpoint), check, |row: &Row| {
+            if row.outpoint() == *outpoint && found.is_none_or(|other| other.weight < row.weight) {
+                found = Some(row);
+            }
+        })?;
+        found.map(|row| (row.weight > 0).then(|| self.decode(row)).transpose()).transpose()
+    }
+
+    pub fn decode(&self, row: &Row) -> Result<Entry> {
+        row.entry().ok_or_else(|| self.pages.report("an entry is malformed"))
+    }
+
+    /// What this table adds to the owner's balance, modulo 2^64.
+    pub fn balance_change(&self, owner: &Owner) -> Result<i64> {
+        let mut change = 0;
+        self.find(owner_key(owner.as_bytes()), Check::Always, |balance: &Balance| {
+            if balance.owner == *owner.as_bytes() {
+                change = balance.change.get();
+            }
+        })?;
+        Ok(change)
+    }
+
+    /// Visits every record with this key, and now and then one with another.
+    #[inline]
+    pub fn find<'a, R: Indexed>(
+        &'a self,
+        key: u64,
+        check: Check,
+        mut visit: impl FnMut(&'a R),
+    ) -> Result<()> {
+        let buckets = self.count::<Bucket>(R::INDEX);
+        if buckets == 0 {
+            return Ok(());
+        }
+        let bucket: &Bucket = self.item(R::INDEX, Bucket::number(key, buckets), check)?;
+        let first = bucket.first.get() as usize;
+        if usize::from(bucket.count) > Bucket::TAGS {
+            return self.search(key, first, check, &mut visit);
+        }
+        let mut matches = bucket.matches(key);
+        while matches != 0 {
+            visit(self.item(
+                R::SECTION,
+                first.saturating_add(matches.trailing_zeros() as usize / 8),
+                check,
+            )?);
+            matches &= matches - 1;
+        }
+        Ok(())
+    }
+
+    /// For a crowded bucket, which anyone who chooses txids or scripts can make as large as they like.
+    #[cold]
+    fn search<'a, R: Record>(
+        &'a self,
+        key: u64,
+        first: usize,
+        check: Check,
+        visit: &mut dyn FnMut(&'a R),
+    ) -> Result<()> {
+        let count = self.count::<R>(R::SECTION);
+        let mut reach = 2 * Bucket::TAGS;
+        while reach < count.saturating_sub(first)
+            && self.item::<R>(R::SECTION, first + reach, check)?.key() < key
+        {
+            reach *= 2;
+        }
+        let within = first..count.min(first.saturating_add(reach));
+        for at in self.partition_point(within, check, |record: &R| record.key() < key)?..count {
+            let record: &R = self.item(R::SECTION, at, check)?;
+            if record.key() != key {
+                break;
+            }
+            visit(record);
+        }
+        Ok(())
+    }
+
+    /// The first position in `within` whose record is not `before`.
+    fn partition_point<R: Record>(
+        &self,
+        mut within: Range<usize>,
+        check: Check,
+        before: impl Fn(&R) -> bool,
+    ) -> Result<usize> {
+        while !within.is_empty() {
+            let middle = within.start.midpoint(within.end);
+            if before(self.item(R::SECTION, middle, check)?) {
+                within.start = middle + 1;
+            } else {
+                within.end = middle;
+            }
+        }
+        Ok(within.start)
+    }
+
+    pub fn header_heights(&self) -> Range<u64> {
+        let end = u64::from(self.span().height()) + 1;
+        end - self.count::<[u8; Header::SIZE]>(Section::Headers) as u64..end
+    }
+
+    /// The headers at these heights, which must be among [`Table::header_heights`].
+    pub fn headers(&self, heights: Range<u64>) -> Result<impl Iterator<Item = Header>> {
+        let first = self.header_heights().start;
+        let positions = (heights.start - first) as usize..(heights.end - first) as usize;
+        let headers: &[[u8; Header::SIZE]] =
+            self.items(Section::Headers, positions, Check::Always)?;
+        Ok(headers.iter().map(|bytes| {
+            bitcoin::consensus::deserialize(bytes).expect("any 80 bytes are a header")
+        }))
+    }
+
+    /// Checks every page.
+    pub fn scrub(&self) -> Result<()> {
+        self.pages.read(0..self.pages.body_bytes(), Check::Always).map(drop)
+    }
+
+    #[inline]
+    fn section(&self, section: Section) -> Range<usize> {
+        let (start, length) = self.contents.sections[section as usize];
+        start as usize..(start + length) as usize
+    }
+
+    #[inline]
+    fn count<T>(&self, section: Section) -> usize {
+        self.section(section).len() / size_of::<T>()
+    }
+
+    #[inline]
+    fn items<T: FromBytes + zerocopy::Immutable>(
+        &self,
+        section: Section,
+        positions: Range<usize>,
+        check: Check,
+    ) -> Result<&[T]> {
+        let outside = || self.pages.report("it points outside a section");
+        if positions.start > positions.end || positions.end > self.count::<T>(section) {
+            return Err(outside());
+        }
+        let offset = |position| self.section(section).start + position * size_of::<T>();
+        let bytes = self.pages.read(offset(positions.start)..offset(positions.end), check)?;
+        <[T]>::ref_from_bytes_with_elems(bytes, positions.len()).map_err(|_| outside())
+    }
+
+    #[inline]
+    fn item<T: FromBytes + zerocopy::Immutable>(
+        &self,
+        section: Section,
+        position: usize,
+        check: Check,
+    ) -> Result<&T> {
+        Ok(&self.items(section, position..position.wrapping_add(1), check)?[0])
+    }
+}

@@ -1,0 +1,237 @@
+//! The fixed-size records in a table.
+//!
+//! Each is a fact and a signed weight. Weights add up from layer to layer, and a fact whose total
+//! is zero is left out. So one merge serves every kind, and its result doesn't depend on how the
+//! layers were grouped.
+
+use std::cmp::Ordering;
+
+use bitcoin::hashes::Hash;
+use kestrel_chain::{OutPoint, Txid};
+use kestrel_ledger::{Entry, Owner};
+use zerocopy::big_endian::U64 as BigU64;
+use zerocopy::little_endian::{I64, U32};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+/// The parts of a table's body, in the order that they are written.
+#[derive(Clone, Copy)]
+pub enum Section {
+    Rows,
+    Balances,
+    Postings,
+    Headers,
+    RowIndex,
+    BalanceIndex,
+}
+
+pub const SECTIONS: usize = Section::BalanceIndex as usize + 1;
+
+pub trait Record: FromBytes + IntoBytes + Immutable + Unaligned + Copy + 'static {
+    const SECTION: Section;
+    /// The weight is this many bytes at the record's end.
+    const WEIGHT_BYTES: usize;
+
+    /// Evenly spread. Records are sorted by it, and then by their fact.
+    fn key(&self) -> u64;
+    fn add_weight(&mut self, other: &Self);
+
+    #[inline]
+    fn fact(&self) -> &[u8] {
+        &self.as_bytes()[..size_of::<Self>() - Self::WEIGHT_BYTES]
+    }
+
+    #[inline]
+    fn is_void(&self) -> bool {
+        self.as_bytes()[size_of::<Self>() - Self::WEIGHT_BYTES..].iter().all(|&byte| byte == 0)
+    }
+
+    fn order(&self, other: &Self) -> Ordering {
+        self.key().cmp(&other.key()).then_with(|| self.fact().cmp(other.fact()))
+    }
+}
+
+/// A record that can be found by its key in one step.
+pub trait Indexed: Record {
+    const INDEX: Section;
+}
+
+#[inline]
+pub fn entry_key(outpoint: &OutPoint) -> u64 {
+    mix(outpoint.txid.as_byte_array(), outpoint.vout)
+}
+
+#[inline]
+fn mix(txid: &[u8; 32], vout: u32) -> u64 {
+    // The txid is a hash already, except for its first byte, the mark.
+    let random = u64::from_le_bytes(txid.as_chunks().0[1]);
+    random.wrapping_add(u64::from(vout).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+}
+
+#[inline]
+pub fn owner_key(owner: &[u8; Owner::BYTES]) -> u64 {
+    twox_hash::XxHash3_64::oneshot(owner)
+}
+
+/// An entry that was created (weight 1) or spent (weight -1).
+#[derive(Clone, Copy, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+pub struct Row {
+    txid: [u8; 32],
+    vout: U32,
+    entry: [u8; Entry::BYTES],
+    pub weight: i8,
+}
+
+impl Row {
+    #[inline]
+    pub fn new(outpoint: &OutPoint, entry: &Entry, weight: i8) -> Row {
+        Row {
+            txid: outpoint.txid.to_byte_array(),
+            vout: outpoint.vout.into(),
+            entry: entry.to_bytes(),
+            weight,
+        }
+    }
+
+    #[inline]
+    pub fn outpoint(&self) -> OutPoint {
+        OutPoint::new(Txid::from_byte_array(self.txid), self.vout.get())
+    }
+
+    #[inline]
+    pub fn entry(&self) -> Option<Entry> {
+        Entry::from_bytes(&self.entry)
+    }
+}
+
+impl Record for Row {
+    const SECTION: Section = Section::Rows;
+    const WEIGHT_BYTES: usize = 1;
+
+    #[inline]
+    fn key(&self) -> u64 {
+        mix(&self.txid, self.vout.get())
+    }
+
+    fn add_weight(&mut self, other: &Self) {
+        self.weight = self.weight.wrapping_add(other.weight);
+    }
+}
+
+impl Indexed for Row {
+    const INDEX: Section = Section::RowIndex;
+}
+
+/// A change in an owner's balance, modulo 2^64. The true total fits, so the sum is exact.
+#[derive(Clone, Copy, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+pub struct Balance {
+    pub owner: [u8; Owner::BYTES],
+    pub change: I64,
+}
+
+impl Balance {
+    #[inline]
+    pub fn new(_: &OutPoint, entry: &Entry, weight: i8) -> Balance {
+        let change = entry.amount.0.cast_signed().wrapping_mul(weight.into());
+        Balance { owner: *entry.owner.as_bytes(), change: change.into() }
+    }
+}
+
+impl Record for Balance {
+    const SECTION: Section = Section::Balances;
+    const WEIGHT_BYTES: usize = 8;
+
+    #[inline]
+    fn key(&self) -> u64 {
+        owner_key(&self.owner)
+    }
+
+    fn add_weight(&mut self, other: &Self) {
+        self.change = self.change.get().wrapping_add(other.change.get()).into();
+    }
+}
+
+impl Indexed for Balance {
+    const INDEX: Section = Section::BalanceIndex;
+}
+
+/// A hint that an owner has an entry. Keys can collide, so the entry itself has the last word.
+#[derive(Clone, Copy, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+pub struct Posting {
+    pub owner_key: BigU64,
+    pub entry_key: BigU64,
+    weight: i8,
+}
+
+impl Posting {
+    #[inline]
+    pub fn new(outpoint: &OutPoint, entry: &Entry, weight: i8) -> Posting {
+        Posting { weight, ..Posting::at(&entry.owner, entry_key(outpoint)) }
+    }
+
+    /// A place among the postings to search for.
+    pub fn at(owner: &Owner, entry_key: u64) -> Posting {
+        Posting {
+            owner_key: owner_key(owner.as_bytes()).into(),
+            entry_key: entry_key.into(),
+            weight: 0,
+        }
+    }
+}
+
+impl Record for Posting {
+    const SECTION: Section = Section::Postings;
+    const WEIGHT_BYTES: usize = 1;
+
+    #[inline]
+    fn key(&self) -> u64 {
+        self.owner_key.get()
+    }
+
+    fn add_weight(&mut self, other: &Self) {
+        self.weight = self.weight.wrapping_add(other.weight);
+    }
+}
+
+/// The records whose keys fall in one range. A search for an absent key seldom goes further.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+pub struct Bucket {
+    pub first: U32,
+    /// Above [`Bucket::TAGS`], it says only that there are too many to tag.
+    pub count: u8,
+    pub tags: [u8; Bucket::TAGS],
+}
+
+impl Bucket {
+    pub const TAGS: usize = 11;
+    const MEAN_RECORDS: usize = 5;
+
+    pub fn count_for(records: usize) -> usize {
+        records.div_ceil(Bucket::MEAN_RECORDS)
+    }
+
+    /// Rises with the key, so that buckets and records have one order.
+    #[inline]
+    pub fn number(key: u64, buckets: usize) -> usize {
+        ((u128::from(key) * buckets as u128) >> 64) as usize
+    }
+
+    #[inline]
+    pub fn tag(key: u64) -> u8 {
+        key as u8
+    }
+
+    /// Bit `8 * n + 7` is set if record `n` has this key's tag, and seldom otherwise.
+    #[inline]
+    pub fn matches(&self, key: u64) -> u128 {
+        const ONES: u128 = u128::MAX / 0xff;
+        let tags = u128::from_le_bytes(zerocopy::transmute!(*self))
+            >> (8 * std::mem::offset_of!(Bucket, tags));
+        let differences = tags ^ (ONES * u128::from(Bucket::tag(key)));
+        let zeros = differences.wrapping_sub(ONES) & !differences & (ONES << 7);
+        zeros & ((1 << (8 * usize::from(self.count).min(Bucket::TAGS))) - 1)
+    }
+}
