@@ -1,1 +1,17 @@
-//! Dishonest providers and peers.
+//! Makes an honest provider or relay lie, by changing what its machine sends.
+//!
+//! A [`Liar`] is a [`Tap`](kestrel_protocol::Tap), so real processes and the model share it, and the
+//! product holds no code for lying. The machine inside stays honest and keeps following the chain,
+//! which lets a liar tell some peers the truth and become honest again at any time.
+//!
+//! `Lie::InvalidBlocks` is not told here: the player gives that provider a full node that accepts them.
+
+mod claims;
+mod contents;
+mod flood;
+mod headers;
+mod liar;
+mod plot;
+mod post;
+
+pub use liar::{Liar, Switch};

@@ -1,0 +1,16 @@
+//! Bounds on what the worker keeps in memory. Sizes count uncompressed bundle bytes.
+
+/// Checked pieces that wait to be applied. The machine asks for far less at a time, so this only
+/// stops a leak: past it, the block touched longest ago is dropped and must be fetched again.
+pub const WAITING_BYTES: usize = 128 << 20;
+pub const WAITING_BLOCKS: usize = 4_096;
+
+/// Bundles kept ready to be cut into slices. The bytes fit a 7-block branch of full blocks.
+pub const SERVING_BYTES: usize = 6 << 20;
+pub const SERVING_BLOCKS: usize = 8;
+
+/// Displaced transactions kept to rebuild thin slices: about 8 full blocks.
+pub const POOL_BYTES: usize = 8 << 20;
+
+/// Views of the newest applied blocks, one of which a status may name.
+pub const RECENT_VIEWS: usize = 17;

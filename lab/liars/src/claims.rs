@@ -1,0 +1,152 @@
+//! Lies about where the chain stands: false statements, and announcements that match them.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use ed25519_dalek::SigningKey;
+use kestrel_chain::BlockId;
+use kestrel_ledger::LedgerHash;
+use kestrel_protocol::{Claim, Message, NetworkId, ProviderId, Statement};
+use kestrel_scenario::Lie;
+
+use crate::plot::Plot;
+
+/// A stale liar can trail by at most this many blocks.
+const MAX_TRAIL_BLOCKS: usize = 4_096;
+
+pub struct Claims {
+    network: NetworkId,
+    signer: Option<(ProviderId, SigningKey)>,
+    /// The blocks applied since the lie began, after the tip at that time.
+    trail: VecDeque<(BlockId, LedgerHash)>,
+    /// Each provider's first statement since the lie began.
+    first_seen: BTreeMap<ProviderId, Arc<Statement>>,
+    /// The last forgery, because one statement goes to many peers.
+    forged: Option<Arc<Statement>>,
+}
+
+impl Claims {
+    pub fn new(network: NetworkId, signer: Option<(ProviderId, SigningKey)>) -> Self {
+        Self { network, signer, trail: VecDeque::new(), first_seen: BTreeMap::new(), forged: None }
+    }
+
+    /// The machine's ledger has moved to `block`.
+    pub fn reached(&mut self, block: BlockId, ledger: LedgerHash) {
+        if self.trail.len() == MAX_TRAIL_BLOCKS {
+            self.trail.remove(1);
+        }
+        self.trail.push_back((block, ledger));
+    }
+
+    pub fn tip(&self) -> Option<BlockId> {
+        self.trail.back().map(|&(block, _)| block)
+    }
+
+    /// A new plot starts from the present.
+    pub fn start_over(&mut self) {
+        self.trail.drain(..self.trail.len().saturating_sub(1));
+        self.first_seen.clear();
+    }
+
+    /// The tip that the liar admits to, if that is not its real one.
+    fn pretence(&self, plot: &Plot) -> Option<(BlockId, LedgerHash)> {
+        let behind = plot.lies().filter_map(|lie| match lie {
+            Lie::Stale { blocks } => Some(blocks),
+            Lie::Frozen => Some(u32::MAX),
+            Lie::FalseDissent => Some(1),
+            _ => None,
+        });
+        let tip = self.tip()?;
+        let height = tip.height.saturating_sub(behind.max()?);
+        let found = self.trail.iter().rev().find(|(block, _)| block.height <= height);
+        found.or(self.trail.front()).copied().filter(|&(block, _)| block != tip)
+    }
+
+    /// The message as the plot wants it told, or `None` to say nothing. A provider that offers
+    /// `false_tip` signs it too.
+    pub fn rewrite(
+        &mut self,
+        plot: &Plot,
+        false_tip: Option<BlockId>,
+        message: Message,
+    ) -> Option<Message> {
+        let shown = self.pretence(plot).map(|(block, _)| block);
+        let hides = |block: BlockId| shown.filter(|shown| block.height > shown.height);
+        Some(match message {
+            Message::Statements(statements) => {
+                let retell = |statement| self.retell(plot, false_tip, statement);
+                let mut told: Vec<_> = statements.into_iter().map(retell).collect();
+                told.retain(|told| self.is_own(told) || hides(told.claim.block).is_none());
+                (!told.is_empty()).then_some(Message::Statements(told))?
+            }
+            Message::Welcome(mut welcome) => {
+                let retell = |fresh| self.retell(plot, false_tip, Arc::new(fresh));
+                welcome.fresh = welcome.fresh.map(retell).map(Arc::unwrap_or_clone);
+                Message::Welcome(welcome)
+            }
+            Message::Tip { tip, headers } => match hides(tip) {
+                Some(shown) => Message::Tip { tip: shown, headers: Vec::new() },
+                None => Message::Tip { tip, headers },
+            },
+            Message::Holds { from, to } => Message::Holds { from, to: hides(to).unwrap_or(to) },
+            Message::Have { block, .. } if hides(block).is_some() => return None,
+            other => other,
+        })
+    }
+
+    fn is_own(&self, statement: &Statement) -> bool {
+        self.signer.as_ref().is_some_and(|(id, _)| *id == statement.claim.provider)
+    }
+
+    fn retell(
+        &mut self,
+        plot: &Plot,
+        false_tip: Option<BlockId>,
+        statement: Arc<Statement>,
+    ) -> Arc<Statement> {
+        let told = self.forge(plot, false_tip, &statement).unwrap_or(statement);
+        if !plot.tells(Lie::ReplayStatements) {
+            return told;
+        }
+        match self.first_seen.entry(told.claim.provider) {
+            Entry::Occupied(old) => old.get().clone(),
+            Entry::Vacant(place) => place.insert(told).clone(),
+        }
+    }
+
+    /// `None` if the statement is another's, or the plot leaves it as it is.
+    fn forge(
+        &mut self,
+        plot: &Plot,
+        false_tip: Option<BlockId>,
+        statement: &Statement,
+    ) -> Option<Arc<Statement>> {
+        let honest = &statement.claim;
+        if !self.is_own(statement) {
+            return None;
+        }
+        if self.trail.is_empty() {
+            self.reached(honest.block, honest.ledger);
+        }
+        let mut claim: Claim = honest.clone();
+        if let Some(shown) = self.pretence(plot) {
+            (claim.block, claim.ledger) = shown;
+            if plot.tells(Lie::FalseDissent) && claim.block != honest.block {
+                claim.dissents = vec![honest.block];
+            }
+        }
+        claim.block = false_tip.unwrap_or(claim.block);
+        if plot.tells(Lie::WrongLedgerHash) {
+            claim.ledger = LedgerHash(plot.hash(&claim.ledger.0));
+        }
+        if claim == *honest {
+            return None;
+        }
+        if self.forged.as_ref().is_none_or(|last| last.claim != claim) {
+            let (_, key) = self.signer.as_ref()?;
+            self.forged = Some(Arc::new(claim.sign(&self.network, key)));
+        }
+        self.forged.clone()
+    }
+}

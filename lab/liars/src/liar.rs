@@ -1,0 +1,216 @@
+//! The tap that applies a plot to everything that a machine sends.
+
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use ed25519_dalek::SigningKey;
+use kestrel_protocol::{
+    Done, Input, Machine, Message, NetworkId, Now, Output, PeerId, Piece, ProviderId, Service, Tap,
+    Target,
+};
+use kestrel_scenario::{Lie, Lying};
+
+use crate::claims::Claims;
+use crate::contents::Contents;
+use crate::flood;
+use crate::headers::FalseBranch;
+use crate::plot::Plot;
+use crate::post::{Post, Waiter};
+
+/// A trickler's gap between pieces: just under the silence after which a node asks another peer.
+const TRICKLE_GAP: Duration = Duration::from_millis(350);
+
+/// How often a flooder refills the sockets that have drained.
+const FLOOD_GAP: Duration = Duration::from_millis(10);
+
+/// Changes a running liar's lies, from any thread. They hold from the machine's next input.
+#[derive(Clone, Default)]
+pub struct Switch(Arc<Mutex<Option<Option<Lying>>>>);
+
+impl Switch {
+    /// `None` makes the host honest.
+    pub fn set(&self, lying: Option<Lying>) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = Some(lying);
+    }
+
+    fn take_change(&self) -> Option<Option<Lying>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).take()
+    }
+}
+
+/// Honest until its [`Switch`] says otherwise.
+pub struct Liar {
+    switch: Switch,
+    plot: Option<Plot>,
+    /// A provider's own full node, which is never lied to.
+    source: Option<PeerId>,
+    post: Post,
+    claims: Claims,
+    contents: Contents,
+    false_branch: Option<FalseBranch>,
+    flooded: u64,
+    flood_at: Duration,
+}
+
+impl Liar {
+    /// A provider gives its place in the roster and its key, to sign false statements with.
+    pub fn new(network: NetworkId, mark: u8, signer: Option<(ProviderId, SigningKey)>) -> Self {
+        Self {
+            switch: Switch::default(),
+            plot: None,
+            source: None,
+            post: Post::default(),
+            claims: Claims::new(network, signer),
+            contents: Contents::new(mark),
+            false_branch: None,
+            flooded: 0,
+            flood_at: Duration::ZERO,
+        }
+    }
+
+    pub fn switch(&self) -> Switch {
+        self.switch.clone()
+    }
+
+    fn tells(&self, lie: Lie) -> bool {
+        self.plot.as_ref().is_some_and(|plot| plot.tells(lie))
+    }
+
+    fn follow_switch(&mut self) {
+        if let Some(lying) = self.switch.take_change() {
+            self.plot = lying.map(Plot);
+            self.claims.start_over();
+            self.contents.start_over();
+            self.false_branch = None;
+        }
+    }
+
+    fn watch(&mut self, done: &Done) {
+        match done {
+            Done::Applied { block, ledger, .. } => self.claims.reached(*block, *ledger),
+            Done::Rewound { tip, ledger, .. } => self.claims.reached(tip.id(), *ledger),
+            Done::Read { block, piece: Piece::Bundle, bytes: Some(wire) } => {
+                if let Some(plot) = &self.plot {
+                    self.contents.prepare(plot, *block, wire);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Keeps the false branch on top of the real tip.
+    fn renew_false_branch(&mut self, now: Now) {
+        if let (Some(plot), Some(tip)) = (&self.plot, self.claims.tip())
+            && plot.tells(Lie::LowWorkHeaders)
+            && self.false_branch.as_ref().is_none_or(|branch| branch.parent != tip)
+        {
+            self.false_branch = Some(FalseBranch::new(plot, tip, now.unix.as_secs() as u32));
+        }
+    }
+
+    fn flood(&mut self, now: Now) {
+        let (Some(plot), Some(tip)) = (&self.plot, self.claims.tip()) else { return };
+        let victims = self.post.peers().filter(|&peer| plot.targets(peer));
+        let idle: Vec<_> = victims.filter(|&peer| !self.post.is_busy(peer, now.elapsed)).collect();
+        for peer in idle {
+            self.flooded += 1;
+            let message = flood::message(plot, tip, self.flooded, now.unix.as_millis() as u64);
+            self.post.send(peer, message, Some(Waiter::Liar), now.elapsed, Duration::ZERO);
+        }
+    }
+
+    /// Posts what the plot makes of one of the machine's messages. False if that is nothing.
+    fn send(&mut self, now: Now, peer: PeerId, message: Message, waiter: Option<Waiter>) -> bool {
+        let Some(plot) = self.plot.as_ref().filter(|plot| plot.targets(peer)) else {
+            self.post.send(peer, message, waiter, now.elapsed, Duration::ZERO);
+            return true;
+        };
+        let is_data = matches!(
+            message,
+            Message::Bundle { .. } | Message::Slice { .. } | Message::Outline { .. }
+        );
+        let is_swap =
+            matches!(message, Message::Tell { service: Service::Market | Service::Wallet, .. });
+        let (mut due, mut gap) = (now.elapsed, Duration::ZERO);
+        for lie in plot.lies() {
+            match lie {
+                Lie::Silent => return false,
+                Lie::Withhold if is_data => return false,
+                Lie::DropSwaps if is_swap => return false,
+                Lie::Trickle if is_data => gap = TRICKLE_GAP,
+                Lie::Slow { delay_ms } => due += Duration::from_millis(delay_ms.into()),
+                _ => {}
+            }
+        }
+        let message = match (&self.false_branch, message) {
+            (Some(branch), Message::Tip { .. }) => Some(branch.announcement()),
+            (_, message) if is_data => Some(self.contents.rewrite(plot, message)),
+            (branch, message) => {
+                self.claims.rewrite(plot, branch.as_ref().map(|branch| branch.tip), message)
+            }
+        };
+        message.map(|message| self.post.send(peer, message, waiter, due, gap)).is_some()
+    }
+}
+
+impl Tap for Liar {
+    fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
+        self.follow_switch();
+        match &input {
+            Input::Connected { peer } | Input::Accepted { peer, .. } => {
+                if self.source != Some(*peer) {
+                    self.post.open(*peer);
+                }
+            }
+            Input::Closed { peer } => self.post.close(*peer),
+            Input::Flushed { peer } if self.post.flushed(*peer) == Some(Waiter::Liar) => return,
+            Input::Done(done) => self.watch(done),
+            Input::Received { peer, message: Message::GetHeaders { want, .. } } => {
+                if let Some(branch) = self.false_branch.as_ref().filter(|it| it.tip == *want) {
+                    return self.post.send(
+                        *peer,
+                        branch.headers(),
+                        None,
+                        now.elapsed,
+                        Duration::ZERO,
+                    );
+                }
+            }
+            _ => {}
+        }
+        self.renew_false_branch(now);
+        machine.handle(now, input);
+    }
+
+    fn poll(&mut self, machine: &mut Machine, now: Now) -> Option<Output> {
+        if self.tells(Lie::Flood) && self.flood_at <= now.elapsed {
+            self.flood_at = now.elapsed + FLOOD_GAP;
+            self.flood(now);
+        }
+        loop {
+            if let Some(output) = self.post.poll(now.elapsed) {
+                return Some(output);
+            }
+            let output = machine.poll()?;
+            match output {
+                Output::Send { peer, message, confirm } if self.source != Some(peer) => {
+                    let waiter = confirm.then_some(Waiter::Machine);
+                    if !self.send(now, peer, message, waiter) && confirm {
+                        machine.handle(now, Input::Flushed { peer });
+                    }
+                    continue;
+                }
+                Output::Dial { peer, target: Target::Source } => self.source = Some(peer),
+                Output::Job(ref job) => self.contents.watch(job),
+                Output::Close { peer } => self.post.close(peer),
+                _ => {}
+            }
+            return Some(output);
+        }
+    }
+
+    fn deadline(&self, machine: &Machine) -> Duration {
+        let flood_at = self.tells(Lie::Flood).then_some(self.flood_at);
+        [self.post.next_due(), flood_at].into_iter().flatten().fold(machine.deadline(), Ord::min)
+    }
+}

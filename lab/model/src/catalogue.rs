@@ -1,0 +1,114 @@
+//! Every published block, with what any honest node would work out about it.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use kestrel_chain::{BlockId, Bundle, Chain, Header, Outline};
+use kestrel_ledger::LedgerHash;
+use kestrel_scenario::Figures;
+
+use crate::engine::Nanos;
+
+/// Heights in a page of the catalogue, and pages in all.
+const PAGE: usize = 256;
+const PAGES: usize = 1_024;
+
+/// One block, and the results of running the product's own code on it once.
+pub struct Mined {
+    pub chain: Chain,
+    pub bundle: Bundle,
+    pub wire: Bytes,
+    /// Bytes on the wire of this bundle and of all before it.
+    pub wire_total: u64,
+    /// The length of the whole base block.
+    pub raw_len: usize,
+    pub ledger: LedgerHash,
+    pub figures: Arc<Figures>,
+    /// The first block of this branch that full nodes reject.
+    pub invalid_from: Option<BlockId>,
+    /// `None` for the history before the run.
+    pub published: Option<Nanos>,
+    pub cut: OnceLock<Cut>,
+}
+
+/// A bundle in pieces.
+pub struct Cut {
+    pub outline: Outline,
+    pub outline_wire: Bytes,
+    pub slices: Vec<Bytes>,
+}
+
+impl Mined {
+    pub fn id(&self) -> BlockId {
+        self.chain.id()
+    }
+
+    /// Made on first use, since history is never sliced.
+    pub fn cut(&self) -> &Cut {
+        self.cut.get_or_init(|| {
+            let outline_wire = self.bundle.outline();
+            let outline = Outline::verify(self.chain.header(), &outline_wire)
+                .expect("a bundle's own outline is true");
+            let slices = (0..).map_while(|index| self.bundle.slice(index)).collect();
+            Cut { outline, outline_wire, slices }
+        })
+    }
+}
+
+/// The blocks of one height.
+#[derive(Default)]
+struct Rivals(OnceLock<Box<(Mined, Rivals)>>);
+
+/// It only grows, so that all threads read it without a lock.
+pub struct Catalogue {
+    pages: Vec<OnceLock<Box<[Rivals]>>>,
+}
+
+impl Catalogue {
+    pub fn new() -> Self {
+        Self { pages: (0..PAGES).map(|_| OnceLock::new()).collect() }
+    }
+
+    pub fn add(&self, mined: Mined) -> anyhow::Result<&Mined> {
+        let height = mined.chain.height() as usize;
+        let Some(page) = self.pages.get(height / PAGE) else {
+            anyhow::bail!("the model holds chains of at most {} blocks", PAGE * PAGES);
+        };
+        let page = page.get_or_init(|| (0..PAGE).map(|_| Rivals::default()).collect());
+        let mut place = &page[height % PAGE];
+        while let Some(taken) = place.0.get() {
+            place = &taken.1;
+        }
+        Ok(&place.0.get_or_init(|| Box::new((mined, Rivals::default()))).0)
+    }
+
+    fn at(&self, height: u32) -> impl Iterator<Item = &Mined> {
+        let page = self.pages.get(height as usize / PAGE).and_then(OnceLock::get);
+        let first = page.and_then(|page| page[height as usize % PAGE].0.get());
+        std::iter::successors(first, |rival| rival.1.0.get()).map(|rival| &rival.0)
+    }
+
+    pub fn get(&self, block: BlockId) -> Option<&Mined> {
+        self.at(block.height).find(|mined| mined.chain.hash() == block.hash)
+    }
+
+    /// The published child of `parent` that has this header.
+    pub fn child(&self, parent: &Chain, header: &Header) -> Option<&Mined> {
+        let found = self.at(parent.height() + 1).find(|mined| mined.chain.header() == header);
+        found.filter(|_| header.prev_blockhash == parent.hash())
+    }
+}
+
+/// Up to `limit` headers of `chain`, after the first block of `locator` that is on it.
+pub fn headers_after(
+    chain: &Chain,
+    locator: &[BlockId],
+    limit: usize,
+) -> Option<(BlockId, Vec<Header>)> {
+    let parent = *locator.iter().find(|&&block| chain.contains(block))?;
+    let count = limit.min((chain.height() - parent.height) as usize);
+    let last = chain.ancestor(parent.height + count as u32)?;
+    let mut headers: Vec<Header> = last.iter().take(count).map(|link| *link.header()).collect();
+    headers.reverse();
+    Some((parent, headers))
+}

@@ -1,0 +1,73 @@
+//! What work costs on a modelled laptop. The figures are rounded up from `kestrel lab bench replay`.
+
+use bytes::Bytes;
+use kestrel_protocol::{Job, Message};
+
+use crate::catalogue::Catalogue;
+use crate::engine::Nanos;
+
+/// A system call, decryption and decoding, for any message.
+const MESSAGE_NS: Nanos = 10_000;
+const MESSAGE_BYTE_NS: Nanos = 1;
+const SIGNATURE_NS: Nanos = 50_000;
+/// Handing a job to another thread and hearing back.
+const JOB_NS: Nanos = 30_000;
+/// Decoding and hashing, for each byte on the wire.
+const CHECK_BYTE_NS: Nanos = 5;
+/// Rules, ledger hash and log, for each uncompressed byte.
+const APPLY_BYTE_NS: Nanos = 3;
+const REWIND_NS: Nanos = 2_000_000;
+/// A provider's call to its full node, and for each byte of a block, hex decoding and bundling.
+const RPC_NS: Nanos = 500_000;
+const RPC_BYTE_NS: Nanos = 8;
+
+/// Threads that run checks and reads, beside the machine's thread and the ledger's.
+const CHECK_THREADS: usize = 2;
+
+pub fn rpc_cost(block_bytes: usize) -> Nanos {
+    RPC_NS + RPC_BYTE_NS * block_bytes as Nanos
+}
+
+/// When each thread of one process is next free.
+#[derive(Default)]
+pub struct Cpu {
+    machine: Nanos,
+    ledger: Nanos,
+    checks: [Nanos; CHECK_THREADS],
+}
+
+impl Cpu {
+    /// When the machine's thread turns to a message that is whole at `at`.
+    pub fn receive(&mut self, at: Nanos, message: &Message, bytes: u64) -> Nanos {
+        let signatures = match message {
+            Message::Statements(statements) => statements.len() as Nanos,
+            // A handshake's key exchange and signature, and the statement that answers a nonce.
+            Message::Hello(_) | Message::Welcome(_) => 4,
+            _ => 0,
+        };
+        let start = at.max(self.machine);
+        self.machine = start + MESSAGE_NS + MESSAGE_BYTE_NS * bytes + SIGNATURE_NS * signatures;
+        start
+    }
+
+    /// When a job that is given at `now` ends, if it takes `slowdown` times as long as usual.
+    pub fn run(&mut self, now: Nanos, job: &Job, slowdown: u64, catalogue: &Catalogue) -> Nanos {
+        let checked = |bytes: usize| CHECK_BYTE_NS * bytes as Nanos;
+        let work = match job {
+            Job::CheckBundle { parts, .. } => checked(parts.iter().map(Bytes::len).sum()),
+            Job::CheckOutline { bytes, .. } | Job::CheckSlice { bytes, .. } => checked(bytes.len()),
+            Job::Apply { block } => {
+                let bytes = catalogue.get(block.id()).map_or(0, |mined| mined.bundle.plain_len());
+                APPLY_BYTE_NS * bytes as Nanos
+            }
+            Job::Rewind { .. } | Job::Revalidate { .. } => REWIND_NS,
+            _ => 0,
+        };
+        let thread = match self.checks.iter_mut().min() {
+            Some(idlest) if !job.is_ledger_job() => idlest,
+            _ => &mut self.ledger,
+        };
+        *thread = now.max(*thread) + (JOB_NS + work) * slowdown;
+        *thread
+    }
+}

@@ -1,0 +1,83 @@
+//! A host's line to the internet: a queue in each direction, and what framing adds to a message.
+
+use crate::engine::Nanos;
+
+/// The most that one TLS record carries, and what it adds: header, content type and tag.
+const TLS_RECORD_BYTES: u64 = 16_384;
+const TLS_RECORD_OVERHEAD_BYTES: u64 = 22;
+
+/// The most that one TCP segment carries at an MTU of 1,500, and its IP and TCP headers.
+const SEGMENT_BYTES: u64 = 1_448;
+const SEGMENT_OVERHEAD_BYTES: u64 = 52;
+
+/// What a frame of `bytes` takes on a line. Frames are charged as if each were written alone.
+pub fn on_the_wire(bytes: u64) -> u64 {
+    let sealed = bytes + bytes.div_ceil(TLS_RECORD_BYTES) * TLS_RECORD_OVERHEAD_BYTES;
+    sealed + sealed.div_ceil(SEGMENT_BYTES) * SEGMENT_OVERHEAD_BYTES
+}
+
+/// One direction of a line. It carries one message at a time, in order.
+#[derive(Clone, Debug)]
+pub struct Pipe {
+    bits_per_s: u64,
+    free_at: Nanos,
+    /// All bytes carried so far.
+    pub carried: u64,
+}
+
+impl Pipe {
+    pub fn new(bits_per_s: u64) -> Self {
+        Self { bits_per_s: bits_per_s.max(1), free_at: 0, carried: 0 }
+    }
+
+    pub fn set_speed(&mut self, bits_per_s: u64) {
+        self.bits_per_s = bits_per_s.max(1);
+    }
+
+    fn time_for(&self, bytes: u64) -> Nanos {
+        (bytes * 8).saturating_mul(1_000_000_000) / self.bits_per_s
+    }
+
+    /// Queues `bytes` for sending at `now`, and returns when the last of them leaves.
+    pub fn send(&mut self, now: Nanos, bytes: u64) -> Nanos {
+        self.carried += bytes;
+        self.free_at = self.free_at.max(now) + self.time_for(bytes);
+        self.free_at
+    }
+
+    /// Returns when a message is whole, given that its last byte reaches the line at `now`. Its
+    /// earlier bytes flowed in while the sender was still sending, so an idle line adds nothing.
+    pub fn receive(&mut self, now: Nanos, bytes: u64) -> Nanos {
+        self.carried += bytes;
+        self.free_at = now.max(self.free_at + self.time_for(bytes));
+        self.free_at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Nanos = 1_000_000;
+
+    #[test]
+    fn messages_leave_one_after_another() {
+        let mut uplink = Pipe::new(8_000_000);
+        assert_eq!(uplink.send(5 * MS, 1_000), 6 * MS);
+        assert_eq!(uplink.send(5 * MS, 2_000), 8 * MS);
+        assert_eq!(uplink.send(20 * MS, 1_000), 21 * MS);
+    }
+
+    #[test]
+    fn many_senders_cannot_exceed_the_downlink() {
+        let mut downlink = Pipe::new(8_000_000);
+        let arrivals = [(); 3].map(|()| downlink.receive(100 * MS, 10_000));
+        assert_eq!(arrivals, [100 * MS, 110 * MS, 120 * MS]);
+    }
+
+    #[test]
+    fn framing_costs_small_messages_most() {
+        assert_eq!(on_the_wire(10), 84);
+        assert_eq!(on_the_wire(100_000), 103_794);
+    }
+}

@@ -1,0 +1,279 @@
+//! Stands in for a node's worker and store in large fleets.
+//!
+//! A job's result depends only on its bytes and its block, so the catalogue's one real replay
+//! answers for every node. A node keeps just the facts: what it holds, and where its ledger stands.
+//! Bytes that differ from the catalogue's go through the real checks.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, RwLock};
+
+use bytes::Bytes;
+use kestrel_chain::{BlockId, Bundle, BundleError, Chain, Outline, Pool, Slice};
+use kestrel_protocol::{Done, Form, Job, Piece, Resume, SliceSet, Stall, Verdict};
+use kestrel_worker::limits::POOL_BYTES;
+
+use crate::catalogue::{Catalogue, Mined, headers_after};
+
+/// What all shared workers have in common.
+pub struct Commons {
+    pub catalogue: Arc<Catalogue>,
+    pub mark: u8,
+    /// The release snapshot's block.
+    pub anchor: Chain,
+    pub snapshot_blocks: u32,
+    pub log_bytes: u64,
+    pub pools: Mutex<BTreeMap<Vec<BlockId>, Arc<SharedPool>>>,
+}
+
+/// The pool of all nodes that displaced the same blocks, and the thin slices that it makes.
+pub struct SharedPool {
+    pool: Pool,
+    thin: RwLock<BTreeMap<BlockId, Arc<[OnceLock<(Bytes, Verdict)>]>>>,
+}
+
+impl Commons {
+    fn mined(&self, block: BlockId) -> &Mined {
+        self.catalogue.get(block).expect("only published blocks pass the checks")
+    }
+
+    fn pool(&self, blocks: Vec<BlockId>) -> Arc<SharedPool> {
+        let mut pools = self.pools.lock().unwrap_or_else(PoisonError::into_inner);
+        let make = |blocks: &Vec<BlockId>| {
+            let mut pool = Pool::new(POOL_BYTES);
+            blocks.iter().for_each(|&block| pool.add_bundle(&self.mined(block).bundle));
+            Arc::new(SharedPool { pool, thin: RwLock::default() })
+        };
+        pools.entry(blocks).or_insert_with_key(make).clone()
+    }
+}
+
+impl SharedPool {
+    /// The thin slice that a node with this pool sends, and what another with the same makes of it.
+    fn thin(&self, mined: &Mined, index: u8, mark: u8) -> Option<(Bytes, Verdict)> {
+        let known = self.thin.read().unwrap_or_else(PoisonError::into_inner).get(&mined.id()).cloned();
+        let slices = known.unwrap_or_else(|| {
+            let mut thin = self.thin.write().unwrap_or_else(PoisonError::into_inner);
+            let places = || (0..mined.bundle.slices()).map(|_| OnceLock::new()).collect();
+            thin.entry(mined.id()).or_insert_with(places).clone()
+        });
+        let made = slices.get(usize::from(index))?.get_or_init(|| {
+            let bytes = mined.bundle.thin_slice(index.into(), &self.pool).unwrap_or_default();
+            (bytes.clone(), self.check(mined, index, mark, bytes))
+        });
+        Some(made.clone())
+    }
+
+    fn check(&self, mined: &Mined, index: u8, mark: u8, bytes: Bytes) -> Verdict {
+        let (header, outline) = (mined.chain.header(), &mined.cut().outline);
+        verdict(mined, Slice::verify_thin(header, outline, mark, index.into(), bytes, &self.pool))
+    }
+}
+
+/// What a node's disk holds.
+#[derive(Clone)]
+pub struct Saved {
+    pub tip: Chain,
+    /// No bundle below this height is in the log.
+    pub logged_from: u32,
+    /// The tips of abandoned branches, whose bundles are still in the log.
+    pub abandoned: Vec<Chain>,
+}
+
+impl Saved {
+    /// The disk of a node that got from `from` to `tip`.
+    pub fn new(from: &Chain, tip: Chain) -> Self {
+        Self { logged_from: from.height() + 1, tip, abandoned: Vec::new() }
+    }
+
+    /// Keeps only what was synced: the newest snapshot, and the log below it.
+    pub fn lose_power(&mut self, commons: &Commons) {
+        self.tip = snapshot_below(&self.tip, self.tip.height(), commons);
+        self.logged_from = self.logged_from.min(self.tip.height() + 1);
+        self.abandoned.clear();
+    }
+
+    fn has_logged(&self, block: BlockId) -> bool {
+        block.height >= self.logged_from
+            && std::iter::once(&self.tip).chain(&self.abandoned).any(|tip| tip.contains(block))
+    }
+}
+
+fn snapshot_below(chain: &Chain, height: u32, commons: &Commons) -> Chain {
+    let height = (height - height % commons.snapshot_blocks).max(commons.anchor.height());
+    chain.ancestor(height).unwrap_or(chain).clone()
+}
+
+#[derive(Default)]
+struct Waiting {
+    whole: bool,
+    outline: bool,
+    slices: SliceSet,
+}
+
+pub struct SharedWorker {
+    pub saved: Saved,
+    waiting: BTreeMap<BlockId, Waiting>,
+    pool: Option<Arc<SharedPool>>,
+}
+
+impl SharedWorker {
+    pub fn open(saved: Saved, commons: &Commons) -> (Self, Resume) {
+        let resume = Resume {
+            anchor: saved.tip.fork_point(&commons.anchor).unwrap_or(&commons.anchor).clone(),
+            tip: saved.tip.clone(),
+            ledger: commons.mined(saved.tip.id()).ledger,
+            held_from: saved.logged_from,
+        };
+        (Self { saved, waiting: BTreeMap::new(), pool: None }, resume)
+    }
+
+    pub fn run(&mut self, job: Job, commons: &Commons) -> Option<Done> {
+        let (from, block, piece, bytes) = match job {
+            Job::CheckBundle { from, block, parts } => (from, block, Piece::Bundle, parts),
+            Job::CheckOutline { from, block, bytes } => (from, block, Piece::Outline, vec![bytes]),
+            Job::CheckSlice { from, block, index, form, bytes } => {
+                (from, block, Piece::Slice(index, form), vec![bytes])
+            }
+            Job::Forget { block } => return self.waiting.remove(&block).and(None),
+            Job::Pool { mut blocks } => {
+                blocks.retain(|&block| self.holds(block, commons));
+                self.pool = Some(commons.pool(blocks));
+                return None;
+            }
+            Job::Read { block, piece } => {
+                return Some(Done::Read { block, piece, bytes: self.read(block, piece, commons) });
+            }
+            Job::ReadHeaders { to, locator, limit } => {
+                let found = headers_after(&self.saved.tip, &locator, limit);
+                return Some(Done::ReadHeaders { to, found });
+            }
+            Job::Apply { block } => return Some(self.apply(block.id(), commons)),
+            Job::Rewind { toward } => return Some(self.rewind(&toward, false, commons)),
+            Job::Revalidate { toward } => return Some(self.rewind(&toward, true, commons)),
+        };
+        let block = block.id();
+        Some(Done::Checked { from, block, piece, verdict: self.check(block, piece, bytes, commons) })
+    }
+
+    fn check(&mut self, block: BlockId, piece: Piece, parts: Vec<Bytes>, commons: &Commons) -> Verdict {
+        // Nobody can have the contents of a header that was never mined.
+        let Some(mined) = commons.catalogue.get(block) else { return Verdict::Bad };
+        let (header, mark) = (mined.chain.header(), commons.mark);
+        let good = verdict(mined, Ok(()));
+        let joined = || Bytes::from(parts.concat());
+        let found = match piece {
+            Piece::Bundle if is_same(&parts, &mined.wire) => good,
+            Piece::Bundle => verdict(mined, Bundle::verify(header, mark, joined())),
+            Piece::Outline if is_same(&parts, &mined.cut().outline_wire) => good,
+            Piece::Outline => verdict(mined, Outline::verify(header, &joined())),
+            Piece::Slice(..) if !self.waiting.get(&block).is_some_and(|held| held.outline) => {
+                Verdict::Unusable
+            }
+            Piece::Slice(index, Form::Plain) => {
+                let (cut, index) = (mined.cut(), usize::from(index));
+                match cut.slices.get(index) {
+                    Some(slice) if is_same(&parts, slice) => good,
+                    _ => verdict(mined, Slice::verify(header, &cut.outline, mark, index, joined())),
+                }
+            }
+            Piece::Slice(index, Form::Thin) => {
+                let pool = self.pool(commons);
+                match pool.thin(mined, index, mark) {
+                    Some((bytes, known)) if is_same(&parts, &bytes) => known,
+                    _ => pool.check(mined, index, mark, joined()),
+                }
+            }
+        };
+        if found == good {
+            let held = self.waiting.entry(block).or_default();
+            match piece {
+                Piece::Bundle => held.whole = true,
+                Piece::Outline => held.outline = true,
+                Piece::Slice(index, _) => {
+                    held.slices.insert(index);
+                    held.whole |= held.slices.len() == mined.bundle.slices();
+                }
+            }
+        }
+        found
+    }
+
+    fn pool(&mut self, commons: &Commons) -> &SharedPool {
+        self.pool.get_or_insert_with(|| commons.pool(Vec::new()))
+    }
+
+    fn holds(&self, block: BlockId, commons: &Commons) -> bool {
+        self.waiting.get(&block).is_some_and(|held| held.whole)
+            || commons.catalogue.get(block).is_some() && self.saved.has_logged(block)
+    }
+
+    fn read(&mut self, block: BlockId, piece: Piece, commons: &Commons) -> Option<Bytes> {
+        let mined = commons.catalogue.get(block)?;
+        let is_waiting = self.waiting.get(&block).is_some_and(|held| match piece {
+            Piece::Bundle => false,
+            Piece::Outline => held.outline,
+            Piece::Slice(index, _) => held.slices.contains(index),
+        });
+        if !is_waiting && !self.holds(block, commons) {
+            return None;
+        }
+        match piece {
+            Piece::Bundle => Some(mined.wire.clone()),
+            Piece::Outline => Some(mined.cut().outline_wire.clone()),
+            Piece::Slice(index, Form::Plain) => mined.cut().slices.get(usize::from(index)).cloned(),
+            Piece::Slice(index, Form::Thin) => {
+                self.pool(commons).thin(mined, index, commons.mark).map(|(bytes, _)| bytes)
+            }
+        }
+    }
+
+    fn apply(&mut self, block: BlockId, commons: &Commons) -> Done {
+        let Some(mined) = commons.catalogue.get(block) else {
+            return Done::Stalled { block, cause: Stall::Missing };
+        };
+        if mined.chain.header().prev_blockhash != self.saved.tip.hash() {
+            return Done::Stalled { block, cause: Stall::NotNext };
+        }
+        if !self.holds(block, commons) {
+            return Done::Stalled { block, cause: Stall::Missing };
+        }
+        self.waiting.remove(&block);
+        let saved = &mut self.saved;
+        saved.tip = mined.chain.clone();
+        saved.logged_from = saved.logged_from.min(block.height);
+        while mined.wire_total > commons.log_bytes
+            && let Some(oldest) = saved.tip.ancestor(saved.logged_from)
+            && mined.wire_total - commons.mined(oldest.id()).wire_total > commons.log_bytes
+        {
+            saved.logged_from += 1;
+        }
+        Done::Applied { block, ledger: mined.ledger, held_from: saved.logged_from }
+    }
+
+    fn rewind(&mut self, toward: &Chain, to_snapshot: bool, commons: &Commons) -> Done {
+        let saved = &mut self.saved;
+        let mut tip = saved.tip.fork_point(toward).unwrap_or(&commons.anchor).clone();
+        if to_snapshot {
+            tip = snapshot_below(&tip, tip.height().saturating_sub(1), commons);
+        }
+        let left = std::mem::replace(&mut saved.tip, tip.clone());
+        saved.abandoned.retain(|old| !left.contains(old.id()));
+        saved.abandoned.push(left);
+        let is_held = |&height: &u32| toward.ancestor(height).is_some_and(|it| saved.has_logged(it.id()));
+        let held_to = (tip.height() + 1..).take_while(is_held).last().unwrap_or(tip.height());
+        Done::Rewound { ledger: commons.mined(tip.id()).ledger, tip, held_to }
+    }
+}
+
+/// Whether the parts join to `whole`. Those that point into it are not read.
+fn is_same(parts: &[Bytes], whole: &[u8]) -> bool {
+    let rest = parts.iter().try_fold(whole, |rest, part| {
+        let (head, rest) = rest.split_at_checked(part.len())?;
+        (head.as_ptr() == part.as_ptr() || head == part).then_some(rest)
+    });
+    rest.is_some_and(<[u8]>::is_empty)
+}
+
+fn verdict<T>(mined: &Mined, result: Result<T, BundleError>) -> Verdict {
+    kestrel_worker::verdict(result.map(|_| mined.bundle.slices()))
+}

@@ -1,0 +1,48 @@
+//! Shares the results of header and signature checks among nodes.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use kestrel_chain::{Chain, Header, HeaderError};
+use kestrel_protocol::{NetworkId, Rules, Statement, Verifier};
+
+use crate::catalogue::Catalogue;
+
+type Checked = Option<(NetworkId, Statement, bool)>;
+
+thread_local! {
+    /// Recent results, placed by one byte of the signature. A network's id covers its roster.
+    static SIGNATURES: RefCell<Vec<Checked>> = RefCell::new(vec![None; 256]);
+}
+
+/// Gives the very results that `DirectVerifier` would, and checks for real what it has not met.
+pub struct SharedVerifier {
+    /// With this, nodes also share the published blocks' header chains.
+    pub catalogue: Option<Arc<Catalogue>>,
+}
+
+impl Verifier for SharedVerifier {
+    fn extend(&self, rules: &Rules, parent: &Chain, header: &Header) -> Result<Chain, HeaderError> {
+        match self.catalogue.as_ref().and_then(|catalogue| catalogue.child(parent, header)) {
+            Some(mined) => Ok(mined.chain.clone()),
+            None => parent.extend(&rules.params, header),
+        }
+    }
+
+    fn is_signed(&self, rules: &Rules, statement: &Statement) -> bool {
+        // An answer to a nonce reaches one node, so remembering it would only push others out.
+        if statement.claim.nonce.is_some() {
+            return statement.is_signed(rules);
+        }
+        SIGNATURES.with_borrow_mut(|results| {
+            match &mut results[usize::from(statement.signature[0][0])] {
+                Some((network, known, signed)) if *network == rules.network && known == statement => {
+                    *signed
+                }
+                place => {
+                    place.insert((rules.network, statement.clone(), statement.is_signed(rules))).2
+                }
+            }
+        })
+    }
+}
