@@ -97,6 +97,15 @@ impl Store {
         self.recent.iter().rfind(|view| view.block() == block).cloned()
     }
 
+    /// Every view that [`Store::view_at`] can give, oldest first.
+    pub fn recent(&self) -> impl DoubleEndedIterator<Item = &LedgerView> {
+        self.recent.iter()
+    }
+
+    pub fn params(&self) -> &Params {
+        &self.params
+    }
+
     /// The last applied block.
     pub fn chain(&self) -> &Chain {
         self.view().chain()

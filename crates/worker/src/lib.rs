@@ -1,1 +1,24 @@
-//! Runs the protocol's jobs against the store.
+//! Runs the protocol's jobs against the store and the ledger.
+//!
+//! A [`Worker`] owns the ledger and runs ledger jobs, in order. Its [`Reader`] checks and serves
+//! pieces of blocks, on any thread. Neither has a thread or a clock of its own, so the node and the
+//! simulator run the same code.
+
+pub mod limits;
+mod observer;
+mod pieces;
+mod reader;
+mod shelf;
+mod worker;
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+pub use observer::Observer;
+pub use pieces::verdict;
+pub use reader::Reader;
+pub use worker::Worker;
+
+/// No critical section in this crate leaves its data half changed, so poisoning is ignored.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

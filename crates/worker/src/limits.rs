@@ -12,5 +12,5 @@ pub const SERVING_BLOCKS: usize = 8;
 /// Displaced transactions kept to rebuild thin slices: about 8 full blocks.
 pub const POOL_BYTES: usize = 8 << 20;
 
-/// Views of the newest applied blocks, one of which a status may name.
-pub const RECENT_VIEWS: usize = 17;
+/// Logged headers read at a time during the replay at a start.
+pub const REPLAY_BLOCKS: usize = 2_048;

@@ -95,7 +95,7 @@ impl Pieces {
             Ok(slice) => slice,
             Err(error) => return verdict(Err(error)),
         };
-        let bytes = slice.wire().len();
+        let bytes = slice.plain_len();
         let mut shelf = lock(&self.waiting);
         // The block may have been forgotten during the check.
         let Some(place) = shelf.get(block.id()).and_then(|held| held.slices.get_mut(index)) else {
@@ -165,28 +165,21 @@ impl Pieces {
         if let Some(bundle) = lock(&self.serving).get(block) {
             return Some(bundle.clone());
         }
-        let (header, wire) = self.log.read(block)?;
-        let bundle = Bundle::verify(&header, self.mark, wire).ok()?;
-        (bundle.block_hash() == block.hash).then_some(bundle)
+        Bundle::verify(&self.log.header(block)?, self.mark, self.log.read(block)?).ok()
     }
 
     /// Moves an applied block from memory to the log.
-    pub fn retire(&self, block: BlockId, bundle: &Bundle) {
-        if !self.log.contains(block)
-            && let Err(error) = self.log.append(block, bundle.header(), bundle.wire())
-        {
+    pub fn retire(&self, block: &Chain, bundle: &Bundle) {
+        if let Err(error) = self.log.append(block, &bundle.wire()) {
             // The ledger needs no log to go on. Without one, a restart fetches these blocks again.
-            tracing::warn!(%block, %error, "can't log a bundle");
+            tracing::warn!(block = %block.id(), %error, "can't log a bundle");
         }
-        self.forget(block);
+        self.forget(block.id());
     }
 
     pub fn read(&self, block: BlockId, piece: Piece) -> Option<Bytes> {
         match piece {
-            Piece::Bundle => match self.log.read(block) {
-                Some((_, wire)) => Some(wire),
-                None => self.bundle(block).map(|bundle| bundle.wire()),
-            },
+            Piece::Bundle => self.log.read(block).or_else(|| Some(self.bundle(block)?.wire())),
             Piece::Outline => {
                 let held = lock(&self.waiting).get(block).and_then(|held| held.outline.clone());
                 held.map(|outline| outline.wire()).or_else(|| Some(self.serving(block)?.outline()))
@@ -213,7 +206,8 @@ impl Pieces {
     }
 }
 
-fn verdict(slices: Result<usize, BundleError>) -> Verdict {
+/// What a check's result says of the sender. A good one gives the block's number of slices.
+pub fn verdict(slices: Result<usize, BundleError>) -> Verdict {
     match slices {
         Ok(slices) => Verdict::Good { slices: slices as u16 },
         Err(error) if error.is_lie() => Verdict::Bad,

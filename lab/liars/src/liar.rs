@@ -157,10 +157,10 @@ impl Tap for Liar {
     fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
         self.follow_switch();
         match &input {
-            Input::Connected { peer } | Input::Accepted { peer, .. } => {
-                if self.source != Some(*peer) {
-                    self.post.open(*peer);
-                }
+            Input::Connected { peer } | Input::Accepted { peer, .. }
+                if self.source != Some(*peer) =>
+            {
+                self.post.open(*peer);
             }
             Input::Closed { peer } => self.post.close(*peer),
             Input::Flushed { peer } if self.post.flushed(*peer) == Some(Waiter::Liar) => return,

@@ -1,0 +1,93 @@
+//! The jobs that leave the ledger alone.
+
+use std::sync::{Arc, Mutex};
+
+use kestrel_chain::{BlockId, Bundle, Header};
+use kestrel_protocol::{Done, Job, Piece};
+use kestrel_store::{LedgerView, Store};
+
+use crate::lock;
+use crate::pieces::Pieces;
+
+/// Checks and serves pieces, and reads the ledger. Clones are cheap, and any thread may use one.
+#[derive(Clone)]
+pub struct Reader {
+    pub(crate) pieces: Arc<Pieces>,
+    /// The views that the store had after the last ledger job, newest first.
+    views: Arc<Mutex<Vec<LedgerView>>>,
+}
+
+impl Reader {
+    pub(crate) fn new(pieces: Pieces, store: &Store) -> Self {
+        let reader = Self { pieces: Arc::new(pieces), views: Arc::default() };
+        reader.follow(store);
+        reader
+    }
+
+    pub(crate) fn follow(&self, store: &Store) {
+        let views = store.recent().rev().cloned().collect();
+        // The old views may hold the last handle on a table, so they are dropped outside the lock.
+        let _old = std::mem::replace(&mut *lock(&self.views), views);
+    }
+
+    /// Runs a job that is not a ledger job.
+    ///
+    /// # Panics
+    /// On a ledger job, which only [`Worker::run`](crate::Worker::run) can do.
+    pub fn run(&self, job: Job) -> Option<Done> {
+        let pieces = &self.pieces;
+        Some(match job {
+            Job::CheckBundle { from, block, parts } => {
+                let verdict = pieces.check_bundle(&block, parts);
+                Done::Checked { from, block: block.id(), piece: Piece::Bundle, verdict }
+            }
+            Job::CheckOutline { from, block, bytes } => {
+                let verdict = pieces.check_outline(&block, &bytes);
+                Done::Checked { from, block: block.id(), piece: Piece::Outline, verdict }
+            }
+            Job::CheckSlice { from, block, index, form, bytes } => {
+                let verdict = pieces.check_slice(&block, index, form, bytes);
+                Done::Checked { from, block: block.id(), piece: Piece::Slice(index, form), verdict }
+            }
+            Job::Forget { block } => {
+                pieces.forget(block);
+                return None;
+            }
+            Job::Pool { blocks } => {
+                pieces.fill_pool(&blocks);
+                return None;
+            }
+            Job::Read { block, piece } => {
+                Done::Read { block, piece, bytes: pieces.read(block, piece) }
+            }
+            Job::ReadHeaders { to, locator, limit } => {
+                Done::ReadHeaders { to, found: self.headers_after(&locator, limit) }
+            }
+            Job::Apply { .. } | Job::Rewind { .. } | Job::Revalidate { .. } => {
+                panic!("a ledger job was given to a reader")
+            }
+        })
+    }
+
+    /// The ledger at the last applied block.
+    pub fn view(&self) -> LedgerView {
+        lock(&self.views)[0].clone()
+    }
+
+    /// The ledger at one of the last applied blocks.
+    pub fn view_at(&self, block: BlockId) -> Option<LedgerView> {
+        lock(&self.views).iter().find(|view| view.block() == block).cloned()
+    }
+
+    /// A held or logged bundle.
+    pub fn bundle(&self, block: BlockId) -> Option<Bundle> {
+        self.pieces.bundle(block)
+    }
+
+    /// Damage gives `None` here, and the next ledger job repairs it.
+    fn headers_after(&self, locator: &[BlockId], limit: usize) -> Option<(BlockId, Vec<Header>)> {
+        let view = self.view();
+        let parent = *locator.iter().find(|&&block| view.contains(block).unwrap_or(false))?;
+        Some((parent, view.headers(parent.height + 1, limit).ok()?))
+    }
+}

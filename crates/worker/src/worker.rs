@@ -1,0 +1,176 @@
+//! The jobs that move the ledger.
+
+use std::fmt::Display;
+use std::sync::Arc;
+
+use kestrel_chain::Chain;
+use kestrel_protocol::{Done, Job, Resume, Stall};
+use kestrel_store::{BundleLog, Result, Store, Task};
+
+use crate::limits::REPLAY_BLOCKS;
+use crate::pieces::Pieces;
+use crate::{Observer, Reader};
+
+/// The ledger's one writer.
+pub struct Worker {
+    store: Store,
+    log: BundleLog,
+    reader: Reader,
+}
+
+impl Worker {
+    /// Takes the ledger from the store's snapshot to where it stood, by replaying the log.
+    pub fn open(
+        store: Store,
+        log: BundleLog,
+        mark: u8,
+        observer: &mut dyn Observer,
+    ) -> Result<(Self, Resume)> {
+        let reader = Reader::new(Pieces::new(mark, log.clone()), &store);
+        let mut worker = Self { store, log, reader };
+        worker.replay_log(observer);
+        let resume = worker.resume();
+        Ok((worker, resume))
+    }
+
+    /// Where the ledger stands, for a new machine.
+    pub fn resume(&self) -> Resume {
+        let tip = self.store.chain().clone();
+        Resume {
+            anchor: Chain::from_checkpoint(self.store.anchor()),
+            held_from: self.log.held_from(tip.height()),
+            ledger: self.store.ledger_hash(),
+            tip,
+        }
+    }
+
+    pub fn reader(&self) -> Reader {
+        self.reader.clone()
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    /// Runs any job.
+    pub fn run(&mut self, job: Job, observer: &mut dyn Observer) -> Option<Done> {
+        let done = match job {
+            Job::Apply { block } => self.apply(&block, observer),
+            Job::Rewind { toward } => self.go_back(Store::rewind, &toward, observer),
+            Job::Revalidate { toward } => self.go_back(Store::revalidate, &toward, observer),
+            other => return self.reader.run(other),
+        };
+        self.reader.follow(&self.store);
+        Some(done)
+    }
+
+    /// The next snapshot or compaction, to run on any thread. Ask after each ledger job and task.
+    pub fn next_task(&mut self) -> Option<Task> {
+        let task = self.store.next_task();
+        self.reader.follow(&self.store);
+        task
+    }
+
+    /// Falls back to a sound snapshot if a read has found damage. Call it when one fails, and give
+    /// the machine the result.
+    pub fn repair(&mut self, observer: &mut dyn Observer) -> Option<Done> {
+        let stood_at = self.store.chain().clone();
+        let done = self.repair_toward(&stood_at, observer);
+        self.reader.follow(&self.store);
+        done
+    }
+
+    /// Takes up a release snapshot that has arrived on the disk. If that moves the ledger or the
+    /// anchor, the machine must start anew from [`Worker::resume`].
+    pub fn adopt_release(&mut self, observer: &mut dyn Observer) -> Result<bool> {
+        let moved = self.store.adopt_release()?;
+        if moved {
+            observer.rewound(self.store.view());
+        }
+        self.reader.follow(&self.store);
+        Ok(moved)
+    }
+
+    /// Stops at the first bundle that is missing or damaged. The machine fetches the rest.
+    fn replay_log(&mut self, observer: &mut dyn Observer) {
+        let mut headers = Vec::new().into_iter();
+        loop {
+            if headers.len() == 0 {
+                headers = self.log.branch_after(self.store.chain().id(), REPLAY_BLOCKS).into_iter();
+            }
+            let Some(header) = headers.next() else { break };
+            let Ok(block) = self.store.chain().extend_trusted(self.store.params(), &header) else {
+                break;
+            };
+            match self.apply(&block, observer) {
+                Done::Applied { .. } => {}
+                // Each fall-back discards a damaged file, so this ends.
+                Done::Rewound { .. } => headers = Vec::new().into_iter(),
+                _ => break,
+            }
+            if let Err(error) = self.store.run_tasks() {
+                tracing::warn!(%error, "can't write a snapshot");
+            }
+        }
+        self.reader.follow(&self.store);
+    }
+
+    fn apply(&mut self, block: &Chain, observer: &mut dyn Observer) -> Done {
+        if let Some(fell_back) = self.repair_toward(block, observer) {
+            return fell_back;
+        }
+        let stalled = |cause| Done::Stalled { block: block.id(), cause };
+        if block.header().prev_blockhash != self.store.chain().hash() {
+            return stalled(Stall::NotNext);
+        }
+        let Some(prepared) = self.reader.pieces.prepared(block.id()) else {
+            return stalled(Stall::Missing);
+        };
+        let delta = match self.store.read(|view| prepared.moves.apply(view, block.height())) {
+            Ok(Ok(delta)) => Arc::new(delta),
+            Ok(Err(error)) => return self.fail(error, block, observer),
+            Err(error) => return self.fail(error, block, observer),
+        };
+        let ledger = match self.store.commit(block, delta.clone()) {
+            Ok(ledger) => ledger,
+            Err(error) => return self.fail(error, block, observer),
+        };
+        self.reader.pieces.retire(block, &prepared.bundle);
+        observer.applied(self.store.view(), &prepared.bundle, &delta);
+        Done::Applied { block: block.id(), ledger, held_from: self.log.held_from(block.height()) }
+    }
+
+    /// A fault is either damage, which the store can fall back from, or one to wait out.
+    fn fail(&mut self, error: impl Display, block: &Chain, observer: &mut dyn Observer) -> Done {
+        tracing::warn!(block = %block.id(), %error, "can't apply a block");
+        self.repair_toward(block, observer)
+            .unwrap_or(Done::Stalled { block: block.id(), cause: Stall::Fault(error.to_string()) })
+    }
+
+    fn repair_toward(&mut self, branch: &Chain, observer: &mut dyn Observer) -> Option<Done> {
+        let repaired = self.store.repair().inspect_err(|error| {
+            tracing::warn!(%error, "can't fall back from damage");
+        });
+        repaired.unwrap_or(false).then(|| self.rewound(branch, observer))
+    }
+
+    fn go_back(
+        &mut self,
+        how: fn(&mut Store, &Chain) -> Result<()>,
+        toward: &Chain,
+        observer: &mut dyn Observer,
+    ) -> Done {
+        // The store has moved by the time that it can fail, and every read still checks its pages.
+        if let Err(error) = how(&mut self.store, toward) {
+            tracing::warn!(%error, "can't fall back from damage");
+        }
+        self.rewound(toward, observer)
+    }
+
+    fn rewound(&self, branch: &Chain, observer: &mut dyn Observer) -> Done {
+        observer.rewound(self.store.view());
+        let tip = self.store.chain().clone();
+        let held_to = self.log.held_to(branch, tip.height());
+        Done::Rewound { tip, ledger: self.store.ledger_hash(), held_to }
+    }
+}
