@@ -1,1 +1,246 @@
-//! Expansion.
+//! Turns a scenario, a node count and a seed into a timeline.
+
+use std::ops::Range;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use toml::Spanned;
+
+use crate::{
+    Action, ChainEvent, Event, EventId, HostEvent, Millis, Options, Size, Start, Step, Timeline,
+    World,
+    file::{Mistake, Planned, Scenario, What},
+    fleet::{Fleet, check_line},
+    millis,
+};
+
+/// Keeps a slip of the finger from filling the memory.
+const MAX_NODES: u32 = 10_000_000;
+const MAX_STEPS: usize = 20_000_000;
+const MAX_PROVIDERS: u32 = 255;
+
+pub(crate) fn expand(
+    name: &str,
+    scenario: &Scenario,
+    planned: &[Planned],
+    nodes: u32,
+    size: Size,
+    options: Options,
+) -> Result<Timeline, Mistake> {
+    let (run, span) = or_default(&scenario.run);
+    let sane = (1..=MAX_NODES).contains(&nodes);
+    Mistake::unless(sane, &span, "the number of nodes must be from 1 to 10,000,000")?;
+
+    let (providers, span) = or_default(&scenario.providers);
+    let sane = (1..=MAX_PROVIDERS).contains(&providers.count);
+    Mistake::unless(sane, &span, "the number of providers must be from 1 to 255")?;
+    check_line(&providers.line, &span)?;
+
+    let (mut world, span) = or_default(&scenario.world);
+    let sane = world.block_interval_s > 0 && world.retarget_blocks > 1 && world.miners > 0;
+    Mistake::unless(sane, &span, "the chain needs an interval, a retarget period and a miner")?;
+    world.traders = world.traders.min(nodes);
+    for group in &scenario.fleet {
+        if let Start::Away { blocks } = group.get_ref().start {
+            let message = "the group left before the release snapshot: raise `snapshot_age_blocks`";
+            Mistake::unless(blocks <= world.snapshot_age_blocks, &group.span(), message)?;
+        }
+    }
+
+    let mut rng = stream(options.seed, 0);
+    let fleet = Fleet::deal(&scenario.fleet, nodes, world.traders, providers.count, &mut rng)?;
+    let events = events(scenario, planned)?;
+    let mut expansion = Expansion { fleet: &fleet, events: &events, steps: Vec::new() };
+
+    // Open-ended steps go on until the last of the others, so those come first.
+    let (open, counted): (Vec<_>, Vec<_>) = (1..)
+        .zip(planned)
+        .partition(|(_, step)| step.schedule.every_s.is_some() && step.schedule.repeat.is_none());
+    for batch in [counted, open] {
+        let horizon = expansion.steps.iter().map(|(_, step)| step.at).max().unwrap_or(0);
+        for (number, step) in batch {
+            check(step, &world)?;
+            expansion.add(number, step, horizon, &mut stream(options.seed, number))?;
+        }
+    }
+    let mut steps = expansion.steps;
+    steps.sort_by_key(|(number, step)| (step.at, *number));
+
+    Ok(Timeline {
+        name: name.to_owned(),
+        mode: options.mode,
+        size,
+        seed: options.seed,
+        run,
+        world,
+        providers: vec![providers.line; providers.count as usize],
+        nodes: fleet.nodes,
+        steps: steps.into_iter().map(|(_, step)| step).collect(),
+        events,
+        limits: scenario.limits,
+    })
+}
+
+fn or_default<T: Copy + Default>(table: &Option<Spanned<T>>) -> (T, Range<usize>) {
+    table.as_ref().map_or((T::default(), 0..0), |table| (*table.get_ref(), table.span()))
+}
+
+/// Each step draws from its own stream, so that editing one leaves the others' draws alone.
+fn stream(seed: u64, number: u64) -> ChaCha8Rng {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    rng.set_stream(number);
+    rng
+}
+
+fn events(scenario: &Scenario, planned: &[Planned]) -> Result<Vec<Event>, Mistake> {
+    let mut events: Vec<Event> = Vec::new();
+    for name in planned.iter().filter_map(|step| step.schedule.event.as_ref()) {
+        if events.iter().all(|event| event.name != *name) {
+            let limits = scenario.events.get(name).map(|limits| *limits.get_ref());
+            events.push(Event { name: name.clone(), limits: limits.unwrap_or_default() });
+        }
+    }
+    for (name, limits) in &scenario.events {
+        let used = events.iter().any(|event| event.name == *name);
+        Mistake::unless(used, &limits.span(), &format!("no step has `event = \"{name}\"`"))?;
+    }
+    Ok(events)
+}
+
+/// Refuses steps that parse but cannot mean anything.
+fn check(step: &Planned, world: &World) -> Result<(), Mistake> {
+    let require = |holds, message| Mistake::unless(holds, &step.span, message);
+    let schedule = &step.schedule;
+    let gap = schedule.every_s.map(millis);
+    require(gap != Some(0), "`every_s` must be at least a millisecond")?;
+    require(gap.is_some() || schedule.repeat.is_none(), "`repeat` needs `every_s`")?;
+    require(schedule.rate_per_s.is_none_or(|rate| rate >= 1e-3), "`rate_per_s` is too low")?;
+    let spreads = [schedule.over_s, schedule.rate_per_s].into_iter().flatten().count();
+    require(spreads < 2, "give `over_s` or `rate_per_s`, not both")?;
+    require(schedule.reachable.is_none() || schedule.nodes.is_some(), "`reachable` needs `nodes`")?;
+
+    match &step.what {
+        What::Chain(event) => {
+            let picks = spreads > 0 || schedule.share.is_some() || schedule.count.is_some();
+            require(!picks, "a chain event has no hosts to pick or spread")?;
+            match *event {
+                ChainEvent::Mine { blocks, .. } | ChainEvent::MineInvalid { blocks } => {
+                    require(blocks > 0, "`blocks` must be at least 1")
+                }
+                ChainEvent::Reorg { depth, blocks, reuse, .. } => {
+                    require(depth > 0 && blocks > 0, "`depth` and `blocks` must be at least 1")?;
+                    require(reuse <= 1.0, "`reuse` is a share, up to 1")
+                }
+                ChainEvent::StartMiners { invalid_share, .. } => {
+                    require(invalid_share < 1.0, "`invalid_share` must be below 1")
+                }
+                ChainEvent::Switch {} | ChainEvent::StopMiners {} => Ok(()),
+            }
+        }
+        What::Host(HostEvent::Lie(lying)) => {
+            require(!lying.lies.is_empty(), "`lies` is empty; `honest` ends a lie")?;
+            require(lying.toward <= 1.0, "`toward` is a share, up to 1")
+        }
+        What::Host(HostEvent::Line(line)) => check_line(line, &step.span),
+        What::Host(HostEvent::Swap {}) => {
+            require(schedule.nodes.is_some() && world.traders > 1, "a swap needs two `traders`")
+        }
+        What::Host(HostEvent::Expect { .. }) => {
+            require(schedule.nodes.is_some(), "`expect` needs `nodes`")
+        }
+        What::Host(_) => Ok(()),
+    }
+}
+
+struct Expansion<'a> {
+    fleet: &'a Fleet,
+    events: &'a [Event],
+    /// Each with its number in the file, which orders the steps of one instant.
+    steps: Vec<(u64, Step)>,
+}
+
+impl Expansion<'_> {
+    fn add(
+        &mut self,
+        number: u64,
+        step: &Planned,
+        horizon: Millis,
+        rng: &mut impl Rng,
+    ) -> Result<(), Mistake> {
+        let schedule = &step.schedule;
+        let (first, gap) = (millis(schedule.at_s), schedule.every_s.map(millis));
+        let repeats = match (schedule.repeat, gap) {
+            (Some(repeats), _) => u64::from(repeats),
+            (None, Some(gap)) => 1 + horizon.saturating_sub(first) / gap,
+            (None, None) => 1,
+        };
+        let event: Option<EventId> =
+            self.events.iter().position(|event| Some(&event.name) == schedule.event.as_ref());
+
+        for repeat in 0..repeats {
+            let fits = self.steps.len().max(repeats as usize) < MAX_STEPS;
+            Mistake::unless(fits, &step.span, "the scenario expands to too many steps")?;
+            let begins = first + repeat * gap.unwrap_or(0);
+            for (offset, action) in self.actions(step, rng)? {
+                let at = begins + offset;
+                let Some(lasts) = schedule.for_s else {
+                    self.steps.push((number, Step { at, action, event }));
+                    continue;
+                };
+                let undo = opposite(&action).ok_or_else(|| {
+                    Mistake::new(&step.span, "this step cannot be undone, so it takes no `for_s`")
+                })?;
+                // The wait that matters begins when the fault ends.
+                self.steps.push((number, Step { at, action, event: None }));
+                self.steps.push((number, Step { at: at + millis(lasts), action: undo, event }));
+            }
+        }
+        Ok(())
+    }
+
+    /// The actions of one repeat, each with its delay.
+    fn actions(
+        &self,
+        step: &Planned,
+        rng: &mut impl Rng,
+    ) -> Result<Vec<(Millis, Action)>, Mistake> {
+        let event = match &step.what {
+            What::Chain(event) => return Ok(vec![(0, Action::Chain(event.clone()))]),
+            What::Host(event) => event,
+        };
+        let hosts = self.fleet.pick(&step.schedule, &step.span, rng)?;
+        let at_rate = step.schedule.rate_per_s.map(|rate| hosts.len() as f64 / rate);
+        let window = millis(step.schedule.over_s.or(at_rate).unwrap_or(0.0));
+        let shared_plot: u64 = rng.random();
+        let actions = hosts.into_iter().map(|host| {
+            let mut event = event.clone();
+            if let HostEvent::Lie(lying) = &mut event {
+                lying.plot = if lying.together { shared_plot } else { rng.random() };
+            }
+            (rng.random_range(0..=window), Action::Host(host, event))
+        });
+        Ok(actions.collect())
+    }
+}
+
+fn opposite(action: &Action) -> Option<Action> {
+    use HostEvent::*;
+    let (host, event) = match action {
+        Action::Chain(ChainEvent::StartMiners { .. }) => {
+            return Some(Action::Chain(ChainEvent::StopMiners {}));
+        }
+        Action::Chain(_) => return None,
+        Action::Host(host, event) => (*host, event),
+    };
+    let undo = match event {
+        Stop {} | Kill {} | PowerLoss {} => Start {},
+        Pause {} => Resume {},
+        Sleep {} => Wake {},
+        Partition { .. } => Heal {},
+        Clock { .. } => Clock { offset_s: 0 },
+        FillDisk {} => FreeDisk {},
+        Lie(_) => Honest {},
+        _ => return None,
+    };
+    Some(Action::Host(host, undo))
+}

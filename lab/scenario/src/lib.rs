@@ -9,18 +9,20 @@ mod action;
 mod check;
 mod expand;
 mod file;
+mod fleet;
 mod lie;
 mod record;
 mod report;
 mod summary;
 mod timeline;
+mod waits;
 
 pub use action::{Action, BlockShape, BlockSize, ChainEvent, Damage, Files, Host, HostEvent};
 pub use check::{Checker, Truth};
 pub use file::ScenarioError;
 pub use lie::{Lie, Lying};
 pub use record::{Block, Counters, Figures, Hash, Observation, Reply, Seen, State, SwapEntry};
-pub use report::Report;
+pub use report::{Checks, Report, Resources, WaitFigures};
 pub use summary::{Promise, Summary};
 pub use timeline::{
     Event, EventId, Limits, Line, Millis, Mode, NodeSpec, Options, Run, Size, Start, Step,

@@ -63,7 +63,8 @@ pub enum Seen {
     /// blocks, stamped with the moment of their publication. A fault is stamped before it
     /// strikes, and a start before the process exists.
     Did { step: usize },
-    /// A node answered a balance call.
+    /// A node answered a balance call. Make a fresh call at time zero and after each start,
+    /// resume and wake.
     Reply { node: u32, reply: Reply },
     /// A running node gave no answer to a balance call.
     NoReply { node: u32 },
@@ -122,7 +123,7 @@ pub struct Reply {
     pub figures: Option<Arc<Figures>>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Figures {
     pub block: Hash,
     pub height: u32,

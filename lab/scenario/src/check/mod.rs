@@ -1,16 +1,30 @@
-//! The promise checkers.
-#![allow(unused_variables)]
-use crate::{Hash, Millis, Observation, Summary, Timeline};
+//! Checks a record against the five promises. Each promise has a module, `judge` applies them to
+//! one node, and this file routes observations. `docs/promises.md` states the rules in words.
 
-/// The right answers. `None` means that the reference does not know the block or address.
-pub trait Truth {
-    fn balance(&mut self, block: Hash, address: &str) -> Option<u64>;
-    fn ledger_hash(&mut self, block: Hash) -> Option<[u8; 32]>;
-}
+mod balance;
+mod condition;
+mod conflict;
+mod freshness;
+mod history;
+mod judge;
+mod meter;
+mod node;
+mod recovery;
+mod roster;
+mod tree;
 
-/// Checks a stream of observations in memory that does not grow with their number.
+pub use self::balance::Truth;
+use self::{judge::Judge, node::Node};
+use crate::{
+    Action, Host, HostEvent, Millis, Observation, Promise, Seen, Start, Summary, Timeline,
+    summary::raise,
+};
+
+/// Checks a stream of observations in memory that does not grow with the number of replies.
 pub struct Checker<'a> {
-    _timeline: &'a Timeline,
+    judge: Judge<'a>,
+    /// By index in the timeline; `None` for nodes that another checker has.
+    nodes: Vec<Option<Box<Node>>>,
 }
 
 impl<'a> Checker<'a> {
@@ -19,20 +33,115 @@ impl<'a> Checker<'a> {
         Self::for_nodes(timeline, 0..timeline.nodes.len() as u32)
     }
 
-    /// A checker for one machine's share of the fleet.
-    pub fn for_nodes(timeline: &'a Timeline, nodes: impl IntoIterator<Item = u32>) -> Self {
-        Checker { _timeline: timeline }
+    /// A checker for one machine's share of the fleet. It ignores all other nodes.
+    pub fn for_nodes(timeline: &'a Timeline, share: impl IntoIterator<Item = u32>) -> Self {
+        let mut nodes: Vec<_> = timeline.nodes.iter().map(|_| None).collect();
+        for index in share.into_iter().map(|index| index as usize) {
+            if let Some(spec) = timeline.nodes.get(index) {
+                nodes[index] = Some(Box::new(Node::new(spec.start == Start::Following)));
+            }
+        }
+        let mut judge = Judge::new(timeline);
+        judge.meter.summary.nodes = nodes.iter().flatten().count() as u64;
+        Checker { judge, nodes }
     }
 
-    pub fn observe(&mut self, observation: &Observation, truth: &mut dyn Truth) {}
+    pub fn observe(&mut self, observation: &Observation, truth: &mut dyn Truth) {
+        self.judge.advance(observation.at);
+        match &observation.seen {
+            Seen::Block(block) => {
+                let verdict = self.judge.tree.insert(block, observation.at);
+                self.record_is_sound(verdict);
+            }
+            Seen::Did { step } => self.did(*step),
+            Seen::Reply { node, reply } => {
+                self.on(*node, |judge, who, node| judge.reply(who, node, reply, truth));
+            }
+            Seen::NoReply { node } => self.on(*node, Judge::no_reply),
+            Seen::Died { host: Host::Node(node), cause } => {
+                self.on(*node, |judge, who, node| judge.died(who, node, cause));
+            }
+            Seen::Died { host: who @ Host::Provider(provider), cause } => {
+                self.judge.roster.apply(*provider, &HostEvent::Kill {}, observation.at);
+                self.judge.rule(Promise::Scenario, who, Err(format!("died: {cause}")));
+            }
+            Seen::Snapshot { node, block } => self.on(*node, |judge, _, node| {
+                judge.tree.find(*block).into_iter().for_each(|b| node.snapshots.completed(b));
+            }),
+            Seen::Resumed { node, block, ledger_hash } => self.on(*node, |judge, who, node| {
+                let verdict =
+                    node.snapshots.check_resumed(*block, *ledger_hash, &judge.tree, truth);
+                judge.rule(Promise::Recovery, who, verdict);
+            }),
+            Seen::Swap { node, sent, txid } => {
+                self.on(*node, |judge, who, node| judge.swap(who, node, *sent, *txid));
+            }
+            Seen::History { node, block, swaps } => self.on(*node, |judge, who, node| {
+                let verdict = node.swaps.check(*block, swaps, &judge.tree);
+                judge.rule(Promise::History, who, verdict);
+            }),
+            Seen::Counters { node, counters } => {
+                self.on(*node, |judge, _, node| judge.meter.counters(node, *counters));
+            }
+            Seen::Copies { copies, .. } => self.judge.meter.copies(*copies),
+            Seen::HostCpu { busy } => {
+                raise(&mut self.judge.meter.summary.busiest_host_cpu, Some(*busy));
+            }
+        }
+    }
 
-    /// Whether some node that should get ready has not yet.
+    /// Whether some node that should get ready has not yet. It may look at every node, so ask
+    /// about once a second.
     pub fn is_waiting(&self) -> bool {
-        todo!()
+        self.nodes.iter().flatten().any(|node| self.judge.awaits(node))
     }
 
     /// Ends the run at `at`.
-    pub fn finish(self, at: Millis) -> Summary {
-        todo!()
+    pub fn finish(mut self, at: Millis) -> Summary {
+        self.judge.advance(at);
+        self.on_all(Judge::finish);
+        Summary { ended: at, ..self.judge.meter.summary }
+    }
+
+    fn did(&mut self, index: usize) {
+        let Some(step) = self.judge.timeline.steps.get(index) else {
+            return self.record_is_sound(Err(format!("names step {index}, which does not exist")));
+        };
+        let meter = &mut self.judge.meter;
+        meter.event = step.event.or(meter.event);
+        let now = meter.now;
+        match &step.action {
+            Action::Host(Host::Node(node), event) => {
+                return self.on(*node, |judge, who, node| {
+                    judge.strike(who, node, event);
+                    step.event.into_iter().for_each(|event| judge.begin_wait(node, event));
+                });
+            }
+            Action::Host(Host::Provider(provider), event) => {
+                self.judge.roster.apply(*provider, event, now);
+            }
+            Action::Chain(_) => {}
+        }
+        if let Some(event) = step.event {
+            self.on_all(|judge, _, node| judge.begin_wait(node, event));
+        }
+    }
+
+    fn record_is_sound(&mut self, verdict: Result<(), String>) {
+        if verdict.is_err() {
+            self.judge.rule(Promise::Scenario, "the record", verdict);
+        }
+    }
+
+    fn on(&mut self, index: u32, act: impl FnOnce(&mut Judge<'a>, Host, &mut Node)) {
+        if let Some(Some(node)) = self.nodes.get_mut(index as usize) {
+            let before = node.presence();
+            act(&mut self.judge, Host::Node(index), node);
+            self.judge.meter.recount(before, node.presence());
+        }
+    }
+
+    fn on_all(&mut self, act: impl Fn(&mut Judge<'a>, Host, &mut Node)) {
+        (0..self.nodes.len() as u32).for_each(|index| self.on(index, &act));
     }
 }

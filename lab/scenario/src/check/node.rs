@@ -1,0 +1,88 @@
+//! What the checker remembers about one node.
+
+use super::{
+    condition::{Condition, Power},
+    history::Swaps,
+    recovery::Snapshots,
+    tree::BlockRef,
+};
+use crate::{Counters, EventId, Millis, State};
+
+/// A wait until ready. It ends with a right, confirmed reply at a block with this much work.
+pub(super) struct Wait {
+    pub event: EventId,
+    pub since: Millis,
+    pub work: u128,
+}
+
+pub(super) struct Node {
+    pub condition: Condition,
+    /// When its condition last changed, when it last changed sides, and when it last started.
+    pub changed: Millis,
+    pub moved: Millis,
+    pub started: Millis,
+
+    /// Its last answer since it started or woke.
+    pub state: Option<State>,
+    /// The block that it last confirmed, and since when.
+    pub shown: Option<BlockRef>,
+    pub shown_since: Millis,
+    /// `None` while its last answer was confirmed.
+    pub unready_since: Option<Millis>,
+    /// Whether it has confirmed a block since it started or woke.
+    pub caught_up: bool,
+    pub waits: Vec<Wait>,
+
+    /// A state that the scenario requires of its next reply.
+    pub expected: Option<State>,
+    /// When it signed a swap although its last reply was not confirmed.
+    pub signed_unready: Option<Millis>,
+    pub snapshots: Snapshots,
+    pub swaps: Swaps,
+
+    /// Its counters at time zero, and the latest.
+    pub first_counters: Counters,
+    pub counters: Counters,
+    /// Whether it has run untouched since before time zero.
+    pub steady: bool,
+}
+
+impl Node {
+    pub fn new(following: bool) -> Self {
+        Node {
+            condition: Condition::new(if following { Power::On } else { Power::Off }),
+            changed: 0,
+            moved: 0,
+            started: 0,
+            state: None,
+            shown: None,
+            shown_since: 0,
+            unready_since: Some(0),
+            caught_up: false,
+            waits: Vec::new(),
+            expected: None,
+            signed_unready: None,
+            snapshots: Snapshots::default(),
+            swaps: Swaps::default(),
+            first_counters: Counters::default(),
+            counters: Counters::default(),
+            steady: following,
+        }
+    }
+
+    /// Whether its speed is measured. A lying peer's is not: its peers may rightly shun it.
+    pub fn is_measured(&self) -> bool {
+        self.condition.power == Power::On && self.condition.lying.is_none()
+    }
+
+    /// The block that it confirms now.
+    pub fn confirmed(&self) -> Option<BlockRef> {
+        self.shown.filter(|_| self.unready_since.is_none())
+    }
+
+    /// Whether it counts towards availability, and whether it is available.
+    pub fn presence(&self) -> (u64, u64) {
+        let following = self.is_measured() && self.caught_up;
+        (following.into(), (following && self.unready_since.is_none()).into())
+    }
+}

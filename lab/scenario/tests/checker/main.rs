@@ -1,0 +1,5 @@
+//! Each rule of the checker passes a good record and fails a bad one.
+
+mod figures;
+mod promises;
+mod stage;

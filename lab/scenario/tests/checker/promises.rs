@@ -1,0 +1,242 @@
+use kestrel_scenario::{
+    HostEvent::{Damage, Expect, FillDisk, Kill, Partition, PowerLoss, Start},
+    Promise::*,
+    *,
+};
+
+use crate::stage::{Name, Stage, figures, hash};
+
+const TIP: Name = ('a', 100);
+const SWAP: Hash = Hash([7; 32]);
+
+fn confirming(figures: Figures) -> Stage {
+    Stage::new().mine(('a', 99), ('b', 100)).replies(0, State::Synced, true, Some(figures))
+}
+
+#[test]
+fn a_balance_must_be_the_references_at_its_block() {
+    confirming(figures(TIP)).passes();
+    let mut off_by_one = figures(TIP);
+    off_by_one.balances[0].1 += 1;
+    confirming(off_by_one.clone()).breaks(Balance, "the reference has");
+    assert_eq!(confirming(off_by_one.clone()).report().wrong_balances, 1);
+    let last_verified = Stage::new().replies(0, State::Unsynced, false, Some(off_by_one));
+    last_verified.breaks(Balance, "the reference has");
+}
+
+#[test]
+fn a_reply_must_not_mix_forks() {
+    let other = figures(('b', 100));
+    confirming(other.clone()).passes();
+    confirming(Figures { balances: other.balances, ..figures(TIP) }).breaks(Balance, "alice");
+    confirming(Figures { ledger_hash: other.ledger_hash, ..figures(TIP) }).breaks(Balance, "hash");
+}
+
+#[test]
+fn a_balance_must_be_tagged_with_a_real_block() {
+    confirming(figures(('z', 100))).breaks(Balance, "nobody mined");
+    confirming(Figures { height: 101, ..figures(TIP) }).breaks(Balance, "not 100");
+    Stage::new().replies(0, State::Synced, true, None).breaks(Balance, "without a block");
+}
+
+#[test]
+fn with_an_honest_provider_a_node_is_within_two_blocks() {
+    let ahead = || Stage::new().liars(2, Lie::Frozen).at(10.0).mine(TIP, ('a', 103));
+    ahead().at(29.0).shows(TIP).passes();
+    ahead().at(31.0).shows(('a', 101)).passes();
+    ahead().at(31.0).shows(TIP).breaks(Freshness, "over 2 blocks");
+}
+
+#[test]
+fn lag_is_counted_from_the_fork_point() {
+    Stage::new().mine(('a', 99), ('b', 101)).at(30.0).shows(TIP).passes();
+    Stage::new().mine(('a', 98), ('b', 101)).at(30.0).shows(TIP).breaks(Freshness, "over 2");
+    // Either side of a tie is the heaviest chain.
+    Stage::new().mine(('a', 90), ('b', 100)).at(30.0).shows(TIP).shows(('b', 100)).passes();
+}
+
+#[test]
+fn work_decides_the_best_chain_not_height() {
+    let heavy = Stage::new().mine_with(('a', 90), ('b', 91), |block| block.work = 50).at(30.0);
+    heavy.clone().shows(('b', 91)).passes();
+    heavy.shows(TIP).breaks(Freshness, "over 2");
+}
+
+#[test]
+fn a_restarted_node_gets_no_grace() {
+    let missed = Stage::new().at(1.0).node(Kill {}).mine(TIP, ('a', 103)).at(2.0).node(Start {});
+    missed.clone().shows(('a', 103)).passes();
+    missed.shows(TIP).breaks(Freshness, "over 2");
+}
+
+#[test]
+fn a_modelled_reply_is_judged_for_as_long_as_it_stands() {
+    let stuck = |mode| Stage::of(1, mode).at(1.0).mine(TIP, ('a', 103)).at(40.0).shows(('a', 103));
+    stuck(Mode::Real).passes();
+    stuck(Mode::Model).breaks(Freshness, "over 2");
+}
+
+#[test]
+fn without_providers_a_node_says_so() {
+    let down = Stage::new().at(10.0).providers(3, Kill {});
+    let silent = Stage::new().at(10.0).liars(3, Lie::Silent);
+    let cut_off = Stage::new().at(10.0).node(Partition { side: 1 });
+    for alone in [down, silent, cut_off] {
+        alone.clone().at(60.0).shows(TIP).at(900.0).refuses(State::Unsynced).passes();
+        alone.clone().at(70.0).shows(TIP).breaks(Freshness, "no provider");
+        let swap = Seen::Swap { node: 0, sent: 70_000, txid: Some(SWAP) };
+        alone.at(70.0).see(swap).breaks(Freshness, "no provider");
+    }
+}
+
+#[test]
+fn providers_that_hide_contents_must_not_keep_a_node_synced() {
+    let hidden = Stage::new().at(1.0).liars(3, Lie::Omit).mine(TIP, ('a', 103)).at(60.0);
+    hidden.clone().refuses(State::Unsynced).at(700.0).passes();
+    hidden.shows(TIP).breaks(Freshness, "over 2");
+}
+
+#[test]
+fn frozen_providers_pass_for_a_quiet_chain_for_thirteen_intervals() {
+    let frozen = Stage::new().at(1.0).liars(3, Lie::Frozen).mine(TIP, ('a', 110));
+    frozen.clone().at(800.0).shows(TIP).passes();
+    frozen.at(900.0).shows(TIP).breaks(Freshness, "still synced");
+}
+
+#[test]
+fn with_an_honest_provider_a_node_gets_back_to_synced() {
+    let refusing = || Stage::new().at(1.0).refuses(State::Unsynced);
+    refusing().at(300.0).passes();
+    refusing().at(302.0).breaks(Freshness, "not synced after");
+    refusing().at(302.0).shows(TIP).breaks(Freshness, "not synced after");
+    Stage::new().see(Seen::NoReply { node: 0 }).at(302.0).breaks(Freshness, "not synced after");
+    refusing().node(FillDisk {}).at(302.0).passes();
+    refusing().liars(2, Lie::FalseDissent).at(302.0).passes();
+}
+
+#[test]
+fn only_a_synced_node_signs() {
+    let signs = |state, txid| {
+        let swap = Seen::Swap { node: 0, sent: 2_000, txid };
+        Stage::new().at(1.0).refuses(state).at(2.1).see(swap).at(3.0)
+    };
+    signs(State::Unsynced, None).refuses(State::Unsynced).passes();
+    signs(State::Unsynced, Some(SWAP)).shows(TIP).passes();
+    signs(State::Unsynced, Some(SWAP)).refuses(State::Unsynced).breaks(Freshness, "signed");
+    signs(State::Conflict, Some(SWAP)).refuses(State::Conflict).breaks(Conflict, "signed");
+}
+
+#[test]
+fn a_node_in_conflict_confirms_nothing() {
+    let reply = |confirmed| Stage::new().replies(0, State::Conflict, confirmed, Some(figures(TIP)));
+    reply(false).passes();
+    reply(true).breaks(Conflict, "in state Conflict");
+}
+
+#[test]
+fn a_ledger_hash_that_no_provider_signed_is_not_confirmed() {
+    let wrong =
+        |liars| Stage::new().liars(liars, Lie::WrongLedgerHash).at(5.0).mine(TIP, ('a', 101));
+    wrong(2).shows(('a', 101)).passes();
+    wrong(3).shows(TIP).refuses(State::Conflict).passes();
+    wrong(3).shows(('a', 101)).breaks(Conflict, "no provider signed");
+}
+
+#[test]
+fn an_invalid_block_is_shown_only_where_the_manual_admits_it() {
+    let shown = |liars, tip| {
+        let stage = Stage::new().liars(liars, Lie::InvalidBlocks).at(5.0);
+        stage.mine_with(TIP, tip, |block| block.valid = false).shows(tip)
+    };
+    shown(1, ('x', 105)).breaks(Conflict, "invalid block");
+    shown(1, ('x', 106)).passes();
+    shown(2, ('x', 101)).passes();
+    assert_eq!(shown(2, ('x', 101)).report().invalid_blocks_shown, 1);
+}
+
+fn with_snapshots(names: &[Name], stage: Stage) -> Stage {
+    let complete = |stage: Stage, &name| stage.see(Seen::Snapshot { node: 0, block: hash(name) });
+    names.iter().fold(stage, complete).at(1.0).node(PowerLoss {})
+}
+
+fn resumes(stage: Stage, name: Name, ledger: Name) -> Stage {
+    let resumed = Seen::Resumed { node: 0, block: hash(name), ledger_hash: Some(hash(ledger).0) };
+    stage.node(Start {}).see(resumed)
+}
+
+#[test]
+fn a_node_resumes_from_its_newest_complete_snapshot() {
+    let crashed = || with_snapshots(&[('a', 10), ('a', 90)], Stage::new());
+    resumes(crashed(), ('a', 90), ('a', 90)).passes();
+    resumes(crashed(), ('a', 97), ('a', 97)).passes();
+    resumes(crashed(), ('a', 10), ('a', 10)).breaks(Recovery, "snapshot at 90");
+    let damaged =
+        crashed().node(Damage { how: kestrel_scenario::Damage::Delete, files: Files::All });
+    resumes(damaged, ('a', 1), ('a', 1)).passes();
+}
+
+#[test]
+fn a_partial_snapshot_is_never_used() {
+    resumes(with_snapshots(&[], Stage::new()), ('a', 90), ('a', 89))
+        .breaks(Recovery, "ledger hash");
+}
+
+#[test]
+fn a_snapshot_on_a_dead_fork_is_not_required() {
+    let orphaned =
+        || with_snapshots(&[('a', 10), ('a', 90)], Stage::new()).mine(('a', 80), ('b', 101));
+    resumes(orphaned(), ('a', 10), ('a', 10)).passes();
+    resumes(orphaned(), ('a', 90), ('a', 90)).passes();
+    resumes(orphaned(), ('a', 1), ('a', 1)).breaks(Recovery, "snapshot at 10");
+}
+
+fn swapped(tip: Name) -> Stage {
+    let signed = Stage::new().see(Seen::Swap { node: 0, sent: 0, txid: Some(SWAP) });
+    signed.mine_with(TIP, tip, |block| block.swaps.push(SWAP))
+}
+
+/// `entry` is the swap's line in the history, if there is one, with its height, if it has one.
+fn lists(stage: Stage, name: Name, entry: Option<Option<u32>>) -> Stage {
+    let swaps = entry.map(|height| SwapEntry { txid: SWAP, height }).into_iter().collect();
+    stage.see(Seen::History { node: 0, block: hash(name), swaps })
+}
+
+#[test]
+fn a_swap_six_blocks_deep_is_in_the_history() {
+    lists(swapped(('a', 106)), ('a', 106), None).passes();
+    lists(swapped(('a', 107)), ('a', 107), Some(Some(101))).passes();
+    for wrong in [None, Some(None), Some(Some(102))] {
+        lists(swapped(('a', 107)), ('a', 107), wrong).breaks(History, "6 deep");
+    }
+}
+
+#[test]
+fn a_final_swap_leaves_the_history_only_in_a_deeper_reorganisation() {
+    let was_final = || lists(swapped(('a', 107)), ('a', 107), Some(Some(101)));
+    lists(was_final(), ('a', 50), Some(None)).passes();
+    lists(was_final(), ('a', 50), None).breaks(History, "has lost");
+    let shallow = was_final().mine(('a', 101), ('b', 108));
+    lists(shallow, ('b', 108), None).breaks(History, "7 deep");
+    let deep = || was_final().mine(TIP, ('b', 108));
+    lists(deep(), ('b', 108), None).passes();
+    lists(deep(), ('b', 108), Some(Some(101))).breaks(History, "chain without it");
+}
+
+#[test]
+fn a_scenarios_own_demands_fail_the_run() {
+    let expecting = || Stage::new().node(Expect { state: State::Unsynced });
+    expecting().refuses(State::Unsynced).passes();
+    expecting().shows(TIP).breaks(Scenario, "expects Unsynced");
+    expecting().breaks(Scenario, "gave no reply");
+    let died = Seen::Died { host: Host::Node(0), cause: "panic".to_owned() };
+    Stage::new().see(died).breaks(Scenario, "died: panic");
+}
+
+#[test]
+fn a_record_that_shows_nothing_fails() {
+    let mut empty = Stage::new();
+    empty.record.clear();
+    empty.breaks(Scenario, "no balance was checked");
+    let two = Stage::of(2, Mode::Real);
+    assert!(!Report::new(&two.timeline, &two.summary(0..1)).passed());
+}
