@@ -1,0 +1,72 @@
+//! The methods that no real node has. [`crate::Client`] documents each.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_traffic::{Block, Payment};
+use serde_json::{Value, json};
+
+use super::gossip::{self, Item};
+use super::http::{Params, RpcError};
+use super::state::{Shared, now_ms};
+use super::Mining;
+use crate::TipChange;
+
+pub(super) fn call(shared: &Arc<Shared>, method: &str, params: &Params) -> Result<Value, RpcError> {
+    let ids = |blocks: &[Block]| json!(blocks.iter().map(Block::id).collect::<Vec<_>>());
+    match method {
+        "prepare" => {
+            let order = params.required(0)?;
+            let mut state = shared.lock();
+            state.prepared = state.node.prepare(&order, now_ms()).map_err(RpcError::parameter)?;
+            Ok(ids(&state.prepared))
+        }
+        "release" => release(shared, params.optional(0)?.unwrap_or(0)),
+        "mine" => {
+            let order = params.optional(0)?.unwrap_or_default();
+            let mined = shared.change(|state| state.node.mine(&order, now_ms()));
+            Ok(ids(&mined.map_err(RpcError::parameter)?))
+        }
+        "setmining" => {
+            let mining: Mining = params.required(0)?;
+            mining.validate()?;
+            shared.change(|state| state.mining = mining);
+            Ok(Value::Null)
+        }
+        "addpeer" => {
+            gossip::follow(shared.clone(), params.required(0)?);
+            Ok(Value::Null)
+        }
+        "faucet" => {
+            let payments: Vec<Payment> = params.required(0)?;
+            shared.change(|state| {
+                let txid = state.node.faucet(&payments).map_err(RpcError::parameter)?;
+                state.announce(Item::Tx(txid));
+                Ok(json!(txid))
+            })
+        }
+        "blocks" => {
+            let from = params.optional(0)?.unwrap_or(0);
+            Ok(json!(shared.lock().node.seen().skip(from).collect::<Vec<_>>()))
+        }
+        "tips" => {
+            let from = params.optional(0)?.unwrap_or(0);
+            Ok(json!(shared.lock().node.tips().get(from..).unwrap_or_default()))
+        }
+        "news" => Ok(json!(gossip::news(shared, params.required(0)?))),
+        "traffic" => gossip::traffic(shared, params.required(0)?).map(Value::String),
+        _ => Err(RpcError::new(RpcError::NO_METHOD, "Method not found")),
+    }
+}
+
+fn release(shared: &Shared, at_ms: u64) -> Result<Value, RpcError> {
+    let blocks = std::mem::take(&mut shared.lock().prepared);
+    if blocks.is_empty() {
+        return Err(RpcError::other("no blocks are prepared"));
+    }
+    shared.sleep(Duration::from_millis(at_ms.saturating_sub(now_ms())));
+    Ok(json!(shared.change(|state| {
+        state.node.release(&blocks, now_ms());
+        TipChange { tip: state.node.tip().id(), at_ms: now_ms() }
+    })))
+}

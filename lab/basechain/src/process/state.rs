@@ -1,0 +1,88 @@
+//! What a process's threads share.
+
+use std::sync::{Condvar, Mutex, MutexGuard};
+use std::time::{Duration, SystemTime};
+
+use bitcoin::{Transaction, Txid};
+use kestrel_traffic::Block;
+
+use super::Mining;
+use super::gossip::{Item, News};
+use crate::{Credentials, FullNode, Reject};
+
+const UNPOISONED: &str = "no thread panics while it holds the node";
+
+pub(super) struct State {
+    pub node: FullNode,
+    pub mining: Mining,
+    /// Blocks that wait for `lab_release`.
+    pub prepared: Vec<Block>,
+    /// Everything that the node has taken since it started, for its peers.
+    pub news: Vec<News>,
+    /// How many of the node's blocks are old news.
+    announced_blocks: usize,
+    pub stopped: bool,
+}
+
+impl State {
+    pub fn send_transaction(&mut self, tx: Transaction) -> Result<Txid, Reject> {
+        let known = self.node.pending(&tx.compute_txid()).is_some();
+        let txid = self.node.send_transaction(tx)?;
+        if !known {
+            self.announce(Item::Tx(txid));
+        }
+        Ok(txid)
+    }
+
+    pub fn announce(&mut self, item: Item) {
+        self.news.push(News { item, at_ms: now_ms() });
+    }
+}
+
+pub(super) struct Shared {
+    state: Mutex<State>,
+    changed: Condvar,
+    pub credentials: Credentials,
+    /// Tells peers that the node has restarted, and its news with it.
+    pub run: u32,
+}
+
+impl Shared {
+    pub fn new(node: FullNode, mining: Mining, credentials: Credentials) -> Self {
+        let announced_blocks = node.seen().len();
+        let state = State { node, mining, prepared: vec![], news: vec![], announced_blocks, stopped: false };
+        let run = u32::from_le_bytes(super::random());
+        Self { state: Mutex::new(state), changed: Condvar::new(), credentials, run }
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect(UNPOISONED)
+    }
+
+    /// Changes the state, announces any new blocks, and wakes all who wait.
+    pub fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.lock();
+        let (first_tip, result) = (state.node.tips().len(), change(&mut state));
+        state.node.retime(first_tip, now_ms());
+        let new: Vec<_> = state.node.seen().skip(state.announced_blocks).collect();
+        state.announced_blocks += new.len();
+        new.into_iter().for_each(|seen| state.announce(Item::Block(seen.id.hash)));
+        self.changed.notify_all();
+        result
+    }
+
+    /// Waits until `ready`, the timeout or the end of the process.
+    pub fn wait(&self, timeout: Duration, ready: impl Fn(&State) -> bool) -> MutexGuard<'_, State> {
+        let waiting = |state: &mut State| !state.stopped && !ready(state);
+        self.changed.wait_timeout_while(self.lock(), timeout, waiting).expect(UNPOISONED).0
+    }
+
+    /// Sleeps, and returns whether the process still runs.
+    pub fn sleep(&self, time: Duration) -> bool {
+        !self.wait(time, |_| false).stopped
+    }
+}
+
+pub(super) fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64)
+}
