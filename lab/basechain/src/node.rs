@@ -149,10 +149,22 @@ impl FullNode {
         Ok(Accepted::Best)
     }
 
+    /// Moves what was stamped `from_ms` to `to_ms`. Checking a block takes time, and a process's
+    /// callers can see it only afterwards.
+    pub(crate) fn restamp(&mut self, from_ms: u64, to_ms: u64) {
+        let recent = self.tips[1..].iter_mut().rev().take_while(|change| change.at_ms == from_ms);
+        recent.for_each(|change| change.at_ms = to_ms);
+        self.tree.restamp(from_ms, to_ms);
+    }
+
     fn check_header(&self, header: &Header, now_ms: u64) -> Result<Chain, Reject> {
         let parent = self.chain(&header.prev_blockhash).ok_or(Reject::UnknownParent)?;
         let chain = parent.extend(&self.world.history().params, header).map_err(|error| match error {
-            HEADER_ERRORS
+            HeaderError::NotLinked | HeaderError::TooHigh => Reject::UnknownParent,
+HeaderError::WrongBits { .. } => Reject::WrongBits,
+HeaderError::TooEarly { .. } => Reject::TooOld,
+HeaderError::OldVersion { .. } => Reject::Version,
+HeaderError::NoWork => Reject::NoWork,
         })?;
         require(u64::from(header.time) <= now_ms / 1000 + u64::from(MAX_FUTURE_S), Reject::TooNew)?;
         Ok(chain)

@@ -138,6 +138,15 @@ impl Tree {
         }
     }
 
+    pub fn restamp(&mut self, from_ms: u64, to_ms: u64) {
+        for index in (0..self.active.len()).rev() {
+            match &mut self.entry(self.active[index]).seen.tip_ms {
+                Some(at_ms) if *at_ms == from_ms => *at_ms = to_ms,
+                _ => break,
+            }
+        }
+    }
+
     /// The height at which the branch of `hash` leaves the active one.
     pub fn fork_height(&self, hash: &BlockHash) -> u32 {
         self.entries[hash].chain.height() - self.branch(hash).count() as u32

@@ -9,7 +9,7 @@ use bitcoin::{BlockHash, OutPoint, Transaction, Txid, VarInt};
 use serde_json::{Value, json};
 
 use super::http::{Params, RpcError};
-use super::state::{Shared, now_ms};
+use super::state::Shared;
 use crate::limits::{ESTIMATED_FEE, RELAY_FEE};
 use crate::tree::{Entry, Status};
 use crate::{Accepted, FullNode, Reject};
@@ -202,7 +202,7 @@ fn send_transaction(shared: &Shared, hex: &str) -> Reply {
 
 fn submit_block(shared: &Shared, hex: &str) -> Reply {
     let raw = const_hex::decode(hex).map_err(|_| Reject::Undecodable);
-    match raw.and_then(|raw| shared.change(|state| state.node.submit_raw(&raw, now_ms()))) {
+    match raw.and_then(|raw| shared.change(|state| state.node.submit_raw(&raw, state.now_ms))) {
         Ok(Accepted::Best) => Ok(Value::Null),
         Ok(Accepted::Aside) => Ok(json!("inconclusive")),
         Ok(Accepted::Duplicate) => Ok(json!("duplicate")),

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::RpcError;
-use super::state::{Shared, now_ms};
+use super::state::Shared;
 use crate::client::{Client, ClientError, malformed};
 use crate::limits::{NEWS_WAIT, PEER_RETRY};
 
@@ -62,7 +62,7 @@ pub(super) fn news(shared: &Shared, cursor: Cursor) -> Page {
     let read = if cursor.run == shared.run { cursor.read } else { 0 };
     let state = shared.wait(NEWS_WAIT, |state| state.news.len() > read);
     let news = state.news.get(read..).unwrap_or_default().to_vec();
-    Page { news, next: Cursor { run: shared.run, read: state.news.len() }, now_ms: now_ms() }
+    Page { news, next: Cursor { run: shared.run, read: state.news.len() }, now_ms: shared.now_ms() }
 }
 
 /// Answers `lab_traffic`: a block with what it does to the generator's coins.
@@ -91,9 +91,9 @@ pub(super) fn follow(shared: Arc<Shared>, peer: Peer) {
 
 fn read_page(shared: &Shared, client: &Client, delay_ms: u64, cursor: Cursor) -> Result<Cursor, ClientError> {
     let page: Page = client.call("lab_news", json!([cursor]))?;
-    let received_ms = now_ms();
+    let received_ms = shared.now_ms();
     for News { item, at_ms } in page.news {
-        let age_ms = (page.now_ms + now_ms()).saturating_sub(at_ms + received_ms);
+        let age_ms = (page.now_ms + shared.now_ms()).saturating_sub(at_ms + received_ms);
         if !shared.sleep(Duration::from_millis(delay_ms.saturating_sub(age_ms))) {
             break;
         }
@@ -111,7 +111,7 @@ fn fetch(shared: &Shared, client: &Client, item: Item) -> Result<(), ClientError
         Item::Block(hash) if shared.lock().node.chain(&hash).is_none() => {
             let bytes = client.call_for_bytes("lab_traffic", json!([hash]))?;
             let (header, txs): (Header, Arc<[Tx]>) = postcard::from_bytes(&bytes).map_err(malformed)?;
-            shared.change(|state| state.node.submit_parts(&header, txs, now_ms()).err())
+            shared.change(|state| state.node.submit_parts(&header, txs, state.now_ms).err())
         }
         Item::Tx(txid) if shared.lock().node.pending(&txid).is_none() => {
             let bytes = client.call_for_bytes("getrawtransaction", json!([txid]))?;

@@ -1,11 +1,12 @@
 //! JSON-RPC over HTTP, as Bitcoin Core speaks it.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::Router;
 use axum::body::Bytes;
-use axum::extract::DefaultBodyLimit;
+use axum::extract::{ConnectInfo, DefaultBodyLimit};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
@@ -89,43 +90,45 @@ pub(super) fn serve(
     shared: Arc<Shared>,
 ) -> io::Result<Runtime> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let own_ip = listener.local_addr()?.ip();
     listener.set_nonblocking(true)?;
     let listener = {
         let _inside = runtime.enter();
         tokio::net::TcpListener::from_std(listener)?.tap_io(|stream| drop(stream.set_nodelay(true)))
     };
-    let handle = move |headers: HeaderMap, body: Bytes| async move {
+    let handle = move |ConnectInfo(caller): ConnectInfo<SocketAddr>, headers: HeaderMap, body: Bytes| async move {
         let given = headers.get(header::AUTHORIZATION);
         if !allowed.iter().any(|allowed| given.is_some_and(|given| given == allowed)) {
             let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"jsonrpc\"")];
             return (StatusCode::UNAUTHORIZED, challenge).into_response();
         }
-        let answered = tokio::task::spawn_blocking(move || respond(&shared, &body)).await;
+        let local = caller.ip().is_loopback() || caller.ip() == own_ip;
+        let answered = tokio::task::spawn_blocking(move || respond(&shared, &body, local)).await;
         answered.unwrap_or_else(|_| StatusCode::SERVICE_UNAVAILABLE.into_response())
     };
     let app = Router::new().route("/", post(handle)).layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES));
-    runtime.spawn(axum::serve(listener, app).into_future());
+    runtime.spawn(axum::serve(listener, app.into_make_service_with_connect_info::<SocketAddr>()).into_future());
     Ok(runtime)
 }
 
-fn respond(shared: &Arc<Shared>, body: &[u8]) -> Response {
+fn respond(shared: &Arc<Shared>, body: &[u8], local: bool) -> Response {
     let (status, reply) = match serde_json::from_slice(body) {
-        Ok(Value::Array(calls)) => (StatusCode::OK, calls.iter().map(|call| answer(shared, call).1).collect()),
-        Ok(call) => answer(shared, &call),
+        Ok(Value::Array(calls)) => (StatusCode::OK, calls.iter().map(|call| answer(shared, call, local).1).collect()),
+        Ok(call) => answer(shared, &call, local),
         Err(_) => reply(&Value::Null, Err(RpcError::new(RpcError::NOT_JSON, "Parse error"))),
     };
     let body = serde_json::to_vec(&reply).expect("JSON values always encode");
     (status, [(header::CONTENT_TYPE, "application/json")], body).into_response()
 }
 
-fn answer(shared: &Arc<Shared>, call: &Value) -> (StatusCode, Value) {
+fn answer(shared: &Arc<Shared>, call: &Value, local: bool) -> (StatusCode, Value) {
     let params = match &call["params"] {
         Value::Null => Some(&[][..]),
         params => params.as_array().map(Vec::as_slice),
     };
     let result = match (call["method"].as_str(), params.map(Params)) {
         (Some(method), Some(params)) => match method.strip_prefix("lab_") {
-            Some(method) => lab_rpc::call(shared, method, &params),
+            Some(method) => lab_rpc::call(shared, method, &params, local),
             None => core_rpc::call(shared, method, &params),
         },
         _ => Err(RpcError::new(RpcError::BAD_REQUEST, "A call needs a method and an array of params")),

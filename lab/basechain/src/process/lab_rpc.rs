@@ -8,23 +8,26 @@ use serde_json::{Value, json};
 
 use super::gossip::{self, Item};
 use super::http::{Params, RpcError};
-use super::state::{Shared, now_ms};
+use super::state::Shared;
 use super::Mining;
 use crate::TipChange;
 
-pub(super) fn call(shared: &Arc<Shared>, method: &str, params: &Params) -> Result<Value, RpcError> {
+pub(super) fn call(shared: &Arc<Shared>, method: &str, params: &Params, local: bool) -> Result<Value, RpcError> {
     let ids = |blocks: &[Block]| json!(blocks.iter().map(Block::id).collect::<Vec<_>>());
     match method {
+        "news" => Ok(json!(gossip::news(shared, params.required(0)?))),
+        "traffic" => gossip::traffic(shared, params.required(0)?).map(Value::String),
+        _ if !local => Err(RpcError::other("lab methods are only for callers on the node's machine")),
         "prepare" => {
             let order = params.required(0)?;
             let mut state = shared.lock();
-            state.prepared = state.node.prepare(&order, now_ms()).map_err(RpcError::parameter)?;
+            state.prepared = state.node.prepare(&order, shared.now_ms()).map_err(RpcError::parameter)?;
             Ok(ids(&state.prepared))
         }
         "release" => release(shared, params.optional(0)?.unwrap_or(0)),
         "mine" => {
             let order = params.optional(0)?.unwrap_or_default();
-            let mined = shared.change(|state| state.node.mine(&order, now_ms()));
+            let mined = shared.change(|state| state.node.mine(&order, state.now_ms));
             Ok(ids(&mined.map_err(RpcError::parameter)?))
         }
         "setmining" => {
@@ -53,8 +56,6 @@ pub(super) fn call(shared: &Arc<Shared>, method: &str, params: &Params) -> Resul
             let from = params.optional(0)?.unwrap_or(0);
             Ok(json!(shared.lock().node.tips().get(from..).unwrap_or_default()))
         }
-        "news" => Ok(json!(gossip::news(shared, params.required(0)?))),
-        "traffic" => gossip::traffic(shared, params.required(0)?).map(Value::String),
         _ => Err(RpcError::new(RpcError::NO_METHOD, "Method not found")),
     }
 }
@@ -64,9 +65,9 @@ fn release(shared: &Shared, at_ms: u64) -> Result<Value, RpcError> {
     if blocks.is_empty() {
         return Err(RpcError::other("no blocks are prepared"));
     }
-    shared.sleep(Duration::from_millis(at_ms.saturating_sub(now_ms())));
+    shared.sleep(Duration::from_millis(at_ms.saturating_sub(shared.now_ms())));
     Ok(json!(shared.change(|state| {
-        state.node.release(&blocks, now_ms());
-        TipChange { tip: state.node.tip().id(), at_ms: now_ms() }
+        state.node.release(&blocks, state.now_ms);
+        TipChange { tip: state.node.tip().id(), at_ms: shared.now_ms() }
     })))
 }

@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
 use super::RpcError;
-use super::state::{Shared, State, now_ms};
+use super::state::{Shared, State};
 use crate::Order;
 
 /// How a node mines by itself.
@@ -65,10 +65,10 @@ pub(super) fn spawn(shared: Arc<Shared>, seed: u64) {
     });
 }
 
-fn find_block(State { node, mining, .. }: &mut State) {
+fn find_block(State { node, mining, now_ms, .. }: &mut State) {
     let on_valid = node.tree.get(&node.tip().hash()).is_some_and(|entry| entry.seen.valid);
     let order = Order { invalid: mining.invalid && on_valid, ..Order::extend(1, mining.load) };
-    if let Err(error) = node.mine(&order, now_ms()) {
+    if let Err(error) = node.mine(&order, *now_ms) {
         tracing::warn!(%error, "could not mine");
     }
 }

@@ -29,7 +29,7 @@ pub struct Config {
     pub history: History,
     /// Differs among the nodes of a chain, and is below [`kestrel_traffic::FAUCETS`].
     pub index: u32,
-    /// The RPC's address, which peers use too.
+    /// The RPC's address, which peers use too. Only callers on this machine may steer the chain.
     pub listen: SocketAddr,
     /// The same for all nodes of a chain.
     pub credentials: Credentials,
@@ -37,6 +37,8 @@ pub struct Config {
     pub cookie_file: Option<PathBuf>,
     /// Whether this is a liar's node, which follows forged blocks.
     pub accept_invalid: bool,
+    /// Added to the system's clock, so that an old history can end in the present.
+    pub clock_offset_s: i64,
     pub mining: Mining,
     pub peers: Vec<Peer>,
 }
@@ -51,6 +53,7 @@ impl Config {
             credentials: Credentials::default(),
             cookie_file: None,
             accept_invalid: false,
+            clock_offset_s: 0,
             mining: Mining::STOPPED,
             peers: Vec::new(),
         }
@@ -86,7 +89,7 @@ impl Process {
         if config.accept_invalid {
             node.accept_invalid();
         }
-        let shared = Arc::new(Shared::new(node, config.mining, config.credentials));
+        let shared = Arc::new(Shared::new(node, &config));
         let runtime = http::serve(listener, allowed, shared.clone())?;
         miner::spawn(shared.clone(), config.history.seed ^ u64::from(config.index));
         config.peers.into_iter().for_each(|peer| gossip::follow(shared.clone(), peer));

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use bitcoin::{Transaction, Txid};
 use kestrel_traffic::Block;
 
-use super::Mining;
+use super::{Config, Mining};
 use super::gossip::{Item, News};
 use crate::{Credentials, FullNode, Reject};
 
@@ -21,6 +21,8 @@ pub(super) struct State {
     pub news: Vec<News>,
     /// How many of the node's blocks are old news.
     announced_blocks: usize,
+    /// When the current change began.
+    pub now_ms: u64,
     pub stopped: bool,
 }
 
@@ -35,7 +37,7 @@ impl State {
     }
 
     pub fn announce(&mut self, item: Item) {
-        self.news.push(News { item, at_ms: now_ms() });
+        self.news.push(News { item, at_ms: self.now_ms });
     }
 }
 
@@ -45,14 +47,15 @@ pub(super) struct Shared {
     pub credentials: Credentials,
     /// Tells peers that the node has restarted, and its news with it.
     pub run: u32,
+    clock_offset_s: i64,
 }
 
 impl Shared {
-    pub fn new(node: FullNode, mining: Mining, credentials: Credentials) -> Self {
+    pub fn new(node: FullNode, config: &Config) -> Self {
         let announced_blocks = node.seen().len();
-        let state = State { node, mining, prepared: vec![], news: vec![], announced_blocks, stopped: false };
+        let state = State { node, mining: config.mining, prepared: vec![], news: vec![], announced_blocks, now_ms: 0, stopped: false };
         let run = u32::from_le_bytes(super::random());
-        Self { state: Mutex::new(state), changed: Condvar::new(), credentials, run }
+        Self { state: Mutex::new(state), changed: Condvar::new(), credentials: config.credentials.clone(), run, clock_offset_s: config.clock_offset_s }
     }
 
     pub fn lock(&self) -> MutexGuard<'_, State> {
@@ -62,8 +65,12 @@ impl Shared {
     /// Changes the state, announces any new blocks, and wakes all who wait.
     pub fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.lock();
-        let (first_tip, result) = (state.node.tips().len(), change(&mut state));
-        state.node.retime(first_tip, now_ms());
+        let began_ms = self.now_ms();
+        state.now_ms = began_ms;
+        let result = change(&mut state);
+        let ended_ms = self.now_ms();
+        state.now_ms = ended_ms;
+        state.node.restamp(began_ms, ended_ms);
         let new: Vec<_> = state.node.seen().skip(state.announced_blocks).collect();
         state.announced_blocks += new.len();
         new.into_iter().for_each(|seen| state.announce(Item::Block(seen.id.hash)));
@@ -81,8 +88,10 @@ impl Shared {
     pub fn sleep(&self, time: Duration) -> bool {
         !self.wait(time, |_| false).stopped
     }
-}
 
-pub(super) fn now_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64)
+    /// The node's clock, in Unix milliseconds.
+    pub fn now_ms(&self) -> u64 {
+        let system = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
+        system.saturating_add_signed(self.clock_offset_s.saturating_mul(1000))
+    }
 }
