@@ -64,7 +64,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let history = match &args.history {
-        Some(path) => read_history(path).with_context(|| format!("can't read {}", path.display()))?,
+        Some(path) => {
+            read_history(path).with_context(|| format!("can't read {}", path.display()))?
+        }
         None => small_history(args.clock_offset_s)?,
     };
     let process = Process::start(Config {

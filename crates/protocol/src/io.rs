@@ -46,13 +46,25 @@ pub enum Target {
 #[derive(Clone, Debug)]
 pub enum Input {
     /// A dial succeeded, TLS included. A failed one gives `Closed`.
-    Connected { peer: PeerId },
-    Accepted { peer: PeerId, from: SocketAddr },
+    Connected {
+        peer: PeerId,
+    },
+    Accepted {
+        peer: PeerId,
+        from: SocketAddr,
+    },
     /// The connection ended, or its bytes did not decode. Not needed after `Output::Close`.
-    Closed { peer: PeerId },
-    Received { peer: PeerId, message: Message },
+    Closed {
+        peer: PeerId,
+    },
+    Received {
+        peer: PeerId,
+        message: Message,
+    },
     /// The socket has taken one message that was sent with `confirm`.
-    Flushed { peer: PeerId },
+    Flushed {
+        peer: PeerId,
+    },
     Done(Done),
     Command(Command),
     /// The process was asleep or stopped. Give this before any other input after the gap.
@@ -63,11 +75,20 @@ pub enum Input {
 
 #[derive(Clone, Debug)]
 pub enum Output {
-    Dial { peer: PeerId, target: Target },
+    Dial {
+        peer: PeerId,
+        target: Target,
+    },
     /// The machine paces bulk data itself, so the driver sends at once and in order.
-    Send { peer: PeerId, message: Message, confirm: bool },
+    Send {
+        peer: PeerId,
+        message: Message,
+        confirm: bool,
+    },
     /// Sends what is queued if that is quick, then closes. Also ends a dial.
-    Close { peer: PeerId },
+    Close {
+        peer: PeerId,
+    },
     Job(Job),
     /// To publish with the view at its block. That block is the previous status's, or one of the
     /// last 16 applied with no rewind under way, so take the view before running later jobs.
@@ -101,19 +122,44 @@ pub enum Command {
 #[derive(Clone, Debug)]
 pub enum Event {
     /// A lasting peer. `dialled` is where it accepts connections, if this node dialled it.
-    PeerUp { peer: PeerId, dialled: Option<Target>, relays: bool },
-    PeerDown { peer: PeerId },
-    Asked { peer: PeerId, call: u64, service: Service, body: Bytes },
+    PeerUp {
+        peer: PeerId,
+        dialled: Option<Target>,
+        relays: bool,
+    },
+    PeerDown {
+        peer: PeerId,
+    },
+    Asked {
+        peer: PeerId,
+        call: u64,
+        service: Service,
+        body: Bytes,
+    },
     /// `None` if the callee was unreachable, refused or took too long.
-    Answered { call: u64, body: Option<Bytes> },
-    Told { peer: PeerId, service: Service, body: Bytes },
+    Answered {
+        call: u64,
+        body: Option<Bytes>,
+    },
+    Told {
+        peer: PeerId,
+        service: Service,
+        body: Bytes,
+    },
     /// Worth keeping on disk, for [`Config::blame`](crate::Config::blame).
     Blamed(Box<Blame>),
-    RolledBack { from: BlockId, to: BlockId, cause: RollbackCause },
+    RolledBack {
+        from: BlockId,
+        to: BlockId,
+        cause: RollbackCause,
+    },
     /// A provider heard of a heavier branch that its full node has not followed. It should get
     /// `blocks` (oldest first) from the signers, submit them, and dissent from one that is rejected.
     /// The machine dissents by itself if the full node still has not followed after 10 s.
-    Doubt { blocks: Vec<Chain>, signers: Vec<ProviderId> },
+    Doubt {
+        blocks: Vec<Chain>,
+        signers: Vec<ProviderId>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

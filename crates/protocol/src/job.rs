@@ -63,20 +63,43 @@ pub enum Verdict {
 
 #[derive(Clone, Debug)]
 pub enum Done {
-    Checked { from: PeerId, block: BlockId, piece: Piece, verdict: Verdict },
+    Checked {
+        from: PeerId,
+        block: BlockId,
+        piece: Piece,
+        verdict: Verdict,
+    },
     /// `None` if the piece is missing or damaged.
-    Read { block: BlockId, piece: Piece, bytes: Option<Bytes> },
+    Read {
+        block: BlockId,
+        piece: Piece,
+        bytes: Option<Bytes>,
+    },
     /// The block that the headers follow, and the headers. `None` if no locator block is known.
-    ReadHeaders { to: PeerId, found: Option<(BlockId, Vec<Header>)> },
+    ReadHeaders {
+        to: PeerId,
+        found: Option<(BlockId, Vec<Header>)>,
+    },
 
     /// `held_from` is as in [`Resume`](crate::Resume).
-    Applied { block: BlockId, ledger: LedgerHash, held_from: u32 },
+    Applied {
+        block: BlockId,
+        ledger: LedgerHash,
+        held_from: u32,
+    },
     /// The block was not applied, and the ledger did not move.
-    Stalled { block: BlockId, cause: Stall },
+    Stalled {
+        block: BlockId,
+        cause: Stall,
+    },
     /// The ledger now stands at `tip`, and the log holds the bundles of the branch asked for up to
     /// height `held_to`. This answers `Rewind` and `Revalidate`. It may also answer an `Apply`, or
     /// come unasked, when the store found damage and fell back.
-    Rewound { tip: Chain, ledger: LedgerHash, held_to: u32 },
+    Rewound {
+        tip: Chain,
+        ledger: LedgerHash,
+        held_to: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -18,41 +18,90 @@ pub enum Message {
     /// The dialler's first message.
     Hello(Box<Hello>),
     /// The reply to a `Hello` of another version. Its bytes are the same in every version.
-    WrongVersion { speaks: u16 },
+    WrongVersion {
+        speaks: u16,
+    },
     Welcome(Box<Welcome>),
 
     /// The sender's best header, with the newest few headers that lead to it, oldest first.
-    Tip { tip: BlockId, headers: Vec<Header> },
+    Tip {
+        tip: BlockId,
+        headers: Vec<Header>,
+    },
     /// Asks for the headers towards `want`, after the first block of `locator` that is on its branch.
-    GetHeaders { want: BlockId, locator: Vec<BlockId> },
+    GetHeaders {
+        want: BlockId,
+        locator: Vec<BlockId>,
+    },
     /// Children of `parent`, oldest first. Empty if the sender can't help.
-    Headers { parent: BlockId, headers: Vec<Header> },
+    Headers {
+        parent: BlockId,
+        headers: Vec<Header>,
+    },
 
     /// Sets which statements the sender wants pushed to it.
     Subscribe(Feed),
     Statements(Vec<Arc<Statement>>),
 
     /// The sender can serve the bundles from height `from` up to `to`, on the branch of `to`.
-    Holds { from: u32, to: BlockId },
-    GetBundle { block: BlockId },
+    Holds {
+        from: u32,
+        to: BlockId,
+    },
+    GetBundle {
+        block: BlockId,
+    },
     /// One part of a bundle. Parts come in order, and join to its wire form.
-    Bundle { block: BlockId, part: u8, parts: u8, bytes: Bytes },
+    Bundle {
+        block: BlockId,
+        part: u8,
+        parts: u8,
+        bytes: Bytes,
+    },
     /// The sender won't serve what was asked of this block.
-    NotHeld { block: BlockId },
+    NotHeld {
+        block: BlockId,
+    },
 
     /// All the slices of a recent block that the sender has checked.
-    Have { block: BlockId, slices: SliceSet },
-    GetSlices { block: BlockId, slices: SliceSet, outline: bool, form: Form },
-    Outline { block: BlockId, bytes: Bytes },
-    Slice { block: BlockId, index: u8, form: Form, bytes: Bytes },
+    Have {
+        block: BlockId,
+        slices: SliceSet,
+    },
+    GetSlices {
+        block: BlockId,
+        slices: SliceSet,
+        outline: bool,
+        form: Form,
+    },
+    Outline {
+        block: BlockId,
+        bytes: Bytes,
+    },
+    Slice {
+        block: BlockId,
+        index: u8,
+        form: Form,
+        bytes: Bytes,
+    },
 
     GetPeers,
     Peers(Vec<SocketAddr>),
 
-    Ask { call: u64, service: Service, body: Bytes },
+    Ask {
+        call: u64,
+        service: Service,
+        body: Bytes,
+    },
     /// `None` if the sender does not offer the service or is too busy.
-    Answer { call: u64, body: Option<Bytes> },
-    Tell { service: Service, body: Bytes },
+    Answer {
+        call: u64,
+        body: Option<Bytes>,
+    },
+    Tell {
+        service: Service,
+        body: Bytes,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -70,7 +70,11 @@ impl Client {
             .proxy(None)
             .http_status_as_error(false)
             .timeout_global(Some(CALL_TIMEOUT));
-        Self { agent: config.build().into(), url: format!("http://{address}/"), authorization: credentials.header() }
+        Self {
+            agent: config.build().into(),
+            url: format!("http://{address}/"),
+            authorization: credentials.header(),
+        }
     }
 
     /// Posts any body, and returns the HTTP status and the reply's body.
@@ -95,7 +99,11 @@ impl Client {
         }
     }
 
-    pub(crate) fn call_for_bytes(&self, method: &str, params: Value) -> Result<Vec<u8>, ClientError> {
+    pub(crate) fn call_for_bytes(
+        &self,
+        method: &str,
+        params: Value,
+    ) -> Result<Vec<u8>, ClientError> {
         const_hex::decode(self.call::<String>(method, params)?).map_err(malformed)
     }
 

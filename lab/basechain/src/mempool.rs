@@ -56,9 +56,13 @@ impl Mempool {
         if self.pending.contains_key(&txid) {
             return Ok(txid);
         }
-        require(!outputs(txid, &tx).any(|outpoint| utxos.get(&outpoint).is_some()), Reject::AlreadyMined)?;
+        require(
+            !outputs(txid, &tx).any(|outpoint| utxos.get(&outpoint).is_some()),
+            Reject::AlreadyMined,
+        )?;
         require(tx.weight() <= MAX_PENDING_WEIGHT, Reject::TooHeavy)?;
-        let is_dust = |output: &bitcoin::TxOut| output.value < output.script_pubkey.minimal_non_dust();
+        let is_dust =
+            |output: &bitcoin::TxOut| output.value < output.script_pubkey.minimal_non_dust();
         require(!tx.output.iter().any(is_dust), Reject::Dust)?;
         let (fee, spent) = check_spend(&tx, tip, |outpoint| self.output(outpoint, tip, utxos))?;
         require(fee >= relay_fee(&tx), Reject::FeeTooLow)?;
@@ -88,7 +92,8 @@ impl Mempool {
     /// version 28, they need not have signalled.
     fn replaced_by(&self, tx: &Transaction, fee: Amount) -> Result<BTreeSet<Txid>, Reject> {
         let inputs = || tx.input.iter().map(|input| &input.previous_output);
-        let mut queue: Vec<Txid> = inputs().filter_map(|input| self.spenders.get(input)).copied().collect();
+        let mut queue: Vec<Txid> =
+            inputs().filter_map(|input| self.spenders.get(input)).copied().collect();
         let rate = |fee: Amount, tx: &Transaction| fee / tx.weight();
         let outbids = |txid| rate(fee, tx) > rate(self.pending[txid].fee, &self.pending[txid].tx);
         require(queue.iter().all(outbids), Reject::ReplacementFeeTooLow)?;

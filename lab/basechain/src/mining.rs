@@ -37,7 +37,15 @@ impl Default for Order {
 impl Order {
     /// Blocks on the tip.
     pub fn extend(blocks: u32, load: Load) -> Self {
-        Self { blocks, replace: 0, parent: None, load, reuse_percent: 0, mempool: true, invalid: false }
+        Self {
+            blocks,
+            replace: 0,
+            parent: None,
+            load,
+            reuse_percent: 0,
+            mempool: true,
+            invalid: false,
+        }
     }
 
     /// Replaces the top `depth` blocks with one more than that.
@@ -79,7 +87,10 @@ impl FullNode {
         let mut blocks = Vec::new();
         for index in 0..order.blocks {
             self.salt += 1;
-            let displaced = self.tree.at(parent.height + 1).and_then(|entry| self.world.block(&entry.seen.id.hash));
+            let displaced = self
+                .tree
+                .at(parent.height + 1)
+                .and_then(|entry| self.world.block(&entry.seen.id.hash));
             let block = self.world.build(&Recipe {
                 salt: self.salt,
                 include: std::mem::take(&mut include),

@@ -159,13 +159,14 @@ impl FullNode {
 
     fn check_header(&self, header: &Header, now_ms: u64) -> Result<Chain, Reject> {
         let parent = self.chain(&header.prev_blockhash).ok_or(Reject::UnknownParent)?;
-        let chain = parent.extend(&self.world.history().params, header).map_err(|error| match error {
-            HeaderError::NotLinked | HeaderError::TooHigh => Reject::UnknownParent,
-HeaderError::WrongBits { .. } => Reject::WrongBits,
-HeaderError::TooEarly { .. } => Reject::TooOld,
-HeaderError::OldVersion { .. } => Reject::Version,
-HeaderError::NoWork => Reject::NoWork,
-        })?;
+        let chain =
+            parent.extend(&self.world.history().params, header).map_err(|error| match error {
+                HeaderError::NotLinked | HeaderError::TooHigh => Reject::UnknownParent,
+                HeaderError::WrongBits { .. } => Reject::WrongBits,
+                HeaderError::TooEarly { .. } => Reject::TooOld,
+                HeaderError::OldVersion { .. } => Reject::Version,
+                HeaderError::NoWork => Reject::NoWork,
+            })?;
         require(u64::from(header.time) <= now_ms / 1000 + u64::from(MAX_FUTURE_S), Reject::TooNew)?;
         Ok(chain)
     }

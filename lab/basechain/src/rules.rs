@@ -6,7 +6,9 @@ use bitcoin::absolute::{Height, Time};
 use bitcoin::consensus::serialize;
 use bitcoin::hashes::Hash;
 use bitcoin::script::Builder;
-use bitcoin::{Amount, Block, OutPoint, Transaction, TxMerkleNode, Txid, Weight, merkle_tree, relative};
+use bitcoin::{
+    Amount, Block, OutPoint, Transaction, TxMerkleNode, Txid, Weight, merkle_tree, relative,
+};
 use kestrel_chain::Chain;
 use kestrel_traffic::SUBSIDY;
 use rayon::prelude::*;
@@ -116,14 +118,15 @@ pub(crate) fn check_spend(
         let age = height - utxo.height;
         require(!utxo.coinbase || utxo.height == 0 || age >= COINBASE_MATURITY, Reject::Immature)?;
         // BIP68 reads the version as unsigned.
-        let unlocked = match input.sequence.to_relative_lock_time().filter(|_| tx.version.0 as u32 >= 2) {
-            None => true,
-            Some(relative::LockTime::Blocks(blocks)) => age >= blocks.value().into(),
-            Some(relative::LockTime::Time(units)) => {
-                let before = parent.ancestor(utxo.height.saturating_sub(1));
-                time - before.map_or(0, Chain::median_time) >= u32::from(units.value()) * 512
-            }
-        };
+        let unlocked =
+            match input.sequence.to_relative_lock_time().filter(|_| tx.version.0 as u32 >= 2) {
+                None => true,
+                Some(relative::LockTime::Blocks(blocks)) => age >= blocks.value().into(),
+                Some(relative::LockTime::Time(units)) => {
+                    let before = parent.ancestor(utxo.height.saturating_sub(1));
+                    time - before.map_or(0, Chain::median_time) >= u32::from(units.value()) * 512
+                }
+            };
         require(unlocked, Reject::RelativelyLocked)?;
     }
     let brought: Amount = spent.iter().map(|utxo| utxo.output.value).sum();
@@ -139,7 +142,8 @@ fn is_final(tx: &Transaction, height: u32, median_time: u32) -> bool {
 
 fn total_paid(tx: &Transaction) -> Result<Amount, Reject> {
     require(!tx.output.is_empty(), Reject::NoOutputs)?;
-    let total = tx.output.iter().try_fold(Amount::ZERO, |sum, output| sum.checked_add(output.value));
+    let total =
+        tx.output.iter().try_fold(Amount::ZERO, |sum, output| sum.checked_add(output.value));
     total.filter(|&total| total <= Amount::MAX_MONEY).ok_or(Reject::TooMuchMoney)
 }
 
@@ -185,7 +189,10 @@ pub(crate) fn connect(
         let (coinbase, txs) = block.txdata.split_first().ok_or(Reject::NoCoinbase)?;
         let script = coinbase.input[0].script_sig.as_bytes();
         let names_height = script.starts_with(Builder::new().push_int(height.into()).as_bytes());
-        require(names_height && COINBASE_SCRIPT_BYTES.contains(&script.len()), Reject::CoinbaseScript)?;
+        require(
+            names_height && COINBASE_SCRIPT_BYTES.contains(&script.len()),
+            Reject::CoinbaseScript,
+        )?;
         utxos.apply(coinbase.clone(), coinbase.compute_txid(), height, &mut undo);
 
         let mut reward = SUBSIDY;

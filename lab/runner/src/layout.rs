@@ -135,7 +135,9 @@ impl Layout {
     fn slot(&self, host: Host) -> u32 {
         let rank = match host {
             Host::Provider(index) => index,
-            Host::Node(index) => self.providers + index - self.nodes_of(self.machine_of(host)).start,
+            Host::Node(index) => {
+                self.providers + index - self.nodes_of(self.machine_of(host)).start
+            }
         };
         MAX_FULL_NODES + 2 * rank
     }
@@ -174,7 +176,8 @@ mod tests {
     use super::*;
 
     fn addresses(layout: &Layout) -> Vec<SocketAddr> {
-        let hosts = layout.my_nodes().map(Host::Node).chain(layout.my_providers().map(Host::Provider));
+        let hosts =
+            layout.my_nodes().map(Host::Node).chain(layout.my_providers().map(Host::Provider));
         hosts.flat_map(|host| [layout.peer_address(host), layout.api_address(host)]).collect()
     }
 

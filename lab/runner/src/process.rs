@@ -94,7 +94,8 @@ impl Process {
     #[cfg(unix)]
     pub fn set_paused(&self, paused: bool) -> Result<()> {
         use rustix::process::{Pid, Signal, kill_process};
-        let pid = self.id().and_then(|id| Pid::from_raw(id as i32)).context("the child has gone")?;
+        let pid =
+            self.id().and_then(|id| Pid::from_raw(id as i32)).context("the child has gone")?;
         Ok(kill_process(pid, if paused { Signal::STOP } else { Signal::CONT })?)
     }
 
@@ -118,7 +119,8 @@ pub fn allow_many_files() {
         /// The most that macOS grants when it names no maximum.
         const FALLBACK: u64 = 10_240;
         let maximum = getrlimit(Resource::Nofile).maximum;
-        let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(FALLBACK)), maximum });
+        let _ =
+            setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(FALLBACK)), maximum });
     }
 }
 

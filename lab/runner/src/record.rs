@@ -67,7 +67,14 @@ pub struct Record {
 enum Entry {
     /// Takes the next index.
     Figures(Arc<Figures>),
-    Reply { since_last: i64, took: u64, node: u32, state: State, confirmed: bool, figures: Option<u32> },
+    Reply {
+        since_last: i64,
+        took: u64,
+        node: u32,
+        state: State,
+        confirmed: bool,
+        figures: Option<u32>,
+    },
     Other(Observation),
     Answers(Answers),
     Alive(Millis),
@@ -90,7 +97,8 @@ struct Writer {
 
 impl Recorder {
     pub fn create(path: &Path, head: Head) -> Result<Self> {
-        let file = File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
+        let file =
+            File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
         Ok(Self(Arc::new(Mutex::new(Writer {
             pending: [MAGIC, &encode(&head)].concat(),
             record: Record::new(head),
@@ -175,7 +183,13 @@ fn encode(value: &impl Serialize) -> Vec<u8> {
 
 impl Record {
     fn new(head: Head) -> Self {
-        Self { head, observations: Vec::new(), answers: Vec::new(), alive_until: 0, complete: false }
+        Self {
+            head,
+            observations: Vec::new(),
+            answers: Vec::new(),
+            alive_until: 0,
+            complete: false,
+        }
     }
 
     /// Reads a record as far as it was written. One that is damaged is refused.
@@ -240,7 +254,8 @@ mod tests {
             for turn in 0..200 {
                 let at = Millis::from(height * 5000 + turn * 7 + turn * turn % 5);
                 let balances = vec![("kst1busy".into(), 1_000_000 + u64::from(height))];
-                let figures = Some(Arc::new(Figures { block, height, balances, ledger_hash: None }));
+                let figures =
+                    Some(Arc::new(Figures { block, height, balances, ledger_hash: None }));
                 let reply = Reply { sent: at, state: State::Synced, confirmed: true, figures };
                 recorder.observe(at, Seen::Reply { node: turn * (2 * height + 1) % 200, reply });
             }

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use bitcoin::consensus::{Encodable, deserialize, serialize};
-use bitcoin::hashes::Hash;
-use bitcoin::{Transaction, Txid, VarInt, Wtxid};
+use bitcoin::{Transaction, Txid, VarInt};
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Bundle, BundleError, Chain, Header, Leaf, encode_leaves, is_marked};
+use kestrel_chain::{BlockId, Bundle, BundleError, Chain, Header, Leaf, is_marked};
 use serde::{Deserialize, Serialize};
 
 use crate::coins::Move;
@@ -35,7 +34,12 @@ pub struct Tx {
 }
 
 impl Tx {
-    pub(crate) fn new(transaction: &Transaction, txid: Txid, origin: Origin, moves: Vec<Move>) -> Self {
+    pub(crate) fn new(
+        transaction: &Transaction,
+        txid: Txid,
+        origin: Origin,
+        moves: Vec<Move>,
+    ) -> Self {
         let mut raw = Vec::with_capacity(transaction.total_size());
         transaction.consensus_encode(&mut raw).expect("a vector takes any bytes");
         let weight = transaction.weight().to_wu() as u32;
@@ -67,10 +71,6 @@ impl Tx {
     /// None for a bare id.
     pub fn decode(&self) -> Option<Transaction> {
         deserialize(&self.raw).ok()
-    }
-
-    pub(crate) fn wtxid(&self) -> Wtxid {
-        Wtxid::hash(&self.raw)
     }
 
     pub(crate) fn has_tokens(&self) -> bool {
@@ -112,8 +112,8 @@ impl Block {
         raw.into()
     }
 
-    /// The block's bundle on the wire, bare ids included, for [`Bundle::verify`].
-    pub fn wire(&self, mark: u8) -> Bytes {
+    /// The block's bundle, bare ids included.
+    pub fn bundle(&self, mark: u8) -> Result<Bundle, BundleError> {
         let in_full = |(index, tx): (usize, &Tx)| {
             let whole = (index == 0 || is_marked(tx.txid, mark)).then(|| tx.decode()).flatten();
             whole.as_ref().map(kestrel_chain::Tx::strip)
@@ -123,11 +123,6 @@ impl Block {
             let full = bytes.as_deref().and_then(kestrel_chain::Tx::parse);
             full.map_or(Leaf::Bare(tx.txid), Leaf::Full)
         });
-        encode_leaves(&leaves.collect::<Vec<_>>())
-    }
-
-    /// The block's bundle, verified.
-    pub fn bundle(&self, mark: u8) -> Result<Bundle, BundleError> {
-        Bundle::verify(self.header(), mark, self.wire(mark))
+        Bundle::from_leaves(self.header(), mark, &leaves.collect::<Vec<_>>())
     }
 }

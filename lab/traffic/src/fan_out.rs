@@ -66,11 +66,17 @@ impl FanOut {
                     (CARRIER_SATS, rng.random_range(1..=most.max(1)))
                 };
                 plan.moves.push(coins.claim_slot(slot));
-                plan.outputs.push(Output { owner: owners.draw(rng), sats, tokens, fills: Some(index) });
+                plan.outputs.push(Output {
+                    owner: owners.draw(rng),
+                    sats,
+                    tokens,
+                    fills: Some(index),
+                });
                 self.next_slot += 1;
             }
             let tokens = self.treasury.tokens - plan.outputs.iter().map(|o| o.tokens).sum::<u64>();
-            let change = Output { owner: Owner::TREASURY, sats: plan.surplus_sats(), tokens, fills: None };
+            let change =
+                Output { owner: Owner::TREASURY, sats: plan.surplus_sats(), tokens, fills: None };
             plan.outputs.push(change);
             let mut tx = plan.make(owners, mark);
             self.treasury = plan.coin(tx.txid(), plan.outputs.len() - 1);

@@ -59,12 +59,14 @@ impl Faucet {
         let Coin { owner, sats, tokens, outpoint } = self.coin;
         let empty = FaucetError::Empty { sats, tokens };
         let sats = payments.iter().map(sats_of).chain([fee]).try_fold(sats, u64::checked_sub);
-        let tokens = payments.iter().map(|payment| payment.tokens).try_fold(tokens, u64::checked_sub);
+        let tokens =
+            payments.iter().map(|payment| payment.tokens).try_fold(tokens, u64::checked_sub);
         let (Some(sats @ CARRIER_SATS..), Some(tokens @ 1..)) = (sats, tokens) else {
             return Err(empty);
         };
 
-        let outputs = payments.iter().map(|payment| plan::pay(payment.script.clone(), sats_of(payment)));
+        let outputs =
+            payments.iter().map(|payment| plan::pay(payment.script.clone(), sats_of(payment)));
         let mut transaction = Transaction {
             version: Version::TWO,
             lock_time: LockTime::ZERO,

@@ -52,7 +52,8 @@ impl<'a> Filler<'a> {
             let (seen, kept) = &mut counts[usize::from(has_tokens)];
             *seen += 1;
             // The jitter keeps the dropped ones from falling in a regular pattern.
-            let jitter = if percent.is_multiple_of(100) { 0 } else { self.planner.rng.random_range(0..400) };
+            let jitter =
+                if percent.is_multiple_of(100) { 0 } else { self.planner.rng.random_range(0..400) };
             let wanted = *kept * 100 + jitter < *seen * percent;
             if wanted && self.planner.coins.can_apply(&tx.moves) && self.push(tx.clone()) {
                 *kept += 1;
@@ -87,7 +88,8 @@ impl<'a> Filler<'a> {
     fn waves(&mut self, mut transfers: u32, mut others: u32) {
         while transfers + others > 0 {
             let coins = &self.planner.coins;
-            let width = (coins.plain_slots().end.min(coins.live()) / 8).clamp(1, transfers + others);
+            let width =
+                (coins.plain_slots().end.min(coins.live()) / 8).clamp(1, transfers + others);
             let mut plans = Vec::with_capacity(width as usize);
             for _ in 0..width {
                 if self.planner.rng.random_ratio(transfers, transfers + others) {

@@ -114,9 +114,8 @@ impl FromStr for Load {
     type Err = UnknownLoad;
 
     fn from_str(text: &str) -> Result<Self, UnknownLoad> {
-        let counts = |(a, b): (&str, &str)| {
-            Some(Self::new(a.trim().parse().ok()?, b.trim().parse().ok()?))
-        };
+        let counts =
+            |(a, b): (&str, &str)| Some(Self::new(a.trim().parse().ok()?, b.trim().parse().ok()?));
         match text.trim().to_ascii_lowercase().as_str() {
             "empty" => Ok(Self::EMPTY),
             "mean" => Ok(Self::MEAN),

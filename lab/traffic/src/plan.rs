@@ -41,7 +41,14 @@ pub(crate) struct Plan {
 
 impl Plan {
     pub fn new(stamp: Stamp) -> Self {
-        Self { inputs: vec![], outputs: vec![], moves: vec![], stamp, lock_height: 0, forged: false }
+        Self {
+            inputs: vec![],
+            outputs: vec![],
+            moves: vec![],
+            stamp,
+            lock_height: 0,
+            forged: false,
+        }
     }
 
     pub fn add_input(&mut self, claim: Move) {

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bitcoin::block::Version;
 use bitcoin::hashes::Hash;
-use bitcoin::{BlockHash, OutPoint, ScriptBuf, Transaction, TxMerkleNode};
-use kestrel_chain::{Chain, Checkpoint, Header, HeaderError};
+use bitcoin::{BlockHash, OutPoint, ScriptBuf, Transaction};
+use kestrel_chain::{Chain, Checkpoint, Header, HeaderError, merkle_root};
 use kestrel_ledger::Genesis;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -81,12 +81,23 @@ impl World {
         let owners = Owners::new(history.seed, history.live_outputs);
         let premine = pay(owners.script(Owner::TREASURY), PREMINE_SATS);
         let txs = [coinbase::ordinary(0, history.seed, premine, &[])];
-        let header = mine(history, BlockHash::all_zeros(), history.params.limit(), time_at(history, 0), &txs);
+        let header = mine(
+            history,
+            BlockHash::all_zeros(),
+            history.params.limit(),
+            time_at(history, 0),
+            &txs,
+        );
         let chain = Chain::from_checkpoint(Checkpoint::genesis(header));
         let outpoint = OutPoint::new(txs[0].txid(), 0);
         let base = Block { chain, txs: txs.into() };
 
-        let plan = fan_out::issue(Coin { outpoint, owner: Owner::TREASURY, sats: PREMINE_SATS, tokens: 0 });
+        let plan = fan_out::issue(Coin {
+            outpoint,
+            owner: Owner::TREASURY,
+            sats: PREMINE_SATS,
+            tokens: 0,
+        });
         let issue = plan.make(&owners, history.mark);
         let (txid, transaction) = (issue.txid(), issue.decode().expect("it was just encoded"));
         let token = seal(history, &owners, &base.chain, time_at(history, 1), 0, Some(vec![issue]))
@@ -199,14 +210,16 @@ impl World {
             return;
         }
         while is_full(self) {
-            let oldest = self.oldest_first.pop_front().and_then(|hash| self.remembered.remove(&hash));
+            let oldest =
+                self.oldest_first.pop_front().and_then(|hash| self.remembered.remove(&hash));
             self.remembered_txs -= oldest.map_or(0, |block| block.txs.len());
         }
     }
 
     fn fan_out_block(&mut self, time: u32) -> Result<Block, BuildError> {
         let mut rng = self.rng(0);
-        let txs = self.fan_out.next_block(&mut self.coins, &self.owners, self.history.mark, &mut rng);
+        let txs =
+            self.fan_out.next_block(&mut self.coins, &self.owners, self.history.mark, &mut rng);
         self.append(time, rng.random(), Some(txs))
     }
 
@@ -292,8 +305,7 @@ fn mine(
     time: u32,
     txs: &[Tx],
 ) -> Header {
-    let txids: Vec<_> = txs.iter().map(|tx| tx.txid().to_raw_hash()).collect();
-    let merkle_root = TxMerkleNode::from_raw_hash(coinbase::merkle_root(&txids));
+    let merkle_root = merkle_root(txs.iter().map(Tx::txid)).expect("a block has a coinbase");
     let version = Version::NO_SOFT_FORK_SIGNALLING;
     let mut header = Header { version, prev_blockhash, merkle_root, time, bits, nonce: 0 };
     while !history.params.mine(&mut header) {

@@ -96,8 +96,12 @@ fn read(node: &FullNode, method: &str, params: &Params) -> Reply {
             })))
         }
         "estimatesmartfee" => match params.required::<i64>(0)? {
-            blocks @ 1..=1008 => json!({"feerate": coins_per_kvb(ESTIMATED_FEE), "blocks": blocks.max(2)}),
-            _ => return Err(RpcError::parameter("Invalid conf_target, must be between 1 and 1008")),
+            blocks @ 1..=1008 => {
+                json!({"feerate": coins_per_kvb(ESTIMATED_FEE), "blocks": blocks.max(2)})
+            }
+            _ => {
+                return Err(RpcError::parameter("Invalid conf_target, must be between 1 and 1008"));
+            }
         },
         _ => return Err(RpcError::new(RpcError::NO_METHOD, "Method not found")),
     })
@@ -176,12 +180,19 @@ fn chain_tips(node: &FullNode) -> Value {
 }
 
 /// Like a node without `-txindex`, it finds a mined transaction only when told its block.
-fn transaction(node: &FullNode, txid: Txid, block: Option<BlockHash>) -> Result<Transaction, RpcError> {
+fn transaction(
+    node: &FullNode,
+    txid: Txid,
+    block: Option<BlockHash>,
+) -> Result<Transaction, RpcError> {
     let (found, absent) = match block {
         None => (node.pending(&txid).cloned(), "No such mempool transaction"),
         Some(hash) => {
             let mut txs = decode(&find(node, &hash)?.raw)?.txdata.into_iter();
-            (txs.find(|tx| tx.compute_txid() == txid), "No such transaction found in the provided block")
+            (
+                txs.find(|tx| tx.compute_txid() == txid),
+                "No such transaction found in the provided block",
+            )
         }
     };
     found.ok_or(RpcError::new(RpcError::NOT_FOUND, absent))

@@ -89,7 +89,12 @@ pub(super) fn follow(shared: Arc<Shared>, peer: Peer) {
     });
 }
 
-fn read_page(shared: &Shared, client: &Client, delay_ms: u64, cursor: Cursor) -> Result<Cursor, ClientError> {
+fn read_page(
+    shared: &Shared,
+    client: &Client,
+    delay_ms: u64,
+    cursor: Cursor,
+) -> Result<Cursor, ClientError> {
     let page: Page = client.call("lab_news", json!([cursor]))?;
     let received_ms = shared.now_ms();
     for News { item, at_ms } in page.news {
@@ -110,7 +115,8 @@ fn fetch(shared: &Shared, client: &Client, item: Item) -> Result<(), ClientError
     let refused = match item {
         Item::Block(hash) if shared.lock().node.chain(&hash).is_none() => {
             let bytes = client.call_for_bytes("lab_traffic", json!([hash]))?;
-            let (header, txs): (Header, Arc<[Tx]>) = postcard::from_bytes(&bytes).map_err(malformed)?;
+            let (header, txs): (Header, Arc<[Tx]>) =
+                postcard::from_bytes(&bytes).map_err(malformed)?;
             shared.change(|state| state.node.submit_parts(&header, txs, state.now_ms).err())
         }
         Item::Tx(txid) if shared.lock().node.pending(&txid).is_none() => {

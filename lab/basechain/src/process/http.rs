@@ -63,7 +63,9 @@ pub(super) struct Params<'a>(&'a [Value]);
 
 impl Params<'_> {
     pub fn optional<T: DeserializeOwned>(&self, index: usize) -> Result<Option<T>, RpcError> {
-        let Some(value) = self.0.get(index).filter(|value| !value.is_null()) else { return Ok(None) };
+        let Some(value) = self.0.get(index).filter(|value| !value.is_null()) else {
+            return Ok(None);
+        };
         T::deserialize(value).map(Some).map_err(|error| {
             let code = if value.is_string() { RpcError::PARAMETER } else { RpcError::WRONG_TYPE };
             RpcError::new(code, format!("parameter {}: {error}", index + 1))
@@ -71,7 +73,8 @@ impl Params<'_> {
     }
 
     pub fn required<T: DeserializeOwned>(&self, index: usize) -> Result<T, RpcError> {
-        self.optional(index)?.ok_or_else(|| RpcError::other(format!("parameter {} is missing", index + 1)))
+        self.optional(index)?
+            .ok_or_else(|| RpcError::other(format!("parameter {} is missing", index + 1)))
     }
 
     /// A verbosity, which callers give as a number or as true or false.
@@ -89,14 +92,17 @@ pub(super) fn serve(
     allowed: Vec<String>,
     shared: Arc<Shared>,
 ) -> io::Result<Runtime> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let own_ip = listener.local_addr()?.ip();
     listener.set_nonblocking(true)?;
     let listener = {
         let _inside = runtime.enter();
         tokio::net::TcpListener::from_std(listener)?.tap_io(|stream| drop(stream.set_nodelay(true)))
     };
-    let handle = move |ConnectInfo(caller): ConnectInfo<SocketAddr>, headers: HeaderMap, body: Bytes| async move {
+    let handle = move |ConnectInfo(caller): ConnectInfo<SocketAddr>,
+                       headers: HeaderMap,
+                       body: Bytes| async move {
         let given = headers.get(header::AUTHORIZATION);
         if !allowed.iter().any(|allowed| given.is_some_and(|given| given == allowed)) {
             let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"jsonrpc\"")];
@@ -106,14 +112,20 @@ pub(super) fn serve(
         let answered = tokio::task::spawn_blocking(move || respond(&shared, &body, local)).await;
         answered.unwrap_or_else(|_| StatusCode::SERVICE_UNAVAILABLE.into_response())
     };
-    let app = Router::new().route("/", post(handle)).layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES));
-    runtime.spawn(axum::serve(listener, app.into_make_service_with_connect_info::<SocketAddr>()).into_future());
+    let app =
+        Router::new().route("/", post(handle)).layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES));
+    runtime.spawn(
+        axum::serve(listener, app.into_make_service_with_connect_info::<SocketAddr>())
+            .into_future(),
+    );
     Ok(runtime)
 }
 
 fn respond(shared: &Arc<Shared>, body: &[u8], local: bool) -> Response {
     let (status, reply) = match serde_json::from_slice(body) {
-        Ok(Value::Array(calls)) => (StatusCode::OK, calls.iter().map(|call| answer(shared, call, local).1).collect()),
+        Ok(Value::Array(calls)) => {
+            (StatusCode::OK, calls.iter().map(|call| answer(shared, call, local).1).collect())
+        }
         Ok(call) => answer(shared, &call, local),
         Err(_) => reply(&Value::Null, Err(RpcError::new(RpcError::NOT_JSON, "Parse error"))),
     };
@@ -131,7 +143,10 @@ fn answer(shared: &Arc<Shared>, call: &Value, local: bool) -> (StatusCode, Value
             Some(method) => lab_rpc::call(shared, method, &params, local),
             None => core_rpc::call(shared, method, &params),
         },
-        _ => Err(RpcError::new(RpcError::BAD_REQUEST, "A call needs a method and an array of params")),
+        _ => Err(RpcError::new(
+            RpcError::BAD_REQUEST,
+            "A call needs a method and an array of params",
+        )),
     };
     reply(&call["id"], result)
 }

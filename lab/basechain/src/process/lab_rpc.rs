@@ -6,22 +6,30 @@ use std::time::Duration;
 use kestrel_traffic::{Block, Payment};
 use serde_json::{Value, json};
 
+use super::Mining;
 use super::gossip::{self, Item};
 use super::http::{Params, RpcError};
 use super::state::Shared;
-use super::Mining;
 use crate::TipChange;
 
-pub(super) fn call(shared: &Arc<Shared>, method: &str, params: &Params, local: bool) -> Result<Value, RpcError> {
+pub(super) fn call(
+    shared: &Arc<Shared>,
+    method: &str,
+    params: &Params,
+    local: bool,
+) -> Result<Value, RpcError> {
     let ids = |blocks: &[Block]| json!(blocks.iter().map(Block::id).collect::<Vec<_>>());
     match method {
         "news" => Ok(json!(gossip::news(shared, params.required(0)?))),
         "traffic" => gossip::traffic(shared, params.required(0)?).map(Value::String),
-        _ if !local => Err(RpcError::other("lab methods are only for callers on the node's machine")),
+        _ if !local => {
+            Err(RpcError::other("lab methods are only for callers on the node's machine"))
+        }
         "prepare" => {
             let order = params.required(0)?;
             let mut state = shared.lock();
-            state.prepared = state.node.prepare(&order, shared.now_ms()).map_err(RpcError::parameter)?;
+            state.prepared =
+                state.node.prepare(&order, shared.now_ms()).map_err(RpcError::parameter)?;
             Ok(ids(&state.prepared))
         }
         "release" => release(shared, params.optional(0)?.unwrap_or(0)),

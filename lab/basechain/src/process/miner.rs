@@ -32,19 +32,23 @@ pub struct Mining {
 }
 
 impl Mining {
-    pub const STOPPED: Self = Self { share: 0.0, interval_ms: 1, load: Load::EMPTY, invalid: false };
+    pub const STOPPED: Self =
+        Self { share: 0.0, interval_ms: 1, load: Load::EMPTY, invalid: false };
 
     pub(super) fn validate(&self) -> Result<(), RpcError> {
         if (0.0..=1.0).contains(&self.share) && self.interval_ms > 0 && !self.load.bare {
             return Ok(());
         }
-        Err(RpcError::parameter("mining needs a share from 0 to 1, an interval above 0 and no bare ids"))
+        Err(RpcError::parameter(
+            "mining needs a share from 0 to 1, an interval above 0 and no bare ids",
+        ))
     }
 
     /// Finds are a Poisson process, so a wait that is cut short can simply be drawn again.
     fn draw_wait(&self, rng: &mut impl Rng) -> Duration {
         let mean_s = self.interval_ms as f64 / 1000.0 / self.share;
-        Duration::try_from_secs_f64(-(1.0 - rng.random::<f64>()).ln() * mean_s).unwrap_or(Duration::MAX)
+        Duration::try_from_secs_f64(-(1.0 - rng.random::<f64>()).ln() * mean_s)
+            .unwrap_or(Duration::MAX)
     }
 }
 

@@ -6,8 +6,8 @@ use std::time::{Duration, SystemTime};
 use bitcoin::{Transaction, Txid};
 use kestrel_traffic::Block;
 
-use super::{Config, Mining};
 use super::gossip::{Item, News};
+use super::{Config, Mining};
 use crate::{Credentials, FullNode, Reject};
 
 const UNPOISONED: &str = "no thread panics while it holds the node";
@@ -53,9 +53,23 @@ pub(super) struct Shared {
 impl Shared {
     pub fn new(node: FullNode, config: &Config) -> Self {
         let announced_blocks = node.seen().len();
-        let state = State { node, mining: config.mining, prepared: vec![], news: vec![], announced_blocks, now_ms: 0, stopped: false };
+        let state = State {
+            node,
+            mining: config.mining,
+            prepared: vec![],
+            news: vec![],
+            announced_blocks,
+            now_ms: 0,
+            stopped: false,
+        };
         let run = u32::from_le_bytes(super::random());
-        Self { state: Mutex::new(state), changed: Condvar::new(), credentials: config.credentials.clone(), run, clock_offset_s: config.clock_offset_s }
+        Self {
+            state: Mutex::new(state),
+            changed: Condvar::new(),
+            credentials: config.credentials.clone(),
+            run,
+            clock_offset_s: config.clock_offset_s,
+        }
     }
 
     pub fn lock(&self) -> MutexGuard<'_, State> {
