@@ -153,6 +153,10 @@ pub enum Event {
         to: BlockId,
         cause: RollbackCause,
     },
+    /// Every current provider has signed another ledger hash than this node's replay gives.
+    LedgerMismatch {
+        block: BlockId,
+    },
     /// A provider heard of a heavier branch that its full node has not followed. It should get
     /// `blocks` (oldest first) from the signers, submit them, and dissent from one that is rejected.
     /// The machine dissents by itself if the full node still has not followed after 10 s.

@@ -4,15 +4,21 @@
 //! opaque bytes; whatever reads those bytes or a disk is a [`Job`]. The node and the simulator
 //! drive the same machine.
 
+mod check;
 mod config;
 mod io;
 mod job;
 pub mod limits;
 mod machine;
 mod message;
+mod net;
+mod outbox;
+mod signer;
 mod slice_set;
 mod statement;
 mod status;
+mod sync;
+mod timing;
 
 pub use config::*;
 pub use io::*;

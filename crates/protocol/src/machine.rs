@@ -1,36 +1,236 @@
-//! The protocol as one state machine.
+//! The protocol as one state machine. This file routes inputs; the parts are in `sync`, `check`,
+//! `net` and `signer`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{Config, Input, Now, Output, ProviderReport, Resume, Stats, Verifier};
+use kestrel_chain::Chain;
 
-pub struct Machine {}
+use crate::check::audit::Audit;
+use crate::check::roster::Roster;
+use crate::limits::{LONG_SLEEP, MAX_PROVIDERS, MESSAGE_BURST, MESSAGE_INTERVAL};
+use crate::net::calls::Calls;
+use crate::net::download::Downloads;
+use crate::net::membership::Membership;
+use crate::net::peer::Peer;
+use crate::net::upload::Uploads;
+use crate::outbox::Outbox;
+use crate::signer::Signer;
+use crate::sync::replay::Replay;
+use crate::sync::review::Showing;
+use crate::sync::tree::Tree;
+use crate::timing::Alarm;
+use crate::{
+    Command, Config, Done, Event, Input, Message, Now, Output, PeerId, ProviderReport, Resume,
+    Role, Rules, Stats, Verifier,
+};
+
+/// One alarm for each part. An input rings those that it concerns, so that a batch of inputs runs
+/// each part once.
+#[derive(Default)]
+pub(crate) struct Alarms {
+    pub review: Alarm,
+    pub replay: Alarm,
+    pub headers: Alarm,
+    pub download: Alarm,
+    pub upload: Alarm,
+    pub calls: Alarm,
+    pub connections: Alarm,
+}
+
+/// A lite node's or a provider's whole logic.
+pub struct Machine {
+    pub(crate) rules: Arc<Rules>,
+    pub(crate) verifier: Arc<dyn Verifier>,
+    pub(crate) out: Outbox,
+    pub(crate) alarms: Alarms,
+    pub(crate) stats: Stats,
+
+    pub(crate) tree: Tree,
+    /// The best undisputed header, which the ledger moves towards.
+    pub(crate) target: Chain,
+    pub(crate) replay: Replay,
+    pub(crate) roster: Roster,
+    pub(crate) audit: Audit,
+    pub(crate) showing: Showing,
+    pub(crate) signer: Option<Box<Signer>>,
+    pub(crate) met_newer_version: bool,
+
+    pub(crate) peers: BTreeMap<PeerId, Box<Peer>>,
+    pub(crate) membership: Membership,
+    pub(crate) downloads: Downloads,
+    pub(crate) uploads: Uploads,
+    pub(crate) calls: Calls,
+}
 
 impl Machine {
-    pub fn new(_config: Config, _resume: Resume, _verifier: Arc<dyn Verifier>, _now: Now) -> Self {
-        todo!()
+    /// # Panics
+    /// If the roster is longer than [`MAX_PROVIDERS`].
+    pub fn new(config: Config, resume: Resume, verifier: Arc<dyn Verifier>, now: Now) -> Self {
+        assert!(config.rules.roster.len() <= MAX_PROVIDERS, "the roster is too long");
+        let out = Outbox::new(now, config.seed, config.upload_rate);
+        let membership = Membership::new(&config);
+        let Config { rules, role, blame, .. } = config;
+        let Resume { anchor, tip, ledger, held_from } = resume;
+        Self {
+            verifier,
+            alarms: Alarms::default(),
+            stats: Stats::default(),
+            tree: Tree::new(anchor, tip.clone()),
+            target: tip.clone(),
+            roster: Roster::new(&out, rules.roster.len(), blame),
+            audit: Audit::new(tip.id(), ledger),
+            showing: Showing::new(tip.clone(), now.elapsed),
+            replay: Replay::new(tip, held_from),
+            signer: match role {
+                Role::Provider { id, key } => Some(Box::new(Signer::new(id, key, &out))),
+                Role::Leaf | Role::Relay { .. } => None,
+            },
+            met_newer_version: false,
+            peers: BTreeMap::new(),
+            membership,
+            downloads: Downloads::default(),
+            uploads: Uploads::default(),
+            calls: Calls::default(),
+            rules,
+            out,
+        }
     }
 
     /// Takes one input. Give all that are ready, then call [`Machine::poll`] until it returns `None`.
-    pub fn handle(&mut self, _now: Now, _input: Input) {
-        todo!()
+    pub fn handle(&mut self, now: Now, input: Input) {
+        let gap = now.elapsed.saturating_sub(self.out.now);
+        (self.out.now, self.out.unix) = (self.out.now + gap, now.unix);
+        match input {
+            Input::Connected { peer } => self.on_connected(peer),
+            Input::Accepted { peer, from } => self.on_accepted(peer, from),
+            Input::Closed { peer } => self.forget_peer(peer),
+            Input::Received { peer, message } => self.on_message(peer, message),
+            Input::Flushed { peer } => self.on_flushed(peer),
+            Input::Done(done) => self.on_done(done),
+            Input::Command(command) => self.on_command(command),
+            Input::Woke => self.on_wake(gap),
+            Input::Tick => {}
+        }
     }
 
     pub fn poll(&mut self) -> Option<Output> {
-        todo!()
+        let now = self.out.now;
+        while self.out.queue.is_empty() {
+            // The status comes first, so that nothing is done or sent under a stale one.
+            if self.alarms.review.take(now) {
+                self.review();
+            } else if self.alarms.replay.take(now) {
+                self.advance_ledger();
+            } else if self.alarms.headers.take(now) {
+                self.request_headers();
+            } else if self.alarms.download.take(now) {
+                self.download();
+            } else if self.alarms.upload.take(now) {
+                self.upload();
+            } else if self.alarms.calls.take(now) {
+                self.expire_calls();
+            } else if self.alarms.connections.take(now) {
+                self.tend_connections();
+            } else {
+                break;
+            }
+        }
+        self.out.queue.pop_front()
     }
 
     /// The elapsed time at which to give [`Input::Tick`]. Read it after polling.
     pub fn deadline(&self) -> Duration {
-        todo!()
+        let Alarms { review, replay, headers, download, upload, calls, connections } = &self.alarms;
+        let alarms = [review, replay, headers, download, upload, calls, connections];
+        alarms.iter().fold(self.out.now + LONG_SLEEP / 2, |soonest, alarm| soonest.min(alarm.at()))
     }
 
     pub fn providers(&self) -> Vec<ProviderReport> {
-        todo!()
+        self.roster.report(self.out.now, &self.target)
     }
 
     pub fn stats(&self) -> Stats {
-        todo!()
+        let members = || self.peers.values().filter(|peer| peer.is_member());
+        Stats {
+            applied_height: self.replay.tip.height(),
+            outbound_peers: members().filter(|peer| peer.dialled.is_some()).count(),
+            inbound_peers: members().filter(|peer| peer.dialled.is_none()).count(),
+            ..self.stats.clone()
+        }
+    }
+
+    fn on_message(&mut self, id: PeerId, message: Message) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        // Each statement may cost a signature check.
+        let cost = match &message {
+            Message::Statements(statements) => 1 + statements.len() as u32,
+            _ => 1,
+        };
+        let within_rate = peer.allowance.take(self.out.now, cost, MESSAGE_BURST, MESSAGE_INTERVAL);
+        let asked_for = matches!(message, Message::Bundle { .. }) && peer.download.is_busy();
+        if within_rate.is_err() && !asked_for && !peer.is_source() {
+            return self.expel(id);
+        }
+        if !peer.is_greeted() {
+            return self.on_greeting(id, message);
+        }
+        peer.last_message_at = self.out.now;
+        match message {
+            Message::Tip { tip, headers } => self.on_tip(id, tip, &headers),
+            Message::GetHeaders { want, locator } => self.on_get_headers(id, want, locator),
+            Message::Headers { parent, headers } => self.on_headers(id, parent, &headers),
+            Message::Statements(statements) => self.on_statements(id, statements),
+            Message::Holds { from, to } => self.on_holds(id, from, to),
+            Message::GetBundle { block } => self.on_get_bundle(id, block),
+            Message::Bundle { block, part, parts, bytes } => {
+                self.on_bundle(id, block, part, parts, bytes);
+            }
+            Message::NotHeld { block } => self.on_not_held(id, block),
+            Message::Ask { call, service, body } => self.on_ask(id, call, service, body),
+            Message::Answer { call, body } => self.on_answer(id, call, body),
+            Message::Tell { service, body } => {
+                self.out.event(Event::Told { peer: id, service, body })
+            }
+            _ => self.expel(id),
+        }
+    }
+
+    fn on_done(&mut self, done: Done) {
+        match done {
+            Done::Checked { from, block, piece, verdict } => {
+                self.on_checked(from, block, piece, verdict);
+            }
+            Done::Read { block, piece, bytes } => self.on_read(block, piece, bytes),
+            Done::ReadHeaders { to, found } => self.on_headers_read(to, found),
+            Done::Applied { block, ledger, held_from } => self.on_applied(block, ledger, held_from),
+            Done::Rewound { tip, ledger, held_to } => self.on_rewound(tip, ledger, held_to),
+            Done::Stalled { block, cause } => {
+                self.replay.on_stalled(self.out.now, block, &cause);
+                self.alarms.review.ring();
+                self.retarget_downloads();
+            }
+        }
+    }
+
+    fn on_command(&mut self, command: Command) {
+        match command {
+            Command::Ask { call, to, service, body } => self.ask(call, to, service, body),
+            Command::Answer { peer, call, body } => self.answer(peer, call, body),
+            Command::Tell { peer, service, body } => self.tell(peer, service, body),
+            Command::Expel { peer } => self.expel(peer),
+            Command::Dissent { block } => {
+                self.signer.iter_mut().for_each(|signer| signer.on_rejected(block));
+                self.alarms.review.ring();
+            }
+        }
+    }
+
+    fn on_wake(&mut self, slept: Duration) {
+        self.roster.on_wake();
+        self.showing.on_wake(self.out.now);
+        self.reconnect(slept >= LONG_SLEEP);
+        self.alarms = Alarms::default();
     }
 }

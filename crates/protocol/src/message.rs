@@ -41,7 +41,7 @@ pub enum Message {
 
     /// Sets which statements the sender wants pushed to it.
     Subscribe(Feed),
-    Statements(Vec<Arc<Statement>>),
+    Statements(#[serde(with = "crate::statement::runs")] Vec<Arc<Statement>>),
 
     /// The sender can serve the bundles from height `from` up to `to`, on the branch of `to`.
     Holds {

@@ -58,3 +58,54 @@ impl Statement {
             && key.verify_strict(&self.claim.signed_bytes(&rules.network), &signature).is_ok()
     }
 }
+
+/// The wire form of a list of statements. Providers mostly agree, so one that has the same block
+/// and ledger hash as the one before leaves them out.
+pub(crate) mod runs {
+    use std::sync::Arc;
+
+    use serde::de::Error;
+    use serde::{Deserializer, Serializer};
+
+    use super::*;
+    use crate::limits::MAX_PROVIDERS;
+
+    #[derive(Serialize, Deserialize)]
+    struct Item {
+        state: Option<(BlockId, LedgerHash)>,
+        provider: ProviderId,
+        time_ms: u64,
+        dissents: Vec<BlockId>,
+        nonce: Option<Nonce>,
+        signature: [[u8; 32]; 2],
+    }
+
+    pub fn serialize<S: Serializer>(list: &[Arc<Statement>], to: S) -> Result<S::Ok, S::Error> {
+        let mut last = None;
+        to.collect_seq(list.iter().map(|statement| {
+            let Claim { provider, block, ledger, time_ms, dissents, nonce } =
+                statement.claim.clone();
+            let state = Some((block, ledger));
+            let state = state.filter(|_| std::mem::replace(&mut last, state) != state);
+            Item { state, provider, time_ms, dissents, nonce, signature: statement.signature }
+        }))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        from: D,
+    ) -> Result<Vec<Arc<Statement>>, D::Error> {
+        let items = Vec::<Item>::deserialize(from)?;
+        if items.len() > MAX_PROVIDERS {
+            return Err(D::Error::custom("more statements than a roster has providers"));
+        }
+        let mut last = None;
+        let statements = items.into_iter().map(|item| {
+            let Item { state, provider, time_ms, dissents, nonce, signature } = item;
+            last = state.or(last);
+            let (block, ledger) = last.ok_or_else(|| D::Error::missing_field("state"))?;
+            let claim = Claim { provider, block, ledger, time_ms, dissents, nonce };
+            Ok(Arc::new(Statement { claim, signature }))
+        });
+        statements.collect()
+    }
+}

@@ -1,0 +1,184 @@
+//! What a node knows of one provider.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_chain::{BlockId, Chain};
+
+use crate::limits::{
+    CLOCK_SLACK, DECISIVE_LEAD, FAR_GRACE, HABITUALLY_LATE, LATE_AFTER, MAX_LAG, SILENCE,
+};
+use crate::sync::tree::{distance, lead};
+use crate::timing::Alarm;
+use crate::{Blame, Standing, Statement};
+
+/// Ties a provider's clock to this node's: it read `time_ms` no earlier than `asked_at`.
+#[derive(Clone, Copy)]
+struct Anchor {
+    time_ms: u64,
+    asked_at: Duration,
+}
+
+impl Anchor {
+    /// The earliest that a statement of this time can have been signed. `None` if before the anchor.
+    fn signed_at(self, time_ms: u64) -> Option<Duration> {
+        let later = Duration::from_millis(time_ms.checked_sub(self.time_ms)?);
+        Some(self.asked_at.saturating_add(later))
+    }
+}
+
+pub(crate) struct Watch {
+    pub latest: Option<Arc<Statement>>,
+    /// The newest of its signed blocks whose header is known.
+    pub tip: Option<Chain>,
+    anchor: Option<Anchor>,
+    /// When `latest` was signed, at the earliest. `None` until it has answered a nonce.
+    pub heard: Option<Duration>,
+    /// Since when it has signed blocks with no known header.
+    pub unresolved_since: Option<Duration>,
+    /// It was asked for the header of its own block, and did not give it.
+    pub failed_to_prove: bool,
+    far_since: Option<Duration>,
+    /// Since when it has lacked the block at this height, which another provider signed.
+    lacking: Option<(Duration, u32)>,
+    lateness: u8,
+    /// A dissent of its own that work overruled.
+    pub overruled: Option<BlockId>,
+    pub blame: Option<Box<Blame>>,
+    /// When the blame in force began, and when it lapses.
+    pub blamed: Option<(Duration, Duration)>,
+    pub standing: Standing,
+}
+
+impl Watch {
+    pub fn new() -> Self {
+        Self {
+            latest: None,
+            tip: None,
+            anchor: None,
+            heard: None,
+            unresolved_since: None,
+            failed_to_prove: false,
+            far_since: None,
+            lacking: None,
+            lateness: 0,
+            overruled: None,
+            blame: None,
+            blamed: None,
+            standing: Standing::Silent,
+        }
+    }
+
+    /// Nothing said before a sleep is current after it.
+    pub fn on_wake(&mut self) {
+        (self.anchor, self.heard, self.far_since, self.lacking) = (None, None, None, None);
+        (self.unresolved_since, self.failed_to_prove) = (None, false);
+    }
+
+    pub fn is_heard(&self, now: Duration) -> bool {
+        self.heard.is_some_and(|heard| now < heard + SILENCE)
+    }
+
+    /// Its clock now, if it is anchored.
+    pub fn clock(&self, now: Duration) -> Option<Duration> {
+        let anchor = self.anchor?;
+        Some(Duration::from_millis(anchor.time_ms).saturating_add(now - anchor.asked_at))
+    }
+
+    fn runs_ahead(&self, now: Duration, time_ms: u64) -> bool {
+        let signed_at = self.anchor.and_then(|anchor| anchor.signed_at(time_ms));
+        signed_at.is_some_and(|at| at > now + CLOCK_SLACK)
+    }
+
+    /// Whether a statement of this time would be news. One that runs ahead of the anchored clock
+    /// is from another run of the provider; it is ignored, and the silence brings a new nonce.
+    pub fn is_news(&self, now: Duration, time_ms: u64) -> bool {
+        self.latest.as_ref().is_none_or(|latest| time_ms > latest.claim.time_ms)
+            && !self.runs_ahead(now, time_ms)
+    }
+
+    /// Anchors its clock on the answer to a nonce. Returns whether that answer is the latest word.
+    pub fn anchor(&mut self, now: Duration, asked_at: Duration, time_ms: u64) -> bool {
+        self.anchor = Some(Anchor { time_ms, asked_at });
+        let held = self.latest.as_ref().map(|latest| latest.claim.time_ms);
+        match held.filter(|&held| held > time_ms && !self.runs_ahead(now, held)) {
+            Some(held) => self.hear(now, held),
+            None => return true,
+        }
+        false
+    }
+
+    fn hear(&mut self, now: Duration, time_ms: u64) {
+        let signed_at = self.anchor.and_then(|anchor| anchor.signed_at(time_ms));
+        self.heard = signed_at.map(|at| at.min(now));
+    }
+
+    pub fn accept(&mut self, now: Duration, statement: Arc<Statement>) {
+        self.hear(now, statement.claim.time_ms);
+        if self.tip.as_ref().is_none_or(|tip| tip.id() != statement.claim.block) {
+            self.unresolved_since.get_or_insert(now);
+        } else {
+            (self.unresolved_since, self.failed_to_prove) = (None, false);
+        }
+        self.latest = Some(statement);
+    }
+
+    /// The blocks that it dissents from, leaving out any that it builds on itself.
+    pub fn dissents(&self) -> impl Iterator<Item = BlockId> {
+        let claimed = self.latest.iter().flat_map(|latest| &latest.claim.dissents);
+        claimed.copied().filter(|block| self.tip.as_ref().is_some_and(|tip| !tip.contains(*block)))
+    }
+
+    /// Whether it keeps up with `target`. `reference` is the highest block on it that another
+    /// provider has signed and this node has applied.
+    pub fn pace(
+        &mut self,
+        now: Duration,
+        alarm: &mut Alarm,
+        target: &Chain,
+        reference: Option<&Chain>,
+        dissenting: bool,
+    ) -> Standing {
+        let Some(tip) = &self.tip else { return Standing::Unproven };
+        if dissenting {
+            (self.far_since, self.lacking) = (None, None);
+            return Standing::Current;
+        }
+
+        // A fork of equal work is not lateness.
+        let lacks = |block: &Chain| tip.work() < block.work();
+        if let Some((since, height)) = self.lacking
+            && !target.ancestor(height).is_some_and(lacks)
+        {
+            self.lacking = None;
+            self.lateness = match now - since > LATE_AFTER {
+                true => (self.lateness + 1).min(HABITUALLY_LATE + 1),
+                false => self.lateness.saturating_sub(1),
+            };
+        }
+        if let Some(reference) = reference.filter(|reference| lacks(reference)) {
+            self.lacking.get_or_insert((now, reference.height()));
+        }
+
+        // A provider beyond the target follows a branch that a dissent holds back.
+        if tip.contains(target.id()) || distance(tip, target) <= MAX_LAG {
+            self.far_since = None;
+        } else {
+            // At a decisive lead its dissent would change nothing, so there is none to wait for.
+            let since = *self.far_since.get_or_insert(now);
+            let decided = lead(target, tip, DECISIVE_LEAD) == DECISIVE_LEAD;
+            if decided || alarm.reached(now, since + FAR_GRACE) {
+                return Standing::Behind;
+            }
+        }
+        let stuck = self.lacking.is_some_and(|(since, _)| alarm.reached(now, since + SILENCE));
+        if stuck || self.lateness >= HABITUALLY_LATE { Standing::Late } else { Standing::Current }
+    }
+
+    /// It signed a block before this node could hold that against anyone.
+    pub fn was_prompt(&mut self) {
+        if self.lacking.is_none() {
+            self.lateness = self.lateness.saturating_sub(1);
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! Carries calls and one-way messages for the services above the protocol.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::peer::Phase;
+use crate::limits::{CALL_TIMEOUT, MAX_MESSAGE_BYTES, OPEN_CALLS};
+use crate::{Callee, Event, Machine, Message, PeerId, Service, Target};
+
+/// The longest body, leaving room for the fields round it.
+const MAX_BODY_BYTES: usize = MAX_MESSAGE_BYTES - 64;
+
+struct Call {
+    peer: PeerId,
+    deadline: Duration,
+    /// The question, until its connection is up.
+    unsent: Option<Message>,
+}
+
+#[derive(Default)]
+pub(crate) struct Calls(BTreeMap<u64, Call>);
+
+impl Calls {
+    pub fn is_calling(&self, peer: PeerId) -> bool {
+        self.0.values().any(|call| call.peer == peer)
+    }
+}
+
+impl Machine {
+    pub(crate) fn ask(&mut self, call: u64, to: Callee, service: Service, body: Bytes) {
+        let peer = match to {
+            _ if body.len() > MAX_BODY_BYTES => None,
+            Callee::Peer(peer) => Some(peer).filter(|peer| self.peers.contains_key(peer)),
+            Callee::Provider(provider) => self.connection_to(Target::Provider(provider)),
+            Callee::Relay(address) => self.connection_to(Target::Relay(address)),
+        };
+        let Some(peer) = peer else { return self.out.event(Event::Answered { call, body: None }) };
+        let deadline = self.out.now + CALL_TIMEOUT;
+        let unsent = Some(Message::Ask { call, service, body });
+        self.calls.0.insert(call, Call { peer, deadline, unsent });
+        self.alarms.calls.set(deadline);
+        if self.peers[&peer].phase != Phase::Dialling {
+            self.send_calls(peer);
+        }
+    }
+
+    /// Questions follow the `Hello` without waiting for the `Welcome`, which saves a round trip.
+    pub(crate) fn send_calls(&mut self, peer: PeerId) {
+        for call in self.calls.0.values_mut().filter(|call| call.peer == peer) {
+            call.unsent.take().into_iter().for_each(|message| self.out.send(peer, message));
+        }
+    }
+
+    pub(crate) fn on_answer(&mut self, peer: PeerId, call: u64, body: Option<Bytes>) {
+        if self.calls.0.get(&call).is_some_and(|open| open.peer == peer) {
+            self.calls.0.remove(&call);
+            self.linger(peer);
+            self.out.event(Event::Answered { call, body });
+        }
+    }
+
+    /// Fails the calls that have timed out or lost their connection.
+    pub(crate) fn expire_calls(&mut self) {
+        let now = self.out.now;
+        self.calls.0.retain(|&call, open| {
+            let failed = !self.peers.contains_key(&open.peer)
+                || self.alarms.calls.reached(now, open.deadline);
+            if failed {
+                self.out.event(Event::Answered { call, body: None });
+            }
+            !failed
+        });
+    }
+
+    pub(crate) fn on_ask(&mut self, id: PeerId, call: u64, service: Service, body: Bytes) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        if peer.open_calls == OPEN_CALLS || self.is_backlogged(id) {
+            return self.out.send(id, Message::Answer { call, body: None });
+        }
+        self.peers.entry(id).and_modify(|peer| peer.open_calls += 1);
+        self.out.event(Event::Asked { peer: id, call, service, body });
+    }
+
+    pub(crate) fn answer(&mut self, id: PeerId, call: u64, body: Option<Bytes>) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        peer.open_calls = peer.open_calls.saturating_sub(1);
+        let body = body.filter(|body| body.len() <= MAX_BODY_BYTES);
+        self.send_reply(id, Message::Answer { call, body });
+    }
+
+    pub(crate) fn tell(&mut self, id: PeerId, service: Service, body: Bytes) {
+        if body.len() <= MAX_BODY_BYTES && self.peers.get(&id).is_some_and(|peer| peer.is_greeted())
+        {
+            self.send_reply(id, Message::Tell { service, body });
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! What every part of the machine shares: the time, randomness and the queue of outputs.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::limits::{FRAMING_BYTES, UPLOAD_BURST};
+use crate::{Event, Job, Message, Now, Output, PeerId};
+
+pub(crate) struct Outbox {
+    pub now: Duration,
+    pub unix: Duration,
+    pub rng: ChaCha8Rng,
+    pub queue: VecDeque<Output>,
+    upload_rate: u64,
+    /// When the uplink will have sent all that it was given, at the upload cap.
+    uplink_free_at: Duration,
+}
+
+impl Outbox {
+    pub fn new(now: Now, seed: [u8; 32], upload_rate: u64) -> Self {
+        Self {
+            now: now.elapsed,
+            unix: now.unix,
+            rng: ChaCha8Rng::from_seed(seed),
+            queue: VecDeque::new(),
+            upload_rate: upload_rate.max(1),
+            uplink_free_at: now.elapsed,
+        }
+    }
+
+    /// Sends at once. Small messages skip the upload queue, but still count against the cap.
+    pub fn send(&mut self, peer: PeerId, message: Message) {
+        let bytes = message.wire_len();
+        self.send_measured(peer, message, bytes, false);
+    }
+
+    pub fn send_measured(&mut self, peer: PeerId, message: Message, bytes: usize, confirm: bool) {
+        self.uplink_free_at = self.uplink_free_at.max(self.now) + self.time_to_send(bytes);
+        self.queue.push_back(Output::Send { peer, message, confirm });
+    }
+
+    pub fn time_to_send(&self, bytes: usize) -> Duration {
+        Duration::from_nanos((bytes + FRAMING_BYTES) as u64 * 1_000_000_000 / self.upload_rate)
+    }
+
+    /// When bulk data may go again, if not now.
+    pub fn uplink_busy_until(&self) -> Option<Duration> {
+        (self.uplink_free_at > self.now + UPLOAD_BURST)
+            .then(|| self.uplink_free_at - UPLOAD_BURST / 2)
+    }
+
+    pub fn job(&mut self, job: Job) {
+        self.queue.push_back(Output::Job(job));
+    }
+
+    pub fn event(&mut self, event: Event) {
+        self.queue.push_back(Output::Event(event));
+    }
+
+    /// Between half of `wait` and all of it, so that a fleet does not act in step.
+    pub fn jitter(&mut self, wait: Duration) -> Duration {
+        wait.mul_f64(self.rng.random_range(0.5..1.0))
+    }
+}

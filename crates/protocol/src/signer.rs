@@ -1,0 +1,191 @@
+//! The provider's role: follow its own full node, sign what it replays, and dissent.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ed25519_dalek::SigningKey;
+use kestrel_chain::{BlockId, Chain};
+
+use crate::limits::{DECISIVE_LEAD, DISSENT_AFTER, DOUBT_AFTER, HEARTBEAT, MAX_DISSENTS, MAX_LAG};
+use crate::outbox::Outbox;
+use crate::sync::replay::Rewind;
+use crate::sync::tree::{blocks_after, distance};
+use crate::{Claim, Event, Machine, Nonce, PeerId, ProviderId, Reason, RollbackCause, Statement};
+
+/// A heavier branch that the full node has not followed.
+struct Doubt {
+    /// Its first block that the full node's chain lacks.
+    first: BlockId,
+    since: Duration,
+    reported: bool,
+}
+
+pub(crate) struct Signer {
+    pub id: ProviderId,
+    key: Box<SigningKey>,
+    pub source: Option<PeerId>,
+    /// The last of the full node's tips whose header is known.
+    pub source_tip: Option<Chain>,
+    /// Its clock is the wall clock at this elapsed time, and elapsed time from then on.
+    started: (Duration, Duration),
+    last_time_ms: u64,
+    /// What it last signed for everyone, and when.
+    last: Option<(Arc<Statement>, Duration)>,
+    doubts: Vec<Doubt>,
+    /// Blocks that the full node rejected, newest last.
+    rejected: Vec<BlockId>,
+    dissents: Vec<BlockId>,
+    /// Its ledger is at the full node's tip, or on its way there from close by.
+    ready: bool,
+}
+
+impl Signer {
+    pub fn new(id: ProviderId, key: Box<SigningKey>, out: &Outbox) -> Self {
+        Self {
+            id,
+            key,
+            source: None,
+            source_tip: None,
+            started: (out.now, out.unix),
+            last_time_ms: 0,
+            last: None,
+            doubts: Vec::new(),
+            rejected: Vec::new(),
+            dissents: Vec::new(),
+            ready: false,
+        }
+    }
+
+    pub fn on_rejected(&mut self, block: BlockId) {
+        self.rejected.retain(|other| *other != block);
+        if self.rejected.len() == 4 * MAX_DISSENTS {
+            self.rejected.remove(0);
+        }
+        self.rejected.push(block);
+    }
+
+    /// It signs nothing until the full node has named its tip again.
+    pub fn on_source_lost(&mut self) {
+        (self.source, self.ready) = (None, false);
+        self.doubts.clear();
+    }
+}
+
+impl Machine {
+    fn announced_by_source(&self) -> Option<BlockId> {
+        self.peers.get(&self.signer.as_ref()?.source?)?.headers.announced
+    }
+
+    /// The full node's tip, or the best header on the way to it.
+    pub(crate) fn source_target(&mut self) -> Chain {
+        let known = self.announced_by_source().and_then(|tip| self.tree.find(tip));
+        let Some(signer) = &mut self.signer else { return self.target.clone() };
+        let on_the_way = signer.source.and_then(|id| self.peers.get(&id)?.headers.reached.as_ref());
+        let on_the_way = on_the_way.filter(|reached| reached.work() > self.replay.tip.work());
+        signer.source_tip = known.or(on_the_way).cloned().or(signer.source_tip.take());
+        signer.source_tip.clone().unwrap_or_else(|| self.replay.tip.clone())
+    }
+
+    /// Signs if there is news or a heartbeat is due, and gives a provider's reason.
+    pub(crate) fn review_source(&mut self) -> Reason {
+        let Some(announced) = self.announced_by_source() else { return Reason::NoFullNode };
+        let (tip, target) = (self.replay.tip.clone(), &self.target);
+        // Unlike a lite node, a provider follows its full node backwards too.
+        if tip != *target && tip.contains(target.id()) {
+            let why = Rewind::Rollback(RollbackCause::Reorganisation);
+            self.replay.rewind(&mut self.out, why, target);
+        }
+        let arrived = tip.id() == announced && !self.replay.is_rewinding();
+        let near = distance(&self.showing.block, target) <= MAX_LAG
+            && announced.height <= self.showing.block.height() + MAX_LAG;
+        if arrived {
+            self.showing.block = tip;
+            self.review_doubts();
+        }
+        let Some(signer) = &mut self.signer else { return Reason::NoFullNode };
+        signer.ready = arrived || signer.ready && near;
+
+        let now = self.out.now;
+        let due = signer.last.as_ref().is_none_or(|(last, at)| {
+            arrived && (last.claim.block, last.claim.ledger) != self.audit.tip()
+                || last.claim.dissents != signer.dissents
+                || self.alarms.review.reached(now, *at + HEARTBEAT)
+        });
+        let ready = signer.ready;
+        if due && let Some(statement) = self.sign(None, arrived) {
+            let statement = Arc::new(statement);
+            self.signer.iter_mut().for_each(|signer| signer.last = Some((statement.clone(), now)));
+            self.alarms.review.set(now + HEARTBEAT);
+            self.on_own_statement(statement);
+        }
+        match ready {
+            true => Reason::Current,
+            false if self.replay.is_faulty() => Reason::LocalFault,
+            false => Reason::CatchingUp,
+        }
+    }
+
+    /// The answer to a node's nonce: what it last signed, as of now. A provider that has been
+    /// ready keeps answering through a reorganisation, because silence would cost it its say.
+    pub(crate) fn sign_nonce(&mut self, nonce: Nonce) -> Option<Statement> {
+        self.sign(Some(nonce), false)
+    }
+
+    fn sign(&mut self, nonce: Option<Nonce>, at_tip: bool) -> Option<Statement> {
+        let signer = self.signer.as_mut().filter(|signer| signer.ready)?;
+        let (block, ledger) = match &signer.last {
+            _ if at_tip => self.audit.tip(),
+            Some((last, _)) => (last.claim.block, last.claim.ledger),
+            None => return None,
+        };
+        let (started_at, wall_clock) = signer.started;
+        let clock = (wall_clock + (self.out.now - started_at)).as_millis() as u64;
+        // Answers to nonces may share an instant, or a storm of them would push the clock ahead.
+        signer.last_time_ms = clock.max(signer.last_time_ms + u64::from(nonce.is_none()));
+        let (provider, time_ms, dissents) =
+            (signer.id, signer.last_time_ms, signer.dissents.clone());
+        let claim = Claim { provider, block, ledger, time_ms, dissents, nonce };
+        Some(claim.sign(&self.rules.network, &signer.key))
+    }
+
+    /// Dissents from each heavier branch that the full node rejected, or has had time to follow.
+    fn review_doubts(&mut self) {
+        let Some(signer) = &mut self.signer else { return };
+        let (now, own, alarm) = (self.out.now, &self.target, &mut self.alarms.review);
+        let earlier = std::mem::take(&mut signer.doubts);
+        signer.dissents.clear();
+        // A rejected block of equal work could still win a tie.
+        for branch in self.tree.tips().iter().filter(|branch| branch.work() >= own.work()) {
+            let fork = branch.fork_point(own).map_or(branch.root_height(), Chain::height);
+            let Some(first) = branch.ancestor(fork + 1).map(Chain::id) else { continue };
+            let rejected = signer.rejected.iter().filter(|block| branch.contains(**block)).min();
+            if let Some(&rejected) = rejected.filter(|block| !own.contains(**block)) {
+                signer.dissents.push(rejected);
+                continue;
+            }
+            if branch.work() == own.work() || signer.doubts.iter().any(|doubt| doubt.first == first)
+            {
+                continue;
+            }
+            let known = earlier.iter().find(|doubt| doubt.first == first);
+            let (since, mut reported) = known.map_or((now, false), |d| (d.since, d.reported));
+            if !reported && alarm.reached(now, since + DOUBT_AFTER) {
+                reported = true;
+                let on_branch = |tip: &Chain| tip.contains(first);
+                let signers =
+                    self.roster.iter().filter(|(_, watch)| watch.tip.iter().any(on_branch));
+                let blocks = blocks_after(branch, fork, 2 * DECISIVE_LEAD as usize);
+                self.out.event(Event::Doubt {
+                    blocks: blocks.into_iter().cloned().collect(),
+                    signers: signers.map(|(provider, _)| provider).collect(),
+                });
+            }
+            if alarm.reached(now, since + DISSENT_AFTER) {
+                signer.dissents.push(first);
+            }
+            signer.doubts.push(Doubt { first, since, reported });
+        }
+        signer.dissents.dedup();
+        signer.dissents.truncate(MAX_DISSENTS);
+    }
+}

@@ -1,0 +1,239 @@
+//! Fetches the headers of blocks that peers and statements name, and serves headers in turn.
+
+use std::time::Duration;
+
+use kestrel_chain::{BlockId, Chain, Header, MAX_FUTURE_S};
+
+use super::tree::blocks_after;
+use crate::limits::{
+    HEADERS_AHEAD, HEADERS_BEHIND, HEADERS_TIMEOUT, HEDGE_AFTER, MAX_HEADERS, MAX_LOCATOR,
+    MAX_TIP_HEADERS, WANTED_PER_PEER,
+};
+use crate::{Evidence, Job, Machine, Message, PeerId};
+
+#[derive(Default)]
+pub(crate) struct PeerHeaders {
+    /// The last tip that it announced.
+    pub announced: Option<BlockId>,
+    /// Blocks that it named and that this node has no header for, newest naming last.
+    wanted: Vec<BlockId>,
+    request: Option<(BlockId, Duration)>,
+    /// The end of its last full batch, where the next one starts.
+    pub reached: Option<Chain>,
+    /// A `ReadHeaders` job is running for it.
+    reading: bool,
+}
+
+impl PeerHeaders {
+    pub fn is_busy(&self) -> bool {
+        !self.wanted.is_empty() || self.request.is_some() || self.reading
+    }
+}
+
+impl Machine {
+    /// Notes that `peer` should have the header of `block`.
+    pub(crate) fn want_header(&mut self, peer: PeerId, block: BlockId) {
+        // A branch that ends under the headers in memory can't be the heaviest.
+        if self.tree.find(block).is_some() || block.height <= self.replay.tip.root_height() {
+            return;
+        }
+        let Some(peer) = self.peers.get_mut(&peer) else { return };
+        let wanted = &mut peer.headers.wanted;
+        wanted.retain(|other| *other != block);
+        if wanted.len() == WANTED_PER_PEER {
+            wanted.remove(0);
+        }
+        wanted.push(block);
+        self.alarms.headers.ring();
+    }
+
+    pub(crate) fn on_tip(&mut self, id: PeerId, tip: BlockId, headers: &[Header]) {
+        if headers.len() > MAX_TIP_HEADERS {
+            return self.expel(id);
+        }
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        peer.headers.announced = Some(tip);
+        if peer.is_source() {
+            self.alarms.review.ring();
+        }
+        if self.tree.find(tip).is_some() {
+            return;
+        }
+        let parent = headers.first().and_then(|first| {
+            let height = tip.height.checked_sub(headers.len() as u32)?;
+            self.tree.find(BlockId { height, hash: first.prev_blockhash }).cloned()
+        });
+        if let Some(parent) = parent {
+            self.accept_headers(id, parent, headers);
+        }
+        self.want_header(id, tip);
+    }
+
+    pub(crate) fn on_headers(&mut self, id: PeerId, parent: BlockId, headers: &[Header]) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        // A reply after its time-out is no fault, and no use.
+        let Some((want, _)) = peer.headers.request.take() else { return };
+        if headers.len() > MAX_HEADERS {
+            return self.expel(id);
+        }
+        self.alarms.headers.ring();
+        let before = peer.headers.reached.take();
+        let start = before.as_ref().filter(|reached| reached.id() == parent);
+        let start = start.or_else(|| self.tree.find(parent)).cloned();
+        let reached = start.and_then(|start| self.accept_headers(id, start, headers));
+
+        // Each batch must go further than the last. A lighter branch may not outgrow the ledger's
+        // by much, or cheap headers from an old fork could fill memory.
+        let applied = &self.replay.tip;
+        let goes_on = reached.filter(|reached| {
+            headers.len() == MAX_HEADERS
+                && reached.height() < want.height
+                && before.is_none_or(|before| reached.height() > before.height())
+                && (reached.work() > applied.work()
+                    || reached.height() < applied.height() + HEADERS_BEHIND)
+        });
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        if goes_on.is_some() {
+            peer.headers.reached = goes_on;
+            self.roster.headers_are_coming(self.out.now);
+        } else {
+            self.give_up_header(id, want);
+        }
+    }
+
+    /// Checks headers and adds them to the tree. Returns the last one, if all were good.
+    fn accept_headers(&mut self, from: PeerId, parent: Chain, headers: &[Header]) -> Option<Chain> {
+        // A wrong local clock must not keep the node off the real chain.
+        let clock = self.out.unix.max(self.roster.median_clock(self.out.now));
+        let latest_time = clock.as_secs() + u64::from(MAX_FUTURE_S);
+        let (mut branch, mut count) = (parent, 0);
+        // A header from the future is no lie. It is asked for again when it is next named.
+        for header in headers.iter().take_while(|header| u64::from(header.time) <= latest_time) {
+            match self.verifier.extend(&self.rules, &branch, header) {
+                Ok(child) => (branch, count) = (child, count + 1),
+                Err(error) => {
+                    let evidence =
+                        Evidence::BadHeader { parent: branch.id(), cause: error.to_string() };
+                    self.convict(from, evidence);
+                    break;
+                }
+            }
+        }
+        if count == 0 {
+            return None;
+        }
+        let (roster, applied, target) = (&self.roster, &self.replay.tip, &self.target);
+        let own = self.signer.as_ref().and_then(|signer| signer.source_tip.as_ref());
+        let pins = || roster.tips().chain([applied, target, &branch]).chain(own);
+        // A block that several branches share pins none of them.
+        let pinned = |tip: &Chain| pins().any(|pin| pin == tip);
+        self.tree.insert(branch.clone(), pinned);
+        self.alarms.review.ring();
+        self.alarms.headers.ring();
+        (count == headers.len()).then_some(branch)
+    }
+
+    fn give_up_header(&mut self, id: PeerId, block: BlockId) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        peer.headers.wanted.retain(|other| *other != block);
+        peer.headers.reached = None;
+        if let Some(provider) = peer.provider().filter(|_| self.tree.find(block).is_none()) {
+            self.roster.failed_to_prove(provider, block);
+            self.alarms.review.ring();
+        }
+        self.alarms.connections.ring();
+    }
+
+    /// Asks for wanted headers: of one peer for each block at first, and of more while it is silent.
+    pub(crate) fn request_headers(&mut self) {
+        let now = self.out.now;
+        let mut open: Vec<(BlockId, Duration)> = Vec::new();
+        let (mut idle, mut timed_out) = (Vec::new(), Vec::new());
+        for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.headers.is_busy()) {
+            let headers = &mut peer.headers;
+            headers.wanted.retain(|block| self.tree.find(*block).is_none());
+            match headers.request {
+                Some((block, at)) if self.alarms.headers.reached(now, at + HEADERS_TIMEOUT) => {
+                    headers.request = None;
+                    timed_out.push((id, block));
+                }
+                Some(request) => open.push(request),
+                None if headers.wanted.is_empty() => {
+                    headers.reached = None;
+                    self.alarms.connections.ring();
+                }
+                None => idle.push((headers.reached.is_none(), id)),
+            }
+        }
+        for (id, block) in timed_out {
+            self.give_up_header(id, block);
+            self.alarms.headers.ring();
+        }
+        if self.target.height() >= self.replay.tip.height() + HEADERS_AHEAD {
+            // The ledger must catch up first. The providers owe nothing meanwhile.
+            self.roster.headers_are_coming(now);
+            return self.alarms.headers.set(now + HEDGE_AFTER);
+        }
+
+        // A peer in the middle of a long branch goes first.
+        idle.sort_unstable();
+        for (_, id) in idle {
+            let Some(peer) = self.peers.get_mut(&id) else { continue };
+            let Some(&want) = peer.headers.wanted.last() else { continue };
+            let asked = || open.iter().filter(|(block, _)| *block == want).map(|(_, at)| *at);
+            if let Some(first) = asked().min().filter(|_| !peer.is_source()) {
+                let next_hedge = first + HEDGE_AFTER * (asked().count() as u32).div_ceil(3);
+                if !self.alarms.headers.reached(now, next_hedge) {
+                    continue;
+                }
+            }
+            let mut locator = self.tree.locator(&self.target);
+            locator.splice(..0, peer.headers.reached.as_ref().map(Chain::id));
+            peer.headers.request = Some((want, now));
+            open.push((want, now));
+            self.alarms.headers.set(now + HEADERS_TIMEOUT);
+            self.out.send(id, Message::GetHeaders { want, locator });
+        }
+    }
+
+    pub(crate) fn on_get_headers(&mut self, id: PeerId, want: BlockId, locator: Vec<BlockId>) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        if locator.len() > MAX_LOCATOR {
+            return self.expel(id);
+        }
+        let branch = self.tree.find(want);
+        let in_memory = branch.and_then(|branch| {
+            let parent = locator.iter().find(|block| branch.contains(**block))?;
+            let blocks = blocks_after(branch, parent.height, MAX_HEADERS);
+            Some((*parent, blocks.into_iter().map(|block| *block.header()).collect()))
+        });
+        if in_memory.is_some() || peer.headers.reading {
+            self.send_headers(id, in_memory);
+        } else {
+            peer.headers.reading = true;
+            self.out.job(Job::ReadHeaders { to: id, locator, limit: MAX_HEADERS });
+        }
+    }
+
+    pub(crate) fn on_headers_read(&mut self, id: PeerId, found: Option<(BlockId, Vec<Header>)>) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        peer.headers.reading = false;
+        self.send_headers(id, found);
+    }
+
+    fn send_headers(&mut self, id: PeerId, found: Option<(BlockId, Vec<Header>)>) {
+        let (parent, headers) = found.unwrap_or((self.tree.anchor().id(), Vec::new()));
+        self.send_reply(id, Message::Headers { parent, headers });
+    }
+
+    /// The announcement of the target, for a peer that knows `known`.
+    pub(crate) fn tip_message(&self, known: &Chain) -> Message {
+        let fork = self.target.fork_point(known).map_or(0, Chain::height);
+        let headers = match self.target.height() - fork {
+            count if count as usize > MAX_TIP_HEADERS => Vec::new(),
+            _ => blocks_after(&self.target, fork, MAX_TIP_HEADERS),
+        };
+        let headers = headers.into_iter().map(|block| *block.header()).collect();
+        Message::Tip { tip: self.target.id(), headers }
+    }
+}

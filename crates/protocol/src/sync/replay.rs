@@ -1,0 +1,193 @@
+//! Moves the ledger towards a target, by handing out its jobs.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kestrel_chain::{BlockId, Chain};
+
+use crate::limits::{FAULT_RETRY, QUEUED_APPLIES, REVALIDATE_BLOCKS};
+use crate::outbox::Outbox;
+use crate::timing::Alarm;
+use crate::{Event, Job, RollbackCause, Stall};
+
+/// On a reorganisation a lite node goes back to a snapshot, and fetches the blocks after it again.
+const SNAPSHOT_BLOCKS: u32 = 100;
+
+/// Why the ledger is sent back.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Rewind {
+    Rollback(RollbackCause),
+    /// To get a view of a block just under the one that the node resumed at.
+    ForView,
+}
+
+pub(crate) struct Replay {
+    /// The ledger's tip.
+    pub tip: Chain,
+    /// Bundles from this height up to the tip are in the log.
+    pub held_from: u32,
+    /// Checked bundles that wait for their turn, with their sizes.
+    pub held: BTreeMap<BlockId, usize>,
+    /// After a rewind, the log has the bundles of this branch.
+    logged: Option<Chain>,
+    /// Blocks handed to the ledger and not yet answered for, oldest first.
+    queued: Vec<Chain>,
+    rewinding: Option<(Rewind, Chain)>,
+    /// The ledger reported a local fault, and is not tried again before this.
+    fault: Option<Duration>,
+    revalidated_at: Option<u32>,
+}
+
+impl Replay {
+    pub fn new(tip: Chain, held_from: u32) -> Self {
+        Self {
+            tip,
+            held_from,
+            held: BTreeMap::new(),
+            logged: None,
+            queued: Vec::new(),
+            rewinding: None,
+            fault: None,
+            revalidated_at: None,
+        }
+    }
+
+    pub fn is_rewinding(&self) -> bool {
+        self.rewinding.is_some()
+    }
+
+    pub fn is_faulty(&self) -> bool {
+        self.fault.is_some()
+    }
+
+    fn is_idle(&self) -> bool {
+        self.queued.is_empty() && self.rewinding.is_none()
+    }
+
+    /// Whether the block's bundle needs no fetching.
+    pub fn has(&self, block: BlockId) -> bool {
+        self.held.contains_key(&block)
+            || self.logged.as_ref().is_some_and(|logged| logged.contains(block))
+            || self.tip.contains(block)
+    }
+
+    /// The height above which `target` has blocks that the ledger lacks.
+    pub fn fork_height(&self, target: &Chain) -> Option<u32> {
+        self.tip.fork_point(target).map(Chain::height)
+    }
+
+    /// Applies what it can. It leaves its branch only for a `signed` target, and only once that
+    /// target's first bundle is in hand, so that a bare header causes no rollback.
+    pub fn advance(
+        &mut self,
+        out: &mut Outbox,
+        alarm: &mut Alarm,
+        target: &Chain,
+        signed: bool,
+        to_snapshot: bool,
+    ) {
+        if self.rewinding.is_some() || self.fault.is_some_and(|at| !alarm.reached(out.now, at)) {
+            return;
+        }
+        if target.contains(self.tip.id()) {
+            while self.queued.len() < QUEUED_APPLIES {
+                let last = self.queued.last().unwrap_or(&self.tip);
+                let next = target.ancestor(last.height() + 1).filter(|next| {
+                    next.header().prev_blockhash == last.hash() && self.has(next.id())
+                });
+                let Some(next) = next else { break };
+                self.queued.push(next.clone());
+                out.job(Job::Apply { block: next.clone() });
+            }
+        } else if signed && self.queued.is_empty() && !self.tip.contains(target.id()) {
+            let first = self.fork_height(target).and_then(|fork| target.ancestor(fork + 1));
+            let snapshot = first.filter(|_| to_snapshot).and_then(|first| {
+                let height = (first.height() - 1) / SNAPSHOT_BLOCKS * SNAPSHOT_BLOCKS;
+                target.ancestor(height.max(target.root_height()))
+            });
+            let back_to = snapshot.unwrap_or(target);
+            if first.is_none_or(|first| self.has(first.id())) {
+                self.rewind(out, Rewind::Rollback(RollbackCause::Reorganisation), back_to);
+            }
+        }
+    }
+
+    /// Does nothing while the ledger is busy, or is waiting out a fault.
+    pub fn rewind(&mut self, out: &mut Outbox, why: Rewind, toward: &Chain) {
+        if !self.is_idle() || self.fault.is_some_and(|retry| out.now < retry) {
+            return;
+        }
+        let toward = toward.clone();
+        self.rewinding = Some((why, toward.clone()));
+        if why == Rewind::Rollback(RollbackCause::Revalidation) {
+            self.revalidated_at = Some(self.tip.height());
+            out.job(Job::Revalidate { toward });
+        } else {
+            out.job(Job::Rewind { toward });
+        }
+    }
+
+    pub fn may_revalidate(&self) -> bool {
+        self.revalidated_at.is_none_or(|last| self.tip.height() >= last + REVALIDATE_BLOCKS)
+    }
+
+    fn dequeue(&mut self, block: BlockId) -> Option<Chain> {
+        let place = self.queued.iter().position(|queued| queued.id() == block)?;
+        Some(self.queued.remove(place))
+    }
+
+    /// `known` is the block's header, for an answer to a job from before an unasked fall-back.
+    pub fn on_applied(&mut self, block: BlockId, known: Option<&Chain>, held_from: u32) -> bool {
+        let Some(tip) = self.dequeue(block).or_else(|| known.cloned()) else { return false };
+        self.held.remove(&block);
+        self.logged.take_if(|logged| logged.height() <= block.height);
+        (self.tip, self.held_from, self.fault) = (tip, held_from, None);
+        true
+    }
+
+    pub fn on_stalled(&mut self, now: Duration, block: BlockId, cause: &Stall) {
+        // Applies are never queued beside a rewind, so this is the answer to whichever is open.
+        if self.dequeue(block).is_none() && matches!(cause, Stall::Fault(_)) {
+            self.rewinding = None;
+        }
+        match cause {
+            Stall::Missing => {
+                self.held.remove(&block);
+                let logged = self.logged.take();
+                let below = logged.as_ref().and_then(|logged| logged.ancestor(block.height - 1));
+                self.logged = below.cloned();
+            }
+            Stall::NotNext => {}
+            Stall::Fault(_) => self.fault = Some(now + FAULT_RETRY),
+        }
+    }
+
+    /// Returns the cause, if this was a rollback.
+    pub fn on_rewound(
+        &mut self,
+        out: &mut Outbox,
+        tip: Chain,
+        held_to: u32,
+    ) -> Option<RollbackCause> {
+        let damage = || (Rewind::Rollback(RollbackCause::Damage), self.tip.clone());
+        let (why, toward) = self.rewinding.take().unwrap_or_else(damage);
+        self.logged = toward.ancestor(held_to.min(toward.height())).cloned();
+        self.queued.clear();
+        self.held_from = self.held_from.min(tip.height() + 1);
+        let from = std::mem::replace(&mut self.tip, tip).id();
+        let Rewind::Rollback(cause) = why else { return None };
+        out.event(Event::RolledBack { from, to: self.tip.id(), cause });
+        Some(cause)
+    }
+
+    /// Drops held bundles that are not on the way to `target`.
+    pub fn retarget(&mut self, out: &mut Outbox, target: &Chain) {
+        self.held.retain(|&block, _| {
+            let needed = target.contains(block) || self.queued.iter().any(|b| b.id() == block);
+            if !needed {
+                out.job(Job::Forget { block });
+            }
+            needed
+        });
+    }
+}
