@@ -52,6 +52,9 @@ pub struct Journal {
     /// The copies of the segment being written. A failed write abandons them.
     open: Vec<Box<dyn Appender>>,
     next_number: u64,
+    /// Every record, while some were found in one copy only. That copy may not even be synced,
+    /// so nothing may be built on it: the next write repeats them all.
+    fragile: Option<Vec<Vec<u8>>>,
 }
 
 impl Journal {
@@ -92,8 +95,14 @@ impl Journal {
 
         let mut segments: Vec<u32> = files.iter().map(|(segment, _)| *segment).collect();
         segments.dedup();
-        let mut journal =
-            Journal { disk, name: name.to_owned(), segments, open: Vec::new(), next_number };
+        let mut journal = Journal {
+            disk,
+            name: name.to_owned(),
+            segments,
+            open: Vec::new(),
+            next_number,
+            fragile: fragile.then(|| records.clone()),
+        };
         if (fragile || journal.segments.len() > MAX_SEGMENTS)
             && let Err(error) = journal.rewrite(&records)
         {
@@ -109,13 +118,16 @@ impl Journal {
 
     /// Adds several records in one atomic step.
     pub fn append_all(&mut self, records: &[impl AsRef<[u8]>]) -> Result<()> {
-        self.write(records, false)
+        let Some(earlier) = self.fragile.clone() else { return self.write(records, false) };
+        let all = earlier.iter().map(Vec::as_slice).chain(records.iter().map(AsRef::as_ref));
+        self.rewrite(&all.collect::<Vec<_>>())
     }
 
     /// Replaces every record in one atomic step, and removes the files that held the old ones.
     pub fn rewrite(&mut self, records: &[impl AsRef<[u8]>]) -> Result<()> {
         self.open.clear();
         self.write(records, true)?;
+        self.fragile = None;
         let current = self.segments.split_off(self.segments.len() - 1);
         for segment in std::mem::replace(&mut self.segments, current) {
             COPIES.iter().for_each(|copy| discard(&*self.disk, &self.file_name(segment, copy)));

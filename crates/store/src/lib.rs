@@ -26,7 +26,7 @@ pub use error::{Error, Result};
 pub use journal::Journal;
 pub use limits::{LOG_BYTES, Limits, PIECE_BYTES, RELEASE_DEPTH_BLOCKS};
 pub use log::BundleLog;
-pub use release::{Pin, Release};
+pub use release::{Download, Piece, Pin, Release};
 pub use store::{Options, Store};
 pub use upkeep::Task;
 pub use view::{LedgerView, Reader};

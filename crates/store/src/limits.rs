@@ -25,6 +25,8 @@ pub(crate) const MARKS_PER_TABLE: usize = ANCESTOR_BLOCKS.div_ceil(MARK_BLOCKS) 
 pub(crate) const PAGE_BYTES: usize = 4096;
 /// Tables are written, and release snapshots travel, in pieces of this size.
 pub const PIECE_BYTES: usize = 32 * PAGE_BYTES;
+/// How far ahead a download asks: enough to fill 100 Mbit/s at a round trip of 160 ms.
+pub(crate) const DOWNLOAD_PIECES: u32 = 16;
 /// Enough for a table of 60 GB.
 pub(crate) const MAX_FOOTER_BYTES: usize = 1 << 20;
 

@@ -71,7 +71,11 @@ fn open_tables(
     for file in files.disk.list().during("list", "the ledger's folder")? {
         let name = &file.name;
         let is_release = name.starts_with(RELEASE_PREFIX) && name.ends_with(RELEASE_SUFFIX);
-        if name.ends_with(SCRATCH_SUFFIX) {
+        // What is left of a partial or damaged snapshot from an older release.
+        let outdated = name.starts_with(RELEASE_PREFIX)
+            && !is_release
+            && files.pin.is_none_or(|pin| !name.starts_with(&pin.file_name()));
+        if name.ends_with(SCRATCH_SUFFIX) || outdated {
             discard(&*files.disk, name);
         } else if condemned.contains(name) {
             files.condemn(name);

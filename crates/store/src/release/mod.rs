@@ -1,5 +1,7 @@
 //! Release snapshots: the whole ledger and every header at one block, as one pinned table.
 
+mod download;
+
 use std::fmt;
 use std::io;
 use std::path::Path;
@@ -10,6 +12,8 @@ use bytes::Bytes;
 use kestrel_chain::{BlockId, Checkpoint};
 use kestrel_ledger::LedgerHash;
 use serde::{Deserialize, Serialize};
+
+pub use download::{Download, Piece};
 
 use crate::disk::{Disk, Folder, discard, publish};
 use crate::error::{During, Error, Result};

@@ -1,0 +1,153 @@
+//! Damaged, missing, stale and foreign files, and a full disk, cost time and nothing else.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use kestrel_chain::Chain;
+use kestrel_store::{Disk, Error, Folder, MemoryDisk, Store, replace_file};
+
+use crate::world::{SMALL, World, heights, names};
+
+const RELEASE_HEIGHT: u32 = 12;
+
+/// A node at block 37 that started from a release.
+fn node() -> (World, MemoryDisk, Chain) {
+    let (mut world, disk) = (World::new(1, SMALL), MemoryDisk::new());
+    world.load = 60;
+    let release = world.grow(&world.genesis(), RELEASE_HEIGHT);
+    world.ship(&release, &disk);
+    world.load = 10;
+    let main = world.grow(&release, 25);
+    drop(world.synced(&disk, &main));
+    (world, disk, main)
+}
+
+/// Opens the disk, and requires right answers or refusals until the node is whole again.
+fn recover(world: &World, disk: &MemoryDisk, main: &Chain) -> Store {
+    let mut store = world.open(disk);
+    for _ in 0..=names(disk).len() {
+        world.follow(&mut store, main);
+        match world.check(store.view()).and_then(|()| store.view().scrub()) {
+            Ok(()) => return store,
+            Err(error) => {
+                assert!(matches!(error, Error::Damaged { .. }) && store.repair().unwrap())
+            }
+        }
+    }
+    panic!("the store never got over the damage");
+}
+
+#[test]
+fn a_flipped_bit_anywhere_is_never_served() {
+    let (world, disk, main) = node();
+    for file in disk.list().unwrap() {
+        let size = file.bytes as usize;
+        for at in (0..size).step_by(499).chain((size - 600..size).step_by(7)) {
+            let disk = disk.fork();
+            disk.damage(&file.name, |bytes| bytes[at] ^= 1 << (at % 8)).unwrap();
+            recover(&world, &disk, &main);
+        }
+    }
+}
+
+#[test]
+fn a_missing_cut_or_overwritten_file_costs_only_the_snapshots_that_need_it() {
+    let (world, disk, main) = node();
+    let kept = heights(&world.open(&disk));
+    let harms: [fn(&mut Vec<u8>); 5] = [
+        |bytes| bytes.clear(),
+        |bytes| bytes.truncate(bytes.len() / 2),
+        |bytes| bytes.fill(0),
+        |bytes| bytes.extend([0; 100]),
+        |bytes| drop(bytes.drain(..100)),
+    ];
+    for name in names(&disk).iter().filter(|name| name.ends_with(".table")) {
+        let height: u32 = name[..8].parse().unwrap();
+        for harm in harms.map(Some).into_iter().chain([None]) {
+            let disk = disk.fork();
+            harm.map_or_else(|| disk.remove(name), |harm| disk.damage(name, harm)).unwrap();
+            let expected = kept.iter().copied().filter(|&kept| kept < height).max();
+            let expected = expected.unwrap_or(RELEASE_HEIGHT);
+            assert_eq!(world.open(&disk).chain().height(), expected);
+            recover(&world, &disk, &main);
+        }
+    }
+}
+
+#[test]
+fn the_files_of_one_snapshot_cannot_disagree() {
+    // Tables from a dead fork, from earlier days and from another network, under any name.
+    let (mut world, disk, main) = node();
+    let dead = world.grow(main.ancestor(17).unwrap(), 19);
+    let stale = disk.fork();
+    drop(world.synced(&stale, &dead));
+    let (mut other, foreign) = (World::new(2, SMALL), MemoryDisk::new());
+    let other_main = other.grow(&other.genesis(), 60);
+    drop(other.synced(&foreign, &other_main));
+
+    for source in [&stale, &foreign] {
+        for donor in names(source) {
+            for name in names(&disk).iter().chain([&donor]) {
+                let disk = disk.fork();
+                replace_file(&disk, name, &source.map(&donor).unwrap()).unwrap();
+                world.check(world.open(&disk).view()).unwrap();
+                recover(&world, &disk, &main);
+            }
+        }
+    }
+}
+
+#[test]
+fn with_every_file_gone_the_node_starts_from_the_genesis() {
+    let (world, disk, main) = node();
+    names(&disk).iter().for_each(|name| disk.remove(name).unwrap());
+    assert_eq!(world.open(&disk).chain(), &world.genesis());
+    assert!(recover(&world, &disk, &main).release().is_none());
+}
+
+#[test]
+fn a_full_disk_stops_snapshots_but_not_the_ledger_and_they_resume_by_themselves() {
+    let (mut world, disk, main) = node();
+    let mut store = world.synced(&disk, &main);
+    disk.set_capacity(Some(disk.used_bytes() + 300));
+    let later = world.grow(&main, 200);
+    world.follow(&mut store, &later);
+    world.check(store.view()).unwrap();
+    assert_eq!(world.open(&disk.fork()).chain().height(), 35);
+
+    disk.set_capacity(None);
+    let last = world.grow(&later, 13);
+    world.follow(&mut store, &last);
+    assert_eq!(world.open(&disk).chain(), &last);
+}
+
+#[test]
+fn damage_to_a_page_that_was_read_before_is_still_caught() {
+    let mut world = World::new(3, SMALL);
+    let main = world.grow(&world.genesis(), 22);
+    let root = tempfile::tempdir().unwrap();
+    let folder = Arc::new(Folder::open(root.path()).unwrap());
+    let mut store = Store::open(folder.clone(), world.options.clone()).unwrap();
+    world.follow(&mut store, &main);
+    world.check(store.view()).unwrap();
+
+    let newest = folder.list().unwrap().pop().unwrap();
+    let mut file =
+        std::fs::File::options().write(true).open(root.path().join(newest.name)).unwrap();
+    file.write_all(b"rot").unwrap();
+    assert!(matches!(world.check(store.view()), Err(Error::Damaged { .. })));
+    assert!(store.repair().unwrap());
+    assert_eq!(store.chain().height(), 15);
+    world.follow(&mut store, &main);
+    world.check(store.view()).unwrap();
+}
+
+#[test]
+fn revalidation_finds_damage_that_no_read_has_touched() {
+    let (world, disk, main) = node();
+    let oldest = names(&disk).remove(0);
+    disk.damage(&oldest, |bytes| bytes[10] ^= 1).unwrap();
+    let mut store = world.open(&disk);
+    store.revalidate(&main).unwrap();
+    assert_eq!(store.chain().height(), RELEASE_HEIGHT);
+}

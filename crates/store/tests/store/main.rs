@@ -1,0 +1,10 @@
+//! The store against a plain map, through restarts, rollbacks, power cuts and damage.
+
+mod bundle_log;
+mod damage;
+mod journal;
+mod power;
+mod release;
+mod routes;
+mod snapshots;
+mod world;
