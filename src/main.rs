@@ -2,6 +2,7 @@
 
 mod cli;
 mod completions;
+mod inspect;
 #[cfg(feature = "lab")]
 mod lab;
 
@@ -23,6 +24,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Check a base block or a run of headers in a file
+    Inspect(inspect::Args),
     /// Print a completion script for a shell
     Completions(completions::Args),
 
@@ -35,6 +38,7 @@ enum Command {
 fn main() -> ExitCode {
     let Cli { command, context } = Cli::parse();
     let result = match command {
+        Command::Inspect(args) => inspect::run(args, &context),
         Command::Completions(args) => completions::run(args),
 
         #[cfg(feature = "lab")]
