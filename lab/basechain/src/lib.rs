@@ -13,6 +13,7 @@ mod mining;
 mod node;
 mod process;
 mod rules;
+pub mod script;
 mod tree;
 mod utxos;
 
