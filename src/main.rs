@@ -5,6 +5,10 @@ mod completions;
 mod inspect;
 #[cfg(feature = "lab")]
 mod lab;
+mod node;
+mod provider;
+mod providers;
+mod status;
 
 use std::process::ExitCode;
 
@@ -24,6 +28,15 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a lite node
+    Node(Box<cli::Settings>),
+    /// Show whether the node is synced, and at which block
+    Status(status::Args),
+    /// Show each provider's tip and standing
+    Providers,
+    /// Set up, check and run a provider
+    #[command(subcommand)]
+    Provider(Box<provider::Command>),
     /// Check a base block or a run of headers in a file
     Inspect(inspect::Args),
     /// Print a completion script for a shell
@@ -38,6 +51,10 @@ enum Command {
 fn main() -> ExitCode {
     let Cli { command, context } = Cli::parse();
     let result = match command {
+        Command::Node(settings) => node::run(*settings, &context),
+        Command::Status(args) => status::run(args, &context),
+        Command::Providers => providers::run(&context),
+        Command::Provider(command) => provider::run(*command, &context),
         Command::Inspect(args) => inspect::run(args, &context),
         Command::Completions(args) => completions::run(args),
 

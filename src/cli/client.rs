@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context as _;
+use kestrel_node::folder::{read_address, read_token};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -43,10 +44,7 @@ impl ApiError {
 impl Client {
     /// Reads the API's token, and its address unless `address` gives one, from a node's data folder.
     pub fn find(folder: &Path, address: Option<SocketAddr>) -> anyhow::Result<Self> {
-        let read = |name| {
-            std::fs::read_to_string(folder.join(name)).ok().map(|text| text.trim().to_owned())
-        };
-        let address = address.or_else(|| read("api.address")?.parse().ok()).with_context(|| {
+        let address = address.or_else(|| read_address(folder)).with_context(|| {
             format!("no node is running in {}; start one with `kestrel node`", folder.display())
         })?;
         // A proxy from the environment must never see the token.
@@ -55,7 +53,7 @@ impl Client {
             .max_redirects(0)
             .http_status_as_error(false)
             .timeout_global(Some(CALL_TIMEOUT));
-        Ok(Self { agent: config.build().into(), address, token: read("api.token") })
+        Ok(Self { agent: config.build().into(), address, token: read_token(folder) })
     }
 
     pub fn get<T: DeserializeOwned>(

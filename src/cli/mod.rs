@@ -2,6 +2,8 @@
 #![allow(dead_code, unused_imports)]
 
 mod client;
+pub mod log;
+mod settings;
 
 use std::io::{ErrorKind, Write};
 use std::net::SocketAddr;
@@ -12,6 +14,7 @@ use anyhow::Context as _;
 use serde::Serialize;
 
 pub use client::{ApiError, Client};
+pub use settings::{ProviderSettings, Settings};
 
 /// The options that every command takes.
 #[derive(clap::Args, Clone)]
@@ -67,6 +70,20 @@ impl Context {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     }
+}
+
+/// Lines up rows of text in columns.
+pub fn table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let rows: Vec<_> = rows.into_iter().collect();
+    let width =
+        |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
+    let widths: [usize; N] = std::array::from_fn(width);
+    let line = |row: &[String; N]| {
+        let cells: String =
+            row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        cells.trim_end().to_owned()
+    };
+    rows.iter().map(line).collect::<Vec<_>>().join("\n")
 }
 
 /// Prints a line. A reader that has gone, as `head` does, is no error.

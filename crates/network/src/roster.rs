@@ -73,6 +73,10 @@ impl Roster {
         self.providers.iter().position(|provider| provider.key == *key)?.try_into().ok()
     }
 
+    pub fn find(&self, key: &PublicKey) -> Option<&Provider> {
+        self.get(self.id_of(key)?)
+    }
+
     pub fn get(&self, id: ProviderId) -> Option<&Provider> {
         self.providers.get(usize::from(id))
     }

@@ -1,1 +1,35 @@
-//! The lite node: sockets, workers and the HTTP API.
+//! The lite node as a library: it runs the protocol's machine over real sockets, threads and files.
+//!
+//! A [`Node`] has three threads, so that none of them waits for another's work:
+//!
+//! - *network* runs the machine, every connection, and checks too small to hand over (`driver`, `net`);
+//! - *ledger* applies blocks in order (`driver::jobs`);
+//! - *services* runs the HTTP API and whatever is attached through [`Setup`] (`api`, `services`).
+//!
+//! The services reach the rest only through a [`Handle`], and every answer comes from one immutable [`View`].
+
+pub mod api;
+mod clock;
+mod config;
+mod driver;
+mod error;
+pub mod folder;
+mod handle;
+mod hooks;
+mod limits;
+mod metrics;
+mod net;
+mod node;
+mod platform;
+mod services;
+mod setup;
+mod view;
+
+pub use clock::{Clock, SystemClock};
+pub use config::{Config, DEFAULT_PORT};
+pub use error::Error;
+pub use handle::{Handle, Peer, Report};
+pub use hooks::{Dialling, Duplex, Hooks, Stream, Tcp, Transport};
+pub use node::Node;
+pub use setup::{Call, Mail, Mailbox, Setup, SourceLink};
+pub use view::View;

@@ -1,0 +1,105 @@
+//! Keeps web pages and other users of the machine away from the API.
+
+use std::net::IpAddr;
+
+use axum::extract::{Request, State};
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+
+use super::ApiError;
+
+/// Refuses requests that a foreign web page could have made, and marks replies as not to be kept.
+pub async fn local(request: Request, next: Next) -> Response {
+    let mut response = match check_local(request.headers()) {
+        Ok(()) => next.run(request).await,
+        Err(refusal) => refusal.into_response(),
+    };
+    let headers = response.headers_mut();
+    headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
+    headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    response
+}
+
+fn check_local(headers: &HeaderMap) -> Result<(), ApiError> {
+    let forbid = |code, message| Err(ApiError::new(StatusCode::FORBIDDEN, code, message));
+    // A page whose own name was rebound to 127.0.0.1 still sends that name. Any port passes, for tunnels.
+    let Some(host) =
+        headers.get(header::HOST).map(HeaderValue::as_bytes).filter(|host| is_loopback(host))
+    else {
+        return forbid("bad_host", "the Host header must be localhost or a loopback address");
+    };
+    match headers.get(header::ORIGIN) {
+        Some(origin) if origin.as_bytes().strip_prefix(b"http://") != Some(host) => {
+            forbid("bad_origin", "only the node's own page may call it from a browser")
+        }
+        _ => Ok(()),
+    }
+}
+
+fn is_loopback(host: &[u8]) -> bool {
+    Authority::try_from(host).is_ok_and(|authority| {
+        let name = authority.host().trim_matches(['[', ']']);
+        name.eq_ignore_ascii_case("localhost")
+            || name.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+    })
+}
+
+/// The token's hash, which compares in constant time.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Token(blake3::Hash);
+
+impl Token {
+    pub fn new(token: &str) -> Self {
+        Self(blake3::hash(token.trim().as_bytes()))
+    }
+}
+
+pub async fn token(State(token): State<Token>, request: Request, next: Next) -> Response {
+    let offered = request
+        .headers()
+        .get(header::AUTHORIZATION)
+        .and_then(|value| value.to_str().ok()?.split_once(' '));
+    match offered {
+        Some((scheme, offered))
+            if scheme.eq_ignore_ascii_case("bearer") && Token::new(offered) == token =>
+        {
+            next.run(request).await
+        }
+        _ => {
+            let message =
+                "send `Authorization: Bearer TOKEN`, with the token in the data folder's api.token";
+            let refusal = ApiError::new(StatusCode::UNAUTHORIZED, "bad_token", message);
+            ([(header::WWW_AUTHENTICATE, "Bearer")], refusal).into_response()
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_loopback_hosts_and_their_own_pages_pass() {
+        for (host, origin, refusal) in [
+            (Some("127.0.0.1:7412"), None, None),
+            (Some("LOCALHOST"), None, None),
+            (Some("[::1]:9"), Some("http://[::1]:9"), None),
+            (None, None, Some("bad_host")),
+            (Some("example.org:7412"), None, Some("bad_host")),
+            (Some("localhost.example.org"), None, Some("bad_host")),
+            (Some("127.0.0.1.example.org"), None, Some("bad_host")),
+            (Some("localhost:7412"), Some("http://example.org"), Some("bad_origin")),
+            (Some("localhost:7412"), Some("http://localhost:8000"), Some("bad_origin")),
+            (Some("localhost:7412"), Some("null"), Some("bad_origin")),
+        ] {
+            let headers = [(header::HOST, host), (header::ORIGIN, origin)];
+            let headers = headers
+                .into_iter()
+                .filter_map(|(name, value)| Some((name, HeaderValue::from_static(value?))));
+            let code = check_local(&headers.collect()).err().map(|error| error.body.code);
+            assert_eq!(code.as_deref(), refusal, "{host:?} {origin:?}");
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! The HTTP API: the server, its guards, and the routes that every node has. `docs/api.md` is its manual.
+
+mod error;
+mod guard;
+mod ledger;
+mod providers;
+mod types;
+
+use axum::http::{StatusCode, header};
+use axum::routing::get;
+use axum::serve::ListenerExt;
+use axum::{Router, middleware};
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{Info, OpenApi};
+use utoipa_axum::router::OpenApiRouter;
+
+pub use error::{ApiError, ErrorBody};
+pub use types::*;
+
+use crate::Handle;
+use crate::net::Bound;
+
+/// Routes with their OpenAPI descriptions.
+pub type Routes = OpenApiRouter;
+
+/// The name of the API token in OpenAPI `security` clauses.
+const TOKEN_SCHEME: &str = "token";
+
+#[derive(Default)]
+pub(crate) struct Sections {
+    pub open: Vec<Routes>,
+    pub private: Vec<Routes>,
+}
+
+pub(crate) async fn serve(socket: Bound, sections: Sections, handle: Handle, token: String) {
+    let listener = socket.listen().expect("the runtime takes a listening socket");
+    let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
+    let _ = axum::serve(listener, router(sections, handle, &token).into_make_service()).await;
+}
+
+fn router(sections: Sections, handle: Handle, token: &str) -> Router {
+    let check_token = middleware::from_fn_with_state(guard::Token::new(token), guard::token);
+    let private =
+        sections.private.into_iter().map(|routes| routes.route_layer(check_token.clone()));
+    let own = ledger::routes().merge(providers::routes()).with_state(handle);
+    let (router, description) =
+        sections.open.into_iter().chain(private).fold(own, Routes::merge).split_for_parts();
+
+    // As text the description takes a fraction of the memory that its tree does.
+    let description = bytes::Bytes::from(describe(description));
+    router
+        .route(
+            "/v1/openapi.json",
+            get(async || ([(header::CONTENT_TYPE, "application/json")], description)),
+        )
+        .fallback(async || {
+            ApiError::new(StatusCode::NOT_FOUND, "not_found", "no such path; see /v1/openapi.json")
+        })
+        .method_not_allowed_fallback(async || {
+            ApiError::new(
+                StatusCode::METHOD_NOT_ALLOWED,
+                "method_not_allowed",
+                "this path takes another method",
+            )
+        })
+        .layer(middleware::from_fn(guard::local))
+}
+
+fn describe(mut description: OpenApi) -> String {
+    description.info = Info::new("Kestrel node", env!("CARGO_PKG_VERSION"));
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme(TOKEN_SCHEME, bearer);
+    description.to_json().expect("the description is plain data")
+}

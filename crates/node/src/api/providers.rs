@@ -1,0 +1,73 @@
+//! `/v1/providers` and `/metrics`, which ask the machine for its report.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use kestrel_network::Provider;
+use kestrel_protocol::{ProviderReport, Standing};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::{ApiError, BlameEntry, Block, Condition, ProviderEntry, ProvidersReply};
+use crate::Handle;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub fn routes() -> OpenApiRouter<Handle> {
+    OpenApiRouter::new().routes(routes!(providers)).routes(routes!(metrics))
+}
+
+/// Each provider's tip and standing, and the evidence against it.
+#[utoipa::path(get, path = "/v1/providers", tag = "node", responses(
+    (status = 200, description = "In the roster's order", body = ProvidersReply),
+))]
+async fn providers(State(handle): State<Handle>) -> Result<Json<ProvidersReply>, ApiError> {
+    let report = handle.report().await.ok_or_else(ApiError::stopping)?;
+    let (view, newest) = (handle.view(), handle.roster());
+    let entries = report.providers.into_iter().zip(&report.roster.providers);
+    Ok(Json(ProvidersReply {
+        condition: Condition::from(&view),
+        block: view.block().into(),
+        target: view.target.into(),
+        roster: newest.number,
+        providers: entries
+            .map(|(report, listed)| entry(report, newest.find(&listed.key).unwrap_or(listed)))
+            .collect(),
+    }))
+}
+
+fn entry(report: ProviderReport, listed: &Provider) -> ProviderEntry {
+    let blame = report.blame.map(|blame| BlameEntry {
+        reason: blame.evidence.to_string(),
+        evidence: blame.evidence,
+        count: blame.count,
+        until_unix: blame.until_unix,
+    });
+    ProviderEntry {
+        id: report.provider,
+        name: listed.name.clone(),
+        key: listed.key.to_string(),
+        addresses: listed.addresses.iter().map(ToString::to_string).collect(),
+        standing: report.standing,
+        reason: match &blame {
+            Some(blame) if report.standing == Standing::Blamed => blame.reason.clone(),
+            _ => report.standing.to_string(),
+        },
+        tip: report.tip.map(Block::from),
+        fork_height: report.fork_height,
+        heard_ms_ago: report.heard_ms_ago,
+        dissents: report.dissents.into_iter().map(Block::from).collect(),
+        overruled: report.overruled,
+        blame,
+    }
+}
+
+/// Counters and timings for Prometheus.
+#[utoipa::path(get, path = "/metrics", tag = "node", responses(
+    (status = 200, description = "OpenMetrics text", body = String, content_type = "application/openmetrics-text"),
+))]
+async fn metrics(State(handle): State<Handle>) -> Result<impl IntoResponse, ApiError> {
+    let report = handle.report().await.ok_or_else(ApiError::stopping)?;
+    Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], handle.0.metrics.render(&handle.view(), &report)))
+}

@@ -1,0 +1,177 @@
+//! The replies of the routes that every node has. Clients in Rust can read them with these types.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use kestrel_chain::{BlockHash, BlockId};
+use kestrel_ledger::{LedgerHash, Tokens};
+use kestrel_protocol::{Evidence, Reason, Standing, State};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::View;
+
+/// A base-chain block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Block {
+    #[schema(value_type = String)]
+    pub hash: BlockHash,
+    pub height: u32,
+}
+
+impl From<BlockId> for Block {
+    fn from(BlockId { height, hash }: BlockId) -> Self {
+        Self { hash, height }
+    }
+}
+
+impl From<Block> for BlockId {
+    fn from(Block { hash, height }: Block) -> Self {
+        Self { height, hash }
+    }
+}
+
+/// The node's state, with its reason.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Condition {
+    /// `synced`, `unsynced` or `conflict`. Only `synced` confirms a balance or signs a swap.
+    #[schema(value_type = String, example = "synced")]
+    pub state: State,
+    /// The reason, for people.
+    pub reason: String,
+    /// The reason, for programs.
+    #[schema(value_type = String, example = "current")]
+    pub code: Reason,
+    /// Pass it as `after` to wait for the next change.
+    pub cursor: String,
+}
+
+impl From<&View> for Condition {
+    fn from(view: &View) -> Self {
+        Self {
+            state: view.state(),
+            reason: view.reason.to_string(),
+            code: view.reason,
+            cursor: cursor(view),
+        }
+    }
+}
+
+impl fmt::Display for Condition {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", format!("{:?}", self.state).to_lowercase(), self.reason)
+    }
+}
+
+/// Changes with the reason, and with the block only while synced: catching up wakes no long poll.
+pub(super) fn cursor(view: &View) -> String {
+    if view.is_synced() { view.block().hash.to_string() } else { format!("{:?}", view.reason) }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StatusReply {
+    #[serde(flatten)]
+    pub condition: Condition,
+    /// The block shown when synced; otherwise the last one verified.
+    pub block: Block,
+    /// The best undisputed block that the node knows of.
+    pub target: Block,
+    #[serde(flatten)]
+    pub storage: Storage,
+    /// The network's name.
+    pub network: String,
+    /// The node's release.
+    pub version: String,
+}
+
+/// What a crash would leave, and what the last start found.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Storage {
+    /// The newest complete snapshot.
+    pub snapshot: Option<Block>,
+    pub resumed: Option<Resumed>,
+}
+
+/// The state that the node found on its disk, before it replayed any logged block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Resumed {
+    pub block: Block,
+    #[schema(value_type = String)]
+    pub ledger_hash: LedgerHash,
+}
+
+/// Balances, all from the ledger at one block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Figures {
+    pub block: Block,
+    #[schema(value_type = String)]
+    pub ledger_hash: LedgerHash,
+    /// By address as it was asked, in the smallest unit.
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub balances: BTreeMap<String, Tokens>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ConfirmedBalances {
+    #[serde(flatten)]
+    pub condition: Condition,
+    #[serde(flatten)]
+    pub figures: Figures,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UnconfirmedBalances {
+    #[serde(flatten)]
+    pub condition: Condition,
+    /// True at their block, which may be old or on an abandoned fork. Do not act on them.
+    /// Absent if the stored ledger is damaged.
+    pub last_verified: Option<Figures>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ProvidersReply {
+    #[serde(flatten)]
+    pub condition: Condition,
+    pub block: Block,
+    pub target: Block,
+    /// The roster's number.
+    pub roster: u32,
+    pub providers: Vec<ProviderEntry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ProviderEntry {
+    /// Its place in the roster.
+    pub id: u8,
+    pub name: String,
+    pub key: String,
+    pub addresses: Vec<String>,
+    /// `current`, or why its word does not count.
+    #[schema(value_type = String, example = "current")]
+    pub standing: Standing,
+    /// The standing, for people.
+    pub reason: String,
+    /// The block that it last signed.
+    pub tip: Option<Block>,
+    /// The last block that its tip shares with the best chain.
+    pub fork_height: Option<u32>,
+    pub heard_ms_ago: Option<u64>,
+    /// Blocks that it says are invalid.
+    pub dissents: Vec<Block>,
+    /// Work has overruled one of its dissents, so new ones don't count for now.
+    pub overruled: bool,
+    /// The latest blame, kept after it lapses.
+    pub blame: Option<BlameEntry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BlameEntry {
+    /// What it did, for people.
+    pub reason: String,
+    #[schema(value_type = Object)]
+    pub evidence: Evidence,
+    /// How often it has been blamed.
+    pub count: u32,
+    /// When the blame lapses, in Unix seconds.
+    pub until_unix: u64,
+}

@@ -1,0 +1,61 @@
+//! What a node is told when it starts.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use kestrel_network::{Network, SigningKey};
+
+/// The usual port for connections between nodes.
+pub const DEFAULT_PORT: u16 = 7411;
+
+/// 16 Mbit/s, which leaves a fifth of a 20 Mbit/s uplink free.
+const DEFAULT_UPLOAD_RATE: u64 = 2_000_000;
+/// About a day and a half of mean blocks, for waking peers and deep reorganisations.
+const DEFAULT_BUNDLE_BYTES: u64 = 256 << 20;
+const MOST_THREADS: usize = 8;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Made if need be. One process at a time may use it.
+    pub folder: PathBuf,
+    pub network: Arc<Network>,
+    /// The release snapshot's file, if it came with the release.
+    pub snapshot: Option<PathBuf>,
+    /// Where the HTTP API listens. It must be a loopback address; port 0 picks a free one.
+    pub api: Option<SocketAddr>,
+    /// Where to accept other nodes. With an address, the node relays.
+    pub listen: Option<SocketAddr>,
+    /// The port that others should dial, if a router maps another one to `listen`.
+    pub public_port: Option<u16>,
+    /// In bytes a second.
+    pub upload_rate: u64,
+    /// Cap on admitted inbound peers. `None` derives it from the upload rate.
+    pub max_inbound: Option<usize>,
+    /// Disk space for recent bundles. `None` keeps them all, as an archive.
+    pub bundle_bytes: Option<u64>,
+    /// Most threads that check large blocks at once. With 0 the network thread checks them itself.
+    pub threads: usize,
+    /// Makes this a provider for as long as the key is in the roster. `kestrel-provider` sets it.
+    pub provider_key: Option<SigningKey>,
+}
+
+impl Config {
+    /// A node that accepts no connections and serves no API.
+    pub fn new(folder: impl Into<PathBuf>, network: impl Into<Arc<Network>>) -> Self {
+        Self {
+            folder: folder.into(),
+            network: network.into(),
+            snapshot: None,
+            api: None,
+            listen: None,
+            public_port: None,
+            upload_rate: DEFAULT_UPLOAD_RATE,
+            max_inbound: None,
+            bundle_bytes: Some(DEFAULT_BUNDLE_BYTES),
+            threads: std::thread::available_parallelism()
+                .map_or(1, |cores| cores.get().min(MOST_THREADS)),
+            provider_key: None,
+        }
+    }
+}

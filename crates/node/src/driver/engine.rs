@@ -1,0 +1,107 @@
+//! The machine with its tap and its clock.
+//!
+//! Connections share the machine's thread, so they call it directly. No queue lies between a socket and the
+//! machine, and a peer that sends faster than the machine works is held back by TCP.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use kestrel_protocol::{Input, Machine, NoTap, Now, Output, ProviderReport, Stats, Tap};
+use tokio::sync::Notify;
+
+use crate::limits::LEASE;
+use crate::{Clock, Handle};
+
+pub struct Engine {
+    handle: Handle,
+    machine: RefCell<(Machine, Box<dyn Tap>)>,
+    /// The latest time that the machine may have been told.
+    now: Cell<Now>,
+    woke: Cell<bool>,
+    stirred: Notify,
+}
+
+pub fn now(clock: &dyn Clock) -> Now {
+    Now { elapsed: clock.elapsed(), unix: clock.wall() }
+}
+
+impl Engine {
+    pub fn new(handle: Handle, machine: Machine, tap: Box<dyn Tap>, now: Now) -> Self {
+        let machine = RefCell::new((machine, tap));
+        Self {
+            handle,
+            machine,
+            now: Cell::new(now),
+            woke: Cell::new(false),
+            stirred: Notify::new(),
+        }
+    }
+
+    /// Gives an input from outside the session's loop, and has that loop collect the outputs.
+    pub fn input(&self, input: Input) {
+        self.handle(input);
+        self.stirred.notify_one();
+    }
+
+    /// Gives an input. The caller collects the outputs.
+    pub fn handle(&self, input: Input) {
+        self.read_clock();
+        self.give(input);
+    }
+
+    /// Reads the clock, tells the machine if the process has slept, and ticks if the deadline has come.
+    pub fn keep_time(&self) {
+        self.read_clock();
+        if self.deadline() <= self.elapsed() {
+            self.give(Input::Tick);
+        }
+    }
+
+    fn read_clock(&self) {
+        let before = self.now.replace(now(self.handle.clock()));
+        let gap = self.elapsed().saturating_sub(before.elapsed);
+        if gap >= LEASE {
+            tracing::info!(seconds = gap.as_secs(), "woke from sleep or a pause");
+            self.woke.set(true);
+            self.give(Input::Woke);
+        }
+    }
+
+    fn give(&self, input: Input) {
+        let (machine, tap) = &mut *self.machine.borrow_mut();
+        tap.handle(machine, self.now.get(), input);
+    }
+
+    pub fn poll(&self) -> Option<Output> {
+        let (machine, tap) = &mut *self.machine.borrow_mut();
+        tap.poll(machine, self.now.get())
+    }
+
+    pub fn deadline(&self) -> Duration {
+        let (machine, tap) = &*self.machine.borrow();
+        tap.deadline(machine)
+    }
+
+    /// When the clock was last read.
+    pub fn elapsed(&self) -> Duration {
+        self.now.get().elapsed
+    }
+
+    /// Whether the process has slept since this was last asked.
+    pub fn take_woke(&self) -> bool {
+        self.woke.take()
+    }
+
+    pub async fn stirred(&self) {
+        self.stirred.notified().await;
+    }
+
+    pub fn report(&self) -> (Vec<ProviderReport>, Stats) {
+        let (machine, _) = &*self.machine.borrow();
+        (machine.providers(), machine.stats())
+    }
+
+    pub fn take_tap(&self) -> Box<dyn Tap> {
+        std::mem::replace(&mut self.machine.borrow_mut().1, Box::new(NoTap))
+    }
+}

@@ -1,0 +1,262 @@
+//! Runs each job on the thread that suits it.
+
+use std::sync::{Arc, mpsc as sync_mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::Instant;
+
+use kestrel_chain::{BlockId, Bundle};
+use kestrel_ledger::Delta;
+use kestrel_protocol::{Done, Job, Piece, Resume};
+use kestrel_store::{BundleLog, Disk, Folder, LedgerView, Options, Pin, Store};
+use kestrel_worker::{Observer, Reader, Worker};
+use tokio::sync::mpsc;
+
+use crate::api::{Block, Resumed};
+use crate::limits::INLINE_JOB_BYTES;
+use crate::{Error, Handle};
+
+/// Work for the ledger's thread that is not one of the machine's jobs. It returns `Done::Rewound` if it moved
+/// the tip.
+pub type Errand = Box<dyn FnOnce(&mut Worker, &mut dyn Observer) -> Option<Done> + Send>;
+
+#[derive(Default)]
+pub struct Observers(pub Vec<Box<dyn Observer + Send>>);
+
+impl Observer for Observers {
+    fn applied(&mut self, view: &LedgerView, bundle: &Bundle, delta: &Delta) {
+        self.0.iter_mut().for_each(|observer| observer.applied(view, bundle, delta));
+    }
+
+    fn rewound(&mut self, view: &LedgerView) {
+        self.0.iter_mut().for_each(|observer| observer.rewound(view));
+    }
+}
+
+/// The open ledger, before it has a thread.
+pub struct Ledger {
+    worker: Worker,
+    resume: Resume,
+    observers: Observers,
+}
+
+impl Ledger {
+    pub fn open(
+        handle: &Handle,
+        disk: &Arc<dyn Disk>,
+        mut observers: Observers,
+    ) -> Result<Self, Error> {
+        let (config, network) = (handle.config(), handle.network());
+        let pin = network.release.map(|release| Pin(release.hash));
+        if let (Some(pin), Some(shipped)) = (pin, &config.snapshot)
+            && let Err(error) =
+                Folder::open(&config.folder).and_then(|folder| pin.install(shipped, &folder))
+        {
+            tracing::warn!(file = %shipped.display(), %error, "cannot use the release snapshot; going on without it");
+        }
+        let options = Options {
+            pin,
+            ..Options::new(network.chain.clone(), network.genesis.clone(), network.checkpoint)
+        };
+        let store = Store::open(disk.clone(), options)?;
+        let resumed =
+            Resumed { block: store.view().block().into(), ledger_hash: store.ledger_hash() };
+        handle.0.storage.send_modify(|storage| storage.resumed = Some(resumed));
+        let log = BundleLog::open(disk.clone(), config.bundle_bytes)?;
+        let (worker, resume) = Worker::open(store, log, network.mark, &mut observers)?;
+        handle.0.reader.store(Some(Arc::new(worker.reader())));
+        Ok(Self { worker, resume, observers })
+    }
+
+    pub fn view(&self) -> LedgerView {
+        self.worker.store().view().clone()
+    }
+}
+
+enum Work {
+    Job(Job),
+    Errand(Errand),
+    /// A snapshot or a compaction has ended, and the next may be due.
+    Upkeep,
+    Stop,
+}
+
+/// These queues have no bound of their own: the machine limits the jobs that it has out.
+pub struct Jobs {
+    handle: Handle,
+    reader: Reader,
+    ledger: sync_mpsc::Sender<Work>,
+    thread: JoinHandle<Observers>,
+    /// `None` says that a thread panicked.
+    results: mpsc::UnboundedReceiver<Option<Done>>,
+    reporter: Reporter,
+}
+
+/// Sends results to the driver, and word of a panic, so that the node stops and does not hang.
+#[derive(Clone)]
+struct Reporter(mpsc::UnboundedSender<Option<Done>>);
+
+impl Reporter {
+    fn send(&self, done: Option<Done>) {
+        if done.is_some() {
+            let _ = self.0.send(done);
+        }
+    }
+}
+
+impl Drop for Reporter {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            let _ = self.0.send(None);
+        }
+    }
+}
+
+impl Jobs {
+    pub fn start(
+        handle: Handle,
+        Ledger { worker, resume, observers }: Ledger,
+    ) -> Result<(Self, Resume), Error> {
+        let (ledger, queue) = sync_mpsc::channel();
+        let (reporter, results) = mpsc::unbounded_channel();
+        let (reporter, reader) = (Reporter(reporter), worker.reader());
+        let keeper = Keeper {
+            handle: handle.clone(),
+            worker,
+            observers,
+            reporter: reporter.clone(),
+            own: ledger.clone(),
+        };
+        let thread = thread::Builder::new()
+            .name("ledger".into())
+            .spawn(|| keeper.run(queue))
+            .map_err(Error::System)?;
+        Ok((Self { handle, reader, ledger, thread, results, reporter }, resume))
+    }
+
+    /// Returns the result at once if the job was small enough to run here.
+    pub fn submit(&self, job: Job) -> Option<Done> {
+        if job.is_ledger_job() {
+            let _ = self.ledger.send(Work::Job(job));
+        } else if is_ordered(&job) || is_small(&job) || self.handle.config().threads == 0 {
+            return timed(&self.handle, phase(&job), || self.reader.run(job));
+        } else {
+            let (handle, reader, reporter) =
+                (self.handle.clone(), self.reader.clone(), self.reporter.clone());
+            tokio::task::spawn_blocking(move || {
+                reporter.send(timed(&handle, phase(&job), || reader.run(job)))
+            });
+        }
+        None
+    }
+
+    pub fn errand(&self, errand: Errand) {
+        let _ = self.ledger.send(Work::Errand(errand));
+    }
+
+    pub async fn done(&mut self) -> Result<Done, Error> {
+        self.results.recv().await.flatten().ok_or(Error::Crashed("ledger or check"))
+    }
+
+    pub fn view_at(&self, block: BlockId) -> Option<LedgerView> {
+        self.reader.view_at(block)
+    }
+
+    /// Returns once nothing writes to the ledger's files any more.
+    pub fn finish(self) -> Result<Observers, Error> {
+        self.handle.0.reader.store(None);
+        let _ = self.ledger.send(Work::Stop);
+        self.thread.join().map_err(|_| Error::Crashed("ledger"))
+    }
+}
+
+/// The ledger's thread.
+struct Keeper {
+    handle: Handle,
+    worker: Worker,
+    observers: Observers,
+    reporter: Reporter,
+    own: sync_mpsc::Sender<Work>,
+}
+
+impl Keeper {
+    fn run(mut self, queue: sync_mpsc::Receiver<Work>) -> Observers {
+        let mut upkeep: Option<JoinHandle<()>> = None;
+        loop {
+            // The store hands out one task at a time.
+            if let Some(task) = self.worker.next_task() {
+                upkeep = self.start_upkeep(task);
+            }
+            let snapshot = self.worker.store().snapshots().pop().map(Block::from);
+            self.handle.0.storage.send_modify(|storage| storage.snapshot = snapshot);
+            let (worker, observers) = (&mut self.worker, &mut self.observers);
+            self.reporter.send(match queue.recv() {
+                Ok(Work::Job(job)) => {
+                    timed(&self.handle, phase(&job), || worker.run(job, observers))
+                }
+                Ok(Work::Errand(errand)) => errand(worker, observers),
+                Ok(Work::Upkeep) => None,
+                Ok(Work::Stop) | Err(_) => break,
+            });
+        }
+        upkeep.map(JoinHandle::join);
+        self.observers
+    }
+
+    /// Its own thread keeps the wait for the disk away from blocks and replies.
+    fn start_upkeep(&self, task: kestrel_store::Task) -> Option<JoinHandle<()>> {
+        let (handle, ledger, reporter) =
+            (self.handle.clone(), self.own.clone(), self.reporter.clone());
+        let thread = thread::Builder::new().name("snapshot".into()).spawn(move || {
+            let _reports_a_panic = reporter;
+            if let Err(error) = timed(&handle, "snapshot", || task.run()) {
+                tracing::warn!(%error, "cannot write a snapshot; it will be tried again");
+            }
+            let _ = ledger.send(Work::Upkeep);
+        });
+        thread
+            .inspect_err(|error| tracing::warn!(%error, "cannot start a thread for a snapshot"))
+            .ok()
+    }
+}
+
+/// These must take effect before any later job starts.
+fn is_ordered(job: &Job) -> bool {
+    matches!(job, Job::Pool { .. } | Job::Forget { .. })
+}
+
+fn is_small(job: &Job) -> bool {
+    match job {
+        Job::CheckBundle { parts, .. } => {
+            parts.iter().map(|part| part.len()).sum::<usize>() <= INLINE_JOB_BYTES
+        }
+        Job::CheckOutline { bytes, .. } | Job::CheckSlice { bytes, .. } => {
+            bytes.len() <= INLINE_JOB_BYTES
+        }
+        // Slices are asked only of the newest blocks, which are in memory.
+        Job::Read { piece, .. } => *piece != Piece::Bundle,
+        _ => false,
+    }
+}
+
+fn phase(job: &Job) -> &'static str {
+    match job {
+        Job::CheckBundle { .. } | Job::CheckOutline { .. } | Job::CheckSlice { .. } => "check",
+        Job::Apply { .. } => "apply",
+        Job::Rewind { .. } | Job::Revalidate { .. } | Job::Pool { .. } | Job::Forget { .. } => {
+            "roll_back"
+        }
+        _ => "serve",
+    }
+}
+
+fn timed<T>(handle: &Handle, phase: &'static str, work: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let result = work();
+    handle
+        .0
+        .metrics
+        .phase_seconds
+        .get_or_create(&[("phase", phase)])
+        .inc_by(start.elapsed().as_secs_f64());
+    result
+}

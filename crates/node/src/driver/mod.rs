@@ -1,0 +1,67 @@
+//! Gives the protocol's machine its inputs and carries out its outputs, on the network thread.
+
+mod engine;
+mod jobs;
+mod links;
+mod readiness;
+mod session;
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use kestrel_protocol::{Service, Tap};
+use kestrel_store::Disk;
+use tokio::sync::mpsc;
+use tokio::task::LocalSet;
+
+pub use jobs::{Errand, Ledger, Observers};
+use session::{End, Session};
+
+use crate::handle::Request;
+use crate::net::Bound;
+use crate::{Error, Handle, Mail, SourceLink, Transport};
+
+/// What outlives a [reload](Handle::reload).
+pub struct Driver {
+    pub handle: Handle,
+    pub disk: Arc<dyn Disk>,
+    pub transport: Arc<dyn Transport>,
+    pub mailboxes: BTreeMap<Service, mpsc::Sender<Mail>>,
+    pub source: Option<mpsc::Sender<SourceLink>>,
+    pub listener: Option<Bound>,
+}
+
+impl Driver {
+    /// Runs one session after another, until the node stops.
+    pub async fn run(
+        mut self,
+        mut ledger: Ledger,
+        mut tap: Box<dyn Tap>,
+        mut requests: mpsc::Receiver<Request>,
+    ) -> Result<(), Error> {
+        let listener = self
+            .listener
+            .take()
+            .map(Bound::listen)
+            .transpose()
+            .map_err(Error::System)?
+            .map(Rc::new);
+        let driver = Rc::new(self);
+        loop {
+            // Dropping the set ends every connection of the session.
+            let tasks = LocalSet::new();
+            let mut session = Session::new(driver.clone(), listener.clone(), ledger, tap)?;
+            let end = tasks.run_until(session.run(&mut requests)).await;
+            driver.handle.board().withdraw();
+            driver.handle.0.peers.send_replace(BTreeMap::new());
+            drop(tasks);
+            let observers;
+            (observers, tap) = session.close()?;
+            match end? {
+                End::Stop => return Ok(()),
+                End::Reload => ledger = Ledger::open(&driver.handle, &driver.disk, observers)?,
+            }
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! One machine's life: from a start or a reload to the next reload or the stop.
+
+use std::collections::HashMap;
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_network::{Roster, SigningKey};
+use kestrel_protocol::{
+    Command, Config, DirectVerifier, Event, Input, Machine, Output, PeerId, Role, RollbackCause,
+    Service, Tap,
+};
+use tokio::net::TcpListener;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_local;
+use tokio::time::{Instant, sleep_until};
+
+use super::Driver;
+use super::engine::{self, Engine};
+use super::jobs::{Jobs, Ledger, Observers};
+use super::links::Links;
+use super::readiness::Readiness;
+use crate::handle::Request;
+use crate::limits::{PROVIDER_CALLERS, PULSE, RELAY_CALLERS};
+use crate::net::tls;
+use crate::platform::random;
+use crate::services::blame;
+use crate::{Call, Error, Mail, Peer, Report};
+
+pub enum End {
+    Stop,
+    Reload,
+}
+
+/// What a session needs in order to accept callers.
+struct Door {
+    listener: Rc<TcpListener>,
+    key: SigningKey,
+    callers: usize,
+}
+
+pub struct Session {
+    driver: Rc<Driver>,
+    roster: Arc<Roster>,
+    engine: Rc<Engine>,
+    links: Rc<Links>,
+    jobs: Jobs,
+    door: Option<Door>,
+    readiness: Readiness,
+    /// The services' calls that await an answer.
+    calls: HashMap<u64, oneshot::Sender<Option<Bytes>>>,
+    next_call: u64,
+}
+
+impl Session {
+    pub fn new(
+        driver: Rc<Driver>,
+        listener: Option<Rc<TcpListener>>,
+        ledger: Ledger,
+        tap: Box<dyn Tap>,
+    ) -> Result<Self, Error> {
+        let handle = driver.handle.clone();
+        let (config, roster) = (handle.config(), handle.roster());
+        let bound_port =
+            listener.as_ref().and_then(|listener| listener.local_addr().ok()).map(|it| it.port());
+        let role = role(config, &roster, bound_port);
+        let callers =
+            if matches!(role, Role::Provider { .. }) { PROVIDER_CALLERS } else { RELAY_CALLERS };
+        let key = config.provider_key.clone().unwrap_or(SigningKey::from_bytes(&random()?));
+        let callers = callers.max(2 * config.max_inbound.unwrap_or(0));
+        let door = listener.map(|listener| Door { listener, key, callers });
+
+        let config = Config {
+            rules: Arc::new(config.network.rules(&roster)),
+            role,
+            upload_rate: config.upload_rate,
+            max_inbound: config.max_inbound,
+            seed: random()?,
+            blame: blame::load(&*driver.disk, &roster),
+        };
+        let (jobs, resume) = Jobs::start(handle.clone(), ledger)?;
+        let now = engine::now(handle.clock());
+        let machine = Machine::new(config, resume, Arc::new(DirectVerifier), now);
+        let engine = Rc::new(Engine::new(handle, machine, tap, now));
+        let links = Links::new(driver.clone(), engine.clone(), roster.clone());
+        let readiness = Readiness::new(now.elapsed);
+        Ok(Self {
+            driver,
+            roster,
+            engine,
+            links,
+            jobs,
+            door,
+            readiness,
+            calls: HashMap::new(),
+            next_call: 0,
+        })
+    }
+
+    pub async fn run(&mut self, requests: &mut mpsc::Receiver<Request>) -> Result<End, Error> {
+        if let Some(Door { listener, key, callers }) = self.door.take() {
+            spawn_local(self.links.clone().accept(listener, tls::acceptor(key), callers));
+        }
+        let (handle, engine) = (self.driver.handle.clone(), self.engine.clone());
+        let mut stopping = pin!(handle.stopping());
+        let mut alarm = pin!(sleep_until(Instant::now()));
+        loop {
+            engine.keep_time();
+            while let Some(output) = engine.poll() {
+                self.carry_out(output);
+            }
+            if engine.take_woke() {
+                self.readiness.woke(engine.elapsed(), &handle.0.metrics);
+            }
+            handle.board().renew(engine.elapsed(), handle.clock());
+
+            // An alarm that rings early costs one idle turn, which is less than moving it at every turn.
+            let due =
+                Instant::now() + engine.deadline().saturating_sub(engine.elapsed()).min(PULSE);
+            if alarm.is_elapsed() || due < alarm.deadline() {
+                alarm.as_mut().reset(due);
+            }
+            tokio::select! {
+                () = engine.stirred() => {}
+                () = &mut alarm => {}
+                done = self.jobs.done() => engine.handle(Input::Done(done?)),
+                Some(request) = requests.recv() => {
+                    if let Some(end) = self.serve(request) {
+                        return Ok(end);
+                    }
+                }
+                () = &mut stopping => return Ok(End::Stop),
+            }
+        }
+    }
+
+    /// Waits for the jobs and snapshots under way.
+    pub fn close(self) -> Result<(Observers, Box<dyn Tap>), Error> {
+        Ok((self.jobs.finish()?, self.engine.take_tap()))
+    }
+
+    fn carry_out(&mut self, output: Output) {
+        match output {
+            Output::Dial { peer, target } => self.links.dial(peer, target),
+            Output::Send { peer, message, confirm } => self.links.send(peer, message, confirm),
+            Output::Close { peer } => drop(self.links.close(peer)),
+            Output::Job(job) => {
+                if let Some(done) = self.jobs.submit(job) {
+                    self.engine.handle(Input::Done(done));
+                }
+            }
+            Output::Status(status) => {
+                let handle = &self.driver.handle;
+                handle.board().publish(status, |block| self.jobs.view_at(block));
+                self.readiness.note(status, self.engine.elapsed(), &handle.0.metrics);
+            }
+            Output::Event(event) => self.deliver(event),
+        }
+    }
+
+    fn serve(&mut self, request: Request) -> Option<End> {
+        match request {
+            Request::Command(command) => self.engine.handle(Input::Command(command)),
+            Request::Ask { to, service, body, reply } => {
+                self.next_call += 1;
+                self.calls.insert(self.next_call, reply);
+                self.engine.handle(Input::Command(Command::Ask {
+                    call: self.next_call,
+                    to,
+                    service,
+                    body,
+                }));
+            }
+            Request::Report(reply) => {
+                let (providers, stats) = self.engine.report();
+                let _ = reply.send(Report { roster: self.roster.clone(), providers, stats });
+            }
+            Request::Errand(errand) => self.jobs.errand(errand),
+            Request::Reload => return Some(End::Reload),
+        }
+        None
+    }
+
+    fn deliver(&mut self, event: Event) {
+        let shared = &self.driver.handle.0;
+        match event {
+            Event::PeerUp { peer, dialled, relays } => {
+                shared.peers.send_modify(|peers| _ = peers.insert(peer, Peer { dialled, relays }));
+            }
+            Event::PeerDown { peer } => shared.peers.send_modify(|peers| _ = peers.remove(&peer)),
+            Event::Told { peer, service, body } => self.post(service, Mail::Note { peer, body }),
+            Event::Asked { peer, call, service, body } => self.take_call(peer, call, service, body),
+            Event::Answered { call, body } => {
+                if let Some(reply) = self.calls.remove(&call) {
+                    let _ = reply.send(body);
+                }
+            }
+            event => {
+                self.record(&event);
+                let _ = shared.events.send(event);
+            }
+        }
+    }
+
+    fn record(&self, event: &Event) {
+        let metrics = &self.driver.handle.0.metrics;
+        match event {
+            Event::Blamed(blame) => {
+                let provider =
+                    self.roster.get(blame.provider).map(|provider| provider.name.as_str());
+                tracing::warn!(provider, "blamed a provider: it {}", blame.evidence);
+                metrics.blames.inc();
+            }
+            Event::LedgerMismatch { block } => {
+                let (height, hash) = (block.height, block.hash);
+                tracing::warn!(height, %hash, "this node's ledger hash differs from that of every current provider");
+            }
+            Event::RolledBack { from, to, cause } => {
+                let cause = match cause {
+                    RollbackCause::Reorganisation => "reorganisation",
+                    RollbackCause::Revalidation => "revalidation",
+                    RollbackCause::Damage => "damage",
+                };
+                tracing::info!(from = from.height, to = to.height, cause, "rolled back");
+                metrics.rollbacks.get_or_create(&[("cause", cause)]).inc();
+            }
+            _ => {}
+        }
+    }
+
+    fn post(&self, service: Service, mail: Mail) {
+        if let Some(mailbox) = self.driver.mailboxes.get(&service) {
+            let _ = mailbox.try_send(mail);
+        }
+    }
+
+    /// The machine gets its answer even if the call is dropped on the way.
+    fn take_call(&self, peer: PeerId, call: u64, service: Service, body: Bytes) {
+        let (reply, answer) = oneshot::channel();
+        self.post(service, Mail::Call(Call { peer, body, reply }));
+        let engine = self.engine.clone();
+        spawn_local(async move {
+            engine.input(Input::Command(Command::Answer { peer, call, body: answer.await.ok() }));
+        });
+    }
+}
+
+fn role(config: &crate::Config, roster: &Roster, bound_port: Option<u16>) -> Role {
+    if let Some(key) = &config.provider_key {
+        match roster.id_of(&key.into()) {
+            Some(id) => return Role::Provider { id, key: Box::new(key.clone()) },
+            None => tracing::warn!(
+                roster = roster.number,
+                "this key is not in the roster; only relaying until it is"
+            ),
+        }
+    }
+    bound_port.map_or(Role::Leaf, |port| Role::Relay { port: config.public_port.unwrap_or(port) })
+}

@@ -1,0 +1,118 @@
+//! The data folder's lock, its copy of the network file, and the files by which commands find a running node.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::net::SocketAddr;
+use std::path::Path;
+
+use kestrel_network::Network;
+use kestrel_store::{Disk, Folder};
+
+use crate::Error;
+use crate::limits::{LOCK_PAUSE, LOCK_TRIES};
+
+pub const ADDRESS_FILE: &str = "api.address";
+pub const TOKEN_FILE: &str = "api.token";
+pub const NETWORK_FILE: &str = "network.toml";
+const TOKEN_BYTES: usize = 32;
+
+/// A data folder that no other process may open while this value lives.
+pub struct LockedFolder {
+    folder: Folder,
+    _lock: File,
+}
+
+impl LockedFolder {
+    /// Makes the folder if need be. The system releases the lock however the process ends.
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        let failed = |cause| Error::Folder { path: path.to_owned(), cause };
+        let folder = Folder::open(path).map_err(failed)?;
+        let lock = crate::platform::lockable(path).map_err(failed)?;
+        // `is_in_use` holds the lock for an instant, and so does a process that was just killed.
+        for _ in 0..LOCK_TRIES {
+            match lock.try_lock() {
+                Ok(()) => {
+                    let locked = Self { folder, _lock: lock };
+                    locked.withdraw_address();
+                    return Ok(locked);
+                }
+                Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_PAUSE),
+                Err(TryLockError::Error(cause)) => return Err(failed(cause)),
+            }
+        }
+        Err(Error::Locked(path.to_owned()))
+    }
+
+    pub fn disk(&self) -> &Folder {
+        &self.folder
+    }
+
+    /// Keeps a copy of the network file, so that later starts need no argument and can't mix two networks.
+    pub fn adopt(&self, network: &Network) -> Result<(), Error> {
+        let path = self.folder.path();
+        match Network::read(&path.join(NETWORK_FILE)) {
+            Ok(kept) if kept == *network => {}
+            Ok(kept) if kept.id() != network.id() => {
+                return Err(Error::OtherNetwork { path: path.to_owned(), name: kept.name });
+            }
+            _ => self.write(NETWORK_FILE, network.to_toml().trim_end()),
+        }
+        Ok(())
+    }
+
+    /// The secret that the wallet's routes ask for. It lasts until its file is removed.
+    pub(crate) fn token(&self) -> Result<String, Error> {
+        let kept = read_token(self.folder.path());
+        if let Some(token) = kept.filter(|token| token.len() == 2 * TOKEN_BYTES) {
+            return Ok(token);
+        }
+        let token = hex::encode(crate::platform::random::<TOKEN_BYTES>()?);
+        self.write(TOKEN_FILE, &token);
+        Ok(token)
+    }
+
+    pub(crate) fn announce(&self, api: SocketAddr) {
+        self.write(ADDRESS_FILE, &api.to_string());
+    }
+
+    /// None of these files needs to survive a power cut, and a full disk must not keep the node from following the chain.
+    fn write(&self, name: &str, line: &str) {
+        let draft = format!("{name}.draft");
+        let write = || -> io::Result<()> {
+            self.folder.create(&draft)?.append(format!("{line}\n").as_bytes())?;
+            self.folder.rename(&draft, name)
+        };
+        if let Err(error) = write() {
+            tracing::error!(file = name, %error, "cannot write to the data folder, so commands may not reach this node");
+        }
+    }
+
+    fn withdraw_address(&self) {
+        let _ = self.folder.remove(ADDRESS_FILE);
+    }
+}
+
+impl Drop for LockedFolder {
+    fn drop(&mut self) {
+        self.withdraw_address();
+    }
+}
+
+/// Whether some process holds the folder's lock.
+pub fn is_in_use(folder: &Path) -> bool {
+    crate::platform::lockable(folder)
+        .is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)))
+}
+
+/// Where the folder's node serves its API. An address that a crash left behind may be another node's by now.
+pub fn read_address(folder: &Path) -> Option<SocketAddr> {
+    read_line(folder, ADDRESS_FILE)?.parse().ok().filter(|_| is_in_use(folder))
+}
+
+pub fn read_token(folder: &Path) -> Option<String> {
+    read_line(folder, TOKEN_FILE).filter(|token| token.bytes().all(|byte| byte.is_ascii_hexdigit()))
+}
+
+fn read_line(folder: &Path, name: &str) -> Option<String> {
+    Some(fs::read_to_string(folder.join(name)).ok()?.trim().to_owned())
+}

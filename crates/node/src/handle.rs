@@ -1,0 +1,209 @@
+//! How services, the API and an embedding program reach a running node.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use arc_swap::ArcSwapOption;
+use bytes::Bytes;
+use kestrel_chain::BlockId;
+use kestrel_network::{Network, Roster};
+use kestrel_protocol::{
+    Callee, Command, Done, Event, PeerId, ProviderReport, Service, Stats, Target,
+};
+use kestrel_worker::{Observer, Reader, Worker};
+use tokio::sync::{broadcast, mpsc, oneshot, watch};
+
+use crate::api::Storage;
+use crate::driver::Errand;
+use crate::limits::{COMMAND_QUEUE, EVENT_QUEUE};
+use crate::metrics::Metrics;
+use crate::view::Board;
+use crate::{Clock, Config, View};
+
+/// A cheap, clonable way to a node. After the node stops, it confirms nothing and its calls fail.
+#[derive(Clone)]
+pub struct Handle(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub config: Config,
+    pub clock: Arc<dyn Clock>,
+    /// Set once the ledger is open, which is after the services attach and before they run.
+    pub board: OnceLock<Board>,
+    pub reader: ArcSwapOption<Reader>,
+    pub roster: watch::Sender<Arc<Roster>>,
+    pub peers: watch::Sender<BTreeMap<PeerId, Peer>>,
+    pub events: broadcast::Sender<Event>,
+    pub storage: watch::Sender<Storage>,
+    pub stopping: watch::Sender<bool>,
+    pub metrics: Metrics,
+    requests: mpsc::Sender<Request>,
+}
+
+pub(crate) enum Request {
+    Command(Command),
+    Ask { to: Callee, service: Service, body: Bytes, reply: oneshot::Sender<Option<Bytes>> },
+    Report(oneshot::Sender<Report>),
+    Errand(Errand),
+    Reload,
+}
+
+/// A lasting connection to another node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Peer {
+    /// Where it accepts connections, if this node dialled it.
+    pub dialled: Option<Target>,
+    pub relays: bool,
+}
+
+/// The machine's own account of itself.
+#[derive(Clone, Debug)]
+pub struct Report {
+    /// The roster that `providers` refers to.
+    pub roster: Arc<Roster>,
+    pub providers: Vec<ProviderReport>,
+    pub stats: Stats,
+}
+
+impl Handle {
+    pub(crate) fn new(config: Config, clock: Arc<dyn Clock>) -> (Self, mpsc::Receiver<Request>) {
+        let (requests, inbox) = mpsc::channel(COMMAND_QUEUE);
+        let shared = Shared {
+            roster: watch::Sender::new(Arc::new(config.network.roster.clone())),
+            config,
+            clock,
+            board: OnceLock::new(),
+            reader: ArcSwapOption::empty(),
+            peers: watch::Sender::default(),
+            events: broadcast::Sender::new(EVENT_QUEUE),
+            storage: watch::Sender::default(),
+            stopping: watch::Sender::new(false),
+            metrics: Metrics::default(),
+            requests,
+        };
+        (Self(Arc::new(shared)), inbox)
+    }
+
+    pub(crate) fn board(&self) -> &Board {
+        self.0
+            .board
+            .get()
+            .expect("there is no view while services attach; take it in a task or a route")
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.0.config
+    }
+
+    pub fn network(&self) -> &Network {
+        &self.0.config.network
+    }
+
+    pub fn clock(&self) -> &dyn Clock {
+        &*self.0.clock
+    }
+
+    /// The node as it stands at this instant. It takes no lock that the ledger holds.
+    pub fn view(&self) -> View {
+        self.board().read(self.clock())
+    }
+
+    /// The first view, this instant's included, that `accept` takes.
+    pub async fn wait_for(&self, accept: impl FnMut(&View) -> bool) -> View {
+        self.board().wait(self.clock(), accept).await
+    }
+
+    /// The first view with another block or reason than `seen`.
+    pub async fn changed(&self, seen: &View) -> View {
+        self.wait_for(|view| (view.reason, view.block()) != (seen.reason, seen.block())).await
+    }
+
+    /// Reads logged bundles and recent views. `None` while the ledger is being reopened.
+    pub fn reader(&self) -> Option<Arc<Reader>> {
+        self.0.reader.load_full()
+    }
+
+    /// The newest roster, with each provider's newest addresses.
+    pub fn roster(&self) -> Arc<Roster> {
+        self.0.roster.borrow().clone()
+    }
+
+    /// The lasting peers, as they come and go.
+    pub fn peers(&self) -> watch::Receiver<BTreeMap<PeerId, Peer>> {
+        self.0.peers.subscribe()
+    }
+
+    /// `Blamed`, `RolledBack` and `Doubt`, from now on. A slow listener is told what it missed.
+    pub fn events(&self) -> broadcast::Receiver<Event> {
+        self.0.events.subscribe()
+    }
+
+    /// `None` if the node is stopping.
+    pub async fn report(&self) -> Option<Report> {
+        let (reply, report) = oneshot::channel();
+        self.0.requests.send(Request::Report(reply)).await.ok()?;
+        report.await.ok()
+    }
+
+    /// Calls a service of another node. `None` if that is unreachable, refuses or takes too long.
+    pub async fn ask(&self, to: Callee, service: Service, body: Bytes) -> Option<Bytes> {
+        let (reply, answer) = oneshot::channel();
+        self.0.requests.send(Request::Ask { to, service, body, reply }).await.ok()?;
+        answer.await.ok()?
+    }
+
+    /// Sends a note that is dropped if any queue on its way is full.
+    pub fn tell(&self, peer: PeerId, service: Service, body: Bytes) {
+        let _ = self.0.requests.try_send(Request::Command(Command::Tell { peer, service, body }));
+    }
+
+    /// Drops a peer that a service caught misbehaving.
+    pub fn expel(&self, peer: PeerId) {
+        let _ = self.0.requests.try_send(Request::Command(Command::Expel { peer }));
+    }
+
+    /// Tells a provider's machine that its full node rejected this block.
+    pub async fn dissent(&self, block: BlockId) {
+        let _ = self.0.requests.send(Request::Command(Command::Dissent { block })).await;
+    }
+
+    /// Runs `errand` on the ledger's thread, between two jobs. If it moves the tip, it must return the
+    /// `Done::Rewound` that says so.
+    pub async fn errand(
+        &self,
+        errand: impl FnOnce(&mut Worker, &mut dyn Observer) -> Option<Done> + Send + 'static,
+    ) {
+        let _ = self.0.requests.send(Request::Errand(Box::new(errand))).await;
+    }
+
+    /// Call it when a read of a view finds damage. The node falls back to a sound snapshot and catches up.
+    pub fn repair(&self) {
+        let _ = self
+            .0
+            .requests
+            .try_send(Request::Errand(Box::new(|worker, observer| worker.repair(observer))));
+    }
+
+    /// Reopens the ledger and starts the protocol afresh, as a new roster needs. The services run on.
+    pub async fn reload(&self) {
+        let _ = self.0.requests.send(Request::Reload).await;
+    }
+
+    /// Asks the node to stop. [`Node::wait`](crate::Node::wait) returns once it has.
+    pub fn stop(&self) {
+        self.0.stopping.send_replace(true);
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        *self.0.stopping.borrow()
+    }
+
+    pub(crate) async fn stopping(&self) {
+        let _ = self.0.stopping.subscribe().wait_for(|stopping| *stopping).await;
+    }
+
+    /// Time since 1970 by the node's clock.
+    pub fn unix_time(&self) -> Duration {
+        self.0.clock.wall()
+    }
+}

@@ -1,0 +1,62 @@
+//! Every limit and time-out of the node's driver and API.
+
+use std::time::Duration;
+
+use kestrel_protocol::limits::MAX_MESSAGE_BYTES;
+
+/// The driver runs at least this often, to renew the lease.
+pub const PULSE: Duration = Duration::from_secs(1);
+/// A view confirms nothing this long after the driver last ran. A longer gap counts as sleep.
+pub const LEASE: Duration = Duration::from_secs(3);
+
+/// For a name look-up, and for TCP and TLS together at one address.
+pub const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// For a caller's TLS handshake.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A peer that leaves a frame unfinished, or takes none of what it is sent, for this long is dropped.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a closing connection may take to send what is queued.
+pub const LINGER: Duration = Duration::from_secs(2);
+/// The pause after a failed `accept`, which usually means that file descriptors have run out.
+pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// Callers at once, visitors and unfinished handshakes included. More wait in the listen queue.
+pub const RELAY_CALLERS: usize = 256;
+pub const PROVIDER_CALLERS: usize = 8_192;
+pub const LISTEN_BACKLOG: i32 = 4_096;
+
+/// The kernel's queue of bytes that it has not yet sent, for each socket.
+pub const UNSENT_BYTES: u32 = 16 << 10;
+/// A peer that lets more than this queue up is dropped.
+pub const OUTBOX_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
+/// Frames up to this size are read on demand. Callers' larger ones share [`CALLER_FRAME_BYTES`].
+pub const SMALL_FRAME_BYTES: usize = 32 << 10;
+pub const CALLER_FRAME_BYTES: usize = 4 * MAX_MESSAGE_BYTES;
+
+/// Checks of up to this many bytes take less time than a trip to another thread and back.
+pub const INLINE_JOB_BYTES: usize = 24 << 10;
+/// A spare thread ends after this long without work.
+pub const IDLE_THREAD: Duration = Duration::from_secs(5);
+/// Threads for the services' blocking work.
+pub const SERVICE_THREADS: usize = 16;
+
+/// Commands from services that wait for the driver.
+pub const COMMAND_QUEUE: usize = 1_024;
+/// Calls and notes that wait for one service. More are refused or dropped.
+pub const SERVICE_QUEUE: usize = 256;
+/// Events kept for the slowest listener.
+pub const EVENT_QUEUE: usize = 32;
+/// Messages that wait between a provider's machine and its full node, each way.
+pub const SOURCE_QUEUE: usize = 1_024;
+
+/// How long a long poll waits unless told, and at most.
+pub const USUAL_POLL: Duration = Duration::from_secs(30);
+pub const LONGEST_POLL: Duration = Duration::from_secs(100);
+/// Addresses in one balance call.
+pub const MAX_ADDRESSES: usize = 500;
+
+/// How long a start waits for the data folder's lock.
+pub const LOCK_TRIES: u32 = 50;
+pub const LOCK_PAUSE: Duration = Duration::from_millis(10);
+/// How long a stop waits for the services' blocking work.
+pub const STOP_TIMEOUT: Duration = Duration::from_secs(5);

@@ -1,0 +1,145 @@
+//! Counters and timings, in the text format that Prometheus reads.
+
+use std::sync::atomic::AtomicU64;
+
+use kestrel_protocol::{Standing, State};
+use prometheus_client::encoding::text;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use crate::{Report, View};
+
+type Label<T = &'static str> = [(&'static str, T); 1];
+
+/// What the driver measures as it goes. The rest is read from the machine at each scrape.
+pub struct Metrics {
+    pub bytes_received: Counter,
+    pub bytes_sent: Counter,
+    pub messages_received: Counter,
+    pub messages_sent: Counter,
+    pub callers: Counter,
+    pub failed_dials: Counter,
+    pub wakes: Counter,
+    pub blames: Counter,
+    pub rollbacks: Family<Label, Counter>,
+    /// By what began the wait.
+    pub wait_until_ready: Family<Label, Histogram, fn() -> Histogram>,
+    /// By kind of job.
+    pub phase_seconds: Family<Label, Counter<f64, AtomicU64>>,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        Self {
+            bytes_received: Counter::default(),
+            bytes_sent: Counter::default(),
+            messages_received: Counter::default(),
+            messages_sent: Counter::default(),
+            callers: Counter::default(),
+            failed_dials: Counter::default(),
+            wakes: Counter::default(),
+            blames: Counter::default(),
+            rollbacks: Family::default(),
+            // From 25 ms to 7 minutes.
+            wait_until_ready: Family::new_with_constructor(|| {
+                Histogram::new(exponential_buckets(0.025, 2.0, 15))
+            }),
+            phase_seconds: Family::default(),
+        }
+    }
+}
+
+impl Metrics {
+    /// The registry lives only for the scrape, so a node that nobody watches pays nothing for it.
+    pub fn render(&self, view: &View, report: &Report) -> String {
+        let mut registry = Registry::with_prefix("kestrel");
+        self.register(&mut registry);
+        register_progress(&mut registry, view, report);
+        register_providers(&mut registry, view, report);
+        let mut page = String::new();
+        text::encode(&mut page, &registry).expect("a string takes any text");
+        page
+    }
+
+    fn register(&self, registry: &mut Registry) {
+        for (name, help, counter) in [
+            ("received_bytes", "Bytes of frames from other nodes", &self.bytes_received),
+            ("sent_bytes", "Bytes of frames to other nodes", &self.bytes_sent),
+            ("received_messages", "Messages from other nodes", &self.messages_received),
+            ("sent_messages", "Messages to other nodes", &self.messages_sent),
+            ("callers", "Connections accepted", &self.callers),
+            ("failed_dials", "Dials that reached nobody", &self.failed_dials),
+            ("wakes", "Returns from sleep or a pause", &self.wakes),
+            ("blames", "Times that a provider was caught in a lie", &self.blames),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+        registry.register("rollbacks", "Times that the ledger went back", self.rollbacks.clone());
+        let help = "From a start, a wake, a lapse or word of a block until the node is synced at its target";
+        registry.register("wait_until_ready_seconds", help, self.wait_until_ready.clone());
+        registry.register(
+            "phase_seconds",
+            "Time spent in each kind of work",
+            self.phase_seconds.clone(),
+        );
+    }
+}
+
+fn register_progress(registry: &mut Registry, view: &View, Report { stats, .. }: &Report) {
+    let states = Family::<Label, Gauge>::default();
+    for (name, state) in
+        [("synced", State::Synced), ("unsynced", State::Unsynced), ("conflict", State::Conflict)]
+    {
+        states.get_or_create(&[("state", name)]).set((view.state() == state).into());
+    }
+    registry.register("state", "1 for the state that the node is in", states);
+
+    let height = view.block().height;
+    for (name, help, value) in [
+        ("height", "The block shown, or the last one verified", f64::from(height)),
+        (
+            "lag_blocks",
+            "From that block to the best header",
+            view.target.height.saturating_sub(height).into(),
+        ),
+        ("outbound_peers", "Peers that this node dialled", stats.outbound_peers as f64),
+        ("inbound_peers", "Peers that this node admitted", stats.inbound_peers as f64),
+        (
+            "most_copies",
+            "The most copies of one new block sent",
+            stats.most_copies_percent as f64 / 100.0,
+        ),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    for (name, help, value) in [
+        ("applied_blocks", "Blocks applied to the ledger", stats.blocks_applied),
+        ("expelled_peers", "Peers dropped for misbehaving", stats.peers_expelled),
+        ("fresh_sent_bytes", "Bytes of new blocks sent", stats.fresh_bytes_sent),
+        ("history_sent_bytes", "Bytes of older blocks sent", stats.history_bytes_sent),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+}
+
+fn register_providers(registry: &mut Registry, view: &View, report: &Report) {
+    let [current, blamed, lag] = [(); 3].map(|()| Family::<Label<String>, Gauge>::default());
+    for (provider, listed) in report.providers.iter().zip(&report.roster.providers) {
+        let label = [("provider", listed.name.clone())];
+        current.get_or_create(&label).set((provider.standing == Standing::Current).into());
+        blamed.get_or_create(&label).set((provider.standing == Standing::Blamed).into());
+        if let Some(shared) = provider.fork_height {
+            lag.get_or_create(&label).set(view.target.height.saturating_sub(shared).into());
+        }
+    }
+    registry.register("provider_current", "1 if the provider's word counts", current);
+    registry.register("provider_blamed", "1 while the provider is blamed", blamed);
+    registry.register(
+        "provider_lag_blocks",
+        "Blocks of the best chain that the provider lacks",
+        lag,
+    );
+}

@@ -1,0 +1,184 @@
+//! Starting and stopping.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use tokio::runtime::{self, Runtime};
+use tokio::task::JoinSet;
+
+use crate::driver::{Driver, Ledger, Observers};
+use crate::folder::LockedFolder;
+use crate::limits::{IDLE_THREAD, SERVICE_THREADS, STOP_TIMEOUT};
+use crate::setup::Task;
+use crate::view::Board;
+use crate::{Config, Error, Handle, Hooks, Setup, api, net, platform, services};
+
+/// A running node. Dropping it stops it.
+pub struct Node {
+    handle: Handle,
+    api: Option<SocketAddr>,
+    listen: Option<SocketAddr>,
+    services: runtime::Handle,
+    threads: Vec<(&'static str, JoinHandle<Result<(), Error>>)>,
+    folder: LockedFolder,
+}
+
+impl Node {
+    /// Opens the ledger, binds the sockets, and returns while the node syncs on threads of its own.
+    pub fn start(config: Config, hooks: Hooks) -> Result<Self, Error> {
+        Self::start_with(config, hooks, |_| Ok(()))
+    }
+
+    /// The same, with more services.
+    pub fn start_with(
+        config: Config,
+        hooks: Hooks,
+        attach: impl FnOnce(&mut Setup) -> Result<(), Error>,
+    ) -> Result<Self, Error> {
+        config.network.validate()?;
+        if let Some(address) = config.api.filter(|address| !address.ip().is_loopback()) {
+            return Err(Error::PublicApi(address));
+        }
+        let folder = LockedFolder::open(&config.folder)?;
+        folder.adopt(&config.network)?;
+        let disk = hooks.disk.unwrap_or_else(|| Arc::new(folder.disk().clone()));
+        platform::allow_many_sockets();
+        let api = config.api.map(|address| net::bind("the API", address)).transpose()?;
+        let listener =
+            config.listen.map(|address| net::bind("other nodes", address)).transpose()?;
+        let (api_address, listen) =
+            (api.as_ref().map(|it| it.address), listener.as_ref().map(|it| it.address));
+
+        let (handle, requests) = Handle::new(config, hooks.clock);
+        let mut setup = Setup::new(handle.clone(), disk.clone());
+        services::attach(&mut setup)?;
+        attach(&mut setup)?;
+        let Setup { routes, mut tasks, observers, mailboxes, source, .. } = setup;
+
+        let ledger = Ledger::open(&handle, &disk, Observers(observers))?;
+        handle.0.board.get_or_init(|| Board::new(ledger.view()));
+        if let Some(socket) = api {
+            tasks.push(Box::pin(api::serve(socket, routes, handle.clone(), folder.token()?)));
+        }
+        let (transport, tap) = (hooks.transport, hooks.tap);
+        let driver =
+            Driver { handle: handle.clone(), disk, transport, mailboxes, source, listener };
+
+        let network = runtime("check", handle.config().threads.max(1))?;
+        let services = runtime("service", SERVICE_THREADS)?;
+        let mut node = Self {
+            handle: handle.clone(),
+            api: api_address,
+            listen,
+            services: services.handle().clone(),
+            threads: Vec::new(),
+            folder,
+        };
+        node.spawn("network", network, move |runtime| {
+            runtime.block_on(driver.run(ledger, tap, requests))
+        })?;
+        node.spawn("services", services, move |runtime| {
+            runtime.block_on(run_services(handle, tasks))
+        })?;
+        if let Some(address) = api_address {
+            node.folder.announce(address);
+        }
+        Ok(node)
+    }
+
+    pub fn handle(&self) -> &Handle {
+        &self.handle
+    }
+
+    pub fn api_address(&self) -> Option<SocketAddr> {
+        self.api
+    }
+
+    /// Where it accepts other nodes.
+    pub fn listen_address(&self) -> Option<SocketAddr> {
+        self.listen
+    }
+
+    /// Stops the node at Ctrl-C or SIGTERM. Handling signals is the program's choice, not the library's.
+    pub fn stop_on_signal(self) -> Self {
+        let handle = self.handle.clone();
+        self.services.spawn(async move {
+            if platform::asked_to_stop().await.is_ok() {
+                tracing::info!("stopping");
+                handle.stop();
+            }
+        });
+        self
+    }
+
+    /// Blocks until the node has stopped, because of [`Handle::stop`] or a fault.
+    pub fn wait(mut self) -> Result<(), Error> {
+        self.join()
+    }
+
+    pub fn stop(self) -> Result<(), Error> {
+        self.handle.stop();
+        self.wait()
+    }
+
+    fn join(&mut self) -> Result<(), Error> {
+        let ends = self
+            .threads
+            .drain(..)
+            .map(|(name, thread)| thread.join().unwrap_or(Err(Error::Crashed(name))));
+        ends.collect::<Vec<_>>().into_iter().collect()
+    }
+
+    /// However the thread ends, the rest of the node ends with it.
+    fn spawn(
+        &mut self,
+        name: &'static str,
+        runtime: Runtime,
+        body: impl FnOnce(&Runtime) -> Result<(), Error> + Send + 'static,
+    ) -> Result<(), Error> {
+        struct StopAll(Handle);
+        impl Drop for StopAll {
+            fn drop(&mut self) {
+                self.0.stop();
+                self.0.board().withdraw();
+            }
+        }
+        let guard = StopAll(self.handle.clone());
+        let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
+            let result = body(&runtime);
+            drop(guard);
+            runtime.shutdown_timeout(STOP_TIMEOUT);
+            result
+        });
+        self.threads.push((name, thread.map_err(Error::System)?));
+        Ok(())
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.handle.stop();
+        let _ = self.join();
+    }
+}
+
+fn runtime(pool_name: &str, pool_threads: usize) -> Result<Runtime, Error> {
+    runtime::Builder::new_current_thread()
+        .enable_all()
+        .thread_name(pool_name)
+        .max_blocking_threads(pool_threads)
+        .thread_keep_alive(IDLE_THREAD)
+        .build()
+        .map_err(Error::System)
+}
+
+async fn run_services(handle: Handle, tasks: Vec<Task>) -> Result<(), Error> {
+    let mut running = JoinSet::from_iter(tasks);
+    loop {
+        tokio::select! {
+            () = handle.stopping() => return Ok(()),
+            Some(ended) = running.join_next() => ended.map_err(|_| Error::Crashed("services"))?,
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Everything in the node that differs between operating systems.
+
+use std::fs::File;
+use std::path::Path;
+use std::time::Duration;
+
+use tokio::net::TcpStream;
+
+/// `Instant` stops during sleep on Linux and macOS. These clocks do not.
+#[cfg(unix)]
+pub fn elapsed_with_sleep() -> Duration {
+    use rustix::time::{ClockId, clock_gettime};
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    let time = clock_gettime(ClockId::Boottime);
+    #[cfg(not(any(target_os = "linux", target_os = "android")))]
+    let time = clock_gettime(ClockId::Monotonic);
+    Duration::try_from(time).unwrap_or_default()
+}
+
+/// On Windows `Instant` reads the performance counter, which runs during sleep.
+#[cfg(not(unix))]
+pub fn elapsed_with_sleep() -> Duration {
+    static START: std::sync::LazyLock<std::time::Instant> =
+        std::sync::LazyLock::new(std::time::Instant::now);
+    START.elapsed()
+}
+
+/// Keeps the kernel's queue of unsent bytes short, so that a new block does not wait behind history.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+pub fn limit_unsent(stream: &TcpStream, bytes: u32) -> std::io::Result<()> {
+    socket2::SockRef::from(stream).set_tcp_notsent_lowat(bytes)
+}
+
+#[cfg(not(any(target_os = "linux", target_os = "android")))]
+pub fn limit_unsent(_: &TcpStream, _: u32) -> std::io::Result<()> {
+    Ok(())
+}
+
+/// Raises the limit on open files as far as allowed. The usual 1,024 is too few for a provider in a storm.
+#[cfg(unix)]
+pub fn allow_many_sockets() {
+    use rustix::process::{Resource, getrlimit, setrlimit};
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum.or(limit.current);
+    // With the old limit the node still works, and accepts fewer callers at once.
+    let _ = setrlimit(Resource::Nofile, limit);
+}
+
+#[cfg(not(unix))]
+pub fn allow_many_sockets() {}
+
+/// Resolves when the user or the service manager asks the process to end.
+#[cfg(unix)]
+pub async fn asked_to_stop() -> std::io::Result<()> {
+    use tokio::signal::unix::{SignalKind, signal};
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        result = tokio::signal::ctrl_c() => result,
+        _ = terminate.recv() => Ok(()),
+    }
+}
+
+#[cfg(not(unix))]
+pub async fn asked_to_stop() -> std::io::Result<()> {
+    tokio::signal::ctrl_c().await
+}
+
+/// What to lock in order to claim a folder. A lock file would be shared by copies made with hard links.
+#[cfg(unix)]
+pub fn lockable(folder: &Path) -> std::io::Result<File> {
+    File::open(folder)
+}
+
+#[cfg(not(unix))]
+pub fn lockable(folder: &Path) -> std::io::Result<File> {
+    File::options().create(true).truncate(false).write(true).open(folder.join("lock"))
+}
+
+pub fn random<const N: usize>() -> Result<[u8; N], crate::Error> {
+    let mut bytes = [0; N];
+    getrandom::fill(&mut bytes).map_err(|cause| crate::Error::System(cause.into()))?;
+    Ok(bytes)
+}
+
+/// Makes the kernel notice a peer that vanished, because the protocol has no pings.
+pub fn detect_dead_peer(stream: &TcpStream, after: Duration) -> std::io::Result<()> {
+    let socket = socket2::SockRef::from(stream);
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    socket.set_tcp_user_timeout(Some(after))?;
+    socket.set_tcp_keepalive(
+        &socket2::TcpKeepalive::new().with_time(after / 2).with_interval(after / 6),
+    )
+}

@@ -1,0 +1,124 @@
+//! The seam by which a service joins a node.
+
+use std::collections::BTreeMap;
+use std::future::Future;
+use std::pin::Pin;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_protocol::{Message, PeerId, Service};
+use kestrel_store::Disk;
+use kestrel_worker::Observer;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::Handle;
+use crate::api::{Routes, Sections};
+use crate::limits::{SERVICE_QUEUE, SOURCE_QUEUE};
+
+pub(crate) type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
+
+/// Collects what the services bring, before the ledger opens and anything runs.
+pub struct Setup {
+    handle: Handle,
+    disk: Arc<dyn Disk>,
+    pub(crate) routes: Sections,
+    pub(crate) tasks: Vec<Task>,
+    pub(crate) observers: Vec<Box<dyn Observer + Send>>,
+    pub(crate) mailboxes: BTreeMap<Service, mpsc::Sender<Mail>>,
+    pub(crate) source: Option<mpsc::Sender<SourceLink>>,
+}
+
+impl Setup {
+    pub(crate) fn new(handle: Handle, disk: Arc<dyn Disk>) -> Self {
+        let (routes, tasks, observers, mailboxes, source) = Default::default();
+        Self { handle, disk, routes, tasks, observers, mailboxes, source }
+    }
+
+    /// Its views exist only once tasks and routes run.
+    pub fn handle(&self) -> Handle {
+        self.handle.clone()
+    }
+
+    /// The data folder.
+    pub fn disk(&self) -> Arc<dyn Disk> {
+        self.disk.clone()
+    }
+
+    /// Adds routes that any local program may call.
+    pub fn open_routes(&mut self, routes: Routes) {
+        self.routes.open.push(routes);
+    }
+
+    /// Adds routes that need the API token.
+    pub fn private_routes(&mut self, routes: Routes) {
+        self.routes.private.push(routes);
+    }
+
+    /// Runs a task on the API's thread, so anything slow in it belongs in `spawn_blocking`. If it panics, the
+    /// node stops.
+    pub fn spawn(&mut self, task: impl Future<Output = ()> + Send + 'static) {
+        self.tasks.push(Box::pin(task));
+    }
+
+    /// Shows `observer` every applied block and rewind, on the ledger's thread. The next block waits for it.
+    pub fn observe(&mut self, observer: impl Observer + Send + 'static) {
+        self.observers.push(Box::new(observer));
+    }
+
+    /// Takes what other nodes send to a service. Without a mailbox, or while it is full, calls are refused.
+    pub fn mailbox(&mut self, service: Service) -> Mailbox {
+        let (sender, mailbox) = mpsc::channel(SERVICE_QUEUE);
+        assert!(
+            self.mailboxes.insert(service, sender).is_none(),
+            "{service:?} has a mailbox already"
+        );
+        mailbox
+    }
+
+    /// Takes the machine's dials of [`Target::Source`](kestrel_protocol::Target::Source).
+    pub fn source(&mut self) -> mpsc::Receiver<SourceLink> {
+        let (sender, dials) = mpsc::channel(1);
+        self.source = Some(sender);
+        dials
+    }
+}
+
+pub type Mailbox = mpsc::Receiver<Mail>;
+
+#[derive(Debug)]
+pub enum Mail {
+    Call(Call),
+    Note { peer: PeerId, body: Bytes },
+}
+
+/// Another node's question. Dropping it refuses.
+#[derive(Debug)]
+pub struct Call {
+    pub peer: PeerId,
+    pub body: Bytes,
+    pub(crate) reply: oneshot::Sender<Bytes>,
+}
+
+impl Call {
+    pub fn answer(self, body: Bytes) {
+        let _ = self.reply.send(body);
+    }
+}
+
+/// One end of a connection between a provider's machine and its block source. The source's first message
+/// completes the dial, and dropping either end closes it.
+pub struct SourceLink {
+    pub incoming: mpsc::Receiver<Message>,
+    pub outgoing: mpsc::Sender<Message>,
+}
+
+impl SourceLink {
+    pub fn pair() -> (Self, Self) {
+        let (to_far, from_near) = mpsc::channel(SOURCE_QUEUE);
+        let (to_near, from_far) = mpsc::channel(SOURCE_QUEUE);
+        (
+            Self { incoming: from_far, outgoing: to_far },
+            Self { incoming: from_near, outgoing: to_near },
+        )
+    }
+}

@@ -1,0 +1,205 @@
+//! The calls that a provider makes to its full node. All of them block.
+
+use std::time::Duration;
+
+use bitcoin::consensus::encode::deserialize_hex;
+use kestrel_chain::{BlockHash, BlockId, Header};
+use kestrel_network::Network;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::{Rpc, RpcError};
+
+#[derive(Clone, Debug)]
+pub struct BaseNode {
+    rpc: Rpc,
+}
+
+/// The fields of `getblockchaininfo` that every supported release has.
+#[derive(Clone, Debug, Deserialize)]
+pub struct ChainInfo {
+    pub chain: String,
+    pub blocks: u32,
+    pub headers: u32,
+    pub bestblockhash: BlockHash,
+    #[serde(default)]
+    pub initialblockdownload: bool,
+    /// The first block that a pruned node still has.
+    pub pruneheight: Option<u32>,
+}
+
+impl ChainInfo {
+    pub fn tip(&self) -> BlockId {
+        BlockId { height: self.blocks, hash: self.bestblockhash }
+    }
+}
+
+/// Why a provider can't follow its full node yet.
+#[derive(Debug, thiserror::Error)]
+pub enum Unready {
+    #[error(transparent)]
+    Rpc(#[from] RpcError),
+    #[error("the full node is still in its first download, at block {blocks} of {headers}")]
+    Downloading { blocks: u32, headers: u32 },
+    #[error(
+        "the full node follows chain {chain:?}, which does not have the token's genesis block {genesis}"
+    )]
+    OtherChain { chain: String, genesis: BlockId },
+}
+
+/// What the full node made of a block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Submitted {
+    /// It has the block, and has found nothing wrong so far.
+    Taken,
+    /// The block breaks a rule, or descends from one that does.
+    Invalid(String),
+    /// The fault is in this copy, in the full node's clock or in a missing parent, and says nothing of the block.
+    Undecided(String),
+}
+
+/// Reasons that an altered copy of a valid block can cause, and reasons that time or a parent may cure.
+const UNDECIDED: [&str; 7] = [
+    "bad-txnmrklroot",
+    "bad-txns-duplicate",
+    "bad-witness-nonce-size",
+    "bad-witness-merkle-match",
+    "unexpected-witness",
+    "time-too-new",
+    "prev-blk-not-found",
+];
+
+impl BaseNode {
+    pub fn new(rpc: Rpc) -> Self {
+        Self { rpc }
+    }
+
+    pub fn rpc(&self) -> &Rpc {
+        &self.rpc
+    }
+
+    pub fn chain_info(&self) -> Result<ChainInfo, RpcError> {
+        self.rpc.call("getblockchaininfo", json!([]))
+    }
+
+    /// Succeeds if the full node is up, has caught up, and follows this network's base chain.
+    pub fn ready(&self, network: &Network) -> Result<ChainInfo, Unready> {
+        let (info, genesis) = (self.chain_info()?, network.genesis.block);
+        let downloading = Unready::Downloading { blocks: info.blocks, headers: info.headers };
+        match self.hashes([genesis.height])?.pop().flatten() {
+            None if info.initialblockdownload && info.headers > info.blocks => Err(downloading),
+            found if found != Some(genesis.hash) => {
+                Err(Unready::OtherChain { chain: info.chain, genesis })
+            }
+            // A test chain that has lain idle for a day has the flag set too, with nothing left to download.
+            _ if info.initialblockdownload && info.headers > info.blocks => Err(downloading),
+            _ => Ok(info),
+        }
+    }
+
+    /// The tip, as soon as it is above `height`, or after `patience`. Unlike `waitfornewblock`, this can't miss
+    /// a block that comes between two calls.
+    pub fn tip_after(&self, height: u32, patience: Duration) -> Result<BlockId, RpcError> {
+        // The reply is not used: older releases give a null tip until they have connected a block.
+        self.rpc.call::<Value>(
+            "waitforblockheight",
+            json!([u64::from(height) + 1, patience.as_millis() as u64]),
+        )?;
+        Ok(self.chain_info()?.tip())
+    }
+
+    /// The main chain's block at each height.
+    fn hashes(
+        &self,
+        heights: impl IntoIterator<Item = u32>,
+    ) -> Result<Vec<Option<BlockHash>>, RpcError> {
+        self.rpc
+            .batch("getblockhash", heights.into_iter().map(|height| json!([height])))?
+            .into_iter()
+            .map(found)
+            .collect()
+    }
+
+    pub fn headers(
+        &self,
+        hashes: impl IntoIterator<Item = BlockHash>,
+    ) -> Result<Vec<Header>, RpcError> {
+        const METHOD: &str = "getblockheader";
+        let texts = self
+            .rpc
+            .batch::<String>(METHOD, hashes.into_iter().map(|hash| json!([hash, false])))?;
+        texts
+            .into_iter()
+            .map(|text| deserialize_hex(&text?).map_err(|cause| RpcError::malformed(METHOD, cause)))
+            .collect()
+    }
+
+    /// The first locator block that is on the main chain, and up to `limit` headers after it, up to height `top`.
+    pub fn headers_after(
+        &self,
+        locator: &[BlockId],
+        top: u32,
+        limit: usize,
+    ) -> Result<Option<(BlockId, Vec<Header>)>, RpcError> {
+        let on_main = self.hashes(locator.iter().map(|block| block.height))?;
+        let Some((&parent, _)) =
+            locator.iter().zip(on_main).find(|(block, main)| Some(block.hash) == *main)
+        else {
+            return Ok(None);
+        };
+        let hashes = self.hashes((parent.height..=top).skip(1).take(limit))?;
+        let mut headers = self.headers(hashes.into_iter().map_while(|hash| hash))?;
+        // The full node may have reorganised between the calls.
+        let mut before = parent.hash;
+        let linked = headers
+            .iter()
+            .take_while(|it| std::mem::replace(&mut before, it.block_hash()) == it.prev_blockhash);
+        headers.truncate(linked.count());
+        Ok(Some((parent, headers)))
+    }
+
+    /// How many blocks, itself included, lie between a block and the tip. `None` if it is not on the main chain.
+    pub fn confirmations(&self, hash: BlockHash) -> Result<Option<i64>, RpcError> {
+        #[derive(Deserialize)]
+        struct Described {
+            confirmations: i64,
+        }
+        let described: Option<Described> =
+            found(self.rpc.call("getblockheader", json!([hash, true])))?;
+        Ok(described.map(|header| header.confirmations).filter(|count| *count > 0))
+    }
+
+    pub fn raw_block(&self, hash: BlockHash) -> Result<Vec<u8>, RpcError> {
+        const METHOD: &str = "getblock";
+        const_hex::decode(self.rpc.call::<String>(METHOD, json!([hash, 0]))?)
+            .map_err(|cause| RpcError::malformed(METHOD, cause))
+    }
+
+    /// The results are those of BIP 22.
+    pub fn submit_block(&self, raw: &[u8]) -> Result<Submitted, RpcError> {
+        let result =
+            match self.rpc.call::<Option<String>>("submitblock", json!([const_hex::encode(raw)])) {
+                Err(error) if error.is_undecodable() => {
+                    return Ok(Submitted::Undecided(error.to_string()));
+                }
+                result => result?,
+            };
+        Ok(match result {
+            None => Submitted::Taken,
+            Some(reason)
+                if ["duplicate", "inconclusive", "duplicate-inconclusive"].contains(&&*reason) =>
+            {
+                Submitted::Taken
+            }
+            Some(reason) if UNDECIDED.contains(&&*reason) => Submitted::Undecided(reason),
+            Some(reason) => Submitted::Invalid(reason),
+        })
+    }
+}
+
+fn found<T>(result: Result<T, RpcError>) -> Result<Option<T>, RpcError> {
+    match result {
+        Err(error) if error.is_not_found() => Ok(None),
+        result => result.map(Some),
+    }
+}

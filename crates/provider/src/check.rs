@@ -1,0 +1,157 @@
+//! Tells an operator whether the full node and the key are fit for a provider, and what to change if not.
+
+use std::time::Duration;
+
+use kestrel_chain::Bundle;
+use kestrel_network::{Network, PublicKey, Roster};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::BaseNode;
+use crate::base::ChainInfo;
+use crate::limits::{CLOCK_SLACK_S, OLDEST_VERSION, RECOVERY_DATA_BYTES};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Grade {
+    Ok,
+    /// The provider will run, but serve less well than it could.
+    Warning,
+    Failed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Finding {
+    pub subject: &'static str,
+    pub grade: Grade,
+    pub message: String,
+}
+
+/// The fields of `getnetworkinfo` that matter here.
+#[derive(Deserialize)]
+struct NetworkInfo {
+    version: u32,
+    subversion: String,
+    connections: Option<u32>,
+    localrelay: Option<bool>,
+    timeoffset: Option<i64>,
+}
+
+#[derive(Default)]
+struct Findings(Vec<Finding>);
+
+impl Findings {
+    fn add(&mut self, subject: &'static str, grade: Grade, message: impl ToString) {
+        self.0.push(Finding { subject, grade, message: message.to_string() });
+    }
+}
+
+/// Changes nothing. `roster` is the newest that the provider knows.
+pub fn check(base: &BaseNode, network: &Network, roster: &Roster, key: &PublicKey) -> Vec<Finding> {
+    let mut findings = Findings::default();
+    match roster.find(key) {
+        Some(listed) => findings.add(
+            "key",
+            Grade::Ok,
+            format!("in roster {} as {:?}", roster.number, listed.name),
+        ),
+        None => {
+            let message = format!(
+                "not in roster {}; send {key} and your address to the maintainer",
+                roster.number
+            );
+            findings.add("key", Grade::Warning, message);
+        }
+    }
+    match base.rpc().call("getnetworkinfo", json!([])) {
+        Ok(info) => check_software(&mut findings, base, &info),
+        Err(error) => {
+            findings.add("rpc", Grade::Failed, error);
+            return findings.0;
+        }
+    }
+    match base.ready(network) {
+        Ok(info) => check_blocks(&mut findings, base, network, &info),
+        Err(cause) => findings.add("chain", Grade::Failed, cause),
+    }
+    findings.0
+}
+
+fn check_software(findings: &mut Findings, base: &BaseNode, info: &NetworkInfo) {
+    let name = info.subversion.trim_matches('/').escape_debug();
+    if info.version < OLDEST_VERSION {
+        findings.add(
+            "rpc",
+            Grade::Failed,
+            format!("{name} is too old; Kestrel needs release 0.21 or later"),
+        );
+    } else {
+        findings.add("rpc", Grade::Ok, format!("logged in to {name}"));
+    }
+    if info.connections == Some(0) {
+        findings.add(
+            "peers",
+            Grade::Warning,
+            "the full node has no peers, so it hears of no new blocks",
+        );
+    }
+    if info.localrelay == Some(false) {
+        findings.add(
+            "relay",
+            Grade::Warning,
+            "the full node runs with blocksonly=1, so it can't estimate fees",
+        );
+    }
+    if let Some(offset) = info.timeoffset.filter(|offset| offset.unsigned_abs() > CLOCK_SLACK_S) {
+        findings.add(
+            "clock",
+            Grade::Warning,
+            format!("the full node's clock differs from its peers' by {offset} s"),
+        );
+    }
+
+    #[derive(Deserialize)]
+    struct MempoolInfo {
+        maxdatacarriersize: Option<u64>,
+    }
+    // Only Bitcoin Core 30 and later report the setting.
+    let mempool = base.rpc().call::<MempoolInfo>("getmempoolinfo", json!([]));
+    if let Some(bytes) = mempool
+        .ok()
+        .and_then(|it| it.maxdatacarriersize)
+        .filter(|bytes| *bytes < RECOVERY_DATA_BYTES)
+    {
+        let message = format!(
+            "datacarriersize={bytes} refuses recoveries; set it to {RECOVERY_DATA_BYTES} or more"
+        );
+        findings.add("relay", Grade::Warning, message);
+    }
+}
+
+fn check_blocks(findings: &mut Findings, base: &BaseNode, network: &Network, info: &ChainInfo) {
+    let message = format!("{:?} at block {}, with the token's genesis", info.chain, info.blocks);
+    findings.add("chain", Grade::Ok, message);
+
+    let start = network.release.map_or(network.genesis.block, |release| release.block).height;
+    if let Some(first) = info.pruneheight.filter(|first| *first > start + 1) {
+        let message = format!(
+            "pruned below block {first}, and a new provider needs every block after {start}"
+        );
+        findings.add("history", Grade::Warning, message);
+    }
+    match base.raw_block(info.bestblockhash).map(|raw| Bundle::from_block(&raw, network.mark)) {
+        Ok(Ok(bundle)) => {
+            let message = format!("the newest gives a bundle of {} bytes", bundle.wire().len());
+            findings.add("blocks", Grade::Ok, message);
+        }
+        Ok(Err(error)) => {
+            let message =
+                format!("the newest is unreadable ({error}); on Litecoin, set rpcserialversion=1");
+            findings.add("blocks", Grade::Failed, message);
+        }
+        Err(error) => findings.add("blocks", Grade::Failed, error),
+    }
+    if let Err(error) = base.tip_after(0, Duration::from_millis(1)) {
+        findings.add("long poll", Grade::Failed, error);
+    }
+}

@@ -1,0 +1,137 @@
+//! Settles a heavier branch that the full node has not followed, by showing it the blocks.
+//!
+//! A `Service::Blocks` call is a block's hash, in the 32 bytes of its header form. The answer is the raw block.
+
+use bitcoin::hashes::Hash;
+use bytes::Bytes;
+use kestrel_chain::{BlockHash, BlockId, Bundle, Chain};
+use kestrel_node::{Handle, Mail, Mailbox, Setup};
+use kestrel_protocol::{Callee, Event, ProviderId, Service};
+use tokio::task::JoinSet;
+
+use crate::limits::{MAX_DOUBTED_BLOCKS, SERVED_BLOCK_DEPTH};
+use crate::{BaseNode, RpcError, Submitted, blocking};
+
+pub fn attach(setup: &mut Setup, base: BaseNode) {
+    let mailbox = setup.mailbox(Service::Blocks);
+    setup.spawn(serve_blocks(mailbox, base.clone()));
+
+    let judge = Judge { handle: setup.handle(), base };
+    let mut events = judge.handle.events();
+    setup.spawn(async move {
+        loop {
+            if let Ok(Event::Doubt { blocks, signers }) = events.recv().await
+                && let Err(error) = judge.settle(&blocks, &signers).await
+            {
+                tracing::warn!(%error, "cannot show a doubted block to the full node");
+            }
+        }
+    });
+}
+
+/// One call at a time, so that callers can't keep the full node from serving new blocks.
+async fn serve_blocks(mut mailbox: Mailbox, base: BaseNode) {
+    while let Some(mail) = mailbox.recv().await {
+        let Mail::Call(call) = mail else { continue };
+        let (Ok(hash), node) = (BlockHash::from_slice(&call.body), base.clone()) else { continue };
+        let recent = move || {
+            node.confirmations(hash).ok()?.filter(|depth| *depth <= SERVED_BLOCK_DEPTH)?;
+            node.raw_block(hash).ok()
+        };
+        if let Some(raw) = blocking(recent).await {
+            call.answer(raw.into());
+        }
+    }
+}
+
+struct Judge {
+    handle: Handle,
+    base: BaseNode,
+}
+
+impl Judge {
+    /// If a block can't be had, this does nothing, and the machine dissents when its own time is up.
+    async fn settle(&self, blocks: &[Chain], signers: &[ProviderId]) -> Result<(), RpcError> {
+        let mut taken = Vec::new();
+        for block in blocks.iter().take(MAX_DOUBTED_BLOCKS).map(Chain::id) {
+            if self.is_followed(block).await? {
+                continue;
+            }
+            match self.fetch_and_submit(block, signers).await? {
+                Some((raw, Submitted::Taken)) => taken.push((block, raw)),
+                Some((_, Submitted::Invalid(reason))) => {
+                    // The fault may be an ancestor's, which the loop below finds first.
+                    if !self.reject_first_invalid(taken).await? {
+                        self.dissent(block, &reason).await;
+                    }
+                    return Ok(());
+                }
+                _ => break,
+            }
+        }
+        self.reject_first_invalid(taken).await.map(drop)
+    }
+
+    /// A full node runs a block's scripts only once its branch leads, so one that it took may have failed since.
+    async fn reject_first_invalid(&self, taken: Vec<(BlockId, Bytes)>) -> Result<bool, RpcError> {
+        for (block, raw) in taken {
+            if !self.is_followed(block).await?
+                && let Submitted::Invalid(reason) = self.submit(raw).await?
+            {
+                self.dissent(block, &reason).await;
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Asks all signers at once, because some may stall or send an altered copy on purpose.
+    async fn fetch_and_submit(
+        &self,
+        block: BlockId,
+        signers: &[ProviderId],
+    ) -> Result<Option<(Bytes, Submitted)>, RpcError> {
+        let mut copies = JoinSet::new();
+        for &signer in signers {
+            let (handle, hash) =
+                (self.handle.clone(), Bytes::copy_from_slice(block.hash.as_byte_array()));
+            copies.spawn(async move {
+                handle.ask(Callee::Provider(signer), Service::Blocks, hash).await
+            });
+        }
+        while let Some(copy) = copies.join_next().await {
+            let Ok(Some(raw)) = copy else { continue };
+            // Only the true list of transactions may count against a block.
+            let (copy, mark) = (raw.clone(), self.handle.network().mark);
+            if !blocking(move || {
+                Bundle::from_block(&copy, mark).is_ok_and(|it| it.block_hash() == block.hash)
+            })
+            .await
+            {
+                continue;
+            }
+            match self.submit(raw.clone()).await? {
+                Submitted::Undecided(reason) => {
+                    tracing::debug!(height = block.height, reason, "a copy was not taken")
+                }
+                verdict => return Ok(Some((raw, verdict))),
+            }
+        }
+        Ok(None)
+    }
+
+    async fn is_followed(&self, block: BlockId) -> Result<bool, RpcError> {
+        let node = self.base.clone();
+        Ok(blocking(move || node.confirmations(block.hash)).await?.is_some())
+    }
+
+    async fn submit(&self, raw: Bytes) -> Result<Submitted, RpcError> {
+        let node = self.base.clone();
+        blocking(move || node.submit_block(&raw)).await
+    }
+
+    async fn dissent(&self, block: BlockId, reason: &str) {
+        tracing::warn!(height = block.height, hash = %block.hash, reason, "the full node rejects a block; dissenting");
+        self.handle.dissent(block).await;
+    }
+}

@@ -1,0 +1,26 @@
+//! Every limit and time-out of a provider's dealings with its full node.
+
+use std::time::Duration;
+
+/// For one connection to the full node.
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A full node can hold its main lock for a long time while it flushes its coin database.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// A 4 MB block is 8 MB in hex.
+pub const MAX_REPLY_BYTES: u64 = 32 << 20;
+
+/// One long poll for the next block. It also bounds how late a rewind is seen, and how long a stop takes.
+pub const BLOCK_POLL: Duration = Duration::from_secs(1);
+/// Blocks fetched at once. With the long poll, this fills the four RPC threads that older full nodes have.
+pub const PARALLEL_FETCHES: usize = 3;
+/// Blocks of one doubted branch that are fetched and submitted.
+pub const MAX_DOUBTED_BLOCKS: usize = 16;
+/// Other providers get whole blocks only this close to the tip.
+pub const SERVED_BLOCK_DEPTH: i64 = 100;
+
+/// Bitcoin Core 0.21, the first release with taproot's code.
+pub const OLDEST_VERSION: u32 = 210_000;
+/// The OP_RETURN bytes that a recovery may need.
+pub const RECOVERY_DATA_BYTES: u64 = 2_000;
+/// A greater difference between the clocks of the full node and its peers is reported.
+pub const CLOCK_SLACK_S: u64 = 60;

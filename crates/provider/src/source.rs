@@ -1,0 +1,133 @@
+//! Plays the full node as a peer of the provider's machine: it announces tips, and serves headers and bundles.
+//!
+//! Any failure closes the link. The machine then stops signing and dials again, which rides out a restart.
+
+use std::collections::VecDeque;
+
+use kestrel_chain::{BlockId, Bundle};
+use kestrel_node::{Handle, Setup, SourceLink};
+use kestrel_protocol::Message;
+use kestrel_protocol::limits::MAX_HEADERS;
+use tokio::sync::mpsc::Sender;
+use tokio::task::{JoinHandle, spawn_blocking};
+
+use crate::limits::{BLOCK_POLL, PARALLEL_FETCHES};
+use crate::{BaseNode, RpcError, Unready, blocking, finished};
+
+pub fn attach(setup: &mut Setup, base: BaseNode) {
+    let (handle, mut dials) = (setup.handle(), setup.source());
+    setup.spawn(async move {
+        let mut log = Log::default();
+        while let Some(link) = dials.recv().await {
+            if let Err(cause) = follow(&handle, &base, link, &mut log).await {
+                log.down(&cause);
+            }
+        }
+    });
+}
+
+/// Says each thing once, however often the machine dials.
+#[derive(Default)]
+struct Log {
+    complaint: Option<String>,
+}
+
+impl Log {
+    fn down(&mut self, cause: &Unready) {
+        let complaint = cause.to_string();
+        if self.complaint.as_ref() != Some(&complaint) {
+            tracing::warn!("waiting for the full node: {complaint}");
+        }
+        self.complaint = Some(complaint);
+    }
+
+    fn up(&mut self, tip: BlockId) {
+        self.complaint = None;
+        tracing::info!(height = tip.height, "following the full node");
+    }
+}
+
+async fn follow(
+    handle: &Handle,
+    base: &BaseNode,
+    link: SourceLink,
+    log: &mut Log,
+) -> Result<(), Unready> {
+    let (node, network) = (base.clone(), handle.config().network.clone());
+    let tip = blocking(move || node.ready(&network)).await?.tip();
+    log.up(tip);
+    let announcer = link.outgoing.clone();
+    tokio::select! {
+        ended = announce(base, tip, announcer) => Ok(ended?),
+        ended = serve(base, handle.network().mark, link) => Ok(ended?),
+    }
+}
+
+async fn announce(
+    base: &BaseNode,
+    mut tip: BlockId,
+    machine: Sender<Message>,
+) -> Result<(), RpcError> {
+    loop {
+        let node = base.clone();
+        let headers = blocking(move || node.headers([tip.hash])).await?;
+        if machine.send(Message::Tip { tip, headers }).await.is_err() {
+            return Ok(());
+        }
+        let announced = tip;
+        while tip == announced {
+            let node = base.clone();
+            tip = blocking(move || node.tip_after(announced.height, BLOCK_POLL)).await?;
+        }
+    }
+}
+
+/// Works on a few requests at once, and answers in order.
+async fn serve(base: &BaseNode, mark: u8, mut link: SourceLink) -> Result<(), RpcError> {
+    let mut working: VecDeque<JoinHandle<Result<Option<Message>, RpcError>>> = VecDeque::new();
+    loop {
+        tokio::select! {
+            request = link.incoming.recv(), if working.len() < PARALLEL_FETCHES => {
+                let (Some(request), node) = (request, base.clone()) else { return Ok(()) };
+                working.push_back(spawn_blocking(move || answer(&node, mark, request)));
+            }
+            Some(done) = async { Some(working.front_mut()?.await) } => {
+                working.pop_front();
+                if let Some(reply) = finished(done).await? {
+                    let _ = link.outgoing.send(reply).await;
+                }
+            }
+        }
+    }
+}
+
+fn answer(base: &BaseNode, mark: u8, request: Message) -> Result<Option<Message>, RpcError> {
+    Ok(match request {
+        Message::GetHeaders { want, locator } => {
+            let (parent, headers) = base
+                .headers_after(&locator, want.height, MAX_HEADERS)?
+                .unwrap_or((want, Vec::new()));
+            Some(Message::Headers { parent, headers })
+        }
+        Message::GetBundle { block } => {
+            let bundle = match base.raw_block(block.hash) {
+                Ok(raw) => Bundle::from_block(&raw, mark).map_err(|error| error.to_string()),
+                // The block is pruned or unknown, and the full node itself is well.
+                Err(error @ RpcError::Refused { .. }) => Err(error.to_string()),
+                Err(error) => return Err(error),
+            };
+            Some(match bundle {
+                Ok(bundle) => Message::Bundle { block, part: 0, parts: 1, bytes: bundle.wire() },
+                Err(cause) => {
+                    tracing::warn!(
+                        height = block.height,
+                        cause,
+                        "cannot read a block; run `kestrel provider check`"
+                    );
+                    Message::NotHeld { block }
+                }
+            })
+        }
+        _ => None,
+    })
+}

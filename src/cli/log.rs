@@ -1,0 +1,33 @@
+//! Logs of the long-running commands. They go to stderr.
+
+use std::io::IsTerminal;
+
+use anyhow::Context as _;
+use serde::{Deserialize, Serialize};
+use tracing_subscriber::filter::LevelFilter;
+
+#[derive(Clone, Copy, Default, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    /// One object a line
+    Json,
+}
+
+pub fn start(level: Option<&str>, format: LogFormat) -> anyhow::Result<()> {
+    let level = level.unwrap_or("info").trim();
+    let level: LevelFilter =
+        level.parse().with_context(|| format!("{level:?} is not a log level"))?;
+    let colour = std::io::stderr().is_terminal() && std::env::var_os("NO_COLOR").is_none();
+    // A closed or full stderr must not take the node down with it.
+    let log = tracing_subscriber::fmt()
+        .with_writer(std::io::stderr)
+        .log_internal_errors(false)
+        .with_max_level(level);
+    match format {
+        LogFormat::Text => log.with_ansi(colour).with_target(false).init(),
+        LogFormat::Json => log.json().flatten_event(true).init(),
+    }
+    Ok(())
+}

@@ -1,0 +1,203 @@
+//! The settings of `node` and `provider`. A flag beats the environment, which beats the settings file.
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, ensure};
+use clap::builder::BoolishValueParser;
+use kestrel_network::{Network, read_toml};
+use kestrel_node::Config;
+use kestrel_node::folder::NETWORK_FILE;
+use serde::{Deserialize, Serialize};
+
+use super::Context;
+use super::log::LogFormat;
+
+pub const SETTINGS_FILE: &str = "kestrel.toml";
+/// Looked for beside the network file.
+const SNAPSHOT_FILE: &str = "release.snapshot";
+const USUAL_API: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 7412);
+const UPLOAD_MBIT: std::ops::RangeInclusive<f64> = 0.1..=100_000.0;
+const MOST_PEERS: usize = 100_000;
+const MOST_THREADS: usize = 256;
+
+/// Declares each setting once, as a flag, a variable and a key of the file.
+macro_rules! settings {
+    ($(#[$meta:meta])* $name:ident { $($(#[$field_meta:meta])* $field:ident: $type:ty,)* } $($extra:tt)*) => {
+        $(#[$meta])*
+        #[derive(clap::Args, Clone, Default, Serialize, Deserialize)]
+        #[serde(default, deny_unknown_fields)]
+        pub struct $name {
+            $($(#[$field_meta])* pub $field: Option<$type>,)*
+            $($extra)*
+        }
+
+        impl $name {
+            fn fill_from(&mut self, file: &Self) {
+                $(self.$field = self.$field.take().or_else(|| file.$field.clone());)*
+            }
+        }
+    };
+}
+
+settings! {
+    Settings {
+        /// The settings file [default: kestrel.toml in the data folder]
+        #[arg(long, env = "KESTREL_CONFIG", value_name = "FILE")]
+        #[serde(skip)]
+        config: PathBuf,
+        /// The network file. The data folder keeps a copy, so later starts need none
+        #[arg(long, env = "KESTREL_NETWORK", value_name = "FILE")]
+        network: PathBuf,
+        /// The release snapshot [default: release.snapshot beside the network file]
+        #[arg(long, env = "KESTREL_SNAPSHOT", value_name = "FILE")]
+        snapshot: PathBuf,
+        /// In the file only; the flag is the global --api
+        #[arg(skip)]
+        api: SocketAddr,
+        /// Accept other nodes here, and relay to them [default: nowhere; 0.0.0.0:7411 for a provider]
+        #[arg(long, env = "KESTREL_LISTEN", value_name = "IP:PORT")]
+        listen: SocketAddr,
+        /// The port that your router forwards to --listen, if it is another one
+        #[arg(long, env = "KESTREL_PUBLIC_PORT", value_name = "PORT")]
+        public_port: u16,
+        /// Cap on upload, in Mbit/s [default: 16; 80 for a provider]
+        #[arg(long, env = "KESTREL_UPLOAD_MBIT", value_name = "N")]
+        upload_mbit: f64,
+        /// Cap on admitted inbound peers [default: what the upload cap can feed]
+        #[arg(long, env = "KESTREL_MAX_PEERS", value_name = "N")]
+        max_peers: usize,
+        /// Disk space for recent blocks, in MB [default: 268; 10000 for a provider]
+        #[arg(long, env = "KESTREL_HISTORY_MB", value_name = "N")]
+        history_mb: u64,
+        /// Keep every block from the genesis on, and serve it
+        #[arg(long, env = "KESTREL_ARCHIVE", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
+        #[arg(value_parser = BoolishValueParser::new())]
+        archive: bool,
+        /// Threads that check large blocks [default: the cores, up to 8]
+        #[arg(long, env = "KESTREL_THREADS", value_name = "N")]
+        threads: usize,
+        /// What to log: error, warn, info or debug [default: info]
+        #[arg(long, env = "KESTREL_LOG", value_name = "LEVEL")]
+        log: String,
+        /// How to log [default: text]
+        #[arg(long, env = "KESTREL_LOG_FORMAT", value_name = "FORMAT", ignore_case = true)]
+        log_format: LogFormat,
+    }
+    #[arg(skip)]
+    pub provider: ProviderSettings,
+}
+
+settings! {
+    ProviderSettings {
+        /// The full node's JSON-RPC address, such as http://127.0.0.1:8332
+        #[arg(long, env = "KESTREL_RPC_URL", value_name = "URL")]
+        rpc_url: String,
+        /// The full node's cookie file, such as ~/.bitcoin/.cookie
+        #[arg(long, env = "KESTREL_RPC_COOKIE", value_name = "FILE")]
+        rpc_cookie: PathBuf,
+        /// The RPC user, in place of a cookie
+        #[arg(long, env = "KESTREL_RPC_USER", value_name = "NAME")]
+        rpc_user: String,
+        /// Its password. Other users can see a flag, so prefer the variable or the settings file
+        #[arg(long, env = "KESTREL_RPC_PASSWORD", value_name = "TEXT", hide_env_values = true)]
+        rpc_password: String,
+        /// Where nodes reach this provider, if not at the roster's address. Repeat it for up to 4
+        #[arg(long, env = "KESTREL_ADDRESS", value_name = "HOST:PORT", value_delimiter = ',')]
+        address: Vec<kestrel_network::Endpoint>,
+    }
+}
+
+impl Settings {
+    pub fn file(&self, context: &Context) -> anyhow::Result<PathBuf> {
+        self.config.clone().map_or_else(|| Ok(context.folder()?.join(SETTINGS_FILE)), Ok)
+    }
+
+    /// Takes from the settings file whatever the flags and the environment left unsaid.
+    pub fn complete(mut self, context: &Context) -> anyhow::Result<Self> {
+        let path = self.file(context)?;
+        let mut file: Self = match read_toml(&path, "settings file") {
+            Err(error) if error.is_missing() && self.config.is_none() => Self::default(),
+            file => file?,
+        };
+        file.anchor_paths(path.parent().unwrap_or(Path::new("")));
+        if self.provider.rpc_cookie.is_some() {
+            (file.provider.rpc_user, file.provider.rpc_password) = (None, None);
+        } else if self.provider.rpc_user.is_some() {
+            file.provider.rpc_cookie = None;
+        }
+        self.api = context.api;
+        self.fill_from(&file);
+        self.provider.fill_from(&file.provider);
+        Ok(self)
+    }
+
+    /// Makes relative paths start at `folder`, and `~` at the home folder, as no shell does it for a file.
+    pub fn anchor_paths(&mut self, folder: &Path) {
+        for path in [&mut self.network, &mut self.snapshot, &mut self.provider.rpc_cookie]
+            .into_iter()
+            .flatten()
+        {
+            *path = match (path.strip_prefix("~"), std::env::home_dir()) {
+                (Ok(rest), Some(home)) => home.join(rest),
+                _ => folder.join(&path),
+            };
+        }
+    }
+
+    pub fn read_network(&self, context: &Context) -> anyhow::Result<Network> {
+        let Some(path) = &self.network else {
+            let folder = context.folder()?;
+            return match Network::read(&folder.join(NETWORK_FILE)) {
+                Err(error) if error.is_missing() => {
+                    anyhow::bail!(
+                        "{} has not joined a network yet; name one with --network FILE",
+                        folder.display()
+                    )
+                }
+                network => Ok(network?),
+            };
+        };
+        Ok(Network::read(path)?)
+    }
+
+    pub fn node_config(&self, context: &Context) -> anyhow::Result<Config> {
+        let mut config = Config::new(context.folder()?, self.read_network(context)?);
+        if let Some(path) = &self.snapshot {
+            std::fs::metadata(path)
+                .with_context(|| format!("cannot read the snapshot {}", path.display()))?;
+        }
+        let shipped = self.network.as_ref().map(|path| path.with_file_name(SNAPSHOT_FILE));
+        config.snapshot = self.snapshot.clone().or(shipped.filter(|path| path.exists()));
+        // A second node on the machine takes any free port. Commands find it through its data folder.
+        let usual = || {
+            if TcpListener::bind(USUAL_API).is_ok() {
+                USUAL_API
+            } else {
+                (USUAL_API.ip(), 0).into()
+            }
+        };
+        config.api = Some(self.api.unwrap_or_else(usual));
+        config.listen = self.listen;
+        config.public_port = self.public_port;
+        if let Some(mbit) = self.upload_mbit {
+            ensure!(
+                UPLOAD_MBIT.contains(&mbit),
+                "the upload cap must be in {UPLOAD_MBIT:?} Mbit/s, not {mbit}"
+            );
+            config.upload_rate = (mbit * 1e6 / 8.0) as u64;
+        }
+        ensure!(
+            self.max_peers.unwrap_or(0) <= MOST_PEERS,
+            "the cap on peers can be {MOST_PEERS} at most"
+        );
+        config.max_inbound = self.max_peers;
+        config.bundle_bytes = match (self.archive, self.history_mb) {
+            (Some(true), _) => None,
+            (_, Some(mb)) => Some(mb.saturating_mul(1_000_000)),
+            _ => config.bundle_bytes,
+        };
+        config.threads = self.threads.map_or(config.threads, |threads| threads.min(MOST_THREADS));
+        Ok(config)
+    }
+}

@@ -1,0 +1,30 @@
+//! `kestrel node`: runs a lite node until it is told to stop.
+
+use kestrel_node::{Hooks, Node};
+
+use crate::cli::{Context, Settings, log};
+
+pub fn run(settings: Settings, context: &Context) -> anyhow::Result<()> {
+    let settings = prepare(settings, context)?;
+    serve(Node::start(settings.node_config(context)?, Hooks::default())?)
+}
+
+/// Reads the settings file and starts the log.
+pub fn prepare(settings: Settings, context: &Context) -> anyhow::Result<Settings> {
+    let settings = settings.complete(context)?;
+    let format = settings.log_format.or(context.json.then_some(log::LogFormat::Json));
+    log::start(settings.log.as_deref(), format.unwrap_or_default())?;
+    Ok(settings)
+}
+
+pub fn serve(node: Node) -> anyhow::Result<()> {
+    let config = node.handle().config();
+    tracing::info!(
+        network = config.network.name,
+        folder = %config.folder.display(),
+        api = node.api_address().map(|address| format!("http://{address}")),
+        listen = node.listen_address().map(tracing::field::display),
+        "started"
+    );
+    Ok(node.stop_on_signal().wait()?)
+}

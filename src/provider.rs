@@ -1,0 +1,159 @@
+//! `kestrel provider`: sets up, checks and runs a provider beside a full node.
+
+use std::net::Ipv4Addr;
+
+use anyhow::{Context as _, bail, ensure};
+use kestrel_network::{PublicKey, SigningKey, generate_key, read_key, write_key, write_whole};
+use kestrel_node::folder::LockedFolder;
+use kestrel_node::{DEFAULT_PORT, Hooks};
+use kestrel_provider::{BaseNode, Grade, Login, Rpc};
+use serde::Serialize;
+
+use crate::cli::{Context, ProviderSettings, Settings, table};
+
+const KEY_FILE: &str = "provider.key";
+/// Four fifths of a 100 Mbit/s line.
+const UPLOAD_MBIT: f64 = 80.0;
+/// About ten weeks of ordinary blocks, for traders who have been away.
+const HISTORY_MB: u64 = 10_000;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make the provider's key, and save the given options as its settings
+    Init(Args),
+    /// Say what is wrong with the full node or the key, if anything
+    Check(Args),
+    /// Run the provider
+    Run(Args),
+}
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    provider: ProviderSettings,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+impl From<Args> for Settings {
+    fn from(Args { provider, settings }: Args) -> Self {
+        Self { provider, ..settings }
+    }
+}
+
+pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
+    match command {
+        Command::Init(args) => init(args.into(), context),
+        Command::Check(args) => check(args.into(), context),
+        Command::Run(args) => start(args.into(), context),
+    }
+}
+
+#[derive(Serialize)]
+struct Identity {
+    key: PublicKey,
+    new_key: bool,
+    key_file: String,
+    settings_file: String,
+}
+
+/// Running it again keeps the key, and changes only the settings that are given.
+fn init(mut settings: Settings, context: &Context) -> anyhow::Result<()> {
+    let folder = context.folder()?;
+    let lock = LockedFolder::open(&folder)?;
+    let settings_file = settings.file(context)?;
+    settings.anchor_paths(&std::env::current_dir()?);
+    settings.config = settings.config.filter(|path| path.exists());
+    let mut settings = settings.complete(context)?;
+    if settings.provider.rpc_url.is_some() {
+        rpc(&settings.provider)?;
+    }
+    // The maintainer of a new token collects keys before there is any network file.
+    if settings.network.is_some() {
+        let config = settings.node_config(context)?;
+        lock.adopt(&config.network)?;
+        (settings.network, settings.snapshot) = (None, config.snapshot);
+    }
+
+    let key_file = folder.join(KEY_FILE);
+    let new_key = !key_file.try_exists()?;
+    if new_key {
+        write_key(&key_file, &generate_key()?)?;
+    }
+    let key = PublicKey::from(&read_key(&key_file)?);
+    let text = toml::to_string(&settings)?;
+    if std::fs::read_to_string(&settings_file).ok().and_then(|old| old.parse().ok())
+        != Some(text.parse::<toml::Table>()?)
+    {
+        write_whole(&settings_file, &text, true)?;
+    }
+
+    let (key_file, settings_file) =
+        (key_file.display().to_string(), settings_file.display().to_string());
+    context.show(&Identity { key, new_key, key_file, settings_file }, |it| {
+        format!(
+            "{} the key in {}. Keep a copy of that file.\nThe settings are in {}.\n\n\
+             Send the maintainer a name, your HOST:PORT and this public key:\n{key}\n\n\
+             Then run `kestrel provider check`.",
+            if new_key { "Made" } else { "Kept" },
+            it.key_file,
+            it.settings_file,
+        )
+    })
+}
+
+fn check(settings: Settings, context: &Context) -> anyhow::Result<()> {
+    let settings = settings.complete(context)?;
+    let (network, key) = (settings.read_network(context)?, key(context)?);
+    let base = BaseNode::new(rpc(&settings.provider)?);
+    let findings = kestrel_provider::check(&base, &network, &network.roster, &(&key).into());
+    context.show(&findings, |findings| {
+        table(findings.iter().map(|it| {
+            [format!("{:?}", it.grade).to_lowercase(), it.subject.into(), it.message.clone()]
+        }))
+    })?;
+    ensure!(
+        findings.iter().all(|finding| finding.grade != Grade::Failed),
+        "the provider can't run like this"
+    );
+    Ok(())
+}
+
+fn start(settings: Settings, context: &Context) -> anyhow::Result<()> {
+    let mut settings = crate::node::prepare(settings, context)?;
+    settings.listen.get_or_insert((Ipv4Addr::UNSPECIFIED, DEFAULT_PORT).into());
+    settings.upload_mbit.get_or_insert(UPLOAD_MBIT);
+    settings.history_mb.get_or_insert(HISTORY_MB);
+    let (key, rpc, config) =
+        (key(context)?, rpc(&settings.provider)?, settings.node_config(context)?);
+    crate::node::serve(kestrel_provider::start(config, key, rpc, Hooks::default())?)
+}
+
+fn key(context: &Context) -> anyhow::Result<SigningKey> {
+    let folder = context.folder()?;
+    match read_key(&folder.join(KEY_FILE)) {
+        Err(error) if error.is_missing() => {
+            bail!("{} has no {KEY_FILE}; run `kestrel provider init`", folder.display())
+        }
+        key => Ok(key?),
+    }
+}
+
+fn rpc(settings: &ProviderSettings) -> anyhow::Result<Rpc> {
+    let url = settings
+        .rpc_url
+        .as_ref()
+        .context("name the full node with --rpc-url, such as http://127.0.0.1:8332")?;
+    let login = match (
+        settings.rpc_cookie.clone(),
+        settings.rpc_user.clone(),
+        settings.rpc_password.clone(),
+    ) {
+        (Some(cookie), None, None) => Login::Cookie(cookie),
+        (None, Some(user), Some(password)) => Login::Password { user, password },
+        _ => bail!(
+            "log in to the full node with either --rpc-cookie, or both --rpc-user and --rpc-password"
+        ),
+    };
+    Ok(Rpc::new(url, login)?)
+}
