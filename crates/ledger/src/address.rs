@@ -56,13 +56,19 @@ fn is_blank(c: char) -> bool {
     c.is_whitespace() || matches!(c, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}')
 }
 
+/// Text without its blanks and surrounding quotes.
+pub fn unpaste(text: &str) -> String {
+    text.replace(is_blank, "")
+        .trim_matches(['"', '\'', '`', '“', '”', '‘', '’', '<', '>'])
+        .to_owned()
+}
+
 impl FromStr for Address {
     type Err = AddressError;
 
     /// Ignores case, blanks and surrounding quotes. The checksum still guards every character.
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let text = text.replace(is_blank, "").to_ascii_lowercase();
-        let text = text.trim_matches(['"', '\'', '`', '“', '”', '‘', '’', '<', '>']);
+        let text = &unpaste(text).to_ascii_lowercase();
         let (prefix, version, program) = segwit::decode(text).map_err(|_| {
             if text.starts_with("kst1") {
                 AddressError::Mistyped

@@ -14,7 +14,7 @@ mod view;
 
 pub use kestrel_chain::OutPoint;
 
-pub use address::{Address, AddressError};
+pub use address::{Address, AddressError, unpaste};
 pub use delta::{Delta, LedgerHash};
 pub use entry::{Entry, Owner, Tokens};
 pub use genesis::{Allocation, Genesis, GenesisError};

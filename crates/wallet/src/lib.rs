@@ -1,1 +1,45 @@
-//! Keys, coins, offers and swaps, with no I/O.
+//! Keys, coins, offers and swaps, with no I/O, clock or randomness.
+//!
+//! A driver feeds a [`Wallet`] blocks ([`Wallet::observe`]), the node's confirmed view
+//! ([`Wallet::follow`]), what filters turn up ([`Wallet::found`]) and the trader's orders
+//! ([`Wallet::place`]). After each call it makes [`Wallet::save`] succeed before it replies to
+//! anyone. Only then does [`Wallet::poll_send`] release a transaction.
+
+mod activity;
+pub mod api;
+mod balance;
+mod check;
+mod draft;
+mod error;
+mod export;
+pub mod filter;
+mod follow;
+mod graph;
+mod history;
+mod keys;
+pub mod limits;
+mod network;
+mod offer;
+mod order;
+mod outbox;
+pub mod query;
+mod record;
+mod replace;
+mod scan;
+mod seed;
+mod swap;
+mod wallet;
+
+pub use error::Error;
+pub use export::{Asset, csv};
+pub use follow::Ledger;
+pub use keys::Signer;
+pub use network::{Destination, Network};
+pub use offer::Offer;
+pub use order::{Action, Order};
+pub use outbox::Parcel;
+pub use record::backup;
+pub use scan::{ProviderKey, Step};
+pub use seed::{Seed, Vault};
+pub use swap::{Share, Side, Terms};
+pub use wallet::{Origin, Wallet};

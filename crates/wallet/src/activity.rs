@@ -1,0 +1,225 @@
+//! The items of the history, and the state that the chain gives each.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bitcoin::{OutPoint, Txid};
+use kestrel_chain::BlockId;
+use serde::{Deserialize, Serialize};
+
+use crate::api::{Change, Event, Kind, State};
+use crate::graph::Known;
+use crate::keys::Branch;
+use crate::limits::{FINAL_DEPTH, MAX_EVENTS};
+use crate::record::Record;
+use crate::{Error, Offer, Share, Terms, Wallet};
+
+/// What a transaction is to its item. Fee bumps give an item several of one role.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Role {
+    Deal,
+    /// Sets an offer's tokens apart.
+    Split,
+    Cancel,
+}
+
+/// This wallet's side of a live swap.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Negotiation {
+    pub terms: Terms,
+    pub share: Share,
+}
+
+pub(crate) struct Activity {
+    /// None for what came from elsewhere, whose kind follows from its legs.
+    pub kind: Option<Kind>,
+    pub time: u64,
+    pub to: Option<String>,
+    pub txs: Vec<(Txid, Role)>,
+    /// One for each version of the split. A restore from words finds the outpoint alone.
+    pub offers: Vec<(OutPoint, Option<Offer>)>,
+    pub negotiation: Option<Box<Negotiation>>,
+    pub abandoned: bool,
+    /// As last announced.
+    pub state: Option<State>,
+}
+
+impl Activity {
+    pub fn new(kind: Option<Kind>, time: u64, to: Option<String>) -> Self {
+        let (txs, offers) = (Vec::new(), Vec::new());
+        Self { kind, time, to, txs, offers, negotiation: None, abandoned: false, state: None }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Activities {
+    /// Ids count from 1.
+    items: Vec<Activity>,
+    pub listed: BTreeMap<OutPoint, u64>,
+    /// Items whose state can change without a reorganisation.
+    pub unsettled: BTreeSet<u64>,
+    stale: BTreeSet<u64>,
+    events: VecDeque<Event>,
+}
+
+impl Activities {
+    pub fn last_id(&self) -> u64 {
+        self.items.len() as u64
+    }
+
+    pub fn get(&self, id: u64) -> Result<&Activity, Error> {
+        self.items.get((id as usize).wrapping_sub(1)).ok_or(Error::NotFound(id))
+    }
+
+    pub fn edit(&mut self, id: u64) -> Option<&mut Activity> {
+        let activity = self.items.get_mut((id as usize).wrapping_sub(1))?;
+        self.stale.insert(id);
+        Some(activity)
+    }
+
+    pub fn open(&mut self, activity: Activity) {
+        self.items.push(activity);
+    }
+
+    pub fn list(&mut self, id: u64, outpoint: OutPoint, offer: Option<Offer>) -> Option<()> {
+        self.edit(id)?.offers.push((outpoint, offer));
+        self.listed.insert(outpoint, id);
+        Some(())
+    }
+
+    pub fn unsettle_all(&mut self) {
+        self.stale = (1..=self.last_id()).collect();
+    }
+
+    pub fn recheck_unsettled(&mut self) {
+        self.stale.extend(&self.unsettled);
+    }
+
+    pub fn announce(&mut self, change: Change) {
+        self.events.push_back(Event { number: self.last_event() + 1, change });
+        if self.events.len() > MAX_EVENTS {
+            self.events.pop_front();
+        }
+    }
+
+    pub fn last_event(&self) -> u64 {
+        self.events.back().map_or(0, |event| event.number)
+    }
+}
+
+impl Wallet {
+    /// The events after number `after`.
+    pub fn events(&self, after: u64) -> Result<Vec<Event>, Error> {
+        let Activities { events, .. } = &self.activities;
+        let missed = self.activities.last_event().checked_sub(after);
+        let kept = missed.and_then(|missed| events.len().checked_sub(missed.try_into().ok()?));
+        Ok(events.range(kept.ok_or(Error::EventsExpired)?..).cloned().collect())
+    }
+
+    pub fn last_event(&self) -> u64 {
+        self.activities.last_event()
+    }
+
+    pub(crate) fn open_activity(
+        &mut self,
+        kind: Option<Kind>,
+        time: u64,
+        to: Option<String>,
+    ) -> u64 {
+        self.record(Record::Opened { kind, time, to });
+        self.activities.last_id()
+    }
+
+    /// Gives an item to each transaction in a newly placed block that this wallet did not sign.
+    pub(crate) fn adopt(&mut self, block: BlockId) {
+        let contents = &self.graph.blocks[&block];
+        let time = contents.time.into();
+        for txid in contents.txids.clone() {
+            let known = &self.graph.txs[&txid];
+            if known.activity.is_some() {
+                continue;
+            }
+            let own = self.is_all_own(known);
+            let listed = known.spends().find_map(|from| self.activities.listed.get(&from).copied());
+            let offered = known.tx.output.iter().position(|output| {
+                self.keys
+                    .owner(&output.script_pubkey)
+                    .is_some_and(|key| key.branch == Branch::Offer)
+            });
+            if let Some(id) = listed.filter(|_| own && self.is_to_self(known)) {
+                self.record(Record::Linked { id, txid, role: Role::Cancel });
+            } else if let Some(vout) = offered.filter(|_| own && self.is_to_self(known)) {
+                let id = self.open_activity(Some(Kind::Sell), time, None);
+                self.record(Record::Linked { id, txid, role: Role::Split });
+                self.record(Record::Listed {
+                    id,
+                    outpoint: OutPoint::new(txid, vout as u32),
+                    offer: None,
+                });
+            } else if self.has_own_part(known) {
+                let id = self.open_activity(None, time, None);
+                self.record(Record::Linked { id, txid, role: Role::Deal });
+            }
+        }
+    }
+
+    /// Announces the states that have changed.
+    pub(crate) fn restate(&mut self) {
+        for id in std::mem::take(&mut self.activities.stale) {
+            let activity = self.activities.get(id).expect("only items go stale");
+            let (state, _) = self.assess(activity);
+            if activity.state != Some(state) {
+                self.record(Record::Changed { id, state, block: self.position.tip() });
+            }
+            match state {
+                State::Final | State::Conflicted | State::Cancelled => {
+                    self.activities.unsettled.remove(&id)
+                }
+                _ => self.activities.unsettled.insert(id),
+            };
+        }
+        self.activities.stale.clear();
+    }
+
+    pub(crate) fn depth(&self, block: BlockId) -> u32 {
+        self.position.tip().map_or(0, |tip| tip.height.saturating_sub(block.height))
+    }
+
+    /// The transaction of `role` that is mined, or else the newest that still can be.
+    pub(crate) fn version(&self, activity: &Activity, role: Role) -> Option<(Txid, &Known)> {
+        let versions = activity.txs.iter().filter(|(_, its)| *its == role);
+        let living = versions
+            .map(|(txid, _)| (*txid, &self.graph.txs[txid]))
+            .filter(|(_, known)| !known.dead);
+        living.max_by_key(|(_, known)| known.block.is_some())
+    }
+
+    /// An item's state, and the transaction that decides it.
+    pub(crate) fn assess(&self, activity: &Activity) -> (State, Option<Txid>) {
+        let spenders =
+            activity.offers.iter().flat_map(|(outpoint, _)| self.graph.spenders(outpoint));
+        let spenders = spenders.filter(|(_, known)| !known.dead && known.was_mined);
+        let spender = spenders.max_by_key(|(_, known)| known.block.is_some());
+        let (withdrawn, sold) = match spender {
+            Some((_, known)) if self.is_all_own(known) => (spender, None),
+            _ => (None, spender),
+        };
+        let deal = sold.or(self.version(activity, Role::Deal));
+        let cancel = withdrawn.or(self.version(activity, Role::Cancel));
+        let split = self.version(activity, Role::Split);
+        let (state, by) = match (deal, cancel) {
+            (Some((_, &Known { block: Some(block), .. })), _) => (
+                if self.depth(block) >= FINAL_DEPTH { State::Final } else { State::Confirmed },
+                deal,
+            ),
+            (_, Some((_, known))) if known.block.is_some() => (State::Cancelled, cancel),
+            (_, Some(_)) => (State::Cancelling, cancel),
+            (Some((_, known)), _) if known.was_mined => (State::Reorged, deal),
+            (Some((_, known)), _) if known.is_complete() => (State::Pending, deal),
+            _ if deal.or(split).is_some() => (State::Signed, deal.or(split)),
+            _ if activity.abandoned => (State::Cancelled, None),
+            _ if activity.txs.is_empty() => (State::Negotiating, None),
+            _ => return (State::Conflicted, activity.txs.first().map(|(txid, _)| *txid)),
+        };
+        (state, by.map(|(txid, _)| txid))
+    }
+}

@@ -1,0 +1,369 @@
+//! What the wallet takes and gives over HTTP. Amounts are strings of digits, in the smallest unit.
+
+use std::fmt;
+
+use bitcoin::{OutPoint, ScriptBuf, Txid};
+use kestrel_chain::BlockId;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use utoipa::ToSchema;
+use zeroize::Zeroizing;
+
+/// A whole number of the smallest unit, as a string. It is negative for what leaves the wallet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, ToSchema)]
+#[schema(value_type = String, example = "150000")]
+pub struct Units(pub i128);
+
+impl From<u64> for Units {
+    fn from(units: u64) -> Self {
+        Self(units.into())
+    }
+}
+
+impl Serialize for Units {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_str(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Units {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let text = String::deserialize(from)?;
+        let cause = |_| format!("{text:.40?} is not a whole number of the smallest unit");
+        text.trim().parse().map(Self).map_err(cause).map_err(serde::de::Error::custom)
+    }
+}
+
+/// A base-chain block.
+#[derive(ToSchema)]
+pub struct Block {
+    pub hash: String,
+    pub height: u32,
+}
+
+#[derive(Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Create {
+    /// Encrypts the seed. The empty string leaves it unencrypted.
+    #[schema(value_type = String)]
+    pub passphrase: Zeroizing<String>,
+    /// Memory for Argon2id, from 8 to 1,024. The default is 64.
+    pub kdf_memory_mib: Option<u32>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Created {
+    /// The BIP39 seed. It is shown only here.
+    #[schema(value_type = String)]
+    pub words: Zeroizing<String>,
+}
+
+/// Give `words` or `backup`.
+#[derive(Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Restore {
+    #[schema(value_type = Option<String>)]
+    pub words: Option<Zeroizing<String>>,
+    /// The BIP39 passphrase, for words that were made with one.
+    #[schema(value_type = Option<String>)]
+    pub extension: Option<Zeroizing<String>>,
+    /// With words: the first block to search. The default is the token's genesis.
+    pub from_height: Option<u32>,
+    /// The text of a backup file.
+    pub backup: Option<String>,
+    /// With words, a new passphrase; with a backup, the one that it was made under.
+    #[schema(value_type = String)]
+    pub passphrase: Zeroizing<String>,
+    pub kdf_memory_mib: Option<u32>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Backup {
+    /// Save this as a text file. The seed in it is encrypted as in the wallet; the history is not.
+    pub backup: String,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Unlock {
+    #[schema(value_type = String)]
+    pub passphrase: Zeroizing<String>,
+    /// Lock again after this long. Without it, the wallet stays unlocked until the node stops.
+    pub seconds: Option<u32>,
+}
+
+#[derive(Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Rescan {
+    /// The first block to search. The default is the token's genesis.
+    pub from_height: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Info {
+    pub encrypted: bool,
+    pub locked: bool,
+    /// The newest block that the wallet has followed.
+    #[schema(value_type = Option<Block>)]
+    pub block: Option<BlockId>,
+    /// The height up to which filters have been searched.
+    pub scanned: u32,
+    /// Where a restore or rescan began, while it is under way.
+    pub rescanning_from: Option<u32>,
+    /// What a restore could not find out.
+    pub gaps: Vec<String>,
+    /// The rate that orders pay unless they name one, in base units for a virtual byte.
+    pub fee_rate: f64,
+    /// Watch-only descriptors: coin, coin change, tokens, token change and offers.
+    pub descriptors: Vec<String>,
+}
+
+#[derive(Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Receive {
+    /// Give new addresses even if the last ones are still unpaid.
+    #[serde(default)]
+    pub fresh: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Addresses {
+    pub token_address: String,
+    pub coin_address: String,
+    #[schema(value_type = String)]
+    pub token_script: ScriptBuf,
+    #[schema(value_type = String)]
+    pub coin_script: ScriptBuf,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Balance {
+    /// The block at which `tokens.total` holds.
+    #[schema(value_type = Block)]
+    pub block: BlockId,
+    pub tokens: TokenBalance,
+    pub coin: CoinBalance,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TokenBalance {
+    /// What the ledger holds for the wallet's addresses.
+    pub total: Units,
+    /// What an order can use now, unconfirmed change included.
+    pub spendable: Units,
+    /// What the wallet's unconfirmed transactions would add or take away.
+    pub pending: Units,
+    /// In standing offers.
+    pub offered: Units,
+    /// On outputs that were spent as plain coin. `reattach` recovers them.
+    pub detached: Units,
+    /// Recovered less than 100 blocks ago.
+    pub maturing: Units,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CoinBalance {
+    /// The block at which `total` holds. Filters are searched in the background, so it may lag.
+    #[schema(value_type = Block)]
+    pub block: BlockId,
+    /// All confirmed base coin, with the little that carries tokens.
+    pub total: Units,
+    pub spendable: Units,
+    pub pending: Units,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Send {
+    /// A token address sends tokens, and a base-coin address sends base coin.
+    pub to: String,
+    /// Give this or `all`.
+    pub amount: Option<Units>,
+    /// Send all that can be spent.
+    #[serde(default)]
+    pub all: bool,
+    /// Base units for a virtual byte. The default is the providers' estimate.
+    pub fee_rate: Option<f64>,
+    /// Reply with a preview, and sign nothing.
+    #[serde(default)]
+    pub dry_run: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Sell {
+    pub tokens: Units,
+    /// Base coin for the whole lot.
+    pub price: Units,
+    pub fee_rate: Option<f64>,
+    #[serde(default)]
+    pub dry_run: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Take {
+    /// An offer's text, which starts with `kstoffer1`.
+    pub offer: String,
+    pub fee_rate: Option<f64>,
+    #[serde(default)]
+    pub dry_run: bool,
+}
+
+/// The body of an order that needs no terms.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Options {
+    pub fee_rate: Option<f64>,
+    #[serde(default)]
+    pub dry_run: bool,
+}
+
+/// What an order would do.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Preview {
+    /// The block at which the token rules were run.
+    #[schema(value_type = Block)]
+    pub block: BlockId,
+    pub tokens: Units,
+    /// Without the fee.
+    pub coin: Units,
+    pub fee: Units,
+    pub fee_rate: f64,
+    pub to: Option<String>,
+    /// Show this before the trader agrees.
+    pub warning: Option<String>,
+    /// The unsigned transaction, in base64. A negotiation is cancelled without one.
+    pub psbt: Option<String>,
+}
+
+/// A preview for a dry run, and otherwise the history's item.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum Outcome {
+    Placed(Activity),
+    Preview(Preview),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Receive,
+    Send,
+    Buy,
+    Sell,
+    Reattach,
+    /// Other software spent a token output as plain coin.
+    Detach,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[schema(as = SwapState)]
+pub enum State {
+    /// Coins are reserved, and nothing is signed.
+    Negotiating,
+    /// This wallet's signature is out, and the other side can complete the swap at any time.
+    Signed,
+    /// Complete, and sent to the providers.
+    Pending,
+    /// In a block, with fewer than 6 on top.
+    Confirmed,
+    /// In a block, with 6 or more on top.
+    Final,
+    /// It was in a block that a reorganisation removed, and may confirm again.
+    Reorged,
+    /// Another transaction has spent one of its inputs.
+    Conflicted,
+    /// A cancellation is on its way, and may still lose the race.
+    Cancelling,
+    Cancelled,
+}
+
+macro_rules! display_in_lower_case {
+    ($($type:ty),*) => {$(
+        impl fmt::Display for $type {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(&format!("{self:?}").to_lowercase())
+            }
+        }
+    )*};
+}
+display_in_lower_case!(Kind, State);
+
+/// One item of the history. Its legs have moved only if it is `confirmed` or `final`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Activity {
+    pub id: u64,
+    pub kind: Kind,
+    pub state: State,
+    /// When it was ordered or, if it came from elsewhere, mined. Unix seconds.
+    pub time: u64,
+    /// The block that confirmed or cancelled it.
+    #[schema(value_type = Option<Block>)]
+    pub block: Option<BlockId>,
+    /// Blocks on top of `block`.
+    pub depth: Option<u32>,
+    #[schema(value_type = Option<String>)]
+    pub txid: Option<Txid>,
+    /// The token leg. Null if a restore could not find it out.
+    pub tokens: Option<Units>,
+    /// The base-coin leg, without the fee.
+    pub coin: Option<Units>,
+    /// What this wallet has paid, or is about to pay, in fees. Null if it is part of `coin`.
+    pub fee: Option<Units>,
+    pub to: Option<String>,
+    pub offer: Option<Listed>,
+    /// Why most providers refuse the transaction, in the words of one.
+    pub rejected: Option<String>,
+}
+
+/// One of the wallet's standing offers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Listed {
+    /// Null after a restore from words, which finds the tokens but not the signed price.
+    pub text: Option<String>,
+    /// Whether buyers can take it now.
+    pub open: bool,
+    #[schema(value_type = String)]
+    pub outpoint: OutPoint,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct History {
+    /// The block from which depths are counted.
+    #[schema(value_type = Option<Block>)]
+    pub block: Option<BlockId>,
+    /// The number of the last event that this reply reflects.
+    pub event: u64,
+    /// Newest first.
+    pub items: Vec<Activity>,
+    /// Pass this as `before` for the next page.
+    pub next: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Event {
+    /// Rises by one, also across restarts.
+    pub number: u64,
+    #[serde(flatten)]
+    pub change: Change,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Change {
+    /// An item of the history is new, or has a new state.
+    Activity {
+        id: u64,
+        state: State,
+        #[schema(value_type = Option<Block>)]
+        block: Option<BlockId>,
+    },
+    /// The chain no longer holds `from`. Events for the items that this touches follow.
+    Reorganisation {
+        #[schema(value_type = Block)]
+        from: BlockId,
+        #[schema(value_type = Block)]
+        to: BlockId,
+    },
+}

@@ -1,0 +1,237 @@
+//! The one gate before any signature. It takes nothing on trust from whoever built the
+//! transaction, this wallet included: it runs the real token rules and counts what comes back.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::absolute::LockTime;
+use bitcoin::sighash::{Prevouts, SighashCache};
+use bitcoin::transaction::Version;
+use bitcoin::{
+    OutPoint, Psbt, TapSighashType, Transaction, TxOut, Witness, XOnlyPublicKey, taproot,
+};
+use kestrel_chain::TxMerkleNode;
+use kestrel_ledger::{Delta, Entry, Tokens, View, preview};
+
+use crate::graph::Moved;
+use crate::keys::SECP;
+use crate::wallet::owner;
+use crate::{Error, Ledger, Wallet};
+
+/// A change in the wallet's holdings, fee included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Net {
+    pub tokens: i128,
+    pub coin: i128,
+}
+
+/// A transaction that has passed the gate. Nothing else can be signed.
+pub(crate) struct Checked {
+    psbt: Psbt,
+    pub prevouts: Vec<TxOut>,
+    pub moved: Moved,
+    pub net: Net,
+}
+
+impl Checked {
+    pub fn psbt(&self) -> &Psbt {
+        &self.psbt
+    }
+}
+
+/// The ledger, and the wallet's own entries that its pending transactions would add.
+struct WithPending<'a>(&'a Wallet, &'a dyn Ledger);
+
+impl View for WithPending<'_> {
+    fn entry(&self, outpoint: &OutPoint) -> Option<Entry> {
+        let Self(wallet, ledger) = self;
+        ledger.entry(outpoint).or_else(|| {
+            let parent =
+                wallet.graph.txs.get(&outpoint.txid).filter(|known| known.block.is_none())?;
+            let amount = parent.created(outpoint.vout).filter(|&amount| amount > Tokens::ZERO)?;
+            Some(Entry::new(amount, owner(&wallet.graph.output(outpoint)?.script_pubkey)))
+        })
+    }
+
+    fn genesis_height(&self) -> u32 {
+        self.1.genesis_height()
+    }
+
+    fn merkle_root(&self, height: u32) -> Option<TxMerkleNode> {
+        self.1.merkle_root(height)
+    }
+}
+
+fn require(holds: bool, otherwise: &str) -> Result<(), Error> {
+    if holds { Ok(()) } else { Err(Error::unsafe_because(otherwise)) }
+}
+
+impl Wallet {
+    /// Passes `psbt` only if, on any fork that mines it, the wallet changes by `least` or better.
+    /// Of the wallet's outputs it may spend only those that `may_spend`.
+    pub(crate) fn check(
+        &self,
+        ledger: &dyn Ledger,
+        psbt: Psbt,
+        may_spend: impl Fn(&OutPoint) -> bool,
+        least: Net,
+    ) -> Result<Checked, Error> {
+        let tx = &psbt.unsigned_tx;
+        require(
+            tx.version == Version::TWO && tx.lock_time == LockTime::ZERO,
+            "it has a time lock or an odd version",
+        )?;
+        let prevouts: Option<Vec<TxOut>> =
+            psbt.inputs.iter().map(|input| input.witness_utxo.clone()).collect();
+        let prevouts = prevouts.filter(|prevouts| prevouts.len() == tx.input.len());
+        let prevouts =
+            prevouts.ok_or_else(|| Error::unsafe_because("an input is not native segwit"))?;
+        let distinct: BTreeSet<_> = tx.input.iter().map(|input| input.previous_output).collect();
+        require(distinct.len() == tx.input.len(), "it spends an output twice")?;
+
+        let view = WithPending(self, ledger);
+        let mut net = Net::default();
+        for (input, prevout) in tx.input.iter().zip(&prevouts) {
+            // Any other kind of input lets its owner change the txid, and so lose the mark. A false
+            // claim here is harmless, since a taproot signature covers every spent script and value.
+            require(
+                prevout.script_pubkey.is_p2tr() && input.script_sig.is_empty(),
+                "an input is not native segwit with taproot",
+            )?;
+            let outpoint = &input.previous_output;
+            if self.own_key(outpoint).is_some() || self.keys.owner(&prevout.script_pubkey).is_some()
+            {
+                // An offer's input needs no new signature, and its payout would pass for payment.
+                require(
+                    may_spend(outpoint),
+                    "it spends more of this wallet's coins than was agreed",
+                )?;
+                require(
+                    self.graph.output(outpoint) == Some(prevout),
+                    "it misstates one of this wallet's coins",
+                )?;
+                net.coin -= i128::from(prevout.value.to_sat());
+            } else {
+                require(
+                    !input.sequence.is_relative_lock_time(),
+                    "the other side's input has a time lock",
+                )?;
+                let entry = view.entry(outpoint);
+                require(
+                    entry.is_none_or(|entry| entry.recovered.is_none()),
+                    "the other side's tokens come straight from a recovery",
+                )?;
+                require(
+                    entry.is_none_or(|entry| *entry.owner.script() == prevout.script_pubkey),
+                    "it misstates who owns a token input",
+                )?;
+            }
+        }
+        for output in tx.output.iter().filter(|output| !output.script_pubkey.is_op_return()) {
+            let value = output.value.to_sat();
+            require(
+                value >= self.network.dust_for(&output.script_pubkey),
+                "an output is too small for full nodes to relay",
+            )?;
+            if self.keys.owner(&output.script_pubkey).is_some() {
+                net.coin += i128::from(value);
+            }
+        }
+
+        let moved = self.run_rules(&view, ledger.block().height + 1, tx)?;
+        // A recovery's entry is no input of its own, and stays with its owner.
+        if !moved.is_recovery {
+            net.tokens = moved.net();
+        }
+        if net.tokens < least.tokens || net.coin < least.coin {
+            return Err(Error::Unsafe(format!(
+                "it would change this wallet by {} token units and {} base units, not by {} and {}",
+                net.tokens, net.coin, least.tokens, least.coin
+            )));
+        }
+        Ok(Checked { psbt, prevouts, moved, net })
+    }
+
+    fn run_rules(
+        &self,
+        view: &WithPending<'_>,
+        height: u32,
+        tx: &Transaction,
+    ) -> Result<Moved, Error> {
+        let mut inputs = tx.input.iter().map(|input| input.previous_output);
+        let has_payload = tx.output.iter().any(|output| output.script_pubkey.is_op_return());
+        let delta = match preview(view, height, Some(self.network.mark), tx)
+            .map_err(Error::unsafe_because)?
+        {
+            Ok(delta) => delta,
+            Err(_) if !has_payload => Delta::default(),
+            Err(void) => return Err(Error::Unsafe(format!("it would move no tokens: {void}"))),
+        };
+        let moves = |from: OutPoint| {
+            view.entry(&from).is_none() || delta.spent.iter().any(|(spent, _)| *spent == from)
+        };
+        require(inputs.all(moves), "it would spend a token output as plain coin")?;
+        let own = |entries: &[(OutPoint, Entry)]| -> BTreeMap<OutPoint, Tokens> {
+            let own =
+                entries.iter().filter(|(_, entry)| self.keys.owner(entry.owner.script()).is_some());
+            own.map(|(outpoint, entry)| (*outpoint, entry.amount)).collect()
+        };
+        Ok(Moved::of(tx, tx.compute_txid(), &own(&delta.spent), &own(&delta.created)))
+    }
+
+    /// Signs the wallet's inputs over the whole transaction, and keeps the others' witnesses.
+    pub(crate) fn sign(
+        &self,
+        ledger: &dyn Ledger,
+        checked: &Checked,
+    ) -> Result<Transaction, Error> {
+        let signer = self.signer.as_ref().ok_or(Error::Locked)?;
+        if !ledger.is_synced() {
+            return Err(Error::Unsynced);
+        }
+        let Checked { psbt, prevouts, .. } = checked;
+        let mut signed = psbt.unsigned_tx.clone();
+        let mut hasher = SighashCache::new(&psbt.unsigned_tx);
+        for (index, (input, prevout)) in signed.input.iter_mut().zip(prevouts).enumerate() {
+            input.witness = match self.keys.owner(&prevout.script_pubkey) {
+                Some(key) => {
+                    let all = Prevouts::All(prevouts);
+                    let digest = hasher.taproot_key_spend_signature_hash(
+                        index,
+                        &all,
+                        TapSighashType::Default,
+                    );
+                    let digest = digest.map_err(Error::unsafe_because)?.into();
+                    Witness::from_slice(&[SECP
+                        .sign_schnorr_no_aux_rand(&digest, &signer.keypair(key))
+                        .serialize()])
+                }
+                None => psbt.inputs[index].final_script_witness.clone().unwrap_or_default(),
+            };
+        }
+        Ok(signed)
+    }
+}
+
+/// Whether an input's witness is a good taproot key-path signature.
+pub(crate) fn is_signed(
+    hasher: &mut SighashCache<&Transaction>,
+    index: usize,
+    prevouts: &[TxOut],
+) -> bool {
+    let mut verify = || {
+        let witness = &hasher.transaction().input[index].witness;
+        let signature =
+            taproot::Signature::from_slice(witness.nth(0).filter(|_| witness.len() == 1)?).ok()?;
+        // The default type must be left out, never written.
+        (signature.to_vec() == witness[0]).then_some(())?;
+        let key =
+            XOnlyPublicKey::from_slice(prevouts[index].script_pubkey.as_bytes().get(2..)?).ok()?;
+        let digest = hasher.taproot_key_spend_signature_hash(
+            index,
+            &Prevouts::All(prevouts),
+            signature.sighash_type,
+        );
+        SECP.verify_schnorr(&signature.signature, &digest.ok()?.into(), &key).ok()
+    };
+    verify().is_some()
+}

@@ -1,0 +1,238 @@
+//! Building a transaction: choosing coins, and adding the payload, change and nonce.
+//!
+//! Outputs are in a fixed order: the payments, the payload, then base-coin change. Every token
+//! amount is spelt out, which lets a restored wallet read its history from the chain. The remainder
+//! should be nothing, and goes to the change in case it is not.
+
+use bitcoin::absolute::LockTime;
+use bitcoin::transaction::Version;
+use bitcoin::{Amount, OutPoint, Psbt, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Witness};
+use kestrel_ledger::{Payload, RECOVERY_BLOCKS, Tokens, find_nonce};
+
+use crate::balance::Spendable;
+use crate::keys::Branch;
+use crate::limits::{FEE_RATE_KVB, MAX_INPUTS};
+use crate::{Error, Wallet};
+
+/// A taproot input with its signature: 57.5 virtual bytes, rounded up.
+pub(crate) const INPUT_VBYTES: u64 = 58;
+pub(crate) const OUTPUT_VBYTES: u64 = 43;
+
+/// An input that lets its transaction be replaced.
+pub(crate) fn input(outpoint: OutPoint) -> TxIn {
+    TxIn {
+        previous_output: outpoint,
+        sequence: Sequence::ENABLE_RBF_NO_LOCKTIME,
+        ..TxIn::default()
+    }
+}
+
+pub(crate) fn output(value: u64, script_pubkey: ScriptBuf) -> TxOut {
+    TxOut { value: Amount::from_sat(value), script_pubkey }
+}
+
+pub(crate) fn transaction(input: Vec<TxIn>, output: Vec<TxOut>) -> Transaction {
+    Transaction { version: Version::TWO, lock_time: LockTime::ZERO, input, output }
+}
+
+pub(crate) fn value_of<'a>(outputs: impl IntoIterator<Item = &'a TxOut>) -> u64 {
+    outputs.into_iter().fold(0, |sum, output| sum.saturating_add(output.value.to_sat()))
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Fee {
+    /// Base units for 1,000 virtual bytes.
+    pub rate: u64,
+    /// The fee of what this replaces. Full nodes want that, and the least rate on top.
+    pub replaced: Option<u64>,
+}
+
+impl Fee {
+    pub fn of(&self, vbytes: u64) -> u64 {
+        let at = |rate: u64| (rate * vbytes).div_ceil(1000);
+        at(self.rate).max(self.replaced.map_or(0, |fee| fee + at(*FEE_RATE_KVB.start())))
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Draft {
+    /// Each with the output that it spends. Another party's may have its witness.
+    pub inputs: Vec<(TxIn, TxOut)>,
+    pub outputs: Vec<TxOut>,
+    pub amounts: Vec<(u32, Tokens)>,
+    pub recovery: Option<Payload>,
+}
+
+impl Draft {
+    pub fn pay_tokens(&mut self, carrier: TxOut, tokens: u64) {
+        self.amounts.push((self.outputs.len() as u32, Tokens(tokens)));
+        self.outputs.push(carrier);
+    }
+
+    fn payload(&self) -> Option<Payload> {
+        let remainder = self.outputs.len() as u32 + 1;
+        let transfer = || Payload::Transfer { amounts: self.amounts.clone(), remainder };
+        self.recovery.clone().or((!self.amounts.is_empty()).then(transfer))
+    }
+
+    fn to_transaction(&self, change: Option<TxOut>) -> Transaction {
+        let payload = self.payload().map(|payload| output(0, payload.script(0)));
+        let outputs = self.outputs.iter().cloned().chain(payload).chain(change).collect();
+        transaction(self.inputs.iter().map(|(input, _)| input.clone()).collect(), outputs)
+    }
+
+    /// The size once signed, without change.
+    pub fn vbytes(&self) -> u64 {
+        let mut signed = self.to_transaction(None);
+        for input in signed.input.iter_mut().filter(|input| input.witness.is_empty()) {
+            input.witness = Witness::from_slice(&[[0; 64]]);
+        }
+        // Further inputs may lengthen their count.
+        signed.vsize() as u64 + 2
+    }
+
+    /// The PSBT, with a marked txid if it has a payload.
+    pub fn finish(self, change: Option<TxOut>, mark: u8) -> Result<Psbt, Error> {
+        let mut unsigned = self.to_transaction(change);
+        let witnesses: Vec<_> =
+            unsigned.input.iter_mut().map(|input| std::mem::take(&mut input.witness)).collect();
+        if self.payload().is_some() {
+            find_nonce(&mut unsigned, mark).map_err(Error::unsafe_because)?;
+        }
+        let mut psbt = Psbt::from_unsigned_tx(unsigned).map_err(Error::unsafe_because)?;
+        for ((input, (_, prevout)), witness) in
+            psbt.inputs.iter_mut().zip(self.inputs).zip(witnesses)
+        {
+            input.witness_utxo = Some(prevout);
+            input.final_script_witness = Some(witness).filter(|witness| !witness.is_empty());
+        }
+        Ok(psbt)
+    }
+}
+
+/// A draft with its coins chosen.
+pub(crate) struct Funded {
+    pub psbt: Psbt,
+    pub fee: u64,
+    pub rate: u64,
+    pub change: bool,
+}
+
+impl Wallet {
+    /// The script of the next key on `branch`. It is handed out only if the transaction is signed.
+    pub(crate) fn next_script(&self, branch: Branch) -> ScriptBuf {
+        self.keys.script(self.keys.next(branch))
+    }
+
+    pub(crate) fn carrier(&self, branch: Branch) -> TxOut {
+        output(self.network.dust, self.next_script(branch))
+    }
+
+    pub(crate) fn spend(&self, draft: &mut Draft, chosen: &[Spendable]) {
+        for coin in chosen {
+            let mut input = input(coin.outpoint);
+            if coin.recovered {
+                input.sequence = Sequence::from_height(RECOVERY_BLOCKS as u16);
+            }
+            draft.inputs.push((input, output(coin.value, self.keys.script(coin.key))));
+        }
+    }
+
+    /// Adds token inputs for `tokens`, and an output for what they hold beyond that.
+    pub(crate) fn fund_tokens(
+        &self,
+        draft: &mut Draft,
+        held: Vec<Spendable>,
+        tokens: u64,
+    ) -> Result<(), Error> {
+        let spendable = held.iter().map(|output| output.tokens).sum();
+        let chosen = choose(held, tokens, |output| output.tokens)?;
+        let chosen = chosen.ok_or(Error::InsufficientTokens { needed: tokens, spendable })?;
+        self.spend(draft, &chosen);
+        let change = chosen.iter().map(|output| output.tokens).sum::<u64>() - tokens;
+        if change > 0 {
+            draft.pay_tokens(self.carrier(Branch::TokenChange), change);
+        }
+        Ok(())
+    }
+
+    /// Adds inputs from `coins` until they cover the draft's outputs, `more` and the fee. Returns
+    /// the fee, which includes room for change, and what is left for that change.
+    pub(crate) fn fund_coin(
+        &self,
+        draft: &mut Draft,
+        mut coins: Vec<Spendable>,
+        more: u64,
+        fee: Fee,
+    ) -> Result<(u64, u64), Error> {
+        // A replacement may not add unconfirmed inputs.
+        coins.retain(|coin| coin.confirmed || fee.replaced.is_none());
+        let spendable = coins.iter().map(|coin| coin.value).sum();
+        let input_fee = Fee { replaced: None, ..fee }.of(INPUT_VBYTES);
+        let brought = |draft: &Draft| value_of(draft.inputs.iter().map(|(_, prevout)| prevout));
+        let paid = value_of(&draft.outputs).saturating_add(more);
+        let vbytes = draft.vbytes() + OUTPUT_VBYTES;
+        // A transfer always has change, which takes its remainder.
+        let least_change = if draft.amounts.is_empty() && !draft.outputs.is_empty() {
+            0
+        } else {
+            self.network.dust
+        };
+        let short =
+            paid.saturating_add(fee.of(vbytes) + least_change).saturating_sub(brought(draft));
+        let chosen = choose(coins, short, |coin| coin.value.saturating_sub(input_fee))?;
+        let chosen = chosen.ok_or(Error::InsufficientCoin {
+            needed: short.saturating_add(input_fee),
+            spendable,
+        })?;
+        self.spend(draft, &chosen);
+        let fee = fee.of(vbytes + INPUT_VBYTES * chosen.len() as u64);
+        Ok((fee, brought(draft) - paid - fee))
+    }
+
+    /// Adds base coin, change and the nonce.
+    pub(crate) fn fund(
+        &self,
+        mut draft: Draft,
+        coins: Vec<Spendable>,
+        fee: Fee,
+    ) -> Result<Funded, Error> {
+        let (paid, left) = self.fund_coin(&mut draft, coins, 0, fee)?;
+        let change = left >= self.network.dust;
+        let output = change.then(|| output(left, self.next_script(Branch::CoinChange)));
+        let psbt = draft.finish(output, self.network.mark)?;
+        Ok(Funded { psbt, fee: if change { paid } else { paid + left }, rate: fee.rate, change })
+    }
+}
+
+/// Outputs worth `target` together: the smallest that is enough alone, or else the largest few.
+/// Confirmed ones go first. None if all of them are not enough.
+fn choose(
+    mut outputs: Vec<Spendable>,
+    target: u64,
+    worth: impl Fn(&Spendable) -> u64,
+) -> Result<Option<Vec<Spendable>>, Error> {
+    if target == 0 {
+        return Ok(Some(Vec::new()));
+    }
+    let confirmed: u64 = outputs.iter().filter(|output| output.confirmed).map(&worth).sum();
+    let one_confirmed = outputs.iter().any(|output| output.confirmed && worth(output) >= target);
+    if one_confirmed || (confirmed >= target && outputs.len() <= MAX_INPUTS) {
+        outputs.retain(|output| output.confirmed);
+    }
+    if let Some(one) =
+        outputs.iter().filter(|output| worth(output) >= target).min_by_key(|output| worth(output))
+    {
+        return Ok(Some(vec![*one]));
+    }
+    outputs.sort_by_key(|output| std::cmp::Reverse(worth(output)));
+    let mut sum = 0;
+    let last = outputs.iter().position(|output| {
+        sum += worth(output);
+        sum >= target
+    });
+    match last {
+        Some(last) if last >= MAX_INPUTS => Err(Error::TooManyInputs),
+        _ => Ok(last.map(|last| outputs[..=last].to_vec())),
+    }
+}

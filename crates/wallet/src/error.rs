@@ -1,0 +1,87 @@
+//! Why the wallet refuses.
+
+/// [`Error::code`] is stable, and the text may change.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("this node has no wallet; make one with `kestrel wallet create`")]
+    NoWallet,
+    #[error("this node already has a wallet; use another data folder for a second one")]
+    WalletExists,
+    #[error("the wallet is locked")]
+    Locked,
+    #[error("that is not the wallet's passphrase")]
+    WrongPassphrase,
+    #[error("the node is not synced, so the wallet confirms and signs nothing")]
+    Unsynced,
+    #[error("the wallet is still searching the chain, and has reached block {0}")]
+    Rescanning(u32),
+    #[error("{0}")]
+    BadRequest(String),
+    #[error("that is not a seed: {0}")]
+    BadSeed(String),
+    #[error("{0}")]
+    BadAddress(String),
+    #[error("{0}")]
+    BadAmount(String),
+    #[error("that offer can't be taken: {0}")]
+    BadOffer(&'static str),
+    #[error(
+        "the offer's tokens are not in the ledger: it is taken, cancelled or not yet confirmed"
+    )]
+    OfferUnknown,
+    #[error("this needs {needed} token units, and {spendable} can be spent")]
+    InsufficientTokens { needed: u64, spendable: u64 },
+    #[error("this needs {needed} base units with the fee, and {spendable} can be spent")]
+    InsufficientCoin { needed: u64, spendable: u64 },
+    #[error("this needs more coins than fit in a transaction; send part to yourself first")]
+    TooManyInputs,
+    #[error("refused to sign: {0}")]
+    Unsafe(String),
+    #[error("the history has no item {0}")]
+    NotFound(u64),
+    #[error("{0}")]
+    WrongState(String),
+    #[error("that idempotency key was used for another request")]
+    KeyReused,
+    #[error("those events are no longer kept; read the history and resume from its `event`")]
+    EventsExpired,
+    #[error("the wallet file can't be used: {0}")]
+    BadFile(String),
+    #[error(
+        "the wallet can't be saved ({0}); look at the history before repeating an order without its key"
+    )]
+    Storage(String),
+}
+
+impl Error {
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::NoWallet => "no_wallet",
+            Self::WalletExists => "wallet_exists",
+            Self::Locked => "locked",
+            Self::WrongPassphrase => "wrong_passphrase",
+            Self::Unsynced => "unsynced",
+            Self::Rescanning(_) => "rescanning",
+            Self::BadRequest(_) => "bad_request",
+            Self::BadSeed(_) => "bad_seed",
+            Self::BadAddress(_) => "bad_address",
+            Self::BadAmount(_) => "bad_amount",
+            Self::BadOffer(_) => "bad_offer",
+            Self::OfferUnknown => "offer_unknown",
+            Self::InsufficientTokens { .. } => "insufficient_tokens",
+            Self::InsufficientCoin { .. } => "insufficient_coin",
+            Self::TooManyInputs => "too_many_inputs",
+            Self::Unsafe(_) => "unsafe",
+            Self::NotFound(_) => "not_found",
+            Self::WrongState(_) => "wrong_state",
+            Self::KeyReused => "key_reused",
+            Self::EventsExpired => "events_expired",
+            Self::BadFile(_) => "bad_file",
+            Self::Storage(_) => "storage",
+        }
+    }
+
+    pub(crate) fn unsafe_because(cause: impl ToString) -> Self {
+        Self::Unsafe(cause.to_string())
+    }
+}

@@ -1,0 +1,234 @@
+//! Following the chain: reading blocks as the node applies them, and settling on the chain that it
+//! shows. The two are apart because a node also applies blocks that it never comes to show.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{BlockHash, OutPoint, Script, Transaction};
+use kestrel_chain::{BlockId, Bundle, Header, Tx};
+use kestrel_ledger::{Delta, Entry, Owner, Payload, SpendProof, Tokens, View};
+
+use crate::Wallet;
+use crate::graph::Moved;
+use crate::limits::{FINAL_DEPTH, MAX_SEEN_BLOCKS};
+use crate::record::Record;
+use crate::wallet::owner;
+
+/// The node's ledger and headers at the block that it shows.
+pub trait Ledger: View {
+    fn block(&self) -> BlockId;
+    /// Whether the node confirms this block at this instant.
+    fn is_synced(&self) -> bool;
+    /// None above [`Ledger::block`], and below the first header that the node holds.
+    fn header(&self, height: u32) -> Option<Header>;
+    fn entries_of(&self, owner: &Owner) -> Vec<(OutPoint, Entry)>;
+
+    fn hash_at(&self, height: u32) -> Option<BlockHash> {
+        self.header(height).map(|header| header.block_hash())
+    }
+
+    /// None if the node has no header at that height.
+    fn contains(&self, block: BlockId) -> Option<bool> {
+        self.hash_at(block.height).map(|hash| hash == block.hash)
+    }
+}
+
+/// A block whose bundle the wallet has read.
+pub(crate) struct Seen {
+    parent: BlockHash,
+    /// The wallet's entries that it made or removed.
+    touched: Vec<OutPoint>,
+    /// False once the wallet has learnt of keys or coins that it did not look for then.
+    pub thorough: bool,
+}
+
+impl Wallet {
+    /// Reads a block that the node has applied, on any branch. Blocks may be missed or repeated.
+    pub fn observe(&mut self, block: BlockId, bundle: &Bundle, delta: &Delta) {
+        let mut relevant = Vec::new();
+        for tx in bundle.marked() {
+            if self.concerns(tx) {
+                let transaction = tx.to_transaction();
+                self.learn(&transaction);
+                relevant.push((tx.txid(), transaction));
+            }
+        }
+        let own = |entries: &[(OutPoint, Entry)]| -> BTreeMap<OutPoint, Tokens> {
+            let all = entries.iter().chain(&delta.transient);
+            let own = all.filter(|(_, entry)| self.keys.owner(entry.owner.script()).is_some());
+            own.map(|(outpoint, entry)| (*outpoint, entry.amount)).collect()
+        };
+        let (spent, created) = (own(&delta.spent), own(&delta.created));
+        for (txid, transaction) in relevant {
+            let moved = Moved::of(&transaction, txid, &spent, &created);
+            let detaches = transaction
+                .input
+                .iter()
+                .map(|input| input.previous_output)
+                .any(|from| !spent.contains_key(&from) && self.may_hold_tokens(&from));
+            if self.graph.txs[&txid].moved.as_ref() != Some(&moved) {
+                self.record(Record::Moved { txid, moved });
+            }
+            if !self.graph.holds(block, txid) {
+                let proof = detaches.then(|| SpendProof::new(block.height, bundle, &transaction));
+                let time = bundle.header().time;
+                self.record(Record::Mined { block, time, txid, proof: proof.flatten() });
+            }
+        }
+        let touched = spent.into_keys().chain(created.into_keys()).collect();
+        let parent = bundle.header().prev_blockhash;
+        self.seen.insert(block, Seen { parent, touched, thorough: true });
+        if self.seen.len() > MAX_SEEN_BLOCKS {
+            self.seen.pop_first();
+        }
+    }
+
+    /// Whether nobody can know any of the wallet's addresses yet.
+    pub(crate) fn is_unused(&self) -> bool {
+        self.position.searched_from.is_none()
+            && self.position.rescanning_from.is_none()
+            && !self.keys.any_issued()
+    }
+
+    pub(crate) fn concerns(&self, tx: Tx<'_>) -> bool {
+        tx.outputs().any(|(_, script)| self.keys.owner(Script::from_bytes(script)).is_some())
+            || tx.inputs().map(|input| input.outpoint).any(|outpoint| {
+                self.own_key(&outpoint).is_some() || self.graph.spenders(&outpoint).next().is_some()
+            })
+    }
+
+    /// Records a mined transaction, and widens the watch past every key that it pays.
+    pub(crate) fn learn(&mut self, transaction: &Transaction) {
+        if !self.graph.txs.contains_key(&transaction.compute_txid()) {
+            self.record(Record::Transaction { tx: transaction.clone(), made: None });
+        }
+        self.keys.mark_paid(transaction);
+        while self.derive() {
+            self.keys.mark_paid(transaction);
+        }
+    }
+
+    fn may_hold_tokens(&self, outpoint: &OutPoint) -> bool {
+        self.entries.contains_key(outpoint)
+            || self.own_key(outpoint).is_some_and(|key| !key.branch.is_coin())
+            || self.graph.txs.get(&outpoint.txid).and_then(|parent| parent.created(outpoint.vout))
+                > Some(Tokens::ZERO)
+    }
+
+    /// Moves to the block that the node shows. It does nothing unless the node is synced, and
+    /// unconfirms a transaction only when that chain has another block in its place. So neither a
+    /// rollback nor a rebuilt ledger touches the history.
+    pub fn follow(&mut self, ledger: &dyn Ledger) {
+        let shown = ledger.block();
+        let tip = self.position.tip();
+        if !ledger.is_synced() || (self.entries_at == Some(shown) && self.unread.is_empty()) {
+            return;
+        }
+        let fork = self.position.fork_height(ledger);
+        if let Some((fork, from)) = fork.zip(tip) {
+            self.record(Record::Reorganised { from, to: shown });
+            self.unplace(ledger, fork);
+        }
+        if fork.is_some() || tip.is_none_or(|tip| tip.height < shown.height) {
+            self.position.move_to(ledger, fork);
+            self.resend();
+        }
+        if self.is_unused() {
+            self.position.scanned = shown.height;
+        }
+        self.read_entries(ledger);
+        self.settle(ledger);
+        let oldest = self.position.scanned.min(shown.height).saturating_sub(2 * FINAL_DEPTH);
+        self.seen.retain(|block, _| block.height >= oldest);
+    }
+
+    fn unplace(&mut self, ledger: &dyn Ledger, fork: u32) {
+        let above: Vec<_> = self.graph.placed_above(fork).map(|(block, _)| block).collect();
+        for block in above.into_iter().filter(|&block| ledger.contains(block) != Some(true)) {
+            self.record(Record::Placed { block, on_chain: false });
+        }
+        let known = self.graph.blocks.iter().rev().take_while(|(block, _)| block.height > fork);
+        self.unplaced
+            .extend(known.filter(|(_, contents)| !contents.placed).map(|(block, _)| block));
+        self.matched.clear();
+        self.graph.revive();
+        self.activities.unsettle_all();
+    }
+
+    /// Places the blocks that are on the chain, and brings every state up to date.
+    pub(crate) fn settle(&mut self, ledger: &dyn Ledger) {
+        let mut placed = Vec::new();
+        for block in std::mem::take(&mut self.unplaced) {
+            match ledger.contains(block) {
+                Some(true) => placed.push(block),
+                Some(false) => {}
+                None => drop(self.unplaced.insert(block)),
+            }
+        }
+        for block in placed {
+            self.record(Record::Placed { block, on_chain: true });
+            self.adopt(block);
+        }
+        self.graph.bury();
+        self.activities.recheck_unsettled();
+        self.restate();
+    }
+
+    /// Brings the copy of the wallet's entries to the ledger's block.
+    pub(crate) fn read_entries(&mut self, ledger: &dyn Ledger) {
+        match self.touched_since_read(ledger.block()) {
+            Some(touched) => {
+                for outpoint in touched {
+                    match ledger.entry(&outpoint) {
+                        Some(entry) => self.entries.insert(outpoint, entry),
+                        None => self.entries.remove(&outpoint),
+                    };
+                }
+            }
+            None => (self.entries, self.unread) = (BTreeMap::new(), self.keys.scripts().collect()),
+        }
+        self.entries_at = Some(ledger.block());
+        while !self.unread.is_empty() {
+            for script in std::mem::take(&mut self.unread) {
+                let entries = ledger.entries_of(&owner(&script));
+                if let Some(key) = self.keys.owner(&script).filter(|_| !entries.is_empty()) {
+                    self.keys.mark_used(key);
+                }
+                self.entries.extend(entries);
+            }
+            self.derive();
+        }
+    }
+
+    /// None unless the wallet has seen every block from its copy's up to `block`.
+    fn touched_since_read(&self, mut block: BlockId) -> Option<Vec<OutPoint>> {
+        let mut touched = Vec::new();
+        while block != self.entries_at? {
+            let seen = self.seen.get(&block)?;
+            touched.extend(&seen.touched);
+            block = BlockId { height: block.height.checked_sub(1)?, hash: seen.parent };
+        }
+        Some(touched)
+    }
+}
+
+impl Moved {
+    /// Picks one transaction's part out of the wallet's entries that a block removed and made.
+    pub(crate) fn of(
+        transaction: &Transaction,
+        txid: bitcoin::Txid,
+        spent: &BTreeMap<OutPoint, Tokens>,
+        created: &BTreeMap<OutPoint, Tokens>,
+    ) -> Self {
+        let inputs = transaction.input.iter().map(|input| input.previous_output);
+        let outputs = created.range(OutPoint::new(txid, 0)..=OutPoint::new(txid, u32::MAX));
+        Self {
+            spent: inputs.filter_map(|from| Some((from, *spent.get(&from)?))).collect(),
+            created: outputs.map(|(to, amount)| (to.vout, *amount)).collect(),
+            is_recovery: is_recovery(transaction),
+        }
+    }
+}
+
+pub(crate) fn is_recovery(transaction: &Transaction) -> bool {
+    matches!(Payload::from_transaction(transaction), Ok(Payload::Recovery { .. }))
+}

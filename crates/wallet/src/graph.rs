@@ -1,0 +1,234 @@
+//! The transactions that concern the wallet, the blocks that hold them, and the coins that result.
+//!
+//! What a block holds is recorded whether or not the block is on the chain, and never forgotten.
+//! A reorganisation only changes which blocks are *placed*, so it can lose nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{OutPoint, Transaction, TxOut, Txid};
+use kestrel_chain::BlockId;
+use kestrel_ledger::Tokens;
+use serde::{Deserialize, Serialize};
+
+use crate::keys::{KeyId, Keychain};
+
+/// What the wallet knows of a transaction because it signed it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Made {
+    pub prevouts: Vec<TxOut>,
+    /// This wallet's part of the fee.
+    pub fee: u64,
+    /// Whether the last output is this wallet's base-coin change.
+    pub change: bool,
+}
+
+/// What a transaction does to the wallet's own entries.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Moved {
+    pub spent: Vec<(OutPoint, Tokens)>,
+    pub created: Vec<(u32, Tokens)>,
+    pub is_recovery: bool,
+}
+
+impl Moved {
+    pub fn net(&self) -> i128 {
+        let created = self.created.iter().map(|(_, amount)| i128::from(amount.0));
+        created.chain(self.spent.iter().map(|(_, amount)| -i128::from(amount.0))).sum()
+    }
+}
+
+pub(crate) struct Known {
+    pub tx: Transaction,
+    /// Rises with each transaction that the wallet learns of.
+    pub order: usize,
+    pub made: Option<Made>,
+    /// None if only a filter found it, and so no replay has shown its effect.
+    pub moved: Option<Moved>,
+    pub block: Option<BlockId>,
+    pub was_mined: bool,
+    /// A mined transaction conflicts with it, or with an ancestor.
+    pub dead: bool,
+    pub activity: Option<u64>,
+}
+
+impl Known {
+    pub fn spends(&self) -> impl Iterator<Item = OutPoint> {
+        self.tx.input.iter().map(|input| input.previous_output)
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.tx.input.iter().all(|input| !input.witness.is_empty())
+    }
+
+    pub fn created(&self, vout: u32) -> Option<Tokens> {
+        let created = &self.moved.as_ref()?.created;
+        Some(created.iter().find(|(at, _)| *at == vout).map_or(Tokens::ZERO, |&(_, amount)| amount))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Contents {
+    pub time: u32,
+    pub txids: Vec<Txid>,
+    pub placed: bool,
+}
+
+/// One of the wallet's outputs, mined and not spent by a mined transaction.
+#[derive(Clone, Copy)]
+pub(crate) struct Coin {
+    pub value: u64,
+    pub key: KeyId,
+    pub height: u32,
+    pub coinbase: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Graph {
+    pub txs: BTreeMap<Txid, Known>,
+    pub blocks: BTreeMap<BlockId, Contents>,
+    pub coins: BTreeMap<OutPoint, Coin>,
+    /// Neither mined nor dead.
+    pub open: BTreeSet<Txid>,
+    spenders: BTreeMap<OutPoint, Vec<Txid>>,
+}
+
+impl Graph {
+    pub fn insert(&mut self, tx: Transaction, made: Option<Made>) {
+        let txid = tx.compute_txid();
+        if let Some(known) = self.txs.get_mut(&txid) {
+            known.tx = tx;
+            known.made = made.or(known.made.take());
+            return;
+        }
+        for input in tx.input.iter().filter(|_| !tx.is_coinbase()) {
+            self.spenders.entry(input.previous_output).or_default().push(txid);
+        }
+        let order = self.txs.len();
+        let (moved, block, activity) = (None, None, None);
+        let known =
+            Known { tx, order, made, moved, block, was_mined: false, dead: false, activity };
+        self.txs.insert(txid, known);
+        self.open.insert(txid);
+    }
+
+    pub fn holds(&self, block: BlockId, txid: Txid) -> bool {
+        self.txs.get(&txid).is_some_and(|known| known.block == Some(block))
+            || self.blocks.get(&block).is_some_and(|contents| contents.txids.contains(&txid))
+    }
+
+    pub fn add_to_block(&mut self, block: BlockId, time: u32, txid: Txid, keys: &Keychain) {
+        let contents = self.blocks.entry(block).or_default();
+        contents.time = time;
+        contents.txids.push(txid);
+        if contents.placed {
+            self.connect(txid, block, keys);
+        }
+    }
+
+    pub fn place(&mut self, block: BlockId, on_chain: bool, keys: &Keychain) {
+        let contents = self.blocks.entry(block).or_default();
+        contents.placed = on_chain;
+        for txid in contents.txids.clone() {
+            if on_chain { self.connect(txid, block, keys) } else { self.disconnect(txid, keys) }
+        }
+    }
+
+    fn connect(&mut self, txid: Txid, block: BlockId, keys: &Keychain) {
+        let Some(known) = self.txs.get_mut(&txid) else { return };
+        (known.block, known.was_mined, known.dead) = (Some(block), true, false);
+        self.open.remove(&txid);
+        self.recount(txid, keys);
+    }
+
+    fn disconnect(&mut self, txid: Txid, keys: &Keychain) {
+        let Some(known) = self.txs.get_mut(&txid) else { return };
+        known.block = None;
+        self.open.insert(txid);
+        self.recount(txid, keys);
+    }
+
+    /// Brings `coins` up to date for a transaction's inputs and outputs.
+    pub fn recount(&mut self, txid: Txid, keys: &Keychain) {
+        let known = &self.txs[&txid];
+        let outputs = (0..known.tx.output.len() as u32).map(|vout| OutPoint::new(txid, vout));
+        for outpoint in known.spends().chain(outputs) {
+            let coin = self.txs.get(&outpoint.txid).and_then(|parent| {
+                let output = parent.tx.output.get(outpoint.vout as usize)?;
+                Some(Coin {
+                    value: output.value.to_sat(),
+                    key: keys.owner(&output.script_pubkey)?,
+                    height: parent.block?.height,
+                    coinbase: parent.tx.is_coinbase(),
+                })
+            });
+            match coin.filter(|_| self.mined_spender(&outpoint).is_none()) {
+                Some(coin) => self.coins.insert(outpoint, coin),
+                None => self.coins.remove(&outpoint),
+            };
+        }
+    }
+
+    /// Finds the open transactions that can no longer be mined.
+    pub fn bury(&mut self) {
+        let mut suspects: Vec<Txid> = self.open.iter().copied().collect();
+        while let Some(txid) = suspects.pop() {
+            let known = &self.txs[&txid];
+            let lost = |outpoint: OutPoint| {
+                self.mined_spender(&outpoint).is_some()
+                    || self.txs.get(&outpoint.txid).is_some_and(|parent| parent.dead)
+            };
+            if self.open.contains(&txid) && known.spends().any(lost) {
+                let outputs = OutPoint::new(txid, 0)..=OutPoint::new(txid, u32::MAX);
+                suspects.extend(self.spenders.range(outputs).flat_map(|(_, children)| children));
+                self.open.remove(&txid);
+                self.txs.get_mut(&txid).expect("looked up above").dead = true;
+            }
+        }
+    }
+
+    /// After a reorganisation, what was dead may live. Follow with [`Graph::bury`].
+    pub fn revive(&mut self) {
+        for (&txid, known) in self.txs.iter_mut().filter(|(_, known)| known.dead) {
+            known.dead = false;
+            self.open.insert(txid);
+        }
+    }
+
+    pub fn output(&self, outpoint: &OutPoint) -> Option<&TxOut> {
+        self.txs.get(&outpoint.txid)?.tx.output.get(outpoint.vout as usize)
+    }
+
+    pub fn spenders(&self, outpoint: &OutPoint) -> impl Iterator<Item = (Txid, &Known)> + use<'_> {
+        self.spenders.get(outpoint).into_iter().flatten().map(|txid| (*txid, &self.txs[txid]))
+    }
+
+    pub fn mined_spender(&self, outpoint: &OutPoint) -> Option<(Txid, &Known)> {
+        self.spenders(outpoint).find(|(_, spender)| spender.block.is_some())
+    }
+
+    /// The open transactions that this wallet signed, oldest first, and so parents first.
+    pub fn pending(&self) -> Vec<(Txid, &Known)> {
+        let open = self.open.iter().map(|txid| (*txid, &self.txs[txid]));
+        let mut pending: Vec<_> = open.filter(|(_, known)| known.made.is_some()).collect();
+        pending.sort_unstable_by_key(|(_, known)| known.order);
+        pending
+    }
+
+    /// This wallet's other living transactions that spend one of the same outputs.
+    pub fn rivals<'a>(&'a self, known: &'a Known) -> impl Iterator<Item = &'a Known> {
+        let spenders = known.spends().flat_map(|outpoint| self.spenders(&outpoint));
+        let others = spenders.map(|(_, other)| other).filter(|other| other.order != known.order);
+        others.filter(|other| other.made.is_some() && !other.dead)
+    }
+
+    /// Whether the wallet has since signed something to take its place.
+    pub fn is_replaced(&self, known: &Known) -> bool {
+        self.rivals(known).any(|rival| rival.order > known.order)
+    }
+
+    /// Blocks on the chain above `height`, with their contents.
+    pub fn placed_above(&self, height: u32) -> impl Iterator<Item = (BlockId, &Contents)> {
+        let above = self.blocks.iter().rev().take_while(move |(block, _)| block.height > height);
+        above.filter(|(_, contents)| contents.placed).map(|(block, contents)| (*block, contents))
+    }
+}

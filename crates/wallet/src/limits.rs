@@ -1,0 +1,59 @@
+//! Every limit of the wallet.
+
+use std::ops::RangeInclusive;
+
+/// Blocks on top of a transaction that make it final.
+pub const FINAL_DEPTH: u32 = 6;
+
+/// The BIP86 account that holds tokens: "KST" in ASCII.
+pub(crate) const TOKEN_ACCOUNT: u32 = 0x4b_53_54;
+/// Unpaid keys that a branch hands out in a row. It is BIP44's figure, so other wallets cope.
+pub(crate) const GAP: u32 = 20;
+/// Keys watched past the last paid one. More than the gap, since a reorganisation can undo a payment.
+pub(crate) const LOOKAHEAD: u32 = 2 * GAP;
+
+/// Argon2id's default cost: the second setting that RFC 9106 recommends.
+pub const DEFAULT_KDF_MEMORY_MIB: u32 = 64;
+pub(crate) const KDF_MEMORY_MIB: RangeInclusive<u32> = 8..=1024;
+pub(crate) const KDF_PASSES: u32 = 3;
+
+/// Fee rates that a trader may name, in base units for 1,000 virtual bytes.
+pub(crate) const FEE_RATE_KVB: RangeInclusive<u64> = 1_000..=2_000_000;
+/// The most that providers' estimates can make the wallet pay, since all of them may lie.
+pub(crate) const MAX_ESTIMATE_KVB: u64 = 100_000;
+/// The rate while no provider has an estimate.
+pub(crate) const FALLBACK_FEE_KVB: u64 = 2_000;
+
+/// Inputs of each kind in one transaction. Twice this stays within the standard 100,000 vbytes.
+pub(crate) const MAX_INPUTS: usize = 700;
+/// Inputs and outputs that a counterparty may bring to a swap.
+pub(crate) const MAX_SHARE_ITEMS: usize = 100;
+/// Unconfirmed ancestors of a coin that may be spent. Full nodes relay chains of 25.
+pub(crate) const MAX_ANCESTORS: usize = 20;
+pub(crate) const COINBASE_MATURITY_BLOCKS: u32 = 100;
+/// No base chain has more base units than this, so sums of a few stay far from overflow.
+pub(crate) const MAX_COIN: u64 = 1 << 53;
+
+/// Observed blocks remembered until the node shows them.
+pub(crate) const MAX_SEEN_BLOCKS: usize = 4_096;
+/// Filters whose matches are remembered, so that one download serves for all providers that agree.
+pub(crate) const MAX_MATCHED_FILTERS: usize = 2_048;
+/// Blocks between writes of the wallet's position, while nothing else changes.
+pub(crate) const QUIET_SAVE_BLOCKS: u32 = 50;
+/// How far back a provider that was away is asked for what the others may have hidden.
+pub(crate) const MAX_AUDIT_BLOCKS: u32 = 10_000;
+
+/// Events kept for clients that resume a stream.
+pub(crate) const MAX_EVENTS: usize = 10_000;
+pub(crate) const MAX_KEY_BYTES: usize = 200;
+/// Characters kept of a provider's reason for refusing a transaction.
+pub(crate) const MAX_REASON_CHARS: usize = 120;
+
+/// Blocks in one query for filters or their hashes.
+pub const MAX_QUERY_BLOCKS: usize = 16;
+/// Transactions in one submission: one and its unconfirmed ancestors.
+pub const MAX_PARCEL_TRANSACTIONS: usize = 25;
+/// A reply with filters or proofs stops growing at this size.
+pub const REPLY_BYTES: usize = 1_000_000;
+/// Replies that the proofs of one block can take: 17,000 transactions with their branches.
+pub const MAX_PROOF_PAGES: usize = 32;

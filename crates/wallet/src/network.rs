@@ -1,0 +1,138 @@
+//! What the wallet must know about its network, and addresses on it.
+
+use bitcoin::bech32::{Hrp, segwit};
+use bitcoin::hashes::Hash;
+use bitcoin::{PubkeyHash, Script, ScriptBuf, ScriptHash, WitnessProgram, WitnessVersion, base58};
+use kestrel_ledger::{Address, AddressError, Owner, unpaste};
+
+use crate::Error;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Network {
+    /// Keeps a wallet file and an offer from being used on another network.
+    pub id: [u8; 32],
+    pub mark: u8,
+    /// The height of the token's genesis.
+    pub genesis_height: u32,
+    /// BIP44's number for the base chain.
+    pub coin_type: u32,
+    /// The least that full nodes relay in a taproot output, and so what a token output holds.
+    pub dust: u64,
+    prefix: Hrp,
+    /// The first bytes of Base58 addresses: for a key hash, and for a script hash.
+    legacy: [u8; 2],
+}
+
+/// Where a payment goes. The kind of address decides what is paid.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Destination {
+    Tokens(Owner),
+    Coin(ScriptBuf),
+}
+
+impl Network {
+    /// `coin_prefix` begins the base chain's segwit addresses, and so tells the chain. One that is
+    /// not known is taken for a test chain of Bitcoin's.
+    pub fn new(
+        id: [u8; 32],
+        coin_prefix: &str,
+        mark: u8,
+        genesis_height: u32,
+    ) -> Result<Self, Error> {
+        let (legacy, coin_type, dust) = match coin_prefix {
+            "bc" => ([0, 5], 0, 330),
+            "ltc" => ([48, 50], 2, 3_300),
+            "tltc" | "rltc" => ([111, 58], 1, 3_300),
+            _ => ([111, 196], 1, 330),
+        };
+        let prefix = Hrp::parse(coin_prefix).ok().filter(|prefix| prefix.len() <= 16);
+        let prefix = prefix.ok_or_else(|| {
+            Error::BadRequest("the network file's coin_prefix is not valid".into())
+        })?;
+        Ok(Self { id, mark, genesis_height, coin_type, dust, prefix, legacy })
+    }
+
+    /// The least that full nodes relay in an output with this script.
+    pub(crate) fn dust_for(&self, script: &Script) -> u64 {
+        script.minimal_non_dust().to_sat() * self.dust / 330
+    }
+
+    pub(crate) fn coin_address(&self, taproot: &Script) -> String {
+        segwit::encode_v1(self.prefix, &taproot.as_bytes()[2..]).expect("a 32-byte program")
+    }
+
+    /// Reads an address as it was typed or pasted.
+    pub fn destination(&self, text: &str) -> Result<Destination, Error> {
+        let bad = |cause: &dyn ToString| Err(Error::BadAddress(cause.to_string()));
+        match text.parse::<Address>() {
+            Ok(address) => return Ok(Destination::Tokens(address.owner())),
+            Err(AddressError::OtherPrefix | AddressError::NotAnAddress) => {}
+            Err(cause) => return bad(&cause),
+        }
+        let text = unpaste(text);
+        if text.contains(':') {
+            return bad(&"this is a payment link; give the address in it, and the amount apart");
+        }
+        let other_chain =
+            format!("this address is for another chain; here they start {}1", self.prefix);
+        if let Ok((prefix, version, program)) = segwit::decode(&text.to_ascii_lowercase()) {
+            let version = WitnessVersion::try_from(version).ok();
+            let program = version.and_then(|version| WitnessProgram::new(version, &program).ok());
+            return match program.as_ref().map(ScriptBuf::new_witness_program) {
+                _ if prefix != self.prefix => bad(&other_chain),
+                Some(script) if script.is_p2tr() || script.is_p2wpkh() || script.is_p2wsh() => {
+                    Ok(Destination::Coin(script))
+                }
+                _ => bad(&"anyone could spend what is sent to this kind of address"),
+            };
+        }
+        let decoded =
+            Some(&text).filter(|text| text.len() < 40).map(|text| base58::decode_check(text));
+        match decoded.and_then(|bytes| <[u8; 21]>::try_from(bytes.ok()?).ok()) {
+            Some([kind, hash @ ..]) if kind == self.legacy[0] => {
+                Ok(Destination::Coin(ScriptBuf::new_p2pkh(&PubkeyHash::from_byte_array(hash))))
+            }
+            Some([kind, hash @ ..]) if kind == self.legacy[1] => {
+                Ok(Destination::Coin(ScriptBuf::new_p2sh(&ScriptHash::from_byte_array(hash))))
+            }
+            Some(_) => bad(&other_chain),
+            None => bad(&format!(
+                "this address is mistyped or cut short; they start kst1 for tokens and {}1 for base coin",
+                self.prefix
+            )),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TAPROOT: &str = "bc1p5cyxnuxmeuwuvkwfem96lqzszd02n6xdcjrs20cac6yqjjwudpxqkedrcr";
+
+    fn read(text: &str) -> Result<Destination, String> {
+        let network = Network::new([0; 32], "bc", 0x4b, 0).unwrap();
+        network.destination(text).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn coin_addresses_agree_with_the_bitcoin_crate() {
+        for text in
+            [TAPROOT, "1BvBMSEYstWetqTFn5Au4m4GFg7xJaNVN2", "3J98t1WpEZ73CNmQviecrnyiWrnqRhWNLy"]
+        {
+            let script =
+                text.parse::<bitcoin::Address<_>>().unwrap().assume_checked().script_pubkey();
+            assert_eq!(read(&format!(" \"{text}\"\r\n")), Ok(Destination::Coin(script)));
+        }
+        assert_eq!(read(&TAPROOT.to_uppercase()), read(TAPROOT));
+    }
+
+    #[test]
+    fn a_wrong_address_is_explained() {
+        let cause = |text: &str| read(text).unwrap_err();
+        assert!(cause(&TAPROOT[..50]).contains("mistyped"));
+        assert!(cause("tb1qw508d6qejxtdg4y5r3zarvary0c5xw7kxpjzsx").contains("another chain"));
+        assert!(cause("bc1sw50qgdz25j").contains("anyone could spend"));
+        assert!(cause(&format!("bitcoin:{TAPROOT}?amount=1")).contains("payment link"));
+    }
+}

@@ -1,0 +1,155 @@
+//! Standing sell offers: one whole entry, signed so that whoever pays the price can take it.
+
+use std::fmt;
+use std::str::FromStr;
+
+use bitcoin::bech32::primitives::decode::CheckedHrpstring;
+use bitcoin::bech32::{self, Bech32m, Hrp};
+use bitcoin::key::Keypair;
+use bitcoin::secp256k1::Message;
+use bitcoin::sighash::{Prevouts, SighashCache};
+use bitcoin::{Amount, OutPoint, TapSighashType, TxIn, TxOut, Witness};
+use kestrel_ledger::{Tokens, View, unpaste};
+use serde::{Deserialize, Serialize};
+
+use crate::check::is_signed;
+use crate::draft::{input, transaction};
+use crate::keys::{OutputKey, SECP, script};
+use crate::limits::MAX_COIN;
+use crate::{Error, Network};
+
+const PREFIX: Hrp = Hrp::parse_unchecked("kstoffer");
+const VERSION: u8 = 1;
+const SIGHASH: TapSighashType = TapSighashType::SinglePlusAnyoneCanPay;
+
+/// The signature covers the entry's output and the payout, and nothing else. The buyer writes the
+/// payload, so it gets all of the entry. Use [`Offer::verify`] before believing any field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    network: [u8; 4],
+    pub outpoint: OutPoint,
+    pub tokens: Tokens,
+    /// Base units for the whole lot.
+    pub price: u64,
+    /// Base units on the entry's output. The payout returns them to the seller.
+    pub(crate) carrier: u64,
+    owner: OutputKey,
+    payee: OutputKey,
+    signature: [[u8; 32]; 2],
+}
+
+impl Offer {
+    /// An offer of `tokens` on `output`, still without its signature.
+    pub(crate) fn new(
+        network: &Network,
+        (outpoint, output): (OutPoint, &TxOut),
+        tokens: Tokens,
+        price: u64,
+        payee: &bitcoin::Script,
+    ) -> Self {
+        let key = |script: &bitcoin::Script| script.as_bytes()[2..].try_into().expect("taproot");
+        Self {
+            network: short_id(network),
+            outpoint,
+            tokens,
+            price,
+            carrier: output.value.to_sat(),
+            owner: key(&output.script_pubkey),
+            payee: key(payee),
+            signature: Default::default(),
+        }
+    }
+
+    pub(crate) fn signed(mut self, keypair: &Keypair) -> Self {
+        let signature = SECP.sign_schnorr_no_aux_rand(&self.digest(), keypair).serialize();
+        self.signature.as_flattened_mut().copy_from_slice(&signature);
+        self
+    }
+
+    /// Checks all that needs no ledger, the signature included.
+    pub fn verify_signature(&self, network: &Network) -> Result<(), Error> {
+        if self.network != short_id(network) {
+            return Err(Error::BadOffer("it is for another network"));
+        }
+        if self.price.max(self.carrier) > MAX_COIN || self.price + self.carrier < network.dust {
+            return Err(Error::BadOffer("no transaction can pay its price"));
+        }
+        let (spent, prevout) = self.input();
+        let mut alone = transaction(vec![spent], vec![self.payout()]);
+        alone.input[0].witness = self.witness();
+        if !is_signed(&mut SighashCache::new(&alone), 0, &[prevout]) {
+            return Err(Error::BadOffer("its signature is wrong"));
+        }
+        Ok(())
+    }
+
+    /// Checks that the ledger holds what the offer says.
+    pub fn verify_entry(&self, ledger: &(impl View + ?Sized)) -> Result<(), Error> {
+        let entry = ledger.entry(&self.outpoint).ok_or(Error::OfferUnknown)?;
+        if entry.amount != self.tokens || *entry.owner.script() != script(&self.owner) {
+            return Err(Error::BadOffer("the ledger holds other tokens than it claims"));
+        }
+        if entry.recovered.is_some() {
+            return Err(Error::BadOffer("its tokens come straight from a recovery"));
+        }
+        Ok(())
+    }
+
+    pub fn verify(&self, network: &Network, ledger: &(impl View + ?Sized)) -> Result<(), Error> {
+        self.verify_signature(network)?;
+        self.verify_entry(ledger)
+    }
+
+    /// The seller's input, and the output that it spends.
+    pub(crate) fn input(&self) -> (TxIn, TxOut) {
+        let value = Amount::from_sat(self.carrier);
+        (input(self.outpoint), TxOut { value, script_pubkey: script(&self.owner) })
+    }
+
+    /// The output that must have the same index as the seller's input.
+    pub(crate) fn payout(&self) -> TxOut {
+        let value = Amount::from_sat(self.price + self.carrier);
+        TxOut { value, script_pubkey: script(&self.payee) }
+    }
+
+    pub(crate) fn witness(&self) -> Witness {
+        Witness::from_slice(&[[self.signature.as_flattened(), &[SIGHASH as u8]].concat()])
+    }
+
+    fn digest(&self) -> Message {
+        let (spent, prevout) = self.input();
+        SighashCache::new(&transaction(vec![spent], vec![self.payout()]))
+            .taproot_key_spend_signature_hash(0, &Prevouts::One(0, prevout), SIGHASH)
+            .expect("input 0 has its output")
+            .into()
+    }
+}
+
+fn short_id(network: &Network) -> [u8; 4] {
+    *network.id.first_chunk().expect("32 bytes")
+}
+
+impl fmt::Display for Offer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let bytes = postcard::to_stdvec(&(VERSION, self)).map_err(|_| fmt::Error)?;
+        bech32::encode_to_fmt::<Bech32m, _>(f, PREFIX, &bytes).map_err(|_| fmt::Error)
+    }
+}
+
+impl FromStr for Offer {
+    type Err = Error;
+
+    /// Ignores case, quotes, and the line breaks and quoting marks that mail and chat add.
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let text = unpaste(text).replace('>', "").to_ascii_lowercase();
+        if !text.starts_with("kstoffer1") {
+            return Err(Error::BadOffer("an offer's text starts with kstoffer1"));
+        }
+        let mistyped = Error::BadOffer("its text is mistyped or cut short");
+        let checked = CheckedHrpstring::new::<Bech32m>(&text).map_err(|_| mistyped.clone())?;
+        match checked.byte_iter().collect::<Vec<_>>().split_first() {
+            Some((&VERSION, bytes)) => postcard::from_bytes(bytes).map_err(|_| mistyped),
+            _ => Err(Error::BadOffer("it is of a newer kind: upgrade Kestrel")),
+        }
+    }
+}

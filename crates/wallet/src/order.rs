@@ -1,0 +1,438 @@
+//! What a trader can order: plan it, check it, and only then sign and record it.
+
+use bitcoin::{OutPoint, ScriptBuf};
+use kestrel_ledger::{Payload, RECOVERY_BLOCKS, Tokens};
+use serde::Serialize;
+
+use crate::activity::Role;
+use crate::api::{Kind, Outcome, Preview, Units};
+use crate::check::{Checked, Net};
+use crate::draft::{Draft, Fee, Funded, INPUT_VBYTES, output};
+use crate::graph::Made;
+use crate::keys::Branch;
+use crate::limits::{FEE_RATE_KVB, MAX_COIN, MAX_INPUTS, MAX_KEY_BYTES};
+use crate::record::Record;
+use crate::{Destination, Error, Ledger, Offer, Wallet};
+
+const OFFER_WARNING: &str = "An offer's signature never expires. Anyone who has its text can take it \
+    at this price until you cancel it, which takes a transaction and a fee.";
+
+#[derive(Clone, Debug, Serialize)]
+pub enum Action {
+    /// Without an amount, sends all that can be spent.
+    Send {
+        to: String,
+        amount: Option<Units>,
+    },
+    /// Sets `tokens` apart and signs a standing offer of them, for `price` in all.
+    Sell {
+        tokens: Units,
+        price: Units,
+    },
+    Take(Offer),
+    /// Recovers the largest detached entry that is old enough.
+    Reattach,
+    Cancel(u64),
+    Bump(u64),
+}
+
+#[derive(Clone, Debug)]
+pub struct Order {
+    pub action: Action,
+    /// Base units for a virtual byte.
+    pub fee_rate: Option<f64>,
+    pub dry_run: bool,
+    /// Repeating an order with its key gives the first outcome's item, and does nothing more.
+    pub key: Option<String>,
+}
+
+impl From<Action> for Order {
+    fn from(action: Action) -> Self {
+        Self { action, fee_rate: None, dry_run: false, key: None }
+    }
+}
+
+/// The item that a transaction will belong to.
+pub(crate) enum Item {
+    New { kind: Kind, to: Option<String> },
+    Old(u64),
+}
+
+pub(crate) struct Plan {
+    pub item: Item,
+    pub role: Role,
+    pub funded: Funded,
+    /// The least that the wallet may change by, before the fee.
+    pub least: Net,
+    /// For a split: the tokens and price of the offer on its first output.
+    pub offer: Option<(Tokens, u64)>,
+}
+
+impl Plan {
+    fn new(kind: Kind, to: Option<String>, funded: Funded, tokens: i128, coin: i128) -> Self {
+        let (item, least) = (Item::New { kind, to }, Net { tokens, coin });
+        Self { item, role: Role::Deal, funded, least, offer: None }
+    }
+}
+
+impl Wallet {
+    /// Carries out an order, or previews it. `time` is in Unix seconds, for the history.
+    pub fn place(
+        &mut self,
+        ledger: &dyn Ledger,
+        time: u64,
+        order: &Order,
+    ) -> Result<Outcome, Error> {
+        let request = (&order.action, order.fee_rate);
+        let key = order.key.as_deref().filter(|_| !order.dry_run);
+        if let Some(id) = self.recall(key, &request)? {
+            return self.activity(id).map(Outcome::Placed);
+        }
+        let rate = order.fee_rate.map(fee_rate).transpose()?;
+        let id = match self.without_transaction(ledger, order)? {
+            Some(Outcome::Placed(activity)) => activity.id,
+            Some(preview) => return Ok(preview),
+            None => {
+                self.ready_to_sign(ledger)?;
+                let Plan { item, role, funded, least, offer } =
+                    self.plan(ledger, &order.action, rate)?;
+                let Funded { psbt, fee, change, rate } = funded;
+                let least = Net { coin: least.coin - i128::from(fee), ..least };
+                let checked = self.check(ledger, psbt, |_| true, least)?;
+                if order.dry_run {
+                    return Ok(Outcome::Preview(preview(
+                        ledger,
+                        &checked,
+                        item,
+                        (fee, rate),
+                        offer,
+                    )));
+                }
+                let made = Made { prevouts: checked.prevouts.clone(), fee, change };
+                let id = self.commit(ledger, time, item, role, &checked, made)?;
+                if let Some((tokens, price)) = offer {
+                    self.sign_offer(id, &checked, tokens, price);
+                }
+                id
+            }
+        };
+        self.remember(key, &request, id);
+        self.restate();
+        self.activity(id).map(Outcome::Placed)
+    }
+
+    /// The item that an earlier call with this idempotency key made.
+    pub fn recall(
+        &self,
+        key: Option<&str>,
+        request: &impl Serialize,
+    ) -> Result<Option<u64>, Error> {
+        if key.is_some_and(|key| key.is_empty() || key.len() > MAX_KEY_BYTES) {
+            return Err(Error::BadRequest(format!(
+                "an idempotency key has 1 to {MAX_KEY_BYTES} bytes"
+            )));
+        }
+        match key.and_then(|key| self.keyed.get(key)) {
+            Some((first, _)) if *first != fingerprint(request) => Err(Error::KeyReused),
+            found => Ok(found.map(|(_, id)| *id)),
+        }
+    }
+
+    /// Ties a key to an item. Call it before the save that holds the item, so that both or neither last.
+    pub fn remember(&mut self, key: Option<&str>, request: &impl Serialize, id: u64) {
+        if let Some(key) = key.filter(|_| self.activities.get(id).is_ok()) {
+            self.record(Record::Keyed { key: key.into(), request: fingerprint(request), id });
+        }
+    }
+
+    /// Also refuses while the node shows an older block than the wallet has followed.
+    pub(crate) fn ready_to_sign(&mut self, ledger: &dyn Ledger) -> Result<(), Error> {
+        self.ready(ledger)?;
+        if self.position.tip() == Some(ledger.block()) { Ok(()) } else { Err(Error::Unsynced) }
+    }
+
+    /// The outcome of an order that needs nothing signed.
+    fn without_transaction(
+        &mut self,
+        ledger: &dyn Ledger,
+        order: &Order,
+    ) -> Result<Option<Outcome>, Error> {
+        match &order.action {
+            Action::Take(offer) if !order.dry_run => {
+                let mut takes = self.graph.spenders(&offer.outpoint).filter(|(_, known)| {
+                    known.made.is_some()
+                        && !known.dead
+                        && !self.is_all_own(known)
+                        && !self.graph.is_replaced(known)
+                });
+                let id = takes.find_map(|(_, known)| known.activity);
+                id.map(|id| self.activity(id).map(Outcome::Placed)).transpose()
+            }
+            Action::Cancel(id) if self.activities.get(*id)?.txs.is_empty() => {
+                if order.dry_run {
+                    let (none, block) = (Units(0), ledger.block());
+                    let (to, warning, psbt) = (None, None, None);
+                    let free = Preview {
+                        block,
+                        tokens: none,
+                        coin: none,
+                        fee: none,
+                        fee_rate: 1.0,
+                        to,
+                        warning,
+                        psbt,
+                    };
+                    return Ok(Some(Outcome::Preview(free)));
+                }
+                self.abandon(*id)?;
+                self.activity(*id).map(Outcome::Placed).map(Some)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn plan(&self, ledger: &dyn Ledger, action: &Action, rate: Option<u64>) -> Result<Plan, Error> {
+        let fee = Fee { rate: rate.unwrap_or(self.fee_estimate()), replaced: None };
+        match action {
+            Action::Send { to, amount } => match self.network.destination(to)? {
+                Destination::Tokens(owner) => self.plan_tokens(owner, *amount, fee),
+                Destination::Coin(script) => self.plan_coin(script, to, *amount, fee),
+            },
+            Action::Sell { tokens, price } => {
+                self.plan_sell(amount(*tokens, u64::MAX)?, amount(*price, MAX_COIN)?, fee)
+            }
+            Action::Take(offer) => self.plan_take(ledger, offer, fee),
+            Action::Reattach => self.plan_reattach(ledger, fee),
+            Action::Cancel(id) => self.plan_cancel(*id, rate),
+            Action::Bump(id) => self.plan_bump(*id, rate),
+        }
+    }
+
+    fn plan_tokens(
+        &self,
+        to: kestrel_ledger::Owner,
+        units: Option<Units>,
+        fee: Fee,
+    ) -> Result<Plan, Error> {
+        let funds = self.funds();
+        let all = funds.tokens.iter().map(|output| output.tokens).sum::<u64>().max(1);
+        let tokens = units.map_or(Ok(all), |units| amount(units, u64::MAX))?;
+        let carrier = self.network.dust_for(to.script()).max(self.network.dust);
+        let mut draft = Draft::default();
+        draft.pay_tokens(output(carrier, to.script().into()), tokens);
+        self.fund_tokens(&mut draft, funds.tokens, tokens)?;
+        let funded = self.fund(draft, funds.coin, fee)?;
+        Ok(Plan::new(
+            Kind::Send,
+            Some(to.to_string()),
+            funded,
+            -i128::from(tokens),
+            -i128::from(carrier),
+        ))
+    }
+
+    fn plan_coin(
+        &self,
+        script: ScriptBuf,
+        to: &str,
+        units: Option<Units>,
+        fee: Fee,
+    ) -> Result<Plan, Error> {
+        let (mut coins, least) = (self.funds().coin, self.network.dust_for(&script));
+        let mut draft = Draft { outputs: vec![output(0, script)], ..Draft::default() };
+        let (value, funded) = if let Some(units) = units {
+            let value = amount(units, MAX_COIN)?;
+            if value < least {
+                return Err(Error::BadAmount(format!(
+                    "full nodes relay no payment of under {least} base units"
+                )));
+            }
+            draft.outputs[0].value = bitcoin::Amount::from_sat(value);
+            (value, self.fund(draft, coins, fee)?)
+        } else {
+            coins.retain(|coin| coin.value > fee.of(INPUT_VBYTES));
+            if coins.len() > MAX_INPUTS {
+                return Err(Error::TooManyInputs);
+            }
+            self.spend(&mut draft, &coins);
+            let (spendable, cost) =
+                (coins.iter().map(|coin| coin.value).sum::<u64>(), fee.of(draft.vbytes()));
+            let value = spendable.checked_sub(cost).filter(|&value| value >= least);
+            let value = value.ok_or(Error::InsufficientCoin { needed: cost + least, spendable })?;
+            draft.outputs[0].value = bitcoin::Amount::from_sat(value);
+            (
+                value,
+                Funded {
+                    psbt: draft.finish(None, self.network.mark)?,
+                    fee: cost,
+                    rate: fee.rate,
+                    change: false,
+                },
+            )
+        };
+        Ok(Plan::new(Kind::Send, Some(kestrel_ledger::unpaste(to)), funded, 0, -i128::from(value)))
+    }
+
+    fn plan_sell(&self, tokens: u64, price: u64, fee: Fee) -> Result<Plan, Error> {
+        let funds = self.funds();
+        let mut draft = Draft::default();
+        draft.pay_tokens(self.carrier(Branch::Offer), tokens);
+        self.fund_tokens(&mut draft, funds.tokens, tokens)?;
+        let plan = Plan::new(Kind::Sell, None, self.fund(draft, funds.coin, fee)?, 0, 0);
+        Ok(Plan { role: Role::Split, offer: Some((Tokens(tokens), price)), ..plan })
+    }
+
+    fn plan_take(&self, ledger: &dyn Ledger, offer: &Offer, fee: Fee) -> Result<Plan, Error> {
+        if self.own_key(&offer.outpoint).is_some() {
+            return Err(Error::BadOffer("it is this wallet's own; cancel it instead"));
+        }
+        offer.verify(&self.network, ledger)?;
+        if self.graph.mined_spender(&offer.outpoint).is_some() {
+            return Err(Error::BadOffer("its output has been spent"));
+        }
+        let (mut spent, prevout) = offer.input();
+        spent.witness = offer.witness();
+        let mut draft = Draft {
+            inputs: vec![(spent, prevout)],
+            outputs: vec![offer.payout()],
+            ..Draft::default()
+        };
+        draft.pay_tokens(self.carrier(Branch::TokenChange), offer.tokens.0);
+        let funded = self.fund(draft, self.funds().coin, fee)?;
+        Ok(Plan::new(Kind::Buy, None, funded, offer.tokens.0.into(), -i128::from(offer.price)))
+    }
+
+    fn plan_reattach(&self, ledger: &dyn Ledger, fee: Fee) -> Result<Plan, Error> {
+        let recovering: Vec<_> = self
+            .graph
+            .pending()
+            .iter()
+            .filter(|(_, known)| !self.graph.is_replaced(known))
+            .filter_map(|(_, known)| match Payload::from_transaction(&known.tx) {
+                Ok(Payload::Recovery { input, proof, .. }) => Some((input, proof.spender)),
+                _ => None,
+            })
+            .collect();
+        let detached = self.entries.iter().filter_map(|(outpoint, entry)| {
+            let (txid, spender) = self.graph.mined_spender(outpoint)?;
+            let proof = self.proofs.get(&(spender.block?, txid))?;
+            let input = spender.spends().position(|from| from == *outpoint)? as u32;
+            let begun =
+                recovering.iter().any(|(at, spender)| (*at, spender) == (input, &proof.spender));
+            let wait = (proof.height + RECOVERY_BLOCKS).saturating_sub(ledger.block().height + 1);
+            (!begun).then_some((wait, entry, input, proof))
+        });
+        let next =
+            detached.min_by_key(|(wait, entry, ..)| (*wait, std::cmp::Reverse(entry.amount)));
+        let (wait, entry, input, proof) =
+            next.ok_or_else(|| Error::WrongState("no detached tokens wait for a recovery".into()))?;
+        if wait > 0 {
+            return Err(Error::WrongState(format!(
+                "the detached tokens can be recovered in {wait} blocks"
+            )));
+        }
+        let draft = Draft {
+            outputs: vec![output(self.network.dust, entry.owner.script().into())],
+            recovery: Some(Payload::Recovery { vout: 0, input, proof: proof.clone() }),
+            ..Draft::default()
+        };
+        Ok(Plan::new(Kind::Reattach, None, self.fund(draft, self.funds().coin, fee)?, 0, 0))
+    }
+
+    /// Signs a checked transaction, records it with its item, and queues it for after the save.
+    pub(crate) fn commit(
+        &mut self,
+        ledger: &dyn Ledger,
+        time: u64,
+        item: Item,
+        role: Role,
+        checked: &Checked,
+        made: Made,
+    ) -> Result<u64, Error> {
+        let tx = self.sign(ledger, checked)?;
+        let txid = tx.compute_txid();
+        if self.graph.txs.contains_key(&txid) {
+            return Err(Error::WrongState("the wallet already holds this very transaction".into()));
+        }
+        for output in &tx.output {
+            if let Some(key) = self.keys.owner(&output.script_pubkey) {
+                self.issue(key);
+            }
+        }
+        let id = match item {
+            Item::New { kind, to } => self.open_activity(Some(kind), time, to),
+            Item::Old(id) => id,
+        };
+        self.record(Record::Transaction { tx, made: Some(made) });
+        self.record(Record::Moved { txid, moved: checked.moved.clone() });
+        self.record(Record::Linked { id, txid, role });
+        self.outbox.queue.push_back(txid);
+        Ok(id)
+    }
+
+    /// Signs away the split's first output. The check has shown that it gets exactly `tokens`.
+    fn sign_offer(&mut self, id: u64, split: &Checked, tokens: Tokens, price: u64) {
+        assert!(split.moved.created.contains(&(0, tokens)), "a split pays its offer first");
+        let tx = &split.psbt().unsigned_tx;
+        let outpoint = OutPoint::new(tx.compute_txid(), 0);
+        let payee = self.keys.next(Branch::CoinChange);
+        self.issue(payee);
+        let offer = Offer::new(
+            &self.network,
+            (outpoint, &tx.output[0]),
+            tokens,
+            price,
+            &self.keys.script(payee),
+        );
+        let key = self.own_key(&outpoint).zip(self.signer.as_ref());
+        let offer = key.map(|(key, signer)| offer.signed(&signer.keypair(key)));
+        self.record(Record::Listed { id, outpoint, offer });
+    }
+}
+
+fn preview(
+    ledger: &dyn Ledger,
+    checked: &Checked,
+    item: Item,
+    (fee, rate): (u64, u64),
+    offer: Option<(Tokens, u64)>,
+) -> Preview {
+    let (tokens, coin) = match offer {
+        Some((tokens, price)) => (-i128::from(tokens.0), price.into()),
+        None => (checked.net.tokens, checked.net.coin + i128::from(fee)),
+    };
+    Preview {
+        block: ledger.block(),
+        tokens: Units(tokens),
+        coin: Units(coin),
+        fee: fee.into(),
+        fee_rate: rate as f64 / 1000.0,
+        to: if let Item::New { to, .. } = item { to } else { None },
+        warning: offer.map(|_| OFFER_WARNING.into()),
+        psbt: Some(checked.psbt().to_string()),
+    }
+}
+
+pub(crate) fn amount(Units(units): Units, most: u64) -> Result<u64, Error> {
+    match u64::try_from(units) {
+        Ok(units) if (1..=most).contains(&units) => Ok(units),
+        _ if units <= 0 => Err(Error::BadAmount("an amount must be more than zero".into())),
+        _ => Err(Error::BadAmount(format!("{units} units is more than there can be"))),
+    }
+}
+
+/// From base units for a virtual byte to the same for 1,000.
+pub(crate) fn fee_rate(per_vbyte: f64) -> Result<u64, Error> {
+    let (rate, (low, high)) = ((per_vbyte * 1000.0).round() as u64, FEE_RATE_KVB.into_inner());
+    FEE_RATE_KVB.contains(&rate).then_some(rate).ok_or_else(|| {
+        Error::BadAmount(format!(
+            "a fee rate is {} to {} base units for a virtual byte",
+            low / 1000,
+            high / 1000
+        ))
+    })
+}
+
+fn fingerprint(request: &impl Serialize) -> [u8; 16] {
+    crate::filter::hash(&postcard::to_stdvec(request).expect("plain data always encodes"))
+}

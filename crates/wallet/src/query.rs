@@ -1,0 +1,50 @@
+//! What wallets ask of providers. No answer is trusted: each is proven, or only ever adds work.
+
+use bitcoin::BlockHash;
+use kestrel_ledger::SpendProof;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::filter::{FilterHash, Tag};
+
+const VERSION: u8 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    /// Raw transactions, parents first. The answer is about the last.
+    Submit(Vec<Vec<u8>>),
+    Hashes(Vec<BlockHash>),
+    Filters(Vec<BlockHash>),
+    /// `tags` is sorted, and `from` is the first position in the block to look at.
+    Proofs {
+        block: BlockHash,
+        tags: Vec<Tag>,
+        from: u32,
+    },
+}
+
+/// Lists answer as many of the blocks as the provider could, in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    Accepted,
+    Rejected(String),
+    /// The fee rate is in base units for 1,000 virtual bytes.
+    Hashes {
+        hashes: Vec<FilterHash>,
+        fee_rate: Option<u64>,
+    },
+    Filters(Vec<Vec<u8>>),
+    Proofs {
+        proofs: Vec<SpendProof>,
+        next: Option<u32>,
+    },
+}
+
+/// The bytes of a [`Query`] or an [`Answer`].
+pub fn encode(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(&(VERSION, message)).expect("plain data always encodes")
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(bytes.strip_prefix(&[VERSION])?).ok()
+}

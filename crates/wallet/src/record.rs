@@ -1,0 +1,136 @@
+//! The wallet's file: a list of writes, each a list of records. Replaying them gives the wallet.
+
+use bitcoin::bip32::Xpub;
+use bitcoin::{OutPoint, Transaction, Txid};
+use kestrel_chain::BlockId;
+use kestrel_ledger::SpendProof;
+use serde::{Deserialize, Serialize};
+
+use crate::activity::{Negotiation, Role};
+use crate::api::{Kind, State};
+use crate::graph::{Made, Moved};
+use crate::keys::{Branch, KeyId, OutputKey};
+use crate::scan::Position;
+use crate::{Error, Offer, Vault};
+
+const VERSION: u8 = 1;
+
+/// The first record. Add variants and fields to these types only at the end, or raise the version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Birth {
+    pub network: [u8; 32],
+    pub vault: Vault,
+    pub public: [Xpub; 5],
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Record {
+    Born(Box<Birth>),
+    Derived {
+        branch: Branch,
+        keys: Vec<OutputKey>,
+    },
+    Issued(KeyId),
+    /// A transaction that concerns the wallet. A later record for it only adds signatures.
+    Transaction {
+        tx: Transaction,
+        made: Option<Made>,
+    },
+    Moved {
+        txid: Txid,
+        moved: Moved,
+    },
+    /// A fact that no reorganisation changes: this block holds this transaction.
+    Mined {
+        block: BlockId,
+        time: u32,
+        txid: Txid,
+        proof: Option<SpendProof>,
+    },
+    /// A block joined or left the chain that the node shows.
+    Placed {
+        block: BlockId,
+        on_chain: bool,
+    },
+    Followed(Position),
+    Opened {
+        kind: Option<Kind>,
+        time: u64,
+        to: Option<String>,
+    },
+    Linked {
+        id: u64,
+        txid: Txid,
+        role: Role,
+    },
+    Listed {
+        id: u64,
+        outpoint: OutPoint,
+        offer: Option<Offer>,
+    },
+    Reserved {
+        id: u64,
+        negotiation: Negotiation,
+    },
+    Abandoned {
+        id: u64,
+    },
+    Keyed {
+        key: String,
+        request: [u8; 16],
+        id: u64,
+    },
+    Changed {
+        id: u64,
+        state: State,
+        block: Option<BlockId>,
+    },
+    Reorganised {
+        from: BlockId,
+        to: BlockId,
+    },
+}
+
+pub(crate) fn encode(records: &[Record]) -> Vec<u8> {
+    postcard::to_stdvec(&(VERSION, records)).expect("plain data always encodes")
+}
+
+pub(crate) fn decode(write: &[u8]) -> Result<Vec<Record>, Error> {
+    let records = write.strip_prefix(&[VERSION]).ok_or_else(newer)?;
+    postcard::from_bytes(records).map_err(|_| newer())
+}
+
+/// Writes are checksummed where they are kept, so one that can't be read is not damaged.
+fn newer() -> Error {
+    Error::BadFile("a newer version wrote it: upgrade Kestrel".into())
+}
+
+/// A wallet's writes as text, which survives mail, editors and other systems' line ends.
+pub mod backup {
+    use bitcoin::base64::prelude::{BASE64_STANDARD, Engine};
+    use kestrel_ledger::unpaste;
+
+    use crate::Error;
+
+    const TITLE: &str = "Kestrel wallet backup, version 1.";
+
+    pub fn encode(writes: &[Vec<u8>]) -> String {
+        let mut bytes = postcard::to_stdvec(writes).expect("plain data always encodes");
+        bytes.extend(blake3::hash(&bytes).as_bytes());
+        let lines = bytes.chunks(57).map(|line| BASE64_STANDARD.encode(line) + "\n");
+        std::iter::once(format!("{TITLE}\n")).chain(lines).collect()
+    }
+
+    pub fn decode(text: &str) -> Result<Vec<Vec<u8>>, Error> {
+        let bad = |cause: &str| Error::BadFile(cause.into());
+        let text = unpaste(text);
+        let body = text.strip_prefix(&unpaste(TITLE));
+        let body = body.ok_or_else(|| bad("it is not a backup that this version can read"))?;
+        let bytes = BASE64_STANDARD.decode(body).unwrap_or_default();
+        let whole =
+            bytes.split_last_chunk::<32>().filter(|(body, sum)| blake3::hash(body) == **sum);
+        whole
+            .and_then(|(body, _)| postcard::from_bytes(body).ok())
+            .ok_or_else(|| bad("the backup is damaged or cut short"))
+    }
+}

@@ -1,0 +1,263 @@
+//! Searching block filters. Each provider is searched on its own and what they turn up is pooled,
+//! so one honest provider is enough, even if it answers last or comes back later.
+
+use std::collections::BTreeMap;
+
+use kestrel_chain::{BlockId, Tx};
+use kestrel_ledger::SpendProof;
+use serde::{Deserialize, Serialize};
+
+use crate::filter::{self, FilterHash, Tag, script_item, spend_item};
+use crate::limits::{
+    FALLBACK_FEE_KVB, FEE_RATE_KVB, FINAL_DEPTH, MAX_AUDIT_BLOCKS, MAX_ESTIMATE_KVB,
+    MAX_MATCHED_FILTERS, MAX_QUERY_BLOCKS, QUIET_SAVE_BLOCKS,
+};
+use crate::record::Record;
+use crate::{Ledger, Wallet};
+
+/// Tells providers apart across restarts and rosters.
+pub type ProviderKey = [u8; 32];
+
+/// What a search needs from a provider next.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// The block's filter, for [`Wallet::read_filter`].
+    Filter(BlockId),
+    /// The block's transactions with these tags, for [`Wallet::found`].
+    Proofs(BlockId, Vec<Tag>),
+}
+
+/// How far the wallet has come.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Position {
+    /// The tip, then ever fewer of its ancestors, to find where a new chain forks from it.
+    trail: Vec<BlockId>,
+    /// Every block up to this height has been searched with some provider.
+    pub scanned: u32,
+    /// Providers that have been searched to another height than `scanned`.
+    cursors: BTreeMap<ProviderKey, u32>,
+    pub rescanning_from: Option<u32>,
+    /// The first height searched for a restored seed. None if the seed was made here.
+    pub searched_from: Option<u32>,
+}
+
+impl Position {
+    pub fn new(height: u32) -> Self {
+        Self { scanned: height, ..Self::default() }
+    }
+
+    pub fn restored(from_height: u32) -> Self {
+        let from = Some(from_height);
+        let scanned = from_height.saturating_sub(1);
+        Self { scanned, rescanning_from: from, searched_from: from, ..Self::default() }
+    }
+
+    pub fn tip(&self) -> Option<BlockId> {
+        self.trail.first().copied()
+    }
+
+    /// Whether this is worth a write by itself. Losing a smaller step only repeats some search.
+    pub fn is_far_from(&self, saved: &Self) -> bool {
+        self.scanned.abs_diff(saved.scanned) >= QUIET_SAVE_BLOCKS
+            || self.rescanning_from != saved.rescanning_from
+    }
+
+    /// A height up to which the ledger's chain agrees with the trail. None if it contradicts none of it.
+    pub fn fork_height(&self, ledger: &dyn Ledger) -> Option<u32> {
+        let mut verdicts =
+            self.trail.iter().filter_map(|&block| Some((block, ledger.contains(block)?)));
+        verdicts.next().filter(|(_, on_chain)| !on_chain)?;
+        Some(
+            verdicts
+                .find(|(_, on_chain)| *on_chain)
+                .map_or(ledger.genesis_height(), |(block, _)| block.height),
+        )
+    }
+
+    pub fn move_to(&mut self, ledger: &dyn Ledger, fork: Option<u32>) {
+        let height = ledger.block().height;
+        if self.trail.is_empty() && self.searched_from.is_none() {
+            // The block at which the wallet was made may since have been replaced.
+            self.scanned =
+                self.scanned.min(height).saturating_sub(FINAL_DEPTH).max(ledger.genesis_height());
+        } else if self.trail.is_empty() {
+            self.scanned = self.scanned.min(height);
+        }
+        let depths = [0, 1, 2].into_iter().chain((1..16).map(|power| 1 << (2 * power)));
+        let heights = depths.filter_map(|depth| height.checked_sub(depth));
+        self.trail = heights
+            .filter_map(|height| Some(BlockId { height, hash: ledger.hash_at(height)? }))
+            .collect();
+        for height in self.cursors.values_mut().chain([&mut self.scanned]) {
+            *height = fork.unwrap_or(u32::MAX).min(*height);
+        }
+    }
+
+    fn cursor(&self, provider: &ProviderKey) -> u32 {
+        let cursor = self.cursors.get(provider).copied().unwrap_or(self.scanned);
+        cursor.max(self.scanned.saturating_sub(MAX_AUDIT_BLOCKS))
+    }
+}
+
+impl Wallet {
+    /// Searches the chain again, from `from_height` on. The history loses nothing by it.
+    pub fn rescan(&mut self, from_height: u32) {
+        let from_height = from_height.max(self.network.genesis_height);
+        let position = &mut self.position;
+        position.scanned = from_height.saturating_sub(1).min(position.scanned);
+        position.rescanning_from = Some(position.scanned + 1);
+        position.searched_from = position.searched_from.min(Some(from_height));
+        position.cursors.clear();
+        self.matched.clear();
+        self.distrust_seen();
+        // Keys derived since a transaction was found may own more of its outputs.
+        for txid in self.graph.txs.keys().copied().collect::<Vec<_>>() {
+            self.graph.recount(txid, &self.keys);
+        }
+        self.record(Record::Followed(self.position.clone()));
+    }
+
+    /// The next blocks to search with `provider`.
+    pub fn unsearched(&self, ledger: &dyn Ledger, provider: &ProviderKey) -> Vec<BlockId> {
+        if self.entries_at != Some(ledger.block()) {
+            return Vec::new();
+        }
+        let heights = self.position.cursor(provider).saturating_add(1)..=ledger.block().height;
+        let blocks =
+            heights.map_while(|height| Some(BlockId { height, hash: ledger.hash_at(height)? }));
+        blocks.take(MAX_QUERY_BLOCKS).collect()
+    }
+
+    /// Searches `claims`, which are a provider's filter hashes for some blocks, as far as it can
+    /// without asking that provider for more. `done` is the step last carried out.
+    pub fn search(
+        &mut self,
+        ledger: &dyn Ledger,
+        provider: ProviderKey,
+        claims: &[(BlockId, FilterHash)],
+        done: Option<&Step>,
+    ) -> Option<Step> {
+        self.entries_at.filter(|&at| at == ledger.block())?;
+        for &(block, hash) in claims {
+            if block.height != self.position.cursor(&provider).saturating_add(1) {
+                continue;
+            }
+            ledger.contains(block).filter(|&on_chain| on_chain)?;
+            let Some(tags) = self.matched.get(&(block, hash)) else {
+                return Some(Step::Filter(block));
+            };
+            let step = Step::Proofs(block, tags.clone());
+            if !tags.is_empty() && done != Some(&step) {
+                return Some(step);
+            }
+            self.position.cursors.insert(provider, block.height);
+        }
+        None
+    }
+
+    /// Matches a block's filter against all that the wallet watches. None if it is malformed.
+    pub fn read_filter(&mut self, block: BlockId, filter: &[u8]) -> Option<()> {
+        let read = self.seen.get(&block).is_some_and(|seen| seen.thorough);
+        let mut items = Vec::new();
+        for &marked in if read { &[false][..] } else { &[false, true] } {
+            items.extend(self.keys.scripts().map(|script| script_item(marked, &script)));
+            items.extend(self.graph.coins.keys().map(|outpoint| spend_item(marked, outpoint)));
+        }
+        // A rival for another party's input may be in a block that was read before there was a swap.
+        for outpoint in self.graph.open.iter().flat_map(|txid| self.graph.txs[txid].spends()) {
+            items.extend([false, true].map(|marked| spend_item(marked, &outpoint)));
+        }
+        let tags = filter::matches(block.hash, filter, &items)?;
+        if self.matched.len() >= MAX_MATCHED_FILTERS {
+            self.matched.pop_first();
+        }
+        self.matched.insert((block, filter::hash(filter)), tags);
+        Some(())
+    }
+
+    /// Takes in what a provider sent for a [`Step::Proofs`].
+    /// None if a proof fails or the block has left the chain.
+    pub fn found(
+        &mut self,
+        ledger: &dyn Ledger,
+        block: BlockId,
+        proofs: Vec<SpendProof>,
+    ) -> Option<()> {
+        let header =
+            ledger.header(block.height).filter(|header| header.block_hash() == block.hash)?;
+        self.entries_at.filter(|&at| at == ledger.block())?;
+        let mut proven = Vec::new();
+        for proof in proofs {
+            proven.push((filter::proven(&header, &proof)?, proof));
+        }
+        proven.sort_by_key(|(_, proof)| proof.position);
+        let mut news = false;
+        for (transaction, proof) in proven {
+            let txid = transaction.compute_txid();
+            if self.graph.holds(block, txid) || !self.concerns(Tx::parse(&proof.spender)?) {
+                continue;
+            }
+            if !self.graph.txs.contains_key(&txid) {
+                self.distrust_seen();
+            }
+            self.learn(&transaction);
+            self.read_entries(ledger);
+            let detached =
+                self.graph.txs[&txid].spends().any(|from| self.entries.contains_key(&from));
+            let proof = detached.then_some(SpendProof { height: block.height, ..proof });
+            self.record(Record::Mined { block, time: header.time, txid, proof });
+            news = true;
+        }
+        if news {
+            // New keys and coins may match filters that have been read.
+            self.matched.retain(|(read, _), _| read.height < block.height);
+            if self.graph.blocks[&block].placed {
+                self.adopt(block);
+            }
+            self.settle(ledger);
+        }
+        Some(())
+    }
+
+    fn distrust_seen(&mut self) {
+        self.seen.values_mut().for_each(|seen| seen.thorough = false);
+    }
+
+    /// The lowest and highest heights to which `providers` have been searched.
+    pub fn search_range(&self, providers: &[ProviderKey]) -> (u32, u32) {
+        let cursors = || providers.iter().map(|provider| self.position.cursor(provider));
+        let scanned = self.position.scanned;
+        (cursors().min().unwrap_or(scanned), cursors().max().unwrap_or(scanned))
+    }
+
+    /// Moves the base-coin balance's block up to `height`, once all of `providers` have reached it
+    /// or have had their time. Those that are behind keep their place, and are searched later.
+    pub fn conclude(&mut self, providers: &[ProviderKey], height: u32) {
+        let scanned = height.min(self.search_range(providers).1).max(self.position.scanned);
+        let cursors = providers.iter().map(|provider| (*provider, self.position.cursor(provider)));
+        self.position.cursors = cursors.filter(|&(_, cursor)| cursor != scanned).collect();
+        self.position.scanned = scanned;
+        let near_tip = |tip: BlockId| scanned.saturating_add(1) >= tip.height;
+        if self.position.tip().is_some_and(near_tip) {
+            self.position.rescanning_from = None;
+        }
+    }
+
+    /// Whether the wallet waits for something that a search could find.
+    pub fn is_expecting(&self) -> bool {
+        self.position.rescanning_from.is_some() || !self.graph.pending().is_empty()
+    }
+
+    /// Notes a provider's estimate, in base units for 1,000 virtual bytes.
+    pub fn estimated(&mut self, provider: ProviderKey, rate: u64) {
+        self.fee_rates.insert(provider, rate);
+    }
+
+    /// The median estimate, within bounds that limit what liars can cost.
+    pub(crate) fn fee_estimate(&self) -> u64 {
+        let mut rates: Vec<u64> = self.fee_rates.values().copied().collect();
+        rates.sort_unstable();
+        let median = rates.get(rates.len() / 2).copied().unwrap_or(FALLBACK_FEE_KVB);
+        median.clamp(*FEE_RATE_KVB.start(), MAX_ESTIMATE_KVB)
+    }
+}

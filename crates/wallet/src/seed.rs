@@ -1,0 +1,176 @@
+//! The BIP39 secret, and its encrypted form.
+
+use argon2::{Algorithm, Argon2, Version};
+use bip39::{Language, Mnemonic};
+use chacha20poly1305::aead::Aead;
+use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
+use serde::{Deserialize, Serialize};
+use unicode_normalization::UnicodeNormalization;
+use zeroize::Zeroizing;
+
+use crate::Error;
+use crate::limits::{KDF_MEMORY_MIB, KDF_PASSES};
+
+/// A mnemonic and its optional BIP39 passphrase, here called the extension.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Seed {
+    entropy: Zeroizing<Vec<u8>>,
+    extension: Zeroizing<String>,
+}
+
+impl Seed {
+    /// A twelve-word seed. Its 128 bits match the strength of the curve.
+    pub fn from_entropy(entropy: [u8; 16]) -> Self {
+        Self { entropy: entropy.to_vec().into(), extension: Zeroizing::default() }
+    }
+
+    /// Reads words as people keep them: in any case, numbered or not, with any separators, and cut
+    /// to four letters as on metal backups.
+    pub fn from_words(text: &str, extension: &str) -> Result<Self, Error> {
+        let text = Zeroizing::new(text.nfkd().collect::<String>().to_lowercase());
+        let typed = text.split(|c: char| !c.is_alphabetic()).filter(|word| !word.is_empty());
+        let mut words = Vec::new();
+        for (index, word) in typed.enumerate() {
+            words.push(complete(word).ok_or_else(|| {
+                Error::BadSeed(format!("word {} is not in the BIP39 English list", index + 1))
+            })?);
+        }
+        let joined = Zeroizing::new(words.join(" "));
+        let mnemonic =
+            Mnemonic::parse_in_normalized(Language::English, &joined).map_err(|error| {
+                Error::BadSeed(match error {
+                    bip39::Error::BadWordCount(count) => {
+                        format!("it has {count} words, and a seed has 12, 15, 18, 21 or 24")
+                    }
+                    _ => "its checksum fails, so a word is wrong or out of order".into(),
+                })
+            })?;
+        Ok(Self { entropy: mnemonic.to_entropy().into(), extension: extension.to_owned().into() })
+    }
+
+    pub fn words(&self) -> Zeroizing<String> {
+        self.mnemonic().to_string().into()
+    }
+
+    /// The bytes from which BIP32 derives every key.
+    pub fn bytes(&self) -> Zeroizing<[u8; 64]> {
+        self.mnemonic().to_seed(self.extension.as_str()).into()
+    }
+
+    fn mnemonic(&self) -> Mnemonic {
+        Mnemonic::from_entropy(&self.entropy).expect("every constructor checks the length")
+    }
+}
+
+/// The list's word that `typed` is or, given four letters, begins.
+fn complete(typed: &str) -> Option<&'static str> {
+    Language::English
+        .words_by_prefix_iter(typed)
+        .next()
+        .filter(|&word| word == typed || typed.len() == 4)
+}
+
+/// A seed under Argon2id and XChaCha20-Poly1305. Under the empty passphrase it is only encoded.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Vault {
+    /// Zero for the empty passphrase, which no stretching could protect.
+    memory_mib: u32,
+    /// The salt, and the cipher's nonce: the key is used once.
+    salt: [u8; 24],
+    sealed: Vec<u8>,
+}
+
+impl Vault {
+    /// `salt` must be fresh randomness.
+    pub fn seal(
+        seed: &Seed,
+        passphrase: &str,
+        memory_mib: u32,
+        salt: [u8; 24],
+    ) -> Result<Self, Error> {
+        let memory_mib = if passphrase.is_empty() { 0 } else { checked_memory(memory_mib)? };
+        let mut vault = Self { memory_mib, salt, sealed: Vec::new() };
+        let plain = Zeroizing::new(postcard::to_stdvec(seed).expect("a seed always encodes"));
+        let sealed = vault.cipher(passphrase)?.encrypt(&salt.into(), plain.as_slice());
+        vault.sealed = sealed.expect("a seed is far below the cipher's limit");
+        Ok(vault)
+    }
+
+    /// Slow on purpose, and as hungry for memory as `seal` was told to be.
+    pub fn open(&self, passphrase: &str) -> Result<Seed, Error> {
+        let plain = self.cipher(passphrase)?.decrypt(&self.salt.into(), self.sealed.as_slice());
+        let plain = Zeroizing::new(plain.map_err(|_| Error::WrongPassphrase)?);
+        postcard::from_bytes::<Seed>(&plain)
+            .ok()
+            .filter(|seed| Mnemonic::from_entropy(&seed.entropy).is_ok())
+            .ok_or_else(|| Error::BadFile("its seed is malformed".into()))
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        self.memory_mib > 0
+    }
+
+    fn cipher(&self, passphrase: &str) -> Result<XChaCha20Poly1305, Error> {
+        let mut key = Zeroizing::new([0; 32]);
+        if self.is_encrypted() {
+            // Keyboards differ in how they compose accents.
+            let passphrase = Zeroizing::new(passphrase.nfkd().collect::<String>());
+            let kib = checked_memory(self.memory_mib)? * 1024;
+            let params = argon2::Params::new(kib, KDF_PASSES, 1, None).expect("within its limits");
+            Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
+                .hash_password_into(passphrase.as_bytes(), &self.salt, key.as_mut_slice())
+                .map_err(|error| Error::BadRequest(format!("unusable passphrase: {error}")))?;
+        }
+        Ok(XChaCha20Poly1305::new(key.as_slice().into()))
+    }
+}
+
+fn checked_memory(mib: u32) -> Result<u32, Error> {
+    let (low, high) = KDF_MEMORY_MIB.into_inner();
+    KDF_MEMORY_MIB.contains(&mib).then_some(mib).ok_or_else(|| {
+        Error::BadRequest(format!("key stretching takes {low} to {high} MiB, not {mib}"))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WORDS: &str =
+        "legal winner thank year wave sausage worth useful legal winner thank yellow";
+
+    #[test]
+    fn words_are_read_as_people_keep_them() {
+        let numbered: String =
+            WORDS.split(' ').zip(1..).map(|(word, n)| format!("{n}. {word}\r\n")).collect();
+        let stamped: String = WORDS.split(' ').map(|word| format!("{word:.4},")).collect();
+        let pasted = format!("\u{feff}\"{}\"\n", WORDS.replace(' ', "\u{a0} "));
+        for text in [numbered, stamped, pasted, WORDS.to_uppercase()] {
+            assert_eq!(*Seed::from_words(&text, "").unwrap().words(), WORDS, "{text}");
+        }
+    }
+
+    #[test]
+    fn a_bad_seed_is_explained_without_repeating_it() {
+        let cause = |text: &str| Seed::from_words(text, "").err().unwrap().to_string();
+        assert!(cause(&WORDS.replace("wave", "wavy")).contains("word 5 is not"));
+        assert!(cause(&WORDS.replace(" yellow", "")).contains("11 words"));
+        assert!(cause(&WORDS.replace("yellow", "zoo")).contains("checksum"));
+    }
+
+    #[test]
+    fn only_the_passphrase_opens_a_vault() {
+        let seed = Seed::from_words(WORDS, "extra").unwrap();
+        let vault = Vault::seal(&seed, "caf\u{e9}", 8, [1; 24]).unwrap();
+        assert!(!vault.sealed.windows(16).any(|bytes| bytes == seed.entropy.as_slice()));
+        assert_eq!(vault.open("cafe\u{301}").unwrap().bytes(), seed.bytes());
+        assert_eq!(vault.open("cafe").err(), Some(Error::WrongPassphrase));
+        assert_eq!(vault.open("").err(), Some(Error::WrongPassphrase));
+    }
+
+    #[test]
+    fn a_file_cannot_ask_for_unbounded_memory() {
+        let vault = Vault { memory_mib: u32::MAX, salt: [0; 24], sealed: vec![0; 40] };
+        assert!(matches!(vault.open("x"), Err(Error::BadRequest(_))));
+    }
+}

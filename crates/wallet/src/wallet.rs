@@ -1,0 +1,296 @@
+//! The wallet's state, and the one path by which it changes: a record is applied, then saved.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{OutPoint, ScriptBuf, Txid};
+use kestrel_chain::BlockId;
+use kestrel_ledger::{Entry, Owner, SpendProof};
+
+use crate::activity::{Activities, Activity};
+use crate::api::{Addresses, Change, Info};
+use crate::filter::{FilterHash, Tag};
+use crate::follow::Seen;
+use crate::graph::Graph;
+use crate::keys::{self, Branch, KeyId, Keychain};
+use crate::outbox::Outbox;
+use crate::record::{self, Birth, Record};
+use crate::scan::{Position, ProviderKey};
+use crate::{Error, Network, Signer, Vault};
+
+/// Where a wallet's seed comes from, and so where its search of the chain begins.
+#[derive(Clone, Copy, Debug)]
+pub enum Origin {
+    /// No block up to this height can hold anything for it.
+    New {
+        height: u32,
+    },
+    Restored {
+        from_height: u32,
+    },
+}
+
+pub struct Wallet {
+    pub(crate) network: Network,
+    vault: Vault,
+    pub(crate) signer: Option<Signer>,
+    pub(crate) keys: Keychain,
+    pub(crate) graph: Graph,
+    pub(crate) activities: Activities,
+    pub(crate) position: Position,
+    /// Evidence of each spend that detached tokens, for their recovery.
+    pub(crate) proofs: BTreeMap<(BlockId, Txid), SpendProof>,
+    /// Each idempotency key's request, and the item that it made.
+    pub(crate) keyed: BTreeMap<String, ([u8; 16], u64)>,
+
+    /// A copy of the ledger's entries for the wallet's scripts, at `entries_at`. It is only ever
+    /// read from the ledger, so that the wallet can't come to another balance than the node.
+    pub(crate) entries: BTreeMap<OutPoint, Entry>,
+    pub(crate) entries_at: Option<BlockId>,
+    /// Scripts derived since the entries were read.
+    pub(crate) unread: Vec<ScriptBuf>,
+    pub(crate) seen: BTreeMap<BlockId, Seen>,
+    /// Blocks with contents that have yet to be looked for on the chain.
+    pub(crate) unplaced: BTreeSet<BlockId>,
+    /// The tags that each filter read so far has matched.
+    pub(crate) matched: BTreeMap<(BlockId, FilterHash), Vec<Tag>>,
+    pub(crate) fee_rates: BTreeMap<ProviderKey, u64>,
+    pub(crate) outbox: Outbox,
+    /// The position as the file has it.
+    pub(crate) saved: Position,
+    pub(crate) unsaved: Vec<Record>,
+}
+
+impl Wallet {
+    /// A wallet that is unlocked, and yet to be saved. `vault` holds the seed of `signer`.
+    pub fn create(network: Network, vault: Vault, signer: Signer, origin: Origin) -> Self {
+        let birth = Birth { network: network.id, vault, public: signer.public() };
+        let mut wallet = Self::born(network, &birth);
+        wallet.signer = Some(signer);
+        wallet.unsaved.push(Record::Born(birth.into()));
+        wallet.derive();
+        wallet.record(Record::Followed(match origin {
+            Origin::New { height } => Position::new(height),
+            Origin::Restored { from_height } => {
+                Position::restored(from_height.max(network.genesis_height))
+            }
+        }));
+        wallet
+    }
+
+    /// Rebuilds a wallet from all that [`Wallet::save`] has written. It is locked, if it can be.
+    pub fn open(network: Network, writes: &[Vec<u8>]) -> Result<Self, Error> {
+        let (first, rest) = writes.split_first().ok_or(Error::NoWallet)?;
+        let mut records = record::decode(first)?.into_iter();
+        let Some(Record::Born(birth)) = records.next() else {
+            return Err(Error::BadFile("it has no keys".into()));
+        };
+        if birth.network != network.id {
+            return Err(Error::BadFile("it belongs to another network".into()));
+        }
+        let mut wallet = Self::born(network, &birth);
+        for records in [Ok(records.collect())]
+            .into_iter()
+            .chain(rest.iter().map(|write| record::decode(write)))
+        {
+            for record in records? {
+                wallet
+                    .apply(record)
+                    .ok_or_else(|| Error::BadFile("its records disagree".into()))?;
+            }
+        }
+        wallet.derive();
+        wallet.graph.bury();
+        wallet.activities.unsettle_all();
+        wallet.restate();
+        if !wallet.vault.is_encrypted() {
+            wallet.unlock(Signer::new(&wallet.vault.open("")?, network.coin_type))?;
+        }
+        wallet.resend();
+        Ok(wallet)
+    }
+
+    fn born(network: Network, birth: &Birth) -> Self {
+        Self {
+            network,
+            vault: birth.vault.clone(),
+            signer: None,
+            keys: Keychain::new(birth.public),
+            graph: Graph::default(),
+            activities: Activities::default(),
+            position: Position::default(),
+            proofs: BTreeMap::new(),
+            keyed: BTreeMap::new(),
+            entries: BTreeMap::new(),
+            entries_at: None,
+            unread: Vec::new(),
+            seen: BTreeMap::new(),
+            unplaced: BTreeSet::new(),
+            matched: BTreeMap::new(),
+            fee_rates: BTreeMap::new(),
+            outbox: Outbox::default(),
+            saved: Position::default(),
+            unsaved: Vec::new(),
+        }
+    }
+
+    /// Hands `write` what has changed, if anything has. It must add the bytes to the file in one
+    /// atomic step and sync them. If it fails, drop this wallet and open the file again: what the
+    /// trader was told had failed must not be saved and sent later.
+    pub fn save<E>(&mut self, write: impl FnOnce(&[u8]) -> Result<(), E>) -> Result<(), E> {
+        if self.position != self.saved
+            && (!self.unsaved.is_empty() || self.position.is_far_from(&self.saved))
+        {
+            self.record(Record::Followed(self.position.clone()));
+        }
+        if !self.unsaved.is_empty() {
+            write(&record::encode(&self.unsaved))?;
+            self.unsaved = Vec::new();
+        }
+        Ok(())
+    }
+
+    pub(crate) fn record(&mut self, record: Record) {
+        self.unsaved.push(record.clone());
+        self.apply(record).expect("the wallet's own records refer to what it holds");
+    }
+
+    /// None if the record refers to something that no earlier one made.
+    fn apply(&mut self, record: Record) -> Option<()> {
+        match record {
+            Record::Born(_) => return None,
+            Record::Derived { branch, keys } => {
+                self.keys.extend(branch, &keys);
+                if self.entries_at.is_some() {
+                    self.unread.extend(keys.iter().map(keys::script));
+                }
+            }
+            Record::Issued(key) => self.keys.mark_issued(key)?,
+            Record::Transaction { tx, made } => {
+                let fits = made.as_ref().is_none_or(|made| made.prevouts.len() == tx.input.len());
+                fits.then(|| self.graph.insert(tx, made))?;
+            }
+            Record::Moved { txid, moved } => self.graph.txs.get_mut(&txid)?.moved = Some(moved),
+            Record::Mined { block, time, txid, proof } => {
+                self.keys.mark_paid(&self.graph.txs.get(&txid)?.tx);
+                self.graph.add_to_block(block, time, txid, &self.keys);
+                self.proofs.extend(proof.map(|proof| ((block, txid), proof)));
+                if !self.graph.blocks[&block].placed {
+                    self.unplaced.insert(block);
+                }
+            }
+            Record::Placed { block, on_chain } => {
+                self.graph.place(block, on_chain, &self.keys);
+                if on_chain {
+                    self.unplaced.remove(&block)
+                } else {
+                    self.unplaced.insert(block)
+                };
+            }
+            Record::Followed(position) => {
+                (self.saved, self.position) = (position.clone(), position)
+            }
+            Record::Opened { kind, time, to } => {
+                self.activities.open(Activity::new(kind, time, to))
+            }
+            Record::Linked { id, txid, role } => {
+                self.graph.txs.get_mut(&txid)?.activity = Some(id);
+                self.activities.edit(id)?.txs.push((txid, role));
+            }
+            Record::Listed { id, outpoint, offer } => {
+                self.graph.output(&outpoint)?;
+                self.activities.list(id, outpoint, offer)?;
+            }
+            Record::Reserved { id, negotiation } => {
+                self.activities.edit(id)?.negotiation = Some(negotiation.into());
+            }
+            Record::Abandoned { id } => self.activities.edit(id)?.abandoned = true,
+            Record::Keyed { key, request, id } => drop(self.keyed.insert(key, (request, id))),
+            Record::Changed { id, state, block } => {
+                self.activities.edit(id)?.state = Some(state);
+                self.activities.announce(Change::Activity { id, state, block });
+            }
+            Record::Reorganised { from, to } => {
+                self.activities.announce(Change::Reorganisation { from, to });
+            }
+        }
+        Some(())
+    }
+
+    /// Tops up every branch's lookahead, and says whether that added keys.
+    pub(crate) fn derive(&mut self) -> bool {
+        let before = self.unsaved.len();
+        for branch in Branch::ALL {
+            let keys = self.keys.missing(branch);
+            if !keys.is_empty() {
+                self.record(Record::Derived { branch, keys });
+            }
+        }
+        self.unsaved.len() > before
+    }
+
+    pub(crate) fn issue(&mut self, key: KeyId) {
+        if !self.keys.is_issued(key) {
+            self.record(Record::Issued(key));
+        }
+    }
+
+    /// Addresses to be paid at. They stay the same until they are paid, unless `fresh`.
+    pub fn receive(&mut self, fresh: bool) -> Addresses {
+        let [token_script, coin_script] = [Branch::Token, Branch::Coin].map(|branch| {
+            let key = if fresh { self.keys.next(branch) } else { self.keys.unpaid(branch) };
+            self.issue(key);
+            self.keys.script(key)
+        });
+        Addresses {
+            token_address: owner(&token_script).to_string(),
+            coin_address: self.network.coin_address(&coin_script),
+            token_script,
+            coin_script,
+        }
+    }
+
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
+    /// Opening it is slow, so a driver does that elsewhere and then calls [`Wallet::unlock`].
+    pub fn vault(&self) -> &Vault {
+        &self.vault
+    }
+
+    pub fn unlock(&mut self, signer: Signer) -> Result<(), Error> {
+        if !self.keys.belongs_to(&signer) {
+            return Err(Error::BadFile("its seed does not match its public keys".into()));
+        }
+        self.signer = Some(signer);
+        Ok(())
+    }
+
+    /// The private keys, for the wallet that replaces this one after a failed save.
+    pub fn into_signer(self) -> Option<Signer> {
+        self.signer
+    }
+
+    /// Forgets the private keys, unless no passphrase guards them anyway.
+    pub fn lock(&mut self) {
+        self.signer.take_if(|_| self.vault.is_encrypted());
+    }
+
+    pub fn info(&self) -> Info {
+        Info {
+            encrypted: self.vault.is_encrypted(),
+            locked: self.signer.is_none(),
+            block: self.position.tip(),
+            scanned: self.position.scanned,
+            rescanning_from: self.position.rescanning_from,
+            gaps: self.gaps(),
+            fee_rate: self.fee_estimate() as f64 / 1000.0,
+            descriptors: self.keys.descriptors(),
+        }
+    }
+}
+
+/// One of the wallet's scripts, as the ledger names it.
+pub(crate) fn owner(taproot: &ScriptBuf) -> Owner {
+    Owner::from_script(taproot.as_bytes()).expect("taproot can hold tokens")
+}
