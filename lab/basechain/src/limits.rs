@@ -18,6 +18,9 @@ pub const MAX_PENDING_WEIGHT: Weight = Weight::from_wu(400_000);
 /// Transactions in a mempool.
 pub const MAX_MEMPOOL_TXS: usize = 50_000;
 
+/// A block with fewer transactions than this is handled on the calling thread alone.
+pub const PARALLEL_FROM: usize = 64;
+
 /// A request's body: a full block in hex, with room to spare.
 pub const MAX_REQUEST_BYTES: usize = 32 << 20;
 /// A reply's body, which may list every block.

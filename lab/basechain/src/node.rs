@@ -9,6 +9,7 @@ use kestrel_chain::{BlockId, Chain, Header, HeaderError, MAX_FUTURE_S};
 use kestrel_traffic::{Block, Faucet, FaucetError, History, Payment, Tx, World};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::PARALLEL_FROM;
 use crate::mempool::Mempool;
 use crate::rules::{self, Reject, require};
 use crate::tree::{Entry, Seen, Status, Tree};
@@ -62,8 +63,14 @@ impl FullNode {
     pub fn numbered(history: &History, index: u32) -> Self {
         let mut world = World::new(history);
         let mut tree = Tree::default();
-        while let Some(block) = world.next_in_history() {
-            tree.push_trusted(&block);
+        let mut next = world.next_in_history();
+        while let Some(block) = next {
+            if block.txs.len() < PARALLEL_FROM {
+                tree.push_trusted(&block);
+                next = world.next_in_history();
+            } else {
+                ((), next) = rayon::join(|| tree.push_trusted(&block), || world.next_in_history());
+            }
             tree.raise_floor(|hash| world.block(hash).is_some());
         }
         let start = TipChange { tip: tree.tip().id(), at_ms: u64::from(history.end_time) * 1000 };

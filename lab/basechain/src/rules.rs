@@ -13,11 +13,8 @@ use kestrel_chain::Chain;
 use kestrel_traffic::SUBSIDY;
 use rayon::prelude::*;
 
-use crate::limits::{COINBASE_MATURITY, COINBASE_SCRIPT_BYTES};
+use crate::limits::{COINBASE_MATURITY, COINBASE_SCRIPT_BYTES, PARALLEL_FROM};
 use crate::utxos::{Undo, Utxo, Utxos};
-
-/// Fewer transactions than this have their scripts checked on the calling thread.
-const PARALLEL_FROM: usize = 64;
 
 /// Why a transaction or block is refused. Each prints as Bitcoin Core's word for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -6,7 +6,7 @@ use bitcoin::OutPoint;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::PLAIN_COINS;
+use crate::limits::{PLAIN_COINS, RANDOM_PROBES};
 use crate::owners::Owner;
 
 /// An unspent output and the tokens on it.
@@ -75,13 +75,13 @@ impl Coins {
 
     /// Claims a random slot that holds a coin, or a vacant one if `held` is false.
     pub fn claim(&mut self, among: Range<u32>, held: bool, rng: &mut impl Rng) -> Option<Move> {
-        let start = rng.random_range(among.clone());
         let fits = |slot: &u32| match self.slots[*slot as usize] {
             Slot::Held(_) => held,
             Slot::Vacant => !held,
             Slot::Claimed => false,
         };
-        let slot = (start..among.end).chain(among.start..start).find(fits)?;
+        let probes = (0..RANDOM_PROBES).map(|_| rng.random_range(among.clone()));
+        let slot = probes.chain(among.clone()).find(fits)?;
         Some(self.claim_slot(slot))
     }
 

@@ -101,11 +101,11 @@ impl<'a> Filler<'a> {
                 }
             }
             let (owners, mark) = (self.planner.owners, self.mark);
-            let make = |plan: Plan| plan.make(&owners, mark);
+            let make = |plan: &Plan| plan.make(&owners, mark);
             let txs: Vec<Tx> = if plans.len() < PARALLEL_FROM {
-                plans.into_iter().map(make).collect()
+                plans.iter().map(make).collect()
             } else {
-                plans.into_par_iter().map(make).collect()
+                plans.par_iter().map(make).collect()
             };
             let left_out = txs.into_iter().map(|tx| self.push(tx)).filter(|fits| !fits).count();
             if left_out > 0 {

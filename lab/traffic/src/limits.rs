@@ -29,6 +29,8 @@ pub(crate) const BUSY_PERCENT: u32 = 15;
 /// There are 2^this busy owners, and each doubling of rank halves an owner's traffic.
 pub(crate) const BUSY_RANK_BITS: u32 = 8;
 
+/// Random slots tried before the coin table is searched in order. A fifth of it is vacant.
+pub(crate) const RANDOM_PROBES: u32 = 100;
 /// Weight units left for the header, the count and the coinbase.
 pub(crate) const RESERVED_WEIGHT: u64 = 4_000;
 /// Fewer transactions than this are not worth handing to other threads.
