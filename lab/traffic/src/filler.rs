@@ -147,7 +147,8 @@ impl<'a> Filler<'a> {
         self.txs.reserve(real.len() + count as usize);
         while count > 0 {
             if self.planner.rng.random_ratio(count, count + real.len() as u32) {
-                let mut id: [u8; 32] = self.planner.rng.random();
+                let mut id = [0; 32];
+                self.planner.rng.fill(&mut id);
                 id[0] = self.mark.wrapping_add(self.planner.rng.random_range(1..=255));
                 self.txs.push(Tx::bare(Txid::from_byte_array(id)));
                 count -= 1;
