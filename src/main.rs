@@ -2,6 +2,8 @@
 
 mod cli;
 mod completions;
+#[cfg(feature = "lab")]
+mod demo;
 mod inspect;
 #[cfg(feature = "lab")]
 mod lab;
@@ -42,6 +44,9 @@ enum Command {
     /// Print a completion script for a shell
     Completions(completions::Args),
 
+    /// Start a small network of real processes, and show what it does
+    #[cfg(feature = "lab")]
+    Demo(demo::Args),
     /// Simulated chains, scenarios and benchmarks
     #[cfg(feature = "lab")]
     #[command(subcommand)]
@@ -58,6 +63,8 @@ fn main() -> ExitCode {
         Command::Inspect(args) => inspect::run(args, &context),
         Command::Completions(args) => completions::run(args),
 
+        #[cfg(feature = "lab")]
+        Command::Demo(args) => demo::run(args),
         #[cfg(feature = "lab")]
         Command::Lab(command) => lab::run(command, &context),
     };

@@ -1,7 +1,11 @@
 //! `kestrel lab`: the test bench. Nothing outside this folder and the demo depends on `lab/`.
 
 mod basechain;
+mod faucet;
 mod history;
+mod host;
+mod merge;
+mod run;
 
 use clap::Subcommand;
 
@@ -9,15 +13,34 @@ use crate::cli::Context;
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Play a scenario with real processes, and check every answer
+    Run(Box<run::Args>),
+    /// Check the records of a run on many machines, and write one report
+    Merge(merge::Args),
+    /// Get KST and base coin from a simulated chain
+    Faucet(faucet::Args),
+    /// A lite node of a run, which tells it what to do over standard input
+    #[command(hide = true)]
+    Node(host::Args),
+    /// A provider of a run, likewise
+    #[command(hide = true)]
+    Provider(host::Args),
+    /// Make the files of a run's world, likewise
+    #[command(hide = true)]
+    Prepare,
     /// Run one simulated full node and miner, behind Bitcoin Core's RPC
     Basechain(Box<basechain::Args>),
     /// Replay a long history from a seed, measure it, and compare the ledger with the reference's
     History(history::Args),
 }
 
-#[allow(unused_variables)]
 pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
     match command {
+        Command::Run(args) => run::run(*args, context),
+        Command::Merge(args) => merge::run(args, context),
+        Command::Faucet(args) => faucet::run(args, context),
+        Command::Node(args) | Command::Provider(args) => host::run(args),
+        Command::Prepare => kestrel_runner::child::prepare(),
         Command::Basechain(args) => basechain::run(*args),
         Command::History(args) => history::run(args, context),
     }

@@ -23,14 +23,24 @@ pub struct Layout {
     /// The first this many machines play the providers. The very first has the base chain too.
     servers: usize,
     pub me: usize,
-    providers: u32,
-    nodes: u32,
+    cast: Cast,
     _claims: Vec<TcpListener>,
+}
+
+/// How many hosts there are to place.
+#[derive(Clone, Copy)]
+pub struct Cast {
+    pub providers: u32,
+    pub nodes: u32,
+    /// The first this many nodes stay on machine 0, where they can reach the faucet and each other.
+    pub traders: u32,
 }
 
 impl Layout {
     /// Everything on this machine, on ports that no other run has.
-    pub fn local(providers: u32, nodes: u32) -> Result<Self> {
+    pub fn local(cast: Cast) -> Result<Self> {
+        let Cast { providers, nodes, .. } = cast;
+        let cast = Cast { traders: nodes, ..cast };
         let ports = offset(MAX_FULL_NODES + 2 * (providers + nodes));
         let blocks = ports.div_ceil(BLOCK_PORTS.into()) as usize;
         let mut claims = Vec::new();
@@ -42,20 +52,14 @@ impl Layout {
             }
             if claims.len() == blocks {
                 let machines = vec![claims[0].local_addr()?];
-                return Ok(Self { machines, servers: 1, me: 0, providers, nodes, _claims: claims });
+                return Ok(Self { machines, servers: 1, me: 0, cast, _claims: claims });
             }
         }
         anyhow::bail!("{nodes} nodes need {ports} free ports in a row within {LOCAL_PORTS:?}")
     }
 
     /// Machine `me` of `hosts`, each `NAME` or `NAME:FIRST_PORT`.
-    pub fn spread(
-        hosts: &[String],
-        servers: usize,
-        me: usize,
-        providers: u32,
-        nodes: u32,
-    ) -> Result<Self> {
+    pub fn spread(hosts: &[String], servers: usize, me: usize, cast: Cast) -> Result<Self> {
         let count = hosts.len();
         ensure!(me < count, "machine {me} is not among the {count} hosts, which count from 0");
         ensure!(
@@ -63,13 +67,13 @@ impl Layout {
             "{servers} servers among {count} hosts: servers and lite nodes each need at least one"
         );
         let machines = hosts.iter().map(|host| resolve(host)).collect::<Result<Vec<_>>>()?;
-        let most = nodes.div_ceil((count - servers) as u32);
-        let ports = offset(MAX_FULL_NODES + 2 * (providers + most));
+        let most = cast.nodes.div_ceil((count - servers) as u32).max(cast.traders);
+        let ports = offset(MAX_FULL_NODES + 2 * (cast.providers + most));
         for machine in &machines {
             let last = u32::from(machine.port()) + ports;
             ensure!(last <= u16::MAX.into(), "{machine} has no room for {ports} ports");
         }
-        Ok(Self { machines, servers, me, providers, nodes, _claims: Vec::new() })
+        Ok(Self { machines, servers, me, cast, _claims: Vec::new() })
     }
 
     pub fn machines(&self) -> usize {
@@ -82,7 +86,7 @@ impl Layout {
     }
 
     pub fn my_providers(&self) -> impl Iterator<Item = u32> {
-        (0..self.providers).filter(|&index| self.machine_of(Host::Provider(index)) == self.me)
+        (0..self.cast.providers).filter(|&index| self.machine_of(Host::Provider(index)) == self.me)
     }
 
     pub fn has_base_chain(&self) -> bool {
@@ -109,34 +113,37 @@ impl Layout {
         SocketAddr::new(ip, address.port())
     }
 
-    /// The first machine with lite nodes, and how many have them.
-    fn node_machines(&self) -> (usize, u64) {
-        let first = if self.machines.len() == 1 { 0 } else { self.servers };
-        (first, (self.machines.len() - first) as u64)
-    }
-
     fn nodes_of(&self, machine: usize) -> Range<u32> {
-        let (first, count) = self.node_machines();
-        let Some(rank) = machine.checked_sub(first) else { return 0..0 };
-        let edge = |rank: usize| (rank as u64 * u64::from(self.nodes)).div_ceil(count) as u32;
+        let Cast { nodes, traders, .. } = self.cast;
+        let Some(rank) = machine.checked_sub(self.servers) else {
+            return if machine == 0 { 0..traders } else { 0..0 };
+        };
+        let others = u64::from(nodes - traders);
+        let edge = |rank| traders + (rank as u64 * others).div_ceil(self.node_machines()) as u32;
         edge(rank)..edge(rank + 1)
     }
 
     fn machine_of(&self, host: Host) -> usize {
+        let Cast { nodes, traders, .. } = self.cast;
         match host {
             Host::Provider(index) => index as usize % self.servers,
+            Host::Node(index) if index < traders => 0,
             Host::Node(index) => {
-                let (first, count) = self.node_machines();
-                first + (u64::from(index) * count / u64::from(self.nodes)) as usize
+                let scaled = u64::from(index - traders) * self.node_machines();
+                self.servers + (scaled / u64::from(nodes - traders)) as usize
             }
         }
+    }
+
+    fn node_machines(&self) -> u64 {
+        (self.machines.len() - self.servers) as u64
     }
 
     fn slot(&self, host: Host) -> u32 {
         let rank = match host {
             Host::Provider(index) => index,
             Host::Node(index) => {
-                self.providers + index - self.nodes_of(self.machine_of(host)).start
+                self.cast.providers + index - self.nodes_of(self.machine_of(host)).start
             }
         };
         MAX_FULL_NODES + 2 * rank
@@ -187,7 +194,9 @@ mod tests {
         for nodes in [3, 700, 1003] {
             let mut all = Vec::new();
             for me in 0..hosts.len() {
-                let layout = Layout::spread(&hosts, 2, me, 14, nodes).unwrap();
+                let layout =
+                    Layout::spread(&hosts, 2, me, Cast { providers: 14, nodes, traders: 2 })
+                        .unwrap();
                 let mine = addresses(&layout);
                 assert!(mine.iter().all(|address| usize::from(address.port()) / 1000 == me + 1));
                 all.extend(mine);
@@ -199,7 +208,8 @@ mod tests {
 
     #[test]
     fn two_runs_on_one_machine_share_no_port() {
-        let runs = [Layout::local(14, 200).unwrap(), Layout::local(14, 200).unwrap()];
+        let runs = [(); 2]
+            .map(|()| Layout::local(Cast { providers: 14, nodes: 200, traders: 0 }).unwrap());
         let all: BTreeSet<_> = runs.iter().flat_map(addresses).collect();
         assert_eq!(all.len(), 2 * 2 * 214);
         assert!(all.iter().all(|address| address.port() % BLOCK_PORTS != 0));

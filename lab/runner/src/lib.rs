@@ -1,9 +1,33 @@
-//! Plays a scenario with real processes.
+//! Plays a scenario with real processes, on one machine or on many.
+//!
+//! [`play`] follows a timeline with a `company`: the base `chain`, and a `fleet` of providers and
+//! nodes. Each `member` of the fleet is a [`child`] process on a shaped `line`. A `client` polls
+//! each node, `traders` swap, and a `witness` replays every block with the reference validator.
+//! All they see goes into the machine's `record`, and the `verdict` comes from the records alone.
 
-pub mod clock;
-pub mod http;
-pub mod layout;
-pub mod line;
-pub mod process;
-pub mod record;
-pub mod usage;
+mod chain;
+pub mod child;
+mod client;
+mod clock;
+mod company;
+mod control;
+pub mod demo;
+mod fleet;
+mod folders;
+mod http;
+mod layout;
+mod line;
+mod member;
+pub mod play;
+mod process;
+mod product;
+mod record;
+mod role;
+mod stage;
+mod traders;
+mod usage;
+mod verdict;
+mod witness;
+mod world;
+
+pub use verdict::{OutsideFaults, OutsidePartition};

@@ -17,6 +17,10 @@ use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 
 /// How long a child may take over a line of input before it counts as stuck.
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long after closing its output a child may take to exit.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The runner's own threads.
+const MOST_THREADS: usize = 8;
 /// How much of a log is quoted when its process fails.
 const LOG_TAIL_LINES: usize = 4;
 
@@ -81,8 +85,11 @@ impl Process {
         let _ = self.child.kill().await;
     }
 
-    /// Waits for a child that has closed its output, and says how it ended.
+    /// Says how a child that has failed ended, ending it if need be.
     pub async fn cause_of_death(mut self) -> String {
+        if tokio::time::timeout(EXIT_TIMEOUT, self.child.wait()).await.is_err() {
+            let _ = self.child.start_kill();
+        }
         let status = self.child.wait().await.map_or_else(|e| e.to_string(), |s| s.to_string());
         let log = std::fs::read(&self.log).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
@@ -103,6 +110,17 @@ impl Process {
     pub fn set_paused(&self, _paused: bool) -> Result<()> {
         anyhow::bail!("pausing a process needs a Unix system")
     }
+}
+
+/// Runs `work`, and leaves none of the children that it started.
+pub fn supervise<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let threads = crate::usage::cores().min(MOST_THREADS);
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(threads).enable_all().build()?;
+    let result = runtime.block_on(work);
+    // This drops every task, and a task's children are killed with it.
+    runtime.shutdown_timeout(EXIT_TIMEOUT);
+    result
 }
 
 /// Called by a child. Other Unix systems hang up on a paused child whose parent has gone.

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
-use kestrel_scenario::{Figures, Hash, Millis, Observation, Reply, Seen, Size, State};
+use kestrel_scenario::{Figures, Hash, Host, Millis, Observation, Reply, Seen, Size, State};
 use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8] = b"kestrel record 1\n";
@@ -24,7 +24,7 @@ pub const EXTENSION: &str = "record";
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RunId {
     pub scenario: String,
-    /// Of the scenario file.
+    /// Of the timeline.
     pub digest: [u8; 32],
     pub seed: u64,
     pub nodes: u32,
@@ -40,8 +40,22 @@ pub struct Head {
     pub machine: u32,
     pub nodes: Range<u32>,
     pub providers: Vec<u32>,
-    /// When the machine came back, if this is not its first record.
-    pub rejoined: Option<Millis>,
+    /// Set if this is not the machine's first record.
+    pub rejoined: Option<Rejoin>,
+}
+
+impl Head {
+    pub fn hosts(&self) -> impl Iterator<Item = Host> {
+        self.providers.iter().copied().map(Host::Provider).chain(self.nodes.clone().map(Host::Node))
+    }
+}
+
+/// A machine's return after it lost power.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rejoin {
+    pub at: Millis,
+    /// The hosts that it started again.
+    pub hosts: Vec<Host>,
 }
 
 /// The reference validator's answers at one block.
@@ -57,6 +71,8 @@ pub struct Record {
     pub head: Head,
     pub observations: Vec<Observation>,
     pub answers: Vec<Answers>,
+    /// Readings of the bytes that a provider's process has sent: when, which provider, how many.
+    pub provider_sent: Vec<(Millis, u32, u64)>,
     /// The last moment at which the machine is known to have run.
     pub alive_until: Millis,
     /// Whether it played to the end of the run.
@@ -77,6 +93,7 @@ enum Entry {
     },
     Other(Observation),
     Answers(Answers),
+    ProviderSent((Millis, u32, u64)),
     Alive(Millis),
     End,
 }
@@ -129,6 +146,12 @@ impl Recorder {
         let mut writer = self.writer();
         writer.push(&Entry::Answers(answers.clone()));
         writer.record.answers.push(answers);
+    }
+
+    pub fn provider_sent(&self, at: Millis, provider: u32, bytes: u64) {
+        let mut writer = self.writer();
+        writer.push(&Entry::ProviderSent((at, provider, bytes)));
+        writer.record.provider_sent.push((at, provider, bytes));
     }
 
     /// Writes out all that was seen up to `now`.
@@ -187,6 +210,7 @@ impl Record {
             head,
             observations: Vec::new(),
             answers: Vec::new(),
+            provider_sent: Vec::new(),
             alive_until: 0,
             complete: false,
         }
@@ -224,6 +248,7 @@ impl Record {
                 }
                 Entry::Other(observation) => record.observations.push(observation),
                 Entry::Answers(answers) => record.answers.push(answers),
+                Entry::ProviderSent(reading) => record.provider_sent.push(reading),
                 Entry::Alive(at) => record.alive_until = at,
                 Entry::End => record.complete = !cut_short,
             }

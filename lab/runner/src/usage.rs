@@ -2,6 +2,10 @@
 
 use std::fs::read_to_string;
 
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
 /// Resident and swapped memory that no file backs, which leaves out the mapped snapshot.
 pub fn private_memory_bytes(pid: u32) -> Option<u64> {
     let status = read_to_string(format!("/proc/{pid}/status")).ok()?;

@@ -70,7 +70,7 @@ impl Line {
             sleep(2 * delay).await;
         }
         poll_fn(|cx| self.wire().poll_route(id, address, cx)).await;
-        self.shape(TcpStream::connect(address).await?, Some(address))
+        self.shape(kestrel_node::Tcp::connect(address).await?, Some(address))
     }
 
     /// Puts an accepted connection on the line.
@@ -88,6 +88,11 @@ impl Line {
         self.wire().set_unreachable(addresses);
     }
 
+    /// Ends every connection at once, with whatever is on its way.
+    pub fn break_connections(&self) {
+        self.wire().break_connections();
+    }
+
     pub fn traffic(&self) -> Traffic {
         self.wire().traffic
     }
@@ -95,7 +100,6 @@ impl Line {
     fn shape(&self, tcp: TcpStream, dialed: Option<SocketAddr>) -> io::Result<ShapedStream> {
         // The pump lives on the runtime of the sockets, so that a write wakes no other thread.
         self.0.pump.call_once(|| drop(tokio::spawn(self.clone().pump())));
-        tcp.set_nodelay(true)?;
         if !self.wire().speed.delay.is_zero() {
             let socket = SockRef::from(&tcp);
             socket.set_send_buffer_size(KERNEL_BUFFER_BYTES)?;

@@ -86,6 +86,12 @@ impl Wire {
         self.wake_pump();
     }
 
+    pub fn break_connections(&mut self) {
+        for socket in self.sockets.values() {
+            let _ = SockRef::from(&*socket.tcp).shutdown(Shutdown::Both);
+        }
+    }
+
     /// Ready while packets get to `address` and back. `id` names the waiter.
     pub fn poll_route(&mut self, id: FlowId, address: SocketAddr, cx: &Context) -> Poll<()> {
         if self.unreachable.contains(&address) {

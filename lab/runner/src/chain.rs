@@ -1,0 +1,221 @@
+//! The base chain's processes, and the chain events of a timeline.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use kestrel_basechain::script::{self, Script};
+use kestrel_basechain::{Client, Credentials, Mining, Peer};
+use kestrel_chain::BlockId;
+use kestrel_scenario::{Action, ChainEvent, HostEvent, Lie, Seen, Timeline};
+use serde::de::IgnoredAny;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::{JoinSet, spawn_blocking};
+
+use crate::layout::{Layout, MAX_FULL_NODES, on_loopback};
+use crate::process::Process;
+use crate::stage::Stage;
+use crate::witness::Witness;
+
+/// How long a block or transaction takes from one miner to another.
+const MINER_DELAY_MS: u64 = 100;
+
+/// The full nodes that a timeline needs.
+#[derive(Clone, Copy)]
+pub struct FullNodes {
+    /// One, unless miners compete: a scripted block is meant to reach all providers at once.
+    pub honest: u32,
+    invalid_blocks: bool,
+}
+
+impl FullNodes {
+    pub fn of(timeline: &Timeline) -> Self {
+        let mut found = Self { honest: 1, invalid_blocks: false };
+        for step in &timeline.steps {
+            found.invalid_blocks |= match &step.action {
+                Action::Chain(ChainEvent::StartMiners { invalid_share, .. }) => {
+                    found.honest = timeline.world.miners.max(1);
+                    *invalid_share > 0.0
+                }
+                Action::Chain(ChainEvent::MineInvalid { .. }) => true,
+                Action::Host(_, HostEvent::Lie(lying)) => lying.lies.contains(&Lie::InvalidBlocks),
+                _ => false,
+            };
+        }
+        found
+    }
+
+    /// The index of the one that accepts invalid blocks.
+    pub fn lying(self) -> Option<u32> {
+        self.invalid_blocks.then_some(self.honest)
+    }
+
+    fn count(self) -> u32 {
+        self.honest + u32::from(self.invalid_blocks)
+    }
+}
+
+enum Job {
+    Step(usize),
+    /// Answered when all earlier steps are done.
+    Drain(oneshot::Sender<()>),
+}
+
+pub struct BaseChain {
+    director: Director,
+    jobs: mpsc::UnboundedSender<Job>,
+    witness: Witness,
+    /// Each owns a process, which ends with it.
+    _tasks: JoinSet<()>,
+}
+
+/// Carries out chain events. All its calls block.
+#[derive(Clone)]
+struct Director {
+    stage: Arc<Stage>,
+    timeline: Arc<Timeline>,
+    full_nodes: FullNodes,
+    clients: Vec<Client>,
+}
+
+impl BaseChain {
+    pub async fn start(stage: &Arc<Stage>, timeline: &Arc<Timeline>) -> Result<Self> {
+        let full_nodes = FullNodes::of(timeline);
+        ensure!(full_nodes.count() <= MAX_FULL_NODES, "a run has at most {MAX_FULL_NODES} miners");
+        let history = stage.work.join("history.json");
+        std::fs::write(&history, serde_json::to_vec(&stage.world.history)?)?;
+        let mut processes = Vec::new();
+        for index in 0..full_nodes.count() {
+            let listen = Layout::listen_address(stage.layout.full_node_address(index));
+            let mut args =
+                ["lab", "basechain", "--paused", "--watch-stdin"].map(String::from).to_vec();
+            args.extend([
+                format!("--history={}", history.display()),
+                format!("--listen={listen}"),
+                format!("--index={index}"),
+                format!("--clock-offset-s={}", stage.clock_offset_s),
+            ]);
+            args.extend((full_nodes.lying() == Some(index)).then(|| "--accept-invalid".into()));
+            let log = stage.logs.join(format!("full-node-{index}.log"));
+            processes.push(Process::spawn(&stage.binary, args, &log)?);
+        }
+        let mut tasks = JoinSet::new();
+        for (index, mut process) in processes.into_iter().enumerate() {
+            if process.receive::<IgnoredAny>().await.is_none() {
+                return Err(anyhow!("full node {index}: {}", process.cause_of_death().await));
+            }
+            let stage = stage.clone();
+            tasks.spawn(async move {
+                while process.receive::<IgnoredAny>().await.is_some() {}
+                stage.abort(format!("full node {index}: {}", process.cause_of_death().await));
+            });
+        }
+
+        let address = |index| on_loopback(stage.layout.full_node_address(index));
+        let addresses: Vec<_> = (0..full_nodes.count()).map(address).collect();
+        let client = |&address: &_| Client::new(address, &Credentials::default());
+        let clients: Vec<_> = addresses.iter().map(client).collect();
+        for (client, own) in clients.iter().zip(&addresses) {
+            for &address in addresses.iter().filter(|&other| other != own) {
+                client.add_peer(&Peer { address, delay_ms: MINER_DELAY_MS })?;
+            }
+        }
+        let witness = Witness::start(stage.clone(), clients.clone());
+        let director =
+            Director { stage: stage.clone(), timeline: timeline.clone(), full_nodes, clients };
+        let (jobs, inbox) = mpsc::unbounded_channel();
+        let worker = director.clone();
+        std::thread::spawn(move || worker.run(inbox));
+        Ok(Self { director, jobs, witness, _tasks: tasks })
+    }
+
+    /// Queues the chain event of a step.
+    pub fn release(&self, step: usize) {
+        let _ = self.jobs.send(Job::Step(step));
+    }
+
+    /// Calls the first full node.
+    pub async fn call<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&Client) -> Result<T, kestrel_basechain::ClientError> + Send + 'static,
+    ) -> Result<T> {
+        let client = self.director.clients[0].clone();
+        Ok(spawn_blocking(move || call(&client)).await??)
+    }
+
+    pub async fn tip(&self) -> Result<BlockId> {
+        self.call(Client::tip).await
+    }
+
+    /// Returns when every queued event has happened and the record holds all blocks so far.
+    pub async fn witnessed(&self) -> Result<()> {
+        let (done, drained) = oneshot::channel();
+        let _ = self.jobs.send(Job::Drain(done));
+        drained.await.context("the base chain has stopped")?;
+        self.witness.catch_up().await
+    }
+
+    pub async fn stop_miners(&self) -> Result<()> {
+        let director = self.director.clone();
+        spawn_blocking(move || director.set_miners(&ChainEvent::StopMiners {})).await?
+    }
+}
+
+impl Director {
+    fn run(self, mut inbox: mpsc::UnboundedReceiver<Job>) {
+        let mut script = Script::default();
+        while let Some(job) = inbox.blocking_recv() {
+            match job {
+                Job::Step(step) => {
+                    if let Err(error) = self.perform(step, &mut script) {
+                        return self.stage.abort(format!("step {step}: {error:#}"));
+                    }
+                }
+                Job::Drain(done) => drop(done.send(())),
+            }
+        }
+    }
+
+    fn perform(&self, step: usize, script: &mut Script) -> Result<()> {
+        let Action::Chain(event) = &self.timeline.steps[step].action else { return Ok(()) };
+        let before = self.clients[0].tip()?;
+        let Some(order) = script.order(&self.timeline.world, event, before) else {
+            self.set_miners(event)?;
+            self.stage.observe(Seen::Did { step });
+            return Ok(());
+        };
+        let miner = self.full_nodes.lying().filter(|_| order.invalid).unwrap_or(0);
+        let miner = &self.clients[miner as usize];
+        // The liars' full node hears of the honest tip a moment late.
+        while order.invalid && miner.raw_block(&before.hash).is_err() {
+            miner.tip()?;
+            std::thread::sleep(std::time::Duration::from_millis(MINER_DELAY_MS / 4));
+        }
+        let last = *miner.prepare(&order)?.last().context("the event makes no block")?;
+        let published = miner.release(None)?;
+        script.mined(&order, last, before, published.tip);
+        self.stage.recorder.observe(self.stage.at_lab_time(published.at_ms), Seen::Did { step });
+        Ok(())
+    }
+
+    fn set_miners(&self, event: &ChainEvent) -> Result<()> {
+        let world = &self.timeline.world;
+        for (index, client) in (0..).zip(&self.clients) {
+            let invalid = self.full_nodes.lying() == Some(index);
+            let mining = match *event {
+                ChainEvent::StartMiners { size, invalid_share } => Mining {
+                    share: match invalid {
+                        true => invalid_share,
+                        false => (1.0 - invalid_share) / f64::from(self.full_nodes.honest),
+                    },
+                    interval_ms: u64::from(world.block_interval_s) * 1000,
+                    load: script::load(world, size),
+                    invalid,
+                },
+                ChainEvent::StopMiners {} => Mining::STOPPED,
+                _ => return Ok(()),
+            };
+            client.set_mining(&mining)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,160 @@
+//! `kestrel lab node` and `kestrel lab provider`: the product's node and provider, on a shaped
+//! line, with a clock, a disk and a tongue that the runner controls.
+
+mod disk;
+mod hooks;
+mod prepare;
+mod switchboard;
+
+use std::io::Write;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use kestrel_basechain::Credentials;
+use kestrel_liars::{Liar, Switch};
+use kestrel_network::Network;
+use kestrel_node::{Config, Handle, Hooks, Node};
+use kestrel_provider::{Login, Rpc};
+use kestrel_scenario::Lie;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use prepare::prepare;
+
+use crate::control::{Conditions, Launch, Notice, Order, Tally};
+use crate::line::Line;
+use crate::{process, product};
+use disk::FaultyDisk;
+use hooks::{Meter, MeteredTap, ShiftedClock};
+use switchboard::Switchboard;
+
+/// Stack for the thread that reads orders.
+const ORDERS_STACK_BYTES: usize = 256 * 1024;
+
+/// The next line of standard input. Its end means that the runner has gone, and so must this.
+fn hear<T: DeserializeOwned>() -> Result<T> {
+    let mut line = String::new();
+    if std::io::stdin().read_line(&mut line)? == 0 {
+        std::process::exit(0);
+    }
+    serde_json::from_str(&line).context("this command takes its input from `kestrel lab run`")
+}
+
+fn tell(notice: &impl Serialize) {
+    let line = serde_json::to_string(notice).expect("notices are plain data");
+    let _ = writeln!(std::io::stdout(), "{line}");
+}
+
+/// What the runner can turn.
+struct Controls {
+    line: Line,
+    clock: Arc<ShiftedClock>,
+    disk: Arc<FaultyDisk>,
+    lies: Switch,
+    switchboard: Option<Switchboard>,
+    meter: Arc<Meter>,
+    current: Option<Conditions>,
+}
+
+/// Runs the node or provider that standard input describes, until it is told to stop.
+pub fn run() -> Result<()> {
+    process::die_with_parent();
+    let launch: Launch = hear()?;
+    let network = Arc::new(Network::read(&launch.network_file)?);
+    let signer = (launch.provider.as_ref()).map(|provider| {
+        (provider.index as u8, product::provider_key(provider.seed, provider.index))
+    });
+    let liar = Liar::new(network.id(), network.mark, signer.clone());
+    let published = |name: &str| {
+        product::snapshot_block(name)
+            .into_iter()
+            .for_each(|block| tell(&Notice::Snapshot { block }))
+    };
+    let detour = launch.provider.as_ref().and_then(|p| Some((p.full_node, p.lying_full_node?)));
+    let mut controls = Controls {
+        line: Line::new(launch.conditions.speed),
+        clock: Arc::default(),
+        disk: Arc::new(FaultyDisk::open(&launch.folder, launch.fragile_disk, published)?),
+        lies: liar.switch(),
+        switchboard: detour.map(|(honest, lying)| Switchboard::open(honest, lying)).transpose()?,
+        meter: Arc::default(),
+        current: None,
+    };
+    controls.set(launch.conditions);
+
+    let hooks = Hooks {
+        transport: Arc::new(controls.line.clone()),
+        clock: controls.clock.clone(),
+        disk: Some(controls.disk.clone()),
+        tap: Box::new(MeteredTap::new(liar, controls.meter.clone())),
+    };
+    let defaults = Config::new(&launch.folder, network);
+    let config = Config {
+        snapshot: launch.release_snapshot,
+        api: Some(launch.api),
+        listen: launch.listen,
+        upload_rate: launch.upload_bytes_per_s,
+        threads: launch.threads.unwrap_or(defaults.threads),
+        ..defaults
+    };
+    let meter = controls.meter.clone();
+    let node = match launch.provider.zip(signer) {
+        Some((provider, (_, key))) => {
+            let full_node = controls.switchboard.as_ref().map_or(provider.full_node, |s| s.address);
+            let Credentials { user, password } = Credentials::default();
+            let rpc = Rpc::new(&format!("http://{full_node}"), Login::Password { user, password })?;
+            kestrel_provider::start(config, key, rpc, hooks)?
+        }
+        None => Node::start_with(config, hooks, |setup| {
+            setup.observe(hooks::BundleCounter(meter));
+            Ok(())
+        })?,
+    };
+    let ledger = node.handle().view().ledger;
+    let (block, ledger_hash) = (product::hash(ledger.block().hash), Some(ledger.ledger_hash().0));
+    drop(ledger);
+    tell(&Notice::Resumed { block, ledger_hash });
+    tell(&Notice::Listening);
+
+    let handle = node.handle().clone();
+    std::thread::Builder::new().stack_size(ORDERS_STACK_BYTES).spawn(move || {
+        let Err(error) = controls.obey(&handle);
+        eprintln!("error: {error:#}");
+        std::process::exit(1);
+    })?;
+    Ok(node.wait()?)
+}
+
+impl Controls {
+    fn obey(mut self, node: &Handle) -> Result<std::convert::Infallible> {
+        loop {
+            match hear()? {
+                Order::Set(conditions) => self.set(conditions),
+                Order::BreakConnections => self.line.break_connections(),
+                Order::Count => tell(&Notice::Tally(self.tally())),
+                Order::Stop => node.stop(),
+                Order::LosePower { seed } => {
+                    let _frozen = self.disk.lose_power(seed)?;
+                    std::process::exit(0);
+                }
+            }
+        }
+    }
+
+    fn set(&mut self, new: Conditions) {
+        self.line.set_speed(new.speed);
+        self.line.set_unreachable(new.unreachable.iter().copied().collect());
+        self.clock.set_offset_s(new.clock_offset_s);
+        self.disk.set_full(new.disk_full);
+        if self.current.as_ref().and_then(|old| old.lying.as_ref()) != new.lying.as_ref() {
+            self.lies.set(new.lying.clone());
+            let invalid = new.lying.iter().any(|lying| lying.lies.contains(&Lie::InvalidBlocks));
+            self.switchboard.iter().for_each(|switchboard| switchboard.set_lying(invalid));
+        }
+        self.current = Some(new);
+    }
+
+    fn tally(&self) -> Tally {
+        self.meter.tally(self.line.traffic())
+    }
+}

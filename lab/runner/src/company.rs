@@ -1,0 +1,211 @@
+//! Everything that one machine runs for a timeline, from setting up to clearing away.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use kestrel_scenario::{Action, Host, HostEvent, Seen, Start, Timeline};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::chain::BaseChain;
+use crate::clock::Stopwatch;
+use crate::fleet::Fleet;
+use crate::layout::Layout;
+use crate::member::Cue;
+use crate::record::Recorder;
+use crate::role::Role;
+use crate::stage::Stage;
+use crate::traders::Traders;
+use crate::world::{Prepared, Recipe};
+use crate::{process, product};
+
+/// How long a host may take to get synced before time zero.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// Marks a folder as made by a run, and so as safe to clear.
+const MARKER: &str = ".kestrel-lab";
+
+/// Where and with what a machine plays.
+pub struct Venue {
+    pub binary: PathBuf,
+    pub cache: PathBuf,
+    pub work: PathBuf,
+    pub logs: PathBuf,
+    pub layout: Layout,
+    pub simulate_delay: bool,
+    /// The history's last block time.
+    pub end_time: u32,
+    /// The Unix second that the lab's clocks call `end_time`. `None` is the end of the preparation.
+    pub history_ends_at: Option<u64>,
+}
+
+pub struct Company {
+    pub stage: Arc<Stage>,
+    pub timeline: Arc<Timeline>,
+    pub fleet: Fleet,
+    /// On machine 0.
+    pub chain: Option<BaseChain>,
+    pub traders: Traders,
+}
+
+/// Empties a folder that an earlier run made, and refuses to touch any other.
+pub fn fresh_folder(path: &Path) -> Result<()> {
+    if fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some()) {
+        ensure!(path.join(MARKER).exists(), "{} holds files that no run made", path.display());
+        fs::remove_dir_all(path)?;
+    }
+    let made = fs::create_dir_all(path).and_then(|()| fs::write(path.join(MARKER), ""));
+    made.with_context(|| format!("cannot write to {}", path.display()))
+}
+
+impl Venue {
+    /// Prepares the world. No process runs yet.
+    pub async fn into_stage(self, timeline: &Timeline, recorder: Recorder) -> Result<Arc<Stage>> {
+        process::allow_many_files();
+        let recipe = Recipe::new(timeline, self.end_time);
+        let cached = recipe.ensure(&self.binary, &self.cache).await?;
+        let world = Prepared::install(recipe, &cached, self.work.join("world"))?;
+        let ends_at = self.history_ends_at.unwrap_or(crate::clock::unix_ms() / 1000);
+        let stage = Stage {
+            binary: self.binary,
+            work: self.work,
+            logs: self.logs,
+            seed: timeline.seed,
+            layout: self.layout,
+            world,
+            clock_offset_s: i64::from(self.end_time) - ends_at as i64,
+            simulate_delay: self.simulate_delay,
+            watch: Stopwatch::default(),
+            recorder,
+            failure: watch::Sender::new(None),
+        };
+        product::write_network_file(&stage, timeline.providers.len() as u32)?;
+        Ok(Arc::new(stage))
+    }
+}
+
+impl Company {
+    /// Starts nothing but the base chain.
+    pub async fn new(stage: Arc<Stage>, timeline: Arc<Timeline>, roles: Vec<Role>) -> Result<Self> {
+        let chain = match stage.layout.has_base_chain() {
+            true => Some(BaseChain::start(&stage, &timeline).await?),
+            false => None,
+        };
+        let fleet = Fleet::new(&stage, &timeline, roles);
+        Ok(Self { traders: Traders::default(), stage, timeline, fleet, chain })
+    }
+
+    /// Installs every host, and starts those that run at time zero.
+    pub async fn assemble(stage: Arc<Stage>, timeline: Arc<Timeline>) -> Result<Self> {
+        let roles = Role::all(&stage, &timeline);
+        roles.iter().try_for_each(|role| role.install(&stage))?;
+        Self::new(stage, timeline, roles).await
+    }
+
+    /// Brings the providers and then the following nodes to the tip, and funds the traders.
+    pub async fn settle(&mut self) -> Result<()> {
+        let stage = self.stage.clone();
+        tokio::select! {
+            result = self.try_settle() => result,
+            error = stage.failed() => Err(error),
+        }
+    }
+
+    async fn try_settle(&mut self) -> Result<()> {
+        let providers: Vec<_> = self.stage.layout.my_providers().map(Host::Provider).collect();
+        self.fleet.start(providers.clone()).await;
+        self.await_synced(&providers).await?;
+
+        let spec = |&node: &u32| self.timeline.nodes[node as usize];
+        let mut nodes: Vec<_> = self.stage.layout.my_nodes().collect();
+        nodes.retain(|node| spec(node).start == Start::Following);
+        // Relays first, as in a network that has been up for a while.
+        nodes.sort_by_key(|node| !spec(node).reachable);
+        let nodes: Vec<_> = nodes.into_iter().map(Host::Node).collect();
+        self.fleet.start(nodes.clone()).await;
+        self.await_synced(&nodes).await?;
+
+        if let Some(chain) = &self.chain {
+            self.traders = Traders::enrol(&self.stage, &self.timeline, &self.fleet, chain).await?;
+            self.await_synced(&nodes).await?;
+            chain.witnessed().await?;
+        }
+        Ok(())
+    }
+
+    async fn await_synced(&self, hosts: &[Host]) -> Result<()> {
+        let tip = match &self.chain {
+            Some(chain) => Some(product::hash(chain.tip().await?.hash)),
+            None => None,
+        };
+        for &host in hosts {
+            if timeout(SETTLE_TIMEOUT, self.fleet.synced(host, tip)).await.is_err() {
+                let status = self.fleet.get(host, "/v1/status").await?;
+                return Err(anyhow!("{host} did not get synced; its status is {status}"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Sets off this machine's part in the steps with these indices, all due now.
+    pub fn perform(&mut self, steps: impl IntoIterator<Item = usize>) {
+        let mut sides_changed = false;
+        for step in steps {
+            let (host, event) = match &self.timeline.steps[step].action {
+                Action::Chain(_) => {
+                    self.chain.iter().for_each(|chain| chain.release(step));
+                    continue;
+                }
+                Action::Host(host, event) => (*host, event.clone()),
+            };
+            if let Some(side) = side_after(&event) {
+                self.fleet.set_side(host, side);
+                sides_changed = true;
+            }
+            let Some(member) = self.fleet.members.get(&host) else { continue };
+            match (host, &event) {
+                (_, HostEvent::Partition { .. } | HostEvent::Heal {}) => {
+                    self.stage.observe(Seen::Did { step });
+                }
+                (Host::Node(node), HostEvent::Swap {}) => {
+                    self.stage.observe(Seen::Did { step });
+                    self.traders.swap(node);
+                }
+                _ => drop(member.cue(Cue::Act { event, step: Some(step) })),
+            }
+        }
+        if sides_changed {
+            self.fleet.enforce_sides();
+        }
+    }
+
+    /// Takes the last readings and completes the record. The processes go on, unwatched.
+    pub async fn finish(&mut self) -> Result<()> {
+        self.traders.finish().await;
+        if let Some(chain) = &self.chain {
+            chain.stop_miners().await?;
+        }
+        self.fleet.cue_all(|| Cue::Finish).await;
+        let end = self.stage.watch.now();
+        if let Some(chain) = &self.chain {
+            chain.witnessed().await?;
+        }
+        self.stage.recorder.finish(end)
+    }
+
+    /// Returns when every process has gone.
+    pub async fn leave(self) {
+        drop(self.traders);
+        self.fleet.cue_all(|| Cue::Leave).await;
+    }
+}
+
+pub fn side_after(event: &HostEvent) -> Option<u8> {
+    match event {
+        HostEvent::Partition { side } => Some(*side),
+        HostEvent::Heal {} => Some(0),
+        _ => None,
+    }
+}

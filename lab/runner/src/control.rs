@@ -1,0 +1,91 @@
+//! What the runner and a lab process say over that process's standard input and output.
+//!
+//! The runner may be another build than the process, so fields are only ever added, with defaults.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use kestrel_scenario::{Counters, Hash, Lying};
+use serde::{Deserialize, Serialize};
+
+use crate::line::{Speed, Traffic};
+
+/// The first line that a node or provider reads. Every later line is an [`Order`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Launch {
+    pub folder: PathBuf,
+    pub network_file: PathBuf,
+    pub release_snapshot: Option<PathBuf>,
+    pub api: SocketAddr,
+    /// Where it accepts peers, if it does.
+    pub listen: Option<SocketAddr>,
+    /// The upload cap that its owner would set: the line's speed at the start.
+    pub upload_bytes_per_s: u64,
+    /// Threads for checking large blocks, if not the product's default.
+    pub threads: Option<usize>,
+    pub provider: Option<ProviderLaunch>,
+    /// Whether to track unsynced writes, so that [`Order::LosePower`] can drop them.
+    pub fragile_disk: bool,
+    pub conditions: Conditions,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProviderLaunch {
+    pub index: u32,
+    /// The seed that the network file's keys come from.
+    pub seed: u64,
+    pub full_node: SocketAddr,
+    /// The full node that it follows while it lies with invalid blocks, if it ever does.
+    pub lying_full_node: Option<SocketAddr>,
+}
+
+/// The world as one process finds it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Conditions {
+    pub speed: Speed,
+    /// Listeners on the far side of a partition.
+    pub unreachable: Vec<SocketAddr>,
+    pub clock_offset_s: i64,
+    pub disk_full: bool,
+    pub lying: Option<Lying>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    Set(Conditions),
+    BreakConnections,
+    /// Answered by [`Notice::Tally`], after all earlier orders have taken effect.
+    Count,
+    /// Shut down cleanly.
+    Stop,
+    /// Drop some unsynced writes, as drawn from `seed`, and exit at once.
+    LosePower {
+        seed: u64,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Notice {
+    /// The API accepts calls.
+    Listening,
+    /// The block that the disk gave it.
+    Resumed {
+        block: Hash,
+        ledger_hash: Option<[u8; 32]>,
+    },
+    /// A snapshot is complete.
+    Snapshot {
+        block: Hash,
+    },
+    Tally(Tally),
+}
+
+/// Totals since the process started.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Tally {
+    pub counters: Counters,
+    pub traffic: Traffic,
+    /// The most copies of one new block that it has sent.
+    pub most_copies: f64,
+}

@@ -1,0 +1,316 @@
+//! One lite node or provider, through all its processes: started, watched, harmed and restarted.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use kestrel_scenario::{Hash, Host, HostEvent, Reply, Seen};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+
+use crate::control::{Notice, Order, Tally};
+use crate::process::Process;
+use crate::role::Role;
+use crate::stage::Stage;
+use crate::{client, folders, usage};
+
+/// How long a process may take to listen, count or stop, on a machine that is overloaded.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Hands cues to one host, which takes them in order.
+#[derive(Clone)]
+pub struct Member {
+    pub host: Host,
+    cues: mpsc::UnboundedSender<(Cue, oneshot::Sender<()>)>,
+    /// A lite node's latest reply, while it runs.
+    pub latest: watch::Receiver<Option<Reply>>,
+}
+
+pub enum Cue {
+    /// `step` is its index in the timeline, if it has one.
+    Act { event: HostEvent, step: Option<usize> },
+    /// The listeners that it can't reach from now on.
+    Unreachable(Vec<SocketAddr>),
+    /// Records its counters, and keeps its folder for a later [`kestrel_scenario::Damage::Stale`].
+    TimeZero,
+    /// Ends its process.
+    Leave,
+    /// Records its counters and stops watching it.
+    Finish,
+    /// Completes when all earlier cues have been carried out.
+    Nothing,
+}
+
+impl Member {
+    pub fn new(stage: &Arc<Stage>, role: Role) -> Self {
+        let (cues, inbox) = mpsc::unbounded_channel();
+        let (latest, watched) = watch::channel(None);
+        let host = role.host;
+        let seed = blake3::hash(format!("{} {host}", stage.seed).as_bytes()).into();
+        let actor = Actor {
+            stage: stage.clone(),
+            role,
+            rng: SmallRng::from_seed(seed),
+            process: None,
+            paused: false,
+            client: None,
+            latest,
+        };
+        tokio::spawn(actor.run(inbox));
+        Self { host, cues, latest: watched }
+    }
+
+    /// Queues a cue. The result, which need not be awaited, completes when it has been carried out.
+    pub fn cue(&self, cue: Cue) -> oneshot::Receiver<()> {
+        let (done, result) = oneshot::channel();
+        let _ = self.cues.send((cue, done));
+        result
+    }
+
+    /// Whether its latest reply confirms balances at this block.
+    pub fn confirms(&self, block: Hash) -> bool {
+        confirmed_block(&self.latest.borrow()) == Some(block)
+    }
+}
+
+pub fn confirmed_block(reply: &Option<Reply>) -> Option<Hash> {
+    Some(reply.as_ref().filter(|reply| reply.confirmed)?.figures.as_ref()?.block)
+}
+
+struct Actor {
+    stage: Arc<Stage>,
+    role: Role,
+    rng: SmallRng,
+    process: Option<Process>,
+    paused: bool,
+    client: Option<JoinHandle<()>>,
+    latest: watch::Sender<Option<Reply>>,
+}
+
+impl Actor {
+    async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<(Cue, oneshot::Sender<()>)>) {
+        loop {
+            tokio::select! {
+                cue = inbox.recv() => {
+                    let Some((cue, _done)) = cue else { break };
+                    if let Err(error) = self.take(cue).await {
+                        self.died(error).await;
+                    }
+                }
+                notice = self.next_notice(), if self.process.is_some() => {
+                    if let Err(error) = notice {
+                        self.died(error).await;
+                    }
+                }
+            }
+        }
+        self.end().await;
+    }
+
+    async fn take(&mut self, cue: Cue) -> Result<()> {
+        match cue {
+            Cue::Act { event, step } => return self.act(event, step).await,
+            Cue::Unreachable(addresses) => {
+                self.role.launch.conditions.unreachable = addresses;
+                self.order(Order::Set(self.role.launch.conditions.clone())).await?;
+            }
+            Cue::TimeZero => {
+                if self.role.needs_backup {
+                    folders::clone_tree(&self.role.launch.folder, &self.role.backup())?;
+                }
+                self.count().await?;
+            }
+            Cue::Finish => {
+                self.count().await?;
+                self.stop_client().await;
+            }
+            Cue::Nothing => {}
+            Cue::Leave => self.end().await,
+        }
+        Ok(())
+    }
+
+    async fn act(&mut self, event: HostEvent, step: Option<usize>) -> Result<()> {
+        use HostEvent::*;
+        if matches!(event, Stop {} | Kill {} | PowerLoss {} | Pause {} | Sleep {}) {
+            self.count().await?;
+            // A poll left open would deliver, after the fault, an answer from before it.
+            self.stop_client().await;
+        }
+        if let Some(step) = step {
+            self.stage.observe(Seen::Did { step });
+        }
+        let running = self.process.is_some();
+        match event {
+            Start {} if !running => self.start().await?,
+            Stop {} if running => self.order_exit(Order::Stop).await?,
+            PowerLoss {} if running => {
+                let seed = self.rng.random();
+                self.order_exit(Order::LosePower { seed }).await?;
+            }
+            Kill {} => self.end().await,
+            Pause {} => self.set_paused(true)?,
+            Sleep {} if !self.paused => {
+                self.order(Order::BreakConnections).await?;
+                self.tally().await?;
+                self.set_paused(true)?;
+            }
+            Resume {} | Wake {} if self.paused => {
+                self.set_paused(false)?;
+                self.order(Order::Set(self.role.launch.conditions.clone())).await?;
+                self.start_client();
+            }
+            Damage { how, files } if !running => {
+                let (folder, backup) = (&self.role.launch.folder, self.role.backup());
+                folders::damage(folder, &backup, how, files, &mut self.rng)?;
+            }
+            Expect { .. } if running && !self.paused => {
+                self.stop_client().await;
+                self.start_client();
+            }
+            event => {
+                if self.role.note(&event, &self.stage) {
+                    self.order(Order::Set(self.role.launch.conditions.clone())).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn start(&mut self) -> Result<()> {
+        let Role { host, launch, .. } = &self.role;
+        let kind = if launch.provider.is_some() { "provider" } else { "node" };
+        let process = Process::spawn(&self.stage.binary, ["lab", kind], &self.stage.log(*host))?;
+        self.process.insert(process).send(launch).await?;
+        self.wait_for(|notice| matches!(notice, Notice::Listening).then_some(())).await?;
+        self.start_client();
+        Ok(())
+    }
+
+    /// A paused process is sent nothing, since its pipe could fill.
+    async fn order(&mut self, order: Order) -> Result<()> {
+        match &mut self.process {
+            Some(process) if !self.paused => process.send(&order).await,
+            _ => Ok(()),
+        }
+    }
+
+    async fn order_exit(&mut self, order: Order) -> Result<()> {
+        if let Some(process) = &mut self.process {
+            process.send(&order).await?;
+        }
+        self.set_paused(false)?;
+        let exit = async { while self.next_notice().await.is_ok() {} };
+        timeout(PATIENCE, exit).await.context("it did not stop")?;
+        self.end().await;
+        Ok(())
+    }
+
+    fn set_paused(&mut self, paused: bool) -> Result<()> {
+        if let Some(process) = &self.process {
+            process.set_paused(paused)?;
+            self.paused = paused;
+        }
+        Ok(())
+    }
+
+    async fn tally(&mut self) -> Result<Option<Tally>> {
+        if self.process.is_none() || self.paused {
+            return Ok(None);
+        }
+        self.order(Order::Count).await?;
+        let tally = |notice| if let Notice::Tally(tally) = notice { Some(tally) } else { None };
+        self.wait_for(tally).await.map(Some)
+    }
+
+    async fn count(&mut self) -> Result<()> {
+        let Some(Tally { mut counters, traffic, most_copies }) = self.tally().await? else {
+            return Ok(());
+        };
+        match self.role.host {
+            Host::Node(node) => {
+                let pid = self.process.as_ref().and_then(Process::id);
+                counters.memory_bytes = pid.and_then(usage::private_memory_bytes).unwrap_or(0);
+                self.stage.observe(Seen::Counters { node, counters });
+            }
+            Host::Provider(provider) => {
+                let block = Hash::default();
+                self.stage.observe(Seen::Copies { provider, block, copies: most_copies });
+                self.stage.recorder.provider_sent(self.stage.watch.now(), provider, traffic.sent);
+            }
+        }
+        Ok(())
+    }
+
+    async fn wait_for<T>(&mut self, wanted: impl Fn(Notice) -> Option<T>) -> Result<T> {
+        let wait = async {
+            loop {
+                if let Some(found) = wanted(self.next_notice().await?) {
+                    return Ok(found);
+                }
+            }
+        };
+        timeout(PATIENCE, wait).await.context("it stopped answering")?
+    }
+
+    /// Records the notice if the checker needs it. Fails once the process has gone. Cancel safe.
+    async fn next_notice(&mut self) -> Result<Notice> {
+        let Some(notice) = self.process.as_mut().context("it is not running")?.receive().await
+        else {
+            bail!("it ended")
+        };
+        match (self.role.host, &notice) {
+            (Host::Node(node), &Notice::Snapshot { block }) => {
+                self.stage.observe(Seen::Snapshot { node, block });
+            }
+            (Host::Node(node), &Notice::Resumed { block, ledger_hash }) => {
+                self.stage.observe(Seen::Resumed { node, block, ledger_hash });
+            }
+            _ => {}
+        }
+        Ok(notice)
+    }
+
+    async fn died(&mut self, error: anyhow::Error) {
+        self.stop_client().await;
+        self.paused = false;
+        let cause = match self.process.take() {
+            Some(process) => format!("{error:#} ({})", process.cause_of_death().await),
+            None => format!("{error:#}"),
+        };
+        let host = self.role.host;
+        // From time zero on, a death is the checker's business.
+        match self.stage.watch.now() {
+            0 => self.stage.abort(format!("{host}: {cause}")),
+            _ => self.stage.note(format!("{host}: {cause}")),
+        }
+        self.stage.observe(Seen::Died { host, cause });
+    }
+
+    async fn end(&mut self) {
+        self.stop_client().await;
+        self.paused = false;
+        if let Some(process) = self.process.take() {
+            process.kill().await;
+        }
+    }
+
+    fn start_client(&mut self) {
+        if let Host::Node(node) = self.role.host {
+            let (stage, api) = (self.stage.clone(), self.role.launch.api);
+            self.client = Some(tokio::spawn(client::follow(stage, node, api, self.latest.clone())));
+        }
+    }
+
+    async fn stop_client(&mut self) {
+        if let Some(client) = self.client.take() {
+            client.abort();
+            let _ = client.await;
+        }
+        self.latest.send_replace(None);
+    }
+}

@@ -1,0 +1,370 @@
+//! `kestrel lab run` and `kestrel lab merge`.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use kestrel_scenario::{
+    Action, Host, HostEvent, Millis, Mode, Options, Report, Seen, Size, Start, Timeline, millis,
+};
+use serde_json::json;
+use tokio::time::{Instant, interval, sleep};
+
+use crate::clock::unix_ms;
+use crate::company::{Company, Venue, fresh_folder, side_after};
+use crate::layout::{Cast, Layout};
+use crate::member::Cue;
+use crate::record::{self, Head, Record, Recorder, Rejoin, RunId};
+use crate::role::Role;
+use crate::stage::Stage;
+use crate::usage::CpuTime;
+use crate::verdict::{self, OutsideFaults};
+use crate::world::{CACHED_END_TIME, Recipe};
+use crate::{folders, process};
+
+/// The quiet time before time zero on one machine, in which the last nodes find their peers.
+const WARM_UP: Duration = Duration::from_secs(3);
+/// On many machines, the history ends this long before time zero.
+const HISTORY_LEAD_S: u64 = 120;
+/// How often the record is flushed, and the machine's load is read.
+const TICK: Duration = Duration::from_secs(1);
+
+pub struct Plan {
+    pub scenario: PathBuf,
+    pub nodes: Option<u32>,
+    pub seed: u64,
+    pub size: Option<Size>,
+    pub binary: PathBuf,
+    pub cache: PathBuf,
+    /// For the record, the report and the logs.
+    pub out: PathBuf,
+    /// For the data folders.
+    pub work: PathBuf,
+    pub keep_work: bool,
+    pub simulate_delay: bool,
+    pub spread: Option<Spread>,
+}
+
+/// This machine's place in a run on many.
+pub struct Spread {
+    pub hosts: Vec<String>,
+    pub servers: usize,
+    pub index: usize,
+    /// Time zero, in Unix seconds.
+    pub start_at: u64,
+    /// How long the run goes on after the timeline's end. No machine knows when all are ready.
+    pub wait_s: Option<f64>,
+    /// Whether to carry on from the data folders that a power loss left.
+    pub rejoin: bool,
+}
+
+pub fn cast(timeline: &Timeline) -> Cast {
+    let nodes = timeline.nodes.len() as u32;
+    Cast {
+        providers: timeline.providers.len() as u32,
+        nodes,
+        traders: timeline.world.traders.min(nodes),
+    }
+}
+
+pub fn head(timeline: &Timeline, layout: &Layout, start_at: Option<u64>) -> Result<Head> {
+    let run = RunId {
+        scenario: timeline.name.clone(),
+        digest: digest(timeline)?,
+        seed: timeline.seed,
+        nodes: timeline.nodes.len() as u32,
+        size: timeline.size,
+        machines: layout.machines() as u32,
+        start_at,
+    };
+    let (machine, providers) = (layout.me as u32, layout.my_providers().collect());
+    Ok(Head { run, machine, nodes: layout.my_nodes(), providers, rejoined: None })
+}
+
+fn digest(timeline: &Timeline) -> Result<[u8; 32]> {
+    Ok(blake3::hash(&postcard::to_stdvec(timeline)?).into())
+}
+
+fn load(scenario: &Path, nodes: Option<u32>, seed: u64, size: Option<Size>) -> Result<Timeline> {
+    Ok(Timeline::load(scenario, Options { mode: Mode::Real, nodes, seed, size })?)
+}
+
+/// Runs `work` until it ends or the user interrupts it.
+fn supervise<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    process::supervise(async {
+        tokio::select! {
+            result = work => result,
+            () = process::interrupted() => bail!("interrupted"),
+        }
+    })
+}
+
+impl Plan {
+    /// Only makes the world, and says where it is.
+    pub fn prepare(&self) -> Result<PathBuf> {
+        let timeline = load(&self.scenario, self.nodes, self.seed, self.size)?;
+        supervise(Recipe::new(&timeline, CACHED_END_TIME).ensure(&self.binary, &self.cache))
+    }
+
+    /// Plays this machine's share. There is a report only if that is the whole run.
+    pub fn run(&self) -> Result<Option<Report>> {
+        let timeline = Arc::new(load(&self.scenario, self.nodes, self.seed, self.size)?);
+        if !self.spread.as_ref().is_some_and(|spread| spread.rejoin) {
+            fresh_folder(&self.work)?;
+            fresh_folder(&self.out.join("logs"))?;
+            let _ = fs::remove_file(self.out.join("report.json"));
+        }
+        let played = supervise(self.play(timeline));
+        if !self.keep_work {
+            folders::remove_tree(&self.work);
+        }
+        remove_empty_files(&self.out.join("logs"));
+        let record = played?;
+        let alone = || merge(&self.scenario, &[record], &OutsideFaults::default(), &self.out);
+        self.spread.is_none().then(alone).transpose()
+    }
+
+    /// Returns the path of the record.
+    async fn play(&self, timeline: Arc<Timeline>) -> Result<PathBuf> {
+        let began = Instant::now();
+        let layout = match &self.spread {
+            Some(s) => Layout::spread(&s.hosts, s.servers, s.index, cast(&timeline))?,
+            None => Layout::local(cast(&timeline))?,
+        };
+        let start_at = self.spread.as_ref().map(|spread| spread.start_at);
+        let mut head = head(&timeline, &layout, start_at)?;
+        let mut name = format!("machine-{}", head.machine);
+        if let Some(spread) = self.spread.as_ref().filter(|spread| spread.rejoin) {
+            ensure!(!layout.has_base_chain(), "machine 0 holds the base chain, and can't rejoin");
+            let at = unix_ms().saturating_sub(spread.start_at * 1000);
+            head.rejoined = Some(Rejoin { at, hosts: running_at(&timeline, &head, at) });
+            name += &format!("-from-{at}");
+        }
+        let rejoin = head.rejoined.clone();
+        let path = self.out.join(name).with_extension(record::EXTENSION);
+        let venue = Venue {
+            binary: self.binary.clone(),
+            cache: self.cache.clone(),
+            work: self.work.clone(),
+            logs: self.out.join("logs"),
+            layout,
+            simulate_delay: self.simulate_delay,
+            end_time: CACHED_END_TIME,
+            history_ends_at: start_at.map(|at| at.saturating_sub(HISTORY_LEAD_S)),
+        };
+        let stage = venue.into_stage(&timeline, Recorder::create(&path, head)?).await?;
+        start_at.into_iter().for_each(|at| stage.watch.start_at(at * 1000));
+        stage.note(format!("the world is ready after {:.1?}", began.elapsed()));
+
+        let (mut company, first_step) = match rejoin {
+            Some(rejoin) => come_back(stage.clone(), timeline, rejoin).await?,
+            None => (self.reach_time_zero(stage.clone(), timeline, began).await?, 0),
+        };
+        tokio::select! {
+            result = self.follow_timeline(&mut company, first_step) => result?,
+            error = keep_record(&stage) => return Err(error),
+            error = stage.failed() => return Err(error),
+        }
+        company.finish().await?;
+        company.leave().await;
+        Ok(path)
+    }
+
+    async fn reach_time_zero(
+        &self,
+        stage: Arc<Stage>,
+        timeline: Arc<Timeline>,
+        began: Instant,
+    ) -> Result<Company> {
+        let late = self.spread.is_some() && stage.watch.now() > 0;
+        ensure!(!late, "the start time has passed; choose a later one");
+        let mut company = Company::assemble(stage.clone(), timeline).await?;
+        let settled = async {
+            company.settle().await?;
+            stage.note(format!(
+                "all that run at time zero are synced after {:.1?}",
+                began.elapsed()
+            ));
+            anyhow::Ok(())
+        };
+        if self.spread.is_some() {
+            // The others can't be asked to wait, so the run goes ahead and the checker sees the rest.
+            tokio::select! {
+                result = settled => result?,
+                () = stage.watch.sleep_until(0) => stage.note("not all were synced by time zero".into()),
+            }
+            stage.watch.sleep_until(0).await;
+            let following =
+                running_at(&company.timeline, &stage.recorder.with(|r| r.head.clone()), 0);
+            company.fleet.start(following).await;
+        } else {
+            settled.await?;
+            sleep(WARM_UP).await;
+        }
+        company.fleet.cue_all(|| Cue::TimeZero).await;
+        stage.watch.start_at(unix_ms());
+        Ok(company)
+    }
+
+    async fn follow_timeline(&self, company: &mut Company, mut next: usize) -> Result<()> {
+        let (stage, timeline) = (company.stage.clone(), company.timeline.clone());
+        while let Some(step) = timeline.steps.get(next) {
+            stage.watch.sleep_until(step.at).await;
+            let now = stage.watch.now().max(step.at);
+            let due = next + timeline.steps[next..].partition_point(|step| step.at <= now);
+            company.perform(next..due);
+            next = due;
+        }
+        stage.watch.sleep_until(timeline.end()).await;
+        if let Some(spread) = &self.spread {
+            let end = spread.wait_s.map_or(timeline.give_up(), |s| timeline.end() + millis(s));
+            stage.watch.sleep_until(end).await;
+            return Ok(());
+        }
+        if let Some(chain) = &company.chain {
+            chain.witnessed().await?;
+        }
+        company.fleet.cue_all(|| Cue::Nothing).await;
+        while stage.watch.now() < timeline.give_up()
+            && verdict::is_waiting(
+                &timeline,
+                &stage.recorder.with(Record::clone),
+                stage.watch.now(),
+            )
+        {
+            sleep(TICK).await;
+        }
+        Ok(())
+    }
+}
+
+/// Flushes the record and notes the machine's load, until that fails.
+pub async fn keep_record(stage: &Stage) -> anyhow::Error {
+    let mut ticks = interval(TICK);
+    ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    ticks.tick().await;
+    let mut cpu = CpuTime::read();
+    loop {
+        ticks.tick().await;
+        if let (Some(before), Some(now)) = (cpu, CpuTime::read()) {
+            stage.observe(Seen::HostCpu { busy: (now.busy_since(before) * 100.0).round() / 100.0 });
+            cpu = Some(now);
+        }
+        if let Err(error) = stage.recorder.flush(stage.watch.now()) {
+            return error;
+        }
+    }
+}
+
+/// The hosts of one machine that the timeline has running just before `at`.
+fn running_at(timeline: &Timeline, head: &Head, at: Millis) -> Vec<Host> {
+    let mine = |host: &Host| head.hosts().any(|other| other == *host);
+    let following = |host: &Host| match host {
+        Host::Node(node) => timeline.nodes[*node as usize].start == Start::Following,
+        Host::Provider(_) => true,
+    };
+    let mut running: BTreeSet<_> = head.hosts().filter(following).collect();
+    for step in timeline.steps.iter().take_while(|step| step.at < at) {
+        match &step.action {
+            Action::Host(host, HostEvent::Start {}) if mine(host) => running.insert(*host),
+            Action::Host(
+                host,
+                HostEvent::Stop {} | HostEvent::Kill {} | HostEvent::PowerLoss {},
+            ) => running.remove(host),
+            _ => false,
+        };
+    }
+    running.into_iter().collect()
+}
+
+/// Starts a machine's hosts again after a power loss. Returns the first step still to come.
+async fn come_back(
+    stage: Arc<Stage>,
+    timeline: Arc<Timeline>,
+    rejoin: Rejoin,
+) -> Result<(Company, usize)> {
+    let past = timeline.steps.partition_point(|step| step.at < rejoin.at);
+    let events = || {
+        timeline.steps[..past].iter().filter_map(|step| match &step.action {
+            Action::Host(host, event) => Some((*host, event)),
+            Action::Chain(_) => None,
+        })
+    };
+    let mut roles = Role::all(&stage, &timeline);
+    for (host, event) in events() {
+        roles.iter_mut().find(|role| role.host == host).map(|role| role.note(event, &stage));
+    }
+    let mut company = Company::new(stage, timeline.clone(), roles).await?;
+    for (host, side) in events().filter_map(|(host, event)| Some((host, side_after(event)?))) {
+        company.fleet.set_side(host, side);
+    }
+    company.fleet.enforce_sides();
+    company.fleet.start(rejoin.hosts).await;
+    Ok((company, past))
+}
+
+/// Checks the records found at or under `paths`, and writes the report into `out`.
+pub fn merge(
+    scenario: &Path,
+    paths: &[PathBuf],
+    outside: &OutsideFaults,
+    out: &Path,
+) -> Result<Report> {
+    let mut records = Vec::new();
+    for path in paths {
+        ensure!(path.exists(), "there is no {}", path.display());
+        find_records(path, &mut records)?;
+    }
+    let run = records.first().context("no record was found there")?.head.run.clone();
+    let mut timeline = load(scenario, Some(run.nodes), run.seed, Some(run.size))?;
+    ensure!(digest(&timeline)? == run.digest, "these records are not of {}", scenario.display());
+    let machines = machine_figures(&records);
+    let summary = verdict::judge(&mut timeline, records, outside)?;
+    let report = Report::new(&timeline, &summary);
+    fs::create_dir_all(out)
+        .and_then(|()| report.write(out))
+        .and_then(|()| fs::write(out.join("machines.json"), format!("{machines:#}\n")))
+        .with_context(|| format!("cannot write to {}", out.display()))?;
+    Ok(report)
+}
+
+fn find_records(path: &Path, records: &mut Vec<Record>) -> Result<()> {
+    if path.is_dir() {
+        for entry in fs::read_dir(path)? {
+            find_records(&entry?.path(), records)?;
+        }
+    } else if path.extension().is_some_and(|extension| extension == record::EXTENSION) {
+        records.push(Record::read(path)?);
+    }
+    Ok(())
+}
+
+/// What the report leaves out: how loaded the machines were, and what the providers sent.
+fn machine_figures(records: &[Record]) -> serde_json::Value {
+    let mut by_second = std::collections::BTreeMap::<u64, Vec<f64>>::new();
+    for observation in records.iter().flat_map(|record| &record.observations) {
+        if let Seen::HostCpu { busy } = observation.seen {
+            by_second.entry(observation.at / 1000).or_default().push(busy);
+        }
+    }
+    let cpu = by_second.into_iter().map(|(second, mut busy)| {
+        busy.sort_by(f64::total_cmp);
+        json!({ "second": second, "median": busy[busy.len() / 2], "busiest": busy.last() })
+    });
+    let sent = records.iter().flat_map(|record| &record.provider_sent);
+    let sent =
+        sent.map(|(at, provider, bytes)| json!({ "ms": at, "provider": provider, "bytes": bytes }));
+    json!({ "cpu": cpu.collect::<Vec<_>>(), "provider_sent": sent.collect::<Vec<_>>() })
+}
+
+fn remove_empty_files(folder: &Path) {
+    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+        let is_log = entry.path().extension().is_some_and(|extension| extension == "log");
+        if is_log && entry.metadata().is_ok_and(|metadata| metadata.len() == 0) {
+            let _ = fs::remove_file(entry.path());
+        }
+    }
+}

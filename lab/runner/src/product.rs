@@ -1,0 +1,50 @@
+//! What the lab must know of the product's files.
+
+use std::net::SocketAddr;
+
+use anyhow::{Context, Result};
+use bitcoin::BlockHash;
+use bitcoin::hashes::Hash as _;
+use kestrel_network::{Provider, Roster, SigningKey};
+use kestrel_scenario::{Hash, Host};
+
+use crate::stage::Stage;
+
+const SNAPSHOT_SUFFIX: &str = ".table";
+
+/// Snapshots, the release snapshot and the bundle log.
+pub fn is_ledger_file(name: &str) -> bool {
+    name.ends_with(SNAPSHOT_SUFFIX) || name.starts_with("release-") || name.starts_with("bundles-")
+}
+
+/// The block of a snapshot file, which is called `HEIGHT-HASH-FROM.table`.
+pub fn snapshot_block(name: &str) -> Option<Hash> {
+    name.strip_suffix(SNAPSHOT_SUFFIX)?.split('-').nth(1)?.parse().ok()
+}
+
+pub fn hash(block: BlockHash) -> Hash {
+    Hash(block.to_byte_array())
+}
+
+/// Every machine derives the same keys, so none has to be handed round. They guard nothing.
+pub fn provider_key(seed: u64, index: u32) -> SigningKey {
+    let material = format!("{seed} {index}");
+    SigningKey::from_bytes(&blake3::derive_key("kestrel lab provider key", material.as_bytes()))
+}
+
+pub fn roster(seed: u64, addresses: impl IntoIterator<Item = SocketAddr>) -> Roster {
+    let provider = |(index, address): (u32, SocketAddr)| Provider {
+        name: Host::Provider(index).to_string(),
+        key: (&provider_key(seed, index)).into(),
+        addresses: vec![address.into()],
+    };
+    Roster { number: 1, providers: (0..).zip(addresses).map(provider).collect() }
+}
+
+/// Gives the world's network file this run's roster. The rest is left as its build wrote it.
+pub fn write_network_file(stage: &Stage, providers: u32) -> Result<()> {
+    let addresses = (0..providers).map(|index| stage.layout.peer_address(Host::Provider(index)));
+    let mut file: toml::Table = std::fs::read_to_string(stage.world.network_file())?.parse()?;
+    file.insert("roster".into(), toml::Value::try_from(roster(stage.seed, addresses))?);
+    std::fs::write(stage.network_file(), file.to_string()).context("cannot write the network file")
+}

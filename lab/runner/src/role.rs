@@ -1,0 +1,126 @@
+//! What the timeline makes of one host: how it is launched, and what has been done to it since.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use kestrel_scenario::{Action, Damage, Host, HostEvent, Line, Start, Timeline};
+
+use crate::chain::FullNodes;
+use crate::control::{Conditions, Launch, ProviderLaunch};
+use crate::folders::clone_tree;
+use crate::layout::Layout;
+use crate::line::Speed;
+use crate::stage::Stage;
+use crate::usage::cores;
+
+pub struct Role {
+    pub host: Host,
+    pub launch: Launch,
+    /// What its disk holds at time zero.
+    pub start: Start,
+    /// Whether a step puts back its files of time zero.
+    pub needs_backup: bool,
+}
+
+impl Role {
+    /// The roles of this machine's hosts: providers, then nodes.
+    pub fn all(stage: &Stage, timeline: &Timeline) -> Vec<Self> {
+        let providers = stage.layout.my_providers().map(Host::Provider);
+        let hosts = providers.chain(stage.layout.my_nodes().map(Host::Node));
+        let full_nodes = FullNodes::of(timeline);
+        let mut roles: Vec<_> =
+            hosts.map(|host| Self::new(stage, timeline, full_nodes, host)).collect();
+        for step in &timeline.steps {
+            let Action::Host(host, event) = &step.action else { continue };
+            let stale = matches!(event, HostEvent::Damage { how: Damage::Stale, .. });
+            if (stale || *event == HostEvent::PowerLoss {})
+                && let Some(role) = roles.iter_mut().find(|role| role.host == *host)
+            {
+                role.needs_backup |= stale;
+                role.launch.fragile_disk |= !stale;
+            }
+        }
+        roles
+    }
+
+    fn new(stage: &Stage, timeline: &Timeline, full_nodes: FullNodes, host: Host) -> Self {
+        let (line, listens, start, provider) = match host {
+            Host::Node(index) => {
+                let spec = timeline.nodes[index as usize];
+                (spec.line, spec.reachable, spec.start, None)
+            }
+            Host::Provider(index) => {
+                let provider = ProviderLaunch {
+                    index,
+                    seed: stage.seed,
+                    full_node: stage.layout.full_node_address(index % full_nodes.honest),
+                    lying_full_node: full_nodes.lying().map(|i| stage.layout.full_node_address(i)),
+                };
+                (timeline.providers[index as usize], true, Start::Following, Some(provider))
+            }
+        };
+        let speed = speed(line, stage);
+        let launch = Launch {
+            folder: stage.folder(host),
+            network_file: stage.network_file(),
+            release_snapshot: (start != Start::Empty).then(|| stage.world.release_snapshot()),
+            api: stage.layout.api_address(host),
+            listen: listens.then(|| Layout::listen_address(stage.layout.peer_address(host))),
+            upload_bytes_per_s: speed.up_bytes_per_s,
+            // Where nodes outnumber the cores, more threads would only add switches.
+            threads: (provider.is_none() && stage.layout.my_nodes().len() > cores()).then_some(0),
+            provider,
+            fragile_disk: false,
+            conditions: Conditions {
+                speed,
+                unreachable: Vec::new(),
+                clock_offset_s: stage.clock_offset_s,
+                disk_full: false,
+                lying: None,
+            },
+        };
+        Self { host, launch, start, needs_backup: false }
+    }
+
+    /// Gives it the data folder that it has at time zero.
+    pub fn install(&self, stage: &Stage) -> Result<()> {
+        let folder = &self.launch.folder;
+        match stage.world.template(self.start) {
+            Some(template) => clone_tree(&template, folder),
+            None => std::fs::create_dir_all(folder),
+        }
+        .with_context(|| format!("cannot fill {}", folder.display()))
+    }
+
+    pub fn backup(&self) -> PathBuf {
+        self.launch.folder.with_extension("backup")
+    }
+
+    /// Takes in an event that outlasts a process. Returns whether the conditions changed.
+    pub fn note(&mut self, event: &HostEvent, stage: &Stage) -> bool {
+        let conditions = &mut self.launch.conditions;
+        match event {
+            HostEvent::Clock { offset_s } => {
+                conditions.clock_offset_s = stage.clock_offset_s + offset_s;
+            }
+            HostEvent::Line(line) => conditions.speed = speed(*line, stage),
+            HostEvent::FillDisk {} => conditions.disk_full = true,
+            HostEvent::FreeDisk {} => conditions.disk_full = false,
+            HostEvent::Lie(lying) => conditions.lying = Some(lying.clone()),
+            HostEvent::Honest {} => conditions.lying = None,
+            _ => return false,
+        }
+        true
+    }
+}
+
+fn speed(line: Line, stage: &Stage) -> Speed {
+    let bytes_per_s = |mbit: f64| ((mbit * 1e6 / 8.0) as u64).max(1);
+    let round_trip_ms = if stage.simulate_delay { line.round_trip_ms } else { 0 };
+    Speed {
+        up_bytes_per_s: bytes_per_s(line.up_mbit),
+        down_bytes_per_s: bytes_per_s(line.down_mbit),
+        delay: Duration::from_millis(round_trip_ms.into()) / 2,
+    }
+}

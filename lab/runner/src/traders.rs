@@ -1,0 +1,256 @@
+//! Traders who swap through their nodes' wallet API.
+//!
+//! Each buys from the next. The offers are all made before time zero, so that a `swap` step tests
+//! one thing: whether that node, at that moment, signs.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use bitcoin::ScriptBuf;
+use kestrel_basechain::Order;
+use kestrel_scenario::{Action, Host, HostEvent, Reply, Seen, SwapEntry, Timeline};
+use kestrel_traffic::Payment;
+use serde_json::{Value, json};
+use tokio::sync::{Mutex, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::chain::BaseChain;
+use crate::client::BlockTag;
+use crate::fleet::Fleet;
+use crate::http::Connection;
+use crate::stage::Stage;
+
+/// What one swap trades, in the smallest units.
+pub const LOT_TOKENS: u64 = 25_000_000_000;
+pub const LOT_PRICE_SATS: u64 = 5_000_000;
+/// Base coin for each swap that a trader makes or offers, fees included.
+const COIN_SATS: u64 = 2 * LOT_PRICE_SATS;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+const ENROL_TIMEOUT: Duration = Duration::from_secs(180);
+const POLL: Duration = Duration::from_millis(200);
+/// How often a block is mined while offers wait for one.
+const ENROL_BLOCK_GAP: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Traders {
+    desks: BTreeMap<u32, Arc<Desk>>,
+    swaps: JoinSet<()>,
+    historians: JoinSet<()>,
+}
+
+/// One trader at its node.
+pub struct Desk {
+    stage: Arc<Stage>,
+    node: u32,
+    token: String,
+    /// The offers that it is to take.
+    wanted: Mutex<VecDeque<String>>,
+}
+
+impl Traders {
+    /// Creates and funds the wallets, and opens an offer for every swap of the timeline.
+    pub async fn enrol(
+        stage: &Arc<Stage>,
+        timeline: &Timeline,
+        fleet: &Fleet,
+        chain: &BaseChain,
+    ) -> Result<Self> {
+        let count = crate::play::cast(timeline).traders;
+        let mut traders = Self::default();
+        if count == 0 {
+            return Ok(traders);
+        }
+        let mut buys = vec![0; count as usize];
+        for step in &timeline.steps {
+            if let Action::Host(Host::Node(node), HostEvent::Swap {}) = step.action {
+                *buys.get_mut(node as usize).context("only traders can swap")? += 1;
+            }
+        }
+        let customer = |seller: u32| (seller + count - 1) % count;
+        let sells = |seller: u32| buys[customer(seller) as usize];
+
+        let mut creating = JoinSet::new();
+        for node in 0..count {
+            let token = kestrel_node::folder::read_token(&stage.folder(Host::Node(node)));
+            let token = token.with_context(|| format!("trader {node} must run at time zero"))?;
+            let desk =
+                Arc::new(Desk { stage: stage.clone(), node, token, wanted: Mutex::default() });
+            traders.desks.insert(node, desk.clone());
+            let (buys, sells) = (buys[node as usize], sells(node));
+            creating.spawn(async move { desk.create_wallet(buys, sells).await });
+        }
+        for payments in creating.join_all().await {
+            let payments = payments?;
+            chain.call(move |client| client.faucet(&payments)).await?;
+        }
+        let mine = || chain.call(|client| client.mine(&Order::default()));
+        mine().await?;
+
+        let mut offering = JoinSet::new();
+        for (&node, desk) in &traders.desks {
+            let (desk, buyer, sells) =
+                (desk.clone(), traders.desks[&customer(node)].clone(), sells(node));
+            offering.spawn(async move {
+                let offers = timeout(ENROL_TIMEOUT, desk.open_offers(sells)).await;
+                let offers =
+                    offers.with_context(|| format!("trader {node}'s offers did not open"))?;
+                buyer.wanted.lock().await.extend(offers?);
+                anyhow::Ok(())
+            });
+        }
+        let mut mined = Instant::now();
+        while !offering.is_empty() {
+            tokio::select! {
+                Some(opened) = offering.join_next() => opened??,
+                () = tokio::time::sleep_until(mined + ENROL_BLOCK_GAP) => {
+                    mine().await?;
+                    mined = Instant::now();
+                }
+            }
+        }
+        for (&node, desk) in &traders.desks {
+            let latest = fleet.members[&Host::Node(node)].latest.clone();
+            traders.historians.spawn(desk.clone().keep_history(latest));
+        }
+        Ok(traders)
+    }
+
+    pub fn desk(&self, node: u32) -> Option<Arc<Desk>> {
+        self.desks.get(&node).cloned()
+    }
+
+    /// Has a trader take its next offer, in the background.
+    pub fn swap(&mut self, node: u32) {
+        if let Some(desk) = self.desk(node) {
+            self.swaps.spawn(async move {
+                if let Err(error) = desk.swap().await {
+                    desk.stage.note(format!("trader {node} could not swap: {error:#}"));
+                }
+            });
+        }
+    }
+
+    /// Returns when every swap call has been answered.
+    pub async fn finish(&mut self) {
+        while self.swaps.join_next().await.is_some() {}
+        self.historians.shutdown().await;
+    }
+}
+
+impl Desk {
+    /// The reply's body, or `None` if the node refuses because it is not synced.
+    pub async fn call(&self, path: &str, body: Option<Value>) -> Result<Option<Value>> {
+        let api = self.stage.layout.api_address(Host::Node(self.node));
+        let mut connection = Connection::new(api, Some(self.token.clone()));
+        let (method, body) = body.map_or(("GET", String::new()), |body| ("POST", body.to_string()));
+        let path = format!("/v1/wallet{path}");
+        let response = timeout(CALL_TIMEOUT, connection.call(method, &path, &body)).await??;
+        match response.status {
+            200..300 => Ok(Some(serde_json::from_slice(&response.body)?)),
+            503 => Ok(None),
+            _ => bail!("{path}: {}", String::from_utf8_lossy(&response.body)),
+        }
+    }
+
+    /// Calls until the node is synced and `done` likes the reply.
+    pub async fn call_until(
+        &self,
+        path: &str,
+        body: Option<Value>,
+        done: impl Fn(&Value) -> bool,
+    ) -> Result<Value> {
+        loop {
+            if let Some(reply) = self.call(path, body.clone()).await?.filter(&done) {
+                return Ok(reply);
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// Returns what the faucet should pay it: one coin for each swap, so that none waits for change.
+    async fn create_wallet(&self, buys: usize, sells: usize) -> Result<Vec<Payment>> {
+        self.call_until("", Some(json!({ "passphrase": "" })), |_| true).await?;
+        let addresses = self.call_until("/receive", Some(json!({})), |_| true).await?;
+        let script = |name: &str| {
+            anyhow::Ok(ScriptBuf::from_hex(addresses[name].as_str().context("no script")?)?)
+        };
+        let tokens = Payment { script: script("token_script")?, sats: 0, tokens: 4 * LOT_TOKENS };
+        let coin = Payment { script: script("coin_script")?, sats: COIN_SATS, tokens: 0 };
+        Ok([vec![tokens; sells.max(1)], vec![coin; buys + sells + 1]].concat())
+    }
+
+    async fn open_offers(&self, count: usize) -> Result<Vec<String>> {
+        let funded = |balance: &Value| {
+            ["tokens", "coin"]
+                .iter()
+                .all(|asset| balance[asset]["spendable"].as_str().is_some_and(|n| n != "0"))
+        };
+        self.call_until("/balance", None, funded).await?;
+        let mut ids = Vec::new();
+        for _ in 0..count {
+            let terms =
+                json!({ "tokens": LOT_TOKENS.to_string(), "price": LOT_PRICE_SATS.to_string() });
+            ids.push(self.call_until("/sell", Some(terms), |_| true).await?["id"].take());
+        }
+        let mut offers = Vec::new();
+        for id in ids {
+            let open = |sale: &Value| sale["offer"]["open"] == true;
+            let sale = self.call_until(&format!("/history/{id}"), None, open).await?;
+            offers.push(sale["offer"]["text"].as_str().context("the offer has no text")?.into());
+        }
+        Ok(offers)
+    }
+
+    /// Takes the next offer, and returns the wallet's account of it unless the node refused.
+    pub async fn swap(&self) -> Result<Option<Value>> {
+        let mut wanted = self.wanted.lock().await;
+        let offer = wanted.pop_front().context("it has no offer left to take")?;
+        let sent = self.stage.watch.now();
+        let purchase = self.call("/take", Some(json!({ "offer": offer }))).await?;
+        let txid =
+            purchase.as_ref().map(|it| serde_json::from_value(it["txid"].clone())).transpose()?;
+        self.stage.observe(Seen::Swap { node: self.node, sent, txid });
+        if purchase.is_none() {
+            wanted.push_front(offer);
+        }
+        Ok(purchase)
+    }
+
+    /// Records the trader's swaps after each confirmed reply of its node.
+    async fn keep_history(self: Arc<Self>, mut latest: watch::Receiver<Option<Reply>>) {
+        while latest.changed().await.is_ok() {
+            if latest.borrow_and_update().as_ref().is_some_and(|reply| reply.confirmed)
+                && let Ok(Some(history)) = self.call("/history", None).await
+            {
+                match self.read_history(&history) {
+                    Ok(seen) => self.stage.observe(seen),
+                    Err(error) => self.stage.abort(format!("trader {}: {error:#}", self.node)),
+                }
+            }
+        }
+    }
+
+    fn read_history(&self, history: &Value) -> Result<Seen> {
+        let block: BlockTag = serde_json::from_value(history["block"].clone())?;
+        let mut swaps = Vec::new();
+        for item in history["items"].as_array().context("its history lists nothing")? {
+            if (item["kind"] == "buy" || item["kind"] == "sell") && item["txid"].is_string() {
+                let depth = item["depth"].as_u64();
+                ensure!(
+                    depth.is_none_or(|depth| depth <= block.height.into()),
+                    "a swap is too deep"
+                );
+                let height = depth.map(|depth| block.height - depth as u32);
+                swaps.push(SwapEntry {
+                    txid: serde_json::from_value(item["txid"].clone())?,
+                    height,
+                });
+            }
+        }
+        Ok(Seen::History { node: self.node, block: block.hash, swaps })
+    }
+}

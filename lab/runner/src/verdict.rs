@@ -1,0 +1,159 @@
+//! Checks the records of a run, from one machine or from many.
+
+use std::collections::HashMap;
+use std::ops::{Range, RangeInclusive};
+use std::str::FromStr;
+
+use anyhow::{Context, Result, bail, ensure};
+use kestrel_scenario::{
+    Action, Checker, Event, Hash, HostEvent, Limits, Millis, Observation, Seen, Step, Summary,
+    Timeline, Truth, millis,
+};
+
+use crate::record::{Answers, Record};
+
+/// The event that times the hosts of a machine that comes back.
+const REJOIN_EVENT: &str = "rejoin";
+
+/// Faults that were done to whole machines from outside, which no timeline holds.
+#[derive(Clone, Debug, Default)]
+pub struct OutsideFaults {
+    /// Whether a record may end early, which then counts as a power loss at that moment.
+    pub power_loss: bool,
+    pub partitions: Vec<OutsidePartition>,
+}
+
+/// `FIRST-LAST@FROM-TO`: these machines were cut off from the rest between those seconds.
+#[derive(Clone, Debug, PartialEq)]
+pub struct OutsidePartition {
+    machines: RangeInclusive<u32>,
+    during: Range<Millis>,
+}
+
+impl FromStr for OutsidePartition {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parse = || {
+            let (machines, seconds) = text.trim().split_once('@')?;
+            let (first, last) = machines.split_once('-').unwrap_or((machines, machines));
+            let (from, to) = seconds.split_once('-')?;
+            Some(Self {
+                machines: first.parse().ok()?..=last.parse().ok()?,
+                during: millis(from.parse().ok()?)..millis(to.parse().ok()?),
+            })
+        };
+        let found = parse().filter(|cut| !cut.machines.is_empty() && !cut.during.is_empty());
+        found.context("write the machines and the seconds, as in 4-7@30-75")
+    }
+}
+
+/// The reference's answers by block.
+struct Table<'a>(HashMap<Hash, &'a Answers>);
+
+impl<'a> Table<'a> {
+    fn new(records: &'a [Record]) -> Self {
+        Self(records.iter().flat_map(|r| &r.answers).map(|row| (row.block, row)).collect())
+    }
+}
+
+impl Truth for Table<'_> {
+    fn balance(&mut self, block: Hash, address: &str) -> Option<u64> {
+        let balances = &self.0.get(&block)?.balances;
+        balances.iter().find(|(known, _)| known == address).map(|&(_, amount)| amount)
+    }
+
+    fn ledger_hash(&mut self, block: Hash) -> Option<[u8; 32]> {
+        self.0.get(&block)?.ledger_hash
+    }
+}
+
+/// Whether the run on a single machine still has a node to wait for.
+pub fn is_waiting(timeline: &Timeline, record: &Record, now: Millis) -> bool {
+    // Only an observation moves the checker's clock.
+    let tick = Observation { at: now, seen: Seen::HostCpu { busy: 0.0 } };
+    replay(timeline, std::slice::from_ref(record), &[tick]).is_waiting()
+}
+
+/// Checks a whole run. The timeline gains a step for each outside fault.
+pub fn judge(
+    timeline: &mut Timeline,
+    mut records: Vec<Record>,
+    outside: &OutsideFaults,
+) -> Result<Summary> {
+    records.sort_by_key(|r| (r.head.machine, r.head.rejoined.as_ref().map(|rejoin| rejoin.at)));
+    check_whole(&records, outside)?;
+    let faults = add_outside_steps(timeline, &records, outside);
+    let ends = records.iter().filter(|record| record.complete).map(|record| record.alive_until);
+    let end = ends.max().context("no machine played to the end")?;
+    Ok(replay(timeline, &records, &faults).finish(end))
+}
+
+fn replay<'a>(timeline: &'a Timeline, records: &[Record], more: &[Observation]) -> Checker<'a> {
+    let mut all: Vec<_> = records.iter().flat_map(|r| &r.observations).chain(more).collect();
+    // Stable, so parents stay before their children, and one node's replies in their order.
+    all.sort_by_key(|observation| (observation.at, !matches!(observation.seen, Seen::Block(_))));
+    let (mut checker, mut truth) = (Checker::new(timeline), Table::new(records));
+    all.into_iter().for_each(|observation| checker.observe(observation, &mut truth));
+    checker
+}
+
+/// A missing or foreign record must never make a run look better than it was.
+fn check_whole(records: &[Record], outside: &OutsideFaults) -> Result<()> {
+    let run = &records.first().context("there are no records")?.head.run;
+    if let Some(other) = records.iter().find(|record| record.head.run != *run) {
+        bail!("the record of machine {} is from another run", other.head.machine);
+    }
+    if let Some(pair) = records.windows(2).find(|pair| pair[0].head == pair[1].head) {
+        bail!("the record of machine {} is there twice", pair[0].head.machine);
+    }
+    let first = records.iter().filter(|record| record.head.rejoined.is_none());
+    let mut missing: Vec<_> = (0..run.machines).collect();
+    first.for_each(|record| missing.retain(|&machine| machine != record.head.machine));
+    ensure!(missing.is_empty(), "the records of these machines are missing: {missing:?}");
+    let short: Vec<_> = records.iter().filter(|r| !r.complete).map(|r| r.head.machine).collect();
+    ensure!(
+        short.is_empty() || outside.power_loss,
+        "the records of these machines end early: {short:?}; if they were meant to lose power, say so with --power-loss"
+    );
+    ensure!(records[0].complete, "machine 0 holds the base chain and must play to the end");
+    Ok(())
+}
+
+fn add_outside_steps(
+    timeline: &mut Timeline,
+    records: &[Record],
+    outside: &OutsideFaults,
+) -> Vec<Observation> {
+    let rejoin_event = timeline.events.len();
+    if records.iter().any(|record| record.head.rejoined.is_some()) {
+        timeline.events.push(Event { name: REJOIN_EVENT.into(), limits: Limits::default() });
+    }
+    // The checker goes by the observation's time. The step's own keeps the timeline in order.
+    let last = timeline.steps.last().map_or(0, |step| step.at);
+    let mut done = Vec::new();
+    let mut add = |at, host, what, event| {
+        done.push(Observation { at, seen: Seen::Did { step: timeline.steps.len() } });
+        timeline.steps.push(Step { at: last, action: Action::Host(host, what), event });
+    };
+    for Record { head, complete, alive_until, .. } in records {
+        if let Some(rejoin) = &head.rejoined {
+            for &host in &rejoin.hosts {
+                add(rejoin.at, host, HostEvent::Start {}, Some(rejoin_event));
+            }
+        }
+        if !complete {
+            head.hosts().for_each(|host| add(*alive_until, host, HostEvent::PowerLoss {}, None));
+        }
+        for (index, cut) in outside.partitions.iter().enumerate() {
+            if head.rejoined.is_none() && cut.machines.contains(&head.machine) {
+                for host in head.hosts() {
+                    let side = u8::MAX - index as u8;
+                    add(cut.during.start, host, HostEvent::Partition { side }, None);
+                    add(cut.during.end, host, HostEvent::Heal {}, None);
+                }
+            }
+        }
+    }
+    done
+}

@@ -1,0 +1,30 @@
+//! `kestrel lab merge`
+
+use std::path::PathBuf;
+
+use kestrel_runner::{OutsideFaults, OutsidePartition, play};
+
+use crate::cli::Context;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The scenario file that the machines played
+    scenario: PathBuf,
+    /// Records, or folders to search for them
+    #[arg(required = true)]
+    records: Vec<PathBuf>,
+    /// Where to write report.json
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Take a record that ends early for a machine that lost power or was destroyed then
+    #[arg(long)]
+    power_loss: bool,
+    /// These machines were cut off from the rest between these seconds, as in 4-7@30-75
+    #[arg(long, value_name = "MACHINES@SECONDS")]
+    partition: Vec<OutsidePartition>,
+}
+
+pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
+    let outside = OutsideFaults { power_loss: args.power_loss, partitions: args.partition };
+    super::run::conclude(&play::merge(&args.scenario, &args.records, &outside, &args.out)?, context)
+}

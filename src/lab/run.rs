@@ -1,0 +1,114 @@
+//! `kestrel lab run`
+
+use std::path::PathBuf;
+
+use anyhow::{Context as _, ensure};
+use kestrel_runner::play::{Plan, Spread};
+use kestrel_scenario::{Report, Size};
+
+use crate::cli::{Context, print};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The scenario file
+    scenario: PathBuf,
+    /// Where to write report.json, the record and the logs
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// How many lite nodes [default: the scenario's real_nodes]
+    #[arg(long, value_name = "N")]
+    nodes: Option<u32>,
+    /// Decides the traffic and who suffers each fault
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Which of the scenario's two sizes of world and timing [default: by the number of nodes]
+    #[arg(long, value_parser = size, value_name = "full|small")]
+    size: Option<Size>,
+    /// The build of kestrel to drive [default: this one]
+    #[arg(long, value_name = "FILE")]
+    binary: Option<PathBuf>,
+    /// Where to put the data folders [default: DIR/work]
+    #[arg(long, value_name = "DIR")]
+    work: Option<PathBuf>,
+    /// Leave the data folders in place at the end
+    #[arg(long)]
+    keep: bool,
+    /// Where prepared worlds are kept [default: kestrel-worlds beside this program]
+    #[arg(long, value_name = "DIR", env = "KESTREL_WORLDS")]
+    worlds: Option<PathBuf>,
+    /// Only prepare the world, and print its folder
+    #[arg(long)]
+    prepare_only: bool,
+    /// Add no delay to the lines, because the real network has it
+    #[arg(long)]
+    real_delay: bool,
+    #[command(flatten)]
+    spread: SpreadArgs,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "On many machines")]
+struct SpreadArgs {
+    /// Every machine, as NAME or NAME:FIRST_PORT, in the same order for all [first port: 7000]
+    #[arg(long, value_delimiter = ',', requires_all = ["index", "start_at"])]
+    hosts: Vec<String>,
+    /// This machine's place in the list, from 0
+    #[arg(long, requires = "hosts")]
+    index: Option<usize>,
+    /// Time zero, the same for all
+    #[arg(long, requires = "hosts", value_name = "UNIX_SECONDS", value_parser = clap::value_parser!(u32))]
+    start_at: Option<u32>,
+    /// The first this many machines play the providers; machine 0 has the base chain too
+    #[arg(long, requires = "hosts", default_value_t = 1, value_name = "N")]
+    servers: usize,
+    /// How long to go on after the timeline's end [default: the scenario's give_up_s]
+    #[arg(long, requires = "hosts", value_name = "SECONDS")]
+    wait: Option<u32>,
+    /// Carry on from the data folders that a power loss left
+    #[arg(long, requires = "hosts")]
+    rejoin: bool,
+}
+
+fn size(text: &str) -> Result<Size, &'static str> {
+    serde_json::from_value(text.to_lowercase().into()).map_err(|_| "it is full or small")
+}
+
+pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
+    let own = std::env::current_exe().context("cannot find this program's file")?;
+    let SpreadArgs { hosts, index, start_at, servers, wait, rejoin } = args.spread;
+    let spread = index.zip(start_at).map(|(index, start_at)| Spread {
+        hosts: hosts.iter().map(|host| host.trim().to_owned()).collect(),
+        servers,
+        index,
+        start_at: start_at.into(),
+        wait_s: wait.map(f64::from),
+        rejoin,
+    });
+    let plan = Plan {
+        scenario: args.scenario,
+        nodes: args.nodes,
+        seed: args.seed,
+        size: args.size,
+        cache: args.worlds.unwrap_or_else(|| own.with_file_name("kestrel-worlds")),
+        binary: std::path::absolute(args.binary.unwrap_or(own))?,
+        work: args.work.unwrap_or_else(|| args.out.join("work")),
+        out: args.out,
+        keep_work: args.keep,
+        simulate_delay: !args.real_delay,
+        spread,
+    };
+    if args.prepare_only {
+        return print(&plan.prepare()?.display().to_string());
+    }
+    match plan.run()? {
+        Some(report) => conclude(&report, context),
+        None => print("This machine's record is written. `kestrel lab merge` checks them all."),
+    }
+}
+
+/// Prints a report, and fails unless every promise held.
+pub fn conclude(report: &Report, context: &Context) -> anyhow::Result<()> {
+    context.show(report, Report::to_string)?;
+    ensure!(report.passed(), "a promise was broken");
+    Ok(())
+}

@@ -1,0 +1,176 @@
+//! The lab from outside: real processes, driven through the binary.
+#![cfg(all(feature = "lab", target_os = "linux"))]
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant, SystemTime};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+const PATIENCE: Duration = Duration::from_secs(120);
+
+const WORLD: &str = "
+[run]
+nodes = 8
+real_nodes = 8
+give_up_s = 120
+
+[world]
+live_outputs = 2_000
+other_transactions = 200
+mean_transfers = 20
+snapshot_age_blocks = 90
+
+[providers]
+count = 3
+";
+
+/// A folder with a scenario of a small world and these steps.
+fn scenario(steps: &str) -> TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("test.toml"), [WORLD, steps].concat()).unwrap();
+    folder
+}
+
+fn lab(folder: &Path, args: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
+    command.current_dir(folder).env("KESTREL_WORLDS", folder.join("worlds"));
+    command.arg("lab").args(args.split(' ')).stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+fn said(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned()
+}
+
+fn report(folder: &Path, output: Output) -> Value {
+    assert!(output.status.success(), "{}", said(&output));
+    serde_json::from_slice(&fs::read(folder.join("out/report.json")).unwrap()).unwrap()
+}
+
+/// The processes whose working folder is `folder`, each as its folder in /proc.
+fn processes_in(folder: &Path) -> Vec<PathBuf> {
+    let all = fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path());
+    all.filter(|process| fs::read_link(process.join("cwd")).is_ok_and(|cwd| cwd == folder))
+        .collect()
+}
+
+fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !holds() {
+        assert!(start.elapsed() < PATIENCE, "never true: {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn nodes_keep_the_promises_through_every_kind_of_fault() {
+    let folder = scenario(include_str!("scenarios/faults.toml"));
+    let report =
+        report(folder.path(), lab(folder.path(), "run test.toml --out out").output().unwrap());
+    assert_eq!(report["wrong_balances"], 0);
+    assert!(report["rollbacks"].as_u64().unwrap() > 0, "{report:#}");
+    assert!(report["promises"]["recovery"]["checks"].as_u64().unwrap() >= 8 + 4, "{report:#}");
+    assert_eq!(report["waits"]["main"]["count"], 8, "{report:#}");
+    assert_eq!(report["waits"]["main"]["never"], 0);
+    assert_eq!(processes_in(folder.path()), [] as [PathBuf; 0]);
+    assert!(!folder.path().join("out/work").exists());
+}
+
+/// A run in which a node is paused, and so can't notice that the runner has gone.
+fn run_with_a_paused_node() -> (TempDir, Child) {
+    let folder = scenario("[[step]]\nat_s = 0\ndo = 'pause'\nnodes = [0]\nfor_s = 1000");
+    let runner = lab(folder.path(), "run test.toml --out out").spawn().unwrap();
+    let is_paused = |process: &PathBuf| {
+        fs::read_to_string(process.join("status")).is_ok_and(|text| text.contains("T (stopped)"))
+    };
+    eventually("a node is paused", || processes_in(folder.path()).iter().any(is_paused));
+    assert_eq!(processes_in(folder.path()).len(), 1 + 1 + 3 + 8);
+    (folder, runner)
+}
+
+fn press_ctrl_c(child: &Child) {
+    let kill = Command::new("sh").arg("-c").arg(format!("kill -INT {}", child.id())).status();
+    assert!(kill.unwrap().success());
+}
+
+#[test]
+fn killing_the_runner_leaves_no_process() {
+    let (folder, mut runner) = run_with_a_paused_node();
+    runner.kill().unwrap();
+    runner.wait().unwrap();
+    eventually("all have gone", || processes_in(folder.path()).is_empty());
+}
+
+#[test]
+fn ctrl_c_leaves_no_process_no_data_and_no_report() {
+    let (folder, runner) = run_with_a_paused_node();
+    press_ctrl_c(&runner);
+    assert!(!runner.wait_with_output().unwrap().status.success());
+    eventually("all have gone", || processes_in(folder.path()).is_empty());
+    assert!(!folder.path().join("out/work").exists());
+    assert!(!folder.path().join("out/report.json").exists());
+}
+
+#[test]
+fn a_run_never_clears_a_folder_of_someone_else() {
+    let folder = scenario("[[step]]\nat_s = 0\ndo = 'mine'");
+    let output = lab(folder.path(), "run test.toml --out out --work .").output().unwrap();
+    assert!(said(&output).contains("holds files that no run made"), "{}", said(&output));
+    assert!(folder.path().join("test.toml").exists());
+}
+
+#[test]
+fn three_machines_play_their_shares_and_only_all_their_records_make_a_report() {
+    let folder = scenario("[[step]]\nat_s = 1\ndo = 'mine'\nevent = 'main'");
+    let folder = folder.path();
+    assert!(
+        lab(folder, "run test.toml --out out --prepare-only").output().unwrap().status.success()
+    );
+    // Below the ports of runs on one machine. Holding the first keeps other copies of this test out.
+    let free =
+        (8000..10_000).step_by(200).find_map(|port| TcpListener::bind(("127.0.0.1", port)).ok());
+    let first = free.as_ref().unwrap().local_addr().unwrap().port();
+    let hosts = [0, 60, 120].map(|offset| format!("127.0.0.1:{}", first + offset)).join(",");
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 15;
+    let machines = [0, 1, 2].map(|index| {
+        let place = format!("--hosts {hosts} --index {index} --start-at {start} --wait 15");
+        lab(folder, &format!("run test.toml --out part{index} {place}")).spawn().unwrap()
+    });
+    for machine in machines {
+        let output = machine.wait_with_output().unwrap();
+        assert!(output.status.success(), "{}", said(&output));
+    }
+
+    let partial = lab(folder, "merge test.toml part0 part2 --out out").output().unwrap();
+    assert!(said(&partial).contains("missing: [1]"), "{}", said(&partial));
+    let report = report(folder, lab(folder, "merge test.toml . --out out").output().unwrap());
+    assert_eq!(report["nodes"], 8);
+    assert_eq!(report["waits"]["main"]["count"], 8);
+    assert_eq!(report["waits"]["main"]["never"], 0);
+}
+
+#[test]
+fn the_demo_tells_its_story_and_ends_cleanly_at_ctrl_c() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
+    command.arg("demo").current_dir(folder.path()).env("TMPDIR", folder.path());
+    let mut demo = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut story = String::new();
+    for line in BufReader::new(demo.stdout.take().unwrap()).lines().map(Result::unwrap) {
+        if line.starts_with("The tour is over") {
+            press_ctrl_c(&demo);
+        }
+        story += &(line + "\n");
+    }
+    assert!(demo.wait().unwrap().success(), "{story}");
+    for told in ["The swap is final", "on provider 7: signed a wrong", "resumes", "0 had a wrong"] {
+        assert!(story.contains(told), "no {told:?} in:\n{story}");
+    }
+    eventually("all have gone", || processes_in(folder.path()).is_empty());
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+}
