@@ -43,7 +43,15 @@ impl FromStr for Endpoint {
 }
 
 impl Endpoint {
-    pub fn port(&self) -> u16 {
+    /// Whether it is plain, without a look-up, that this is not on the open internet.
+    pub fn is_private(&self) -> bool {
+        match self {
+            Self::Ip(address) => !is_public(address.ip()),
+            Self::Name(host, _) => host == "localhost",
+        }
+    }
+
+    fn port(&self) -> u16 {
         match self {
             Self::Ip(address) => address.port(),
             Self::Name(_, port) => *port,

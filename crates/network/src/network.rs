@@ -8,7 +8,7 @@ use kestrel_protocol::{NetworkId, Rules};
 use serde::{Deserialize, Serialize};
 
 use crate::file::{FileError, read_versioned, versioned, write_whole};
-use crate::{Notice, PublicKey, Roster, RosterError};
+use crate::{Endpoint, Notice, PublicKey, Roster, RosterError};
 
 /// The fields are written in this order, so a file that is cut short lacks its checkpoint and is refused.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +56,8 @@ pub enum NetworkError {
     Checkpoint,
     #[error("the release snapshot is older than the genesis")]
     Release,
+    #[error("{0} is a private address, which nodes dial only with `private_addresses = true`")]
+    Private(Endpoint),
 }
 
 impl Network {
@@ -87,7 +89,11 @@ impl Network {
         if self.release.is_some_and(|release| release.block.height < id.height) {
             return Err(NetworkError::Release);
         }
-        Ok(())
+        let mut addresses = self.roster.providers.iter().flat_map(|provider| &provider.addresses);
+        match addresses.find(|address| address.is_private() && !self.private_addresses) {
+            Some(address) => Err(NetworkError::Private(address.clone())),
+            None => Ok(()),
+        }
     }
 
     pub fn read(path: &Path) -> Result<Self, FileError> {

@@ -70,6 +70,7 @@ fn a_network_file_that_is_cut_short_or_wrong_is_refused() {
         ("provider 2", "provider 1", "of an earlier one"),
         ("provider 2", "<b>", "letters, digits"),
         ("p1.example.org:7411", "p1.example.org", "HOST:PORT"),
+        ("p1.example.org", "192.168.0.2", "private_addresses"),
         ("nonce = 2", "nonce = 3", "checkpoint"),
     ] {
         let error = read(text.replace(from, to)).unwrap_err();

@@ -1,0 +1,94 @@
+//! The API and the data folder, as clients and operators meet them.
+
+use kestrel_basechain::Order;
+use kestrel_node::api::{Routes, StatusReply};
+use kestrel_node::{Config, Error, Node, folder};
+use kestrel_protocol::State;
+
+use crate::bench::*;
+
+#[test]
+fn a_long_poll_ends_at_the_next_block_or_when_its_time_is_up() {
+    let bench = Bench::new(1);
+    let (_provider, node) = (bench.provider(0), bench.node("trader"));
+    bench.expect_current(&node);
+    let before = status(&node);
+    let poll = |cursor: &str, wait| {
+        get::<StatusReply>(&node, &format!("/v1/status?after={cursor}&wait={wait}"))
+    };
+    assert_eq!(poll(&before.condition.cursor, "0.05").block, before.block);
+
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| poll(&before.condition.cursor, "100"));
+        bench.mine(Order::extend(1, LOAD));
+        assert_ne!(waiting.join().unwrap().condition.cursor, before.condition.cursor);
+    });
+    bench.expect_current(&node);
+
+    let metrics: String = get(&node, "/metrics");
+    for line in [
+        &format!("kestrel_height {}", bench.tip().height),
+        "kestrel_state{state=\"synced\"} 1",
+        "kestrel_provider_current{provider=\"p0\"} 1",
+        "kestrel_wait_until_ready_seconds_count{after=\"start\"} 1",
+        "kestrel_phase_seconds_total{phase=\"apply\"}",
+    ] {
+        assert!(metrics.contains(line), "{line} is not in {metrics}");
+    }
+}
+
+#[test]
+fn bad_and_foreign_calls_are_refused_with_a_code() {
+    let bench = Bench::new(1);
+    let node = Node::start_with(bench.config("trader"), bench.hooks(), |setup| {
+        setup.private_routes(Routes::new().route("/secret", axum::routing::get(async || "{}")));
+        Ok(())
+    })
+    .unwrap();
+    assert_eq!(status(&node).condition.state, State::Unsynced);
+
+    let token = format!("Bearer {}", folder::read_token(&node.handle().config().folder).unwrap());
+    let many = format!("/v1/balances?{}", format!("address={}&", bench.owners[0]).repeat(501));
+    for (path, header, status, code) in [
+        ("/v1/balances", None, 400, Some("no_address")),
+        ("/v1/balances?address=kst1oops", None, 400, Some("bad_address")),
+        (&many, None, 400, Some("too_many_addresses")),
+        ("/v1/status?after=x&wait=-1", None, 400, Some("bad_wait")),
+        ("/v1/nothing", None, 404, Some("not_found")),
+        ("/v1/status", Some(("host", "example.org")), 403, Some("bad_host")),
+        ("/v1/status", Some(("origin", "http://example.org")), 403, Some("bad_origin")),
+        ("/secret", None, 401, Some("bad_token")),
+        ("/secret", Some(("authorization", "Bearer 00")), 401, Some("bad_token")),
+        ("/secret", Some(("authorization", &token)), 200, None),
+    ] {
+        let (got, body) = call(&node, path, header.as_slice());
+        assert_eq!((got, body["code"].as_str()), (status, code), "{path} {header:?}");
+    }
+    assert!(
+        call(&node, "/v1/openapi.json", &[]).1["paths"]["/v1/balances"]["get"]["responses"]["503"]
+            .is_object()
+    );
+}
+
+#[test]
+fn a_folder_serves_one_process_and_one_network() {
+    let bench = Bench::new(1);
+    let path = bench.config("trader").folder;
+    let start = |config| Node::start(config, bench.hooks()).map(drop);
+
+    let node = bench.node("trader");
+    assert_eq!(folder::read_address(&path), node.api_address());
+    assert!(matches!(start(bench.config("trader")), Err(Error::Locked(_))));
+    assert_eq!(folder::read_address(&path), node.api_address());
+    let handle = node.handle().clone();
+    node.stop().unwrap();
+    assert_eq!(handle.view().state(), State::Unsynced);
+
+    std::fs::write(path.join(folder::ADDRESS_FILE), "127.0.0.1:9").unwrap();
+    assert_eq!(folder::read_address(&path), None, "an address left by a crash is not used");
+
+    let other = kestrel_network::Network { mark: 0, ..bench.network.clone() };
+    assert!(matches!(start(Config::new(&path, other)), Err(Error::OtherNetwork { .. })));
+    let public = Config { api: Some(([0, 0, 0, 0], 0).into()), ..bench.config("trader") };
+    assert!(matches!(start(public), Err(Error::PublicApi(_))));
+}

@@ -1,0 +1,125 @@
+//! Following the chain through reorganisations, restarts, sleep and bad blocks.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use kestrel_basechain::{Config, Order, Process};
+use kestrel_node::api::ProvidersReply;
+use kestrel_node::{Clock, Hooks, Node, SystemClock};
+use kestrel_protocol::{Reason, State};
+use kestrel_provider::{Login, Rpc};
+use kestrel_traffic::Load;
+
+use crate::bench::*;
+
+#[test]
+fn a_node_follows_blocks_a_reorganisation_and_its_own_restart() {
+    let bench = Bench::new(3);
+    let _providers = [0, 1, 2].map(|index| bench.provider(index));
+    let node = bench.node("trader");
+    bench.expect_current(&node);
+
+    for order in
+        [Order::extend(1, LOAD), Order::extend(7, Load::ODD), Order::reorganise(6, LOAD, 80)]
+    {
+        bench.mine(order);
+        bench.expect_current(&node);
+    }
+
+    let snapshot = eventually(|| {
+        status(&node).storage.snapshot.filter(|it| it.height == 100).ok_or("none".into())
+    });
+    node.stop().unwrap();
+    bench.mine(Order::extend(3, LOAD));
+    let node = bench.node("trader");
+    assert_eq!(status(&node).storage.resumed.unwrap().block, snapshot);
+    bench.expect_current(&node);
+}
+
+/// A clock that can be made to jump, as after a laptop's sleep.
+#[derive(Default)]
+struct Sleepy(AtomicU64);
+
+impl Clock for Sleepy {
+    fn elapsed(&self) -> Duration {
+        SystemClock.elapsed() + Duration::from_secs(self.0.load(Ordering::SeqCst))
+    }
+
+    fn wall(&self) -> Duration {
+        SystemClock.wall()
+    }
+}
+
+#[test]
+fn nothing_is_confirmed_after_a_sleep_until_a_provider_is_heard_again() {
+    let bench = Bench::new(1);
+    let (provider, clock) = (bench.provider(0), Arc::new(Sleepy::default()));
+    let node = Node::start(bench.config("trader"), Hooks { clock: clock.clone(), ..bench.hooks() })
+        .unwrap();
+    bench.expect_current(&node);
+
+    bench.stop(provider);
+    // Shorter than a provider's statement lasts, so only the lease can catch it.
+    clock.0.store(10, Ordering::SeqCst);
+    assert_eq!(node.handle().view().state(), State::Unsynced);
+    let (code, body) = call(&node, &bench.balances_path(), &[]);
+    assert_eq!((code, body.get("balances")), (503, None));
+    assert_eq!(body["last_verified"]["block"]["hash"], bench.tip().hash.to_string());
+
+    bench.mine(Order::extend(3, LOAD));
+    let _provider = bench.provider(0);
+    bench.expect_current(&node);
+}
+
+#[test]
+fn a_provider_rides_out_a_restart_of_its_full_node_with_a_new_cookie() {
+    let mut bench = Bench::new(1);
+    let cookie = bench.folder.path().join(".cookie");
+    let config = Config { cookie_file: Some(cookie.clone()), ..Config::new(bench.history.clone()) };
+    bench.base = Process::start(config.clone()).unwrap();
+    let rpc = Rpc::new(&bench.base.address().to_string(), Login::Cookie(cookie)).unwrap();
+    let provider = bench.provider_with(0, bench.config("p0"), rpc, bench.hooks());
+    let node = bench.node("trader");
+    bench.expect_current(&node);
+
+    let config = Config { listen: bench.base.address(), ..config };
+    bench.base = Process::start(Config::new(bench.history.clone())).unwrap();
+    eventually(|| match status(&provider).condition.code {
+        Reason::NoFullNode => Ok(()),
+        other => Err(other.to_string()),
+    });
+    bench.base = eventually(|| Process::start(config.clone()).map_err(|error| error.to_string()));
+    bench.mine(Order::extend(2, LOAD));
+    bench.expect_current(&node);
+}
+
+#[test]
+fn a_provider_passes_a_good_block_to_its_full_node_and_dissents_from_a_bad_one() {
+    let bench = Bench::new(2);
+    // The two full nodes are not connected, so blocks can cross only through the providers.
+    let lax = Config { index: 1, accept_invalid: true, ..Config::new(bench.history.clone()) };
+    let lax = Process::start(lax).unwrap();
+    let _providers =
+        [bench.provider(0), bench.provider_with(1, bench.config("p1"), rpc(&lax), bench.hooks())];
+    let node = bench.node("trader");
+    bench.expect_current(&node);
+
+    let good = lax.client().mine(&Order::extend(1, LOAD)).unwrap()[0];
+    eventually(|| {
+        if bench.tip() == good { Ok(()) } else { Err("the good block did not cross".into()) }
+    });
+    bench.expect_current(&node);
+
+    let bad = lax.client().mine(&Order { invalid: true, ..Order::extend(1, LOAD) }).unwrap()[0];
+    eventually(|| {
+        let reply: ProvidersReply = get(&node, "/v1/providers");
+        assert_eq!(reply.block, good.into());
+        if reply.providers[0].dissents == [bad.into()] { Ok(()) } else { Err(format!("{reply:?}")) }
+    });
+    let seen = bench.base.client().blocks(0).unwrap();
+    assert!(
+        seen.iter().any(|block| block.id == bad && !block.valid),
+        "the full node itself judged the block"
+    );
+}

@@ -1,0 +1,5 @@
+//! Providers, lite nodes and a simulated base chain, run together over real sockets and files.
+
+mod api;
+mod bench;
+mod following;
