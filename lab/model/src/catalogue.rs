@@ -69,7 +69,7 @@ impl Catalogue {
         Self { pages: (0..PAGES).map(|_| OnceLock::new()).collect() }
     }
 
-    pub fn add(&self, mined: Mined) -> anyhow::Result<&Mined> {
+    pub fn add(&self, mined: Mined) -> anyhow::Result<()> {
         let height = mined.chain.height() as usize;
         let Some(page) = self.pages.get(height / PAGE) else {
             anyhow::bail!("the model holds chains of at most {} blocks", PAGE * PAGES);
@@ -79,7 +79,8 @@ impl Catalogue {
         while let Some(taken) = place.0.get() {
             place = &taken.1;
         }
-        Ok(&place.0.get_or_init(|| Box::new((mined, Rivals::default()))).0)
+        place.0.get_or_init(|| Box::new((mined, Rivals::default())));
+        Ok(())
     }
 
     fn at(&self, height: u32) -> impl Iterator<Item = &Mined> {

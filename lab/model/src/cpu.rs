@@ -5,6 +5,7 @@ use kestrel_protocol::{Job, Message};
 
 use crate::catalogue::Catalogue;
 use crate::engine::Nanos;
+use crate::sockets::Packet;
 
 /// A system call, decryption and decoding, for any message.
 const MESSAGE_NS: Nanos = 10_000;
@@ -37,16 +38,18 @@ pub struct Cpu {
 }
 
 impl Cpu {
-    /// When the machine's thread turns to a message that is whole at `at`.
-    pub fn receive(&mut self, at: Nanos, message: &Message, bytes: u64) -> Nanos {
-        let signatures = match message {
-            Message::Statements(statements) => statements.len() as Nanos,
-            // A handshake's key exchange and signature, and the statement that answers a nonce.
-            Message::Hello(_) | Message::Welcome(_) => 4,
+    /// When the machine's thread turns to a packet that is whole at `at`.
+    pub fn receive(&mut self, at: Nanos, packet: &Packet) -> Nanos {
+        let signatures = match packet {
+            // A key exchange and a signature.
+            Packet::Open { .. } | Packet::Opened { .. } => 3,
+            Packet::Data { message: Message::Statements(statements), .. } => statements.len() as Nanos,
+            // The statement that answers a nonce.
+            Packet::Data { message: Message::Hello(_) | Message::Welcome(_), .. } => 1,
             _ => 0,
         };
         let start = at.max(self.machine);
-        self.machine = start + MESSAGE_NS + MESSAGE_BYTE_NS * bytes + SIGNATURE_NS * signatures;
+        self.machine = start + MESSAGE_NS + MESSAGE_BYTE_NS * packet.bytes() + SIGNATURE_NS * signatures;
         start
     }
 

@@ -1,1 +1,92 @@
 //! Plays a scenario in a deterministic simulation.
+//!
+//! Every host runs the product's own protocol machine. Around it are modelled lines, sockets,
+//! processor time and faults. One scenario and seed give one result, on any number of threads.
+
+mod catalogue;
+mod computer;
+mod cpu;
+mod director;
+mod engine;
+mod full_node;
+mod line;
+mod miners;
+mod oracle;
+mod past;
+mod phases;
+mod process;
+mod shared_worker;
+mod sockets;
+mod storage;
+mod verifier;
+mod world;
+
+use std::time::Duration;
+
+use kestrel_scenario::{Action, Host, HostEvent, Report, Timeline};
+use kestrel_store::{LOG_BYTES, Limits};
+
+pub use phases::Breakdown;
+
+/// Up to this many nodes have stores of their own; more if the scenario strikes their disks.
+const OWN_STORE_NODES: usize = 100;
+const OWN_STORE_NODES_WITH_DISK_FAULTS: usize = 2_000;
+
+/// How hosts run their jobs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stores {
+    /// Each has the product's worker and store, on a simulated disk.
+    Own,
+    /// One worker replays each block, and all share its results. Disk faults are only sketched.
+    Shared,
+}
+
+/// What the model needs beside a timeline.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub stores: Stores,
+    pub limits: Limits,
+    /// The cap on a lite node's bundle log.
+    pub log_bytes: u64,
+    /// Makes jobs take uneven times, so that they finish in unusual orders.
+    pub erratic: bool,
+    /// Prints this host's inputs and outputs.
+    pub trace: Option<Host>,
+    /// Prints how far the run has got, this often.
+    pub progress: Option<Duration>,
+}
+
+impl Settings {
+    /// The product's own limits, and the most faithful stores that the fleet's size allows.
+    pub fn new(timeline: &Timeline) -> Self {
+        use HostEvent::{Damage, FillDisk, PowerLoss, Swap};
+        let needs_disks = timeline.steps.iter().any(|step| {
+            matches!(step.action, Action::Host(_, PowerLoss {} | FillDisk {} | Damage { .. } | Swap {}))
+        });
+        let most = if needs_disks { OWN_STORE_NODES_WITH_DISK_FAULTS } else { OWN_STORE_NODES };
+        Self {
+            stores: if timeline.nodes.len() <= most { Stores::Own } else { Stores::Shared },
+            limits: Limits::default(),
+            log_bytes: LOG_BYTES,
+            erratic: false,
+            trace: None,
+            progress: None,
+        }
+    }
+}
+
+pub struct Outcome {
+    pub report: Report,
+    pub breakdown: Breakdown,
+    /// Where the first few hosts stood at the end.
+    pub hosts: Vec<String>,
+    /// How long the warm-up took. Traces count from its start.
+    pub zero_s: f64,
+    /// How many events the hosts handled.
+    pub events: u64,
+}
+
+/// Plays the timeline on the current rayon pool. A broken promise is in the report, not an error.
+pub fn play(timeline: &Timeline, settings: &Settings) -> anyhow::Result<Outcome> {
+    director::Director::new(timeline, settings)?.play()
+}

@@ -10,10 +10,14 @@ const TLS_RECORD_OVERHEAD_BYTES: u64 = 22;
 const SEGMENT_BYTES: u64 = 1_448;
 const SEGMENT_OVERHEAD_BYTES: u64 = 52;
 
-/// What a frame of `bytes` takes on a line. Frames are charged as if each were written alone.
+/// What a frame of `bytes` takes in a TLS stream. Each is charged as if it were written alone.
+pub fn sealed(bytes: u64) -> u64 {
+    bytes + bytes.div_ceil(TLS_RECORD_BYTES) * TLS_RECORD_OVERHEAD_BYTES
+}
+
+/// What `bytes` of a TCP stream take on a line.
 pub fn on_the_wire(bytes: u64) -> u64 {
-    let sealed = bytes + bytes.div_ceil(TLS_RECORD_BYTES) * TLS_RECORD_OVERHEAD_BYTES;
-    sealed + sealed.div_ceil(SEGMENT_BYTES) * SEGMENT_OVERHEAD_BYTES
+    bytes + bytes.div_ceil(SEGMENT_BYTES).max(1) * SEGMENT_OVERHEAD_BYTES
 }
 
 /// One direction of a line. It carries one message at a time, in order.
@@ -21,13 +25,11 @@ pub fn on_the_wire(bytes: u64) -> u64 {
 pub struct Pipe {
     bits_per_s: u64,
     free_at: Nanos,
-    /// All bytes carried so far.
-    pub carried: u64,
 }
 
 impl Pipe {
     pub fn new(bits_per_s: u64) -> Self {
-        Self { bits_per_s: bits_per_s.max(1), free_at: 0, carried: 0 }
+        Self { bits_per_s: bits_per_s.max(1), free_at: 0 }
     }
 
     pub fn set_speed(&mut self, bits_per_s: u64) {
@@ -40,7 +42,6 @@ impl Pipe {
 
     /// Queues `bytes` for sending at `now`, and returns when the last of them leaves.
     pub fn send(&mut self, now: Nanos, bytes: u64) -> Nanos {
-        self.carried += bytes;
         self.free_at = self.free_at.max(now) + self.time_for(bytes);
         self.free_at
     }
@@ -48,7 +49,6 @@ impl Pipe {
     /// Returns when a message is whole, given that its last byte reaches the line at `now`. Its
     /// earlier bytes flowed in while the sender was still sending, so an idle line adds nothing.
     pub fn receive(&mut self, now: Nanos, bytes: u64) -> Nanos {
-        self.carried += bytes;
         self.free_at = now.max(self.free_at + self.time_for(bytes));
         self.free_at
     }
@@ -77,7 +77,7 @@ mod tests {
 
     #[test]
     fn framing_costs_small_messages_most() {
-        assert_eq!(on_the_wire(10), 84);
-        assert_eq!(on_the_wire(100_000), 103_794);
+        assert_eq!(on_the_wire(sealed(10)), 84);
+        assert_eq!(on_the_wire(sealed(100_000)), 103_794);
     }
 }

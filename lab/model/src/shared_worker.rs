@@ -112,19 +112,20 @@ struct Waiting {
 
 pub struct SharedWorker {
     pub saved: Saved,
+    is_archive: bool,
     waiting: BTreeMap<BlockId, Waiting>,
     pool: Option<Arc<SharedPool>>,
 }
 
 impl SharedWorker {
-    pub fn open(saved: Saved, commons: &Commons) -> (Self, Resume) {
+    pub fn open(saved: Saved, is_archive: bool, commons: &Commons) -> (Self, Resume) {
         let resume = Resume {
             anchor: saved.tip.fork_point(&commons.anchor).unwrap_or(&commons.anchor).clone(),
             tip: saved.tip.clone(),
             ledger: commons.mined(saved.tip.id()).ledger,
             held_from: saved.logged_from,
         };
-        (Self { saved, waiting: BTreeMap::new(), pool: None }, resume)
+        (Self { saved, is_archive, waiting: BTreeMap::new(), pool: None }, resume)
     }
 
     pub fn run(&mut self, job: Job, commons: &Commons) -> Option<Done> {
@@ -241,7 +242,8 @@ impl SharedWorker {
         let saved = &mut self.saved;
         saved.tip = mined.chain.clone();
         saved.logged_from = saved.logged_from.min(block.height);
-        while mined.wire_total > commons.log_bytes
+        while !self.is_archive
+            && mined.wire_total > commons.log_bytes
             && let Some(oldest) = saved.tip.ancestor(saved.logged_from)
             && mined.wire_total - commons.mined(oldest.id()).wire_total > commons.log_bytes
         {

@@ -1,0 +1,268 @@
+//! One simulated laptop or server, and what a scenario can do to it.
+
+use kestrel_chain::BlockId;
+use kestrel_liars::Liar;
+use kestrel_protocol::{Config, Input, Machine, Role};
+use kestrel_scenario::{Host, HostEvent, Lie, Line, Lying, Seen};
+use rand::{SeedableRng, rngs::SmallRng};
+
+use crate::engine::{self, NEVER, Nanos};
+use crate::full_node::Tips;
+use crate::oracle::hash_of;
+use crate::phases::Marks;
+use crate::process::{Hardware, Process, Work, trace};
+use crate::sockets::{Packet, Sockets};
+use crate::storage::Storage;
+use crate::world::{PORT, SECOND, World};
+
+/// A node takes a longer gap in its own running for sleep.
+const NOTICED_PAUSE: Nanos = 3 * SECOND;
+
+/// The share of its uplink that a host lets its machine use. The rest is for TCP and IP headers.
+const UPLOAD_SHARE: f64 = 0.95;
+
+pub type Context<'a> = engine::Context<'a, Computer>;
+
+pub enum Event {
+    /// Its last byte has reached the host's line.
+    Packet(Packet),
+    Work { run: u32, work: Work },
+    /// A step of the timeline has its index, which goes into the record.
+    Strike { step: Option<usize>, event: Box<HostEvent> },
+    /// A provider's full nodes have moved.
+    Tips(Tips),
+    /// Asks for counters.
+    Count,
+}
+
+pub enum Note {
+    Seen(Seen),
+    /// A node confirmed a new block.
+    Ready { node: u32, block: BlockId, marks: Box<Marks> },
+}
+
+struct Frozen {
+    since: Nanos,
+    asleep: bool,
+    /// What the process finds when it runs again.
+    backlog: Vec<Work>,
+}
+
+pub struct Computer {
+    hardware: Hardware,
+    process: Option<Box<Process>>,
+    frozen: Option<Box<Frozen>>,
+    /// Whether the kernel is up to refuse connections.
+    has_power: bool,
+    /// `None` for a host that never lies, and so needs no tap.
+    lying: Option<Option<Box<Lying>>>,
+    tips: Option<Tips>,
+}
+
+impl Computer {
+    pub fn new(who: Host, storage: Storage, ever_lies: bool, world: &World) -> Self {
+        let id = world.id(who);
+        let hardware = Hardware {
+            who,
+            sockets: Sockets::new(&world.place(id).line),
+            storage,
+            clock_offset_s: 0,
+            blame: Vec::new(),
+            full_node: None,
+            lenient: false,
+            rng: SmallRng::from_seed(world.draw("faults", id, 0)),
+        };
+        let lying = ever_lies.then_some(None);
+        Self { hardware, process: None, frozen: None, has_power: true, lying, tips: None }
+    }
+
+    pub fn process(&self) -> Option<&Process> {
+        self.process.as_deref()
+    }
+
+    fn on_packet(&mut self, packet: Packet, context: &mut Context) {
+        let sockets = &mut self.hardware.sockets;
+        let is_asleep = self.frozen.as_ref().is_some_and(|frozen| frozen.asleep);
+        let Some(process) = self.process.as_mut().filter(|_| !is_asleep) else {
+            return sockets.refuse(packet, is_asleep || !self.has_power, context);
+        };
+        let turn = process.cpu.receive(sockets.arrival(context.now, &packet), &packet);
+        if turn > context.now {
+            sockets.later(turn, Work::Packet(packet), context);
+        } else {
+            self.on_work(Work::Packet(packet), context);
+        }
+    }
+
+    fn on_work(&mut self, work: Work, context: &mut Context) {
+        match (&mut self.frozen, &mut self.process) {
+            (Some(frozen), _) => frozen.backlog.push(work),
+            (None, Some(process)) => {
+                process.work(work, &mut self.hardware, context);
+                process.settle(&mut self.hardware, context);
+            }
+            (None, None) => {}
+        }
+    }
+
+    fn strike(&mut self, event: HostEvent, context: &mut Context) {
+        trace("!!", &event, context);
+        let host = &mut self.hardware;
+        match event {
+            HostEvent::Start {} if self.process.is_none() => self.start(context),
+            HostEvent::Stop {} | HostEvent::Kill {} => self.end(false, context),
+            HostEvent::PowerLoss {} => self.end(true, context),
+            HostEvent::Pause {} => self.freeze(false, context),
+            HostEvent::Sleep {} => self.freeze(true, context),
+            HostEvent::Resume {} | HostEvent::Wake {} => self.thaw(context),
+            HostEvent::Clock { offset_s } => host.clock_offset_s = offset_s,
+            HostEvent::Line(line) => host.sockets.set_line(&line),
+            HostEvent::FillDisk {} => host.storage.set_full(true),
+            HostEvent::FreeDisk {} => host.storage.set_full(false),
+            HostEvent::Damage { how, files } if self.process.is_none() => {
+                host.storage.damage(how, files, context.world, &mut host.rng);
+            }
+            HostEvent::Lie(lying) => self.set_lying(Some(lying), context),
+            HostEvent::Honest {} => self.set_lying(None, context),
+            // The director moves hosts between sides, and the checker does the expecting.
+            _ => {}
+        }
+    }
+
+    fn start(&mut self, context: &mut Context) {
+        let (world, host) = (context.world, &mut self.hardware);
+        self.has_power = true;
+        let signer = match host.who {
+            Host::Provider(id) => Some((id as u8, world.keys[id as usize].clone())),
+            Host::Node(_) => None,
+        };
+        let (jobs, resume) = match host.storage.open(signer.is_some(), world) {
+            Ok(opened) => opened,
+            Err(error) => {
+                let cause = format!("can't open its store: {error:#}");
+                return context.note(Note::Seen(Seen::Died { host: host.who, cause }));
+            }
+        };
+        if let Host::Node(node) = host.who {
+            let (block, ledger_hash) = (hash_of(resume.tip.hash()), Some(resume.ledger.0));
+            context.note(Note::Seen(Seen::Resumed { node, block, ledger_hash }));
+        }
+        let place = world.place(context.id);
+        let config = Config {
+            rules: world.rules.clone(),
+            role: match signer.clone() {
+                Some((id, key)) => Role::Provider { id, key: Box::new(key) },
+                None if place.reachable => Role::Relay { port: PORT },
+                None => Role::Leaf,
+            },
+            upload_rate: upload_rate(&place.line),
+            max_inbound: None,
+            seed: world.draw("machine", context.id, host.sockets.run()),
+            blame: host.blame.clone(),
+        };
+        let now = host.now(context.now, context.now);
+        let machine = Machine::new(config, resume, world.verifier.clone(), now);
+        let liar = self.lying.as_ref().map(|lying| {
+            let liar = Liar::new(world.rules.network, world.commons.mark, signer);
+            liar.switch().set(lying.as_deref().cloned());
+            Box::new(liar)
+        });
+        let process = self.process.insert(Box::new(Process::new(machine, liar, jobs, context.now)));
+        process.keep_up(host, context);
+        process.settle(host, context);
+    }
+
+    fn end(&mut self, lose_power: bool, context: &mut Context) {
+        let Some(mut process) = self.process.take() else { return };
+        let host = &mut self.hardware;
+        process.count(host.who, context);
+        host.sockets.close_all(lose_power, context);
+        host.sockets.next_run();
+        host.storage.close(process.jobs, lose_power, context.world, &mut host.rng);
+        (self.frozen, self.has_power) = (None, !lose_power);
+    }
+
+    fn freeze(&mut self, asleep: bool, context: &mut Context) {
+        if self.process.is_some() && self.frozen.is_none() {
+            let broken = if asleep { self.hardware.sockets.close_all(true, context) } else { Vec::new() };
+            let backlog = broken.into_iter().map(|peer| Work::Input(Input::Closed { peer })).collect();
+            self.frozen = Some(Box::new(Frozen { since: context.now, asleep, backlog }));
+        }
+    }
+
+    fn thaw(&mut self, context: &mut Context) {
+        let frozen = self.frozen.take();
+        let (Some(frozen), Some(process)) = (frozen, &mut self.process) else { return };
+        process.wake(context.now - frozen.since >= NOTICED_PAUSE, &mut self.hardware, context);
+        for work in frozen.backlog {
+            process.work(work, &mut self.hardware, context);
+        }
+        process.settle(&mut self.hardware, context);
+    }
+
+    fn set_lying(&mut self, lying: Option<Lying>, context: &mut Context) {
+        self.hardware.lenient = lying.as_ref().is_some_and(|it| it.lies.contains(&Lie::InvalidBlocks));
+        if let Some(liar) = self.process().and_then(Process::liar) {
+            liar.switch().set(lying.clone());
+            self.on_work(Work::Input(Input::Tick), context);
+        }
+        if let Some(kept) = &mut self.lying {
+            *kept = lying.map(Box::new);
+        }
+        self.follow_full_node(context);
+    }
+
+    fn follow_full_node(&mut self, context: &mut Context) {
+        let (Some(tips), host) = (&self.tips, &mut self.hardware) else { return };
+        let tip = if host.lenient { &tips.lenient } else { &tips.honest };
+        if host.full_node.replace(tip.clone()).as_ref() != Some(tip)
+            && let Some(process) = &mut self.process
+        {
+            process.announce_tip(host, context);
+        }
+    }
+}
+
+fn upload_rate(line: &Line) -> u64 {
+    (line.up_mbit * 1e6 / 8.0 * UPLOAD_SHARE) as u64
+}
+
+impl engine::Host for Computer {
+    type Event = Event;
+    type World = World;
+    type Note = Note;
+
+    fn on_event(&mut self, event: Event, context: &mut Context) {
+        match event {
+            Event::Packet(packet) => self.on_packet(packet, context),
+            Event::Work { run, work } if run == self.hardware.sockets.run() => self.on_work(work, context),
+            Event::Work { work: Work::Packet(packet), .. } => {
+                self.hardware.sockets.refuse(packet, !self.has_power, context);
+            }
+            Event::Work { .. } => {}
+            Event::Strike { step, event } => {
+                step.into_iter().for_each(|step| context.note(Note::Seen(Seen::Did { step })));
+                self.strike(*event, context);
+            }
+            Event::Tips(tips) => {
+                self.tips = Some(tips);
+                self.follow_full_node(context);
+            }
+            Event::Count => {
+                if let Some(process) = &mut self.process {
+                    process.count(self.hardware.who, context);
+                }
+            }
+        }
+    }
+
+    fn on_alarm(&mut self, context: &mut Context) {
+        if let Some(process) = &mut self.process {
+            process.on_alarm(&mut self.hardware, context);
+        }
+    }
+
+    fn alarm(&self) -> Nanos {
+        self.process().filter(|_| self.frozen.is_none()).map_or(NEVER, Process::alarm)
+    }
+}

@@ -1,0 +1,321 @@
+//! Plays a timeline on the engine, and hands what happens to the checker.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use bitcoin::hashes::Hash as _;
+use ed25519_dalek::SigningKey;
+use kestrel_chain::{Bundle, Chain};
+use kestrel_protocol::Rules;
+use kestrel_reference::Validator;
+use kestrel_scenario::{
+    self as scenario, Action, Checker, Hash, Host, HostEvent, Millis, Observation, Report, Seen,
+    Start, Timeline,
+};
+use kestrel_traffic::{Block, Origin};
+
+use crate::computer::{Computer, Event, Note};
+use crate::engine::{Engine, HostId, Nanos};
+use crate::miners::Miners;
+use crate::oracle::{Oracle, Raw, hash_of};
+use crate::past::Past;
+use crate::phases::Stopwatch;
+use crate::process::Process;
+use crate::shared_worker::Commons;
+use crate::verifier::SharedVerifier;
+use crate::world::{MS, Place, SECOND, World, draw, one_way};
+use crate::{Outcome, Settings, Stores};
+
+/// The following nodes start this far apart before time zero, as 2,000 a second.
+const WARM_UP_GAP: Nanos = MS / 2;
+/// How long they then get to find their peers, and the most that they may take to be synced.
+const SETTLING: Nanos = 10 * SECOND;
+const MAX_SETTLING: Nanos = 120 * SECOND;
+/// Hosts whose state is listed when a promise is broken.
+const LISTED_HOSTS: usize = 24;
+
+pub struct Director<'a> {
+    timeline: &'a Timeline,
+    settings: &'a Settings,
+    world: World,
+    engine: Engine<Computer>,
+    miners: Miners,
+    oracle: Oracle,
+    reference: Validator,
+    checker: Checker<'a>,
+    stopwatch: Stopwatch,
+    /// The simulation's time at time zero, once that has come.
+    zero: Option<Nanos>,
+    began: Instant,
+    reported_s: u64,
+}
+
+impl<'a> Director<'a> {
+    pub fn new(timeline: &'a Timeline, settings: &'a Settings) -> Result<Self> {
+        let began = Instant::now();
+        let past = Past::new(timeline, settings)?;
+        let world = make_world(timeline, settings, &past);
+        let host_events = || {
+            timeline.steps.iter().filter_map(|step| match &step.action {
+                Action::Host(host, event) => Some((*host, event)),
+                Action::Chain(_) => None,
+            })
+        };
+        let is_lie = |(_, event): &(Host, &HostEvent)| matches!(event, HostEvent::Lie(_));
+        let liars: BTreeSet<Host> = host_events().filter(is_lie).map(|(host, _)| host).collect();
+        let later_lines = host_events().filter_map(|(_, event)| match event {
+            HostEvent::Line(line) => Some(line),
+            _ => None,
+        });
+        let lines = world.places.iter().map(|place| &place.line).chain(later_lines);
+        let look_ahead = lines.map(one_way).min().context("the scenario has no hosts")?;
+
+        let computers = (0..world.places.len() as HostId).map(|id| {
+            let host = world.host(id);
+            let storage = match host {
+                Host::Provider(_) => &past.providers,
+                Host::Node(node) => &past.nodes[&timeline.nodes[node as usize].start],
+            };
+            Computer::new(host, storage.clone(), liars.contains(&host), &world)
+        });
+        Ok(Self {
+            engine: Engine::new(computers, look_ahead),
+            miners: Miners::new(timeline.world, past.full_node, timeline.seed),
+            oracle: past.oracle,
+            reference: past.reference,
+            checker: Checker::new(timeline),
+            stopwatch: Stopwatch::default(),
+            zero: None,
+            reported_s: 0,
+            timeline,
+            settings,
+            world,
+            began,
+        })
+    }
+
+    pub fn play(mut self) -> Result<Outcome> {
+        let timeline = self.timeline;
+        let zero = self.warm_up()?;
+        for (index, step) in timeline.steps.iter().enumerate() {
+            self.take_step(index, zero + step.at * MS)?;
+        }
+        self.run_until(zero + timeline.end() * MS + 1)?;
+        while self.checker.is_waiting() && self.millis(self.engine.now()) < timeline.give_up() {
+            self.run_until(self.engine.now() + SECOND)?;
+        }
+        self.count()?;
+        let ended = self.millis(self.engine.now());
+        let hosts = (0..self.world.places.len().min(LISTED_HOSTS) as HostId).map(|id| {
+            let state = self.engine.host(id).process().map_or("off".into(), Process::describe);
+            format!("{}: {state}", self.world.host(id))
+        });
+        Ok(Outcome {
+            hosts: hosts.collect(),
+            report: Report::new(timeline, &self.checker.finish(ended)),
+            breakdown: self.stopwatch.finish(timeline),
+            zero_s: zero as f64 / SECOND as f64,
+            events: self.engine.steps(),
+        })
+    }
+
+    /// Starts the providers and the following nodes, and returns time zero.
+    fn warm_up(&mut self) -> Result<Nanos> {
+        let tip = self.miners.full_node.tip().clone();
+        let genesis = self.world.store.genesis.block.height;
+        for block in (genesis..=tip.height()).filter_map(|height| tip.ancestor(height)) {
+            self.observe(0, Seen::Block(describe(block, true, Vec::new())));
+        }
+        self.tell_providers();
+        let runs = |&id: &HostId| match self.world.host(id) {
+            Host::Provider(_) => true,
+            Host::Node(node) => self.timeline.nodes[node as usize].start == Start::Following,
+        };
+        let running: Vec<HostId> = (0..self.world.places.len() as HostId).filter(runs).collect();
+        let mut at = 0;
+        for &id in &running {
+            if id as usize >= self.world.keys.len() {
+                at = at.max(SECOND) + WARM_UP_GAP;
+            }
+            let start = Event::Strike { step: None, event: Box::new(HostEvent::Start {}) };
+            self.engine.inject(id, at, start);
+        }
+        self.run_until(at.next_multiple_of(SECOND) + SETTLING)?;
+        let is_synced = |engine: &Engine<Computer>, id| engine.host(id).process().is_some_and(Process::is_synced);
+        while !running.iter().all(|&id| is_synced(&self.engine, id)) && self.engine.now() < at + MAX_SETTLING {
+            self.run_until(self.engine.now() + SECOND)?;
+        }
+        let zero = self.engine.now();
+        self.zero = Some(zero);
+        self.count()?;
+        Ok(zero)
+    }
+
+    fn count(&mut self) -> Result<()> {
+        let now = self.engine.now();
+        (0..self.world.places.len() as HostId).for_each(|id| self.engine.inject(id, now, Event::Count));
+        self.run_until(now + 1)
+    }
+
+    fn take_step(&mut self, index: usize, at: Nanos) -> Result<()> {
+        let step = &self.timeline.steps[index];
+        match &step.action {
+            Action::Chain(event) => {
+                self.run_until(at)?;
+                let blocks = self.miners.perform(event, at)?;
+                if let Some((last, event)) = blocks.last().zip(step.event) {
+                    self.stopwatch.start_for_block(last.id(), event, at);
+                }
+                self.publish(&blocks)?;
+                self.observe(at, Seen::Did { step: index });
+            }
+            Action::Host(host, event) => {
+                let id = self.world.id(*host);
+                let place = *self.world.place(id);
+                let moved = match **&event {
+                    HostEvent::Partition { side } => Some(Place { side, ..place }),
+                    HostEvent::Heal {} => Some(Place { side: 0, ..place }),
+                    HostEvent::Line(line) => Some(Place { line, ..place }),
+                    _ => None,
+                };
+                // Other steps are posted a little ahead, so that they don't cut windows short.
+                if moved.is_some() || at > self.engine.now() + SECOND {
+                    self.run_until(at)?;
+                }
+                self.world.places[id as usize] = moved.unwrap_or(place);
+                let strike = Event::Strike { step: Some(index), event: Box::new(event.clone()) };
+                self.engine.inject(id, at, strike);
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs the hosts and the miners, a second at a time so that few notes pile up.
+    fn run_until(&mut self, end: Nanos) -> Result<()> {
+        while self.engine.now() < end {
+            let until = end.min(self.engine.now() + SECOND).min(self.miners.next_at());
+            for (at, _, note) in self.engine.run_until(until, &self.world) {
+                self.take_note(at, note);
+            }
+            if self.miners.next_at() <= until {
+                let blocks = self.miners.run(until)?;
+                self.publish(&blocks)?;
+            }
+            self.report_progress();
+        }
+        Ok(())
+    }
+
+    fn take_note(&mut self, at: Nanos, note: Note) {
+        match note {
+            Note::Ready { node, block, marks } => self.stopwatch.ready(node, block, &marks, at),
+            Note::Seen(mut seen) => {
+                match &mut seen {
+                    Seen::Reply { reply, .. } => reply.sent = self.millis(at),
+                    Seen::Did { step } => {
+                        let step = &self.timeline.steps[*step];
+                        if let (Action::Host(Host::Node(node), _), Some(event)) = (&step.action, step.event) {
+                            self.stopwatch.start_for_node(*node, event, at);
+                        }
+                    }
+                    _ => {}
+                }
+                self.observe(at, seen);
+            }
+        }
+    }
+
+    fn publish(&mut self, blocks: &[Block]) -> Result<()> {
+        let now = self.engine.now();
+        for block in blocks {
+            let (raw, forged) = (block.raw(), block.is_forged());
+            self.reference.add_block(&raw)?;
+            let (chain, bundle) = (block.chain.clone(), Bundle::from_block(&raw, self.world.commons.mark)?);
+            self.oracle.replay(Raw { chain, bundle, bytes: raw.len(), forged, published: Some(now) })?;
+            let outside = block.txs.iter().skip(1).filter(|tx| tx.origin() == Origin::Outside);
+            let swaps = outside.map(|tx| Hash(tx.txid().to_byte_array())).collect();
+            self.observe(now, Seen::Block(describe(&block.chain, !forged, swaps)));
+        }
+        self.tell_providers();
+        Ok(())
+    }
+
+    fn tell_providers(&mut self) {
+        for provider in 0..self.world.keys.len() {
+            let tips = Event::Tips(self.miners.tips(provider));
+            self.engine.inject(provider as HostId, self.engine.now(), tips);
+        }
+    }
+
+    fn observe(&mut self, at: Nanos, seen: Seen) {
+        self.checker.observe(&Observation { at: self.millis(at), seen }, &mut self.reference);
+    }
+
+    /// All before time zero counts as 0.
+    fn millis(&self, at: Nanos) -> Millis {
+        self.zero.map_or(0, |zero| at.saturating_sub(zero) / MS)
+    }
+
+    fn report_progress(&mut self) {
+        let Some(every) = self.settings.progress else { return };
+        let elapsed_s = self.began.elapsed().as_secs();
+        if elapsed_s >= self.reported_s + every.as_secs() {
+            self.reported_s = elapsed_s;
+            let (now, events) = (self.engine.now(), self.engine.steps() as f64 / 1e6);
+            let stage = match self.zero {
+                Some(_) => format!("at {} of {} s", self.millis(now) / 1000, self.timeline.end() / 1000),
+                None => format!("{} s into the warm-up", now / SECOND),
+            };
+            eprintln!("{elapsed_s:5} s  {stage}, after {events:.1} million events");
+        }
+    }
+}
+
+fn describe(block: &Chain, valid: bool, swaps: Vec<Hash>) -> scenario::Block {
+    let work = block.header().work().to_le_bytes();
+    scenario::Block {
+        hash: hash_of(block.hash()),
+        parent: hash_of(block.header().prev_blockhash),
+        height: block.height(),
+        work: u64::from_le_bytes(*work.first_chunk().expect("work has 32 bytes")),
+        valid,
+        swaps,
+    }
+}
+
+fn make_world(timeline: &Timeline, settings: &Settings, past: &Past) -> World {
+    let key = |index| SigningKey::from_bytes(&draw(timeline.seed, "key", index, 0));
+    let keys: Vec<_> = (0..timeline.providers.len() as HostId).map(key).collect();
+    let providers = timeline.providers.iter().map(|&line| Place { line, reachable: true, side: 0 });
+    let nodes = timeline.nodes.iter().map(|it| Place { line: it.line, reachable: it.reachable, side: 0 });
+    let catalogue = past.oracle.catalogue.clone();
+    let shares_chains = settings.stores == Stores::Shared;
+    let mut world = World {
+        seed: timeline.seed,
+        rules: Arc::new(Rules {
+            network: draw(timeline.seed, "network", keys.len() as HostId, 0),
+            params: past.options.params.clone(),
+            roster: keys.iter().map(SigningKey::verifying_key).collect(),
+            private_addresses: false,
+        }),
+        keys,
+        verifier: Arc::new(SharedVerifier { catalogue: shares_chains.then(|| catalogue.clone()) }),
+        commons: Commons {
+            catalogue,
+            mark: past.full_node.world().history().mark,
+            anchor: past.anchor.clone(),
+            snapshot_blocks: settings.limits.snapshot_blocks,
+            log_bytes: settings.log_bytes,
+            pools: Default::default(),
+        },
+        store: past.options.clone(),
+        watched: past.oracle.watched.clone(),
+        places: providers.chain(nodes).collect(),
+        erratic: settings.erratic,
+        traced: None,
+    };
+    world.traced = settings.trace.map(|host| world.id(host));
+    world
+}

@@ -1,0 +1,101 @@
+//! Runs the product's own worker once over every block, for the whole fleet to share.
+
+use std::sync::{Arc, OnceLock};
+
+use anyhow::{Context, Result, bail};
+use bitcoin::hashes::Hash as _;
+use bytes::Bytes;
+use kestrel_chain::{BlockHash, Bundle, Chain};
+use kestrel_ledger::Owner;
+use kestrel_protocol::{Done, Job, PeerId};
+use kestrel_scenario::{Figures, Hash};
+use kestrel_store::LedgerView;
+use kestrel_worker::Worker;
+
+use crate::catalogue::{Catalogue, Mined};
+use crate::engine::Nanos;
+
+pub fn hash_of(block: BlockHash) -> Hash {
+    Hash(block.to_byte_array())
+}
+
+/// The addresses that every client asks about.
+#[derive(Clone)]
+pub struct Watched(Vec<(Owner, String)>);
+
+impl Watched {
+    pub fn new(owners: impl Iterator<Item = Owner>) -> Self {
+        Self(owners.map(|owner| (owner, owner.address().to_string())).collect())
+    }
+
+    pub fn figures(&self, view: &LedgerView) -> kestrel_store::Result<Arc<Figures>> {
+        let balance = |(owner, address): &(Owner, String)| Ok((address.clone(), view.balance(owner)?.0));
+        Ok(Arc::new(Figures {
+            block: hash_of(view.block().hash),
+            height: view.block().height,
+            balances: self.0.iter().map(balance).collect::<kestrel_store::Result<_>>()?,
+            ledger_hash: Some(view.ledger_hash().0),
+        }))
+    }
+}
+
+/// A block as the base chain gives it.
+pub struct Raw {
+    pub chain: Chain,
+    pub bundle: Bundle,
+    pub bytes: usize,
+    pub forged: bool,
+    pub published: Option<Nanos>,
+}
+
+pub struct Oracle {
+    pub worker: Worker,
+    pub catalogue: Arc<Catalogue>,
+    pub watched: Watched,
+}
+
+impl Oracle {
+    /// Applies a block on any branch, and enters it in the catalogue.
+    pub fn replay(&mut self, block: Raw) -> Result<()> {
+        advance(&mut self.worker, &block.chain, block.bundle.wire())?;
+        self.enter(block)
+    }
+
+    /// Enters the block that the worker stands at.
+    pub fn enter(&self, Raw { chain, bundle, bytes, forged, published }: Raw) -> Result<()> {
+        let parent = chain.parent().and_then(|parent| self.catalogue.get(parent.id()));
+        let (view, wire) = (self.worker.store().view(), bundle.wire());
+        self.catalogue.add(Mined {
+            wire_total: parent.map_or(0, |parent| parent.wire_total) + wire.len() as u64,
+            invalid_from: parent.and_then(|it| it.invalid_from).or(forged.then(|| chain.id())),
+            ledger: view.ledger_hash(),
+            figures: self.watched.figures(view)?,
+            raw_len: bytes,
+            cut: OnceLock::new(),
+            chain,
+            bundle,
+            wire,
+            published,
+        })
+    }
+}
+
+/// Takes a worker to `block`, whose ancestors it has applied before, and writes any snapshot due.
+pub fn advance(worker: &mut Worker, block: &Chain, wire: Bytes) -> Result<()> {
+    let check = Job::CheckBundle { from: PeerId(0), block: block.clone(), parts: vec![wire] };
+    worker.run(check, &mut ());
+    if worker.store().chain().hash() != block.header().prev_blockhash {
+        worker.run(Job::Rewind { toward: block.clone() }, &mut ());
+    }
+    for height in worker.store().chain().height() + 1..=block.height() {
+        let block = block.ancestor(height).context("the fork is too deep")?.clone();
+        match worker.run(Job::Apply { block }, &mut ()) {
+            Some(Done::Applied { .. }) => {}
+            other => bail!("a sound worker can't apply block {height}: {other:?}"),
+        }
+        while let Some(task) = worker.next_task() {
+            task.run()?;
+        }
+    }
+    Ok(())
+}

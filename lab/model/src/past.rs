@@ -1,0 +1,163 @@
+//! Makes a scenario's past: the chain before time zero, and the disks that hosts start with.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use bitcoin::hashes::Hash;
+use bytes::Bytes;
+use kestrel_basechain::{FullNode, script};
+use kestrel_chain::{Bundle, Chain};
+use kestrel_ledger::Owner;
+use kestrel_reference::Validator;
+use kestrel_scenario::{Start, Timeline};
+use kestrel_store::{Disk, Limits, MemoryDisk, Options, Pin, Release};
+use rayon::prelude::*;
+
+use crate::catalogue::Catalogue;
+use crate::oracle::{Oracle, Raw, Watched, advance};
+use crate::shared_worker::Saved;
+use crate::storage::{OwnDisk, Storage, open_worker};
+use crate::world::EPOCH;
+use crate::{Settings, Stores};
+
+/// The oracle takes in a whole history at once, which goes faster in large steps.
+const BULK_OVERLAY_CHANGES: usize = 1_000_000;
+
+pub struct Past {
+    pub full_node: FullNode,
+    pub oracle: Oracle,
+    pub reference: Validator,
+    /// With the release snapshot's pin, if hosts have stores of their own.
+    pub options: Options,
+    /// The release snapshot's block.
+    pub anchor: Chain,
+    pub providers: Storage,
+    pub nodes: BTreeMap<Start, Storage>,
+}
+
+impl Past {
+    pub fn new(timeline: &Timeline, settings: &Settings) -> Result<Self> {
+        let history = script::history(timeline, EPOCH.as_secs() as u32);
+        let full_node = FullNode::new(&history);
+        let (tip, genesis) = (full_node.tip(), full_node.world().genesis());
+        let below = |blocks: u32| {
+            let found = tip.height().checked_sub(blocks).and_then(|height| tip.ancestor(height));
+            found.cloned().context("the history is too short")
+        };
+        let anchor = below(timeline.world.snapshot_age_blocks)?;
+        let blocks: Vec<(Chain, Bytes)> = (genesis.block.height..=tip.height())
+            .map(|height| {
+                let chain = tip.ancestor(height)?;
+                Some((chain.clone(), full_node.raw_block(&chain.hash())?))
+            })
+            .collect::<Option<_>>()
+            .context("the full node has lost a block")?;
+
+        let options = Options {
+            limits: settings.limits,
+            ..Options::new(history.params, genesis.clone(), blocks[0].0.checkpoint())
+        };
+        let watched = full_node.world().watched();
+        let watched = Watched::new(watched.iter().filter_map(|it| Owner::from_script(it.as_bytes())));
+        let own = settings.stores == Stores::Own;
+        let (reference, replayed) = rayon::join(
+            || replay_reference(&blocks, genesis.txid.to_byte_array(), history.mark),
+            || replay_product(&blocks, &options, own.then_some(&anchor), watched, history.mark),
+        );
+        let Replayed { oracle, archive, release } = replayed?;
+        let options = Options { pin: release.as_ref().map(|(pin, _)| *pin), ..options };
+
+        let mut nodes = BTreeMap::new();
+        for start in timeline.nodes.iter().map(|node| node.start).collect::<BTreeSet<_>>() {
+            let last = match start {
+                Start::Following => tip.clone(),
+                Start::Away { blocks } => below(blocks)?,
+                Start::Release => anchor.clone(),
+                Start::Empty => blocks[0].0.clone(),
+            };
+            let storage = match &release {
+                // A store that is older than the release snapshot gives way to it.
+                None if start != Start::Empty && last.height() < anchor.height() => {
+                    Storage::Shared(Saved::new(&anchor, anchor.clone()))
+                }
+                None if start == Start::Empty => Storage::Shared(Saved::new(&last, last.clone())),
+                None => Storage::Shared(Saved::new(&anchor, last)),
+                Some(_) if start == Start::Empty => own_storage(&MemoryDisk::new()),
+                Some((_, disk)) => {
+                    let (disk, log_bytes) = (disk.fork(), Some(settings.log_bytes));
+                    let (mut worker, _) = open_worker(&disk, &options, log_bytes, history.mark)?;
+                    for height in anchor.height() + 1..=last.height() {
+                        let block = last.ancestor(height).and_then(|it| oracle.catalogue.get(it.id()));
+                        let block = block.context("the catalogue has lost a block")?;
+                        advance(&mut worker, &block.chain, block.wire.clone())?;
+                    }
+                    own_storage(&disk)
+                }
+            };
+            nodes.insert(start, storage);
+        }
+        let providers = match own {
+            true => own_storage(&archive),
+            false => Storage::Shared(Saved::new(&blocks[0].0, tip.clone())),
+        };
+        Ok(Self { reference: reference?, full_node, oracle, options, anchor, providers, nodes })
+    }
+}
+
+/// The disk as a clean shutdown and some time leave it.
+fn own_storage(disk: &MemoryDisk) -> Storage {
+    Storage::Own(Box::new(OwnDisk::new(disk)))
+}
+
+fn replay_reference(blocks: &[(Chain, Bytes)], issue: [u8; 32], mark: u8) -> Result<Validator> {
+    let ((genesis, raw), rest) = blocks.split_first().context("there is no genesis")?;
+    let mut reference = Validator::new(mark, raw, genesis.height(), issue)?;
+    for batch in rest.chunks(4 * rayon::current_num_threads()) {
+        let parse = |(_, raw): &(Chain, Bytes)| kestrel_reference::Block::parse(raw, mark);
+        for block in batch.par_iter().map(parse).collect::<Result<Vec<_>, _>>()? {
+            reference.add_parsed(&block)?;
+        }
+    }
+    Ok(reference)
+}
+
+struct Replayed {
+    oracle: Oracle,
+    /// The oracle's disk, which has every bundle.
+    archive: MemoryDisk,
+    /// A disk with nothing but the release snapshot.
+    release: Option<(Pin, MemoryDisk)>,
+}
+
+fn replay_product(
+    blocks: &[(Chain, Bytes)],
+    options: &Options,
+    release_at: Option<&Chain>,
+    watched: Watched,
+    mark: u8,
+) -> Result<Replayed> {
+    let bundle = |(chain, raw): &(Chain, Bytes)| {
+        let bundle = Bundle::from_block(raw, mark)?;
+        Ok(Raw { chain: chain.clone(), bundle, bytes: raw.len(), forged: false, published: None })
+    };
+    let blocks = blocks.par_iter().map(bundle).collect::<Result<Vec<_>>>()?;
+    let limits = Limits { overlay_changes: BULK_OVERLAY_CHANGES, ..options.limits };
+    let archive = MemoryDisk::new();
+    let (worker, _) = open_worker(&archive, &Options { limits, ..options.clone() }, None, mark)?;
+    let mut oracle = Oracle { worker, catalogue: Arc::new(Catalogue::new()), watched };
+    let mut release = None;
+    for (index, block) in blocks.into_iter().enumerate() {
+        let is_release = release_at == Some(&block.chain);
+        if index == 0 { oracle.enter(block)? } else { oracle.replay(block)? }
+        if is_release {
+            let disk = MemoryDisk::new();
+            let pin = Release::build(oracle.worker.store().view(), &disk, "release")?.pin();
+            disk.rename("release", &pin.file_name())?;
+            disk.sync_names()?;
+            kestrel_store::replace_file(&archive, &pin.file_name(), &disk.map(&pin.file_name())?)?;
+            release = Some((pin, disk));
+        }
+    }
+    Ok(Replayed { oracle, archive, release })
+}

@@ -1,0 +1,103 @@
+//! What every simulated host can see: the network's constants, and who is where.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ed25519_dalek::SigningKey;
+use kestrel_protocol::{Rules, Verifier};
+use kestrel_scenario::{Host, Line};
+
+use crate::engine::{HostId, Nanos};
+use crate::oracle::Watched;
+use crate::shared_worker::Commons;
+
+pub const MS: Nanos = 1_000_000;
+pub const SECOND: Nanos = 1_000 * MS;
+
+/// The wall clock when a simulation starts, which is also when its history ends.
+pub const EPOCH: Duration = Duration::from_secs(1_790_000_000);
+
+/// The port of every host that accepts connections.
+pub const PORT: u16 = 7_000;
+
+/// Hosts are scattered over one /8, as strangers would be. These addresses never reach a socket.
+const FIRST_OCTET: u32 = 11 << 24;
+const HOST_BITS: u32 = (1 << 24) - 1;
+const SCATTER: u32 = 0x9e37_79b1;
+const GATHER: u32 = 0x0e8b_2f51;
+
+/// A host's place on the network.
+#[derive(Clone, Copy)]
+pub struct Place {
+    pub line: Line,
+    pub reachable: bool,
+    /// Only hosts on one side reach each other.
+    pub side: u8,
+}
+
+pub struct World {
+    pub seed: u64,
+    pub rules: Arc<Rules>,
+    pub keys: Vec<SigningKey>,
+    pub verifier: Arc<dyn Verifier>,
+    pub commons: Commons,
+    pub store: kestrel_store::Options,
+    pub watched: Watched,
+    /// The providers', then the nodes'.
+    pub places: Vec<Place>,
+    /// Whether jobs take uneven times, so that they overtake each other.
+    pub erratic: bool,
+    /// The host whose inputs and outputs are printed.
+    pub traced: Option<HostId>,
+}
+
+impl World {
+    pub fn id(&self, host: Host) -> HostId {
+        match host {
+            Host::Provider(index) => index,
+            Host::Node(index) => self.keys.len() as HostId + index,
+        }
+    }
+
+    pub fn host(&self, id: HostId) -> Host {
+        id.checked_sub(self.keys.len() as HostId).map_or(Host::Provider(id), Host::Node)
+    }
+
+    pub fn place(&self, id: HostId) -> &Place {
+        &self.places[id as usize]
+    }
+
+    /// The host that accepts connections at `address`.
+    pub fn listener(&self, address: SocketAddr) -> Option<HostId> {
+        let SocketAddr::V4(v4) = address else { return None };
+        let id = v4.ip().to_bits().wrapping_mul(GATHER) & HOST_BITS;
+        let listens = self.places.get(id as usize)?.reachable;
+        (listens && address_of(id) == address).then_some(id)
+    }
+
+    pub fn delay(&self, a: HostId, b: HostId) -> Nanos {
+        (one_way(&self.place(a).line) + one_way(&self.place(b).line)) / 2
+    }
+
+    /// Bytes that depend on the run's seed, on what they are for, and on nothing else.
+    pub fn draw(&self, purpose: &str, host: HostId, count: u32) -> [u8; 32] {
+        draw(self.seed, purpose, host, count)
+    }
+}
+
+pub fn draw(seed: u64, purpose: &str, host: HostId, count: u32) -> [u8; 32] {
+    let numbers = [seed, host.into(), count.into()].map(u64::to_le_bytes);
+    blake3::Hasher::new().update(numbers.as_flattened()).update(purpose.as_bytes()).finalize().into()
+}
+
+/// The delay between two hosts on such lines. The engine needs it to be above zero.
+pub fn one_way(line: &Line) -> Nanos {
+    Nanos::from(line.round_trip_ms.max(1)) * MS / 2
+}
+
+pub fn address_of(id: HostId) -> SocketAddr {
+    (Ipv4Addr::from_bits(FIRST_OCTET | id.wrapping_mul(SCATTER) & HOST_BITS), PORT).into()
+}
+
+const _: () = assert!(SCATTER.wrapping_mul(GATHER) == 1, "one must undo the other");
