@@ -15,6 +15,7 @@ mod oracle;
 mod past;
 mod phases;
 mod process;
+mod random;
 mod shared_worker;
 mod sockets;
 mod storage;
@@ -27,6 +28,7 @@ use kestrel_scenario::{Action, Host, HostEvent, Report, Timeline};
 use kestrel_store::{LOG_BYTES, Limits};
 
 pub use phases::Breakdown;
+pub use random::Trial;
 
 /// Up to this many nodes have stores of their own; more if the scenario strikes their disks.
 const OWN_STORE_NODES: usize = 100;
