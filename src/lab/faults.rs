@@ -45,7 +45,10 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     ensure!(args.count == 1 || args.engine.trace.is_none(), "--trace takes one seed at a time");
     let began = Instant::now();
     let seeds = (args.seed..end).into_par_iter();
-    let totals = args.engine.pool()?.install(|| seeds.map(|seed| try_seed(seed, &args)).reduce(Totals::default, Totals::add));
+    let totals = args
+        .engine
+        .pool()?
+        .install(|| seeds.map(|seed| try_seed(seed, &args)).reduce(Totals::default, Totals::add));
     context.show(&totals, |Totals { seeds, replies_checked, failures }| {
         let (failed, seconds) = (failures.len(), began.elapsed().as_secs_f64());
         format!("{failed} of {seeds} seeds failed, with {replies_checked} replies checked in {seconds:.1} s")
@@ -62,7 +65,7 @@ fn try_seed(seed: u64, args: &Args) -> Totals {
     let (mut failures, outcome) = trial.run();
     if args.count == 1 {
         eprint!("{trial}");
-        for outcome in &outcome {
+        if let Some(outcome) = &outcome {
             eprintln!("Time zero was at {} s.\n{}", outcome.zero_s, outcome.hosts.join("\n"));
         }
     } else {

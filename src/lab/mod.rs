@@ -2,9 +2,11 @@
 
 mod basechain;
 mod faucet;
+mod faults;
 mod history;
 mod host;
 mod merge;
+mod model;
 mod run;
 
 use clap::Subcommand;
@@ -15,6 +17,10 @@ use crate::cli::Context;
 pub enum Command {
     /// Play a scenario with real processes, and check every answer
     Run(Box<run::Args>),
+    /// Play a scenario in a deterministic simulation, at any size
+    Model(model::Args),
+    /// Simulate random faults from seeds, and require safety and then progress
+    Faults(faults::Args),
     /// Check the records of a run on many machines, and write one report
     Merge(merge::Args),
     /// Get KST and base coin from a simulated chain
@@ -37,6 +43,8 @@ pub enum Command {
 pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
     match command {
         Command::Run(args) => run::run(*args, context),
+        Command::Model(args) => model::run(args, context),
+        Command::Faults(args) => faults::run(args, context),
         Command::Merge(args) => merge::run(args, context),
         Command::Faucet(args) => faucet::run(args, context),
         Command::Node(args) | Command::Provider(args) => host::run(args),

@@ -1,32 +1,20 @@
 //! `kestrel lab model`
 
-use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, ensure};
+use anyhow::Context as _;
 use kestrel_model::{Settings, Stores};
-use kestrel_scenario::{Host, Mode, Options, Report, Size, Timeline};
+use kestrel_scenario::{Host, Mode, Options, Timeline};
 
+use super::run::{PlayArgs, conclude};
 use crate::cli::Context;
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The scenario file
-    scenario: PathBuf,
-    /// Where to write report.json
-    #[arg(long, value_name = "DIR")]
-    out: PathBuf,
-    /// How many lite nodes [default: the scenario's full size]
-    #[arg(long, value_name = "N")]
-    nodes: Option<u32>,
-    /// Decides the traffic and who suffers each fault
-    #[arg(long, default_value_t = 1)]
-    seed: u64,
-    /// Which of the scenario's two sizes of world and timing [default: by the number of nodes]
-    #[arg(long, value_parser = size, value_name = "full|small")]
-    size: Option<Size>,
+    #[command(flatten)]
+    play: PlayArgs,
     /// Whether each node has a real store, or all share one replay [default: by the number of nodes]
     #[arg(long, value_parser = stores, value_name = "own|shared")]
     stores: Option<Stores>,
@@ -50,10 +38,6 @@ impl EngineArgs {
     }
 }
 
-fn size(text: &str) -> Result<Size, &'static str> {
-    serde_json::from_value(text.to_lowercase().into()).map_err(|_| "it is full or small")
-}
-
 fn stores(text: &str) -> Result<Stores, &'static str> {
     match text.trim().to_lowercase().as_str() {
         "own" => Ok(Stores::Own),
@@ -72,17 +56,17 @@ fn host(text: &str) -> Result<Host, &'static str> {
 }
 
 pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
-    let options = Options { mode: Mode::Model, nodes: args.nodes, seed: args.seed, size: args.size };
-    let timeline = Timeline::load(&args.scenario, options)?;
-    let unwritable = || format!("cannot write to {}", args.out.display());
-    std::fs::create_dir_all(&args.out).with_context(unwritable)?;
+    let PlayArgs { scenario, out, nodes, seed, size } = args.play;
+    let timeline = Timeline::load(&scenario, Options { mode: Mode::Model, nodes, seed, size })?;
+    let unwritable = || format!("cannot write to {}", out.display());
+    std::fs::create_dir_all(&out).with_context(unwritable)?;
     let mut settings = Settings::new(&timeline);
     settings.stores = args.stores.unwrap_or(settings.stores);
     (settings.trace, settings.progress) = (args.engine.trace, Some(PROGRESS_EVERY));
 
     let began = Instant::now();
     let outcome = args.engine.pool()?.install(|| kestrel_model::play(&timeline, &settings))?;
-    outcome.report.write(&args.out).with_context(unwritable)?;
+    outcome.report.write(&out).with_context(unwritable)?;
     eprintln!(
         "{:.1} million events in {:.1} s, with {:?} stores. Time zero was at {} s.\n\n{}",
         outcome.events as f64 / 1e6,
@@ -91,7 +75,5 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         outcome.zero_s,
         outcome.breakdown,
     );
-    context.show(&outcome.report, Report::to_string)?;
-    ensure!(outcome.report.passed(), "a promise was broken");
-    Ok(())
+    conclude(&outcome.report, context)
 }

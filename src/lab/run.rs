@@ -10,20 +10,8 @@ use crate::cli::{Context, print};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The scenario file
-    scenario: PathBuf,
-    /// Where to write report.json, the record and the logs
-    #[arg(long, value_name = "DIR")]
-    out: PathBuf,
-    /// How many lite nodes [default: the scenario's real_nodes]
-    #[arg(long, value_name = "N")]
-    nodes: Option<u32>,
-    /// Decides the traffic and who suffers each fault
-    #[arg(long, default_value_t = 1)]
-    seed: u64,
-    /// Which of the scenario's two sizes of world and timing [default: by the number of nodes]
-    #[arg(long, value_parser = size, value_name = "full|small")]
-    size: Option<Size>,
+    #[command(flatten)]
+    play: PlayArgs,
     /// The build of kestrel to drive [default: this one]
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
@@ -44,6 +32,25 @@ pub struct Args {
     real_delay: bool,
     #[command(flatten)]
     spread: SpreadArgs,
+}
+
+/// What real runs and the model both take.
+#[derive(clap::Args)]
+pub struct PlayArgs {
+    /// The scenario file
+    pub scenario: PathBuf,
+    /// Where to write report.json, and a real run's record and logs
+    #[arg(long, value_name = "DIR")]
+    pub out: PathBuf,
+    /// How many lite nodes [default: the scenario's real_nodes, or in the model its full size]
+    #[arg(long, value_name = "N")]
+    pub nodes: Option<u32>,
+    /// Decides the traffic and who suffers each fault
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Which of the scenario's two sizes of world and timing [default: by the number of nodes]
+    #[arg(long, value_parser = size, value_name = "full|small")]
+    pub size: Option<Size>,
 }
 
 #[derive(clap::Args)]
@@ -85,14 +92,14 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         rejoin,
     });
     let plan = Plan {
-        scenario: args.scenario,
-        nodes: args.nodes,
-        seed: args.seed,
-        size: args.size,
+        scenario: args.play.scenario,
+        nodes: args.play.nodes,
+        seed: args.play.seed,
+        size: args.play.size,
         cache: args.worlds.unwrap_or_else(|| own.with_file_name("kestrel-worlds")),
         binary: std::path::absolute(args.binary.unwrap_or(own))?,
-        work: args.work.unwrap_or_else(|| args.out.join("work")),
-        out: args.out,
+        work: args.work.unwrap_or_else(|| args.play.out.join("work")),
+        out: args.play.out,
         keep_work: args.keep,
         simulate_delay: !args.real_delay,
         spread,

@@ -26,9 +26,15 @@ pub type Context<'a> = engine::Context<'a, Computer>;
 pub enum Event {
     /// Its last byte has reached the host's line.
     Packet(Packet),
-    Work { run: u32, work: Work },
+    Work {
+        run: u32,
+        work: Work,
+    },
     /// A step of the timeline has its index, which goes into the record.
-    Strike { step: Option<usize>, event: Box<HostEvent> },
+    Strike {
+        step: Option<usize>,
+        event: Box<HostEvent>,
+    },
     /// A provider's full nodes have moved.
     Tips(Tips),
     /// Asks for counters.
@@ -38,7 +44,11 @@ pub enum Event {
 pub enum Note {
     Seen(Seen),
     /// A node confirmed a new block.
-    Ready { node: u32, block: BlockId, marks: Box<Marks> },
+    Ready {
+        node: u32,
+        block: BlockId,
+        marks: Box<Marks>,
+    },
 }
 
 struct Frozen {
@@ -184,8 +194,10 @@ impl Computer {
 
     fn freeze(&mut self, asleep: bool, context: &mut Context) {
         if self.process.is_some() && self.frozen.is_none() {
-            let broken = if asleep { self.hardware.sockets.close_all(true, context) } else { Vec::new() };
-            let backlog = broken.into_iter().map(|peer| Work::Input(Input::Closed { peer })).collect();
+            let broken =
+                if asleep { self.hardware.sockets.close_all(true, context) } else { Vec::new() };
+            let backlog =
+                broken.into_iter().map(|peer| Work::Input(Input::Closed { peer })).collect();
             self.frozen = Some(Box::new(Frozen { since: context.now, asleep, backlog }));
         }
     }
@@ -201,7 +213,8 @@ impl Computer {
     }
 
     fn set_lying(&mut self, lying: Option<Lying>, context: &mut Context) {
-        self.hardware.lenient = lying.as_ref().is_some_and(|it| it.lies.contains(&Lie::InvalidBlocks));
+        self.hardware.lenient =
+            lying.as_ref().is_some_and(|it| it.lies.contains(&Lie::InvalidBlocks));
         if let Some(liar) = self.process().and_then(Process::liar) {
             liar.switch().set(lying.clone());
             self.on_work(Work::Input(Input::Tick), context);
@@ -235,7 +248,9 @@ impl engine::Host for Computer {
     fn on_event(&mut self, event: Event, context: &mut Context) {
         match event {
             Event::Packet(packet) => self.on_packet(packet, context),
-            Event::Work { run, work } if run == self.hardware.sockets.run() => self.on_work(work, context),
+            Event::Work { run, work } if run == self.hardware.sockets.run() => {
+                self.on_work(work, context)
+            }
             Event::Work { work: Work::Packet(packet), .. } => {
                 self.hardware.sockets.refuse(packet, !self.has_power, context);
             }

@@ -43,13 +43,16 @@ impl Cpu {
         let signatures = match packet {
             // A key exchange and a signature.
             Packet::Open { .. } | Packet::Opened { .. } => 3,
-            Packet::Data { message: Message::Statements(statements), .. } => statements.len() as Nanos,
+            Packet::Data { message: Message::Statements(statements), .. } => {
+                statements.len() as Nanos
+            }
             // The statement that answers a nonce.
             Packet::Data { message: Message::Hello(_) | Message::Welcome(_), .. } => 1,
             _ => 0,
         };
         let start = at.max(self.machine);
-        self.machine = start + MESSAGE_NS + MESSAGE_BYTE_NS * packet.bytes() + SIGNATURE_NS * signatures;
+        self.machine =
+            start + MESSAGE_NS + MESSAGE_BYTE_NS * packet.bytes() + SIGNATURE_NS * signatures;
         start
     }
 

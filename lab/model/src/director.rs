@@ -143,8 +143,12 @@ impl<'a> Director<'a> {
             self.engine.inject(id, at, start);
         }
         self.run_until(at.next_multiple_of(SECOND) + SETTLING)?;
-        let is_synced = |engine: &Engine<Computer>, id| engine.host(id).process().is_some_and(Process::is_synced);
-        while !running.iter().all(|&id| is_synced(&self.engine, id)) && self.engine.now() < at + MAX_SETTLING {
+        let is_synced = |engine: &Engine<Computer>, id| {
+            engine.host(id).process().is_some_and(Process::is_synced)
+        };
+        while !running.iter().all(|&id| is_synced(&self.engine, id))
+            && self.engine.now() < at + MAX_SETTLING
+        {
             self.run_until(self.engine.now() + SECOND)?;
         }
         let zero = self.engine.now();
@@ -155,7 +159,8 @@ impl<'a> Director<'a> {
 
     fn count(&mut self) -> Result<()> {
         let now = self.engine.now();
-        (0..self.world.places.len() as HostId).for_each(|id| self.engine.inject(id, now, Event::Count));
+        (0..self.world.places.len() as HostId)
+            .for_each(|id| self.engine.inject(id, now, Event::Count));
         self.run_until(now + 1)
     }
 
@@ -216,7 +221,9 @@ impl<'a> Director<'a> {
                     Seen::Reply { reply, .. } => reply.sent = self.millis(at),
                     Seen::Did { step } => {
                         let step = &self.timeline.steps[*step];
-                        if let (Action::Host(Host::Node(node), _), Some(event)) = (&step.action, step.event) {
+                        if let (Action::Host(Host::Node(node), _), Some(event)) =
+                            (&step.action, step.event)
+                        {
                             self.stopwatch.start_for_node(*node, event, at);
                         }
                     }
@@ -232,8 +239,15 @@ impl<'a> Director<'a> {
         for block in blocks {
             let (raw, forged) = (block.raw(), block.is_forged());
             self.reference.add_block(&raw)?;
-            let (chain, bundle) = (block.chain.clone(), Bundle::from_block(&raw, self.world.commons.mark)?);
-            self.oracle.replay(Raw { chain, bundle, bytes: raw.len(), forged, published: Some(now) })?;
+            let (chain, bundle) =
+                (block.chain.clone(), Bundle::from_block(&raw, self.world.commons.mark)?);
+            self.oracle.replay(Raw {
+                chain,
+                bundle,
+                bytes: raw.len(),
+                forged,
+                published: Some(now),
+            })?;
             let outside = block.txs.iter().skip(1).filter(|tx| tx.origin() == Origin::Outside);
             let swaps = outside.map(|tx| Hash(tx.txid().to_byte_array())).collect();
             self.observe(now, Seen::Block(describe(&block.chain, !forged, swaps)));
@@ -265,7 +279,9 @@ impl<'a> Director<'a> {
             self.reported_s = elapsed_s;
             let (now, events) = (self.engine.now(), self.engine.steps() as f64 / 1e6);
             let stage = match self.zero {
-                Some(_) => format!("at {} of {} s", self.millis(now) / 1000, self.timeline.end() / 1000),
+                Some(_) => {
+                    format!("at {} of {} s", self.millis(now) / 1000, self.timeline.end() / 1000)
+                }
                 None => format!("{} s into the warm-up", now / SECOND),
             };
             eprintln!("{elapsed_s:5} s  {stage}, after {events:.1} million events");
@@ -289,7 +305,8 @@ fn make_world(timeline: &Timeline, settings: &Settings, past: &Past) -> World {
     let key = |index| SigningKey::from_bytes(&draw(timeline.seed, "key", index, 0));
     let keys: Vec<_> = (0..timeline.providers.len() as HostId).map(key).collect();
     let providers = timeline.providers.iter().map(|&line| Place { line, reachable: true, side: 0 });
-    let nodes = timeline.nodes.iter().map(|it| Place { line: it.line, reachable: it.reachable, side: 0 });
+    let nodes =
+        timeline.nodes.iter().map(|it| Place { line: it.line, reachable: it.reachable, side: 0 });
     let catalogue = past.oracle.catalogue.clone();
     let shares_chains = settings.stores == Stores::Shared;
     let mut world = World {

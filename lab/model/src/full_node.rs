@@ -31,7 +31,8 @@ pub fn answer(request: Message, tip: &Chain, catalogue: &Catalogue) -> Option<(M
         }
         Message::GetBundle { block } => match catalogue.get(block) {
             Some(mined) => {
-                let bundle = Message::Bundle { block, part: 0, parts: 1, bytes: mined.wire.clone() };
+                let bundle =
+                    Message::Bundle { block, part: 0, parts: 1, bytes: mined.wire.clone() };
                 (bundle, rpc_cost(mined.raw_len))
             }
             None => (Message::NotHeld { block }, rpc_cost(0)),

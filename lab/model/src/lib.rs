@@ -63,7 +63,10 @@ impl Settings {
     pub fn new(timeline: &Timeline) -> Self {
         use HostEvent::{Damage, FillDisk, PowerLoss, Swap};
         let needs_disks = timeline.steps.iter().any(|step| {
-            matches!(step.action, Action::Host(_, PowerLoss {} | FillDisk {} | Damage { .. } | Swap {}))
+            matches!(
+                step.action,
+                Action::Host(_, PowerLoss {} | FillDisk {} | Damage { .. } | Swap {})
+            )
         });
         let most = if needs_disks { OWN_STORE_NODES_WITH_DISK_FAULTS } else { OWN_STORE_NODES };
         Self {

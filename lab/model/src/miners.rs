@@ -55,7 +55,10 @@ impl Miners {
     }
 
     pub fn tips(&self, provider: usize) -> Tips {
-        Tips { honest: self.tips[provider % self.tips.len()].clone(), lenient: self.lenient.0.clone() }
+        Tips {
+            honest: self.tips[provider % self.tips.len()].clone(),
+            lenient: self.lenient.0.clone(),
+        }
     }
 
     /// When to call [`Miners::run`].
@@ -74,7 +77,9 @@ impl Miners {
             _ => {}
         }
         let before = self.full_node.tip().id();
-        let Some(order) = self.script.order(&self.world, event, before) else { return Ok(Vec::new()) };
+        let Some(order) = self.script.order(&self.world, event, before) else {
+            return Ok(Vec::new());
+        };
         let blocks = self.mine(&order, now)?;
         if let Some(last) = blocks.last() {
             self.script.mined(&order, last.id(), before, self.full_node.tip().id());
@@ -91,10 +96,12 @@ impl Miners {
         }
         let Some(Race { load, invalid_share }) = self.race else { return Ok(Vec::new()) };
         self.draw_next_block(now);
-        let honest = (!self.rng.random_bool(invalid_share)).then(|| self.rng.random_range(0..self.tips.len()));
+        let honest = (!self.rng.random_bool(invalid_share))
+            .then(|| self.rng.random_range(0..self.tips.len()));
         let parent = honest.map_or(&self.lenient.0, |miner| &self.tips[miner]).hash();
         let invalid = honest.is_none() && self.lenient.1;
-        let blocks = self.mine(&Order { parent: Some(parent), invalid, ..Order::extend(1, load) }, now)?;
+        let blocks =
+            self.mine(&Order { parent: Some(parent), invalid, ..Order::extend(1, load) }, now)?;
         for block in &blocks {
             match honest {
                 Some(miner) => {

@@ -29,7 +29,8 @@ impl Watched {
     }
 
     pub fn figures(&self, view: &LedgerView) -> kestrel_store::Result<Arc<Figures>> {
-        let balance = |(owner, address): &(Owner, String)| Ok((address.clone(), view.balance(owner)?.0));
+        let balance =
+            |(owner, address): &(Owner, String)| Ok((address.clone(), view.balance(owner)?.0));
         Ok(Arc::new(Figures {
             block: hash_of(view.block().hash),
             height: view.block().height,

@@ -59,7 +59,8 @@ impl Past {
             ..Options::new(history.params, genesis.clone(), blocks[0].0.checkpoint())
         };
         let watched = full_node.world().watched();
-        let watched = Watched::new(watched.iter().filter_map(|it| Owner::from_script(it.as_bytes())));
+        let watched =
+            Watched::new(watched.iter().filter_map(|it| Owner::from_script(it.as_bytes())));
         let own = settings.stores == Stores::Own;
         let (reference, replayed) = rayon::join(
             || replay_reference(&blocks, genesis.txid.to_byte_array(), history.mark),
@@ -88,7 +89,8 @@ impl Past {
                     let (disk, log_bytes) = (disk.fork(), Some(settings.log_bytes));
                     let (mut worker, _) = open_worker(&disk, &options, log_bytes, history.mark)?;
                     for height in anchor.height() + 1..=last.height() {
-                        let block = last.ancestor(height).and_then(|it| oracle.catalogue.get(it.id()));
+                        let block =
+                            last.ancestor(height).and_then(|it| oracle.catalogue.get(it.id()));
                         let block = block.context("the catalogue has lost a block")?;
                         advance(&mut worker, &block.chain, block.wire.clone())?;
                     }
@@ -149,7 +151,11 @@ fn replay_product(
     let mut release = None;
     for (index, block) in blocks.into_iter().enumerate() {
         let is_release = release_at == Some(&block.chain);
-        if index == 0 { oracle.enter(block)? } else { oracle.replay(block)? }
+        if index == 0 {
+            oracle.enter(block)?
+        } else {
+            oracle.replay(block)?
+        }
         if is_release {
             let disk = MemoryDisk::new();
             let pin = Release::build(oracle.worker.store().view(), &disk, "release")?.pin();

@@ -26,7 +26,9 @@ impl Marks {
 
     pub fn on_done(&mut self, done: &Done, now: Nanos) {
         match done {
-            Done::Checked { verdict: Verdict::Good { .. }, .. } => drop(self.first_data.get_or_insert(now)),
+            Done::Checked { verdict: Verdict::Good { .. }, .. } => {
+                self.first_data.get_or_insert(now);
+            }
             Done::Applied { .. } => self.last_applied = Some(now),
             _ => {}
         }
@@ -86,8 +88,11 @@ impl Stopwatch {
             let middle = (count - hundredth) / 2;
             for (nodes, first) in [("median", middle), ("slowest 1%", count - hundredth)] {
                 let band = &waits[first..first + hundredth];
-                let mean = |of: &dyn Fn(&Wait) -> f32| band.iter().map(of).sum::<f32>() / band.len() as f32;
-                let relays = mean(&|wait| u8::from(timeline.nodes[wait.node as usize].reachable).into());
+                let mean = |of: &dyn Fn(&Wait) -> f32| {
+                    band.iter().map(of).sum::<f32>() / band.len() as f32
+                };
+                let relays =
+                    mean(&|wait| u8::from(timeline.nodes[wait.node as usize].reachable).into());
                 let example = band[band.len() / 2];
                 bands.push(Band {
                     event: timeline.events[event].name.clone(),
@@ -126,9 +131,16 @@ pub struct Breakdown(Vec<Band>);
 
 impl fmt::Display for Breakdown {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "{:24}  header  first data  all data  statements  relays  for example", "mean seconds until")?;
-        for Band { event, nodes, phases_s: [header, first, all, statements], relays, example } in &self.0 {
-            let (name, relays, (node, since)) = (format!("{event}, {nodes}"), relays * 100.0, example);
+        writeln!(
+            f,
+            "{:24}  header  first data  all data  statements  relays  for example",
+            "mean seconds until"
+        )?;
+        for Band { event, nodes, phases_s: [header, first, all, statements], relays, example } in
+            &self.0
+        {
+            let (name, relays, (node, since)) =
+                (format!("{event}, {nodes}"), relays * 100.0, example);
             write!(f, "{name:24} {header:7.3} {first:+11.3} {all:+9.3} {statements:+11.3} ")?;
             writeln!(f, "{relays:6.0}%  node {node} from {since:.3} s")?;
         }

@@ -61,8 +61,11 @@ impl Hardware {
     pub fn now(&self, started: Nanos, now: Nanos) -> Now {
         let true_time = EPOCH + Duration::from_nanos(now);
         let error = Duration::from_secs(self.clock_offset_s.unsigned_abs());
-        let unix =
-            if self.clock_offset_s < 0 { true_time.saturating_sub(error) } else { true_time + error };
+        let unix = if self.clock_offset_s < 0 {
+            true_time.saturating_sub(error)
+        } else {
+            true_time + error
+        };
         Now { elapsed: Duration::from_nanos(now - started), unix }
     }
 }
@@ -124,7 +127,8 @@ impl Process {
     }
 
     fn at(&self, elapsed: Duration) -> Nanos {
-        Nanos::try_from(elapsed.as_nanos()).map_or(NEVER, |nanos| self.started.saturating_add(nanos))
+        Nanos::try_from(elapsed.as_nanos())
+            .map_or(NEVER, |nanos| self.started.saturating_add(nanos))
     }
 
     pub fn on_alarm(&mut self, host: &mut Hardware, context: &mut Context) {
@@ -187,7 +191,13 @@ impl Process {
         }
     }
 
-    fn source_says(&mut self, message: Message, cost: Nanos, host: &Hardware, context: &mut Context) {
+    fn source_says(
+        &mut self,
+        message: Message,
+        cost: Nanos,
+        host: &Hardware,
+        context: &mut Context,
+    ) {
         if let Some((peer, free_at)) = &mut self.source {
             *free_at = context.now.max(*free_at) + cost;
             let input = Input::Received { peer: *peer, message };
@@ -226,7 +236,8 @@ impl Process {
             None => self.machine.deadline(),
         };
         // Timers fire on whole milliseconds, as tokio's do.
-        self.tick_at = self.at(deadline).max(context.now + 1).checked_next_multiple_of(MS).unwrap_or(NEVER);
+        self.tick_at =
+            self.at(deadline).max(context.now + 1).checked_next_multiple_of(MS).unwrap_or(NEVER);
         self.reply(now, host, context);
     }
 
@@ -291,10 +302,13 @@ impl Process {
                 return host.blame.push(*blame);
             }
             Event::RolledBack { .. } => return self.counters.rollbacks += 1,
-            Event::Asked { peer, call, .. } => (context.now, Command::Answer { peer, call, body: None }),
+            Event::Asked { peer, call, .. } => {
+                (context.now, Command::Answer { peer, call, body: None })
+            }
             Event::Doubt { blocks, .. } if !host.lenient => {
                 let catalogue = &context.world.commons.catalogue;
-                let invalid = blocks.iter().find_map(|block| catalogue.get(block.id())?.invalid_from);
+                let invalid =
+                    blocks.iter().find_map(|block| catalogue.get(block.id())?.invalid_from);
                 let Some(block) = invalid else { return };
                 (context.now + DOUBT_TIME, Command::Dissent { block })
             }
@@ -366,7 +380,8 @@ impl Process {
             }
             Host::Provider(provider) => {
                 for (&block, &bytes) in &self.sent {
-                    let copy = context.world.commons.catalogue.get(block).map_or(1, |it| it.wire.len());
+                    let copy =
+                        context.world.commons.catalogue.get(block).map_or(1, |it| it.wire.len());
                     let (block, copies) = (hash_of(block.hash), bytes as f64 / copy as f64);
                     context.note(Note::Seen(Seen::Copies { provider, block, copies }));
                 }

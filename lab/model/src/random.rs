@@ -77,7 +77,9 @@ impl fmt::Display for Trial {
         for (index, NodeSpec { reachable, start, .. }) in nodes.iter().enumerate() {
             writeln!(f, "node {index}: {start:?}{}", if *reachable { ", reachable" } else { "" })?;
         }
-        steps.iter().try_for_each(|step| writeln!(f, "{:8.3} s  {:?}", step.at as f64 / 1e3, step.action))
+        steps
+            .iter()
+            .try_for_each(|step| writeln!(f, "{:8.3} s  {:?}", step.at as f64 / 1e3, step.action))
     }
 }
 
@@ -174,7 +176,9 @@ impl Storm<'_> {
     /// Often just after another step, since that is where the races are.
     fn moment(&mut self) -> Millis {
         match self.steps.choose(&mut self.rng).map(|step| step.at) {
-            Some(at) if self.rng.random_bool(0.5) => (at + self.rng.random_range(0..1_000)).min(self.calm),
+            Some(at) if self.rng.random_bool(0.5) => {
+                (at + self.rng.random_range(0..1_000)).min(self.calm)
+            }
             _ => self.rng.random_range(0..self.calm),
         }
     }
@@ -203,7 +207,8 @@ impl Storm<'_> {
             true => self.providers().collect(),
             false => self.nodes().collect(),
         };
-        let count = if self.rng.random_bool(0.5) { 1 } else { self.rng.random_range(1..=hosts.len()) };
+        let count =
+            if self.rng.random_bool(0.5) { 1 } else { self.rng.random_range(1..=hosts.len()) };
         hosts.into_iter().choose_multiple(&mut self.rng, count)
     }
 
@@ -226,7 +231,8 @@ impl Storm<'_> {
 
     fn grow(&mut self, at: Millis) {
         use BlockShape::{Chained, CoinbaseOnly, OddTail, Plain, SixtyFourBytes};
-        let shape = self.pick(&[Plain, Plain, Plain, CoinbaseOnly, SixtyFourBytes, OddTail, Chained]);
+        let shape =
+            self.pick(&[Plain, Plain, Plain, CoinbaseOnly, SixtyFourBytes, OddTail, Chained]);
         let (blocks, size) = match self.rng.random_range(0..20) {
             0 => (1, BlockSize::Full),
             1 => (self.rng.random_range(5..20), BlockSize::Empty),
@@ -260,7 +266,8 @@ impl Storm<'_> {
         for host in self.victims(0.35) {
             self.host(at, host, fault.clone());
             if self.rng.random_bool(0.4) {
-                let how = self.pick(&[Damage::Corrupt, Damage::Truncate, Damage::Delete, Damage::Stale]);
+                let how =
+                    self.pick(&[Damage::Corrupt, Damage::Truncate, Damage::Delete, Damage::Stale]);
                 let files = self.pick(&[Files::Any, Files::Newest, Files::All]);
                 self.host(at, host, HostEvent::Damage { how, files });
             }
@@ -307,9 +314,17 @@ impl Storm<'_> {
         let shared_plot = self.rng.random();
         for host in self.victims(providers_share) {
             let plot = if together { shared_plot } else { self.rng.random() };
-            self.host(at, host, HostEvent::Lie(Lying { lies: lies.clone(), toward, together, plot }));
+            self.host(
+                at,
+                host,
+                HostEvent::Lie(Lying { lies: lies.clone(), toward, together, plot }),
+            );
             // A flood costs the simulation too much to go on for long.
-            let ends = if lies.contains(&Lie::Flood) { (at + 1_000).min(self.calm) } else { self.after(at) };
+            let ends = if lies.contains(&Lie::Flood) {
+                (at + 1_000).min(self.calm)
+            } else {
+                self.after(at)
+            };
             if lies.contains(&Lie::Flood) || self.rng.random_bool(0.7) {
                 self.host(ends, host, HostEvent::Honest {});
             }
@@ -323,9 +338,10 @@ impl Storm<'_> {
         let honest = self.providers().choose(&mut self.rng);
         for host in self.providers().chain(self.nodes()) {
             let disputes = self.steps.iter().any(|step| match &step.action {
-                Action::Host(who, HostEvent::Lie(lying)) if *who == host => {
-                    lying.lies.iter().any(|lie| matches!(lie, Lie::FalseDissent | Lie::InvalidBlocks))
-                }
+                Action::Host(who, HostEvent::Lie(lying)) if *who == host => lying
+                    .lies
+                    .iter()
+                    .any(|lie| matches!(lie, Lie::FalseDissent | Lie::InvalidBlocks)),
                 _ => false,
             });
             if Some(host) == honest || disputes || matches!(host, Host::Node(_)) {

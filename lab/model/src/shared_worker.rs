@@ -50,7 +50,8 @@ impl Commons {
 impl SharedPool {
     /// The thin slice that a node with this pool sends, and what another with the same makes of it.
     fn thin(&self, mined: &Mined, index: u8, mark: u8) -> Option<(Bytes, Verdict)> {
-        let known = self.thin.read().unwrap_or_else(PoisonError::into_inner).get(&mined.id()).cloned();
+        let known =
+            self.thin.read().unwrap_or_else(PoisonError::into_inner).get(&mined.id()).cloned();
         let slices = known.unwrap_or_else(|| {
             let mut thin = self.thin.write().unwrap_or_else(PoisonError::into_inner);
             let places = || (0..mined.bundle.slices()).map(|_| OnceLock::new()).collect();
@@ -153,10 +154,21 @@ impl SharedWorker {
             Job::Revalidate { toward } => return Some(self.rewind(&toward, true, commons)),
         };
         let block = block.id();
-        Some(Done::Checked { from, block, piece, verdict: self.check(block, piece, bytes, commons) })
+        Some(Done::Checked {
+            from,
+            block,
+            piece,
+            verdict: self.check(block, piece, bytes, commons),
+        })
     }
 
-    fn check(&mut self, block: BlockId, piece: Piece, parts: Vec<Bytes>, commons: &Commons) -> Verdict {
+    fn check(
+        &mut self,
+        block: BlockId,
+        piece: Piece,
+        parts: Vec<Bytes>,
+        commons: &Commons,
+    ) -> Verdict {
         // Nobody can have the contents of a header that was never mined.
         let Some(mined) = commons.catalogue.get(block) else { return Verdict::Bad };
         let (header, mark) = (mined.chain.header(), commons.mark);
@@ -261,7 +273,8 @@ impl SharedWorker {
         let left = std::mem::replace(&mut saved.tip, tip.clone());
         saved.abandoned.retain(|old| !left.contains(old.id()));
         saved.abandoned.push(left);
-        let is_held = |&height: &u32| toward.ancestor(height).is_some_and(|it| saved.has_logged(it.id()));
+        let is_held =
+            |&height: &u32| toward.ancestor(height).is_some_and(|it| saved.has_logged(it.id()));
         let held_to = (tip.height() + 1..).take_while(is_held).last().unwrap_or(tip.height());
         Done::Rewound { ledger: commons.mined(tip.id()).ledger, tip, held_to }
     }

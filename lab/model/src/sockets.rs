@@ -31,10 +31,21 @@ pub struct End {
 #[derive(Debug)]
 pub enum Packet {
     /// Stands for the whole exchange up to the client's TLS hello.
-    Open { from: End },
-    Opened { to: End, from: End },
-    Data { to: End, message: Message, bytes: u32 },
-    Reset { to: End },
+    Open {
+        from: End,
+    },
+    Opened {
+        to: End,
+        from: End,
+    },
+    Data {
+        to: End,
+        message: Message,
+        bytes: u32,
+    },
+    Reset {
+        to: End,
+    },
 }
 
 impl Packet {
@@ -52,7 +63,10 @@ impl Packet {
 enum Link {
     Dialling,
     /// The delay is fixed at set-up, so that a change of line can't reorder messages.
-    Open { other: End, delay: Nanos },
+    Open {
+        other: End,
+        delay: Nanos,
+    },
     /// A partition has cut it, and neither end knows yet.
     Broken,
 }
@@ -105,7 +119,13 @@ impl Sockets {
     }
 
     /// Returns when the packet has left.
-    fn transmit(&mut self, to: HostId, delay: Nanos, packet: Packet, context: &mut Context) -> Nanos {
+    fn transmit(
+        &mut self,
+        to: HostId,
+        delay: Nanos,
+        packet: Packet,
+        context: &mut Context,
+    ) -> Nanos {
         let left = self.uplink.send(context.now, on_the_wire(packet.bytes()));
         context.send(to, left + delay, Event::Packet(packet));
         left
@@ -129,7 +149,12 @@ impl Sockets {
         let left = match self.links.get(&peer) {
             Some(&Link::Open { other, delay }) if reaches(other.host, context) => {
                 let bytes = sealed(FRAME_BYTES + message.wire_len() as u64) as u32;
-                self.transmit(other.host, delay, Packet::Data { to: other, message, bytes }, context)
+                self.transmit(
+                    other.host,
+                    delay,
+                    Packet::Data { to: other, message, bytes },
+                    context,
+                )
             }
             Some(&Link::Open { other, delay }) => {
                 self.links.insert(peer, Link::Broken);

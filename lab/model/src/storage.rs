@@ -84,12 +84,17 @@ impl Storage {
         Ok(match self {
             Storage::Own(own) => {
                 let cap = (!is_provider).then_some(world.commons.log_bytes);
-                let (worker, resume) = open_worker(&own.disk, &world.store, cap, world.commons.mark)?;
+                let (worker, resume) =
+                    open_worker(&own.disk, &world.store, cap, world.commons.mark)?;
                 let snapshot = worker.store().snapshots().pop();
-                (Jobs::Own(Box::new(OwnWorker { worker, task: None, snapshot, shown: None })), resume)
+                (
+                    Jobs::Own(Box::new(OwnWorker { worker, task: None, snapshot, shown: None })),
+                    resume,
+                )
             }
             Storage::Shared(saved) => {
-                let (worker, resume) = SharedWorker::open(saved.clone(), is_provider, &world.commons);
+                let (worker, resume) =
+                    SharedWorker::open(saved.clone(), is_provider, &world.commons);
                 (Jobs::Shared(worker), resume)
             }
         })
@@ -222,7 +227,10 @@ impl Jobs {
         match self {
             Jobs::Own(own) => {
                 let view = own.shown.as_ref().ok_or(NoFigures::NoView)?;
-                world.watched.figures(view).map_err(|_| NoFigures::Damaged(own.worker.repair(&mut ())))
+                world
+                    .watched
+                    .figures(view)
+                    .map_err(|_| NoFigures::Damaged(own.worker.repair(&mut ())))
             }
             Jobs::Shared(_) => {
                 let mined = world.commons.catalogue.get(block).ok_or(NoFigures::NoView)?;

@@ -36,7 +36,9 @@ impl Verifier for SharedVerifier {
         }
         SIGNATURES.with_borrow_mut(|results| {
             match &mut results[usize::from(statement.signature[0][0])] {
-                Some((network, known, signed)) if *network == rules.network && known == statement => {
+                Some((network, known, signed))
+                    if *network == rules.network && known == statement =>
+                {
                     *signed
                 }
                 place => {

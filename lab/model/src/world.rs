@@ -88,7 +88,11 @@ impl World {
 
 pub fn draw(seed: u64, purpose: &str, host: HostId, count: u32) -> [u8; 32] {
     let numbers = [seed, host.into(), count.into()].map(u64::to_le_bytes);
-    blake3::Hasher::new().update(numbers.as_flattened()).update(purpose.as_bytes()).finalize().into()
+    blake3::Hasher::new()
+        .update(numbers.as_flattened())
+        .update(purpose.as_bytes())
+        .finalize()
+        .into()
 }
 
 /// The delay between two hosts on such lines. The engine needs it to be above zero.
