@@ -10,6 +10,7 @@ mod lab;
 mod node;
 mod provider;
 mod providers;
+mod roster;
 mod status;
 
 use std::process::ExitCode;
@@ -39,6 +40,9 @@ enum Command {
     /// Set up, check and run a provider
     #[command(subcommand)]
     Provider(Box<provider::Command>),
+    /// Change the list of providers, as the maintainer
+    #[command(subcommand)]
+    Roster(roster::Command),
     /// Check a base block or a run of headers in a file
     Inspect(inspect::Args),
     /// Print a completion script for a shell
@@ -58,6 +62,7 @@ fn main() -> ExitCode {
     let result = match command {
         Command::Node(settings) => node::run(*settings, &context),
         Command::Status(args) => status::run(args, &context),
+        Command::Roster(command) => roster::run(command, &context),
         Command::Providers => providers::run(&context),
         Command::Provider(command) => provider::run(*command, &context),
         Command::Inspect(args) => inspect::run(args, &context),

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
 use clap::builder::BoolishValueParser;
-use kestrel_network::{Network, read_toml};
+use kestrel_network::{Endpoint, Network, check_addresses, read_toml};
 use kestrel_node::Config;
 use kestrel_node::folder::NETWORK_FILE;
 use serde::{Deserialize, Serialize};
@@ -104,7 +104,7 @@ settings! {
         rpc_password: String,
         /// Where nodes reach this provider, if not at the roster's address. Repeat it for up to 4
         #[arg(long, env = "KESTREL_ADDRESS", value_name = "HOST:PORT", value_delimiter = ',')]
-        address: Vec<kestrel_network::Endpoint>,
+        address: Vec<Endpoint>,
     }
 }
 
@@ -180,6 +180,11 @@ impl Settings {
         config.api = Some(self.api.unwrap_or_else(usual));
         config.listen = self.listen;
         config.public_port = self.public_port;
+        if let Some(addresses) = &self.provider.address {
+            check_addresses(addresses)?;
+            config.network.check_reachable(addresses)?;
+            config.addresses = addresses.clone();
+        }
         if let Some(mbit) = self.upload_mbit {
             ensure!(
                 UPLOAD_MBIT.contains(&mbit),

@@ -13,5 +13,5 @@ pub use endpoint::{Endpoint, EndpointError, is_public};
 pub use file::{FileError, read_toml, write_whole};
 pub use key::{KeyError, PublicKey, generate_key, read_key, write_key};
 pub use network::{Network, NetworkError, Release};
-pub use roster::{Provider, Roster, RosterError, Whereabouts};
+pub use roster::{Provider, Roster, RosterError, Whereabouts, check_addresses};
 pub use signed::{Notice, Signed};

@@ -89,8 +89,15 @@ impl Network {
         if self.release.is_some_and(|release| release.block.height < id.height) {
             return Err(NetworkError::Release);
         }
-        let mut addresses = self.roster.providers.iter().flat_map(|provider| &provider.addresses);
-        match addresses.find(|address| address.is_private() && !self.private_addresses) {
+        self.roster
+            .providers
+            .iter()
+            .try_for_each(|provider| self.check_reachable(&provider.addresses))
+    }
+
+    /// Refuses addresses that this network's nodes would never dial.
+    pub fn check_reachable(&self, addresses: &[Endpoint]) -> Result<(), NetworkError> {
+        match addresses.iter().find(|address| address.is_private() && !self.private_addresses) {
             Some(address) => Err(NetworkError::Private(address.clone())),
             None => Ok(()),
         }

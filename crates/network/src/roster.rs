@@ -50,7 +50,8 @@ pub enum RosterError {
     Addresses(usize),
 }
 
-fn check_addresses(addresses: &[Endpoint]) -> Result<(), RosterError> {
+/// Whether one provider may have this many.
+pub fn check_addresses(addresses: &[Endpoint]) -> Result<(), RosterError> {
     match addresses.len() {
         1..=MAX_ADDRESSES => Ok(()),
         count => Err(RosterError::Addresses(count)),

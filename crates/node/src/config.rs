@@ -4,15 +4,13 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use kestrel_network::{Network, SigningKey};
+use kestrel_network::{Endpoint, Network, SigningKey};
 
 /// The usual port for connections between nodes.
 pub const DEFAULT_PORT: u16 = 7411;
 
 /// 16 Mbit/s, which leaves a fifth of a 20 Mbit/s uplink free.
 const DEFAULT_UPLOAD_RATE: u64 = 2_000_000;
-/// About a day and a half of mean blocks, for waking peers and deep reorganisations.
-const DEFAULT_BUNDLE_BYTES: u64 = 256 << 20;
 const MOST_THREADS: usize = 8;
 
 #[derive(Clone, Debug)]
@@ -38,6 +36,8 @@ pub struct Config {
     pub threads: usize,
     /// Makes this a provider for as long as the key is in the roster. `kestrel-provider` sets it.
     pub provider_key: Option<SigningKey>,
+    /// Where that provider tells the network to find it. Empty leaves it to the roster.
+    pub addresses: Vec<Endpoint>,
 }
 
 impl Config {
@@ -52,10 +52,11 @@ impl Config {
             public_port: None,
             upload_rate: DEFAULT_UPLOAD_RATE,
             max_inbound: None,
-            bundle_bytes: Some(DEFAULT_BUNDLE_BYTES),
+            bundle_bytes: Some(kestrel_store::LOG_BYTES),
             threads: std::thread::available_parallelism()
                 .map_or(1, |cores| cores.get().min(MOST_THREADS)),
             provider_key: None,
+            addresses: Vec::new(),
         }
     }
 }

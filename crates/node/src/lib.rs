@@ -31,5 +31,6 @@ pub use error::Error;
 pub use handle::{Handle, Peer, Report};
 pub use hooks::{Dialling, Duplex, Hooks, Stream, Tcp, Transport};
 pub use node::Node;
+pub use services::roster::stored_roster;
 pub use setup::{Call, Mail, Mailbox, Setup, SourceLink};
 pub use view::View;

@@ -60,3 +60,14 @@ pub const LOCK_TRIES: u32 = 50;
 pub const LOCK_PAUSE: Duration = Duration::from_millis(10);
 /// How long a stop waits for the services' blocking work.
 pub const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A node takes a provider's new addresses at most this often.
+pub const MOVE_INTERVAL: Duration = Duration::from_secs(60);
+/// How often a node compares its roster notices with its peers' again.
+pub const COMPARE_INTERVAL: Duration = Duration::from_secs(600);
+/// A node that has been stuck for this long asks a provider whether the roster has changed.
+pub const STRANDED_AFTER: Duration = Duration::from_secs(5);
+/// The time to pass a new roster on, before the change to it ends every connection.
+pub const ROSTER_HANDOVER: Duration = Duration::from_secs(2);
+/// Synced nodes change to a new roster within this time. 200,000 of them make 1,700 calls a second on a provider.
+pub const ROSTER_SPREAD: Duration = Duration::from_secs(120);

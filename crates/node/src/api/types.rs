@@ -175,3 +175,11 @@ pub struct BlameEntry {
     /// When the blame lapses, in Unix seconds.
     pub until_unix: u64,
 }
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PublishedRoster {
+    /// The roster's number.
+    pub roster: u32,
+    /// How many peers the node has to pass it to.
+    pub peers: usize,
+}

@@ -190,11 +190,17 @@ pub fn eventually<T>(mut attempt: impl FnMut() -> Result<T, String>) -> T {
     }
 }
 
+pub fn agent() -> ureq::Agent {
+    ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().into()
+}
+
+pub fn url(node: &Node, path: &str) -> String {
+    format!("http://{}{path}", node.api_address().unwrap())
+}
+
 /// A reply's status, and its body as JSON or else as a string.
 pub fn call(node: &Node, path: &str, headers: &[(&str, &str)]) -> (u16, Value) {
-    let agent: ureq::Agent =
-        ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().into();
-    let request = agent.get(format!("http://{}{path}", node.api_address().unwrap()));
+    let request = agent().get(url(node, path));
     let mut reply = headers
         .iter()
         .fold(request, |request, (name, value)| request.header(*name, *value))

@@ -1,0 +1,260 @@
+//! The signed notices that a node holds, and the roster that follows from them. No I/O.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_network::{Endpoint, Network, PublicKey, Roster, Signed, SigningKey, Whereabouts};
+use kestrel_protocol::NetworkId;
+use kestrel_protocol::limits::MAX_PROVIDERS;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::MOVE_INTERVAL;
+
+/// The first byte of the notices on disk and on the wire.
+const VERSION: u8 = 1;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notices {
+    pub roster: Option<Signed<Roster>>,
+    /// In the roster's order, so that two nodes that hold the same notices have the same bytes.
+    pub moves: Vec<Signed<Whereabouts>>,
+}
+
+impl Notices {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![VERSION]).expect("a vector takes any notices")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes.strip_prefix(&[VERSION])?)
+            .ok()
+            .filter(|it: &Self| it.moves.len() <= MAX_PROVIDERS)
+    }
+}
+
+/// A notice that claims to be news is not signed by the key that it needs.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Forged;
+
+pub struct Book {
+    network: Arc<Network>,
+    id: NetworkId,
+    held: Notices,
+    /// When each provider's last move was taken. Every move crosses the whole network, so they are rationed.
+    moved_at: HashMap<PublicKey, Duration>,
+}
+
+impl Book {
+    /// `kept` is checked like anything from a peer, because the file may be damaged or the maintainer another.
+    pub fn new(network: Arc<Network>, kept: Notices) -> Self {
+        let mut book =
+            Self { id: network.id(), network, held: Notices::default(), moved_at: HashMap::new() };
+        let _ = book.merge(Notices { roster: kept.roster, moves: Vec::new() }, Duration::ZERO);
+        let _ = book.merge(Notices { roster: None, moves: kept.moves }, Duration::ZERO);
+        book.moved_at.clear();
+        book
+    }
+
+    pub fn notices(&self) -> &Notices {
+        &self.held
+    }
+
+    /// The roster with the highest number. The network file wins a tie.
+    pub fn listed(&self) -> &Roster {
+        let signed = self.held.roster.as_ref().map(|signed| &signed.notice);
+        signed
+            .filter(|signed| signed.number > self.network.roster.number)
+            .unwrap_or(&self.network.roster)
+    }
+
+    /// The same, with each provider's own addresses ahead of those that the maintainer gave.
+    pub fn roster(&self) -> Roster {
+        let mut roster = self.listed().clone();
+        for provider in &mut roster.providers {
+            if let Some(moved) = self.move_of(&provider.key) {
+                provider.addresses.retain(|address| !moved.addresses.contains(address));
+                provider.addresses.splice(..0, moved.addresses.iter().cloned());
+            }
+        }
+        roster
+    }
+
+    fn move_of(&self, key: &PublicKey) -> Option<&Whereabouts> {
+        self.held.moves.iter().map(|signed| &signed.notice).find(|notice| notice.key == *key)
+    }
+
+    /// Takes whatever is newer than what it holds, and returns that. If any of it is forged, it takes nothing.
+    pub fn merge(&mut self, offered: Notices, now: Duration) -> Result<Notices, Forged> {
+        // A signed copy of the network file's own roster is kept too, for nodes with an older file.
+        let held = self.held.roster.as_ref().map(|signed| signed.notice.number);
+        let is_newer = |roster: &Roster| {
+            Some(roster.number) > held && roster.number >= self.network.roster.number
+        };
+        let roster = offered.roster.filter(|signed| is_newer(&signed.notice));
+        if roster
+            .as_ref()
+            .is_some_and(|it| !self.network.maintainer.is_some_and(|key| it.is_by(&key, &self.id)))
+        {
+            return Err(Forged);
+        }
+
+        let listed = roster.as_ref().map_or(self.listed(), |signed| &signed.notice);
+        let mut moves = offered.moves;
+        moves.retain(|signed| {
+            let Whereabouts { key, number, .. } = &signed.notice;
+            let rested = self.moved_at.get(key).is_none_or(|at| now >= *at + MOVE_INTERVAL);
+            rested
+                && listed.find(key).is_some()
+                && self.move_of(key).is_none_or(|held| *number > held.number)
+        });
+        if !moves.iter().all(|signed| signed.is_by(&signed.notice.key, &self.id)) {
+            return Err(Forged);
+        }
+
+        self.moved_at.extend(moves.iter().map(|signed| (signed.notice.key, now)));
+        self.held.roster = roster.clone().or(self.held.roster.take());
+        let newest = |key: PublicKey| {
+            let of_key =
+                self.held.moves.iter().chain(&moves).filter(|signed| signed.notice.key == key);
+            of_key.max_by_key(|signed| signed.notice.number).cloned()
+        };
+        self.held.moves =
+            self.listed().providers.iter().filter_map(|provider| newest(provider.key)).collect();
+        Ok(Notices { roster, moves })
+    }
+
+    /// A notice that this provider is at `addresses`, unless that is known already or it is not in the roster.
+    pub fn own_move(
+        &self,
+        key: &SigningKey,
+        addresses: &[Endpoint],
+        unix_s: u64,
+    ) -> Option<Signed<Whereabouts>> {
+        let public = PublicKey::from(key);
+        let (listed, last) = (self.listed().find(&public)?, self.move_of(&public));
+        if addresses.is_empty()
+            || addresses == last.map_or(&listed.addresses, |last| &last.addresses)
+        {
+            return None;
+        }
+        let number = unix_s.max(last.map_or(0, |last| last.number.saturating_add(1)));
+        Signed::new(
+            Whereabouts { key: public, number, addresses: addresses.to_vec() },
+            &self.id,
+            key,
+        )
+        .ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::hashes::Hash;
+    use kestrel_chain::{Checkpoint, Params, Txid};
+    use kestrel_ledger::Genesis;
+    use kestrel_network::Provider;
+
+    use super::*;
+
+    const MAINTAINER: u8 = 99;
+
+    fn key(seed: u8) -> SigningKey {
+        SigningKey::from_bytes(&[seed; 32])
+    }
+
+    fn at(host: &str) -> Vec<Endpoint> {
+        vec![format!("{host}:1").parse().unwrap()]
+    }
+
+    fn roster(number: u32, seeds: &[u8]) -> Roster {
+        let provider = |seed: &u8| Provider {
+            name: format!("p{seed}"),
+            key: (&key(*seed)).into(),
+            addresses: at("old"),
+        };
+        Roster { number, providers: seeds.iter().map(provider).collect() }
+    }
+
+    fn book() -> Book {
+        let checkpoint = Checkpoint::genesis(
+            bitcoin::constants::genesis_block(bitcoin::Network::Regtest).header,
+        );
+        let network = Network {
+            name: "test".into(),
+            mark: 0,
+            coin_prefix: "bcrt".into(),
+            private_addresses: false,
+            maintainer: Some((&key(MAINTAINER)).into()),
+            release: None,
+            roster: roster(5, &[1, 2]),
+            chain: Params::bitcoin_regtest(),
+            genesis: Genesis {
+                block: checkpoint.id,
+                txid: Txid::all_zeros(),
+                allocations: Vec::new(),
+            },
+            checkpoint,
+        };
+        Book::new(Arc::new(network), Notices::default())
+    }
+
+    fn new_roster(number: u32, seeds: &[u8], signer: u8) -> Notices {
+        Notices {
+            roster: Signed::new(roster(number, seeds), &book().id, &key(signer)).ok(),
+            moves: Vec::new(),
+        }
+    }
+
+    fn new_move(seed: u8, number: u64, host: &str, signer: u8) -> Notices {
+        let notice = Whereabouts { key: (&key(seed)).into(), number, addresses: at(host) };
+        Notices {
+            roster: None,
+            moves: vec![Signed::new(notice, &book().id, &key(signer)).unwrap()],
+        }
+    }
+
+    #[test]
+    fn only_a_higher_roster_from_the_maintainer_is_taken() {
+        let (mut book, now) = (book(), Duration::ZERO);
+        assert_eq!(book.merge(new_roster(6, &[3], 1), now), Err(Forged));
+        assert_eq!(book.merge(new_roster(4, &[3], MAINTAINER), now), Ok(Notices::default()));
+        book.merge(new_roster(5, &[3], MAINTAINER), now).unwrap();
+        assert_eq!(book.roster(), roster(5, &[1, 2]));
+
+        book.merge(new_roster(7, &[2, 3], MAINTAINER), now).unwrap();
+        let mut book =
+            Book::new(book.network.clone(), Notices::decode(&book.notices().encode()).unwrap());
+        for replayed in [6, 7] {
+            assert_eq!(
+                book.merge(new_roster(replayed, &[1], MAINTAINER), now),
+                Ok(Notices::default())
+            );
+        }
+        assert_eq!(book.roster(), roster(7, &[2, 3]));
+    }
+
+    #[test]
+    fn a_provider_moves_only_itself_only_forward_and_not_too_often() {
+        let mut book = book();
+        let mut offer = |notices, now| {
+            book.merge(notices, now).map(|_| book.roster().providers[0].addresses.clone())
+        };
+        let moved_to = |host| Ok([at(host), at("old")].concat());
+        assert_eq!(offer(new_move(1, 10, "thief", 2), Duration::ZERO), Err(Forged));
+        assert_eq!(offer(new_move(3, 10, "stranger", 3), Duration::ZERO), Ok(at("old")));
+        assert_eq!(offer(new_move(1, 10, "new", 1), Duration::ZERO), moved_to("new"));
+        assert_eq!(offer(new_move(1, 11, "newer", 1), MOVE_INTERVAL / 2), moved_to("new"));
+        assert_eq!(offer(new_move(1, 9, "replayed", 1), MOVE_INTERVAL), moved_to("new"));
+        assert_eq!(offer(new_move(1, 11, "newer", 1), MOVE_INTERVAL), moved_to("newer"));
+
+        assert_eq!(book.own_move(&key(1), &at("newer"), 0), None);
+        assert_eq!(
+            book.own_move(&key(1), &at("old"), 0).unwrap().notice.number,
+            12,
+            "its clock went back"
+        );
+        book.merge(new_roster(6, &[2], MAINTAINER), MOVE_INTERVAL).unwrap();
+        assert_eq!(book.notices().moves, []);
+    }
+}

@@ -1,0 +1,217 @@
+//! Spreads signed rosters and signed addresses, so that providers can move and be replaced without a release.
+//!
+//! A `Service::Roster` call is the BLAKE3 hash of the caller's notices. The answer is the callee's notices, or
+//! empty if they are the same. A note holds notices that its sender has just learnt, or that the receiver lacks.
+
+mod book;
+mod publish;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kestrel_network::{Network, Roster};
+use kestrel_protocol::{Callee, PeerId, ProviderId, Reason, Service};
+use kestrel_store::{Disk, replace_file};
+use tokio::sync::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::limits::{COMPARE_INTERVAL, ROSTER_HANDOVER, ROSTER_SPREAD, STRANDED_AFTER};
+use crate::platform::random;
+use crate::{Handle, Mail, Mailbox, Setup, View};
+use book::{Book, Forged, Notices};
+
+const FILE: &str = "roster.notices";
+
+/// The newest roster that a data folder knows of, with each provider's newest addresses.
+pub fn stored_roster(disk: &dyn Disk, network: Arc<Network>) -> Roster {
+    load(disk, network).roster()
+}
+
+fn load(disk: &dyn Disk, network: Arc<Network>) -> Book {
+    Book::new(
+        network,
+        disk.map(FILE).ok().and_then(|bytes| Notices::decode(&bytes)).unwrap_or_default(),
+    )
+}
+
+pub fn attach(setup: &mut Setup) {
+    let (handle, disk) = (setup.handle(), setup.disk());
+    let book = load(&*disk, handle.config().network.clone());
+    handle.0.roster.send_replace(Arc::new(book.roster()));
+    let first = handle.roster();
+    let keeper = Arc::new(Keeper { handle, disk, state: Mutex::new(State::of(book)) });
+
+    let mailbox = setup.mailbox(Service::Roster);
+    setup.spawn(keeper.clone().take_mail(mailbox));
+    setup.spawn(keeper.clone().compare_with_peers());
+    setup.spawn(keeper.clone().ask_when_stranded());
+    setup.spawn(keeper.clone().follow_roster(first));
+    setup.private_routes(publish::routes(keeper));
+}
+
+struct Keeper {
+    handle: Handle,
+    disk: Arc<dyn Disk>,
+    /// Held while the file is written, so that an older book never replaces a newer.
+    state: Mutex<State>,
+}
+
+struct State {
+    book: Book,
+    encoded: Bytes,
+    hash: blake3::Hash,
+}
+
+impl State {
+    fn of(book: Book) -> Self {
+        let encoded = Bytes::from(book.notices().encode());
+        Self { book, hash: blake3::hash(&encoded), encoded }
+    }
+}
+
+impl Keeper {
+    /// Takes what is new, passes it on and saves it.
+    async fn learn(&self, offered: Notices) -> Result<std::io::Result<()>, Forged> {
+        let mut state = self.state.lock().await;
+        let news = state.book.merge(offered, self.handle.clock().elapsed())?;
+        if news == Notices::default() {
+            return Ok(Ok(()));
+        }
+        state.encoded = state.book.notices().encode().into();
+        state.hash = blake3::hash(&state.encoded);
+        let roster = state.book.roster();
+        tracing::info!(
+            roster = roster.number,
+            moves = news.moves.len(),
+            "took newer word of the providers"
+        );
+        self.handle.0.roster.send_replace(Arc::new(roster));
+
+        let news = Bytes::from(news.encode());
+        for &peer in self.handle.peers().borrow().keys() {
+            self.handle.tell(peer, Service::Roster, news.clone());
+        }
+        let (disk, encoded) = (self.disk.clone(), state.encoded.clone());
+        let saved = tokio::task::spawn_blocking(move || replace_file(&*disk, FILE, &encoded)).await;
+        let saved = saved.unwrap_or_else(|ended| Err(ended.into()));
+        Ok(saved.inspect_err(|error| tracing::warn!(%error, "cannot save the roster")))
+    }
+
+    /// Announces a provider's addresses, if the network has other ones for it.
+    async fn announce(&self) {
+        let config = self.handle.config();
+        let Some(key) = &config.provider_key else { return };
+        let own = self.state.lock().await.book.own_move(
+            key,
+            &config.addresses,
+            self.handle.unix_time().as_secs(),
+        );
+        let _ = self.learn(Notices { roster: None, moves: own.into_iter().collect() }).await;
+    }
+
+    async fn take_mail(self: Arc<Self>, mut mailbox: Mailbox) {
+        // Not expelled: a network file with another maintainer makes an honest peer look the same.
+        let mut ignored = BTreeSet::<PeerId>::new();
+        while let Some(mail) = mailbox.recv().await {
+            match mail {
+                Mail::Call(call) => {
+                    let state = self.state.lock().await;
+                    let same = state.hash == call.body[..];
+                    call.answer(if same { Bytes::new() } else { state.encoded.clone() });
+                }
+                Mail::Note { peer, .. } if ignored.contains(&peer) => {}
+                Mail::Note { peer, body } => {
+                    if let Some(offered) = Notices::decode(&body)
+                        && self.learn(offered).await.is_ok()
+                    {
+                        continue;
+                    }
+                    let peers = self.handle.peers();
+                    ignored.retain(|peer| peers.borrow().contains_key(peer));
+                    ignored.insert(peer);
+                }
+            }
+        }
+    }
+
+    /// Leaves both sides with the newer of each notice.
+    async fn compare(self: Arc<Self>, other: Callee) {
+        let own = Bytes::copy_from_slice(self.state.lock().await.hash.as_bytes());
+        let answer = self.handle.ask(other, Service::Roster, own).await.unwrap_or_default();
+        let Some(offered) = Notices::decode(&answer) else { return };
+        let _ = self.learn(offered).await;
+        self.announce().await;
+        let encoded = self.state.lock().await.encoded.clone();
+        if let (Callee::Peer(peer), true) = (other, encoded != answer) {
+            self.handle.tell(peer, Service::Roster, encoded);
+        }
+    }
+
+    /// Compares with each peer that this node dials, and again now and then, because notes can be dropped.
+    async fn compare_with_peers(self: Arc<Self>) {
+        let mut peers = self.handle.peers();
+        loop {
+            self.announce().await;
+            let mut done = BTreeSet::new();
+            let round = async {
+                loop {
+                    let dialled: BTreeSet<_> = peers
+                        .borrow_and_update()
+                        .iter()
+                        .filter(|(_, it)| it.dialled.is_some())
+                        .map(|(id, _)| *id)
+                        .collect();
+                    for &peer in dialled.difference(&done) {
+                        tokio::spawn(self.clone().compare(Callee::Peer(peer)));
+                    }
+                    done = dialled;
+                    let _ = peers.changed().await;
+                }
+            };
+            let _: Result<(), _> = timeout(COMPARE_INTERVAL, round).await;
+        }
+    }
+
+    /// A node that is stuck may have an old roster, and no lasting peer to tell it so.
+    async fn ask_when_stranded(self: Arc<Self>) {
+        let mut turn = random().map_or(0, |[byte]| usize::from(byte));
+        loop {
+            self.handle.wait_for(is_stuck).await;
+            let mut patience = STRANDED_AFTER;
+            while timeout(patience, self.handle.wait_for(|view| !is_stuck(view))).await.is_err() {
+                turn += 1;
+                let provider = (turn % self.handle.roster().providers.len()) as ProviderId;
+                self.clone().compare(Callee::Provider(provider)).await;
+                patience = (patience * 3 / 2).min(COMPARE_INTERVAL);
+            }
+        }
+    }
+
+    /// A machine has one roster for life, so a new one restarts it. That is a rush on the providers, so nodes
+    /// that can afford to wait spread out.
+    async fn follow_roster(self: Arc<Self>, mut running: Arc<Roster>) {
+        let mut newest = self.handle.0.roster.subscribe();
+        while newest.wait_for(|roster| roster.number != running.number).await.is_ok() {
+            sleep(ROSTER_HANDOVER).await;
+            if self.handle.config().provider_key.is_none() {
+                let share =
+                    random().map_or(0.0, |bytes| f64::from(u16::from_le_bytes(bytes)) / 65_536.0);
+                let _: Result<View, _> = timeout(
+                    Duration::mul_f64(ROSTER_SPREAD, share),
+                    self.handle.wait_for(is_stuck),
+                )
+                .await;
+            }
+            running = self.handle.roster();
+            tracing::info!(roster = running.number, "changing to the new roster");
+            self.handle.reload().await;
+            self.announce().await;
+        }
+    }
+}
+
+fn is_stuck(view: &View) -> bool {
+    !matches!(view.reason, Reason::Current | Reason::CatchingUp)
+}

@@ -1,0 +1,56 @@
+//! `POST /v1/roster`, by which the maintainer hands a signed roster to any one node.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::extract::rejection::JsonRejection;
+use axum::http::StatusCode;
+use kestrel_network::{Roster, Signed};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::{Forged, Keeper, Notices};
+use crate::api::{ApiError, ErrorBody, PublishedRoster, Routes};
+
+pub(super) fn routes(keeper: Arc<Keeper>) -> Routes {
+    OpenApiRouter::new().routes(routes!(publish_roster)).with_state(keeper)
+}
+
+/// Takes a roster that the maintainer has signed, and passes it to every peer.
+#[utoipa::path(post, path = "/v1/roster", tag = "node", security(("token" = [])),
+    request_body(content = Object, description = "The file that `kestrel roster sign` writes, as JSON"),
+    responses(
+        (status = 200, description = "The node holds this roster", body = PublishedRoster),
+        (status = 400, description = "`bad_request` or `bad_signature`", body = ErrorBody),
+        (status = 401, description = "`bad_token`", body = ErrorBody),
+        (status = 409, description = "`old_roster`", body = ErrorBody),
+        (status = 507, description = "`not_saved`", body = ErrorBody),
+    )
+)]
+async fn publish_roster(
+    State(keeper): State<Arc<Keeper>>,
+    body: Result<Json<Signed<Roster>>, JsonRejection>,
+) -> Result<Json<PublishedRoster>, ApiError> {
+    let Json(signed) =
+        body.map_err(|cause| ApiError::bad_request("bad_request", cause.body_text()))?;
+    let forged = |Forged| {
+        ApiError::bad_request("bad_signature", "this network's maintainer did not sign that roster")
+    };
+    let saved = keeper
+        .learn(Notices { roster: Some(signed.clone()), moves: Vec::new() })
+        .await
+        .map_err(forged)?;
+    saved.map_err(|cause| ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "not_saved", cause))?;
+
+    let number = keeper.handle.roster().number;
+    let state = keeper.state.lock().await;
+    if state.book.notices().roster.as_ref() != Some(&signed)
+        || *state.book.listed() != signed.notice
+    {
+        let message =
+            format!("the node has roster {number} already; give the new one a higher number");
+        return Err(ApiError::new(StatusCode::CONFLICT, "old_roster", message));
+    }
+    Ok(Json(PublishedRoster { roster: number, peers: keeper.handle.peers().borrow().len() }))
+}
