@@ -1,6 +1,7 @@
 //! `kestrel lab`: the test bench. Nothing outside this folder and the demo depends on `lab/`.
 
 mod basechain;
+mod bench;
 mod faucet;
 mod faults;
 mod history;
@@ -36,6 +37,9 @@ pub enum Command {
     Prepare,
     /// Run one simulated full node and miner, behind Bitcoin Core's RPC
     Basechain(Box<basechain::Args>),
+    /// Benchmark the node's own code paths
+    #[command(subcommand)]
+    Bench(bench::Command),
     /// Replay a long history from a seed, measure it, and compare the ledger with the reference's
     History(history::Args),
 }
@@ -49,6 +53,7 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         Command::Faucet(args) => faucet::run(args, context),
         Command::Node(args) | Command::Provider(args) => host::run(args),
         Command::Prepare => kestrel_runner::child::prepare(),
+        Command::Bench(command) => bench::run(command, context),
         Command::Basechain(args) => basechain::run(*args),
         Command::History(args) => history::run(args, context),
     }

@@ -1,0 +1,81 @@
+//! `kestrel lab bench`: benchmarks of the node's own code paths.
+
+use std::fmt::Write;
+
+use anyhow::Result;
+use kestrel_bench::{ReplayReport, Shape, Workload};
+use kestrel_traffic::Load;
+
+use crate::cli::Context;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Time the check and replay of blocks, against plain hashing and on eight threads
+    Replay {
+        #[command(flatten)]
+        traffic: Traffic,
+        /// Times to repeat the measurement
+        #[arg(long, default_value_t = 3)]
+        rounds: usize,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Traffic {
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Entries in the ledger
+    #[arg(long, default_value_t = 2_000_000)]
+    outputs: u32,
+    #[arg(long, default_value_t = 300)]
+    blocks: u32,
+    /// mean, full, odd, or TRANSFERS+OTHERS
+    #[arg(long, default_value = "full")]
+    load: Load,
+    /// How many of a block's transfers each spend the one before
+    #[arg(long, default_value_t = 0)]
+    chained: u32,
+}
+
+impl Traffic {
+    fn shape(&self) -> Shape {
+        let Self { seed, outputs, blocks, load, chained } = *self;
+        let transfers = load.transfers.saturating_sub(chained);
+        let load = Load { transfers, chained: load.chained + load.transfers - transfers, ..load };
+        Shape { seed, live_outputs: outputs, blocks, load }
+    }
+}
+
+pub fn run(command: Command, context: &Context) -> Result<()> {
+    match command {
+        Command::Replay { traffic, rounds } => {
+            let workload = Workload::generate(&traffic.shape())?;
+            context.show(&kestrel_bench::replay(&workload, rounds)?, replay_text)
+        }
+    }
+}
+
+fn replay_text(report: &ReplayReport) -> String {
+    let mut text = format!(
+        "{} marked transactions in {} blocks, on {} cores. Nanoseconds for each:\n\
+         plain hashing  one core  = check + apply + upkeep  eight threads\n",
+        report.transactions, report.blocks, report.cores
+    );
+    for round in &report.rounds {
+        let phases = &round.phases;
+        let _ = writeln!(
+            text,
+            "{:13.0} {:9.0} {:8.0} {:7.0} {:8.0} {:14.0}",
+            round.plain_hashing_ns,
+            round.one_core_ns,
+            phases.check_ns,
+            phases.apply_ns,
+            phases.upkeep_ns,
+            round.eight_cores_ns
+        );
+    }
+    format!(
+        "{text}over_plain_hashing {:.2}\nspeedup_8_cores    {:.2}",
+        report.over_plain_hashing, report.speedup_8_cores
+    )
+}
