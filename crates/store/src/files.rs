@@ -33,13 +33,17 @@ impl Files {
         Table::open(name, self.disk.map(name).during("read", name)?)
     }
 
+    fn open_just_written(&self, name: &str) -> Result<Table> {
+        self.open(name).inspect(|table| table.pages().assume_checked())
+    }
+
     /// Moves layers out of memory, without waiting for the disk. The file has no name afterwards,
     /// so it goes when the last view of it does.
     pub fn write_scratch(&self, layers: &[Arc<Layer>]) -> Result<Table> {
         let (span, source) = combine(layers);
         let name = self.scratch_name();
         let table = write_file(&*self.disk, &name, SumKind::Fast, &span, &source)
-            .and_then(|_| self.open(&name));
+            .and_then(|_| self.open_just_written(&name));
         discard(&*self.disk, &name);
         table
     }
@@ -54,7 +58,7 @@ impl Files {
         write_file(&*self.disk, &draft, SumKind::Fast, &span, &source)
             .and_then(|file| publish(&*self.disk, file, &draft, &name).during("save", &name))
             .inspect_err(|_| discard(&*self.disk, &draft))?;
-        self.open(&name)
+        self.open_just_written(&name)
     }
 
     /// Removes a durable table that is no longer needed. The pinned release stays, for peers.

@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use kestrel_ledger::Delta;
 
+use crate::error::Result;
 use crate::table::{Source, Span, Table, build_in_memory};
 
 #[expect(
@@ -88,6 +89,12 @@ pub fn combine(layers: &[Arc<Layer>]) -> (Span, Source<'_>) {
         None => Source::Tables(layers.iter().map(|layer| layer.table()).collect()),
     };
     (span, source)
+}
+
+/// Fails only if one of the layers is a damaged file.
+pub fn merge_in_memory(layers: &[Arc<Layer>]) -> Result<Arc<Layer>> {
+    let (span, source) = combine(layers);
+    build_in_memory(&span, &source).map(Layer::of_table)
 }
 
 /// Where `run` lies in `stack`, if all of it does.

@@ -12,11 +12,12 @@ mod layer;
 mod limits;
 mod log;
 mod overlay;
+mod plan;
 mod release;
 mod resume;
 mod store;
 mod table;
-mod upkeep;
+mod task;
 mod view;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -28,7 +29,7 @@ pub use limits::{LOG_BYTES, Limits, PIECE_BYTES, RELEASE_DEPTH_BLOCKS};
 pub use log::BundleLog;
 pub use release::{Download, Piece, Pin, Release};
 pub use store::{Options, Store};
-pub use upkeep::Task;
+pub use task::Task;
 pub use view::{LedgerView, Reader};
 
 /// No critical section in this crate leaves its data half changed, so poisoning is ignored.

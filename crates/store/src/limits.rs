@@ -46,6 +46,8 @@ pub struct Limits {
     pub undo_blocks: usize,
     /// Changes to entries that stay in memory before they go to a scratch table.
     pub overlay_changes: usize,
+    /// How many such runs of changes may wait for a task, before a commit writes one itself.
+    pub queued_flushes: usize,
     /// Changes that may stay in memory after that, for the sake of `undo_blocks`.
     pub undo_changes: usize,
 }
@@ -56,6 +58,7 @@ impl Default for Limits {
             snapshot_blocks: 100,
             undo_blocks: 16,
             overlay_changes: 8_000,
+            queued_flushes: 1,
             undo_changes: 10_000,
         }
     }

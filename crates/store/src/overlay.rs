@@ -1,5 +1,6 @@
 //! An index of the newest blocks, which are not in any table yet.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use hashbrown::HashTable;
@@ -7,11 +8,19 @@ use kestrel_chain::OutPoint;
 use kestrel_ledger::{Delta, Entry};
 
 use crate::layer::Layer;
-use crate::table::entry_key;
+use crate::table::{Batch, entry_key};
+use crate::task::Work;
 
-/// Finds an outpoint's last change in one step, however many blocks there are.
 #[derive(Default)]
 pub struct Overlay {
+    /// Runs on their way to becoming tables, oldest first.
+    closed: VecDeque<(Run, Arc<Work>)>,
+    open: Run,
+}
+
+/// Consecutive blocks. An outpoint's last change is found in one step, however many they are.
+#[derive(Default)]
+struct Run {
     deltas: Vec<Arc<Delta>>,
     places: HashTable<Place>,
     changes: usize,
@@ -35,52 +44,78 @@ impl Place {
             None => (&delta.spent[position], false),
         }
     }
+
+    #[inline]
+    fn is_of(self, key: u64, outpoint: &OutPoint, deltas: &[Arc<Delta>]) -> bool {
+        self.key == key && self.read(deltas).0.0 == *outpoint
+    }
 }
 
 impl Overlay {
-    pub fn blocks(&self) -> usize {
-        self.deltas.len()
-    }
-
-    pub fn changes(&self) -> usize {
-        self.changes
-    }
-
-    pub fn clear(&mut self) {
-        self.deltas.clear();
-        self.places.clear();
-        self.changes = 0;
-    }
-
-    /// Starts again from the blocks on top of `stack`.
-    pub fn rebuild(&mut self, stack: &[Arc<Layer>]) {
-        self.clear();
+    /// An index of the blocks on top of `stack`.
+    pub fn over(stack: &[Arc<Layer>]) -> Overlay {
         let tables =
             stack.iter().rposition(|layer| layer.delta().is_none()).map_or(0, |last| last + 1);
-        stack[tables..].iter().for_each(|layer| self.push(layer));
+        let mut overlay = Overlay::default();
+        stack[tables..].iter().for_each(|layer| overlay.push(layer));
+        overlay
+    }
+
+    pub fn blocks(&self) -> usize {
+        self.runs().map(|run| run.deltas.len()).sum()
+    }
+
+    pub fn open_blocks(&self) -> usize {
+        self.open.deltas.len()
+    }
+
+    pub fn open_changes(&self) -> usize {
+        self.open.changes
     }
 
     pub fn push(&mut self, layer: &Layer) {
         let Some(delta) = layer.delta() else { return };
-        let block = self.deltas.len() as u32;
-        self.deltas.push(delta.clone());
-        self.changes += layer.unsorted_changes();
+        let Run { deltas, places, changes } = &mut self.open;
+        let block = deltas.len() as u32;
+        deltas.push(delta.clone());
+        *changes += layer.unsorted_changes();
+        places.reserve(delta.spent.len() + delta.created.len(), |place| place.key);
         for ((outpoint, _), position) in delta.spent.iter().chain(&delta.created).zip(0..) {
             let key = entry_key(outpoint);
-            let same =
-                |place: &Place| place.key == key && place.read(&self.deltas).0.0 == *outpoint;
-            self.places.entry(key, same, |place| place.key).insert(Place { key, block, position });
+            let slot =
+                places.entry(key, |place| place.is_of(key, outpoint, deltas), |place| place.key);
+            slot.insert(Place { key, block, position });
         }
     }
 
-    /// `None` if no block here mentions the outpoint, and `Some(None)` if one spent it.
-    #[inline]
-    pub fn entry(&self, outpoint: &OutPoint) -> Option<Option<Entry>> {
-        let key = entry_key(outpoint);
-        let place = self
-            .places
-            .find(key, |place| place.key == key && place.read(&self.deltas).0.0 == *outpoint)?;
-        let ((_, entry), created) = place.read(&self.deltas);
-        Some(created.then_some(*entry))
+    /// Ends the open run, which `flush` will turn into a table.
+    pub fn close(&mut self, flush: Arc<Work>) {
+        self.closed.push_back((std::mem::take(&mut self.open), flush));
+    }
+
+    pub fn flushes(&self) -> impl DoubleEndedIterator<Item = &Arc<Work>> {
+        self.closed.iter().map(|(_, flush)| flush)
+    }
+
+    /// Forgets the oldest run if its table is ready, and returns that.
+    pub fn pop_flushed(&mut self) -> Option<(Arc<Work>, Arc<Layer>)> {
+        let table = self.closed.front()?.1.output()?.clone();
+        self.closed.pop_front().map(|(_, flush)| (flush, table))
+    }
+
+    /// Settles the outpoints that these blocks mention.
+    pub fn search(&self, batch: &mut Batch) {
+        for run in self.runs().rev().filter(|run| run.changes > 0) {
+            batch.settle(|key, outpoint| {
+                let place =
+                    run.places.find(key, |place| place.is_of(key, outpoint, &run.deltas))?;
+                let ((_, entry), created) = place.read(&run.deltas);
+                Some(created.then_some(*entry))
+            });
+        }
+    }
+
+    fn runs(&self) -> impl DoubleEndedIterator<Item = &Run> {
+        self.closed.iter().map(|(run, _)| run).chain([&self.open])
     }
 }

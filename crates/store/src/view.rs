@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use kestrel_chain::{BlockId, Chain, Header, OutPoint, TxMerkleNode};
 use kestrel_ledger::{Entry, LedgerHash, Owner, Tokens, View};
+use rayon::prelude::*;
 
 use crate::error::{Error, Result};
 use crate::layer::Layer;
 use crate::overlay::Overlay;
-use crate::table::{Check, Merge, Posting, Record, Row, Span, Table, entry_key};
+use crate::table::{BATCH, Batch, Check, Merge, Posting, Record, Row, Span, Table, entry_key};
 
 /// The ledger and the headers as they stood after one block, whatever the store does later.
 ///
@@ -56,7 +57,12 @@ impl LedgerView {
     }
 
     pub fn entry(&self, outpoint: &OutPoint) -> Result<Option<Entry>> {
-        find_entry(self.layers(), outpoint, Check::Always)
+        for layer in self.layers().iter().rev() {
+            if let Some(last_change) = layer.table().entry(outpoint, Check::Always)? {
+                return Ok(last_change);
+            }
+        }
+        Ok(None)
     }
 
     /// One lookup in each layer, however many entries the owner has.
@@ -152,16 +158,6 @@ impl fmt::Debug for LedgerView {
     }
 }
 
-#[inline]
-fn find_entry(layers: &[Arc<Layer>], outpoint: &OutPoint, check: Check) -> Result<Option<Entry>> {
-    for layer in layers.iter().rev() {
-        if let Some(last_change) = layer.table().entry(outpoint, check)? {
-            return Ok(last_change);
-        }
-    }
-    Ok(None)
-}
-
 /// The entries with this key: one, unless keys collide.
 fn live_rows(tables: &[&Table], key: u64) -> Result<Vec<(OutPoint, Entry)>> {
     let mut totals: Vec<(Row, &Table)> = Vec::new();
@@ -219,14 +215,35 @@ impl Reader<'_> {
 
 impl View for Reader<'_> {
     fn entry(&self, outpoint: &OutPoint) -> Option<Entry> {
+        let mut found = Vec::new();
+        self.entries(&[*outpoint], &mut found);
+        found[0]
+    }
+
+    fn entries(&self, outpoints: &[OutPoint], found: &mut Vec<Option<Entry>>) {
         let Some(overlay) = self.overlay else {
-            return self.noting_fault(self.view.entry(outpoint));
+            return found.extend(outpoints.iter().map(|at| self.noting_fault(self.view.entry(at))));
         };
         let layers = self.view.layers();
         let tables = &layers[..layers.len() - overlay.blocks()];
-        overlay
-            .entry(outpoint)
-            .unwrap_or_else(|| self.noting_fault(find_entry(tables, outpoint, Check::Once)))
+        let search = |(outpoints, found)| {
+            let mut batch = Batch::new(outpoints, found);
+            overlay.search(&mut batch);
+            tables.iter().rev().try_for_each(|layer| batch.search(layer.table()))
+        };
+        let start = found.len();
+        found.resize(start + outpoints.len(), None);
+        // A caller on a thread pool shares the work with it. No pool is ever started from here.
+        let result = match rayon::current_thread_index() {
+            Some(_) => outpoints
+                .par_chunks(BATCH)
+                .zip(found[start..].par_chunks_mut(BATCH))
+                .try_for_each(search),
+            None => {
+                outpoints.chunks(BATCH).zip(found[start..].chunks_mut(BATCH)).try_for_each(search)
+            }
+        };
+        self.noting_fault(result.map(Some));
     }
 
     fn genesis_height(&self) -> u32 {

@@ -145,7 +145,7 @@ pub fn run() -> anyhow::Result<()> {
             .try_for_each(|thread| thread.join().expect("it does not panic"))?;
         anyhow::Ok((stretches?, caller.join().expect("it does not panic")?))
     })?;
-    worker.next_task().map(Task::run).transpose()?;
+    std::iter::from_fn(|| worker.next_task()).try_for_each(Task::run)?;
 
     calls.sort();
     let call_ms = |percent: usize| {
@@ -190,7 +190,7 @@ impl Run {
             if self.setup.following && blocks % BLOCKS_BETWEEN_REWINDS == 0 {
                 rewind_and_return(worker, &chain)?;
             }
-            worker.next_task().map(|task| tasks.send(task)).transpose()?;
+            std::iter::from_fn(|| worker.next_task()).try_for_each(|task| tasks.send(task))?;
             if self.setup.following {
                 thread::sleep(FOLLOW_GAP);
             }

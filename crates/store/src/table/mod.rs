@@ -1,5 +1,6 @@
 //! An immutable, sorted account of what a run of blocks changed. `docs/storage.md` has the format.
 
+mod lookup;
 mod merge;
 mod pages;
 mod record;
@@ -13,6 +14,7 @@ use kestrel_ledger::{Entry, LedgerHash, Owner};
 use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 
+pub use lookup::{BATCH, Batch};
 pub use merge::Merge;
 pub use pages::{Check, Footer, Pages, SumKind};
 pub use record::{Posting, Record, Row, entry_key};
@@ -124,8 +126,9 @@ impl Table {
         found.map(|row| (row.weight > 0).then(|| self.decode(row)).transpose()).transpose()
     }
 
+    #[inline]
     pub fn decode(&self, row: &Row) -> Result<Entry> {
-        row.entry().ok_or_else(|| self.pages.report("an entry is malformed"))
+        row.entry().ok_or_else(|| self.pages.report("an entry fails its checksum"))
     }
 
     /// What this table adds to the owner's balance, modulo 2^64.
@@ -153,7 +156,7 @@ impl Table {
         }
         let bucket: &Bucket = self.item(R::INDEX, Bucket::number(key, buckets), check)?;
         let first = bucket.first.get() as usize;
-        if usize::from(bucket.count) > Bucket::TAGS {
+        if bucket.is_crowded() {
             return self.search(key, first, check, &mut visit);
         }
         let mut matches = bucket.matches(key);
@@ -232,6 +235,20 @@ impl Table {
     /// Checks every page.
     pub fn scrub(&self) -> Result<()> {
         self.pages.read(0..self.pages.body_bytes(), Check::Always).map(drop)
+    }
+
+    /// A whole section. Nothing in it counts until it has passed [`Table::ensure`].
+    fn unchecked<T: FromBytes + zerocopy::Immutable>(&self, section: Section) -> &[T] {
+        let bytes = &self.pages.raw()[self.section(section)];
+        <[T]>::ref_from_prefix_with_elems(bytes, self.count::<T>(section))
+            .map_or(&[], |(all, _)| all)
+    }
+
+    /// Checks the pages under an item of [`Table::unchecked`], unless that was done before.
+    #[inline]
+    fn ensure<T>(&self, item: &T) -> Result<()> {
+        let start = std::ptr::from_ref(item).addr() - self.pages.raw().as_ptr().addr();
+        self.pages.check(start..start + size_of::<T>(), Check::Once)
     }
 
     #[inline]

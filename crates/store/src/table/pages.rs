@@ -207,14 +207,27 @@ impl Pages {
         let body = &self.bytes[..self.body_bytes()];
         let bytes =
             body.get(range.clone()).ok_or_else(|| self.report("it points outside itself"))?;
-        if let Some(seal) = &self.seal {
-            for page in range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES) {
-                if check == Check::Always || !seal.checked_body.get(page) {
-                    self.check_page(seal, page)?;
-                }
-            }
+        self.check(range, check).map(|()| bytes)
+    }
+
+    /// Checks the pages under a range that lies in the body.
+    #[inline]
+    pub fn check(&self, range: Range<usize>, check: Check) -> Result<()> {
+        let Some(seal) = &self.seal else { return Ok(()) };
+        let (first, end) = (range.start / PAGE_BYTES, range.end.div_ceil(PAGE_BYTES));
+        let checked = |page| check == Check::Once && seal.checked_body.get(page);
+        if end.wrapping_sub(first + 1) < 2 && checked(first) && checked(end - 1) {
+            return Ok(());
         }
-        Ok(bytes)
+        (first..end).filter(|&page| !checked(page)).try_for_each(|page| self.check_page(seal, page))
+    }
+
+    /// For a file that this process has just written from bytes that it summed.
+    pub fn assume_checked(&self) {
+        self.seal
+            .iter()
+            .flat_map(|seal| &seal.checked_body.0)
+            .for_each(|bits| bits.store(u64::MAX, Relaxed));
     }
 
     #[inline(never)]

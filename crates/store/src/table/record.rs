@@ -79,18 +79,29 @@ pub struct Row {
     txid: [u8; 32],
     vout: U32,
     entry: [u8; Entry::BYTES],
+    /// Replay checks a page only once, and the ledger hash would not show a spent entry whose
+    /// owner had been misread since.
+    entry_sum: U32,
     pub weight: i8,
 }
 
 impl Row {
     #[inline]
     pub fn new(outpoint: &OutPoint, entry: &Entry, weight: i8) -> Row {
-        Row {
-            txid: outpoint.txid.to_byte_array(),
-            vout: outpoint.vout.into(),
-            entry: entry.to_bytes(),
-            weight,
-        }
+        let (txid, vout) = (outpoint.txid.to_byte_array(), outpoint.vout.into());
+        let entry = entry.to_bytes();
+        Row { txid, vout, entry, entry_sum: Row::sum(&entry).into(), weight }
+    }
+
+    #[inline]
+    fn sum(entry: &[u8; Entry::BYTES]) -> u32 {
+        twox_hash::XxHash3_64::oneshot(entry) as u32
+    }
+
+    /// Reads a byte of each cache line that the row lies on.
+    #[inline]
+    pub fn touch(&self) -> u8 {
+        self.txid[0] ^ self.entry[8] ^ self.weight.cast_unsigned()
     }
 
     #[inline]
@@ -100,7 +111,7 @@ impl Row {
 
     #[inline]
     pub fn entry(&self) -> Option<Entry> {
-        Entry::from_bytes(&self.entry)
+        Entry::from_bytes(&self.entry).filter(|_| Row::sum(&self.entry) == self.entry_sum.get())
     }
 }
 
@@ -222,6 +233,11 @@ impl Bucket {
     #[inline]
     pub fn tag(key: u64) -> u8 {
         key as u8
+    }
+
+    #[inline]
+    pub fn is_crowded(&self) -> bool {
+        usize::from(self.count) > Bucket::TAGS
     }
 
     /// Bit `8 * n + 7` is set if record `n` has this key's tag, and seldom otherwise.

@@ -2,7 +2,7 @@
 
 use std::sync::mpsc;
 
-use kestrel_store::{Limits, MemoryDisk, Task};
+use kestrel_store::{Limits, MemoryDisk, Options, Task};
 use proptest::prelude::*;
 
 use crate::world::{SMALL, World, release_of};
@@ -42,11 +42,12 @@ fn step() -> impl Strategy<Value = Step> {
 }
 
 fn limits() -> impl Strategy<Value = Limits> {
-    (1..12u32, 0..20usize, 1..100usize, 0..100usize).prop_map(
-        |(snapshot_blocks, undo_blocks, overlay_changes, undo_changes)| Limits {
+    (1..12u32, 0..20usize, 1..100usize, 0..4usize, 0..100usize).prop_map(
+        |(snapshot_blocks, undo_blocks, overlay_changes, queued_flushes, undo_changes)| Limits {
             snapshot_blocks,
             undo_blocks,
             overlay_changes,
+            queued_flushes,
             undo_changes,
         },
     )
@@ -114,9 +115,7 @@ proptest! {
 
         world.follow(&mut store, &branch);
         held_views.iter().for_each(|view| world.check(view).unwrap());
-        let mut straight = World::new(seed, SMALL).options;
-        straight.limits = Limits::default();
-        world.options = straight;
+        world.options = Options { pin: None, limits: Limits::default(), ..world.options };
         prop_assert_eq!(release_of(store.view()).unwrap(), world.release(&branch));
     }
 }

@@ -16,8 +16,13 @@ use rand_chacha::ChaCha8Rng;
 
 pub const OWNERS: u8 = 12;
 /// Small enough that a few dozen blocks meet every kind of flush and merge.
-pub const SMALL: Limits =
-    Limits { snapshot_blocks: 5, undo_blocks: 4, overlay_changes: 40, undo_changes: 40 };
+pub const SMALL: Limits = Limits {
+    snapshot_blocks: 5,
+    undo_blocks: 4,
+    overlay_changes: 40,
+    queued_flushes: 1,
+    undo_changes: 40,
+};
 
 pub fn owner(number: u8) -> Owner {
     let script = [&[0x51, 32][..], &[number; 32]].concat();

@@ -1,74 +1,36 @@
-//! Snapshots and compaction: which layers to merge next, and doing so on another thread.
+//! Which tables to merge next.
 //!
 //! Every boundary between durable tables is a snapshot. Merging old tables by size therefore
 //! thins the snapshots with age, and bounds both the disk and the number of lookups in a read.
 
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use crate::error::Result;
-use crate::files::Files;
 use crate::layer::Layer;
 use crate::limits::{MERGE_RATIO, SCRATCH_TABLES, UNMERGED_SNAPSHOTS};
+use crate::task::Target;
 
-/// A merge of some layers into one file. It may take seconds, and needs no access to the store.
-#[must_use = "no snapshot is taken unless the task is run"]
-pub struct Task {
-    files: Arc<Files>,
-    work: Arc<Work>,
-}
-
-/// Shared by a task and the store, which collects the output once the task has let go.
-pub(crate) struct Work {
-    pub inputs: Vec<Arc<Layer>>,
-    pub durable: bool,
-    pub output: OnceLock<Arc<Layer>>,
-}
-
-impl Task {
-    pub(crate) fn new(
-        files: Arc<Files>,
-        inputs: &[Arc<Layer>],
-        durable: bool,
-    ) -> (Task, Arc<Work>) {
-        let work = Arc::new(Work { inputs: inputs.to_vec(), durable, output: OnceLock::new() });
-        (Task { files, work: work.clone() }, work)
-    }
-
-    /// A failure is only worth logging: the store tries again by itself.
-    pub fn run(self) -> Result<()> {
-        let Work { inputs, durable, output } = &*self.work;
-        let table = if *durable {
-            self.files.write_snapshot(inputs)
-        } else {
-            self.files.write_scratch(inputs)
-        }?;
-        output.get_or_init(|| Layer::of_table(table));
-        Ok(())
-    }
-}
-
-/// The most urgent merge, and whether its result is durable. The first `durable` of `tables` are.
-pub(crate) fn plan(
+/// The most urgent merge, and where its result goes. The first `durable` of `tables` are snapshots.
+pub fn plan(
     tables: &[Arc<Layer>],
     durable: usize,
     snapshot_blocks: u32,
-) -> Option<(Range<usize>, bool)> {
+) -> Option<(Range<usize>, Target)> {
     // Catch-up may have passed several round heights since the last task. The newest will do.
     if let Some(count) = through_last_snapshot(&tables[durable..], snapshot_blocks) {
-        return Some((durable..durable + count, true));
+        return Some((durable..durable + count, Target::Snapshot));
     }
     let old = &tables[..durable.saturating_sub(UNMERGED_SNAPSHOTS)];
     if let Some(start) = outgrown(old) {
-        return Some((start..old.len(), true));
+        return Some((start..old.len(), Target::Snapshot));
     }
     let scratch = &tables[durable..];
     let start = outgrown(scratch).filter(|_| scratch.len() > SCRATCH_TABLES)?;
-    Some((durable + start..tables.len(), false))
+    Some((durable + start..tables.len(), Target::Scratch))
 }
 
 /// The scratch tables to merge when there are far too many. It spares the last snapshot's boundary.
-pub(crate) fn plan_relief(scratch: &[Arc<Layer>], snapshot_blocks: u32) -> Range<usize> {
+pub fn plan_relief(scratch: &[Arc<Layer>], snapshot_blocks: u32) -> Range<usize> {
     let split = through_last_snapshot(scratch, snapshot_blocks).unwrap_or(0);
     let longer = if split > scratch.len() / 2 { 0..split } else { split..scratch.len() };
     longer.start + outgrown(&scratch[longer.clone()]).unwrap_or(0)..longer.end

@@ -1,7 +1,8 @@
 //! The ledger's one writer.
 
+mod upkeep;
+
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
 
 use kestrel_chain::{BlockId, Chain, Checkpoint, Params};
@@ -10,13 +11,13 @@ use kestrel_ledger::{Delta, Genesis, LedgerHash, Tokens};
 use crate::disk::Disk;
 use crate::error::{Error, Result};
 use crate::files::Files;
-use crate::layer::{Layer, combine, locate};
-use crate::limits::{Limits, MAX_SCRATCH_TABLES, MAX_UNSAVED_BYTES, RETRY_BLOCKS};
+use crate::layer::{Layer, merge_in_memory};
+use crate::limits::Limits;
 use crate::overlay::Overlay;
 use crate::release::{Pin, Release};
 use crate::resume::{Resumed, chain_at, resume};
-use crate::table::{Span, build_in_memory};
-use crate::upkeep::{Task, Work, plan, plan_relief};
+use crate::table::Span;
+use crate::task::Work;
 use crate::view::{LedgerView, Reader};
 
 #[derive(Clone, Debug)]
@@ -40,7 +41,7 @@ impl Options {
 /// The ledger at the last applied block, and the ways back from it.
 ///
 /// The tip is a stack of layers: durable tables, then scratch tables, then blocks in memory.
-/// No method waits for the disk to sync; that is left to [`Task`]s.
+/// No method waits for the disk to sync; that is left to [`crate::Task`]s.
 pub struct Store {
     files: Arc<Files>,
     params: Params,
@@ -53,6 +54,7 @@ pub struct Store {
     /// How many of the tip's layers survive a crash.
     durable: usize,
     overlay: Overlay,
+    /// The one merge of tables that is under way.
     running: Option<Arc<Work>>,
     /// Commits to wait before a failed task is tried again.
     retry_in: u64,
@@ -156,10 +158,10 @@ impl Store {
         if self.recent.len() > self.limits.undo_blocks + 1 {
             self.recent.pop_front();
         }
-        if self.overlay.changes() >= self.limits.overlay_changes
+        if self.overlay.open_changes() >= self.limits.overlay_changes
             || block.height().is_multiple_of(self.limits.snapshot_blocks)
         {
-            self.flush();
+            self.close_run();
         }
         Ok(ledger)
     }
@@ -167,7 +169,7 @@ impl Store {
     /// Goes back to the newest state on the branch of `toward`: in memory, else a snapshot, else
     /// the anchor. Snapshots that are not on that branch are removed.
     pub fn rewind(&mut self, toward: &Chain) -> Result<()> {
-        self.collect();
+        self.finish_flushes(0);
         let fork = self.fork_height(toward);
         match self.recent.iter().rposition(|view| view.block().height <= fork) {
             Some(position) => {
@@ -183,7 +185,7 @@ impl Store {
     /// Distrusts memory and checks every page again. Goes back to the newest sound snapshot that is
     /// below the tip and on the branch of `toward`.
     pub fn revalidate(&mut self, toward: &Chain) -> Result<()> {
-        self.collect();
+        self.finish_flushes(0);
         self.roll_back(self.fork_height(toward).min(self.chain().height().saturating_sub(1)));
         while let Err(error) = self.view().scrub() {
             tracing::warn!(%error, "revalidation found damage");
@@ -230,34 +232,8 @@ impl Store {
         Ok(true)
     }
 
-    /// The next snapshot or compaction, if one is due and none is running. Ask after each commit
-    /// and after each task has run; the result is picked up without being handed back.
-    pub fn next_task(&mut self) -> Option<Task> {
-        self.collect();
-        if self.running.is_some() || self.retry_in > 0 {
-            return None;
-        }
-        let (run, durable) = plan(self.tables(), self.durable, self.limits.snapshot_blocks)?;
-        let (task, work) = Task::new(self.files.clone(), &self.layers()[run], durable);
-        self.running = Some(work);
-        Some(task)
-    }
-
-    /// Runs every task that is due, on this thread.
-    pub fn run_tasks(&mut self) -> Result<()> {
-        while let Some(task) = self.next_task() {
-            task.run()?;
-        }
-        Ok(())
-    }
-
     fn layers(&self) -> &[Arc<Layer>] {
         self.view().layers()
-    }
-
-    /// The tip's layers below the overlay.
-    fn tables(&self) -> &[Arc<Layer>] {
-        &self.layers()[..self.layers().len() - self.overlay.blocks()]
     }
 
     fn anchor_layer(&self) -> &Arc<Layer> {
@@ -270,7 +246,7 @@ impl Store {
         self.release = release;
         self.durable = layers.len();
         self.recent = [LedgerView::new(chain, self.supply, layers)].into();
-        self.overlay.clear();
+        self.overlay = Overlay::default();
         Ok(())
     }
 
@@ -317,107 +293,6 @@ impl Store {
             .filter_map(|layer| layer.file_name())
             .for_each(|name| self.files.retire(name));
         self.durable = shared.max(usize::from(Arc::ptr_eq(&tip.layers()[0], self.anchor_layer())));
-        self.overlay.rebuild(tip.layers());
+        self.overlay = Overlay::over(tip.layers());
     }
-
-    /// Turns the overlay into a scratch table, and sheds what the recent views keep in memory.
-    fn flush(&mut self) {
-        self.merge_now(self.tables().len()..self.layers().len());
-        self.overlay.rebuild(self.view().clone().layers());
-
-        let mut blocks: Vec<_> =
-            self.recent.iter().filter_map(|view| view.layers().last().cloned()).collect();
-        blocks.sort_by_key(|layer| layer.unsorted_changes());
-        let mut changes = 0;
-        for block in blocks {
-            changes += block.unsorted_changes();
-            if changes > self.limits.undo_changes
-                && let Ok(table) = self.files.write_scratch(std::slice::from_ref(&block))
-            {
-                self.replace(&[block], &Layer::of_table(table));
-            }
-        }
-
-        let idle = self.idle_scratch();
-        if idle.len() > MAX_SCRATCH_TABLES {
-            let run = plan_relief(&self.layers()[idle.clone()], self.limits.snapshot_blocks);
-            self.merge_now(idle.start + run.start..idle.start + run.end);
-        }
-    }
-
-    /// Merges some of the tip's layers into a scratch table, which stays in memory if the disk refuses it.
-    fn merge_now(&mut self, run: Range<usize>) {
-        let inputs = self.layers()[run].to_vec();
-        let merged = self.files.write_scratch(&inputs).map(Layer::of_table).or_else(|error| {
-            tracing::debug!(%error, "keeping blocks in memory");
-            if inputs.iter().all(|layer| layer.on_disk().is_none()) {
-                merge_in_memory(&inputs)
-            } else {
-                Err(error)
-            }
-        });
-        if let Ok(merged) = merged {
-            self.replace(&inputs, &merged);
-        }
-    }
-
-    /// Refuses to go on once tables that the disk would not take have filled their share of memory.
-    fn make_room(&mut self) -> Result<()> {
-        let in_memory =
-            self.tables()[self.durable..].iter().filter(|layer| layer.on_disk().is_none());
-        if in_memory.map(|layer| layer.table().bytes()).sum::<u64>() > MAX_UNSAVED_BYTES {
-            let inputs = self.tables()[self.durable..].to_vec();
-            let table = self.files.write_scratch(&inputs).map_err(|_| Error::OutOfSpace)?;
-            self.replace(&inputs, &Layer::of_table(table));
-        }
-        Ok(())
-    }
-
-    /// The tip's scratch tables above those that a task is working on.
-    fn idle_scratch(&self) -> Range<usize> {
-        let busy = self.running.as_ref().and_then(|work| locate(self.layers(), &work.inputs));
-        busy.map_or(0, |busy| busy.end).max(self.durable)..self.tables().len()
-    }
-
-    /// Puts a finished task's table in the place of its inputs, unless a rewind took them away.
-    fn collect(&mut self) {
-        let Some(work) = self.running.take_if(|work| Arc::strong_count(work) == 1) else { return };
-        let Some(output) = work.output.get() else {
-            self.retry_in = RETRY_BLOCKS;
-            return;
-        };
-        let run = locate(self.layers(), &work.inputs)
-            .filter(|run| !work.durable || run.start <= self.durable);
-        let obsolete = match run {
-            Some(run) => {
-                if work.durable {
-                    self.durable = self.durable.max(run.end) + 1 - run.len();
-                }
-                self.replace(&work.inputs, output);
-                &work.inputs[..]
-            }
-            None => std::slice::from_ref(output),
-        };
-        let in_use = |name: &str| {
-            self.layers()[..self.durable].iter().any(|layer| layer.file_name() == Some(name))
-        };
-        let names = obsolete.iter().filter_map(|layer| layer.file_name());
-        names.filter(|name| work.durable && !in_use(name)).for_each(|name| self.files.retire(name));
-    }
-
-    /// Swaps a run of layers for their merger, in every view that has the whole run.
-    fn replace(&mut self, inputs: &[Arc<Layer>], merged: &Arc<Layer>) {
-        for view in &mut self.recent {
-            if let Some(run) = locate(view.layers(), inputs) {
-                let mut layers = view.layers().to_vec();
-                layers.splice(run, [merged.clone()]);
-                *view = LedgerView::new(view.chain().clone(), self.supply, layers);
-            }
-        }
-    }
-}
-
-fn merge_in_memory(layers: &[Arc<Layer>]) -> Result<Arc<Layer>> {
-    let (span, source) = combine(layers);
-    build_in_memory(&span, &source).map(Layer::of_table)
 }

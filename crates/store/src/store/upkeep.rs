@@ -1,0 +1,166 @@
+//! Moving blocks from memory to scratch tables, and from there to snapshots.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::Store;
+use crate::error::{Error, Result};
+use crate::layer::{Layer, locate};
+use crate::limits::{MAX_SCRATCH_TABLES, MAX_UNSAVED_BYTES, RETRY_BLOCKS};
+use crate::plan::{plan, plan_relief};
+use crate::task::{Target, Task, Work};
+use crate::view::LedgerView;
+
+impl Store {
+    /// The next flush, snapshot or compaction that is due. Ask after each commit and after each
+    /// task has run; the result is picked up without being handed back.
+    pub fn next_task(&mut self) -> Option<Task> {
+        self.collect();
+        if let Some(flush) =
+            self.overlay.flushes().find(|work| is_unclaimed(work) && work.output().is_none())
+        {
+            return Some(Task(flush.clone()));
+        }
+        if self.running.is_some() || self.retry_in > 0 {
+            return None;
+        }
+        let (run, target) = plan(self.tables(), self.durable, self.limits.snapshot_blocks)?;
+        let work = Work::new(&self.files, &self.layers()[run], target);
+        Some(Task(self.running.insert(work).clone()))
+    }
+
+    /// Runs every task that is due, on this thread.
+    pub fn run_tasks(&mut self) -> Result<()> {
+        while let Some(task) = self.next_task() {
+            task.run()?;
+        }
+        Ok(())
+    }
+
+    /// The tip's layers below the overlay.
+    fn tables(&self) -> &[Arc<Layer>] {
+        &self.layers()[..self.layers().len() - self.overlay.blocks()]
+    }
+
+    /// Queues the overlay's newest blocks to become a scratch table.
+    pub(super) fn close_run(&mut self) {
+        let blocks = &self.layers()[self.layers().len() - self.overlay.open_blocks()..];
+        let flush = Work::new(&self.files, blocks, Target::ScratchOrMemory);
+        self.overlay.close(flush);
+        self.finish_flushes(self.limits.queued_flushes);
+    }
+
+    /// Sees all but the newest `spared` flushes done, here if no task has got to them.
+    pub(super) fn finish_flushes(&mut self, spared: usize) {
+        for work in self.overlay.flushes().rev().skip(spared) {
+            work.run().expect("blocks in memory can always be merged there");
+        }
+        self.collect();
+    }
+
+    /// Refuses to go on once tables that the disk would not take have filled their share of memory.
+    pub(super) fn make_room(&mut self) -> Result<()> {
+        let scratch = self.durable..self.tables().len();
+        let in_memory =
+            self.layers()[scratch.clone()].iter().filter(|layer| layer.on_disk().is_none());
+        if in_memory.map(|layer| layer.table().bytes()).sum::<u64>() > MAX_UNSAVED_BYTES {
+            let inputs = self.layers()[scratch].to_vec();
+            self.merge_now(&inputs, Target::Scratch).map_err(|_| Error::OutOfSpace)?;
+        }
+        Ok(())
+    }
+
+    /// Puts the tables of finished tasks in the place of their inputs.
+    pub(super) fn collect(&mut self) {
+        if let Some(work) = self.running.take_if(|work| is_unclaimed(work)) {
+            match work.output() {
+                Some(output) => self.install(&work, output),
+                None => self.retry_in = RETRY_BLOCKS,
+            }
+        }
+        let mut flushed = false;
+        while let Some((work, output)) = self.overlay.pop_flushed() {
+            self.replace(&work.inputs, &output);
+            flushed = true;
+        }
+        // These are economies, and a disk that refuses them is dealt with in `make_room`.
+        if flushed && let Err(error) = self.shed_undo().and(self.relieve()) {
+            tracing::debug!(%error, "could not write a scratch table");
+        }
+    }
+
+    fn install(&mut self, work: &Work, output: &Arc<Layer>) {
+        // A rewind may have taken the inputs away, or the snapshots under them.
+        let run = locate(self.layers(), &work.inputs);
+        if work.target != Target::Snapshot {
+            return self.replace(&work.inputs, output);
+        }
+        let obsolete = match run.filter(|run| run.start <= self.durable) {
+            Some(run) => {
+                self.durable = self.durable.max(run.end) + 1 - run.len();
+                self.replace(&work.inputs, output);
+                &work.inputs[..]
+            }
+            None => std::slice::from_ref(output),
+        };
+        let durable = &self.layers()[..self.durable];
+        let in_use = |name: &str| durable.iter().any(|layer| layer.file_name() == Some(name));
+        let names = obsolete.iter().filter_map(|layer| layer.file_name());
+        names.filter(|name| !in_use(name)).for_each(|name| self.files.retire(name));
+    }
+
+    /// A flush of several blocks is of no use to the views between them, which keep those blocks
+    /// in memory. Past their allowance, the largest get a scratch table each.
+    fn shed_undo(&mut self) -> Result<()> {
+        let flushed = self.recent.iter().rev().skip(self.overlay.blocks());
+        let mut blocks: Vec<_> = flushed.filter_map(|view| view.layers().last().cloned()).collect();
+        blocks.sort_by_key(|layer| layer.unsorted_changes());
+        let mut changes = 0;
+        for block in blocks {
+            changes += block.unsorted_changes();
+            if changes > self.limits.undo_changes {
+                self.merge_now(&[block], Target::Scratch)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps reads short when tasks have fallen far behind.
+    fn relieve(&mut self) -> Result<()> {
+        let idle = &self.layers()[self.idle_scratch()];
+        if idle.len() <= MAX_SCRATCH_TABLES {
+            return Ok(());
+        }
+        let inputs = idle[plan_relief(idle, self.limits.snapshot_blocks)].to_vec();
+        self.merge_now(&inputs, Target::ScratchOrMemory)
+    }
+
+    /// The tip's scratch tables above those that a task is working on.
+    fn idle_scratch(&self) -> Range<usize> {
+        let busy = self.running.as_ref().and_then(|work| locate(self.tables(), &work.inputs));
+        busy.map_or(0, |busy| busy.end).max(self.durable)..self.tables().len()
+    }
+
+    fn merge_now(&mut self, inputs: &[Arc<Layer>], target: Target) -> Result<()> {
+        let work = Work::new(&self.files, inputs, target);
+        work.run()?;
+        work.output().inspect(|output| self.replace(inputs, output));
+        Ok(())
+    }
+
+    /// Swaps a run of layers for their merger, in every view that has the whole run.
+    fn replace(&mut self, inputs: &[Arc<Layer>], merged: &Arc<Layer>) {
+        for view in &mut self.recent {
+            if let Some(run) = locate(view.layers(), inputs) {
+                let mut layers = view.layers().to_vec();
+                layers.splice(run, [merged.clone()]);
+                *view = LedgerView::new(view.chain().clone(), self.supply, layers);
+            }
+        }
+    }
+}
+
+/// Whether no task holds the work: it has been run or dropped, or was never handed out.
+fn is_unclaimed(work: &Arc<Work>) -> bool {
+    Arc::strong_count(work) == 1
+}

@@ -1,0 +1,73 @@
+//! Merging layers into a table, on whichever thread gets to it first.
+
+use std::sync::{Arc, OnceLock};
+
+use crate::error::Result;
+use crate::files::Files;
+use crate::layer::{Layer, merge_in_memory};
+
+/// A piece of the store's upkeep. It may take seconds, and needs no access to the store.
+/// Tasks may run side by side, and in any order.
+#[must_use = "no snapshot is taken unless tasks are run"]
+pub struct Task(pub(crate) Arc<Work>);
+
+impl Task {
+    /// A failure is only worth logging: the store tries again by itself.
+    pub fn run(self) -> Result<()> {
+        self.0.run()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Target {
+    Snapshot,
+    Scratch,
+    /// A scratch table, which stays in memory if the disk refuses it and its inputs are there too.
+    ScratchOrMemory,
+}
+
+/// Shared by a task and the store, which picks up the output.
+pub struct Work {
+    files: Arc<Files>,
+    pub inputs: Vec<Arc<Layer>>,
+    pub target: Target,
+    /// `None` inside if the merge failed.
+    output: OnceLock<Option<Arc<Layer>>>,
+}
+
+impl Work {
+    pub fn new(files: &Arc<Files>, inputs: &[Arc<Layer>], target: Target) -> Arc<Work> {
+        Arc::new(Work {
+            files: files.clone(),
+            inputs: inputs.to_vec(),
+            target,
+            output: OnceLock::new(),
+        })
+    }
+
+    /// Does the work, unless another thread has. If one is at it, this waits.
+    pub fn run(&self) -> Result<()> {
+        let mut result = Ok(());
+        self.output.get_or_init(|| self.merge().map_err(|error| result = Err(error)).ok());
+        result
+    }
+
+    pub fn output(&self) -> Option<&Arc<Layer>> {
+        self.output.get()?.as_ref()
+    }
+
+    fn merge(&self) -> Result<Arc<Layer>> {
+        let table = match self.target {
+            Target::Snapshot => self.files.write_snapshot(&self.inputs),
+            Target::Scratch | Target::ScratchOrMemory => self.files.write_scratch(&self.inputs),
+        };
+        table.map(Layer::of_table).or_else(|error| {
+            let in_memory = self.inputs.iter().all(|layer| layer.on_disk().is_none());
+            if self.target == Target::ScratchOrMemory && in_memory {
+                merge_in_memory(&self.inputs)
+            } else {
+                Err(error)
+            }
+        })
+    }
+}
