@@ -44,7 +44,7 @@ enum What {
     },
 }
 
-fn parse_mark(text: &str) -> Result<u8> {
+pub fn parse_mark(text: &str) -> Result<u8> {
     let text = text.trim().to_ascii_lowercase();
     u8::from_str_radix(text.trim_start_matches("0x"), 16)
         .ok()

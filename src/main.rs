@@ -7,6 +7,7 @@ mod demo;
 mod inspect;
 #[cfg(feature = "lab")]
 mod lab;
+mod launch;
 mod node;
 mod provider;
 mod providers;
@@ -43,6 +44,12 @@ enum Command {
     /// Change the list of providers, as the maintainer
     #[command(subcommand)]
     Roster(roster::Command),
+    /// Issue a new token
+    #[command(subcommand)]
+    Token(Box<launch::token::Command>),
+    /// Make a new token's network file
+    #[command(subcommand)]
+    Network(Box<launch::network::Command>),
     /// Check a base block or a run of headers in a file
     Inspect(inspect::Args),
     /// Print a completion script for a shell
@@ -65,6 +72,8 @@ fn main() -> ExitCode {
         Command::Roster(command) => roster::run(command, &context),
         Command::Providers => providers::run(&context),
         Command::Provider(command) => provider::run(*command, &context),
+        Command::Token(command) => launch::token::run(*command, &context),
+        Command::Network(command) => launch::network::run(*command, &context),
         Command::Inspect(args) => inspect::run(args, &context),
         Command::Completions(args) => completions::run(args),
 

@@ -141,7 +141,7 @@ fn key(context: &Context) -> anyhow::Result<SigningKey> {
     }
 }
 
-fn rpc(settings: &ProviderSettings) -> anyhow::Result<Rpc> {
+pub fn rpc(settings: &ProviderSettings) -> anyhow::Result<Rpc> {
     let url = settings
         .rpc_url
         .as_ref()

@@ -24,23 +24,45 @@ pub struct BaseChain {
 }
 
 const CHAINS: [BaseChain; 5] = [
-    BaseChain::real("bitcoin", "bc", "000000000019d6689c085ae165831e934ff763ae46a2a6c172b3f1b60a8ce26f"),
-    BaseChain::real("bitcoin-regtest", "bcrt", "0f9188f13cb7b2c71f2a335e3a4fc328bf5beb436012afca590b1a11466e2206"),
-    BaseChain::real("litecoin", "ltc", "12a765e31ffd4059bada1e25190f6e98c99d9714d334efa41a195a7e7e04bfe2"),
-    BaseChain::real("litecoin-regtest", "rltc", "530827f38f93b43ed12af0b3ad25a288dc02ed74d6d7857862df51fc56c416f9"),
+    BaseChain::real(
+        "bitcoin",
+        "bc",
+        "000000000019d6689c085ae165831e934ff763ae46a2a6c172b3f1b60a8ce26f",
+    ),
+    BaseChain::real(
+        "bitcoin-regtest",
+        "bcrt",
+        "0f9188f13cb7b2c71f2a335e3a4fc328bf5beb436012afca590b1a11466e2206",
+    ),
+    BaseChain::real(
+        "litecoin",
+        "ltc",
+        "12a765e31ffd4059bada1e25190f6e98c99d9714d334efa41a195a7e7e04bfe2",
+    ),
+    BaseChain::real(
+        "litecoin-regtest",
+        "rltc",
+        "530827f38f93b43ed12af0b3ad25a288dc02ed74d6d7857862df51fc56c416f9",
+    ),
     BaseChain { name: SIMULATED, coin_prefix: "bcrt", first_block: None },
 ];
 
 impl BaseChain {
-    const fn real(name: &'static str, coin_prefix: &'static str, first_block: &'static str) -> Self {
+    const fn real(
+        name: &'static str,
+        coin_prefix: &'static str,
+        first_block: &'static str,
+    ) -> Self {
         Self { name, coin_prefix, first_block: Some(first_block) }
     }
 
     pub fn named(name: &str) -> anyhow::Result<&'static Self> {
-        CHAINS.iter().find(|chain| chain.name.eq_ignore_ascii_case(name.trim())).with_context(|| {
-            let known = CHAINS.map(|chain| chain.name).join(", ");
-            format!("Kestrel checks the header rules of {known}, but not of `{name}`")
-        })
+        CHAINS.iter().find(|chain| chain.name.eq_ignore_ascii_case(name.trim())).with_context(
+            || {
+                let known = CHAINS.map(|chain| chain.name).join(", ");
+                format!("Kestrel checks the header rules of {known}, but not of `{name}`")
+            },
+        )
     }
 
     /// `pace` is a simulated chain's spacing and retarget period.
@@ -77,7 +99,11 @@ impl BaseChain {
         let after = base.headers_after(&[point.id], info.blocks, CHECKED_HEADERS as usize)?;
         for header in after.into_iter().flat_map(|(_, headers)| headers) {
             point = point.next(params, &header).with_context(|| {
-                format!("the full node's block {} breaks the rules of {}", point.id.height + 1, self.name)
+                format!(
+                    "the full node's block {} breaks the rules of {}",
+                    point.id.height + 1,
+                    self.name
+                )
             })?;
         }
         Ok(info.blocks)
@@ -97,7 +123,8 @@ pub fn checkpoint(base: &BaseNode, params: &Params, height: u32) -> anyhow::Resu
     }
     let header_at = |height| anyhow::Ok(base.headers([hash_at(base, height)?])?.remove(0));
     let header = header_at(height)?;
-    let described: Described = base.rpc().call("getblockheader", json!([header.block_hash(), true]))?;
+    let described: Described =
+        base.rpc().call("getblockheader", json!([header.block_hash(), true]))?;
     let work = Work::from_be_bytes(described.chainwork);
     Checkpoint::at(params, height, header, work, |at| Ok(header_at(at)?.time))
 }
@@ -114,17 +141,26 @@ pub fn progress(base: &BaseNode, terms: &Terms, tip: u32) -> anyhow::Result<Prog
     let mut deposits = Vec::new();
     for height in terms.from_height..=tip {
         let id = BlockId { height, hash: hash_at(base, height)? };
-        let block: Block = deserialize(&base.raw_block(id.hash)?)
-            .with_context(|| format!("block {height} is unreadable; on Litecoin, set rpcserialversion=1"))?;
+        let block: Block = deserialize(&base.raw_block(id.hash)?).with_context(|| {
+            format!("block {height} is unreadable; on Litecoin, set rpcserialversion=1")
+        })?;
         for tx in &block.txdata {
             let before = deposits.len();
-            deposits.retain(|(deposit, _)| tx.input.iter().all(|input| input.previous_output != *deposit));
-            if deposits.len() < before && let Ok(genesis) = Genesis::from_transaction(id, tx) {
+            deposits.retain(|(deposit, _)| {
+                tx.input.iter().all(|input| input.previous_output != *deposit)
+            });
+            if deposits.len() < before
+                && let Ok(genesis) = Genesis::from_transaction(id, tx)
+            {
                 return Ok(Progress::Mined(genesis));
             }
             // A miner's reward can't be spent for 100 blocks.
-            let paid = (0..).zip(&tx.output).filter(|(_, output)| output.script_pubkey == terms.funding && !tx.is_coinbase());
-            deposits.extend(paid.map(|(vout, output)| (OutPoint::new(tx.compute_txid(), vout), output.value)));
+            let paid = (0..)
+                .zip(&tx.output)
+                .filter(|(_, output)| output.script_pubkey == terms.funding && !tx.is_coinbase());
+            deposits.extend(
+                paid.map(|(vout, output)| (OutPoint::new(tx.compute_txid(), vout), output.value)),
+            );
         }
     }
     Ok(Progress::Funded(deposits))
@@ -139,7 +175,9 @@ mod tests {
 
     #[test]
     fn first_blocks_agree_with_the_bitcoin_crate() {
-        for (name, network) in [("Bitcoin", Network::Bitcoin), ("bitcoin-regtest ", Network::Regtest)] {
+        for (name, network) in
+            [("Bitcoin", Network::Bitcoin), ("bitcoin-regtest ", Network::Regtest)]
+        {
             let hash = genesis_block(network).block_hash().to_string();
             assert_eq!(BaseChain::named(name).unwrap().first_block, Some(&*hash));
         }

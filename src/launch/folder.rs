@@ -59,7 +59,11 @@ impl Folder {
             Err(error) if error.is_missing() => return Ok(None),
             file => file?,
         };
-        ensure!(file.version == VERSION, "{} is from a later release: upgrade Kestrel", path.display());
+        ensure!(
+            file.version == VERSION,
+            "{} is from a later release: upgrade Kestrel",
+            path.display()
+        );
         let invalid = || format!("{} is not a valid issue file", path.display());
         let terms: Terms = file.issue.try_into().with_context(invalid)?;
         terms.params.validate().with_context(invalid)?;
@@ -80,7 +84,8 @@ impl Folder {
 
     /// Makes the issuer's words, unless the folder has some. They are on disk when this returns.
     pub fn make_seed(&self) -> anyhow::Result<()> {
-        std::fs::create_dir_all(&self.0).with_context(|| format!("cannot make the folder {}", self.0.display()))?;
+        std::fs::create_dir_all(&self.0)
+            .with_context(|| format!("cannot make the folder {}", self.0.display()))?;
         if !self.words_file().try_exists()? {
             let mut entropy = [0; 16];
             getrandom::fill(&mut entropy)?;

@@ -35,7 +35,8 @@ struct Common {
 impl Common {
     fn open(self) -> anyhow::Result<(Folder, BaseNode)> {
         let Self { folder, rpc_url, rpc_cookie, rpc_user, rpc_password } = self;
-        let settings = ProviderSettings { rpc_url, rpc_cookie, rpc_user, rpc_password, ..Default::default() };
+        let settings =
+            ProviderSettings { rpc_url, rpc_cookie, rpc_user, rpc_password, ..Default::default() };
         Ok((Folder(folder), BaseNode::new(crate::provider::rpc(&settings)?)))
     }
 }

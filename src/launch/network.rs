@@ -35,7 +35,9 @@ pub struct Args {
 
 fn provider(text: &str) -> anyhow::Result<Provider> {
     let parts: Vec<_> = text.split(',').map(str::trim).collect();
-    let [name, key, addresses @ ..] = &parts[..] else { bail!("write a provider as NAME,KEY,HOST:PORT") };
+    let [name, key, addresses @ ..] = &parts[..] else {
+        bail!("write a provider as NAME,KEY,HOST:PORT")
+    };
     let addresses = addresses.iter().map(|address| address.parse()).collect::<Result<_, _>>()?;
     let provider = Provider { name: (*name).into(), key: key.parse()?, addresses };
     Ok(provider.validate().map(|()| provider)?)
@@ -54,7 +56,10 @@ pub fn run(Command::New(args): Command, context: &Context) -> anyhow::Result<()>
     roster.validate()?;
     let (folder, base) = args.common.open()?;
     let terms = folder.terms()?.with_context(|| {
-        format!("{} holds no issue; run `kestrel token issue` first, or name its --folder", folder.0.display())
+        format!(
+            "{} holds no issue; run `kestrel token issue` first, or name its --folder",
+            folder.0.display()
+        )
     })?;
     let chain = BaseChain::named(&terms.chain)?;
     let tip = chain.verify(&terms.params, &base)?;

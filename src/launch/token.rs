@@ -39,7 +39,7 @@ pub struct Args {
     #[arg(long, value_name = "AMOUNT", value_parser = supply)]
     supply: Option<Tokens>,
     /// The first byte of every token transaction's id [default: 4b]
-    #[arg(long, value_name = "HEX", value_parser = crate::inspect::mark)]
+    #[arg(long, value_name = "HEX", value_parser = crate::inspect::parse_mark)]
     mark: Option<u8>,
     /// Satoshis per virtual byte. It replaces a pending genesis [default: the full node's estimate]
     #[arg(long, value_name = "RATE")]
@@ -55,7 +55,8 @@ pub struct Args {
 }
 
 fn supply(text: &str) -> anyhow::Result<Tokens> {
-    let amount = u64::try_from(Units::parse(text, Asset::TOKEN)?.0).ok().filter(|&amount| amount > 0);
+    let amount =
+        u64::try_from(Units::parse(text, Asset::TOKEN)?.0).ok().filter(|&amount| amount > 0);
     amount.map(Tokens).with_context(|| format!("the supply is 1 to {}", u64::MAX))
 }
 
@@ -75,12 +76,15 @@ pub fn run(Command::Issue(args): Command, context: &Context) -> anyhow::Result<(
     let terms = match folder.terms()? {
         Some(terms) => terms,
         None => {
-            let (chain, supply) = chain.zip(supply).context("a new issue needs --chain and --supply")?;
-            let (params, mark) = (chain.params((spacing_s, period_blocks))?, mark.unwrap_or(USUAL_MARK));
+            let (chain, supply) =
+                chain.zip(supply).context("a new issue needs --chain and --supply")?;
+            let (params, mark) =
+                (chain.params((spacing_s, period_blocks))?, mark.unwrap_or(USUAL_MARK));
             let from_height = chain.verify(&params, &base)?.saturating_sub(REORG_MARGIN_BLOCKS);
             folder.make_seed()?;
             let funding = issuer(&folder, chain, mark)?.funding_script();
-            let terms = Terms { chain: chain.name.into(), supply, mark, funding, from_height, params };
+            let terms =
+                Terms { chain: chain.name.into(), supply, mark, funding, from_height, params };
             folder.save_terms(&terms)?;
             terms
         }
@@ -103,7 +107,12 @@ fn issuer(folder: &Folder, chain: &BaseChain, mark: u8) -> anyhow::Result<Issuer
     Ok(Issuer::new(&folder.seed()?, network))
 }
 
-fn advance(folder: &Folder, base: &BaseNode, terms: &Terms, fee_rate: Option<f64>) -> anyhow::Result<Stage> {
+fn advance(
+    folder: &Folder,
+    base: &BaseNode,
+    terms: &Terms,
+    fee_rate: Option<f64>,
+) -> anyhow::Result<Stage> {
     let chain = BaseChain::named(&terms.chain)?;
     let tip = chain.verify(&terms.params, base)?;
     let deposits = match progress(base, terms, tip)? {
@@ -111,12 +120,22 @@ fn advance(folder: &Folder, base: &BaseNode, terms: &Terms, fee_rate: Option<f64
         Progress::Mined(genesis) => {
             let (block, owner) = (genesis.block, genesis.allocations[0].owner.address());
             let depth = tip - block.height;
-            return Ok(Stage::Mined { txid: genesis.txid, block, depth, supply: genesis.supply(), owner });
+            return Ok(Stage::Mined {
+                txid: genesis.txid,
+                block,
+                depth,
+                supply: genesis.supply(),
+                owner,
+            });
         }
     };
-    let (issuer, words_file) = (issuer(folder, chain, terms.mark)?, folder.words_file().display().to_string());
+    let (issuer, words_file) =
+        (issuer(folder, chain, terms.mark)?, folder.words_file().display().to_string());
     let script = issuer.funding_script();
-    ensure!(script == terms.funding, "{words_file} does not hold the words that this issue began with");
+    ensure!(
+        script == terms.funding,
+        "{words_file} does not hold the words that this issue began with"
+    );
     if deposits.is_empty() {
         return Ok(Stage::Unfunded { address: issuer.funding_address(), script, words_file });
     }
@@ -124,8 +143,13 @@ fn advance(folder: &Folder, base: &BaseNode, terms: &Terms, fee_rate: Option<f64
         return Ok(Stage::Pending);
     }
     // Every attempt spends the first deposit, so only one can ever be mined.
-    let tx = issuer.issue(&deposits, terms.supply, fee_rate.map_or_else(|| estimate(base), |rate| Ok(Some(rate)))?)?;
-    let fee = deposits.iter().map(|(_, value)| *value).sum::<Amount>() - tx.output.iter().map(|output| output.value).sum();
+    let tx = issuer.issue(
+        &deposits,
+        terms.supply,
+        fee_rate.map_or_else(|| estimate(base), |rate| Ok(Some(rate)))?,
+    )?;
+    let fee = deposits.iter().map(|(_, value)| *value).sum::<Amount>()
+        - tx.output.iter().map(|output| output.value).sum();
     let txid = base.rpc().call("sendrawtransaction", json!([serialize_hex(&tx)]))?;
     Ok(Stage::Sent { txid, fee: fee.to_sat().to_string() })
 }
@@ -154,7 +178,9 @@ fn describe(stage: &Stage) -> String {
             "Sent the genesis transaction {txid}, with a fee of {fee} satoshis.\n\
              Run this command again to see when it is mined."
         ),
-        Stage::Pending => "The genesis transaction waits in the mempool. A higher --fee-rate replaces it.".into(),
+        Stage::Pending => {
+            "The genesis transaction waits in the mempool. A higher --fee-rate replaces it.".into()
+        }
         Stage::Mined { txid, block, depth, supply, owner } => format!(
             "Transaction {txid} gave {supply} KST to {owner}\n\
              in block {block}, which has {depth} on top.\n\nNext comes `kestrel network new`."

@@ -69,16 +69,24 @@ impl Issuer {
         let held: u64 = deposits.iter().map(|(_, value)| value.to_sat()).sum();
         let spare = held.checked_sub(needed).ok_or_else(|| {
             let address = self.funding_address();
-            Error::BadRequest(format!("the issue needs {needed} satoshis and has {held}; send more to {address}"))
+            Error::BadRequest(format!(
+                "the issue needs {needed} satoshis and has {held}; send more to {address}"
+            ))
         })?;
         tx.output[1].value += Amount::from_sat(spare);
-        find_nonce(&mut tx, self.network.mark).map_err(|cause| Error::BadRequest(cause.to_string()))?;
+        find_nonce(&mut tx, self.network.mark)
+            .map_err(|cause| Error::BadRequest(cause.to_string()))?;
 
-        let spent: Vec<_> = deposits.iter().map(|(_, value)| pay(self.funding_script(), value.to_sat())).collect();
+        let spent: Vec<_> =
+            deposits.iter().map(|(_, value)| pay(self.funding_script(), value.to_sat())).collect();
         let (keypair, mut cache) = (self.signer.keypair(FUNDING), SighashCache::new(&mut tx));
         for index in 0..spent.len() {
             let hash = cache
-                .taproot_key_spend_signature_hash(index, &Prevouts::All(&spent), TapSighashType::Default)
+                .taproot_key_spend_signature_hash(
+                    index,
+                    &Prevouts::All(&spent),
+                    TapSighashType::Default,
+                )
                 .expect("each input has its spent output");
             let signature = SECP.sign_schnorr_no_aux_rand(&hash.into(), &keypair).serialize();
             *cache.witness_mut(index).expect("it is an input") = Witness::from_slice(&[signature]);

@@ -37,7 +37,7 @@ pub enum Reject {
     Locked,
     #[error("non-BIP68-final")]
     RelativelyLocked,
-    #[error("mandatory-script-verify-flag-failed")]
+    #[error("non-mandatory-script-verify-flag")]
     Script,
 
     #[error("Transaction already in block chain")]

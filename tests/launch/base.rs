@@ -1,0 +1,134 @@
+//! The two kinds of full node, behind the same few actions.
+
+use std::net::SocketAddr;
+use std::process::{Command, Stdio};
+use std::time::SystemTime;
+
+use bitcoin::bech32::{Hrp, segwit};
+use bitcoin::{BlockHash, Script, Txid};
+use kestrel_basechain::{Client, Config, Credentials, Order, Process};
+use kestrel_chain::Params;
+use kestrel_traffic::{History, Load, Payment};
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use crate::programs::{Running, eventually, free_address};
+
+/// Regtest enforces relative locks from this height, and by then has coins to spend.
+const FIRST_BLOCKS: u32 = 432;
+
+enum Kind {
+    Simulated { _process: Process },
+    Litecoin { _process: Running, _folder: tempfile::TempDir },
+}
+
+pub struct Base {
+    pub chain: &'static str,
+    pub params: Params,
+    pub client: Client,
+    address: SocketAddr,
+    kind: Kind,
+}
+
+impl Base {
+    pub fn simulated() -> Self {
+        let params = Params::simulated(63, 2016);
+        let end_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32;
+        let history = History {
+            seed: 1,
+            params: params.clone(),
+            mark: b'K',
+            live_outputs: 50,
+            end_time,
+            phases: vec![],
+        };
+        let process = Process::start(Config::new(history)).unwrap();
+        let (client, address) = (process.client(), process.address());
+        let base = Self {
+            chain: "simulated",
+            params,
+            client,
+            address,
+            kind: Kind::Simulated { _process: process },
+        };
+        base.mine(FIRST_BLOCKS - base.client.tip().unwrap().height);
+        base
+    }
+
+    pub fn litecoind() -> Self {
+        let (folder, address) = (tempfile::tempdir().unwrap(), free_address());
+        let process = Command::new("litecoind")
+            .args([
+                "-regtest",
+                "-listen=0",
+                "-connect=0",
+                "-dnsseed=0",
+                "-upnp=0",
+                "-vbparams=mweb:-2:0",
+            ])
+            .args([
+                "-rpcbind=127.0.0.1",
+                "-rpcallowip=127.0.0.1",
+                "-rpcuser=lab",
+                "-rpcpassword=lab",
+            ])
+            .args([
+                "-fallbackfee=0.0001",
+                "-mempoolreplacement=1",
+                "-datacarriersize=10000",
+                "-keypool=10",
+                "-rpcthreads=16",
+            ])
+            .arg(format!("-datadir={}", folder.path().display()))
+            .arg(format!("-rpcport={}", address.port()))
+            .stdout(Stdio::null())
+            .spawn()
+            .expect("these tests need litecoind, which ./test.sh installs");
+        let client = Client::new(address, &Credentials::default());
+        let kind = Kind::Litecoin { _process: Running(process), _folder: folder };
+        let base = Self {
+            chain: "litecoin-regtest",
+            params: Params::litecoin_regtest(),
+            client,
+            address,
+            kind,
+        };
+        eventually(|| base.client.call::<Value>("createwallet", json!(["miner"])));
+        base.mine(FIRST_BLOCKS);
+        base
+    }
+
+    /// The options with which `kestrel` reaches it.
+    pub fn login(&self) -> String {
+        format!("--rpc-url {} --rpc-user lab --rpc-password lab", self.address)
+    }
+
+    #[track_caller]
+    pub fn call<T: DeserializeOwned>(&self, method: &str, params: Value) -> T {
+        self.client.call(method, params).unwrap()
+    }
+
+    pub fn tip(&self) -> BlockHash {
+        self.call("getbestblockhash", json!([]))
+    }
+
+    pub fn mine(&self, blocks: u32) {
+        if let Kind::Litecoin { .. } = self.kind {
+            let address: String = self.call("getnewaddress", json!([]));
+            self.call::<Value>("generatetoaddress", json!([blocks, address]));
+        } else {
+            self.client.mine(&Order::extend(blocks, Load::EMPTY)).unwrap();
+        }
+    }
+
+    /// Puts a payment to a taproot script in the mempool.
+    pub fn pay(&self, script: &Script, sats: u64) -> Txid {
+        if let Kind::Litecoin { .. } = self.kind {
+            let address =
+                segwit::encode_v1(Hrp::parse("rltc").unwrap(), &script.as_bytes()[2..]).unwrap();
+            self.call("sendtoaddress", json!([address, bitcoin::Amount::from_sat(sats).to_btc()]))
+        } else {
+            self.client.faucet(&[Payment { script: script.into(), sats, tokens: 0 }]).unwrap()
+        }
+    }
+}

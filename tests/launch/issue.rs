@@ -1,0 +1,85 @@
+//! `token issue` and `network new`.
+
+use kestrel_network::Network;
+use serde_json::Value;
+
+use crate::base::Base;
+use crate::programs::kestrel;
+
+pub fn script(value: &Value) -> bitcoin::ScriptBuf {
+    serde_json::from_value(value.clone()).unwrap()
+}
+
+fn launches_step_by_step(base: &Base) {
+    let folder = tempfile::tempdir().unwrap();
+    let run = |line: &str| kestrel(folder.path(), &format!("{line} {}", base.login()));
+    let refusal = |line: &str| run(line).unwrap_err();
+    let key = kestrel(folder.path(), "provider init --data-dir provider").unwrap()["key"].clone();
+    let new = format!(
+        "network new --private-addresses --name Test --provider one,{},127.0.0.1:7411",
+        key.as_str().unwrap()
+    );
+    assert!(refusal(&new).contains("run `kestrel token issue` first"));
+    assert!(refusal("token issue").contains("needs --chain and --supply"));
+
+    let first = format!("token issue --chain {} --supply 21,000,000", base.chain);
+    let unfunded = run(&first).unwrap();
+    assert_eq!(unfunded["state"], "unfunded");
+    assert_eq!(run(&first).unwrap(), unfunded);
+    assert!(refusal("token issue --supply 5").contains("holds an issue of 21000000 KST"));
+
+    base.pay(&script(&unfunded["script"]), 4_000);
+    base.mine(1);
+    assert!(refusal("token issue --fee-rate 20").contains("and has 4000; send more to"));
+    base.pay(&script(&unfunded["script"]), 100_000);
+    base.mine(1);
+    assert_eq!(run("token issue").unwrap()["state"], "sent");
+    assert_eq!(run("token issue").unwrap()["state"], "pending");
+    assert!(refusal(&new).contains("not mined yet"));
+    let bumped = run("token issue --fee-rate 50").unwrap();
+    base.mine(1);
+
+    // The words are no longer needed, and a late payment starts no second issue.
+    std::fs::remove_file(folder.path().join("launch/issuer.words")).unwrap();
+    base.pay(&script(&unfunded["script"]), 100_000);
+    base.mine(99);
+    let mined = run("token issue").unwrap();
+    assert_eq!((&mined["txid"], &mined["depth"]), (&bumped["txid"], &99.into()));
+    assert!(refusal(&new).contains("has 99 blocks on top and needs 100"));
+    base.mine(1);
+    run(&new).unwrap();
+    assert!(refusal(&new).contains("exists already"));
+
+    let network = Network::read(&folder.path().join("launch/network.toml")).unwrap();
+    assert_eq!((network.genesis.supply().0, &network.chain), (21_000_000, &base.params));
+    assert_eq!(network.genesis.txid.to_string(), bumped["txid"]);
+    run("provider check --data-dir provider --network launch/network.toml").unwrap();
+}
+
+#[test]
+fn a_token_launches_on_litecoin() {
+    launches_step_by_step(&Base::litecoind());
+}
+
+#[test]
+fn a_token_launches_on_the_simulated_chain() {
+    launches_step_by_step(&Base::simulated());
+}
+
+#[test]
+fn other_chains_are_refused_by_name() {
+    let folder = tempfile::tempdir().unwrap();
+    let (real, simulated) = (Base::litecoind(), Base::simulated());
+    for (base, options, cause) in [
+        (&real, "--chain signet", "but not of `signet`"),
+        (&real, "--chain bitcoin", "follows litecoin-regtest, not bitcoin"),
+        (&real, "--chain simulated", "follows litecoin-regtest, not simulated"),
+        (&simulated, "--chain bitcoin-regtest", "which is not bitcoin-regtest"),
+        (&simulated, "--chain simulated --period-blocks 16", "breaks the rules of simulated"),
+    ] {
+        let line = format!("token issue --supply 1 {options} {}", base.login());
+        let refusal = kestrel(folder.path(), &line).unwrap_err();
+        assert!(refusal.contains(cause), "{refusal}");
+    }
+    assert!(!folder.path().join("launch").exists());
+}

@@ -1,0 +1,8 @@
+//! The real binary against a real full node, Debian's `litecoind` in regtest, and the simulated
+//! chain's replies against that node's.
+#![cfg(all(unix, feature = "lab"))]
+
+mod base;
+mod issue;
+mod programs;
+mod replies;
