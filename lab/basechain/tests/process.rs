@@ -128,8 +128,9 @@ fn a_restarted_node_catches_up_and_is_heard_again() {
 #[test]
 fn a_password_or_the_cookie_is_needed() {
     let folder = tempfile::tempdir().unwrap();
-    let cookie_file = Some(folder.path().join(".cookie"));
-    let process = Process::start(Config { cookie_file: cookie_file.clone(), ..config() }).unwrap();
+    let cookie_file = folder.path().join(".cookie");
+    let process =
+        Process::start(Config { cookie_file: Some(cookie_file.clone()), ..config() }).unwrap();
     let tip = |user: &str, password: &str| {
         Client::new(
             process.address(),
@@ -137,7 +138,7 @@ fn a_password_or_the_cookie_is_needed() {
         )
         .tip()
     };
-    let cookie = std::fs::read_to_string(cookie_file.unwrap()).unwrap();
+    let cookie = std::fs::read_to_string(cookie_file).unwrap();
     let (user, password) = cookie.split_once(':').unwrap();
     assert_eq!(tip(user, password).unwrap(), tip("lab", "lab").unwrap());
     assert!(matches!(tip(user, "lab"), Err(ClientError::Unauthorised)));
