@@ -13,6 +13,7 @@ mod provider;
 mod providers;
 mod roster;
 mod status;
+mod trade;
 
 use std::process::ExitCode;
 
@@ -38,6 +39,28 @@ enum Command {
     Status(status::Args),
     /// Show each provider's tip and standing
     Providers,
+    /// Make, back up, restore and unlock the wallet
+    #[command(subcommand)]
+    Wallet(trade::wallet::Command),
+    /// Show addresses to be paid at
+    Receive(trade::receive::Args),
+    /// Show the wallet's balance, or any token address's
+    Balance(trade::balance::Args),
+    /// Pay tokens or base coin
+    Send(trade::send::Args),
+    /// Offer tokens for base coin
+    Sell(trade::sell::Args),
+    /// Take and cancel standing offers
+    #[command(subcommand)]
+    Offer(trade::offer::Command),
+    /// Show payments and swaps, with their depth
+    History(trade::history::Args),
+    /// Raise the fee of something that is not yet confirmed
+    Bump(trade::history::Amend),
+    /// Withdraw an offer, or try to stop something that is not yet confirmed
+    Cancel(trade::history::Amend),
+    /// Recover tokens whose output was spent as plain coin
+    Reattach(trade::reattach::Args),
     /// Set up, check and run a provider
     #[command(subcommand)]
     Provider(Box<provider::Command>),
@@ -71,6 +94,16 @@ fn main() -> ExitCode {
         Command::Status(args) => status::run(args, &context),
         Command::Roster(command) => roster::run(command, &context),
         Command::Providers => providers::run(&context),
+        Command::Wallet(command) => trade::wallet::run(command, &context),
+        Command::Receive(args) => trade::receive::run(args, &context),
+        Command::Balance(args) => trade::balance::run(args, &context),
+        Command::Send(args) => trade::send::run(args, &context),
+        Command::Sell(args) => trade::sell::run(args, &context),
+        Command::Offer(command) => trade::offer::run(command, &context),
+        Command::History(args) => trade::history::run(args, &context),
+        Command::Bump(amend) => amend.run("bump", &context),
+        Command::Cancel(amend) => amend.run("cancel", &context),
+        Command::Reattach(args) => trade::reattach::run(args, &context),
         Command::Provider(command) => provider::run(*command, &context),
         Command::Token(command) => launch::token::run(*command, &context),
         Command::Network(command) => launch::network::run(*command, &context),

@@ -70,7 +70,26 @@ impl Client {
         path: &str,
         body: &impl Serialize,
     ) -> anyhow::Result<T> {
-        self.decode(self.authorised(self.agent.post(self.url(path))).send_json(body))
+        self.post_once(path, None, body)
+    }
+
+    /// The same, with an idempotency key.
+    pub fn post_once<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        key: Option<&str>,
+        body: &impl Serialize,
+    ) -> anyhow::Result<T> {
+        let request = self.authorised(self.agent.post(self.url(path)));
+        self.decode(
+            key.into_iter()
+                .fold(request, |request, key| request.header("idempotency-key", key))
+                .send_json(body),
+        )
+    }
+
+    pub fn get_text(&self, path: &str) -> anyhow::Result<String> {
+        Ok(String::from_utf8(self.bytes(self.authorised(self.agent.get(self.url(path))).call())?)?)
     }
 
     fn url(&self, path: &str) -> String {
@@ -88,6 +107,11 @@ impl Client {
         &self,
         reply: Result<Response<Body>, ureq::Error>,
     ) -> anyhow::Result<T> {
+        serde_json::from_slice(&self.bytes(reply)?)
+            .with_context(|| format!("{} did not answer as a Kestrel node", self.address))
+    }
+
+    fn bytes(&self, reply: Result<Response<Body>, ureq::Error>) -> anyhow::Result<Vec<u8>> {
         let no_answer =
             || format!("no answer from a node at {}; is `kestrel node` running?", self.address);
         let mut reply = reply.with_context(no_answer)?;
@@ -101,7 +125,6 @@ impl Client {
             let body = serde_json::from_slice(&bytes).unwrap_or_default();
             return Err(ApiError { status: reply.status().as_u16(), body }.into());
         }
-        serde_json::from_slice(&bytes)
-            .with_context(|| format!("{} did not answer as a Kestrel node", self.address))
+        Ok(bytes)
     }
 }

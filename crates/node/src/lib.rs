@@ -9,6 +9,7 @@
 //! The services reach the rest only through a [`Handle`], and every answer comes from one immutable [`View`].
 
 pub mod api;
+mod blocking;
 mod clock;
 mod config;
 mod driver;
@@ -24,7 +25,9 @@ mod platform;
 mod services;
 mod setup;
 mod view;
+pub mod wallet;
 
+pub use blocking::{blocking, finished};
 pub use clock::{Clock, SystemClock};
 pub use config::{Config, DEFAULT_PORT};
 pub use error::Error;

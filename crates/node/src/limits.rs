@@ -71,3 +71,26 @@ pub const STRANDED_AFTER: Duration = Duration::from_secs(5);
 pub const ROSTER_HANDOVER: Duration = Duration::from_secs(2);
 /// Synced nodes change to a new roster within this time. 200,000 of them make 1,700 calls a second on a provider.
 pub const ROSTER_SPREAD: Duration = Duration::from_secs(120);
+
+/// Transactions on their way to one provider at once, out of the 16 calls that it lets a peer have open.
+pub const SUBMISSIONS_AT_ONCE: usize = 8;
+/// The pause before each try to hand a provider a transaction.
+pub const SUBMIT_PAUSES: [Duration; 4] =
+    [Duration::ZERO, Duration::from_millis(500), Duration::from_secs(3), Duration::from_secs(10)];
+/// A wallet that nobody has asked about for this long, and that expects nothing, searches filters this often.
+pub const IDLE_SEARCH: Duration = Duration::from_secs(600);
+/// How long the base-coin balance waits for slower providers before it moves on without them.
+pub const SEARCH_GRACE: Duration = Duration::from_secs(2);
+/// The first and the longest pause before a provider whose search failed is tried again.
+pub const SEARCH_BACKOFF: std::ops::Range<Duration> =
+    Duration::from_secs(1)..Duration::from_secs(60);
+/// How often a provider that lacks the block is asked, and the pause between.
+pub const LAGGARD_TRIES: u32 = 4;
+pub const LAGGARD_PAUSE: Duration = Duration::from_millis(500);
+/// How long a search waits for another's download of filters before it starts its own.
+pub const DOWNLOAD_TURN: Duration = Duration::from_secs(2);
+/// Items in a page of the history unless told, and at most.
+pub const HISTORY_PAGE: usize = 100;
+pub const LONGEST_HISTORY_PAGE: usize = 10_000;
+/// The largest backup that can be restored.
+pub const BACKUP_BYTES: usize = 1 << 30;

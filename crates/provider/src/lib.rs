@@ -6,9 +6,10 @@ mod doubt;
 mod limits;
 mod rpc;
 mod source;
+mod wallets;
 
 use kestrel_network::SigningKey;
-use kestrel_node::{Config, Error, Hooks, Node};
+use kestrel_node::{Config, Error, Hooks, Node, blocking, finished};
 
 pub use base::{BaseNode, Submitted, Unready};
 pub use check::{Finding, Grade, check};
@@ -24,20 +25,7 @@ pub fn start(mut config: Config, key: SigningKey, rpc: Rpc, hooks: Hooks) -> Res
     Node::start_with(config, hooks, |setup| {
         source::attach(setup, base.clone());
         doubt::attach(setup, base.clone());
+        wallets::attach(setup, base.clone());
         Ok(())
     })
-}
-
-/// Runs blocking work, such as a call to the full node, off the services' thread.
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    finished(tokio::task::spawn_blocking(work).await).await
-}
-
-/// Passes a panic on. Work is cancelled only when the node stops, and then its caller is about to be dropped too.
-async fn finished<T>(result: Result<T, tokio::task::JoinError>) -> T {
-    match result.map_err(tokio::task::JoinError::try_into_panic) {
-        Ok(value) => value,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        Err(Err(_)) => std::future::pending().await,
-    }
 }

@@ -24,3 +24,17 @@ pub const OLDEST_VERSION: u32 = 210_000;
 pub const RECOVERY_DATA_BYTES: u64 = 2_000;
 /// A greater difference between the clocks of the full node and its peers is reported.
 pub const CLOCK_SLACK_S: u64 = 60;
+
+/// Wallets' submissions, and apart from them their searches, that are being answered. More are refused.
+pub const WAITING_WALLET_CALLS: usize = 1_024;
+/// Calls to the full node at once, for wallets' transactions and for their filters.
+pub const PARALLEL_SUBMISSIONS: usize = 4;
+pub const PARALLEL_INDEXING: usize = 2;
+/// A query for filters is answered with those made in this time.
+pub const INDEXING_BUDGET: Duration = Duration::from_secs(2);
+/// Whole blocks kept for proofs, at about 2 MB each, and filters, at about 20 KB.
+pub const CACHED_BLOCKS: usize = 16;
+pub const CACHED_FILTERS: usize = 4_096;
+/// Wallets are told the fee rate that should confirm within this many blocks, as of this long ago at most.
+pub const FEE_TARGET_BLOCKS: u32 = 2;
+pub const FEE_LIFETIME: Duration = Duration::from_secs(30);

@@ -1,7 +1,7 @@
 //! Amounts as people write them, and the history as CSV.
 
-use crate::Error;
 use crate::api::{Activity, Units};
+use crate::{Error, Wallet};
 
 /// How people count one of the two things that a wallet holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,36 +67,40 @@ impl Units {
     }
 }
 
-/// One row for each item, with amounts in whole tokens and coins. An unknown amount is left empty.
-/// No cell holds text from another party, so none can be a spreadsheet formula.
-pub fn csv(items: &[Activity]) -> String {
-    let mut writer = ::csv::Writer::from_writer(Vec::new());
-    let mut row = |cells: &[String]| writer.write_record(cells).expect("memory takes every write");
-    row(&[
-        "id", "time", "kind", "tokens", "coin", "fee", "status", "depth", "height", "block",
-        "txid", "to",
-    ]
-    .map(String::from));
-    for item in items {
-        let cell = |value: Option<String>| value.unwrap_or_default();
-        let amount = |units: Option<Units>, asset| cell(units.map(|units| units.decimal(asset)));
+impl Wallet {
+    /// One row for each item, oldest first, with amounts in whole tokens and coins. An unknown amount is left empty.
+    /// No cell holds text from another party, so none can be a spreadsheet formula.
+    pub fn csv(&self) -> String {
+        let mut writer = ::csv::Writer::from_writer(Vec::new());
+        let mut row =
+            |cells: &[String]| writer.write_record(cells).expect("memory takes every write");
         row(&[
-            item.id.to_string(),
-            item.utc(),
-            item.kind.to_string(),
-            amount(item.tokens, Asset::TOKEN),
-            amount(item.coin, Asset::COIN),
-            amount(item.fee, Asset::COIN),
-            item.state.to_string(),
-            cell(item.depth.map(|depth| depth.to_string())),
-            cell(item.block.map(|block| block.height.to_string())),
-            cell(item.block.map(|block| block.hash.to_string())),
-            cell(item.txid.map(|txid| txid.to_string())),
-            cell(item.to.clone()),
-        ]);
+            "id", "time", "kind", "tokens", "coin", "fee", "status", "depth", "height", "block",
+            "txid", "to",
+        ]
+        .map(String::from));
+        for item in (1..).map_while(|id| self.activity(id).ok()) {
+            let cell = |value: Option<String>| value.unwrap_or_default();
+            let amount =
+                |units: Option<Units>, asset| cell(units.map(|units| units.decimal(asset)));
+            row(&[
+                item.id.to_string(),
+                item.utc(),
+                item.kind.to_string(),
+                amount(item.tokens, Asset::TOKEN),
+                amount(item.coin, Asset::COIN),
+                amount(item.fee, Asset::COIN),
+                item.state.to_string(),
+                cell(item.depth.map(|depth| depth.to_string())),
+                cell(item.block.map(|block| block.height.to_string())),
+                cell(item.block.map(|block| block.hash.to_string())),
+                cell(item.txid.map(|txid| txid.to_string())),
+                cell(item.to.clone()),
+            ]);
+        }
+        String::from_utf8(writer.into_inner().expect("memory takes every write"))
+            .expect("made of strings")
     }
-    String::from_utf8(writer.into_inner().expect("memory takes every write"))
-        .expect("made of strings")
 }
 
 impl Activity {

@@ -32,7 +32,7 @@ mod swap;
 mod wallet;
 
 pub use error::Error;
-pub use export::{Asset, csv};
+pub use export::Asset;
 pub use follow::Ledger;
 pub use issue::Issuer;
 pub use keys::Signer;

@@ -6,6 +6,7 @@ use bitcoin::{Transaction, Txid};
 
 use crate::Wallet;
 use crate::limits::{MAX_PARCEL_TRANSACTIONS, MAX_REASON_CHARS};
+use crate::query::Query;
 
 #[derive(Default)]
 pub(crate) struct Outbox {
@@ -19,6 +20,12 @@ pub(crate) struct Outbox {
 pub struct Parcel {
     pub txid: Txid,
     pub transactions: Vec<Transaction>,
+}
+
+impl Parcel {
+    pub fn query(&self) -> Query {
+        Query::Submit(self.transactions.iter().map(bitcoin::consensus::serialize).collect())
+    }
 }
 
 impl Wallet {
@@ -65,15 +72,16 @@ impl Wallet {
         self.outbox.rejected.retain(|txid, _| self.graph.open.contains(txid));
     }
 
-    /// Notes the providers' answers to a parcel. They change no state, since any may be a lie.
-    pub fn submitted(&mut self, txid: Txid, accepted: usize, rejections: &[String]) {
-        match rejections.first().filter(|_| rejections.len() > accepted) {
-            Some(reason) => {
-                let plain = reason.chars().filter(|c| c.is_ascii_graphic() || *c == ' ');
-                self.outbox.rejected.insert(txid, plain.take(MAX_REASON_CHARS).collect());
-            }
-            None if accepted > 0 => drop(self.outbox.rejected.remove(&txid)),
-            None => {}
-        }
+    /// Notes why most providers refuse a parcel, or that they don't. It changes no item's state,
+    /// since it may be a lie.
+    pub fn submitted(&mut self, txid: Txid, refusal: Option<&str>) {
+        let plain = |reason: &str| {
+            let plain = reason.chars().filter(|c| c.is_ascii_graphic() || *c == ' ');
+            plain.take(MAX_REASON_CHARS).collect()
+        };
+        match refusal {
+            Some(reason) => self.outbox.rejected.insert(txid, plain(reason)),
+            None => self.outbox.rejected.remove(&txid),
+        };
     }
 }

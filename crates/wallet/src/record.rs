@@ -110,7 +110,8 @@ pub mod backup {
     use bitcoin::base64::prelude::{BASE64_STANDARD, Engine};
     use kestrel_ledger::unpaste;
 
-    use crate::Error;
+    use super::{Record, decode as records};
+    use crate::{Error, Vault};
 
     const TITLE: &str = "Kestrel wallet backup, version 1.";
 
@@ -119,6 +120,19 @@ pub mod backup {
         bytes.extend(blake3::hash(&bytes).as_bytes());
         let lines = bytes.chunks(57).map(|line| BASE64_STANDARD.encode(line) + "\n");
         std::iter::once(format!("{TITLE}\n")).chain(lines).collect()
+    }
+
+    /// Whether `text` means to be a backup, whole or not.
+    pub fn is_one(text: &str) -> bool {
+        unpaste(text).starts_with("Kestrelwalletbackup")
+    }
+
+    /// The seed that a backup holds.
+    pub fn vault(text: &str) -> Result<Vault, Error> {
+        match records(decode(text)?.first().ok_or(Error::NoWallet)?)?.into_iter().next() {
+            Some(Record::Born(birth)) => Ok(birth.vault),
+            _ => Err(Error::BadFile("it has no keys".into())),
+        }
     }
 
     pub fn decode(text: &str) -> Result<Vec<Vec<u8>>, Error> {

@@ -117,9 +117,15 @@ impl Wallet {
         self.record(Record::Followed(self.position.clone()));
     }
 
+    /// Whether there are blocks to search with `provider`.
+    pub fn is_unsearched(&self, ledger: &dyn Ledger, provider: &ProviderKey) -> bool {
+        self.entries_at == Some(ledger.block())
+            && self.position.cursor(provider) < ledger.block().height
+    }
+
     /// The next blocks to search with `provider`.
     pub fn unsearched(&self, ledger: &dyn Ledger, provider: &ProviderKey) -> Vec<BlockId> {
-        if self.entries_at != Some(ledger.block()) {
+        if !self.is_unsearched(ledger, provider) {
             return Vec::new();
         }
         let heights = self.position.cursor(provider).saturating_add(1)..=ledger.block().height;
@@ -223,24 +229,27 @@ impl Wallet {
         self.seen.values_mut().for_each(|seen| seen.thorough = false);
     }
 
-    /// The lowest and highest heights to which `providers` have been searched.
-    pub fn search_range(&self, providers: &[ProviderKey]) -> (u32, u32) {
-        let cursors = || providers.iter().map(|provider| self.position.cursor(provider));
-        let scanned = self.position.scanned;
-        (cursors().min().unwrap_or(scanned), cursors().max().unwrap_or(scanned))
-    }
-
-    /// Moves the base-coin balance's block up to `height`, once all of `providers` have reached it
-    /// or have had their time. Those that are behind keep their place, and are searched later.
-    pub fn conclude(&mut self, providers: &[ProviderKey], height: u32) {
-        let scanned = height.min(self.search_range(providers).1).max(self.position.scanned);
-        let cursors = providers.iter().map(|provider| (*provider, self.position.cursor(provider)));
+    /// Moves the base-coin balance's block up to where all of the `awaited` providers have been
+    /// searched, or to `overdue` if some provider has reached that. Those that are behind keep their
+    /// place, and are searched later. Returns the leader's height if that is higher still.
+    pub fn conclude(
+        &mut self,
+        providers: &[ProviderKey],
+        awaited: &[ProviderKey],
+        overdue: u32,
+    ) -> Option<u32> {
+        let cursor = |provider| self.position.cursor(provider);
+        let lead = providers.iter().map(cursor).max()?;
+        let agreed = awaited.iter().map(cursor).min().unwrap_or(lead);
+        let scanned = agreed.max(overdue).min(lead).max(self.position.scanned);
+        let cursors = providers.iter().map(|provider| (*provider, cursor(provider)));
         self.position.cursors = cursors.filter(|&(_, cursor)| cursor != scanned).collect();
         self.position.scanned = scanned;
-        let near_tip = |tip: BlockId| scanned.saturating_add(1) >= tip.height;
-        if self.position.tip().is_some_and(near_tip) {
+        let caught_up = |tip: BlockId| scanned >= tip.height;
+        if self.entries_at.is_some_and(caught_up) {
             self.position.rescanning_from = None;
         }
+        (lead > scanned).then_some(lead)
     }
 
     /// Whether the wallet waits for something that a search could find.

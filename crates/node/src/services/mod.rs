@@ -8,5 +8,6 @@ use crate::{Error, Setup};
 pub fn attach(setup: &mut Setup) -> Result<(), Error> {
     blame::attach(setup);
     roster::attach(setup);
+    crate::wallet::attach(setup)?;
     Ok(())
 }

@@ -1,0 +1,105 @@
+//! The wallet and its journal. Memory never stays ahead of a write that failed.
+
+use std::sync::Arc;
+
+use kestrel_store::{Disk, Journal};
+use kestrel_wallet::{Error, Network, Signer, Wallet};
+
+const NAME: &str = "wallet";
+
+pub(super) struct WalletFile {
+    disk: Arc<dyn Disk>,
+    network: Network,
+    journal: Option<Journal>,
+    wallet: Option<Wallet>,
+    /// The writes known to be synced. None until the journal has been read.
+    saved: Option<usize>,
+    /// The keys of a discarded wallet, so that a fault does not also lock it.
+    signer: Option<Signer>,
+}
+
+fn storage(error: kestrel_store::Error) -> Error {
+    Error::Storage(error.to_string())
+}
+
+impl WalletFile {
+    pub fn new(disk: Arc<dyn Disk>, network: Network) -> Self {
+        Self { disk, network, journal: None, wallet: None, saved: None, signer: None }
+    }
+
+    /// The wallet, read from the file if need be.
+    pub fn wallet(&mut self) -> Result<&mut Wallet, Error> {
+        if self.wallet.is_none() {
+            let mut wallet = Wallet::open(self.network, &self.read()?)?;
+            if let Some(signer) = self.signer.take() {
+                wallet.unlock(signer)?;
+            }
+            self.wallet = Some(wallet);
+        }
+        self.loaded().ok_or(Error::NoWallet)
+    }
+
+    pub fn loaded(&mut self) -> Option<&mut Wallet> {
+        self.wallet.as_mut()
+    }
+
+    /// Every saved write.
+    pub fn read(&mut self) -> Result<Vec<Vec<u8>>, Error> {
+        self.journal = None;
+        let opened = Journal::open(self.disk.clone(), NAME);
+        let (mut journal, mut writes) =
+            opened.map_err(|error| Error::BadFile(error.to_string()))?;
+        if let Some(saved) = self.saved.filter(|&saved| saved < writes.len()) {
+            // This write was reported as failed, so it must not take effect now.
+            writes.truncate(saved);
+            journal.rewrite(&writes).map_err(storage)?;
+        }
+        (self.journal, self.saved) = (Some(journal), Some(writes.len()));
+        Ok(writes)
+    }
+
+    pub fn save(&mut self) -> Result<&mut Wallet, Error> {
+        if self.journal.is_none() {
+            self.read()?;
+        }
+        let Self { journal: Some(journal), wallet: Some(wallet), saved: Some(saved), .. } = self
+        else {
+            return Err(Error::NoWallet);
+        };
+        if let Err(error) = wallet.save(|write| journal.append(write).map(|()| *saved += 1)) {
+            self.discard();
+            return Err(storage(error));
+        }
+        self.wallet()
+    }
+
+    pub fn lock(&mut self) {
+        self.signer = None;
+        self.wallet.iter_mut().for_each(Wallet::lock);
+    }
+
+    /// Forgets what is unsaved. The next use reads the file again.
+    pub fn discard(&mut self) {
+        if let Some(wallet) = self.wallet.take() {
+            self.signer = wallet.into_signer();
+        }
+    }
+
+    /// Makes `wallet` this node's, in one atomic step with the `earlier` writes that it was opened from.
+    pub fn install(&mut self, mut wallet: Wallet, mut earlier: Vec<Vec<u8>>) -> Result<(), Error> {
+        match self.wallet() {
+            Err(Error::NoWallet) => {}
+            Ok(_) => return Err(Error::WalletExists),
+            // A file that can't be read may still hold keys.
+            Err(error) => return Err(error),
+        }
+        let journal = self.journal.as_mut().ok_or(Error::NoWallet)?;
+        wallet.save(|write| {
+            earlier.push(write.to_vec());
+            Ok(())
+        })?;
+        journal.append_all(&earlier).map_err(storage)?;
+        (self.wallet, self.saved) = (Some(wallet), Some(earlier.len()));
+        Ok(())
+    }
+}

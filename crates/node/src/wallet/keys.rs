@@ -1,0 +1,179 @@
+//! Making, restoring, backing up and unlocking the wallet, over HTTP.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{DefaultBodyLimit, State};
+use kestrel_wallet::api::{Backup, Create, Created, Info, Rescan, Restore, Unlock};
+use kestrel_wallet::limits::DEFAULT_KDF_MEMORY_MIB;
+use kestrel_wallet::{Error, Network, Origin, Seed, Signer, Vault, Wallet, backup};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::Purse;
+use super::routes::{Body, Refusal, Reply, bad_request};
+use crate::limits::{BACKUP_BYTES, PULSE};
+
+pub(super) fn routes() -> OpenApiRouter<Purse> {
+    OpenApiRouter::new()
+        .routes(routes!(restore))
+        .layer(DefaultBodyLimit::max(BACKUP_BYTES))
+        .routes(routes!(info, create))
+        .routes(routes!(export))
+        .routes(routes!(rescan))
+        .routes(routes!(unlock))
+        .routes(routes!(lock))
+}
+
+fn random<const N: usize>() -> Result<[u8; N], Error> {
+    let mut bytes = [0; N];
+    getrandom::fill(&mut bytes)
+        .map_err(|error| Error::Storage(format!("no randomness: {error}")))?;
+    Ok(bytes)
+}
+
+fn from_seed(
+    network: Network,
+    seed: &Seed,
+    passphrase: &str,
+    memory_mib: Option<u32>,
+    origin: Origin,
+) -> Result<Wallet, Error> {
+    let vault =
+        Vault::seal(seed, passphrase, memory_mib.unwrap_or(DEFAULT_KDF_MEMORY_MIB), random()?)?;
+    Ok(Wallet::create(network, vault, Signer::new(seed, network.coin_type), origin))
+}
+
+fn open_vault(network: Network, vault: &Vault, passphrase: &str) -> Result<Signer, Error> {
+    Ok(Signer::new(&vault.open(passphrase)?, network.coin_type))
+}
+
+impl Purse {
+    async fn stretch<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(Network) -> T + Send + 'static,
+    ) -> T {
+        let (_alone, network) = (self.0.stretching.lock().await, self.0.network);
+        crate::blocking(move || work(network)).await
+    }
+
+    async fn install(&self, wallet: Wallet, earlier: Vec<Vec<u8>>) -> Result<(), Error> {
+        self.with_file(|purse, file| {
+            file.install(wallet, earlier)?;
+            purse.0.exists.store(true, Ordering::Release);
+            purse.0.progress.send_replace(Some(0));
+            Ok(())
+        })
+        .await
+    }
+
+    async fn info(&self) -> Reply<Info> {
+        self.reply(|wallet, _| Ok(wallet.info())).await
+    }
+}
+
+/// The wallet's lock, its progress along the chain, and any gaps that a restore has left.
+#[utoipa::path(get, path = "/v1/wallet", security(("token" = [])), responses((status = OK, body = Info), Refusal))]
+async fn info(State(purse): State<Purse>) -> Reply<Info> {
+    purse.info().await
+}
+
+/// Makes a wallet with a new seed, and leaves it unlocked.
+#[utoipa::path(post, path = "/v1/wallet", request_body = Create, security(("token" = [])),
+    responses((status = OK, body = Created), Refusal))]
+async fn create(State(purse): State<Purse>, Body(body): Body<Create>) -> Reply<Created> {
+    let seed = Seed::from_entropy(random()?);
+    let (words, origin) =
+        (seed.words(), Origin::New { height: purse.0.handle.view().block().height });
+    let wallet = purse.stretch(move |network| {
+        from_seed(network, &seed, &body.passphrase, body.kdf_memory_mib, origin)
+    });
+    purse.install(wallet.await?, Vec::new()).await?;
+    Ok(Json(Created { words }))
+}
+
+/// Restores a wallet from its words or from a backup, and starts to search the chain.
+#[utoipa::path(post, path = "/v1/wallet/restore", request_body = Restore, security(("token" = [])),
+    responses((status = OK, body = Info), Refusal))]
+async fn restore(State(purse): State<Purse>, Body(body): Body<Restore>) -> Reply<Info> {
+    if body.words.is_some() == body.backup.is_some() {
+        return Err(bad_request("give either `words` or `backup`"));
+    }
+    let restored = purse.stretch(move |network| {
+        if let Some(words) = &body.words {
+            let seed = Seed::from_words(words, body.extension.as_ref().map_or("", |text| text))?;
+            let origin = Origin::Restored { from_height: body.from_height.unwrap_or(0) };
+            return Ok((
+                from_seed(network, &seed, &body.passphrase, body.kdf_memory_mib, origin)?,
+                Vec::new(),
+            ));
+        }
+        let writes = backup::decode(&body.backup.unwrap_or_default())?;
+        let mut wallet = Wallet::open(network, &writes)?;
+        wallet.unlock(open_vault(network, wallet.vault(), &body.passphrase)?)?;
+        // The wallet may have been used since the backup, so it signs nothing until it has caught up.
+        wallet.rescan(u32::MAX);
+        Ok::<_, Error>((wallet, writes))
+    });
+    let (wallet, writes) = restored.await?;
+    purse.install(wallet, writes).await?;
+    purse.info().await
+}
+
+/// The whole wallet as text: the seed under its passphrase, the history and signed offers.
+#[utoipa::path(get, path = "/v1/wallet/backup", security(("token" = [])), responses((status = OK, body = Backup), Refusal))]
+async fn export(State(purse): State<Purse>) -> Reply<Backup> {
+    purse.serve(|_, _| Ok(())).await?;
+    let backup =
+        purse.with_file(|_, file| file.read().map(|writes| backup::encode(&writes))).await?;
+    Ok(Json(Backup { backup }))
+}
+
+/// Searches the chain again. Follow its progress at `GET /v1/wallet`.
+#[utoipa::path(post, path = "/v1/wallet/rescan", request_body = Rescan, security(("token" = [])),
+    responses((status = OK, body = Info), Refusal))]
+async fn rescan(State(purse): State<Purse>, Body(body): Body<Rescan>) -> Reply<Info> {
+    let rescan = purse.reply(move |wallet, _| {
+        wallet.rescan(body.from_height.unwrap_or(0));
+        Ok(wallet.info())
+    });
+    rescan.await
+}
+
+/// Decrypts the seed, so that orders can be signed.
+#[utoipa::path(post, path = "/v1/wallet/unlock", request_body = Unlock, security(("token" = [])),
+    responses((status = OK, body = Info), Refusal))]
+async fn unlock(
+    State(purse): State<Purse>,
+    Body(Unlock { passphrase, seconds }): Body<Unlock>,
+) -> Reply<Info> {
+    let vault = purse.serve(|wallet, _| Ok(wallet.vault().clone())).await?;
+    let signer = purse.stretch(move |network| open_vault(network, &vault, &passphrase)).await?;
+    let unlocking = purse.0.unlockings.fetch_add(1, Ordering::AcqRel) + 1;
+    if let Some(seconds) = seconds {
+        tokio::spawn(lock_later(purse.clone(), unlocking, Duration::from_secs(seconds.into())));
+    }
+    purse.reply(|wallet, _| wallet.unlock(signer).map(|()| wallet.info())).await
+}
+
+/// Goes by the node's clock, which counts the time that a laptop sleeps.
+async fn lock_later(purse: Purse, unlocking: u64, after: Duration) {
+    let due = purse.0.handle.clock().elapsed() + after;
+    loop {
+        tokio::time::sleep(PULSE).await;
+        if purse.0.unlockings.load(Ordering::Acquire) != unlocking {
+            return;
+        }
+        if purse.0.handle.clock().elapsed() >= due {
+            return purse.with_file(|_, file| file.lock()).await;
+        }
+    }
+}
+
+/// Forgets the decrypted seed. The wallet still follows the chain.
+#[utoipa::path(post, path = "/v1/wallet/lock", security(("token" = [])), responses((status = OK, body = Info), Refusal))]
+async fn lock(State(purse): State<Purse>) -> Reply<Info> {
+    purse.with_file(|_, file| file.lock()).await;
+    purse.info().await
+}

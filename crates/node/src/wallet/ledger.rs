@@ -1,0 +1,70 @@
+//! The node's view, as the wallet reads it.
+
+use std::cell::Cell;
+
+use kestrel_chain::{BlockId, Header, OutPoint, TxMerkleNode};
+use kestrel_ledger::{Entry, Owner, View};
+use kestrel_store::LedgerView;
+use kestrel_wallet::Ledger;
+
+use crate::Handle;
+
+/// The wallet expects reads that can't fail. One that does gives nothing, and ends being synced.
+pub(super) struct Shown<'a> {
+    handle: &'a Handle,
+    ledger: LedgerView,
+    synced: bool,
+    damaged: Cell<bool>,
+}
+
+impl<'a> Shown<'a> {
+    pub fn new(handle: &'a Handle) -> Self {
+        let view = handle.view();
+        Self { handle, synced: view.is_synced(), ledger: view.ledger, damaged: Cell::new(false) }
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.damaged.get()
+    }
+
+    fn read<T: Default>(&self, result: Result<T, kestrel_store::Error>) -> T {
+        result.inspect_err(|_| self.damaged.set(true)).unwrap_or_default()
+    }
+}
+
+impl View for Shown<'_> {
+    fn entry(&self, outpoint: &OutPoint) -> Option<Entry> {
+        self.read(self.ledger.entry(outpoint))
+    }
+
+    fn genesis_height(&self) -> u32 {
+        self.handle.network().genesis.block.height
+    }
+
+    fn merkle_root(&self, height: u32) -> Option<TxMerkleNode> {
+        self.header(height).map(|header| header.merkle_root)
+    }
+}
+
+impl Ledger for Shown<'_> {
+    fn block(&self) -> BlockId {
+        self.ledger.block()
+    }
+
+    /// Asks the node anew, in case the laptop slept since this view was taken.
+    fn is_synced(&self) -> bool {
+        self.synced && !self.is_damaged() && self.handle.view().is_synced()
+    }
+
+    fn header(&self, height: u32) -> Option<Header> {
+        match self.ledger.chain().ancestor(height) {
+            Some(recent) => Some(*recent.header()),
+            None if height > self.block().height => None,
+            None => self.read(self.ledger.header(height)),
+        }
+    }
+
+    fn entries_of(&self, owner: &Owner) -> Vec<(OutPoint, Entry)> {
+        self.read(self.ledger.entries_of(owner, None, usize::MAX))
+    }
+}

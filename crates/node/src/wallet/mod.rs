@@ -1,0 +1,215 @@
+//! The wallet service: it gives a [`Wallet`] its file, the node's ledger and the providers.
+//!
+//! Until a node has a wallet, this costs it one atomic read for each block and a few parked tasks.
+
+mod events;
+mod file;
+mod keys;
+mod ledger;
+mod routes;
+mod search;
+mod submit;
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use kestrel_chain::Bundle;
+use kestrel_ledger::Delta;
+use kestrel_protocol::{Callee, ProviderId, Service};
+use kestrel_store::LedgerView;
+use kestrel_wallet::query::{self, Answer, Query};
+use kestrel_wallet::{Error, Ledger, Network, Parcel, ProviderKey, Wallet};
+use kestrel_worker::Observer;
+use tokio::sync::{Notify, mpsc, watch};
+
+use crate::{Handle, Setup};
+use file::WalletFile;
+use ledger::Shown;
+pub use routes::{Body, Refusal, idempotency_key};
+
+/// The way to a node's wallet, for routes and other services. Clones are cheap.
+#[derive(Clone)]
+pub struct Purse(Arc<Shared>);
+
+struct Shared {
+    handle: Handle,
+    network: Network,
+    file: Mutex<WalletFile>,
+    exists: AtomicBool,
+    /// The number of the newest saved event. None while there is no wallet.
+    progress: watch::Sender<Option<u64>>,
+    parcels: mpsc::UnboundedSender<Parcel>,
+    /// Tells the search that there may be work.
+    search: Notify,
+    /// When a client last asked about the wallet, in seconds of elapsed time.
+    attended: AtomicU64,
+    /// Counts unlockings, so that the timer of one does not end the next.
+    unlockings: AtomicU64,
+    /// Lets one passphrase at a time be stretched, which bounds the memory that takes.
+    stretching: tokio::sync::Mutex<()>,
+}
+
+/// A wallet file that can't be read leaves the node running, and the wallet's routes say why.
+pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
+    let handle = setup.handle();
+    let facts = handle.network();
+    let network =
+        Network::new(facts.id(), &facts.coin_prefix, facts.mark, facts.genesis.block.height)
+            .map_err(crate::Error::service)?;
+    let mut file = WalletFile::new(setup.disk(), network);
+    let exists = match file.wallet() {
+        Ok(_) => true,
+        Err(Error::NoWallet) => false,
+        Err(error) => {
+            tracing::error!(%error, "the wallet is unusable");
+            true
+        }
+    };
+    let (parcels, outgoing) = mpsc::unbounded_channel();
+    let purse = Purse(Arc::new(Shared {
+        attended: handle.clock().elapsed().as_secs().into(),
+        handle,
+        network,
+        file: Mutex::new(file),
+        exists: exists.into(),
+        progress: watch::Sender::new(exists.then_some(0)),
+        parcels,
+        search: Notify::new(),
+        unlockings: 0.into(),
+        stretching: Default::default(),
+    }));
+    setup.private_routes(
+        routes::routes().merge(keys::routes()).merge(events::routes()).with_state(purse.clone()),
+    );
+    setup.observe(purse.clone());
+    setup.spawn(purse.clone().follow());
+    setup.spawn(search::run(purse.clone()));
+    setup.spawn(submit::run(purse.clone(), outgoing));
+    Ok(purse)
+}
+
+impl Purse {
+    /// Runs `work` on the wallet at the block that the node shows. It returns only once all that
+    /// `work` changed is synced to disk, and only then are transactions sent.
+    pub async fn with<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Wallet, &dyn Ledger) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        if !self.exists() {
+            return Err(Error::NoWallet);
+        }
+        self.with_file(|purse, file| {
+            let ledger = Shown::new(&purse.0.handle);
+            let wallet = file.wallet()?;
+            wallet.follow(&ledger);
+            let result = work(wallet, &ledger);
+            if ledger.is_damaged() {
+                // What was worked out from a failed read must not last.
+                file.discard();
+                purse.0.handle.repair();
+                return Err(Error::Unsynced);
+            }
+            let wallet = file.save()?;
+            while let Some(parcel) = wallet.poll_send() {
+                let _ = purse.0.parcels.send(parcel);
+            }
+            let event = Some(wallet.last_event());
+            purse.0.progress.send_if_modified(|last| std::mem::replace(last, event) != event);
+            result
+        })
+        .await
+    }
+
+    /// The same on behalf of a client, whose interest keeps the search for base coin prompt.
+    pub async fn serve<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Wallet, &dyn Ledger) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let result = self.with(work).await;
+        self.0.attended.store(self.0.handle.clock().elapsed().as_secs(), Ordering::Relaxed);
+        self.0.search.notify_one();
+        result
+    }
+
+    pub fn exists(&self) -> bool {
+        self.0.exists.load(Ordering::Acquire)
+    }
+
+    /// The number of the newest saved event, as it changes. None while there is no wallet.
+    pub fn progress(&self) -> watch::Receiver<Option<u64>> {
+        self.0.progress.subscribe()
+    }
+
+    pub fn network(&self) -> &Network {
+        &self.0.network
+    }
+
+    /// Unix seconds, for the history.
+    pub fn time(&self) -> u64 {
+        self.0.handle.unix_time().as_secs()
+    }
+
+    async fn with_file<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Self, &mut WalletFile) -> T + Send + 'static,
+    ) -> T {
+        let purse = self.clone();
+        crate::blocking(move || work(&purse, &mut purse.file())).await
+    }
+
+    fn file(&self) -> MutexGuard<'_, WalletFile> {
+        self.0.file.lock().unwrap_or_else(|poisoned| {
+            // A panic may have left the wallet half changed. The file is whole.
+            self.0.file.clear_poison();
+            let mut file = poisoned.into_inner();
+            file.discard();
+            file
+        })
+    }
+
+    async fn created(&self) {
+        let _ = self.progress().wait_for(Option::is_some).await;
+    }
+
+    fn unattended_for(&self) -> Duration {
+        let attended = Duration::from_secs(self.0.attended.load(Ordering::Relaxed));
+        self.0.handle.clock().elapsed().saturating_sub(attended)
+    }
+
+    async fn follow(self) {
+        self.created().await;
+        loop {
+            let view = self.0.handle.view();
+            if let Err(error @ Error::Storage(_)) = self.with(|_, _| Ok(())).await {
+                tracing::warn!(%error, "the wallet could not follow the chain");
+            }
+            self.0.search.notify_one();
+            self.0.handle.changed(&view).await;
+        }
+    }
+
+    fn providers(&self) -> Vec<(ProviderId, ProviderKey)> {
+        (0..)
+            .zip(self.0.handle.roster().providers.iter().map(|provider| provider.key.0.to_bytes()))
+            .collect()
+    }
+
+    async fn ask(&self, provider: ProviderId, question: &Query) -> Option<Answer> {
+        let body = query::encode(question).into();
+        query::decode(&self.0.handle.ask(Callee::Provider(provider), Service::Wallet, body).await?)
+    }
+}
+
+/// It writes nothing, so that no block waits for the disk. What a crash loses, filters find again.
+impl Observer for Purse {
+    fn applied(&mut self, view: &LedgerView, bundle: &Bundle, delta: &Delta) {
+        if self.exists()
+            && let Some(wallet) = self.file().loaded()
+        {
+            wallet.observe(view.block(), bundle, delta);
+        }
+    }
+
+    fn rewound(&mut self, _: &LedgerView) {}
+}

@@ -1,0 +1,89 @@
+//! Sends each transaction to every provider, so that one honest one is enough.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+
+use kestrel_chain::Txid;
+use kestrel_protocol::ProviderId;
+use kestrel_wallet::Parcel;
+use kestrel_wallet::query::{Answer, Query};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::JoinSet;
+
+use super::Purse;
+use crate::limits::{SUBMISSIONS_AT_ONCE, SUBMIT_PAUSES};
+
+/// One provider's queue. A silent provider holds up nobody else, and gathers no repeats.
+struct Lane {
+    turns: Semaphore,
+    queued: Mutex<BTreeSet<Txid>>,
+}
+
+pub(super) async fn run(purse: Purse, mut parcels: mpsc::UnboundedReceiver<Parcel>) {
+    let mut lanes = BTreeMap::<ProviderId, Arc<Lane>>::new();
+    while let Some(parcel) = parcels.recv().await {
+        let query = Arc::new(parcel.query());
+        let mut answers = JoinSet::new();
+        for (provider, _) in purse.providers() {
+            let new = || {
+                Lane { turns: Semaphore::new(SUBMISSIONS_AT_ONCE), queued: Mutex::default() }.into()
+            };
+            let lane = lanes.entry(provider).or_insert_with(new).clone();
+            if lane.queued().insert(parcel.txid) {
+                let (purse, query) = (purse.clone(), query.clone());
+                answers.spawn(async move {
+                    let answer = deliver(&purse, provider, &lane, &query).await;
+                    lane.queued().remove(&parcel.txid);
+                    answer
+                });
+            }
+        }
+        tokio::spawn(tally(purse.clone(), parcel.txid, answers));
+    }
+}
+
+impl Lane {
+    fn queued(&self) -> std::sync::MutexGuard<'_, BTreeSet<Txid>> {
+        self.queued.lock().expect("nothing panics under this lock")
+    }
+}
+
+/// After the last try, the next block brings the parcel round again.
+async fn deliver(
+    purse: &Purse,
+    provider: ProviderId,
+    lane: &Lane,
+    query: &Query,
+) -> Option<Answer> {
+    for pause in SUBMIT_PAUSES {
+        if !pause.is_zero() {
+            tokio::time::sleep(pause).await;
+        }
+        let _turn = lane.turns.acquire().await;
+        if let Some(answer) = purse.ask(provider, query).await {
+            return Some(answer);
+        }
+    }
+    None
+}
+
+/// Tells the wallet whenever the balance of the answers so far tips.
+async fn tally(purse: Purse, txid: Txid, mut answers: JoinSet<Option<Answer>>) {
+    let (mut accepted, mut rejections, mut told) = (0, Vec::new(), None);
+    while let Some(answer) = answers.join_next().await {
+        match answer {
+            Ok(Some(Answer::Accepted)) => accepted += 1,
+            Ok(Some(Answer::Rejected(reason))) => rejections.push(reason),
+            _ => continue,
+        }
+        let refused = rejections.len() > accepted;
+        if told.replace(refused) != Some(refused) {
+            let reason = rejections.first().filter(|_| refused).cloned();
+            let note = purse.with(move |wallet, _| {
+                wallet.submitted(txid, reason.as_deref());
+                Ok(())
+            });
+            let _ = note.await;
+        }
+    }
+}

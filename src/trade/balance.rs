@@ -1,0 +1,59 @@
+//! `kestrel balance`: the wallet's holdings, or the tokens at any addresses.
+
+use kestrel_node::api::ConfirmedBalances;
+use kestrel_wallet::Asset;
+use kestrel_wallet::api::{Balance, Units};
+
+use super::text;
+use crate::cli::Context;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Token addresses to look up, in place of the wallet
+    addresses: Vec<String>,
+}
+
+pub fn run(Args { addresses }: Args, context: &Context) -> anyhow::Result<()> {
+    let client = context.client()?;
+    if addresses.is_empty() {
+        return context.show(&client.get("/v1/wallet/balance", &[])?, describe);
+    }
+    let query: Vec<_> = addresses.iter().map(|address| ("address", address.as_str())).collect();
+    context.show(&client.get("/v1/balances", &query)?, |ConfirmedBalances { figures, .. }| {
+        let line = |(address, tokens): (&String, &kestrel_ledger::Tokens)| {
+            format!("{address}  {}\n", text::amount(tokens.0.into(), Asset::TOKEN))
+        };
+        format!(
+            "{}at {}",
+            figures.balances.iter().map(line).collect::<String>(),
+            text::block(figures.block.into())
+        )
+    })
+}
+
+fn describe(Balance { block, tokens, coin }: &Balance) -> String {
+    let some = |units: Units| Some(units).filter(|units| units.0 != 0);
+    let part =
+        |units, note: &str| some(units).map(|units| text::amount(units, Asset::TOKEN) + note);
+    let token_parts = text::table([
+        ("spendable", Some(text::amount(tokens.spendable, Asset::TOKEN))),
+        ("pending", some(tokens.pending).map(|units| text::change(Some(units), Asset::TOKEN))),
+        ("offered", part(tokens.offered, "")),
+        (
+            "detached",
+            part(tokens.detached, ", spent as plain coin; `kestrel reattach` recovers them"),
+        ),
+        ("maturing", part(tokens.maturing, ", spendable 100 blocks after their recovery")),
+    ]);
+    let coin_parts = text::table([
+        ("spendable", Some(text::amount(coin.spendable, Asset::COIN))),
+        ("pending", some(coin.pending).map(|units| text::change(Some(units), Asset::COIN))),
+    ]);
+    format!(
+        "{} at {}\n{token_parts}{} at {}\n{coin_parts}",
+        text::amount(tokens.total, Asset::TOKEN),
+        text::block(*block),
+        text::amount(coin.total, Asset::COIN),
+        text::block(coin.block),
+    )
+}

@@ -1,0 +1,84 @@
+//! `kestrel history`, and `bump` and `cancel`, which amend its items.
+
+use kestrel_wallet::Asset;
+use kestrel_wallet::api::{History, Options};
+
+use super::order::Consent;
+use super::text;
+use crate::cli::{self, Context};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Show one item in full, with an offer's text
+    #[arg(conflicts_with_all = ["csv", "open", "limit", "before"])]
+    id: Option<u64>,
+    /// Print the whole history as CSV
+    #[arg(long, conflicts_with_all = ["open", "limit", "before", "json"])]
+    csv: bool,
+    /// Only what is not yet final, conflicted or cancelled
+    #[arg(long)]
+    open: bool,
+    /// How many items, from the newest
+    #[arg(long, default_value_t = 50)]
+    limit: u32,
+    /// Only items with lower ids
+    #[arg(long, value_name = "ID")]
+    before: Option<u64>,
+}
+
+pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
+    let client = context.client()?;
+    if args.csv {
+        return cli::print(client.get_text("/v1/wallet/history.csv")?.trim_end());
+    }
+    if let Some(id) = args.id {
+        return context.show(&client.get(&format!("/v1/wallet/history/{id}"), &[])?, text::item);
+    }
+    let (open, limit, before) = (
+        args.open.to_string(),
+        args.limit.to_string(),
+        args.before.unwrap_or(u64::MAX).to_string(),
+    );
+    let query = [("open", &*open), ("limit", &limit), ("before", &before)];
+    context.show(&client.get("/v1/wallet/history", &query)?, describe)
+}
+
+fn describe(History { block, items, next, .. }: &History) -> String {
+    let row = |[id, time, kind, tokens, coin, fee, state]: [&str; 7]| {
+        format!("{id:>5}  {time:<20}  {kind:<8}  {tokens:>16}  {coin:>18}  {fee:>10}  {state}\n")
+    };
+    let mut lines = row(["id", "time", "kind", "tokens", "coin", "fee", "state"]);
+    for item in items {
+        let (tokens, coin) =
+            (text::change(item.tokens, Asset::TOKEN), text::change(item.coin, Asset::COIN));
+        let fee = item.fee.map_or("?".into(), |fee| fee.decimal(Asset::COIN));
+        lines += &row([
+            &item.id.to_string(),
+            &item.utc(),
+            &item.kind.to_string(),
+            &tokens,
+            &coin,
+            &fee,
+            &text::state(item),
+        ]);
+    }
+    lines.extend(next.map(|id| format!("older items: --before {id}\n")));
+    lines.extend(block.map(|block| format!("as of {}", text::block(block))));
+    lines
+}
+
+#[derive(clap::Args)]
+pub struct Amend {
+    /// The item's id in `kestrel history`
+    id: u64,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+impl Amend {
+    /// `verb` is `bump` or `cancel`.
+    pub fn run(self, verb: &str, context: &Context) -> anyhow::Result<()> {
+        let path = format!("/v1/wallet/history/{}/{verb}", self.id);
+        self.consent.place(context, &path, |fee_rate, dry_run| Options { fee_rate, dry_run })
+    }
+}

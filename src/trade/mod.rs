@@ -1,0 +1,13 @@
+//! The traders' commands. Each talks to the wallet in a running node.
+
+pub mod balance;
+pub mod history;
+pub mod offer;
+mod order;
+pub mod reattach;
+pub mod receive;
+mod secret;
+pub mod sell;
+pub mod send;
+mod text;
+pub mod wallet;

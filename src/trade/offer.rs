@@ -1,0 +1,41 @@
+//! `kestrel offer`: taking and cancelling standing offers.
+
+use std::path::Path;
+
+use kestrel_wallet::api::Take;
+
+use super::history::Amend;
+use super::order::Consent;
+use super::secret::read_text;
+use crate::cli::Context;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Buy all of an offer
+    Take {
+        /// The offer's text (kstoffer1...), a file that holds it, or `-` for standard input
+        #[arg(required = true)]
+        offer: Vec<String>,
+        #[command(flatten)]
+        consent: Consent,
+    },
+    /// Withdraw one of this wallet's offers, with a transaction
+    Cancel(Amend),
+}
+
+pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
+    match command {
+        Command::Take { offer, consent } => {
+            // A text that mail has broken into lines arrives as several arguments.
+            let offer = offer.join(" ");
+            let is_file = offer == "-" || Path::new(&offer).exists();
+            let offer = if is_file { read_text(offer.as_ref())?.to_string() } else { offer };
+            consent.place(context, "/v1/wallet/take", |fee_rate, dry_run| Take {
+                offer: offer.clone(),
+                fee_rate,
+                dry_run,
+            })
+        }
+        Command::Cancel(amend) => amend.run("cancel", context),
+    }
+}

@@ -1,0 +1,104 @@
+//! What every command that signs shares: a preview, consent, and unlocking.
+
+use std::io::{IsTerminal, Write, stderr, stdin};
+
+use anyhow::{bail, ensure};
+use kestrel_wallet::api::{Activity, Info, Preview, Unlock};
+use kestrel_wallet::{Asset, Error};
+use serde::Serialize;
+
+use super::{secret, text};
+use crate::cli::{ApiError, Client, Context};
+
+/// Long enough for one order, if the command dies before it can lock the wallet again.
+const UNLOCK_S: u32 = 60;
+
+#[derive(clap::Args)]
+pub struct Consent {
+    /// Base units for a virtual byte [default: the providers' estimate]
+    #[arg(long, value_name = "RATE")]
+    pub fee_rate: Option<f64>,
+    /// Show the preview, and sign nothing
+    #[arg(long)]
+    pub dry_run: bool,
+    /// Sign without asking
+    #[arg(long, short)]
+    pub yes: bool,
+    /// An idempotency key: running the command again with it does nothing more
+    #[arg(long, value_name = "TEXT", requires = "yes")]
+    pub key: Option<String>,
+}
+
+impl Consent {
+    /// Previews the order that `body` makes from a fee rate and `dry_run`, and places it if the trader agrees.
+    pub fn place<B: Serialize>(
+        &self,
+        context: &Context,
+        path: &str,
+        body: impl Fn(Option<f64>, bool) -> B,
+    ) -> anyhow::Result<()> {
+        let client = context.client()?;
+        let mut fee_rate = self.fee_rate;
+        // A repeated order may no longer have a preview, because it has spent the coins.
+        if self.dry_run || self.key.is_none() {
+            let preview: Preview = client.post(path, &body(fee_rate, true))?;
+            if self.dry_run {
+                return context.show(&preview, describe);
+            }
+            self.confirm(&describe(&preview))?;
+            fee_rate = Some(preview.fee_rate);
+        }
+        let place =
+            || client.post_once::<Activity>(path, self.key.as_deref(), &body(fee_rate, false));
+        context.show(&unlocked(&client, place)?, text::item)
+    }
+
+    pub fn confirm(&self, preview: &str) -> anyhow::Result<()> {
+        eprint!("{preview}");
+        if self.yes {
+            return Ok(());
+        }
+        if !stdin().is_terminal() {
+            bail!("nothing was signed; add --yes to sign without a terminal");
+        }
+        eprint!("Sign this? [y/N] ");
+        stderr().flush()?;
+        let mut answer = String::new();
+        stdin().read_line(&mut answer)?;
+        ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "nothing was signed");
+        Ok(())
+    }
+}
+
+/// Makes a call that signs. A locked wallet is unlocked for just that call.
+pub fn unlocked<T>(client: &Client, call: impl Fn() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    let is_locked = |refusal: &ApiError| refusal.body["code"] == Error::Locked.code();
+    match call() {
+        Err(error) if error.downcast_ref().is_some_and(is_locked) => {
+            let unlock =
+                Unlock { passphrase: secret::passphrase("Passphrase: ")?, seconds: Some(UNLOCK_S) };
+            client.post::<Info>("/v1/wallet/unlock", &unlock)?;
+            let result = call();
+            // The order's outcome matters more, and the timer locks the wallet anyway.
+            let _ = client.post::<Info>("/v1/wallet/lock", &());
+            result
+        }
+        result => result,
+    }
+}
+
+fn describe(preview: &Preview) -> String {
+    let fee = format!(
+        "{} ({} units a virtual byte)",
+        text::amount(preview.fee, Asset::COIN),
+        preview.fee_rate
+    );
+    let lines = text::table([
+        ("tokens", Some(text::change(Some(preview.tokens), Asset::TOKEN))),
+        ("coin", Some(text::change(Some(preview.coin), Asset::COIN))),
+        ("fee", Some(fee)),
+        ("to", preview.to.clone()),
+    ]);
+    let warning = preview.warning.as_ref().map_or(String::new(), |warning| format!("{warning}\n"));
+    format!("Preview, checked at {}\n{lines}{warning}", text::block(preview.block))
+}

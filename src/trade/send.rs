@@ -1,0 +1,34 @@
+//! `kestrel send`: a payment of tokens or base coin.
+
+use kestrel_ledger::unpaste;
+use kestrel_wallet::Asset;
+use kestrel_wallet::api::{Send, Units};
+
+use super::order::Consent;
+use crate::cli::Context;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A token address (kst1...) is paid in KST, and a base-coin address in base coin
+    address: String,
+    /// Whole tokens or coins, such as 250 or 0.015, or `all`
+    #[arg(allow_negative_numbers = true)]
+    amount: String,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+pub fn run(Args { address, amount, consent }: Args, context: &Context) -> anyhow::Result<()> {
+    let tokens = unpaste(&address).to_lowercase().starts_with("kst1");
+    let all = amount.trim().eq_ignore_ascii_case("all");
+    let amount = (!all)
+        .then(|| Units::parse(&amount, if tokens { Asset::TOKEN } else { Asset::COIN }))
+        .transpose()?;
+    consent.place(context, "/v1/wallet/send", |fee_rate, dry_run| Send {
+        to: address.clone(),
+        amount,
+        all,
+        fee_rate,
+        dry_run,
+    })
+}

@@ -1,0 +1,63 @@
+//! Amounts and history items in words.
+
+use kestrel_chain::BlockId;
+use kestrel_wallet::Asset;
+use kestrel_wallet::api::{Activity, State, Units};
+use kestrel_wallet::limits::FINAL_DEPTH;
+
+pub fn amount(units: Units, asset: Asset) -> String {
+    format!("{} {}", units.decimal(asset), asset.name)
+}
+
+/// A leg of a trade, with its sign.
+pub fn change(units: Option<Units>, asset: Asset) -> String {
+    match units {
+        Some(units) => format!("{}{}", if units.0 > 0 { "+" } else { "" }, amount(units, asset)),
+        None => format!("? {}", asset.name),
+    }
+}
+
+pub fn block(block: BlockId) -> String {
+    format!("block {} ({})", block.height, block.hash)
+}
+
+pub fn state(item: &Activity) -> String {
+    match (item.state, item.depth, &item.offer) {
+        (State::Confirmed, Some(depth), _) => format!("confirmed, depth {depth} of {FINAL_DEPTH}"),
+        (State::Final, Some(depth), _) => format!("final, depth {depth}"),
+        (State::Signed, _, Some(offer)) if offer.open => "signed, open to buyers".into(),
+        (State::Signed, _, Some(_)) => "signed, open to buyers after the next block".into(),
+        (state, ..) if item.rejected.is_some() => format!("{state}, but refused by providers"),
+        (state, ..) => state.to_string(),
+    }
+}
+
+/// All there is to know of one item.
+pub fn item(item: &Activity) -> String {
+    let lines = [
+        ("state", Some(state(item))),
+        ("tokens", Some(change(item.tokens, Asset::TOKEN))),
+        ("coin", Some(change(item.coin, Asset::COIN))),
+        ("fee", item.fee.map(|fee| amount(fee, Asset::COIN))),
+        ("to", item.to.clone()),
+        ("txid", item.txid.map(|txid| txid.to_string())),
+        ("in", item.block.map(block)),
+        ("refusal", item.rejected.clone()),
+        (
+            "offer",
+            item.offer
+                .as_ref()
+                .filter(|_| item.state == State::Signed)
+                .and_then(|offer| offer.text.clone()),
+        ),
+    ];
+    format!("{} {}, {}\n{}", item.kind, item.id, item.utc(), table(lines))
+}
+
+/// Labelled lines, without those that have no value.
+pub fn table<'a>(lines: impl IntoIterator<Item = (&'a str, Option<String>)>) -> String {
+    lines
+        .into_iter()
+        .filter_map(|(label, value)| Some(format!("  {label:<10} {}\n", value?)))
+        .collect()
+}

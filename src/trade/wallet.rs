@@ -1,0 +1,170 @@
+//! `kestrel wallet`: making, backing up and restoring the wallet, and its lock.
+
+use std::io::{IsTerminal, stdin};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context as _;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use kestrel_node::api::StatusReply;
+use kestrel_wallet::api::{Backup, Create, Created, Info, Rescan, Restore, Unlock};
+use kestrel_wallet::backup;
+use serde_json::json;
+
+use super::secret::{self, Protection};
+use super::text;
+use crate::cli::{Client, Context};
+
+const POLL: Duration = Duration::from_millis(200);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a wallet, and show its twelve words once
+    Create(Protection),
+    /// Restore a wallet from its words or a backup file, and search the chain for it
+    Restore {
+        /// A backup, or a file with the words; `-` is standard input [default: ask for the words]
+        file: Option<PathBuf>,
+        /// With words: a block from before the wallet's first use [default: the token's genesis]
+        #[arg(long, value_name = "HEIGHT")]
+        from_height: Option<u32>,
+        /// With words: ask for the BIP39 passphrase that another wallet made them with
+        #[arg(long)]
+        extension: bool,
+        #[command(flatten)]
+        protection: Protection,
+        #[command(flatten)]
+        waiting: Waiting,
+    },
+    /// Write the seed, still encrypted, the history and the signed offers to a new file
+    Backup { file: PathBuf },
+    /// Search the chain again
+    Rescan {
+        /// The first block to search [default: the token's genesis]
+        #[arg(long, value_name = "HEIGHT")]
+        from_height: Option<u32>,
+        #[command(flatten)]
+        waiting: Waiting,
+    },
+    /// Show the lock, the search's progress and any gaps
+    Info,
+    /// Keep the wallet ready to sign, as a bot needs
+    Unlock {
+        /// Lock it again after this long [default: when the node stops]
+        #[arg(long)]
+        seconds: Option<u32>,
+    },
+    /// Forget the decrypted seed
+    Lock,
+}
+
+#[derive(clap::Args)]
+pub struct Waiting {
+    /// Return at once, while the node searches
+    #[arg(long)]
+    no_wait: bool,
+}
+
+pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
+    let client = context.client()?;
+    let info: Info = match command {
+        Command::Create(protection) => {
+            let create = Create { passphrase: protection.new_passphrase()?, kdf_memory_mib: None };
+            let created: Created = client.post("/v1/wallet", &create)?;
+            context.show(&created, words)?;
+            return client.post::<Info>("/v1/wallet/lock", &()).map(drop);
+        }
+        Command::Restore { file, from_height, extension, protection, waiting } => {
+            let text = match file {
+                None if stdin().is_terminal() => secret::hidden("The wallet's words: ")?,
+                file => secret::read_text(&file.unwrap_or("-".into()))?,
+            };
+            let restore = if backup::is_one(&text) {
+                let sealed = backup::vault(&text)?.is_encrypted();
+                let passphrase = sealed.then(|| secret::passphrase("The backup's passphrase: "));
+                let passphrase = passphrase.transpose()?.unwrap_or_default();
+                Restore { backup: Some(text.to_string()), passphrase, ..Restore::default() }
+            } else {
+                kestrel_wallet::Seed::from_words(&text, "")?;
+                let extension =
+                    extension.then(|| secret::hidden("BIP39 passphrase: ")).transpose()?;
+                let passphrase = protection.new_passphrase()?;
+                Restore {
+                    words: Some(text),
+                    extension,
+                    from_height,
+                    passphrase,
+                    ..Restore::default()
+                }
+            };
+            client.post::<Info>("/v1/wallet/restore", &restore)?;
+            waiting.search(&client, client.post("/v1/wallet/lock", &())?)?
+        }
+        Command::Backup { file } => {
+            let Backup { backup } = client.get("/v1/wallet/backup", &[])?;
+            kestrel_network::write_whole(&file, &backup, false)
+                .context("the backup was not written")?;
+            let note = match backup::vault(&backup)?.is_encrypted() {
+                true => "Restoring it takes the wallet's passphrase.",
+                false => "Its seed is not encrypted: whoever reads it can spend.",
+            };
+            return context
+                .show(&json!({ "file": file }), |_| format!("Wrote {}. {note}", file.display()));
+        }
+        Command::Rescan { from_height, waiting } => {
+            waiting.search(&client, client.post("/v1/wallet/rescan", &Rescan { from_height })?)?
+        }
+        Command::Info => client.get("/v1/wallet", &[])?,
+        Command::Unlock { seconds } => client.post(
+            "/v1/wallet/unlock",
+            &Unlock { passphrase: secret::passphrase("Passphrase: ")?, seconds },
+        )?,
+        Command::Lock => client.post("/v1/wallet/lock", &())?,
+    };
+    context.show(&info, describe)
+}
+
+impl Waiting {
+    fn search(&self, client: &Client, mut info: Info) -> anyhow::Result<Info> {
+        let style = ProgressStyle::with_template(
+            "{spinner} {msg}\n{wide_bar} {pos}/{len} blocks, {eta} left",
+        )?;
+        let bar = ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear);
+        while let Some(from) = info.rescanning_from.filter(|_| !self.no_wait) {
+            let StatusReply { condition, target, .. } = client.get("/v1/status", &[])?;
+            bar.set_message(format!(
+                "Searching; Ctrl-C leaves that to the node, which is {condition}"
+            ));
+            bar.set_length((target.height + 1).saturating_sub(from).into());
+            bar.set_position((info.scanned + 1).saturating_sub(from).into());
+            std::thread::sleep(POLL);
+            info = client.get("/v1/wallet", &[])?;
+        }
+        Ok(info)
+    }
+}
+
+fn words(Created { words }: &Created) -> String {
+    format!(
+        "Write these words down, in order, and keep them off this machine. They are shown only now,\n\
+         and whoever has them has the wallet.\n\n  {}\n",
+        words.as_str()
+    )
+}
+
+fn describe(info: &Info) -> String {
+    let lock = match (info.encrypted, info.locked) {
+        (false, _) => "not encrypted",
+        (true, true) => "locked",
+        (true, false) => "unlocked",
+    };
+    let searching = if info.rescanning_from.is_some() { ", and still searching" } else { "" };
+    let lines = [
+        ("seed", Some(lock.to_owned())),
+        ("followed", info.block.map(text::block)),
+        ("searched", Some(format!("up to block {}{searching}", info.scanned))),
+        ("fee rate", Some(format!("{} units a virtual byte", info.fee_rate))),
+    ];
+    let gaps = info.gaps.iter().map(|gap| ("gap", Some(gap.clone())));
+    format!("wallet\n{}", text::table(lines.into_iter().chain(gaps)))
+}
