@@ -75,7 +75,7 @@ impl Wallet {
             time: activity.time,
             block,
             depth: block.map(|block| self.depth(block)),
-            txid,
+            txid: txid.filter(|_| listing.is_none() || state != State::Signed),
             tokens: legs.tokens.map(Units),
             coin: legs.coin.map(Units),
             fee: fees.sum::<Option<i128>>().map(Units),
