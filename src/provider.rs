@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 
 use anyhow::{Context as _, bail, ensure};
 use kestrel_network::{PublicKey, SigningKey, generate_key, read_key, write_key, write_whole};
-use kestrel_node::folder::LockedFolder;
+use kestrel_node::folder::{LockedFolder, is_in_use};
 use kestrel_node::{DEFAULT_PORT, Hooks, stored_roster};
 use kestrel_provider::{BaseNode, Grade, Login, Rpc};
 use kestrel_store::Folder;
@@ -108,7 +108,13 @@ fn check(settings: Settings, context: &Context) -> anyhow::Result<()> {
     let (network, key) = (settings.read_network(context)?, key(context)?);
     let base = BaseNode::new(rpc(&settings.provider)?);
     let roster = stored_roster(&Folder::open(context.folder()?)?, network.clone().into());
-    let findings = kestrel_provider::check(&base, &network, &roster, &(&key).into());
+    let findings = kestrel_provider::check(
+        &base,
+        &network,
+        &roster,
+        &(&key).into(),
+        is_in_use(&context.folder()?),
+    );
     context.show(&findings, |findings| {
         table(findings.iter().map(|it| {
             [format!("{:?}", it.grade).to_lowercase(), it.subject.into(), it.message.clone()]

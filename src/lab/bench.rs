@@ -10,6 +10,8 @@ use crate::cli::Context;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Time one node's restart and balance calls, weigh its memory, and storm a provider
+    Node(super::bench_node::Args),
     /// Time the check and replay of blocks, against plain hashing and on eight threads
     Replay {
         #[command(flatten)]
@@ -48,6 +50,7 @@ impl Traffic {
 
 pub fn run(command: Command, context: &Context) -> Result<()> {
     match command {
+        Command::Node(args) => super::bench_node::run(args, context),
         Command::Replay { traffic, rounds } => {
             let workload = Workload::generate(&traffic.shape())?;
             context.show(&kestrel_bench::replay(&workload, rounds)?, replay_text)

@@ -33,6 +33,8 @@ pub use config::{Config, DEFAULT_PORT};
 pub use error::Error;
 pub use handle::{Handle, Peer, Report};
 pub use hooks::{Dialling, Duplex, Hooks, Stream, Tcp, Transport};
+pub use limits::LEASE;
+pub use net::visit::visit;
 pub use node::Node;
 pub use services::roster::stored_roster;
 pub use setup::{Call, Mail, Mailbox, Setup, SourceLink};

@@ -10,6 +10,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::api::state_name;
 use crate::{Report, View};
 
 type Label<T = &'static str> = [(&'static str, T); 1];
@@ -90,10 +91,8 @@ impl Metrics {
 
 fn register_progress(registry: &mut Registry, view: &View, Report { stats, .. }: &Report) {
     let states = Family::<Label, Gauge>::default();
-    for (name, state) in
-        [("synced", State::Synced), ("unsynced", State::Unsynced), ("conflict", State::Conflict)]
-    {
-        states.get_or_create(&[("state", name)]).set((view.state() == state).into());
+    for state in [State::Synced, State::Unsynced, State::Conflict] {
+        states.get_or_create(&[("state", state_name(state))]).set((view.state() == state).into());
     }
     registry.register("state", "1 for the state that the node is in", states);
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_chain::Bundle;
-use kestrel_network::{Network, PublicKey, Roster};
+use kestrel_network::{Network, Provider, PublicKey, Roster};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -46,8 +46,14 @@ impl Findings {
     }
 }
 
-/// Changes nothing. `roster` is the newest that the provider knows.
-pub fn check(base: &BaseNode, network: &Network, roster: &Roster, key: &PublicKey) -> Vec<Finding> {
+/// Changes nothing. `roster` is the newest that the provider knows. If it is `running`, it is dialled too.
+pub fn check(
+    base: &BaseNode,
+    network: &Network,
+    roster: &Roster,
+    key: &PublicKey,
+    running: bool,
+) -> Vec<Finding> {
     let mut findings = Findings::default();
     match roster.find(key) {
         Some(listed) => findings.add(
@@ -63,6 +69,9 @@ pub fn check(base: &BaseNode, network: &Network, roster: &Roster, key: &PublicKe
             findings.add("key", Grade::Warning, message);
         }
     }
+    if let Some(listed) = roster.find(key).filter(|_| running) {
+        check_address(&mut findings, network, listed);
+    }
     match base.rpc().call("getnetworkinfo", json!([])) {
         Ok(info) => check_software(&mut findings, base, &info),
         Err(error) => {
@@ -75,6 +84,26 @@ pub fn check(base: &BaseNode, network: &Network, roster: &Roster, key: &PublicKe
         Err(cause) => findings.add("chain", Grade::Failed, cause),
     }
     findings.0
+}
+
+fn check_address(findings: &mut Findings, network: &Network, listed: &Provider) {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    match runtime.and_then(|runtime| runtime.block_on(kestrel_node::visit(network, listed))) {
+        Ok(welcome) if welcome.fresh.is_some() => {
+            findings.add("address", Grade::Ok, "it answers there, and signs")
+        }
+        Ok(_) => findings.add(
+            "address",
+            Grade::Warning,
+            "it answers there, but signs nothing until it is synced",
+        ),
+        Err(error) => {
+            let message = format!(
+                "no answer ({error}); check the router's forwarding, best from outside your network"
+            );
+            findings.add("address", Grade::Warning, message);
+        }
+    }
 }
 
 fn check_software(findings: &mut Findings, base: &BaseNode, info: &NetworkInfo) {

@@ -23,6 +23,7 @@ mod process;
 mod product;
 mod record;
 mod role;
+pub mod solo;
 mod stage;
 mod traders;
 mod usage;

@@ -16,6 +16,15 @@ pub fn private_memory_bytes(pid: u32) -> Option<u64> {
     Some((kib("RssAnon:")? + kib("VmSwap:").unwrap_or(0)) * 1024)
 }
 
+/// The CPU time of a process, with that of its threads that have ended.
+pub fn cpu_seconds(pid: u32) -> Option<f64> {
+    const TICKS_PER_S: f64 = 100.0;
+    let stat = read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // User and system time are the 12th and 13th fields after the name.
+    let ticks = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    Some(ticks.map(|ticks| ticks.parse::<f64>().ok()).sum::<Option<f64>>()? / TICKS_PER_S)
+}
+
 /// A reading of the time that all cores have spent so far.
 #[derive(Clone, Copy)]
 pub struct CpuTime {

@@ -57,9 +57,17 @@ impl From<&View> for Condition {
     }
 }
 
+pub(crate) fn state_name(state: State) -> &'static str {
+    match state {
+        State::Synced => "synced",
+        State::Unsynced => "unsynced",
+        State::Conflict => "conflict",
+    }
+}
+
 impl fmt::Display for Condition {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}: {}", format!("{:?}", self.state).to_lowercase(), self.reason)
+        write!(f, "{}: {}", state_name(self.state), self.reason)
     }
 }
 

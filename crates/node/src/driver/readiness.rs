@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kestrel_protocol::{Reason, Status};
 
+use crate::api::state_name;
 use crate::metrics::Metrics;
 
 pub struct Readiness {
@@ -27,7 +28,7 @@ impl Readiness {
         let last = self.last.replace(status);
         let synced = reason == Reason::Current;
         if last.is_none_or(|last| last.reason != reason || (synced && last.block != block)) {
-            tracing::info!(state = ?reason.state(), height = block.height, hash = %block.hash, "{reason}");
+            tracing::info!(state = state_name(reason.state()), height = block.height, hash = %block.hash, "{reason}");
         }
         if !synced || block != target {
             self.waiting.get_or_insert((if synced { "block" } else { "lapse" }, now));

@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use kestrel_chain::Checkpoint;
 use kestrel_ledger::{Address, Owner, apply};
 use kestrel_network::{Network, Release as Pinned};
 use kestrel_store::{BundleLog, Folder, LOG_BYTES, Options, Release, Store};
@@ -75,7 +74,8 @@ pub fn prepare() -> Result<()> {
         scope.spawn(move || world.blocks().try_for_each(|block| sender.send(block)).is_ok());
         replay(&recipe, options, blocks, &out)
     })?;
-    network(&recipe, genesis, checkpoint, release).write(&out.join(NETWORK_FILE))?;
+    let network = product::network(history, genesis, checkpoint);
+    Network { release: Some(release), ..network }.write(&out.join(NETWORK_FILE))?;
     fs::write(out.join(FACTS_FILE), serde_json::to_vec(&facts)?)?;
     tell(&facts);
     Ok(())
@@ -109,24 +109,4 @@ fn replay(
         }
     }
     pinned.context("the history ends before the release snapshot's block")
-}
-
-fn network(
-    recipe: &Recipe,
-    genesis: kestrel_ledger::Genesis,
-    checkpoint: Checkpoint,
-    release: Pinned,
-) -> Network {
-    Network {
-        name: "Kestrel lab".into(),
-        mark: recipe.history.mark,
-        coin_prefix: "bcrt".into(),
-        private_addresses: true,
-        maintainer: None,
-        release: Some(release),
-        roster: product::roster(0, [([127, 0, 0, 1], 1).into()]),
-        chain: recipe.history.params.clone(),
-        genesis,
-        checkpoint,
-    }
 }

@@ -1,0 +1,125 @@
+//! `kestrel lab bench node`: what one node and one provider cost, run by their real commands on loopback.
+
+mod calls;
+mod pair;
+
+use std::path::Path;
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail, ensure};
+use kestrel_basechain::Order;
+use kestrel_traffic::Load;
+use serde::Serialize;
+use tokio::task::JoinSet;
+
+use crate::process::{interrupted, supervise};
+use crate::usage::{cpu_seconds, private_memory_bytes};
+use calls::{Answers, Latencies};
+use pair::Pair;
+
+/// A node with this many blocks since its last snapshot has the most to replay when it restarts.
+const UNSNAPPED_BLOCKS: u32 = 99;
+const RESTARTS: usize = 5;
+const REORGANISATIONS: usize = 3;
+const VISITS: usize = 10_000;
+const VISITORS: usize = 64;
+
+#[derive(Serialize)]
+pub struct Report {
+    pub stages: Vec<Stage>,
+    /// Distinct balances that were checked against the reference validator.
+    pub balances_checked: usize,
+    pub visits_per_s: f64,
+    /// The provider's CPU time for one TLS handshake and one signed statement.
+    pub visit_cpu_us: Option<f64>,
+}
+
+/// A run of blocks at one load, with reorganisations, and then restarts.
+#[derive(Serialize)]
+pub struct Stage {
+    pub blocks: &'static str,
+    /// Of the busiest key's balance.
+    pub call_ms: Latencies,
+    /// After the last block, and the most after any.
+    pub memory_mb: Option<f64>,
+    pub peak_memory_mb: Option<f64>,
+    /// From the start of the process, after SIGKILL, to its first confirmed balance. Slowest first.
+    pub restart_s: Vec<f64>,
+}
+
+pub fn run(binary: &Path, seed: u64, live_outputs: u32) -> Result<Report> {
+    let measure = async {
+        let mut pair = Pair::start(binary, seed, live_outputs).await?;
+        let mut answers = Answers::default();
+        answers.poll_until(&pair, pair.tip()?, &mut Vec::new()).await?;
+        let mut stages = Vec::new();
+        for (name, load) in [("mean", Load::MEAN), ("full", Load::FULL)] {
+            stages.push(stage(&mut pair, name, load, &mut answers).await?);
+        }
+        let (visits_per_s, visit_cpu_us) = storm(&pair).await?;
+        Ok(Report { stages, balances_checked: answers.check(&pair)?, visits_per_s, visit_cpu_us })
+    };
+    supervise(async {
+        tokio::select! {
+            biased;
+            () = interrupted() => bail!("interrupted"),
+            report = measure => report,
+        }
+    })
+}
+
+/// It starts and ends just short of a snapshot's height, so it takes in one snapshot.
+async fn stage(
+    pair: &mut Pair,
+    blocks: &'static str,
+    load: Load,
+    answers: &mut Answers,
+) -> Result<Stage> {
+    let singles = UNSNAPPED_BLOCKS as usize + 1 - REORGANISATIONS;
+    let orders = std::iter::repeat_n(Order::extend(1, load), singles)
+        .chain(std::iter::repeat_n(Order::reorganise(6, load, 80), REORGANISATIONS));
+    let (mut samples, mut memory) = (Vec::new(), Vec::new());
+    for order in orders {
+        let tip = pair.release(order).await?;
+        answers.poll_until(pair, tip, &mut samples).await?;
+        memory
+            .extend(pair.node_id().and_then(private_memory_bytes).map(|bytes| bytes as f64 / 1e6));
+    }
+
+    let mut restart_s = Vec::new();
+    for _ in 0..RESTARTS {
+        let started = pair.restart_node().await?;
+        let ready = answers.poll_until(pair, pair.tip()?, &mut Vec::new()).await?;
+        restart_s.push((ready - started).as_secs_f64());
+    }
+    restart_s.sort_by(|a, b| b.total_cmp(a));
+    let (memory_mb, peak_memory_mb) = (memory.last().copied(), memory.into_iter().reduce(f64::max));
+    Ok(Stage { blocks, call_ms: Latencies::of(samples), memory_mb, peak_memory_mb, restart_s })
+}
+
+/// Short connections, as from nodes that have just started.
+async fn storm(pair: &Pair) -> Result<(f64, Option<f64>)> {
+    let cpu = || pair.provider_id().and_then(cpu_seconds);
+    let (started, cpu_before) = (Instant::now(), cpu());
+    let mut visitors = JoinSet::new();
+    for _ in 0..VISITORS {
+        let network = pair.network.clone();
+        visitors.spawn_blocking(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            let rules = network.rules(&network.roster);
+            for _ in 0..VISITS / VISITORS {
+                let welcome = runtime
+                    .block_on(kestrel_node::visit(&network, &network.roster.providers[0]))?;
+                ensure!(
+                    welcome.fresh.context("a visit got no statement")?.is_signed(&rules),
+                    "a bad signature"
+                );
+            }
+            Ok(())
+        });
+    }
+    visitors.join_all().await.into_iter().collect::<Result<()>>()?;
+    let visits = (VISITS / VISITORS * VISITORS) as f64;
+    let cpu_us = cpu().zip(cpu_before).map(|(after, before)| (after - before) * 1e6 / visits);
+    Ok((visits / started.elapsed().as_secs_f64(), cpu_us))
+}

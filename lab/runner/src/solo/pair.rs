@@ -1,0 +1,131 @@
+//! A base chain in this process, and a provider and a node in their own.
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use kestrel_basechain::{Config, Credentials, Order};
+use kestrel_chain::{BlockId, Params};
+use kestrel_ledger::Owner;
+use kestrel_network::{Network, write_key};
+use kestrel_node::folder::read_address;
+use kestrel_traffic::{History, Load, Phase, World};
+use tempfile::TempDir;
+
+use super::UNSNAPPED_BLOCKS;
+use crate::process::Process;
+use crate::product;
+
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+/// The line is not what is measured here.
+const UPLOAD_MBIT: &str = "10000";
+
+pub struct Pair {
+    pub base: kestrel_basechain::Process,
+    pub network: Arc<Network>,
+    pub busiest: Owner,
+    pub api: SocketAddr,
+    provider: Process,
+    node: Option<Process>,
+    binary: PathBuf,
+    folder: TempDir,
+}
+
+impl Pair {
+    /// Returns while the two still replay the history.
+    pub async fn start(binary: &Path, seed: u64, live_outputs: u32) -> Result<Self> {
+        let end_time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs().try_into()?;
+        let params = Params::simulated(63, 2016);
+        let mut history =
+            History { seed, params, mark: 0x4b, live_outputs, end_time, phases: Vec::new() };
+        let blocks = 100 + UNSNAPPED_BLOCKS - history.height() % 100;
+        history.phases.push(Phase { blocks, load: Load::MEAN });
+        let mut world = World::new(&history);
+        let listen = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
+        let network = Network {
+            roster: product::roster(seed, [listen]),
+            ..product::network(
+                &history,
+                world.genesis().clone(),
+                world.blocks().nth(1).context("no genesis")?.chain.checkpoint(),
+            )
+        };
+        let busiest = Owner::from_script(world.watched()[0].as_bytes())
+            .context("the busiest key holds no tokens")?;
+        let base = kestrel_basechain::Process::start(Config::new(history))?;
+
+        let folder = TempDir::new()?;
+        for name in ["provider", "node"] {
+            std::fs::create_dir(folder.path().join(name))?;
+            network.write(&folder.path().join(name).join("network.toml"))?;
+        }
+        write_key(&folder.path().join("provider/provider.key"), &product::provider_key(seed, 0))?;
+        let (Credentials { user, password }, rpc) =
+            (Credentials::default(), base.address().to_string());
+        let login = ["--rpc-url", &rpc, "--rpc-user", &user, "--rpc-password", &password];
+        let line = ["--listen", &listen.to_string(), "--upload-mbit", UPLOAD_MBIT];
+        let provider =
+            spawn(binary, folder.path(), &[&["provider", "run"][..], &login, &line].concat())?;
+
+        let (network, binary) = (network.into(), binary.into());
+        let mut pair =
+            Self { base, network, busiest, api: listen, provider, node: None, binary, folder };
+        pair.restart_node().await?;
+        Ok(pair)
+    }
+
+    /// Returns the instant at which the new process was started, once its API is up.
+    pub async fn restart_node(&mut self) -> Result<Instant> {
+        let data = self.folder.path().join("node");
+        if let Some(node) = self.node.take() {
+            node.kill().await;
+            std::fs::remove_file(data.join(kestrel_node::folder::ADDRESS_FILE))?;
+        }
+        let started = Instant::now();
+        self.node = Some(spawn(&self.binary, self.folder.path(), &["node"])?);
+        self.api = loop {
+            if let Some(address) = read_address(&data) {
+                break address;
+            }
+            ensure!(started.elapsed() < START_TIMEOUT, "the node did not start");
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        };
+        Ok(started)
+    }
+
+    /// Mines first and then lets the blocks out, so that making them is not timed.
+    pub async fn release(&self, order: Order) -> Result<BlockId> {
+        let client = self.base.client();
+        tokio::task::spawn_blocking(move || {
+            client.prepare(&order)?;
+            Ok(client.release(None)?.tip)
+        })
+        .await?
+    }
+
+    pub fn tip(&self) -> Result<BlockId> {
+        Ok(self.base.client().tip()?)
+    }
+
+    pub fn node_id(&self) -> Option<u32> {
+        self.node.as_ref()?.id()
+    }
+
+    pub fn provider_id(&self) -> Option<u32> {
+        self.provider.id()
+    }
+}
+
+/// The first argument names the data folder too.
+fn spawn(binary: &Path, root: &Path, args: &[&str]) -> Result<Process> {
+    let data = root.join(args[0]);
+    let places = [
+        "--api",
+        "127.0.0.1:0",
+        "--data-dir",
+        data.to_str().context("the temporary folder's name is not text")?,
+    ];
+    Process::spawn(binary, [args, &places].concat(), &data.with_extension("log"))
+}

@@ -1,0 +1,51 @@
+#!/usr/bin/env bash
+# Builds a release archive for this machine's platform, and prints its path.
+#
+#   scripts/release.sh [--out DIR] [--binary FILE] [--network FILE [--snapshot FILE]]
+#
+# --binary packs a binary that is already built. A token's maintainer adds the network file and its snapshot.
+set -euo pipefail
+
+repo=$(cd "$(dirname "$0")/.." && pwd)
+out=$repo/target/dist binary='' network='' snapshot=''
+fail() { echo "release.sh: $1" >&2; exit 2; }
+while [ $# -gt 0 ]; do
+  [ $# -ge 2 ] || fail "$1 needs a value; the top of this script lists the options"
+  case $1 in
+    --out) out=$2 ;;
+    --binary) binary=$2 ;;
+    --network) network=$2 ;;
+    --snapshot) snapshot=$2 ;;
+    *) fail "unknown option $1" ;;
+  esac
+  shift 2
+done
+[ -z "$snapshot" ] || [ -n "$network" ] || fail "--snapshot needs the --network file that pins it"
+
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+if [ -z "$binary" ]; then
+  cargo install --locked --path "$repo" --root "$work/built" >&2
+  binary=$(echo "$work"/built/bin/kestrel*)
+fi
+version=$("$binary" --version)
+name=kestrel-${version##* }-$(rustc -vV | sed -n 's/^host: //p')
+stage=$work/$name
+
+mkdir -p "$stage/completions" "$out"
+cp "$binary" "$stage/"
+cp -R "$repo"/{README.md,LICENSE,docs,packaging,scenarios} "$stage/"
+"$binary" completions bash >"$stage/completions/kestrel.bash"
+"$binary" completions zsh >"$stage/completions/_kestrel"
+"$binary" completions fish >"$stage/completions/kestrel.fish"
+[ -z "$network" ] || cp "$network" "$stage/network.toml"
+if [ -n "$snapshot" ]; then
+  "$binary" snapshot verify --network "$network" "$snapshot" >&2
+  # A node looks for this name beside its network file.
+  cp "$snapshot" "$stage/release.snapshot"
+fi
+chmod -R a+rX "$stage"
+
+tar -C "$work" -czf "$out/$name.tar.gz" "$name"
+(cd "$out" && shasum -a 256 "$name.tar.gz" >"$name.tar.gz.sha256")
+echo "$out/$name.tar.gz"

@@ -1,0 +1,254 @@
+//! The operator's commands, run as an operator runs them, against a simulated full node.
+#![cfg(all(unix, feature = "lab"))]
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::time::SystemTime;
+
+use kestrel_basechain::{Config, Process};
+use kestrel_chain::Params;
+use kestrel_network::{Network, Provider, Roster, generate_key, write_key};
+use kestrel_traffic::{History, Load, Phase, World};
+use serde_json::Value;
+use tempfile::TempDir;
+
+struct Site {
+    folder: TempDir,
+    base: Process,
+    network: Network,
+    listen: String,
+}
+
+/// Killed when dropped, so that a failed test leaves nothing behind.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+impl Running {
+    fn signal(&self, name: &str) {
+        assert!(
+            Command::new("kill").args([name, &self.0.id().to_string()]).status().unwrap().success()
+        );
+    }
+}
+
+fn kestrel(root: &Path, line: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
+    command.env_clear().current_dir(root).args(line.split_whitespace());
+    command
+}
+
+fn json(output: Output) -> Value {
+    assert!(output.status.success(), "{output:?}");
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+impl Site {
+    /// A provider makes its key, and the maintainer puts it in the network file.
+    fn new() -> Self {
+        let folder = TempDir::new().unwrap();
+        let history = History {
+            seed: 2,
+            params: Params::simulated(63, 2016),
+            mark: 0x4b,
+            live_outputs: 500,
+            end_time: SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32,
+            phases: vec![Phase { blocks: 20, load: Load::new(5, 20) }],
+        };
+        let made =
+            json(kestrel(folder.path(), "provider init --data-dir p --json").output().unwrap());
+        let listen = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let key = made["key"].as_str().unwrap().parse().unwrap();
+        let maintainer = generate_key().unwrap();
+        write_key(&folder.path().join("maintainer.key"), &maintainer).unwrap();
+
+        let mut world = World::new(&history);
+        let providers =
+            vec![Provider { name: "first".into(), key, addresses: vec![listen.parse().unwrap()] }];
+        let network = Network {
+            name: "site".into(),
+            mark: history.mark,
+            coin_prefix: "bcrt".into(),
+            private_addresses: true,
+            maintainer: Some((&maintainer).into()),
+            release: None,
+            roster: Roster { number: 1, providers },
+            chain: history.params.clone(),
+            genesis: world.genesis().clone(),
+            checkpoint: world.blocks().nth(1).unwrap().chain.checkpoint(),
+        };
+        network.write(&folder.path().join("network.toml")).unwrap();
+        let config =
+            Config { cookie_file: Some(folder.path().join("cookie")), ..Config::new(history) };
+        let site = Self { base: Process::start(config).unwrap(), folder, network, listen };
+
+        let options = format!(
+            "--rpc-url {} --rpc-cookie cookie --listen {}",
+            site.base.address(),
+            site.listen
+        );
+        let again =
+            site.json(&format!("provider init --data-dir p --network network.toml {options}"));
+        assert_eq!((&again["key"], &again["new_key"]), (&made["key"], &Value::Bool(false)));
+        site
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    fn command(&self, line: &str) -> Command {
+        kestrel(self.folder.path(), line)
+    }
+
+    fn json(&self, line: &str) -> Value {
+        json(self.command(line).arg("--json").output().unwrap())
+    }
+
+    fn start(&self, line: &str, log: &str) -> Running {
+        let log = fs::File::create(self.path(log)).unwrap();
+        Running(
+            self.command(line)
+                .args(["--api", "127.0.0.1:0"])
+                .stdout(Stdio::null())
+                .stderr(log)
+                .spawn()
+                .unwrap(),
+        )
+    }
+
+    #[track_caller]
+    fn refuses(&self, command: &mut Command, complaint: &str) {
+        let Output { status, stdout, stderr } = command.output().unwrap();
+        let said = String::from_utf8([stdout, stderr].concat()).unwrap();
+        assert!(!status.success() && said.contains(complaint), "wanted {complaint:?}, got {said}");
+    }
+}
+
+#[test]
+fn a_provider_serves_a_trader_takes_a_new_roster_and_stops_cleanly() {
+    let site = Site::new();
+    let mut provider = site.start("provider run --data-dir p --log-format json", "provider.log");
+    let node = site.start("node --data-dir t --network network.toml", "node.log");
+    let status = site.json("status --data-dir t --wait --timeout 90");
+    assert_eq!(status["block"]["hash"], site.base.client().tip().unwrap().hash.to_string());
+    assert_eq!(site.json("providers --data-dir t")["providers"][0]["standing"], "current");
+    site.refuses(
+        &mut site.command("node --data-dir t --api 127.0.0.1:0"),
+        "another Kestrel process",
+    );
+
+    let findings = site.json("provider check --data-dir p");
+    let address =
+        findings.as_array().unwrap().iter().find(|finding| finding["subject"] == "address");
+    assert_eq!(address.unwrap()["grade"], "ok", "{findings}");
+
+    let mut edited = site.network.clone();
+    edited.roster.number = 2;
+    edited.write(&site.path("edited.toml")).unwrap();
+    let sign = "roster sign --network edited.toml --key";
+    site.refuses(
+        &mut site.command(&format!("{sign} p/provider.key --out roster")),
+        "not the key of the maintainer",
+    );
+    site.refuses(
+        &mut site.command(&format!("{sign} maintainer.key --out maintainer.key")),
+        "not a signed roster",
+    );
+    site.json(&format!("{sign} maintainer.key --out roster"));
+    assert_eq!(site.json("roster publish roster --data-dir t")["roster"], 2);
+
+    // The folder remembers the network, and the roster that was acknowledged.
+    drop(node);
+    site.refuses(&mut site.command("status --data-dir t"), "no node is running");
+    let _node = site.start("node --data-dir t", "node.log");
+    site.json("status --data-dir t --wait --timeout 90");
+    assert_eq!(site.json("providers --data-dir t")["roster"], 2);
+
+    provider.signal("-TERM");
+    assert!(provider.0.wait().unwrap().success());
+    let log = fs::read_to_string(site.path("provider.log")).unwrap();
+    let lines: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert!(
+        lines
+            .iter()
+            .any(|line| line["state"] == "synced" && line["height"] == status["block"]["height"]),
+        "{log}"
+    );
+}
+
+#[test]
+fn the_first_reply_after_a_pause_is_unsynced() {
+    let site = Site::new();
+    let provider = site.start("provider run --data-dir p", "provider.log");
+    let node = site.start("node --data-dir t --network network.toml", "node.log");
+    site.json("status --data-dir t --wait --timeout 90");
+
+    node.signal("-STOP");
+    // With the provider paused too, the node can't be synced again before it answers.
+    provider.signal("-STOP");
+    let asking = site.command("status --data-dir t --json").stdout(Stdio::piped()).spawn().unwrap();
+    std::thread::sleep(kestrel_node::LEASE);
+    node.signal("-CONT");
+    assert_eq!(json(asking.wait_with_output().unwrap())["state"], "unsynced");
+
+    provider.signal("-CONT");
+    site.json("status --data-dir t --wait --timeout 90");
+}
+
+#[test]
+fn the_check_names_what_is_wrong() {
+    let site = Site::new();
+    let mut other = site.network.clone();
+    other.checkpoint.header.nonce += 1;
+    other.checkpoint.id.hash = other.checkpoint.header.block_hash();
+    other.genesis.block = other.checkpoint.id;
+    other.write(&site.path("other.toml")).unwrap();
+
+    let nobody = format!("--rpc-url {}", site.listen);
+    for (options, complaint) in [
+        (&*nobody, "is it running"),
+        ("--rpc-url ftp://127.0.0.1:1", "is not an RPC address"),
+        ("--rpc-cookie absent", "cannot read the cookie file absent"),
+        ("--rpc-user lab --rpc-password wrong", "refused the password of user lab"),
+        ("--rpc-user lab", "both --rpc-user and --rpc-password"),
+        ("--network other.toml", "does not have the token's genesis block"),
+        ("--network absent.toml", "cannot read absent.toml"),
+    ] {
+        site.refuses(
+            &mut site.command(&format!("provider check --data-dir p {options}")),
+            complaint,
+        );
+    }
+    site.refuses(
+        &mut site.command("provider check --data-dir q --network network.toml"),
+        "kestrel provider init",
+    );
+}
+
+#[test]
+fn a_flag_beats_the_environment_which_beats_the_file() {
+    let site = Site::new();
+    fs::write(site.path("settings.toml"), "\u{feff}network = 'from-file'\r\n").unwrap();
+    let node = "node --data-dir t --config settings.toml";
+    site.refuses(&mut site.command(node), "from-file");
+    site.refuses(site.command(node).env("KESTREL_NETWORK", "from-env"), "from-env");
+    site.refuses(
+        site.command(node).env("KESTREL_NETWORK", "from-env").args(["--network", "from-flag"]),
+        "from-flag",
+    );
+
+    fs::write(site.path("settings.toml"), "\nupload = 5").unwrap();
+    site.refuses(&mut site.command(node), "line 2: unknown field `upload`");
+    site.refuses(&mut site.command("node --data-dir t"), "has not joined a network");
+    site.refuses(
+        &mut site.command("node --data-dir t --network network.toml --upload-mbit NaN"),
+        "upload cap",
+    );
+}
