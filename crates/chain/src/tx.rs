@@ -84,6 +84,14 @@ impl<'a> Tx<'a> {
         bytes
     }
 
+    /// The lowest `u32` that marks this transaction when it replaces the four bytes at `at`, and
+    /// the txid that it gives.
+    pub fn marking_nonce(&self, at: usize, mark: u8) -> Option<(u32, Txid)> {
+        self.bytes.get(at..)?.first_chunk::<4>()?;
+        let (nonce, id) = hash::search(&mut self.bytes.to_vec(), at, mark)?;
+        Some((nonce, Txid::from_byte_array(id)))
+    }
+
     #[inline]
     pub fn txid(&self) -> Txid {
         Txid::from_byte_array(self.id)

@@ -1,11 +1,9 @@
 //! The bytes in a token transaction's OP_RETURN output.
 
-use bitcoin::hashes::Hash;
 use bitcoin::script::PushBytesBuf;
 use bitcoin::{ScriptBuf, Transaction};
-use kestrel_chain::{Reader, Tx, Txid, is_marked, write_varint};
+use kestrel_chain::{Reader, Tx, Txid, write_varint};
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 
 use crate::{Owner, SpendProof, Tokens, Void};
 
@@ -181,22 +179,13 @@ pub fn find_nonce(transaction: &mut Transaction, mark: u8) -> Result<Txid, Void>
     if data.len() < NONCE_BYTES {
         return Err(Void::BadPayload);
     }
-    let mut bytes = Tx::strip(transaction);
+    let bytes = Tx::strip(transaction);
     let after: usize = transaction.output[vout + 1..].iter().map(|output| output.size()).sum();
     let lock_time_at = bytes.len() - 4;
     let nonce_at = lock_time_at - after - NONCE_BYTES;
-    Tx::parse(&bytes).ok_or(Void::NoTokens)?;
-    let (head, tail) = bytes.split_at_mut(nonce_at);
-    let midstate = Sha256::new_with_prefix(head);
-    for nonce in (0..=u32::MAX).map(u32::to_le_bytes) {
-        tail[..NONCE_BYTES].copy_from_slice(&nonce);
-        let once = midstate.clone().chain_update(&*tail).finalize();
-        let txid = Txid::from_byte_array(Sha256::digest(once).into());
-        if is_marked(txid, mark) {
-            let script = transaction.output[vout].script_pubkey.as_mut_bytes();
-            *script.last_chunk_mut().expect("it has a nonce") = nonce;
-            return Ok(txid);
-        }
-    }
-    Err(Void::Unmarked)
+    let tx = Tx::parse(&bytes).ok_or(Void::NoTokens)?;
+    let (nonce, txid) = tx.marking_nonce(nonce_at, mark).ok_or(Void::Unmarked)?;
+    let script = transaction.output[vout].script_pubkey.as_mut_bytes();
+    *script.last_chunk_mut().expect("it has a nonce") = nonce.to_le_bytes();
+    Ok(txid)
 }

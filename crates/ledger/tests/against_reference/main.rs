@@ -2,6 +2,7 @@
 //! validator. Ledger hashes cover every change, so comparing them compares the ledgers.
 //!
 //! `KESTREL_SEEDS` sets how many chains are tried.
+#![allow(clippy::disallowed_types, reason = "the reference validator uses them")]
 
 mod forge;
 

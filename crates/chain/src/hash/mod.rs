@@ -1,0 +1,100 @@
+//! SHA-256d, one message at a time or in batches. Batches use the widest means that the CPU has.
+
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+
+use sha2::{Digest, Sha256};
+
+/// A txid or a Merkle node, in hash order.
+pub(crate) type Hash = [u8; 32];
+
+pub(crate) fn one(message: &[u8]) -> Hash {
+    Sha256::digest(Sha256::digest(message)).into()
+}
+
+/// Hashes every message, in any order. Each result is handed over with its message's number.
+pub(crate) fn many<'a>(
+    messages: impl Iterator<Item = (usize, &'a [u8])>,
+    mut done: impl FnMut(usize, Hash),
+) {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(lanes) = avx512::Lanes::detect() {
+        return lanes.many(messages, done);
+    }
+    messages.for_each(|(number, message)| done(number, one(message)));
+}
+
+/// Appends the parent of each pair of Merkle nodes.
+pub(crate) fn pairs(pairs: &[[Hash; 2]], parents: &mut Vec<Hash>) {
+    let pairs = pairs.as_flattened().as_flattened().as_chunks().0;
+    #[cfg(target_arch = "x86_64")]
+    let pairs = avx512::Lanes::detect().map_or(pairs, |lanes| lanes.pairs(pairs, parents));
+    let done = parents.len();
+    parents.resize(done + pairs.len(), [0; 32]);
+    bitcoin_hashes::sha256d::Hash::hash_64_many(&mut parents[done..], pairs);
+}
+
+/// The lowest `u32` that, as the four bytes at `at`, makes the message's hash start with
+/// `first_byte`. Those bytes are left undefined.
+pub(crate) fn search(message: &mut [u8], at: usize, first_byte: u8) -> Option<(u32, Hash)> {
+    message[at..][..4].fill(0);
+    #[cfg(target_arch = "x86_64")]
+    if let Some(lanes) = avx512::Lanes::detect() {
+        return lanes.search(message, at, first_byte);
+    }
+    search_one_by_one(message, at, first_byte)
+}
+
+fn search_one_by_one(message: &mut [u8], at: usize, first_byte: u8) -> Option<(u32, Hash)> {
+    let (head, tail) = message.split_at_mut(at);
+    let midstate = Sha256::new_with_prefix(head);
+    (0..=u32::MAX).find_map(|nonce| {
+        tail[..4].copy_from_slice(&nonce.to_le_bytes());
+        let hash: Hash = Sha256::digest(midstate.clone().chain_update(&*tail).finalize()).into();
+        (hash[0] == first_byte).then_some((nonce, hash))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn a_batch_of_every_length_agrees_with_sha2() {
+        let bytes: Vec<u8> = (0..3000u32).map(|at| (at * at / 7) as u8).collect();
+        let message = |length: usize| &bytes[length..][..length];
+        let mut hashes = vec![[0; 32]; 1500];
+        many((0..1500).map(|length| (length, message(length))), |length, hash| {
+            hashes[length] = hash
+        });
+        assert!(hashes.iter().enumerate().all(|(length, hash)| *hash == one(message(length))));
+    }
+
+    #[test]
+    fn a_search_finds_the_lowest_nonce_at_any_offset() {
+        for at in 0..=146 {
+            let mut message = [0xa5; 150];
+            let (nonce, hash) = search(&mut message, at, 0x4b).unwrap();
+            assert_eq!(search_one_by_one(&mut message, at, 0x4b), Some((nonce, hash)));
+            assert_eq!((one(&message), hash[0]), (hash, 0x4b));
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn mixed_batches_agree_with_sha2(messages in prop::collection::vec(prop::collection::vec(any::<u8>(), 0..400), 0..40)) {
+            let mut hashes = vec![[0; 32]; messages.len()];
+            many(messages.iter().map(Vec::as_slice).enumerate(), |at, hash| hashes[at] = hash);
+            prop_assert!(hashes.into_iter().eq(messages.iter().map(|message| one(message))));
+        }
+
+        #[test]
+        fn pairs_agree_with_sha2(nodes in prop::collection::vec(any::<[Hash; 2]>(), 0..50)) {
+            let mut parents = Vec::new();
+            pairs(&nodes, &mut parents);
+            prop_assert!(parents.into_iter().eq(nodes.iter().map(|pair| one(pair.as_flattened()))));
+        }
+    }
+}
