@@ -56,6 +56,24 @@ impl Base {
     }
 
     pub fn litecoind() -> Self {
+        let base = Self::start_litecoind("-vbparams=mweb:-2:0");
+        base.mine(FIRST_BLOCKS);
+        base
+    }
+
+    /// Like Litecoin's main chain, where every block ends in a transaction for the MWEB extension.
+    pub fn litecoind_with_mweb() -> Self {
+        let base = Self::start_litecoind("-rpcserialversion=1");
+        base.mine(FIRST_BLOCKS - 1);
+        // The first block with the extension needs a payment into it.
+        let address: String = base.call("getnewaddress", json!(["", "mweb"]));
+        base.call::<Txid>("sendtoaddress", json!([address, 1]));
+        base.mine(1);
+        assert!(base.call::<Value>("getblock", json!([base.tip()]))["mweb"].is_object());
+        base
+    }
+
+    fn start_litecoind(option: &str) -> Self {
         let (folder, address) = (tempfile::tempdir().unwrap(), free_address());
         let process = Command::new("litecoind")
             .args([
@@ -64,7 +82,7 @@ impl Base {
                 "-connect=0",
                 "-dnsseed=0",
                 "-upnp=0",
-                "-vbparams=mweb:-2:0",
+                option,
             ])
             .args([
                 "-rpcbind=127.0.0.1",
@@ -94,7 +112,6 @@ impl Base {
             kind,
         };
         eventually(|| base.client.call::<Value>("createwallet", json!(["miner"])));
-        base.mine(FIRST_BLOCKS);
         base
     }
 
@@ -119,6 +136,29 @@ impl Base {
         } else {
             self.client.mine(&Order::extend(blocks, Load::EMPTY)).unwrap();
         }
+    }
+
+    /// Replaces the top `depth` blocks with one more, and leaves `txid` in the mempool.
+    pub fn reorganise_without(&self, depth: u32, txid: &Value) {
+        if let Kind::Litecoin { .. } = self.kind {
+            let height = self.call::<u32>("getblockcount", json!([])) + 1 - depth;
+            let first: BlockHash = self.call("getblockhash", json!([height]));
+            let weigh = |sats: i64| self.call::<bool>("prioritisetransaction", json!([txid, 0, sats]));
+            self.call::<()>("invalidateblock", json!([first]));
+            weigh(-1_000_000);
+            self.mine(depth + 1);
+            weigh(1_000_000);
+            self.call::<()>("reconsiderblock", json!([first]));
+        } else {
+            let order = Order { mempool: false, ..Order::reorganise(depth, Load::EMPTY, 0) };
+            self.client.mine(&order).unwrap();
+        }
+    }
+
+    /// Mines a transaction, once a provider has passed it on.
+    pub fn confirm(&self, txid: &Value) {
+        eventually(|| self.client.call::<String>("getrawtransaction", json!([txid])));
+        self.mine(1);
     }
 
     /// Puts a payment to a taproot script in the mempool.

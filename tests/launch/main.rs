@@ -6,3 +6,5 @@ mod base;
 mod issue;
 mod programs;
 mod replies;
+mod trading;
+mod walk_through;
