@@ -76,14 +76,7 @@ impl Base {
     fn start_litecoind(option: &str) -> Self {
         let (folder, address) = (tempfile::tempdir().unwrap(), free_address());
         let process = Command::new("litecoind")
-            .args([
-                "-regtest",
-                "-listen=0",
-                "-connect=0",
-                "-dnsseed=0",
-                "-upnp=0",
-                option,
-            ])
+            .args(["-regtest", "-listen=0", "-connect=0", "-dnsseed=0", "-upnp=0", option])
             .args([
                 "-rpcbind=127.0.0.1",
                 "-rpcallowip=127.0.0.1",
@@ -143,7 +136,8 @@ impl Base {
         if let Kind::Litecoin { .. } = self.kind {
             let height = self.call::<u32>("getblockcount", json!([])) + 1 - depth;
             let first: BlockHash = self.call("getblockhash", json!([height]));
-            let weigh = |sats: i64| self.call::<bool>("prioritisetransaction", json!([txid, 0, sats]));
+            let weigh =
+                |sats: i64| self.call::<bool>("prioritisetransaction", json!([txid, 0, sats]));
             self.call::<()>("invalidateblock", json!([first]));
             weigh(-1_000_000);
             self.mine(depth + 1);

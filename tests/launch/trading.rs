@@ -27,7 +27,9 @@ struct Node<'a> {
 
 impl<'a> Node<'a> {
     fn start(folder: &'a Path, base: &'a Base, name: &'static str, line: &str) -> Self {
-        let line = format!("{line} --data-dir {name} --api 127.0.0.1:0 --network launch/network.toml --log warn");
+        let line = format!(
+            "{line} --data-dir {name} --api 127.0.0.1:0 --network launch/network.toml --log warn"
+        );
         let process = command(folder, &line).stdout(Stdio::null()).spawn().unwrap();
         Self { folder, base, name, _process: Running(process) }
     }
@@ -59,19 +61,29 @@ impl<'a> Node<'a> {
     #[track_caller]
     fn item(&self, placed: &Value) -> Value {
         let history = self.at_tip("history");
-        history["items"].as_array().unwrap().iter().find(|item| item["id"] == placed["id"]).unwrap().clone()
+        history["items"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .find(|item| item["id"] == placed["id"])
+            .unwrap()
+            .clone()
     }
 }
 
 /// Burns a token output as plain coin, as other software given the same words might.
 fn spend_as_plain_coin(base: &Base, words: &str, parent: &Transaction) -> Value {
     let secp = Secp256k1::new();
-    let master = Xpriv::new_master(NetworkKind::Test, &*Seed::from_words(words, "").unwrap().bytes()).unwrap();
-    let mut keys = (0..2).flat_map(|chain| (0..5).map(move |index| (chain, index))).map(|(chain, index)| {
-        let account = kestrel_wallet::limits::TOKEN_ACCOUNT;
-        let path: DerivationPath = format!("86'/1'/{account}'/{chain}/{index}").parse().unwrap();
-        master.derive_priv(&secp, &path).unwrap().to_keypair(&secp)
-    });
+    let master =
+        Xpriv::new_master(NetworkKind::Test, &*Seed::from_words(words, "").unwrap().bytes())
+            .unwrap();
+    let mut keys =
+        (0..2).flat_map(|chain| (0..5).map(move |index| (chain, index))).map(|(chain, index)| {
+            let account = kestrel_wallet::limits::TOKEN_ACCOUNT;
+            let path: DerivationPath =
+                format!("86'/1'/{account}'/{chain}/{index}").parse().unwrap();
+            master.derive_priv(&secp, &path).unwrap().to_keypair(&secp)
+        });
     let (key, vout) = keys
         .find_map(|key| {
             let script = ScriptBuf::new_p2tr(&secp, key.x_only_public_key().0, None);
@@ -83,11 +95,16 @@ fn spend_as_plain_coin(base: &Base, words: &str, parent: &Transaction) -> Value 
         version: Version::TWO,
         lock_time: LockTime::ZERO,
         input: vec![TxIn { previous_output, ..TxIn::default() }],
-        output: vec![TxOut { value: Amount::ZERO, script_pubkey: ScriptBuf::new_op_return([0; 32]) }],
+        output: vec![TxOut {
+            value: Amount::ZERO,
+            script_pubkey: ScriptBuf::new_op_return([0; 32]),
+        }],
     };
     let spent = Prevouts::All(&parent.output[vout..=vout]);
-    let hash = SighashCache::new(&tx).taproot_key_spend_signature_hash(0, &spent, TapSighashType::Default);
-    let signature = secp.sign_schnorr_no_aux_rand(&hash.unwrap().into(), &key.tap_tweak(&secp, None).to_keypair());
+    let hash =
+        SighashCache::new(&tx).taproot_key_spend_signature_hash(0, &spent, TapSighashType::Default);
+    let signature = secp
+        .sign_schnorr_no_aux_rand(&hash.unwrap().into(), &key.tap_tweak(&secp, None).to_keypair());
     tx.input[0].witness = Witness::from_slice(&[signature.serialize()]);
     json!(base.client.send_transaction(&tx).unwrap())
 }
@@ -101,12 +118,15 @@ fn lives_its_life(base: &Base) {
     base.confirm(&json!(base.pay(&script(&unfunded["script"]), 1_000_000)));
     base.confirm(&run("token issue")["txid"]);
     base.mine(100);
-    let roster = ["one", "two"].map(|name| (name, free_address(), run(&format!("provider init --data-dir {name}"))));
+    let roster = ["one", "two"]
+        .map(|name| (name, free_address(), run(&format!("provider init --data-dir {name}"))));
     let listed = roster.each_ref().map(|(name, address, made)| {
         format!("--provider {name},{},{address}", made["key"].as_str().unwrap())
     });
     run(&format!("network new --name Test --private-addresses {}", listed.join(" ")));
-    let _providers = roster.map(|(name, address, _)| Node::start(folder, base, name, &format!("provider run --listen {address}")));
+    let _providers = roster.map(|(name, address, _)| {
+        Node::start(folder, base, name, &format!("provider run --listen {address}"))
+    });
     let [seller, buyer] = ["seller", "buyer"].map(|name| Node::start(folder, base, name, "node"));
 
     seller.at_tip("status");
@@ -114,7 +134,9 @@ fn lives_its_life(base: &Base) {
     assert_eq!(seller.tokens()["spendable"], "1000000");
     buyer.at_tip("status");
     let words = buyer.run("wallet create --no-passphrase").unwrap()["words"].take();
-    base.confirm(&json!(base.pay(&script(&buyer.run("receive").unwrap()["coin_script"]), 5_000_000)));
+    base.confirm(&json!(
+        base.pay(&script(&buyer.run("receive").unwrap()["coin_script"]), 5_000_000)
+    ));
     assert_eq!(buyer.at_tip("balance")["coin"]["spendable"], "5000000");
 
     seller.tokens();
@@ -123,10 +145,13 @@ fn lives_its_life(base: &Base) {
         let pending: Vec<Value> = base.call("getrawmempool", json!([]));
         pending.first().map(|txid| base.confirm(txid)).ok_or("the offer's output is not sent")
     });
-    let coin = |node: &Node| node.at_tip("balance")["coin"]["spendable"].as_str().unwrap().parse::<u64>().unwrap();
+    let coin = |node: &Node| {
+        node.at_tip("balance")["coin"]["spendable"].as_str().unwrap().parse::<u64>().unwrap()
+    };
     let (offer, coin_before) = (seller.item(&sale)["offer"]["text"].take(), coin(&seller));
     buyer.tokens();
-    let purchase = eventually(|| buyer.run(&format!("offer take {} --yes", offer.as_str().unwrap())));
+    let purchase =
+        eventually(|| buyer.run(&format!("offer take {} --yes", offer.as_str().unwrap())));
     let totals = || [&seller, &buyer].map(|node| node.tokens()["total"].take());
     base.confirm(&purchase["txid"]);
     assert_eq!(totals(), ["999750", "250"]);
@@ -143,7 +168,11 @@ fn lives_its_life(base: &Base) {
     assert_eq!([&seller.item(&sale)["state"], &buyer.item(&purchase)["state"]], ["final"; 2]);
     assert!(coin(&seller) >= coin_before + 1_000_000);
 
-    base.confirm(&spend_as_plain_coin(base, words.as_str().unwrap(), &deserialize_hex(&swap).unwrap()));
+    base.confirm(&spend_as_plain_coin(
+        base,
+        words.as_str().unwrap(),
+        &deserialize_hex(&swap).unwrap(),
+    ));
     let parts = |parts: [&str; 3]| {
         let tokens = buyer.tokens();
         assert_eq!(tokens["total"], "250");
@@ -158,7 +187,9 @@ fn lives_its_life(base: &Base) {
     base.mine(100);
     parts(["250", "0", "0"]);
     let address = seller.run("receive").unwrap()["token_address"].take();
-    base.confirm(&buyer.run(&format!("send {} 100 --yes", address.as_str().unwrap())).unwrap()["txid"]);
+    base.confirm(
+        &buyer.run(&format!("send {} 100 --yes", address.as_str().unwrap())).unwrap()["txid"],
+    );
     assert_eq!(totals(), ["999850", "150"]);
 }
 

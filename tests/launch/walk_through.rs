@@ -25,7 +25,11 @@ fn the_launch_guide_works() {
         .stdin(Stdio::null())
         .output()
         .unwrap();
-    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+    let [stdout, stderr] =
+        [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
     assert!(output.status.success(), "{stdout}\n{stderr}");
-    assert!(stdout.contains("21,000,000 KST at block") || stdout.contains("21000000 KST at block"), "{stdout}");
+    assert!(
+        stdout.contains("21,000,000 KST at block") || stdout.contains("21000000 KST at block"),
+        "{stdout}"
+    );
 }

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 pub const FINAL_DEPTH: u32 = 6;
 
 /// The BIP86 account that holds tokens: "KST" in ASCII.
-pub(crate) const TOKEN_ACCOUNT: u32 = 0x4b_53_54;
+pub const TOKEN_ACCOUNT: u32 = 0x4b_53_54;
 /// Unpaid keys that a branch hands out in a row. It is BIP44's figure, so other wallets cope.
 pub(crate) const GAP: u32 = 20;
 /// Keys watched past the last paid one. More than the gap, since a reorganisation can undo a payment.
