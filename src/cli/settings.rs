@@ -1,6 +1,6 @@
 //! The settings of `node` and `provider`. A flag beats the environment, which beats the settings file.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
@@ -170,14 +170,8 @@ impl Settings {
         let shipped = self.network.as_ref().map(|path| path.with_file_name(SNAPSHOT_FILE));
         config.snapshot = self.snapshot.clone().or(shipped.filter(|path| path.exists()));
         // A second node on the machine takes any free port. Commands find it through its data folder.
-        let usual = || {
-            if TcpListener::bind(USUAL_API).is_ok() {
-                USUAL_API
-            } else {
-                (USUAL_API.ip(), 0).into()
-            }
-        };
-        config.api = Some(self.api.unwrap_or_else(usual));
+        config.api = Some(self.api.unwrap_or(USUAL_API));
+        config.api_on_any_port = self.api.is_none();
         config.listen = self.listen;
         config.public_port = self.public_port;
         if let Some(addresses) = &self.provider.address {

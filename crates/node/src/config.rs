@@ -22,6 +22,8 @@ pub struct Config {
     pub snapshot: Option<PathBuf>,
     /// Where the HTTP API listens. It must be a loopback address; port 0 picks a free one.
     pub api: Option<SocketAddr>,
+    /// Whether the API takes any free port if its own is in use.
+    pub api_on_any_port: bool,
     /// Where to accept other nodes. With an address, the node relays.
     pub listen: Option<SocketAddr>,
     /// The port that others should dial, if a router maps another one to `listen`.
@@ -48,6 +50,7 @@ impl Config {
             network: network.into(),
             snapshot: None,
             api: None,
+            api_on_any_port: false,
             listen: None,
             public_port: None,
             upload_rate: DEFAULT_UPLOAD_RATE,

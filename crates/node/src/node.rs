@@ -44,7 +44,11 @@ impl Node {
         folder.adopt(&config.network)?;
         let disk = hooks.disk.unwrap_or_else(|| Arc::new(folder.disk().clone()));
         platform::allow_many_sockets();
-        let api = config.api.map(|address| net::bind("the API", address)).transpose()?;
+        let bind_api = |address: SocketAddr| match net::bind("the API", address) {
+            Err(_) if config.api_on_any_port => net::bind("the API", (address.ip(), 0).into()),
+            bound => bound,
+        };
+        let api = config.api.map(bind_api).transpose()?;
         let listener =
             config.listen.map(|address| net::bind("other nodes", address)).transpose()?;
         let (api_address, listen) =
