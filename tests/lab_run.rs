@@ -124,34 +124,77 @@ fn a_run_never_clears_a_folder_of_someone_else() {
     assert!(folder.path().join("test.toml").exists());
 }
 
-#[test]
-fn three_machines_play_their_shares_and_only_all_their_records_make_a_report() {
-    let folder = scenario("[[step]]\nat_s = 1\ndo = 'mine'\nevent = 'main'");
-    let folder = folder.path();
-    assert!(
-        lab(folder, "run test.toml --out out --prepare-only").output().unwrap().status.success()
-    );
-    // Below the ports of runs on one machine. Holding the first keeps other copies of this test out.
-    let free =
-        (8000..10_000).step_by(200).find_map(|port| TcpListener::bind(("127.0.0.1", port)).ok());
-    let first = free.as_ref().unwrap().local_addr().unwrap().port();
-    let hosts = [0, 60, 120].map(|offset| format!("127.0.0.1:{}", first + offset)).join(",");
-    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 15;
-    let machines = [0, 1, 2].map(|index| {
-        let place = format!("--hosts {hosts} --index {index} --start-at {start} --wait 15");
-        lab(folder, &format!("run test.toml --out part{index} {place}")).spawn().unwrap()
-    });
-    for machine in machines {
-        let output = machine.wait_with_output().unwrap();
-        assert!(output.status.success(), "{}", said(&output));
+/// Three machines of one run, all on this one: a server, and two with four nodes each.
+struct Machines {
+    folder: TempDir,
+    /// Holding the first port keeps other copies of these tests out.
+    claim: TcpListener,
+    start_at: u64,
+}
+
+fn unix_s() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs()
+}
+
+impl Machines {
+    fn new() -> Self {
+        let folder = scenario("[[step]]\nat_s = 1\ndo = 'mine'\nevent = 'main'");
+        succeed(lab(folder.path(), "run test.toml --out out --prepare-only").spawn().unwrap());
+        // Below the ports of runs on one machine.
+        let mut ports = (8000..10_000).step_by(200);
+        let claim = ports.find_map(|port| TcpListener::bind(("127.0.0.1", port)).ok()).unwrap();
+        Self { folder, claim, start_at: unix_s() + 15 }
     }
 
-    let partial = lab(folder, "merge test.toml part0 part2 --out out").output().unwrap();
-    assert!(said(&partial).contains("missing: [1]"), "{}", said(&partial));
-    let report = report(folder, lab(folder, "merge test.toml . --out out").output().unwrap());
+    fn start(&self, index: usize, more: &str) -> Child {
+        let (first, start_at) = (self.claim.local_addr().unwrap().port(), self.start_at);
+        let hosts = [0, 60, 120].map(|offset| format!("127.0.0.1:{}", first + offset)).join(",");
+        let place =
+            format!("--hosts {hosts} --index {index} --start-at {start_at} --wait 20{more}");
+        lab(self.folder.path(), &format!("run test.toml --out part{index} {place}"))
+            .spawn()
+            .unwrap()
+    }
+
+    fn merge(&self, args: &str) -> Output {
+        lab(self.folder.path(), &format!("merge test.toml --out out {args}")).output().unwrap()
+    }
+}
+
+fn succeed(child: Child) {
+    let output = child.wait_with_output().unwrap();
+    assert!(output.status.success(), "{}", said(&output));
+}
+
+#[test]
+fn machines_play_their_shares_and_only_all_their_records_make_a_report() {
+    let machines = Machines::new();
+    [0, 1, 2].map(|index| machines.start(index, "")).into_iter().for_each(succeed);
+
+    let partial = said(&machines.merge("part0 part2"));
+    assert!(partial.contains("missing: [1]"), "{partial}");
+    let doubled = said(&machines.merge(". part1"));
+    assert!(doubled.contains("machine 1 is there twice"), "{doubled}");
+    let report = report(machines.folder.path(), machines.merge("."));
     assert_eq!(report["nodes"], 8);
     assert_eq!(report["waits"]["main"]["count"], 8);
     assert_eq!(report["waits"]["main"]["never"], 0);
+}
+
+#[test]
+fn a_machine_that_dies_can_rejoin_and_the_merge_must_be_told() {
+    let machines = Machines::new();
+    let [server, steady, mut doomed] = [0, 1, 2].map(|index| machines.start(index, ""));
+    eventually("the run is under way", || unix_s() >= machines.start_at + 4);
+    doomed.kill().unwrap();
+    doomed.wait().unwrap();
+    [machines.start(2, " --rejoin"), server, steady].into_iter().for_each(succeed);
+
+    let untold = said(&machines.merge("."));
+    assert!(untold.contains("end early: [2]"), "{untold}");
+    let report = report(machines.folder.path(), machines.merge(". --power-loss"));
+    assert_eq!(report["waits"]["rejoin"]["count"], 4, "{report:#}");
+    assert_eq!(report["waits"]["rejoin"]["never"], 0);
 }
 
 #[test]
