@@ -1,9 +1,10 @@
 //! Where a provider accepts connections.
 
 use std::fmt;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::str::FromStr;
 
+use kestrel_protocol::is_public;
 use serde::{Deserialize, Serialize};
 
 const MAX_HOST_BYTES: usize = 253;
@@ -85,23 +86,5 @@ impl TryFrom<String> for Endpoint {
 impl From<Endpoint> for String {
     fn from(endpoint: Endpoint) -> Self {
         endpoint.to_string()
-    }
-}
-
-/// Whether an address is on the open internet, and not on the dialler's own machine or network.
-pub fn is_public(ip: IpAddr) -> bool {
-    match ip.to_canonical() {
-        IpAddr::V4(ip) => {
-            let [first, second, ..] = ip.octets();
-            let carrier_nat = first == 100 && second & 0xc0 == 64;
-            !(ip.is_private()
-                || ip.is_loopback()
-                || ip.is_link_local()
-                || carrier_nat
-                || first == 0
-                || first >= 224)
-        }
-        // Global unicast is 2000::/3.
-        IpAddr::V6(ip) => ip.segments()[0] & 0xe000 == 0x2000,
     }
 }

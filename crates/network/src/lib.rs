@@ -9,8 +9,9 @@ mod signed;
 
 pub use ed25519_dalek::SigningKey;
 
-pub use endpoint::{Endpoint, EndpointError, is_public};
+pub use endpoint::{Endpoint, EndpointError};
 pub use file::{FileError, read_toml, write_whole};
+pub use kestrel_protocol::is_public;
 pub use key::{KeyError, PublicKey, generate_key, read_key, write_key};
 pub use network::{Network, NetworkError, Release};
 pub use roster::{Provider, Roster, RosterError, Whereabouts, check_addresses};

@@ -21,6 +21,8 @@ pub struct Rules {
     pub params: Params,
     /// The providers' keys, at most [`MAX_PROVIDERS`](crate::limits::MAX_PROVIDERS).
     pub roster: Vec<VerifyingKey>,
+    /// Counts the roster's changes. Provider ids mean nothing between peers that differ in it.
+    pub roster_number: u32,
     /// Whether referrals to loopback and private addresses may be dialled.
     pub private_addresses: bool,
 }

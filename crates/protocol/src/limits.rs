@@ -26,8 +26,7 @@ pub const MAX_TIP_HEADERS: usize = 16;
 pub const MAX_LOCATOR: usize = 64;
 /// Bundles longer than this go in parts, so that a new block never waits long behind one.
 pub const PART_BYTES: usize = 160_000;
-/// The longest bundle. The base chain's limit on blocks keeps real ones well under it.
-pub const MAX_BUNDLE_BYTES: usize = 2_000_000;
+pub const MAX_BUNDLE_BYTES: usize = kestrel_chain::MAX_WIRE_BYTES;
 /// What the length prefix, TLS and TCP add to a message, for pacing.
 pub const FRAMING_BYTES: usize = 26;
 /// A peer may send this many messages, headers and statements at once...
@@ -124,6 +123,102 @@ pub const OPEN_CALLS: u32 = 16;
 /// Bytes of answers that may wait for the uplink.
 pub(crate) const QUEUED_ANSWER_BYTES: usize = 8_000_000;
 
+// Peers
+
+/// Relays that a lite node dials.
+pub const OUTBOUND_RELAYS: usize = 8;
+/// With fewer outbound peers than this, a node that was turned away counts as needy.
+pub(crate) const NEEDY_BELOW: usize = 3;
+/// Providers that a lite node stays connected to, unless it has nobody else or is needed.
+pub(crate) const KEPT_PROVIDERS: usize = 2;
+/// Lite nodes that a provider admits. Each takes a new block at most once.
+pub const PROVIDER_MEMBERS: usize = 16;
+/// A provider with fewer members than this asks a visitor to stay.
+pub(crate) const NEEDED_BELOW: usize = 2;
+/// A relay admits one peer for each of these bytes a second of its upload cap.
+pub const UPLOAD_PER_PEER: u64 = 40_000;
+pub(crate) const RELAY_MEMBERS: std::ops::RangeInclusive<usize> = 3..=128;
+/// Connections of any kind, past which new ones are closed at once.
+pub(crate) const PROVIDER_CONNECTIONS: usize = 8_192;
+pub(crate) const RELAY_CONNECTIONS: usize = 512;
+/// Members from one public IP address.
+pub(crate) const MEMBERS_PER_ADDRESS: usize = 2;
+/// A dial that has taken this long no longer holds a place.
+pub(crate) const SLOW_DIAL: Duration = ms(700);
+/// The longest wait before a node that is short of peers asks for more.
+pub(crate) const LONGEST_SEARCH: Duration = secs(120);
+/// Spreads the moment at which a fleet asks a silent provider.
+pub(crate) const ASK_JITTER: Duration = secs(5);
+/// A provider is asked for the header of a block that it signed, if relays take this long.
+pub(crate) const ASK_FOR_HEADER: Duration = secs(1);
+/// A relay that makes no progress for up to this long turns to a provider. A leaf waits twice that.
+pub(crate) const RESCUE_AFTER: Duration = secs(4);
+/// Addresses in one `Peers` or `Welcome`.
+pub const MAX_REFERRALS: usize = 8;
+pub(crate) const PROVIDER_REFERRALS: usize = 4;
+/// Untried addresses that a lite node keeps, and addresses that it won't dial again.
+pub(crate) const BOOK_SIZE: usize = 64;
+/// Relays that a provider knows of.
+pub(crate) const DIRECTORY_SIZE: usize = 65_536;
+/// Relays whose reachability a provider checks at once.
+pub(crate) const DIRECTORY_CHECKS: usize = 512;
+/// How often a provider checks each relay again.
+pub(crate) const RECHECK_AFTER: Duration = secs(1_800);
+/// How soon a provider may invite the same relay again.
+pub(crate) const REINVITE_AFTER: Duration = secs(300);
+/// A provider replaces its oldest member this often, so that nobody can hold its places for good.
+pub(crate) const ROTATE_AFTER: Duration = secs(60);
+
+// Gossip
+
+/// Peers that push every statement to a node, and further ones that push only changes.
+pub(crate) const FULL_FEEDS: usize = 2;
+pub(crate) const CHANGE_FEEDS: usize = 1;
+/// The least time between two batches of changes, and how long a heartbeat waits for others.
+pub(crate) const CHANGE_GAP: Duration = ms(20);
+pub(crate) const HEARTBEAT_DELAY: Duration = ms(300);
+/// A provider's changes are hurried this many at once, and then one in each interval.
+pub(crate) const CHANGE_BURST: u32 = 16;
+pub(crate) const CHANGE_INTERVAL: Duration = ms(250);
+/// A node asks all its peers for statements when a replayed block waits this long for them...
+pub(crate) const STATEMENTS_OVERDUE: Duration = ms(300);
+/// ...or a heartbeat is this old.
+pub(crate) const HEARTBEAT_OVERDUE: Duration = secs(26);
+/// It then goes back to the most useful few after this long.
+pub(crate) const WIDE_FOR: Duration = secs(2);
+/// The least time between two announcements of slices to relays, and to leaves.
+pub(crate) const HAVE_GAP: [Duration; 2] = [ms(20), ms(60)];
+/// The least time between two `Holds` while a relay catches up.
+pub(crate) const HOLDS_GAP: Duration = ms(250);
+
+// Downloads
+
+/// The newest blocks of the target, which move as slices. Older ones move whole.
+pub const FRESH_BLOCKS: u32 = 16;
+/// Bytes of slices asked of one peer at once, by a relay and by a leaf.
+pub(crate) const SLICE_WINDOW_BYTES: [usize; 2] = [48_000, 32_000];
+/// The same in slices, whatever their size.
+pub(crate) const SLICE_WINDOW: std::ops::RangeInclusive<usize> = 2..=16;
+/// Slices that may wait for their block's outline.
+pub(crate) const PARKED_SLICES: usize = 24;
+/// Bytes of bundles asked of one relay at once. A provider has a faster line, and gets thrice that.
+pub(crate) const BUNDLE_WINDOW_BYTES: usize = 500_000;
+pub(crate) const BUNDLE_WINDOW: std::ops::RangeInclusive<usize> = 2..=24;
+/// How far the download may run ahead of the ledger.
+pub(crate) const AHEAD_BYTES: usize = 10_000_000;
+pub(crate) const AHEAD_BLOCKS: usize = 256;
+/// The longest that slow deliveries stretch `HEDGE_AFTER` to.
+pub(crate) const LONGEST_HEDGE: Duration = secs(5);
+/// A peer that delivers nothing it was asked for in this long is replaced.
+pub(crate) const DELIVERY_TIMEOUT: Duration = secs(20);
+/// So is one whose requests others had to fill this many times in a row...
+pub(crate) const MAX_STRIKES: u8 = 3;
+/// ...counting one in each of these.
+pub(crate) const STRIKE_GAP: Duration = secs(2);
+/// Displaced blocks whose transactions are kept for thin slices, and for how long.
+pub(crate) const POOL_BLOCKS: usize = 8;
+pub(crate) const POOL_TIME: Duration = secs(30);
+
 // Uploads
 
 /// How far sending may run ahead of the upload cap.
@@ -132,3 +227,16 @@ pub(crate) const UPLOAD_BURST: Duration = ms(10);
 pub(crate) const CONFIRM_BYTES: usize = 128_000;
 /// Bundles that one peer may have asked for and not yet got.
 pub(crate) const QUEUED_BUNDLES: usize = 32;
+/// The same for slices and outlines.
+pub(crate) const QUEUED_SLICES: usize = 48;
+/// A peer may ask for this many slices at once, and then one in each interval.
+pub(crate) const SLICE_BURST: u32 = 2_048;
+pub(crate) const SLICE_INTERVAL: Duration = ms(5);
+/// Visitors that may wait for bundles at once.
+pub(crate) const FETCHING_VISITORS: usize = 32;
+/// Replies shorter than this skip the upload queue.
+pub(crate) const SMALL_REPLY_BYTES: usize = 4_000;
+/// Slices stay ready to send for this long after the last request.
+pub(crate) const SLICE_CACHE_TIME: Duration = secs(5);
+/// In the queue for history, a relay counts as this many blocks further on, since it serves others.
+pub(crate) const RELAY_HEAD_START: u32 = 200;

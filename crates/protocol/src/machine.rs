@@ -10,9 +10,14 @@ use kestrel_chain::Chain;
 use crate::check::audit::Audit;
 use crate::check::roster::Roster;
 use crate::limits::{LONG_SLEEP, MAX_PROVIDERS, MESSAGE_BURST, MESSAGE_INTERVAL};
+use crate::net::announce::Announcer;
 use crate::net::calls::Calls;
+use crate::net::dialler::Dialler;
+use crate::net::directory::Directory;
 use crate::net::download::Downloads;
-use crate::net::membership::Membership;
+use crate::net::feeds::Feeds;
+use crate::net::gossip::Gossip;
+use crate::net::greeting::Host;
 use crate::net::peer::Peer;
 use crate::net::upload::Uploads;
 use crate::outbox::Outbox;
@@ -34,9 +39,42 @@ pub(crate) struct Alarms {
     pub replay: Alarm,
     pub headers: Alarm,
     pub download: Alarm,
+    pub announce: Alarm,
+    pub gossip: Alarm,
+    pub feeds: Alarm,
     pub upload: Alarm,
     pub calls: Alarm,
     pub connections: Alarm,
+}
+
+impl Alarms {
+    fn soonest(&self) -> Duration {
+        let Self {
+            review,
+            replay,
+            headers,
+            download,
+            announce,
+            gossip,
+            feeds,
+            upload,
+            calls,
+            connections,
+        } = self;
+        let all = [
+            review,
+            replay,
+            headers,
+            download,
+            announce,
+            gossip,
+            feeds,
+            upload,
+            calls,
+            connections,
+        ];
+        all.iter().fold(Duration::MAX, |soonest, alarm| soonest.min(alarm.at()))
+    }
 }
 
 /// A lite node's or a provider's whole logic.
@@ -58,7 +96,13 @@ pub struct Machine {
     pub(crate) met_newer_version: bool,
 
     pub(crate) peers: BTreeMap<PeerId, Box<Peer>>,
-    pub(crate) membership: Membership,
+    /// `None` on a leaf.
+    pub(crate) host: Option<Host>,
+    pub(crate) dialler: Dialler,
+    pub(crate) directory: Directory,
+    pub(crate) gossip: Gossip,
+    pub(crate) feeds: Feeds,
+    pub(crate) announcer: Announcer,
     pub(crate) downloads: Downloads,
     pub(crate) uploads: Uploads,
     pub(crate) calls: Calls,
@@ -69,8 +113,8 @@ impl Machine {
     /// If the roster is longer than [`MAX_PROVIDERS`].
     pub fn new(config: Config, resume: Resume, verifier: Arc<dyn Verifier>, now: Now) -> Self {
         assert!(config.rules.roster.len() <= MAX_PROVIDERS, "the roster is too long");
-        let out = Outbox::new(now, config.seed, config.upload_rate);
-        let membership = Membership::new(&config);
+        let mut out = Outbox::new(now, config.seed, config.upload_rate);
+        let host = Host::new(&config);
         let Config { rules, role, blame, .. } = config;
         let Resume { anchor, tip, ledger, held_from } = resume;
         Self {
@@ -89,7 +133,12 @@ impl Machine {
             },
             met_newer_version: false,
             peers: BTreeMap::new(),
-            membership,
+            host,
+            dialler: Dialler::new(&mut out, rules.roster.len()),
+            directory: Directory::default(),
+            gossip: Gossip::new(rules.roster.len()),
+            feeds: Feeds::default(),
+            announcer: Announcer::default(),
             downloads: Downloads::default(),
             uploads: Uploads::default(),
             calls: Calls::default(),
@@ -127,6 +176,12 @@ impl Machine {
                 self.request_headers();
             } else if self.alarms.download.take(now) {
                 self.download();
+            } else if self.alarms.gossip.take(now) {
+                self.pass_statements_on();
+            } else if self.alarms.announce.take(now) {
+                self.announce();
+            } else if self.alarms.feeds.take(now) {
+                self.choose_feeds();
             } else if self.alarms.upload.take(now) {
                 self.upload();
             } else if self.alarms.calls.take(now) {
@@ -142,9 +197,8 @@ impl Machine {
 
     /// The elapsed time at which to give [`Input::Tick`]. Read it after polling.
     pub fn deadline(&self) -> Duration {
-        let Alarms { review, replay, headers, download, upload, calls, connections } = &self.alarms;
-        let alarms = [review, replay, headers, download, upload, calls, connections];
-        alarms.iter().fold(self.out.now + LONG_SLEEP / 2, |soonest, alarm| soonest.min(alarm.at()))
+        // A long gap between inputs then always means a long sleep.
+        self.alarms.soonest().min(self.out.now + LONG_SLEEP / 2)
     }
 
     pub fn providers(&self) -> Vec<ProviderReport> {
@@ -166,18 +220,23 @@ impl Machine {
         // Each statement may cost a signature check.
         let cost = match &message {
             Message::Statements(statements) => 1 + statements.len() as u32,
+            // Requests bound these, and a fast line may carry any number.
+            Message::Bundle { .. } | Message::GetBundle { .. } => 0,
             _ => 1,
         };
         let within_rate = peer.allowance.take(self.out.now, cost, MESSAGE_BURST, MESSAGE_INTERVAL);
-        let asked_for = matches!(message, Message::Bundle { .. }) && peer.download.is_busy();
-        if within_rate.is_err() && !asked_for && !peer.is_source() {
+        if !within_rate && !peer.is_source() {
             return self.expel(id);
         }
         if !peer.is_greeted() {
             return self.on_greeting(id, message);
         }
         peer.last_message_at = self.out.now;
+        let from_source = peer.is_source();
         match message {
+            Message::Bundle { block, bytes, .. }
+                if from_source && self.is_read_from_source(block, Some(&bytes)) => {}
+            Message::NotHeld { block } if from_source && self.is_read_from_source(block, None) => {}
             Message::Tip { tip, headers } => self.on_tip(id, tip, &headers),
             Message::GetHeaders { want, locator } => self.on_get_headers(id, want, locator),
             Message::Headers { parent, headers } => self.on_headers(id, parent, &headers),
@@ -193,7 +252,21 @@ impl Machine {
             Message::Tell { service, body } => {
                 self.out.event(Event::Told { peer: id, service, body })
             }
-            _ => self.expel(id),
+            Message::Subscribe(feed) => self.on_subscribe(id, feed),
+            Message::Have { block, slices } => self.on_have(id, block, slices),
+            Message::GetSlices { block, slices, outline, form } => {
+                self.on_get_slices(id, block, slices, outline, form);
+            }
+            Message::Outline { block, bytes } => self.on_outline(id, block, bytes),
+            Message::Slice { block, index, form, bytes } => {
+                self.on_slice(id, block, index, form, bytes);
+            }
+            Message::Cancel { block, slice } => self.on_cancel(id, block, slice),
+            Message::GetPeers => self.on_get_peers(id),
+            Message::Peers(addresses) => self.on_peers(id, &addresses),
+            Message::Hello(_) | Message::Welcome(_) | Message::WrongVersion { .. } => {
+                self.expel(id)
+            }
         }
     }
 
@@ -209,7 +282,7 @@ impl Machine {
             Done::Stalled { block, cause } => {
                 self.replay.on_stalled(self.out.now, block, &cause);
                 self.alarms.review.ring();
-                self.retarget_downloads();
+                self.retarget_downloads(false);
             }
         }
     }

@@ -8,7 +8,7 @@ use kestrel_chain::{BlockId, Header};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_MESSAGE_BYTES;
-use crate::{NetworkId, Nonce, SliceSet, Statement};
+use crate::{NetworkId, Nonce, ProviderId, SliceSet, Statement};
 
 /// Peers with another version are refused, and a node that meets only newer ones says "upgrade".
 pub const VERSION: u16 = 1;
@@ -85,6 +85,12 @@ pub enum Message {
         bytes: Bytes,
     },
 
+    /// Withdraws a request for one slice, or for the bundle. The reply may still come.
+    Cancel {
+        block: BlockId,
+        slice: Option<u8>,
+    },
+
     GetPeers,
     Peers(Vec<SocketAddr>),
 
@@ -109,18 +115,22 @@ pub struct Hello {
     /// Comes first in every version.
     pub version: u16,
     pub network: NetworkId,
+    pub roster_number: u32,
     /// Asks a provider for a statement that holds this nonce.
     pub nonce: Option<Nonce>,
     /// Whether the sender asks to stay as a peer, or only visits.
     pub join: bool,
     /// Where the sender accepts connections, if it relays.
     pub port: Option<u16>,
-    /// Set by a provider that dials another. It proves itself by its statements.
-    pub provider: bool,
+    /// The sender has been turned away and has few peers, so it may be admitted over the usual cap.
+    pub needy: bool,
+    /// Who the sender says it is, with no proof. With `join`, a relay takes it as an invitation.
+    pub provider: Option<ProviderId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Welcome {
+    pub roster_number: u32,
     pub admission: Admission,
     /// A provider's answer to the nonce. `None` from a relay, or while a provider catches up.
     pub fresh: Option<Statement>,

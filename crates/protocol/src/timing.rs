@@ -44,7 +44,7 @@ impl Alarm {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Backoff {
     pub next: Duration,
-    attempts: u8,
+    pub attempts: u8,
 }
 
 impl Backoff {
@@ -67,19 +67,13 @@ pub(crate) struct Allowance {
 }
 
 impl Allowance {
-    /// Takes `count` tokens, or says when there will be that many.
-    pub fn take(
-        &mut self,
-        now: Duration,
-        count: u32,
-        burst: u32,
-        interval: Duration,
-    ) -> Result<(), Duration> {
+    /// Takes `count` tokens, if there are that many.
+    pub fn take(&mut self, now: Duration, count: u32, burst: u32, interval: Duration) -> bool {
         let full_at = self.full_at.max(now) + interval * count;
-        if full_at > now + interval * burst {
-            return Err(full_at - interval * burst);
+        let allowed = full_at <= now + interval * burst;
+        if allowed {
+            self.full_at = full_at;
         }
-        self.full_at = full_at;
-        Ok(())
+        allowed
     }
 }

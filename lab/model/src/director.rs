@@ -315,6 +315,7 @@ fn make_world(timeline: &Timeline, settings: &Settings, past: &Past) -> World {
             network: draw(timeline.seed, "network", keys.len() as HostId, 0),
             params: past.options.params.clone(),
             roster: keys.iter().map(SigningKey::verifying_key).collect(),
+            roster_number: 0,
             private_addresses: false,
         }),
         keys,

@@ -128,10 +128,15 @@ impl Roster {
         self.watches.iter().filter(owing).any(|watch| now < self.unproven_at(watch))
     }
 
+    /// Since when a header that was named at `since` has been overdue.
+    pub fn owes_header(&self, since: Duration) -> Duration {
+        since.max(self.headers_came_at)
+    }
+
     fn unproven_at(&self, watch: &Watch) -> Duration {
         match watch.unresolved_since {
             Some(_) if watch.failed_to_prove => Duration::ZERO,
-            Some(since) => since.max(self.headers_came_at) + UNPROVEN_AFTER,
+            Some(since) => self.owes_header(since) + UNPROVEN_AFTER,
             None => Duration::MAX,
         }
     }

@@ -1,8 +1,13 @@
-//! Connections, and the bytes that cross them.
+//! The swarm: who a node is connected to, and the bytes that cross those connections.
 
+pub(crate) mod address;
+pub(crate) mod announce;
 pub(crate) mod calls;
+pub(crate) mod dialler;
+pub(crate) mod directory;
 pub(crate) mod download;
+pub(crate) mod feeds;
 pub(crate) mod gossip;
-pub(crate) mod membership;
+pub(crate) mod greeting;
 pub(crate) mod peer;
 pub(crate) mod upload;

@@ -4,11 +4,16 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::download::PeerDownload;
+use super::feeds::PeerFeed;
 use super::upload::PeerUpload;
-use crate::limits::{GREETING_TIMEOUT, VISIT_LINGER};
+use crate::limits::{
+    GREETING_TIMEOUT, PROVIDER_CONNECTIONS, RELAY_CONNECTIONS, VISIT_LINGER, VISITOR_IDLE,
+};
 use crate::sync::headers::PeerHeaders;
 use crate::timing::Allowance;
-use crate::{Event, Evidence, Hello, Machine, Message, Nonce, Output, PeerId, ProviderId, Target};
+use crate::{
+    Event, Evidence, Feed, Hello, Machine, Message, Nonce, Output, PeerId, ProviderId, Target,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
@@ -21,10 +26,39 @@ pub(crate) enum Phase {
     Member,
 }
 
+/// What is at the other end. For a peer that dialled this node, it is only a claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Leaf,
+    Relay,
+    Provider,
+    Source,
+}
+
+/// Why this node dialled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Errand {
+    /// For calls alone.
+    Call,
+    /// For a lasting peer. At a provider, also for its answer to a nonce and for referrals.
+    Join,
+    /// As `Join`, at a provider that relays don't pass on. The node stays if it may.
+    Listen,
+    /// As `Listen`, and for blocks that no relay supplies, even as a visitor.
+    Rescue,
+    /// A provider checks that a relay can be reached.
+    Check,
+}
+
 pub(crate) struct Peer {
     /// `None` if it dialled this node.
     pub dialled: Option<Target>,
+    pub errand: Errand,
+    pub kind: Kind,
+    /// Where a relay accepts connections, or where a leaf's connection comes from.
+    pub address: Option<SocketAddr>,
     pub phase: Phase,
+    pub since: Duration,
     /// Unless it is a member or busy, it is closed then.
     pub expires: Duration,
     pub last_message_at: Duration,
@@ -32,25 +66,42 @@ pub(crate) struct Peer {
     hello: Option<Box<Hello>>,
     /// The nonce that it owes an answer to, and when that was sent.
     pub nonce: Option<(Nonce, Duration)>,
+    /// It has a newer or an older roster, so a statement of its that fails is no fault.
+    pub other_roster: bool,
+    pub asked_for_peers: bool,
     pub allowance: Allowance,
     /// Its calls that a service has yet to answer.
     pub open_calls: u32,
+    /// The announcer's version when it was last told of slices.
+    pub told: u64,
+    /// What it wants pushed.
+    pub subscription: Feed,
+    pub feed: PeerFeed,
     pub headers: PeerHeaders,
     pub download: PeerDownload,
     pub upload: PeerUpload,
 }
 
 impl Peer {
-    fn new(now: Duration, dialled: Option<Target>, phase: Phase) -> Box<Self> {
+    fn new(now: Duration, kind: Kind, address: Option<SocketAddr>) -> Box<Self> {
         Box::new(Self {
-            dialled,
-            phase,
+            dialled: None,
+            errand: Errand::Call,
+            kind,
+            address,
+            phase: Phase::Greeting,
+            since: now,
             expires: now + GREETING_TIMEOUT,
             last_message_at: now,
             hello: None,
             nonce: None,
+            other_roster: false,
+            asked_for_peers: false,
             allowance: Allowance::default(),
             open_calls: 0,
+            told: 0,
+            subscription: Feed::Nothing,
+            feed: PeerFeed::default(),
             headers: PeerHeaders::default(),
             download: PeerDownload::default(),
             upload: PeerUpload::default(),
@@ -66,7 +117,7 @@ impl Peer {
     }
 
     pub fn is_source(&self) -> bool {
-        self.dialled == Some(Target::Source)
+        self.kind == Kind::Source
     }
 
     pub fn is_member(&self) -> bool {
@@ -75,6 +126,20 @@ impl Peer {
 
     pub fn is_greeted(&self) -> bool {
         matches!(self.phase, Phase::Visitor | Phase::Member)
+    }
+
+    /// Whether blocks and statements may be asked of it.
+    pub fn supplies(&self) -> bool {
+        match self.phase {
+            Phase::Member => self.kind != Kind::Leaf,
+            Phase::Visitor => self.errand == Errand::Rescue,
+            Phase::Dialling | Phase::Greeting => false,
+        }
+    }
+
+    /// Whether it is told which blocks and slices this node has.
+    pub fn follows(&self) -> bool {
+        self.is_member() && matches!(self.kind, Kind::Leaf | Kind::Relay)
     }
 
     pub fn is_busy(&self) -> bool {
@@ -87,9 +152,14 @@ impl Peer {
 
 impl Machine {
     /// Dials, and says `hello` once connected.
-    pub(crate) fn dial(&mut self, target: Target, hello: Option<Hello>) -> PeerId {
-        let id = self.membership.next_id();
-        let mut peer = Peer::new(self.out.now, Some(target), Phase::Dialling);
+    pub(crate) fn dial(&mut self, target: Target, errand: Errand, hello: Option<Hello>) -> PeerId {
+        let id = self.dialler.next_id();
+        let mut peer = match target {
+            Target::Provider(_) => Peer::new(self.out.now, Kind::Provider, None),
+            Target::Relay(address) => Peer::new(self.out.now, Kind::Relay, Some(address)),
+            Target::Source => Peer::new(self.out.now, Kind::Source, None),
+        };
+        (peer.dialled, peer.errand, peer.phase) = (Some(target), errand, Phase::Dialling);
         peer.nonce = hello.as_ref().and_then(|hello| Some((hello.nonce?, self.out.now)));
         peer.hello = hello.map(Box::new);
         self.alarms.connections.set(peer.expires);
@@ -110,8 +180,13 @@ impl Machine {
         self.send_calls(id);
     }
 
-    pub(crate) fn on_accepted(&mut self, id: PeerId, _from: SocketAddr) {
-        let peer = Peer::new(self.out.now, None, Phase::Greeting);
+    pub(crate) fn on_accepted(&mut self, id: PeerId, from: SocketAddr) {
+        let cap = if self.signer.is_some() { PROVIDER_CONNECTIONS } else { RELAY_CONNECTIONS };
+        if self.host.is_none() || self.peers.len() >= cap {
+            return self.out.queue.push_back(Output::Close { peer: id });
+        }
+        let from = SocketAddr::new(from.ip().to_canonical(), from.port());
+        let peer = Peer::new(self.out.now, Kind::Leaf, Some(from));
         self.alarms.connections.set(peer.expires);
         self.peers.insert(id, peer);
     }
@@ -124,6 +199,29 @@ impl Machine {
         }
     }
 
+    /// Closes greetings that took too long and visits that are over.
+    pub(crate) fn expire_connections(&mut self) {
+        let now = self.out.now;
+        let mut over = Vec::new();
+        for (&id, peer) in self.peers.iter().filter(|(_, peer)| !peer.is_member()) {
+            let visitor = peer.phase == Phase::Visitor;
+            let expires = match peer.dialled {
+                None if visitor => peer.last_message_at + VISITOR_IDLE,
+                Some(_) if peer.supplies() => peer.last_message_at + VISIT_LINGER,
+                _ => peer.expires,
+            };
+            if !self.alarms.connections.reached(now, expires) {
+                continue;
+            }
+            if visitor && (peer.is_busy() || self.calls.is_calling(id)) {
+                self.alarms.connections.set(now + VISIT_LINGER);
+            } else {
+                over.push(id);
+            }
+        }
+        over.into_iter().for_each(|id| self.close(id));
+    }
+
     pub(crate) fn close(&mut self, id: PeerId) {
         if self.peers.contains_key(&id) {
             self.out.queue.push_back(Output::Close { peer: id });
@@ -131,9 +229,13 @@ impl Machine {
         }
     }
 
-    /// Closes a peer that broke the protocol, or is of no use.
+    /// Closes a peer that broke the protocol or is of no use, and does not dial it again soon.
     pub(crate) fn expel(&mut self, id: PeerId) {
-        self.stats.peers_expelled += u64::from(self.peers.contains_key(&id));
+        let Some(peer) = self.peers.get(&id) else { return };
+        self.stats.peers_expelled += 1;
+        if let Some(address) = peer.address.filter(|_| peer.kind == Kind::Relay) {
+            self.dialler.shun(address);
+        }
         self.close(id);
     }
 
@@ -149,7 +251,11 @@ impl Machine {
     pub(crate) fn blame(&mut self, provider: ProviderId, evidence: Evidence) {
         self.roster.blame(&mut self.out, provider, evidence);
         self.alarms.review.ring();
-        self.alarms.connections.ring();
+        // Providers keep listening to each other, to know whom to ask for a doubtful block.
+        let kept = self.peers.iter().find(|(_, p)| p.provider() == Some(provider) && p.supplies());
+        if let Some((&id, _)) = kept.filter(|_| self.signer.is_none()) {
+            self.close(id);
+        }
     }
 
     pub(crate) fn forget_peer(&mut self, id: PeerId) {
@@ -159,15 +265,23 @@ impl Machine {
         } else if peer.is_member() {
             self.out.event(Event::PeerDown { peer: id });
         }
-        if peer.dialled.is_some() {
+        if peer.errand == Errand::Check {
+            self.on_check_ended(&peer);
+        } else if peer.dialled.is_some() {
             self.alarms.review.ring();
             self.alarms.connections.ring();
+            self.dialler.turned_away |= peer.kind == Kind::Relay && !peer.is_member();
         }
         if peer.headers.is_busy() {
             self.alarms.headers.ring();
         }
-        self.alarms.calls.ring();
-        self.forget_downloads(&peer);
+        if peer.supplies() {
+            self.alarms.feeds.ring();
+            self.forget_downloads(&peer);
+        }
+        if self.calls.is_calling(id) {
+            self.alarms.calls.ring();
+        }
         self.forget_uploads(id, &peer);
     }
 }

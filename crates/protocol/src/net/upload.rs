@@ -1,137 +1,360 @@
-//! Serves bundles in the order asked, under the upload cap.
+//! Serves peers under the upload cap: new blocks to relays, then to leaves, then the rest.
+//!
+//! The queues are here and not in the sockets, so a new block never waits behind history.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_chain::BlockId;
 
-use super::peer::Peer;
-use crate::limits::{CONFIRM_BYTES, PART_BYTES, QUEUED_ANSWER_BYTES, QUEUED_BUNDLES};
-use crate::{Job, Machine, Message, PeerId, Piece};
-
-/// Reads under way at once, so that the uplink never waits for the disk.
-const READ_AHEAD: usize = 4;
+use super::peer::{Kind, Peer};
+use crate::limits::{
+    CONFIRM_BYTES, FETCHING_VISITORS, FRESH_BLOCKS, MAX_MESSAGE_BYTES, PART_BYTES,
+    QUEUED_ANSWER_BYTES, QUEUED_BUNDLES, QUEUED_SLICES, RELAY_HEAD_START, SLICE_BURST,
+    SLICE_CACHE_TIME, SLICE_INTERVAL, SMALL_REPLY_BYTES,
+};
+use crate::timing::Allowance;
+use crate::{Form, Job, Machine, Message, PeerId, Piece, SliceSet};
 
 #[derive(Default)]
 pub(crate) struct PeerUpload {
-    asked: usize,
+    queued_slices: usize,
+    slice_allowance: Allowance,
+    bundles: VecDeque<BlockId>,
+    /// The rest of the bundle that it is being sent.
+    parts: VecDeque<Message>,
+    reply_bytes: usize,
     unconfirmed_bytes: usize,
     confirmations: u32,
 }
 
 impl PeerUpload {
     pub fn is_busy(&self) -> bool {
-        self.asked > 0
+        self.queued_slices > 0 || self.reply_bytes > 0 || self.wants_history()
+    }
+
+    fn wants_history(&self) -> bool {
+        !self.bundles.is_empty() || !self.parts.is_empty()
+    }
+
+    /// A peer that reads slowly must not hold up the others.
+    fn is_open(&self) -> bool {
+        self.confirmations < 2
     }
 }
 
 #[derive(Default)]
 pub(crate) struct Uploads {
-    requests: VecDeque<(PeerId, BlockId)>,
-    reading: Vec<(PeerId, BlockId)>,
-    ready: VecDeque<(PeerId, Message, usize)>,
-    ready_bytes: usize,
-    /// The newest block asked for, and how often it was sent.
-    copies: Option<(BlockId, u64)>,
+    /// Slices and outlines that relays, and leaves, have asked for.
+    fresh: [VecDeque<(PeerId, BlockId, Piece)>; 2],
+    /// `None` while it is being read.
+    cache: BTreeMap<(BlockId, Piece), Option<Bytes>>,
+    cache_until: Duration,
+    replies: VecDeque<(PeerId, Message, usize)>,
+    reply_bytes: usize,
+    /// Peers that want history, longest waiting first.
+    waiting: Vec<PeerId>,
+    reading: Option<(PeerId, BlockId)>,
+    /// That bundle is being read from a provider's full node.
+    reading_source: bool,
+    /// Replies and history take turns.
+    history_next: bool,
 }
 
 impl Machine {
     pub(crate) fn forget_uploads(&mut self, id: PeerId, peer: &Peer) {
+        if peer.is_source() && self.uploads.reading_source {
+            self.on_bundle_read(None);
+        }
+        let uploads = &mut self.uploads;
         if peer.upload.is_busy() {
-            self.uploads.requests.retain(|(asker, _)| *asker != id);
+            uploads.fresh.iter_mut().for_each(|queue| queue.retain(|(to, ..)| *to != id));
+            uploads.replies.retain(|(to, ..)| *to != id);
+            uploads.reply_bytes -= peer.upload.reply_bytes;
         }
     }
 
-    pub(crate) fn is_backlogged(&self, _peer: PeerId) -> bool {
-        self.uploads.ready_bytes > QUEUED_ANSWER_BYTES
+    pub(crate) fn is_backlogged(&self, id: PeerId) -> bool {
+        let queued = self.peers.get(&id).map_or(0, |peer| peer.upload.reply_bytes);
+        queued > MAX_MESSAGE_BYTES || queued > 0 && self.uploads.reply_bytes > QUEUED_ANSWER_BYTES
     }
 
-    pub(crate) fn send_reply(&mut self, to: PeerId, message: Message) {
+    /// Sends something that is neither a slice nor a bundle. It is dropped if the peer's queue is
+    /// full, and the peer's own time-out then applies.
+    pub(crate) fn send_reply(&mut self, id: PeerId, message: Message) {
         let bytes = message.wire_len();
-        self.uploads.ready_bytes += bytes;
-        self.uploads.ready.push_back((to, message, bytes));
-        self.alarms.upload.ring();
+        let is_full = self.is_backlogged(id) || self.uploads.reply_bytes > 2 * QUEUED_ANSWER_BYTES;
+        let Some(upload) = self.peers.get_mut(&id).map(|peer| &mut peer.upload) else { return };
+        if bytes <= SMALL_REPLY_BYTES && upload.reply_bytes == 0 && upload.is_open() {
+            self.transmit(id, message, bytes);
+        } else if !is_full {
+            upload.reply_bytes += bytes;
+            self.uploads.reply_bytes += bytes;
+            self.uploads.replies.push_back((id, message, bytes));
+            self.alarms.upload.ring();
+        }
+    }
+
+    fn transmit(&mut self, id: PeerId, message: Message, bytes: usize) {
+        let Some(upload) = self.peers.get_mut(&id).map(|peer| &mut peer.upload) else { return };
+        upload.unconfirmed_bytes += bytes;
+        let confirm = upload.unconfirmed_bytes >= CONFIRM_BYTES;
+        if confirm {
+            (upload.unconfirmed_bytes, upload.confirmations) = (0, upload.confirmations + 1);
+        }
+        self.out.send_measured(id, message, bytes, confirm);
     }
 
     pub(crate) fn on_flushed(&mut self, id: PeerId) {
+        let Some(upload) = self.peers.get_mut(&id).map(|peer| &mut peer.upload) else { return };
+        if !upload.is_open() {
+            self.alarms.upload.ring();
+        }
+        upload.confirmations = upload.confirmations.saturating_sub(1);
+    }
+
+    pub(crate) fn on_get_slices(
+        &mut self,
+        id: PeerId,
+        block: BlockId,
+        slices: SliceSet,
+        outline: bool,
+        form: Form,
+    ) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
-        peer.upload.confirmations = peer.upload.confirmations.saturating_sub(1);
+        let count = slices.len() + usize::from(outline);
+        let upload = &mut peer.upload;
+        if upload.queued_slices + count > QUEUED_SLICES
+            || !upload.slice_allowance.take(self.out.now, count as u32, SLICE_BURST, SLICE_INTERVAL)
+        {
+            return self.expel(id);
+        }
+        let applied = &self.replay.tip;
+        let held = match self.downloads.spread(block) {
+            Some(spread) => spread.all.is_some() && (slices - spread.have).is_empty(),
+            None => applied.contains(block) && block.height + 2 * FRESH_BLOCKS > applied.height(),
+        };
+        if !held || self.host.is_none() || peer.kind == Kind::Provider {
+            return self.out.send(id, Message::NotHeld { block });
+        }
+        peer.upload.queued_slices += count;
+        let queue = &mut self.uploads.fresh[usize::from(peer.kind != Kind::Relay)];
+        let slices = slices.iter().map(|index| Piece::Slice(index, form));
+        for piece in outline.then_some(Piece::Outline).into_iter().chain(slices) {
+            queue.push_back((id, block, piece));
+            self.uploads.cache.entry((block, piece)).or_insert_with(|| {
+                self.out.job(Job::Read { block, piece });
+                None
+            });
+        }
+        self.uploads.cache_until = self.out.now + SLICE_CACHE_TIME;
         self.alarms.upload.ring();
     }
 
     pub(crate) fn on_get_bundle(&mut self, id: PeerId, block: BlockId) {
+        let waiting = &mut self.uploads.waiting;
+        let visitors =
+            waiting.iter().filter(|id| self.peers.get(id).is_some_and(|p| !p.is_member()));
+        let crowded = waiting.len() >= FETCHING_VISITORS && visitors.count() >= FETCHING_VISITORS;
         let Some(peer) = self.peers.get_mut(&id) else { return };
-        if peer.upload.asked == QUEUED_BUNDLES {
+        if peer.upload.bundles.len() == QUEUED_BUNDLES || self.host.is_none() {
             return self.expel(id);
         }
-        peer.upload.asked += 1;
-        self.uploads.requests.push_back((id, block));
+        if !waiting.contains(&id) {
+            if crowded && !peer.is_member() || peer.kind == Kind::Provider {
+                return self.send_reply(id, Message::NotHeld { block });
+            }
+            waiting.push(id);
+        }
+        // The lowest block first: the peer can apply nothing above it.
+        let bundles = &mut peer.upload.bundles;
+        bundles.insert(bundles.partition_point(|other| other.height <= block.height), block);
         self.alarms.upload.ring();
     }
 
-    pub(crate) fn on_read(&mut self, block: BlockId, _: Piece, bytes: Option<Bytes>) {
-        let Some(place) = self.uploads.reading.iter().position(|(_, b)| *b == block) else {
-            return;
+    pub(crate) fn on_cancel(&mut self, id: PeerId, block: BlockId, slice: Option<u8>) {
+        let Some(upload) = self.peers.get_mut(&id).map(|peer| &mut peer.upload) else { return };
+        let Some(index) = slice else {
+            upload.bundles.retain(|other| *other != block);
+            return upload
+                .parts
+                .retain(|part| !matches!(part, Message::Bundle { block: b, .. } if *b == block));
         };
-        let (to, _) = self.uploads.reading.remove(place);
-        self.peers.entry(to).and_modify(|peer| peer.upload.asked -= 1);
-        let Some(bytes) = bytes else { return self.send_reply(to, Message::NotHeld { block }) };
-        if block == self.replay.tip.id() {
-            let earlier = self.uploads.copies.filter(|(counted, _)| *counted == block);
-            let copies = earlier.map_or(0, |(_, copies)| copies) + 1;
-            self.uploads.copies = Some((block, copies));
-            self.stats.most_copies_percent = self.stats.most_copies_percent.max(100 * copies);
-            self.stats.fresh_bytes_sent += bytes.len() as u64;
-        } else {
-            self.stats.history_bytes_sent += bytes.len() as u64;
-        }
-        let parts = bytes.len().div_ceil(PART_BYTES) as u8;
-        for (part, chunk) in (0..parts).zip(bytes.chunks(PART_BYTES)) {
-            self.send_reply(
-                to,
-                Message::Bundle { block, part, parts, bytes: bytes.slice_ref(chunk) },
-            );
+        let cancelled = |piece: Piece| matches!(piece, Piece::Slice(other, _) if other == index);
+        for queue in &mut self.uploads.fresh {
+            let before = queue.len();
+            queue.retain(|&(to, other, piece)| (to, other) != (id, block) || !cancelled(piece));
+            upload.queued_slices -= before - queue.len();
         }
     }
 
+    pub(crate) fn on_read(&mut self, block: BlockId, piece: Piece, bytes: Option<Bytes>) {
+        self.alarms.upload.ring();
+        if piece != Piece::Bundle {
+            match bytes {
+                Some(bytes) => self.uploads.cache.insert((block, piece), Some(bytes)),
+                None => self.uploads.cache.remove(&(block, piece)),
+            };
+            return;
+        }
+        match self.signer.as_ref().and_then(|signer| signer.source).filter(|_| bytes.is_none()) {
+            Some(source) if self.peers.get(&source).is_some_and(|peer| peer.is_member()) => {
+                self.uploads.reading_source = true;
+                self.out.send(source, Message::GetBundle { block });
+            }
+            _ => self.on_bundle_read(bytes),
+        }
+    }
+
+    /// Takes the full node's reply, if it is to a read that the log could not answer.
+    pub(crate) fn is_read_from_source(&mut self, block: BlockId, bytes: Option<&Bytes>) -> bool {
+        let awaited =
+            self.uploads.reading_source && self.uploads.reading.is_some_and(|(_, b)| b == block);
+        if awaited {
+            self.on_bundle_read(bytes.cloned());
+        }
+        awaited
+    }
+
+    fn on_bundle_read(&mut self, bytes: Option<Bytes>) {
+        self.uploads.reading_source = false;
+        self.alarms.upload.ring();
+        let Some((id, block)) = self.uploads.reading.take() else { return };
+        let Some(upload) = self.peers.get_mut(&id).map(|peer| &mut peer.upload) else { return };
+        let Some(place) = upload.bundles.iter().position(|other| *other == block) else { return };
+        upload.bundles.remove(place);
+        let Some(bytes) = bytes else { return self.send_reply(id, Message::NotHeld { block }) };
+        let parts = bytes.len().div_ceil(PART_BYTES) as u8;
+        for (part, chunk) in (0..parts).zip(bytes.chunks(PART_BYTES)) {
+            upload.parts.push_back(Message::Bundle {
+                block,
+                part,
+                parts,
+                bytes: bytes.slice_ref(chunk),
+            });
+        }
+        match self.downloads.spread(block).and_then(|spread| spread.all) {
+            Some(all) => self.count_copies(block, all.len(), bytes.len()),
+            None => self.stats.history_bytes_sent += bytes.len() as u64,
+        }
+    }
+
+    fn count_copies(&mut self, block: BlockId, slices: usize, bytes: usize) {
+        self.stats.fresh_bytes_sent += bytes as u64;
+        let Some(spread) = self.downloads.spread(block) else { return };
+        spread.sent += slices as u64;
+        let percent = spread.all.map_or(0, |all| 100 * spread.sent / all.len().max(1) as u64);
+        self.stats.most_copies_percent = self.stats.most_copies_percent.max(percent);
+    }
+
     pub(crate) fn upload(&mut self) {
-        let uploads = &mut self.uploads;
-        let is_open = |peer: Option<&Peer>| peer.is_none_or(|peer| peer.upload.confirmations < 4);
         loop {
-            let next = uploads
-                .ready
-                .iter()
-                .position(|(to, ..)| is_open(self.peers.get(to).map(Box::as_ref)));
-            if next.is_some()
-                && let Some(free_at) = self.out.uplink_busy_until()
+            // The next bundle is read while the uplink is still busy with the last.
+            let history = self.prepare_history();
+            if let Some(free_at) = self.out.uplink_busy_until() {
+                let uploads = &self.uploads;
+                if history.is_some()
+                    || !uploads.replies.is_empty()
+                    || uploads.fresh.iter().any(|q| !q.is_empty())
+                {
+                    self.alarms.upload.set(free_at);
+                }
+                break;
+            }
+            self.uploads.history_next = !self.uploads.history_next;
+            let history_first = history.is_some() && self.uploads.history_next;
+            if !(self.send_fresh()
+                || !history_first && self.send_queued_reply()
+                || self.send_part(history))
             {
-                self.alarms.upload.set(free_at);
                 break;
             }
-            let Some((to, message, bytes)) = next.and_then(|next| uploads.ready.remove(next))
-            else {
-                break;
-            };
-            uploads.ready_bytes -= bytes;
-            let Some(upload) = self.peers.get_mut(&to).map(|peer| &mut peer.upload) else {
-                continue;
-            };
-            upload.unconfirmed_bytes += bytes;
-            let confirm = upload.unconfirmed_bytes >= CONFIRM_BYTES;
-            if confirm {
-                (upload.unconfirmed_bytes, upload.confirmations) = (0, upload.confirmations + 1);
-            }
-            self.out.send_measured(to, message, bytes, confirm);
         }
-        let sendable =
-            uploads.ready.iter().filter(|(to, ..)| is_open(self.peers.get(to).map(Box::as_ref)));
-        let mut room = READ_AHEAD.saturating_sub(sendable.count() + uploads.reading.len());
-        while room > 0
-            && let Some((to, block)) = uploads.requests.pop_front()
+        let uploads = &mut self.uploads;
+        if !uploads.cache.is_empty()
+            && uploads.fresh.iter().all(VecDeque::is_empty)
+            && self.alarms.upload.reached(self.out.now, uploads.cache_until)
         {
-            room -= 1;
-            uploads.reading.push((to, block));
-            self.out.job(Job::Read { block, piece: Piece::Bundle });
+            uploads.cache.clear();
+            uploads.fresh = Default::default();
         }
+    }
+
+    fn is_open(&self, id: PeerId) -> bool {
+        self.peers.get(&id).is_some_and(|peer| peer.upload.is_open())
+    }
+
+    fn send_fresh(&mut self) -> bool {
+        let ready = |&(to, block, piece): &(PeerId, BlockId, Piece)| {
+            self.uploads.cache.get(&(block, piece)).is_none_or(Option::is_some) && self.is_open(to)
+        };
+        let mut queues = self.uploads.fresh.iter().enumerate();
+        let next = queues.find_map(|(class, queue)| Some((class, queue.iter().position(ready)?)));
+        let Some((to, block, piece)) =
+            next.and_then(|(class, place)| self.uploads.fresh[class].remove(place))
+        else {
+            return false;
+        };
+        self.peers.entry(to).and_modify(|peer| peer.upload.queued_slices -= 1);
+        let message = match (self.uploads.cache.get(&(block, piece)).cloned().flatten(), piece) {
+            (Some(bytes), Piece::Slice(index, form)) => {
+                self.count_copies(block, 1, bytes.len());
+                Message::Slice { block, index, form, bytes }
+            }
+            (Some(bytes), _) => Message::Outline { block, bytes },
+            (None, _) => Message::NotHeld { block },
+        };
+        let bytes = message.wire_len();
+        self.transmit(to, message, bytes);
+        true
+    }
+
+    fn send_queued_reply(&mut self) -> bool {
+        let next = self.uploads.replies.iter().position(|(to, ..)| self.is_open(*to));
+        let Some((to, message, bytes)) = next.and_then(|place| self.uploads.replies.remove(place))
+        else {
+            return false;
+        };
+        self.uploads.reply_bytes -= bytes;
+        self.peers.entry(to).and_modify(|peer| peer.upload.reply_bytes -= bytes);
+        self.transmit(to, message, bytes);
+        true
+    }
+
+    /// The peer that has a part ready to send. If there is none, it reads the next bundle.
+    ///
+    /// That goes to the peer that is furthest on, so a storm drains in order of arrival, and
+    /// nobody's place depends on a claim about how long it has waited.
+    fn prepare_history(&mut self) -> Option<PeerId> {
+        let peers = &self.peers;
+        self.uploads
+            .waiting
+            .retain(|id| peers.get(id).is_some_and(|peer| peer.upload.wants_history()));
+        let waiting = self.uploads.waiting.iter().map(|id| (*id, &peers[id]));
+        let open = waiting.filter(|(_, peer)| peer.upload.is_open());
+        if let Some((id, _)) = open.clone().find(|(_, peer)| !peer.upload.parts.is_empty()) {
+            return Some(id);
+        }
+        if self.uploads.reading.is_some() {
+            return None;
+        }
+        let next =
+            open.filter_map(|(id, peer)| Some((id, peer.kind, *peer.upload.bundles.front()?)));
+        let (id, _, block) = next.min_by_key(|(_, kind, block)| {
+            let head_start = if *kind == Kind::Relay { RELAY_HEAD_START } else { 0 };
+            std::cmp::Reverse(block.height.saturating_add(head_start))
+        })?;
+        self.uploads.reading = Some((id, block));
+        self.out.job(Job::Read { block, piece: Piece::Bundle });
+        None
+    }
+
+    fn send_part(&mut self, to: Option<PeerId>) -> bool {
+        let part = to.and_then(|id| Some((id, self.peers.get_mut(&id)?.upload.parts.pop_front()?)));
+        let Some((id, part)) = part else { return false };
+        let bytes = part.wire_len();
+        self.transmit(id, part, bytes);
+        true
     }
 }

@@ -1,6 +1,6 @@
 //! Moves the ledger towards a target, by handing out its jobs.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
@@ -9,9 +9,6 @@ use crate::limits::{FAULT_RETRY, QUEUED_APPLIES, REVALIDATE_BLOCKS};
 use crate::outbox::Outbox;
 use crate::timing::Alarm;
 use crate::{Event, Job, RollbackCause, Stall};
-
-/// On a reorganisation a lite node goes back to a snapshot, and fetches the blocks after it again.
-const SNAPSHOT_BLOCKS: u32 = 100;
 
 /// Why the ledger is sent back.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,8 +23,8 @@ pub(crate) struct Replay {
     pub tip: Chain,
     /// Bundles from this height up to the tip are in the log.
     pub held_from: u32,
-    /// Checked bundles that wait for their turn, with their sizes.
-    pub held: BTreeMap<BlockId, usize>,
+    /// Checked bundles that wait for their turn.
+    pub held: BTreeSet<BlockId>,
     /// After a rewind, the log has the bundles of this branch.
     logged: Option<Chain>,
     /// Blocks handed to the ledger and not yet answered for, oldest first.
@@ -43,7 +40,7 @@ impl Replay {
         Self {
             tip,
             held_from,
-            held: BTreeMap::new(),
+            held: BTreeSet::new(),
             logged: None,
             queued: Vec::new(),
             rewinding: None,
@@ -66,7 +63,7 @@ impl Replay {
 
     /// Whether the block's bundle needs no fetching.
     pub fn has(&self, block: BlockId) -> bool {
-        self.held.contains_key(&block)
+        self.held.contains(&block)
             || self.logged.as_ref().is_some_and(|logged| logged.contains(block))
             || self.tip.contains(block)
     }
@@ -78,14 +75,7 @@ impl Replay {
 
     /// Applies what it can. It leaves its branch only for a `signed` target, and only once that
     /// target's first bundle is in hand, so that a bare header causes no rollback.
-    pub fn advance(
-        &mut self,
-        out: &mut Outbox,
-        alarm: &mut Alarm,
-        target: &Chain,
-        signed: bool,
-        to_snapshot: bool,
-    ) {
+    pub fn advance(&mut self, out: &mut Outbox, alarm: &mut Alarm, target: &Chain, signed: bool) {
         if self.rewinding.is_some() || self.fault.is_some_and(|at| !alarm.reached(out.now, at)) {
             return;
         }
@@ -101,13 +91,8 @@ impl Replay {
             }
         } else if signed && self.queued.is_empty() && !self.tip.contains(target.id()) {
             let first = self.fork_height(target).and_then(|fork| target.ancestor(fork + 1));
-            let snapshot = first.filter(|_| to_snapshot).and_then(|first| {
-                let height = (first.height() - 1) / SNAPSHOT_BLOCKS * SNAPSHOT_BLOCKS;
-                target.ancestor(height.max(target.root_height()))
-            });
-            let back_to = snapshot.unwrap_or(target);
             if first.is_none_or(|first| self.has(first.id())) {
-                self.rewind(out, Rewind::Rollback(RollbackCause::Reorganisation), back_to);
+                self.rewind(out, Rewind::Rollback(RollbackCause::Reorganisation), target);
             }
         }
     }
@@ -182,7 +167,7 @@ impl Replay {
 
     /// Drops held bundles that are not on the way to `target`.
     pub fn retarget(&mut self, out: &mut Outbox, target: &Chain) {
-        self.held.retain(|&block, _| {
+        self.held.retain(|&block| {
             let needed = target.contains(block) || self.queued.iter().any(|b| b.id() == block);
             if !needed {
                 out.job(Job::Forget { block });

@@ -21,7 +21,7 @@ pub(crate) struct Showing {
     /// When the node started or woke, until it has shown the providers' block.
     starting: Option<Duration>,
     /// When the best chain last gained work.
-    last_block_at: Duration,
+    pub last_block_at: Duration,
     /// Since when most providers have had a block that the node can't show.
     trailing_since: Option<Duration>,
     /// No provider agreed with the replay at this height, and none has since.
@@ -78,6 +78,8 @@ impl Machine {
             None => self.readiness(&choice),
         };
         self.publish(reason, valid_until);
+        self.watch_feeds();
+        self.watch_providers();
     }
 
     fn retarget(&mut self, target: Chain) {
@@ -89,7 +91,7 @@ impl Machine {
             self.replay.retarget(&mut self.out, &self.target);
         }
         self.announce_tip(&previous);
-        self.retarget_downloads();
+        self.retarget_downloads(self.target.contains(previous.id()));
     }
 
     pub(crate) fn advance_ledger(&mut self) {
@@ -100,13 +102,7 @@ impl Machine {
             || self.roster.credible_tips(self.out.now).any(|tip| {
                 target.fork_point(tip).map(Chain::height) > self.replay.fork_height(target)
             });
-        self.replay.advance(
-            &mut self.out,
-            &mut self.alarms.replay,
-            target,
-            signed,
-            self.signer.is_none(),
-        );
+        self.replay.advance(&mut self.out, &mut self.alarms.replay, target, signed);
     }
 
     pub(crate) fn on_applied(&mut self, block: BlockId, ledger: LedgerHash, held_from: u32) {
@@ -147,7 +143,7 @@ impl Machine {
             self.restart_headers(tip);
         }
         self.alarms.review.ring();
-        self.retarget_downloads();
+        self.retarget_downloads(false);
         self.on_ledger_moved();
     }
 

@@ -1,0 +1,118 @@
+//! Tells peers what this node has: its best header, new slices, and the history that it holds.
+
+use std::time::Duration;
+
+use kestrel_chain::Chain;
+
+use super::peer::Kind;
+use crate::limits::{HAVE_GAP, HOLDS_GAP};
+use crate::{Machine, Message, PeerId};
+
+#[derive(Default)]
+pub(crate) struct Announcer {
+    /// Counts changes. Each peer remembers the version that it was last told.
+    version: u64,
+    /// The version and the time at which the held history last changed.
+    holds: (u64, Duration),
+    /// It has changed again since, but too soon to tell.
+    holds_behind: bool,
+    /// The version and the time at which relays, and leaves, were last told.
+    told: [(u64, Duration); 2],
+}
+
+impl Machine {
+    /// Notes a change, and returns its version.
+    pub(crate) fn announce_soon(&mut self) -> u64 {
+        self.announcer.version += 1;
+        if self.host.is_some() {
+            self.alarms.announce.set(self.announcer.told[0].1 + HAVE_GAP[0]);
+        }
+        self.announcer.version
+    }
+
+    pub(crate) fn announce_tip(&mut self, previous: &Chain) {
+        if self.host.is_some() {
+            self.tell_tip(previous);
+        }
+    }
+
+    /// Sends the target to every member that has not announced it itself, relays first.
+    pub(crate) fn tell_tip(&mut self, previous: &Chain) {
+        let (message, tip) = (self.tip_message(previous), Some(self.target.id()));
+        let bytes = message.wire_len();
+        for kind in [Kind::Relay, Kind::Provider, Kind::Leaf] {
+            for (&id, peer) in &self.peers {
+                if peer.kind == kind && peer.is_member() && peer.headers.announced != tip {
+                    self.out.send_measured(id, message.clone(), bytes, false);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn on_ledger_moved(&mut self) {
+        self.alarms.replay.ring();
+        self.alarms.download.ring();
+        self.announcer.holds_behind = self.host.is_some();
+        self.refresh_holds();
+    }
+
+    fn refresh_holds(&mut self) {
+        let (now, due) = (self.out.now, self.announcer.holds.1 + HOLDS_GAP);
+        if self.announcer.holds_behind
+            && (self.replay.tip == self.target || self.alarms.announce.reached(now, due))
+        {
+            self.announcer.holds_behind = false;
+            self.announcer.holds = (self.announce_soon(), now);
+        }
+    }
+
+    fn holds(&self) -> Message {
+        // What a provider's log lacks, its full node has.
+        let from = if self.signer.is_some() { 0 } else { self.replay.held_from };
+        Message::Holds { from, to: self.replay.tip.id() }
+    }
+
+    /// The first words to a new member or a visitor that wants blocks.
+    pub(crate) fn introduce(&mut self, id: PeerId) {
+        self.out.send(id, self.tip_message(&self.replay.tip));
+        let Some(peer) = self.peers.get_mut(&id).filter(|peer| peer.kind != Kind::Provider) else {
+            return;
+        };
+        // `Holds` covers the blocks that are applied.
+        let unapplied =
+            self.downloads.spreads.iter().filter(|s| !self.replay.tip.contains(s.block.id()));
+        for spread in unapplied.filter(|spread| peer.is_member() && !spread.have.is_empty()) {
+            self.out.send(id, Message::Have { block: spread.block.id(), slices: spread.have });
+        }
+        peer.told = self.announcer.version;
+        self.out.send(id, self.holds());
+    }
+
+    pub(crate) fn announce(&mut self) {
+        self.refresh_holds();
+        let (now, version) = (self.out.now, self.announcer.version);
+        let holds = self.holds();
+        for (class, kind) in [Kind::Relay, Kind::Leaf].into_iter().enumerate() {
+            let (told, at) = self.announcer.told[class];
+            if told == version || !self.alarms.announce.reached(now, at + HAVE_GAP[class]) {
+                continue;
+            }
+            self.announcer.told[class] = (version, now);
+            for (&id, peer) in self.peers.iter_mut().filter(|(_, p)| p.kind == kind && p.follows())
+            {
+                let told = std::mem::replace(&mut peer.told, version);
+                for spread in self.downloads.spreads.iter().filter(|spread| spread.version > told) {
+                    if !(spread.have - peer.download.offers(spread)).is_empty() {
+                        self.out.send(
+                            id,
+                            Message::Have { block: spread.block.id(), slices: spread.have },
+                        );
+                    }
+                }
+                if self.announcer.holds.0 > told {
+                    self.out.send(id, holds.clone());
+                }
+            }
+        }
+    }
+}

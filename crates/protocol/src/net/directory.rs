@@ -1,0 +1,165 @@
+//! A provider's list of relays that it has reached itself. It refers visitors to them, and fills
+//! its own places from them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::address::may_dial;
+use super::peer::{Errand, Kind, Peer};
+use crate::limits::{
+    DIRECTORY_CHECKS, DIRECTORY_SIZE, PROVIDER_REFERRALS, RECHECK_AFTER, REINVITE_AFTER,
+    ROTATE_AFTER,
+};
+use crate::outbox::Outbox;
+use crate::{Machine, Target};
+
+const TICK: Duration = Duration::from_secs(1);
+
+struct Listing {
+    address: SocketAddr,
+    referred: u32,
+    checked_at: Duration,
+    invited_at: Option<Duration>,
+}
+
+#[derive(Default)]
+pub(crate) struct Directory {
+    listings: Vec<Listing>,
+    places: BTreeMap<SocketAddr, usize>,
+    checking: BTreeSet<SocketAddr>,
+    /// Where the sweep of checks stands.
+    cursor: usize,
+    next_tick: Duration,
+    rotated_at: Duration,
+}
+
+impl Directory {
+    pub fn refer(
+        &mut self,
+        out: &mut Outbox,
+        kind: Kind,
+        asker: Option<SocketAddr>,
+    ) -> Vec<SocketAddr> {
+        let mut referrals = Vec::new();
+        for _ in 0..PROVIDER_REFERRALS.min(2 * self.listings.len()) {
+            let [one, other] = [(); 2].map(|()| out.rng.random_range(..self.listings.len()));
+            // Leaves go to the less used of two, or the oldest relays would carry most of them.
+            // Relays go anywhere, which keeps the paths between relays short.
+            let prefer_other =
+                kind == Kind::Leaf && self.listings[other].referred < self.listings[one].referred;
+            let listing = &mut self.listings[if prefer_other { other } else { one }];
+            if Some(listing.address) != asker && !referrals.contains(&listing.address) {
+                listing.referred = listing.referred.saturating_add(u32::from(kind == Kind::Leaf));
+                referrals.push(listing.address);
+            }
+        }
+        referrals
+    }
+
+    fn remove(&mut self, address: SocketAddr) {
+        let Some(place) = self.places.remove(&address) else { return };
+        self.listings.swap_remove(place);
+        if let Some(moved) = self.listings.get(place) {
+            self.places.insert(moved.address, place);
+        }
+    }
+
+    fn list(&mut self, out: &mut Outbox, address: SocketAddr) {
+        if let Some(&place) = self.places.get(&address) {
+            self.listings[place].checked_at = out.now;
+            return;
+        }
+        if self.listings.len() == DIRECTORY_SIZE {
+            self.remove(self.listings[out.rng.random_range(..DIRECTORY_SIZE)].address);
+        }
+        self.places.insert(address, self.listings.len());
+        self.listings.push(Listing { address, referred: 0, checked_at: out.now, invited_at: None });
+    }
+}
+
+impl Machine {
+    /// A visitor says that it relays. Most laptops that say so can't be reached, so it is checked.
+    pub(crate) fn on_relay_seen(&mut self, address: SocketAddr) {
+        if self.signer.is_some() && !self.directory.places.contains_key(&address) {
+            self.check_relay(address, false);
+        }
+    }
+
+    fn check_relay(&mut self, address: SocketAddr, invite: bool) {
+        let checking = &mut self.directory.checking;
+        if may_dial(address, &self.rules)
+            && checking.len() < DIRECTORY_CHECKS
+            && checking.insert(address)
+        {
+            let target = Target::Relay(address);
+            let mut hello = self.hello(target, Errand::Check);
+            hello.join = invite;
+            self.dial(target, Errand::Check, Some(hello));
+        }
+    }
+
+    pub(crate) fn on_check_ended(&mut self, check: &Peer) {
+        let Some(address) = check.address else { return };
+        self.directory.checking.remove(&address);
+        if check.is_greeted() {
+            return self.directory.list(&mut self.out, address);
+        }
+        self.directory.remove(address);
+        // It takes a relay's place and passes nothing on. With places to spare, it may stay.
+        let member = self.admitted(Kind::Relay).find(|(_, peer)| peer.address == Some(address));
+        if let Some((id, _)) = member.filter(|_| self.has_relays_to_spare()) {
+            self.close(id);
+        }
+    }
+
+    fn max_members(&self) -> usize {
+        self.host.as_ref().map_or(0, |host| host.max_members)
+    }
+
+    fn has_relays_to_spare(&self) -> bool {
+        self.directory.listings.len() > self.max_members() * self.roster.len()
+    }
+
+    pub(crate) fn tend_directory(&mut self) {
+        let now = self.out.now;
+        if !self.alarms.connections.reached(now, self.directory.next_tick) {
+            return;
+        }
+        self.directory.next_tick = now + TICK;
+        self.alarms.connections.set(now + TICK);
+        let count = self.directory.listings.len();
+        if count == 0 {
+            self.directory.rotated_at = now;
+            return;
+        }
+
+        for _ in 0..count.div_ceil(RECHECK_AFTER.as_secs() as usize) {
+            self.directory.cursor = (self.directory.cursor + 1) % count;
+            let listing = &self.directory.listings[self.directory.cursor];
+            if now >= listing.checked_at + RECHECK_AFTER {
+                self.check_relay(listing.address, false);
+            }
+        }
+
+        let free = self.max_members().saturating_sub(self.admitted(Kind::Relay).count());
+        for _ in 0..free {
+            let listing = &mut self.directory.listings[self.out.rng.random_range(..count)];
+            if listing.invited_at.is_none_or(|at| now >= at + REINVITE_AFTER) {
+                listing.invited_at = Some(now);
+                let address = listing.address;
+                self.check_relay(address, true);
+            }
+        }
+        if free == 0
+            && self.has_relays_to_spare()
+            && now >= self.directory.rotated_at + ROTATE_AFTER
+        {
+            self.directory.rotated_at = now;
+            let oldest = self.admitted(Kind::Relay).next().map(|(id, _)| id);
+            oldest.into_iter().for_each(|id| self.close(id));
+        }
+    }
+}

@@ -1,0 +1,266 @@
+//! Fetches the bundles of the target's blocks from untrusted peers.
+//!
+//! The newest blocks move as slices, so that a relay passes on the first before it has the last.
+//! Older ones move whole. Either way, a request that a peer sits on is also put to another, and a
+//! peer that keeps doing so is replaced.
+
+mod bundles;
+mod requests;
+mod slices;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kestrel_chain::{BlockId, Chain};
+
+pub(crate) use self::requests::PeerDownload;
+use self::requests::{Item, Request};
+pub(crate) use self::slices::Spread;
+use super::peer::Peer;
+use crate::limits::{
+    DELIVERY_TIMEOUT, FRESH_BLOCKS, HEDGE_AFTER, LONGEST_HEDGE, MAX_STRIKES, POOL_BLOCKS, POOL_TIME,
+};
+use crate::sync::tree::blocks_after;
+use crate::{Evidence, Job, Machine, Message, PeerId, Piece, Verdict};
+
+pub(crate) struct Downloads {
+    /// The newest blocks that move as slices, lowest first. Complete ones stay, to be announced.
+    pub spreads: Vec<Spread>,
+    /// The lowest height that has not been asked for as a bundle.
+    cursor: u32,
+    /// Heights under the cursor to ask for again.
+    again: BTreeSet<u32>,
+    /// Bundles being checked, and how many copies of each.
+    checking: BTreeMap<BlockId, u8>,
+    /// Running means, which size the windows and the patience to the blocks and the line.
+    bundle_bytes: usize,
+    wait: Duration,
+    /// Since when blocks have been missing and none of their bytes has come.
+    starved_since: Option<Duration>,
+    /// The worker holds displaced transactions until then, so slices can be thin.
+    pool_until: Option<Duration>,
+    pooled: Option<BlockId>,
+}
+
+impl Default for Downloads {
+    fn default() -> Self {
+        Self {
+            spreads: Vec::new(),
+            cursor: 0,
+            again: BTreeSet::new(),
+            checking: BTreeMap::new(),
+            bundle_bytes: 100_000,
+            wait: Duration::ZERO,
+            starved_since: None,
+            pool_until: None,
+            pooled: None,
+        }
+    }
+}
+
+impl Downloads {
+    pub fn spread(&mut self, block: BlockId) -> Option<&mut Spread> {
+        self.spreads.iter_mut().find(|spread| spread.block.id() == block)
+    }
+
+    /// How long a peer may be silent before its requests go to others too.
+    fn patience(&self) -> Duration {
+        (self.wait * 2).clamp(HEDGE_AFTER, LONGEST_HEDGE)
+    }
+
+    fn ask_again(&mut self, request: &Request) {
+        if request.item == Item::Bundle {
+            self.again.insert(request.block.height);
+        }
+    }
+}
+
+impl Machine {
+    /// The target or the ledger has changed. Unless the target only `grew`, everything is
+    /// looked at anew.
+    pub(crate) fn retarget_downloads(&mut self, grew: bool) {
+        self.alarms.download.ring();
+        let (target, tree) = (&self.target, &self.tree);
+        for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.supplies()) {
+            peer.download.measure_reach(target, tree);
+            if !grew {
+                peer.download.cancel(&mut self.out, id, |request| !target.contains(request.block));
+            }
+        }
+        self.downloads.spreads.retain(|spread| {
+            let block = spread.block.id();
+            let is_here = self.replay.has(block);
+            // A complete one that is not here was lost by the worker.
+            let keep = target.contains(block)
+                && match spread.is_complete() {
+                    true => is_here && block.height + FRESH_BLOCKS > target.height(),
+                    false => !is_here,
+                };
+            if !keep && !is_here {
+                self.out.job(Job::Forget { block });
+            }
+            keep
+        });
+        if !grew {
+            self.downloads.cursor = 0;
+            self.downloads.again.clear();
+            self.fill_pool();
+        }
+    }
+
+    /// In a reorganisation most transactions are mined again, and every node has them already.
+    fn fill_pool(&mut self) {
+        let tip = &self.replay.tip;
+        let Some(fork) = self.replay.fork_height(&self.target) else { return };
+        if fork < tip.height().min(self.target.height()) && self.downloads.pooled != Some(tip.id())
+        {
+            let blocks = blocks_after(tip, fork, POOL_BLOCKS).into_iter().map(Chain::id).collect();
+            self.out.job(Job::Pool { blocks });
+            self.downloads.pooled = Some(tip.id());
+            self.downloads.pool_until = Some(self.out.now + POOL_TIME);
+        }
+    }
+
+    pub(crate) fn forget_downloads(&mut self, peer: &Peer) {
+        peer.download.requests().for_each(|request| self.downloads.ask_again(request));
+        self.alarms.download.ring();
+    }
+
+    /// Since when the node has waited in vain for a block, or for any provider to sign it.
+    pub(crate) fn stuck_since(&self) -> Option<Duration> {
+        let signed =
+            self.roster.credible_tips(self.out.now).any(|tip| tip.contains(self.target.id()));
+        self.downloads.starved_since.or((!signed).then_some(self.showing.last_block_at))
+    }
+
+    pub(crate) fn on_holds(&mut self, id: PeerId, from: u32, to: BlockId) {
+        let Some(peer) = self.peers.get_mut(&id).filter(|peer| peer.supplies()) else { return };
+        peer.download.holds = Some((from, to));
+        peer.download.measure_reach(&self.target, &self.tree);
+        if self.replay.tip != self.target {
+            self.alarms.download.ring();
+        }
+    }
+
+    pub(crate) fn on_not_held(&mut self, id: PeerId, block: BlockId) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let refused = peer.download.refuse(block);
+        if refused.is_empty() {
+            return;
+        }
+        refused.iter().for_each(|request| self.downloads.ask_again(request));
+        self.alarms.download.ring();
+        if peer.is_source() || peer.download.strikes >= MAX_STRIKES {
+            self.close(id);
+        }
+    }
+
+    /// Books a reply against its request. A reply that was never asked for expels its sender.
+    fn take_delivery(&mut self, id: PeerId, block: BlockId, item: Item, is_last: bool) -> bool {
+        let Some(peer) = self.peers.get_mut(&id) else { return false };
+        if let Some(wait) = peer.download.deliver(self.out.now, block, item, is_last) {
+            self.downloads.wait = (self.downloads.wait * 7 + wait) / 8;
+            self.alarms.download.ring();
+            return true;
+        }
+        if !peer.download.excuse_stray() {
+            self.expel(id);
+        }
+        false
+    }
+
+    /// Withdraws requests that another peer has filled.
+    fn cancel_filled(&mut self, filled: impl Fn(&Request) -> bool) {
+        for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.download.is_busy()) {
+            peer.download.cancel(&mut self.out, id, &filled);
+        }
+    }
+
+    pub(crate) fn on_checked(
+        &mut self,
+        from: PeerId,
+        block: BlockId,
+        piece: Piece,
+        verdict: Verdict,
+    ) {
+        self.alarms.download.ring();
+        match verdict {
+            Verdict::Good { .. } => {
+                self.downloads.starved_since = None;
+                self.on_progress();
+            }
+            Verdict::Bad => self.convict(from, Evidence::BadContents { block }),
+            Verdict::Unusable => {}
+        }
+        match piece {
+            Piece::Bundle => self.on_bundle_checked(block, verdict),
+            Piece::Outline => self.on_outline_checked(block, verdict),
+            Piece::Slice(index, form) => self.on_slice_checked(block, index, form, verdict),
+        }
+    }
+
+    /// The whole of a block's bundle is checked and with the worker.
+    fn on_block_complete(&mut self, block: BlockId) {
+        self.cancel_filled(|request| request.block == block);
+        if self.target.contains(block) && !self.replay.tip.contains(block) {
+            self.replay.held.insert(block);
+            self.alarms.replay.ring();
+        } else {
+            self.out.job(Job::Forget { block });
+        }
+    }
+
+    pub(crate) fn download(&mut self) {
+        let (now, patience) = (self.out.now, self.downloads.patience());
+        let alarm = &mut self.alarms.download;
+        if self.downloads.pool_until.take_if(|until| alarm.reached(now, *until)).is_some() {
+            self.downloads.pooled = None;
+            self.out.job(Job::Pool { blocks: Vec::new() });
+        }
+
+        // A provider takes blocks from its own full node alone.
+        let is_provider = self.signer.is_some();
+        let (mut suppliers, mut useless) = (Vec::new(), Vec::new());
+        for (&id, peer) in &mut self.peers {
+            if !peer.supplies() || peer.is_source() != is_provider {
+                continue;
+            }
+            let download = &mut peer.download;
+            if !is_provider {
+                download.mark_overdue(now, alarm, patience, |request| {
+                    self.downloads.ask_again(request)
+                });
+            }
+            let timed_out =
+                download.silent_since().is_some_and(|at| alarm.reached(now, at + DELIVERY_TIMEOUT));
+            match timed_out || download.strikes >= MAX_STRIKES {
+                true => useless.push(id),
+                false => suppliers.push((download.strikes, id)),
+            }
+        }
+        // Slowness is no lie, so a provider is not blamed for it.
+        useless.into_iter().for_each(|id| self.expel(id));
+
+        let fork =
+            self.replay.fork_height(&self.target).filter(|fork| *fork < self.target.height());
+        let next = fork.and_then(|fork| self.target.ancestor(fork + 1));
+        let is_missing = next.is_some_and(|next| !self.replay.has(next.id()));
+        self.downloads.starved_since =
+            is_missing.then(|| self.downloads.starved_since.unwrap_or(now));
+        self.downloads.starved_since.into_iter().for_each(|since| self.watch_progress(since));
+        let Some(fork) = fork else { return };
+
+        // Nobody is always asked first, and peers that have failed are asked last.
+        let turn = self.stats.blocks_applied as usize % suppliers.len().max(1);
+        suppliers.rotate_left(turn);
+        suppliers.sort_by_key(|(strikes, _)| *strikes);
+        let suppliers: Vec<PeerId> = suppliers.into_iter().map(|(_, id)| id).collect();
+        self.request_slices(fork, &suppliers);
+        self.request_bundles(fork, &suppliers);
+    }
+
+    fn note_request(&mut self, id: PeerId, message: Message) {
+        self.alarms.download.set(self.out.now + self.downloads.patience());
+        self.out.send(id, message);
+    }
+}

@@ -1,0 +1,185 @@
+//! What one peer has offered, what it has been asked for, and how well it delivers.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kestrel_chain::{BlockId, Chain};
+
+use super::Spread;
+use crate::limits::{FRESH_BLOCKS, MAX_BUNDLE_BYTES, PART_BYTES, STRIKE_GAP};
+use crate::outbox::Outbox;
+use crate::sync::tree::Tree;
+use crate::timing::Alarm;
+use crate::{Form, Message, PeerId, SliceSet};
+
+/// A peer that trickles gets this many times the usual patience for any one request.
+const TRICKLE_FACTOR: u32 = 4;
+/// Replies to cancelled requests that may still be on their way.
+const MAX_STRAYS: u16 = 512;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Item {
+    Bundle,
+    Outline,
+    Slice(u8, Form),
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Request {
+    pub block: BlockId,
+    pub item: Item,
+    at: Duration,
+    /// Others may be asked for the same thing.
+    pub overdue: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct PeerDownload {
+    pub(super) holds: Option<(u32, BlockId)>,
+    /// The height up to which its history is on the target's branch.
+    reach: u32,
+    haves: Vec<(BlockId, SliceSet)>,
+    requests: Vec<Request>,
+    /// The parts so far of a bundle that is on its way.
+    pub(super) parts: Vec<Bytes>,
+    delivered_at: Duration,
+    strays: u16,
+    pub(super) strikes: u8,
+    struck_at: Option<Duration>,
+}
+
+impl PeerDownload {
+    pub fn is_busy(&self) -> bool {
+        !self.requests.is_empty()
+    }
+
+    pub(super) fn requests(&self) -> impl Iterator<Item = &Request> {
+        self.requests.iter()
+    }
+
+    pub(super) fn measure_reach(&mut self, target: &Chain, tree: &Tree) {
+        let Some((_, to)) = self.holds else { return };
+        self.reach = match tree.find(to) {
+            Some(to) => target.fork_point(to).map_or(0, Chain::height),
+            // Its tip is beyond the headers so far. If it is on another branch, it will say so.
+            None if to.height > target.height() => target.height(),
+            None => 0,
+        };
+    }
+
+    /// Whether it holds the target's block at this height.
+    pub(super) fn covers(&self, height: u32) -> bool {
+        self.holds.is_some_and(|(from, _)| (from..=self.reach).contains(&height))
+    }
+
+    pub(super) fn have(&self, block: BlockId) -> Option<SliceSet> {
+        self.haves.iter().find(|(other, _)| *other == block).map(|(_, slices)| *slices)
+    }
+
+    pub(super) fn note_have(&mut self, block: BlockId, slices: SliceSet, applied: &Chain) {
+        self.haves.retain(|(other, _)| *other != block && !applied.contains(*other));
+        if self.haves.len() == FRESH_BLOCKS as usize {
+            self.haves.remove(0);
+        }
+        self.haves.push((block, slices));
+    }
+
+    /// The slices of this block that it can serve.
+    pub fn offers(&self, spread: &Spread) -> SliceSet {
+        let announced = self.have(spread.block.id()).unwrap_or_default();
+        match (self.covers(spread.block.height()), spread.all) {
+            (true, Some(all)) => all,
+            (true, None) => announced | SliceSet::first(1),
+            (false, Some(all)) => announced & all,
+            (false, None) => announced,
+        }
+    }
+
+    pub(super) fn ask(&mut self, now: Duration, block: BlockId, item: Item) {
+        self.requests.push(Request { block, item, at: now, overdue: false });
+    }
+
+    /// Since when it has owed something and sent nothing.
+    pub(super) fn silent_since(&self) -> Option<Duration> {
+        self.requests.first().map(|oldest| oldest.at.max(self.delivered_at))
+    }
+
+    pub(super) fn mark_overdue(
+        &mut self,
+        now: Duration,
+        alarm: &mut Alarm,
+        patience: Duration,
+        mut on_overdue: impl FnMut(&Request),
+    ) {
+        // A peer that has just failed gets another chance, but a shorter one.
+        let patience = patience / (1 + u32::from(self.strikes));
+        for request in self.requests.iter_mut().filter(|request| !request.overdue) {
+            let silent = request.at.max(self.delivered_at) + patience;
+            if alarm.reached(now, silent.min(request.at + patience * TRICKLE_FACTOR)) {
+                request.overdue = true;
+                on_overdue(request);
+            }
+        }
+    }
+
+    /// Returns how long the peer kept the node waiting, or `None` if this was not asked for.
+    pub(super) fn deliver(
+        &mut self,
+        now: Duration,
+        block: BlockId,
+        item: Item,
+        is_last: bool,
+    ) -> Option<Duration> {
+        let place = self.requests.iter().position(|r| (r.block, r.item) == (block, item))?;
+        let request = if is_last { self.requests.remove(place) } else { self.requests[place] };
+        let wait = now - request.at.max(self.delivered_at);
+        self.delivered_at = now;
+        if !request.overdue {
+            self.strikes = 0;
+        }
+        Some(wait)
+    }
+
+    /// Whether an unexpected reply can be to a request that was cancelled.
+    pub(super) fn excuse_stray(&mut self) -> bool {
+        self.strays.checked_sub(1).map(|left| self.strays = left).is_some()
+    }
+
+    pub(super) fn cancel(
+        &mut self,
+        out: &mut Outbox,
+        id: PeerId,
+        unneeded: impl Fn(&Request) -> bool,
+    ) {
+        let in_transit = self.requests.iter().find(|request| request.item == Item::Bundle);
+        if in_transit.is_some_and(&unneeded) {
+            self.parts.clear();
+        }
+        for request in self.requests.extract_if(.., |request| unneeded(request)) {
+            let (slice, replies) = match request.item {
+                Item::Bundle => (Some(None), MAX_BUNDLE_BYTES.div_ceil(PART_BYTES) as u16),
+                Item::Slice(index, _) => (Some(Some(index)), 1),
+                Item::Outline => (None, 1),
+            };
+            self.strays = (self.strays + replies).min(MAX_STRAYS);
+            slice
+                .into_iter()
+                .for_each(|slice| out.send(id, Message::Cancel { block: request.block, slice }));
+            if request.overdue && self.struck_at.is_none_or(|at| out.now >= at + STRIKE_GAP) {
+                (self.strikes, self.struck_at) = (self.strikes.saturating_add(1), Some(out.now));
+            }
+        }
+    }
+
+    /// It won't serve this block. Returns the requests that end.
+    pub(super) fn refuse(&mut self, block: BlockId) -> Vec<Request> {
+        let refused: Vec<Request> = self.requests.extract_if(.., |r| r.block == block).collect();
+        if !refused.is_empty() {
+            self.strikes = self.strikes.saturating_add(1);
+            self.strays = (self.strays + refused.len() as u16).min(MAX_STRAYS);
+            self.haves.retain(|(other, _)| *other != block);
+            self.holds.iter_mut().for_each(|(from, _)| *from = (*from).max(block.height + 1));
+        }
+        refused
+    }
+}

@@ -1,0 +1,271 @@
+//! New blocks: slices from whichever peers announce them.
+
+use bytes::Bytes;
+use kestrel_chain::{BlockId, Chain};
+use rand::seq::IteratorRandom;
+
+use super::requests::Item;
+use crate::limits::{
+    FRESH_BLOCKS, MAX_BUNDLE_BYTES, PARKED_SLICES, SLICE_WINDOW, SLICE_WINDOW_BYTES,
+};
+use crate::net::peer::Kind;
+use crate::sync::tree::blocks_after;
+use crate::{Form, Job, Machine, Message, PeerId, SliceSet, Verdict};
+
+/// The size assumed for a slice until one of its block has come.
+const USUAL_SLICE_BYTES: usize = 8_000;
+/// Peers asked for an outline at once.
+const OUTLINE_COPIES: usize = 2;
+
+/// A block that moves as slices.
+pub(crate) struct Spread {
+    pub block: Chain,
+    /// Every slice of the block, once its outline is checked.
+    pub all: Option<SliceSet>,
+    pub have: SliceSet,
+    /// The announcer's version when `have` last grew.
+    pub version: u64,
+    /// Slices sent to others, a whole bundle counting as all.
+    pub sent: u64,
+    /// Received, and parked or being checked.
+    unchecked: SliceSet,
+    /// Outlines being checked.
+    outlines: usize,
+    /// Slices that came before the outline.
+    parked: Vec<(PeerId, u8, Form, Bytes)>,
+    /// Slices whose thin form could not be rebuilt.
+    plain_only: SliceSet,
+    /// How many slices have come, and their bytes.
+    received: (usize, usize),
+}
+
+impl Spread {
+    fn new(block: Chain) -> Self {
+        Self {
+            block,
+            all: None,
+            have: SliceSet::EMPTY,
+            version: 0,
+            sent: 0,
+            unchecked: SliceSet::EMPTY,
+            outlines: 0,
+            parked: Vec::new(),
+            plain_only: SliceSet::EMPTY,
+            received: (0, 0),
+        }
+    }
+
+    pub(super) fn complete(block: Chain, slices: u16, version: u64) -> Self {
+        let all = SliceSet::first(slices.into());
+        Self { all: Some(all), have: all, version, ..Self::new(block) }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.all == Some(self.have)
+    }
+
+    fn slice_bytes(&self) -> usize {
+        let (count, bytes) = self.received;
+        bytes.checked_div(count).unwrap_or(USUAL_SLICE_BYTES).max(1)
+    }
+}
+
+impl Machine {
+    pub(super) fn add_spread(&mut self, spread: Spread) {
+        let spreads = &mut self.downloads.spreads;
+        spreads.retain(|other| other.block != spread.block);
+        let place = spreads.partition_point(|other| other.block.height() < spread.block.height());
+        spreads.insert(place, spread);
+    }
+
+    pub(crate) fn on_have(&mut self, id: PeerId, block: BlockId, slices: SliceSet) {
+        let Some(peer) = self.peers.get_mut(&id).filter(|peer| peer.supplies()) else { return };
+        peer.download.note_have(block, slices, &self.replay.tip);
+        if !self.replay.has(block) {
+            self.alarms.download.ring();
+        }
+    }
+
+    pub(super) fn request_slices(&mut self, fork: u32, suppliers: &[PeerId]) {
+        // A node that is far behind has no room for new blocks yet.
+        if self.target.height() - fork <= FRESH_BLOCKS {
+            let announced = blocks_after(&self.target, fork, FRESH_BLOCKS as usize)
+                .into_iter()
+                .filter(|block| {
+                    !self.downloads.spreads.iter().any(|spread| spread.block == **block)
+                        && !self.replay.has(block.id())
+                        && suppliers
+                            .iter()
+                            .any(|id| self.peers[id].download.have(block.id()).is_some())
+                });
+            for block in announced.cloned().collect::<Vec<_>>() {
+                self.add_spread(Spread::new(block));
+            }
+        }
+        for place in 0..self.downloads.spreads.len() {
+            if !self.downloads.spreads[place].is_complete() {
+                self.request_spread(place, suppliers);
+            }
+        }
+    }
+
+    fn request_spread(&mut self, place: usize, suppliers: &[PeerId]) {
+        let spread = &self.downloads.spreads[place];
+        let (block, slice_bytes, known) =
+            (spread.block.id(), spread.slice_bytes(), spread.all.is_some());
+        let (mut coming, mut outlines) =
+            (spread.have | spread.unchecked, spread.outlines * OUTLINE_COPIES);
+        for request in suppliers.iter().flat_map(|id| self.peers[id].download.requests()) {
+            match request.item {
+                _ if request.block != block || request.overdue => {}
+                Item::Slice(index, _) => coming.insert(index),
+                Item::Outline => outlines += 1,
+                Item::Bundle => {}
+            }
+        }
+
+        let window_bytes = SLICE_WINDOW_BYTES[usize::from(self.host.is_none())];
+        for &id in suppliers {
+            let spread = &self.downloads.spreads[place];
+            let Some(peer) = self.peers.get_mut(&id) else { continue };
+            let offered = peer.download.offers(spread);
+            if offered.is_empty() {
+                continue;
+            }
+            let (mut open, mut asked, mut asked_outline) = (0, SliceSet::EMPTY, false);
+            for request in peer.download.requests() {
+                open += usize::from(matches!(request.item, Item::Slice(..)));
+                match request.item {
+                    Item::Slice(index, _) if request.block == block => asked.insert(index),
+                    Item::Outline if request.block == block => asked_outline = true,
+                    _ => {}
+                }
+            }
+            let bytes = window_bytes * if peer.kind == Kind::Provider { 2 } else { 1 };
+            let window = match peer.download.strikes {
+                0 => (bytes / slice_bytes).clamp(*SLICE_WINDOW.start(), *SLICE_WINDOW.end()),
+                _ => 1,
+            };
+            let parking =
+                if known { usize::MAX } else { PARKED_SLICES.saturating_sub(coming.len()) };
+            // A random choice makes neighbours hold different slices, which they can then swap.
+            let wanted = (offered - coming - asked).iter();
+            let picked =
+                wanted.choose_multiple(&mut self.out.rng, window.saturating_sub(open).min(parking));
+            let picked: SliceSet = picked.into_iter().collect();
+            let mut outline = !known && !asked_outline && outlines < OUTLINE_COPIES;
+
+            let thin = match self.downloads.pool_until {
+                Some(_) => picked - spread.plain_only,
+                None => SliceSet::EMPTY,
+            };
+            let form_of = |index| if thin.contains(index) { Form::Thin } else { Form::Plain };
+            let items = picked.iter().map(|index| Item::Slice(index, form_of(index)));
+            let items = items.chain(outline.then_some(Item::Outline));
+            items.for_each(|item| peer.download.ask(self.out.now, block, item));
+            coming = coming | picked;
+            outlines += usize::from(outline);
+            for (slices, form) in [(thin, Form::Thin), (picked - thin, Form::Plain)] {
+                if !slices.is_empty() || outline && form == Form::Plain {
+                    let outline = std::mem::take(&mut outline);
+                    self.note_request(id, Message::GetSlices { block, slices, outline, form });
+                }
+            }
+        }
+    }
+
+    pub(crate) fn on_outline(&mut self, from: PeerId, block: BlockId, bytes: Bytes) {
+        if self.take_delivery(from, block, Item::Outline, true)
+            && let Some(spread) = self.downloads.spread(block).filter(|spread| spread.all.is_none())
+        {
+            spread.outlines += 1;
+            self.out.job(Job::CheckOutline { from, block: spread.block.clone(), bytes });
+        }
+    }
+
+    pub(super) fn on_outline_checked(&mut self, block: BlockId, verdict: Verdict) {
+        let Some(spread) = self.downloads.spread(block) else {
+            return if self.replay.held.contains(&block) {
+            } else {
+                self.out.job(Job::Forget { block })
+            };
+        };
+        spread.outlines = spread.outlines.saturating_sub(1);
+        let Verdict::Good { slices } = verdict else { return };
+        let all = *spread.all.insert(SliceSet::first(slices.into()));
+        for (from, index, form, bytes) in std::mem::take(&mut spread.parked) {
+            self.out.job(Job::CheckSlice { from, block: spread.block.clone(), index, form, bytes });
+        }
+        self.cancel_filled(|request| match request.item {
+            _ if request.block != block => false,
+            Item::Slice(index, _) => !all.contains(index),
+            Item::Outline => true,
+            Item::Bundle => false,
+        });
+    }
+
+    pub(crate) fn on_slice(
+        &mut self,
+        from: PeerId,
+        block: BlockId,
+        index: u8,
+        form: Form,
+        bytes: Bytes,
+    ) {
+        if !self.take_delivery(from, block, Item::Slice(index, form), true) {
+            return;
+        }
+        let Some(spread) = self.downloads.spread(block) else { return };
+        let parked: usize = spread.parked.iter().map(|(.., bytes)| bytes.len()).sum();
+        if (spread.have | spread.unchecked).contains(index)
+            || parked + bytes.len() > MAX_BUNDLE_BYTES
+        {
+            return;
+        }
+        spread.unchecked.insert(index);
+        spread.received = (spread.received.0 + 1, spread.received.1 + bytes.len());
+        match spread.all {
+            Some(_) => self.out.job(Job::CheckSlice {
+                from,
+                block: spread.block.clone(),
+                index,
+                form,
+                bytes,
+            }),
+            None => spread.parked.push((from, index, form, bytes)),
+        }
+    }
+
+    pub(super) fn on_slice_checked(
+        &mut self,
+        block: BlockId,
+        index: u8,
+        form: Form,
+        verdict: Verdict,
+    ) {
+        let version = self.announce_soon();
+        let Some(spread) =
+            self.downloads.spread(block).filter(|spread| spread.unchecked.contains(index))
+        else {
+            return;
+        };
+        spread.unchecked.remove(index);
+        match verdict {
+            Verdict::Good { .. } => {
+                spread.have.insert(index);
+                spread.version = version;
+                match spread.is_complete() {
+                    true => self.on_block_complete(block),
+                    false => self.cancel_filled(|request| {
+                        request.block == block
+                            && matches!(request.item, Item::Slice(other, _) if other == index)
+                    }),
+                }
+            }
+            Verdict::Unusable if form == Form::Thin => spread.plain_only.insert(index),
+            // The worker has dropped the outline, and the slices with it.
+            Verdict::Unusable => *spread = Spread::new(spread.block.clone()),
+            Verdict::Bad => {}
+        }
+    }
+}
