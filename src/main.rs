@@ -12,6 +12,7 @@ mod node;
 mod provider;
 mod providers;
 mod roster;
+mod snapshot;
 mod status;
 mod trade;
 
@@ -73,6 +74,9 @@ enum Command {
     /// Make a new token's network file
     #[command(subcommand)]
     Network(Box<launch::network::Command>),
+    /// Build and verify the snapshot that ships with a release
+    #[command(subcommand)]
+    Snapshot(snapshot::Command),
     /// Check a base block or a run of headers in a file
     Inspect(inspect::Args),
     /// Print a completion script for a shell
@@ -107,6 +111,7 @@ fn main() -> ExitCode {
         Command::Provider(command) => provider::run(*command, &context),
         Command::Token(command) => launch::token::run(*command, &context),
         Command::Network(command) => launch::network::run(*command, &context),
+        Command::Snapshot(command) => snapshot::run(command, &context),
         Command::Inspect(args) => inspect::run(args, &context),
         Command::Completions(args) => completions::run(args),
 

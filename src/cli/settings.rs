@@ -52,6 +52,10 @@ settings! {
         /// The release snapshot [default: release.snapshot beside the network file]
         #[arg(long, env = "KESTREL_SNAPSHOT", value_name = "FILE")]
         snapshot: PathBuf,
+        /// Reproduce the release snapshot from the genesis, in the background. It downloads the whole history
+        #[arg(long, env = "KESTREL_VERIFY_RELEASE", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
+        #[arg(value_parser = BoolishValueParser::new())]
+        verify_release: bool,
         /// In the file only; the flag is the global --api
         #[arg(skip)]
         api: SocketAddr,
@@ -172,6 +176,7 @@ impl Settings {
         // A second node on the machine takes any free port. Commands find it through its data folder.
         config.api = Some(self.api.unwrap_or(USUAL_API));
         config.api_on_any_port = self.api.is_none();
+        config.verify_release = self.verify_release.unwrap_or(false);
         config.listen = self.listen;
         config.public_port = self.public_port;
         if let Some(addresses) = &self.provider.address {

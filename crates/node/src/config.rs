@@ -20,6 +20,8 @@ pub struct Config {
     pub network: Arc<Network>,
     /// The release snapshot's file, if it came with the release.
     pub snapshot: Option<PathBuf>,
+    /// Reproduces that snapshot from the genesis in the background, and stops the node if it is false.
+    pub verify_release: bool,
     /// Where the HTTP API listens. It must be a loopback address; port 0 picks a free one.
     pub api: Option<SocketAddr>,
     /// Whether the API takes any free port if its own is in use.
@@ -49,6 +51,7 @@ impl Config {
             folder: folder.into(),
             network: network.into(),
             snapshot: None,
+            verify_release: false,
             api: None,
             api_on_any_port: false,
             listen: None,

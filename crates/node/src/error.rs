@@ -21,6 +21,10 @@ pub enum Error {
     Network(#[from] kestrel_network::NetworkError),
     #[error(transparent)]
     Store(#[from] kestrel_store::Error),
+    #[error(
+        "the release snapshot {pin} is false: a replay from the genesis gives {found}; trust no balance from this release, and get a sound one"
+    )]
+    FalseRelease { pin: kestrel_store::Pin, found: kestrel_store::Pin },
     #[error("the operating system refused a thread, a timer or randomness: {0}")]
     System(io::Error),
     #[error("the {0} thread crashed; please report the message above")]

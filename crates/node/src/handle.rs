@@ -35,6 +35,8 @@ pub(crate) struct Shared {
     pub peers: watch::Sender<BTreeMap<PeerId, Peer>>,
     pub events: broadcast::Sender<Event>,
     pub storage: watch::Sender<Storage>,
+    /// The pinned release snapshot, while the store holds it whole.
+    pub release: watch::Sender<Option<kestrel_store::Release>>,
     pub stopping: watch::Sender<bool>,
     pub metrics: Metrics,
     requests: mpsc::Sender<Request>,
@@ -77,6 +79,7 @@ impl Handle {
             peers: watch::Sender::default(),
             events: broadcast::Sender::new(EVENT_QUEUE),
             storage: watch::Sender::default(),
+            release: watch::Sender::default(),
             stopping: watch::Sender::new(false),
             metrics: Metrics::default(),
             requests,

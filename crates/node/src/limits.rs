@@ -94,3 +94,17 @@ pub const HISTORY_PAGE: usize = 100;
 pub const LONGEST_HISTORY_PAGE: usize = 10_000;
 /// The largest backup that can be restored.
 pub const BACKUP_BYTES: usize = 1 << 30;
+
+/// What a block costs to fetch, for choosing between replay and the release snapshot.
+pub const MEAN_BUNDLE_BYTES: u64 = 100_000;
+/// Pieces of the release snapshot asked of one node at once.
+pub const SNAPSHOT_CALLS_PER_SOURCE: usize = 4;
+/// After this long without progress, a fetch asks someone else, and replay gives way to a fetch.
+pub const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(3);
+/// A node that had no piece to give is left alone this long.
+pub const SNAPSHOT_REST: Duration = Duration::from_secs(2);
+/// The wait after a wrong piece, or after the disk refused one.
+pub const SNAPSHOT_RETRY: Duration = Duration::from_secs(30);
+/// The replay that reproduces the release snapshot keeps only what a restart needs.
+pub const AUDIT_BUNDLE_BYTES: u64 = 32 << 20;
+pub const AUDIT_POLL: Duration = Duration::from_secs(1);

@@ -56,7 +56,7 @@ impl Node {
 
         let (handle, requests) = Handle::new(config, hooks.clock);
         let mut setup = Setup::new(handle.clone(), disk.clone());
-        services::attach(&mut setup)?;
+        services::attach(&mut setup, hooks.transport.clone())?;
         attach(&mut setup)?;
         let Setup { routes, mut tasks, observers, mailboxes, source, .. } = setup;
 

@@ -20,12 +20,6 @@ pub enum Error {
     WrongPin { file: String },
     #[error("{file} belongs to another network")]
     WrongNetwork { file: String },
-    #[error("no snapshot is held at height {height}")]
-    NoSnapshot { height: u32 },
-    #[error(
-        "block {height} is {depth} blocks deep, and a release snapshot needs at least {needed}"
-    )]
-    Shallow { height: u32, depth: u32, needed: u32 },
 }
 
 pub type Result<T> = std::result::Result<T, Error>;

@@ -18,6 +18,17 @@ pub const RELEASE_SUFFIX: &str = ".snapshot";
 /// A release snapshot with bad pages. The good ones save fetching them again.
 pub const DAMAGED_SUFFIX: &str = ".damaged";
 
+/// Whether a file is one that the ledger can be resumed from: a snapshot or a part of the bundle log.
+pub fn is_ledger_file(name: &str) -> bool {
+    name.ends_with(SNAPSHOT_SUFFIX)
+        || is_release_file(name)
+        || crate::log::parse_name(name).is_some()
+}
+
+pub fn is_release_file(name: &str) -> bool {
+    name.starts_with(RELEASE_PREFIX) && name.ends_with(RELEASE_SUFFIX)
+}
+
 pub struct Files {
     pub disk: Arc<dyn Disk>,
     pub pin: Option<Pin>,

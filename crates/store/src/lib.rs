@@ -22,8 +22,9 @@ mod view;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-pub use disk::{Appender, Disk, FileInfo, Folder, MemoryDisk, map_file, replace_file};
+pub use disk::{Appender, Disk, FileInfo, Folder, MemoryDisk, make_public, map_file, replace_file};
 pub use error::{Error, Result};
+pub use files::is_ledger_file;
 pub use journal::Journal;
 pub use limits::{LOG_BYTES, Limits, PIECE_BYTES, RELEASE_DEPTH_BLOCKS};
 pub use log::BundleLog;

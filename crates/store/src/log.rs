@@ -356,7 +356,7 @@ impl Segment {
     }
 }
 
-fn parse_name(name: &str) -> Option<(u64, Option<RangeInclusive<u32>>)> {
+pub(crate) fn parse_name(name: &str) -> Option<(u64, Option<RangeInclusive<u32>>)> {
     match name.strip_prefix("bundles-")?.strip_suffix(".log")?.split('-').collect::<Vec<_>>()[..] {
         [number] => Some((number.parse().ok()?, None)),
         [number, low, high] => {

@@ -11,7 +11,7 @@ use kestrel_chain::{Chain, Checkpoint, Params};
 
 use crate::disk::discard;
 use crate::error::{During, Error, Result};
-use crate::files::{Files, RELEASE_PREFIX, RELEASE_SUFFIX, SCRATCH_SUFFIX, SNAPSHOT_SUFFIX};
+use crate::files::{Files, RELEASE_PREFIX, SCRATCH_SUFFIX, SNAPSHOT_SUFFIX, is_release_file};
 use crate::layer::Layer;
 use crate::limits::ANCESTOR_BLOCKS;
 use crate::view::read_headers;
@@ -70,7 +70,7 @@ fn open_tables(
     let mut tables = Vec::new();
     for file in files.disk.list().during("list", "the ledger's folder")? {
         let name = &file.name;
-        let is_release = name.starts_with(RELEASE_PREFIX) && name.ends_with(RELEASE_SUFFIX);
+        let is_release = is_release_file(name);
         // What is left of a partial or damaged snapshot from an older release.
         let outdated = name.starts_with(RELEASE_PREFIX)
             && !is_release

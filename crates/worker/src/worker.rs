@@ -80,17 +80,6 @@ impl Worker {
         done
     }
 
-    /// Takes up a release snapshot that has arrived on the disk. If that moves the ledger or the
-    /// anchor, the machine must start anew from [`Worker::resume`].
-    pub fn adopt_release(&mut self, observer: &mut dyn Observer) -> Result<bool> {
-        let moved = self.store.adopt_release()?;
-        if moved {
-            observer.rewound(self.store.view());
-        }
-        self.reader.follow(&self.store);
-        Ok(moved)
-    }
-
     /// Stops at the first bundle that is missing or damaged. The machine fetches the rest.
     fn replay_log(&mut self, observer: &mut dyn Observer) {
         let mut headers = Vec::new().into_iter();

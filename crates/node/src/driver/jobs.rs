@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use kestrel_chain::{BlockId, Bundle};
 use kestrel_ledger::Delta;
+use kestrel_network::Network;
 use kestrel_protocol::{Done, Job, Piece, Resume};
 use kestrel_store::{BundleLog, Disk, Folder, LedgerView, Options, Pin, Store};
 use kestrel_worker::{Observer, Reader, Worker};
@@ -32,6 +33,13 @@ impl Observer for Observers {
     }
 }
 
+pub fn store_options(network: &Network) -> Options {
+    Options {
+        pin: network.release.map(|release| Pin(release.hash)),
+        ..Options::new(network.chain.clone(), network.genesis.clone(), network.checkpoint)
+    }
+}
+
 /// The open ledger, before it has a thread.
 pub struct Ledger {
     worker: Worker,
@@ -46,18 +54,15 @@ impl Ledger {
         mut observers: Observers,
     ) -> Result<Self, Error> {
         let (config, network) = (handle.config(), handle.network());
-        let pin = network.release.map(|release| Pin(release.hash));
-        if let (Some(pin), Some(shipped)) = (pin, &config.snapshot)
+        let options = store_options(network);
+        if let (Some(pin), Some(shipped)) = (options.pin, &config.snapshot)
             && let Err(error) =
                 Folder::open(&config.folder).and_then(|folder| pin.install(shipped, &folder))
         {
             tracing::warn!(file = %shipped.display(), %error, "cannot use the release snapshot; going on without it");
         }
-        let options = Options {
-            pin,
-            ..Options::new(network.chain.clone(), network.genesis.clone(), network.checkpoint)
-        };
         let store = Store::open(disk.clone(), options)?;
+        handle.0.release.send_replace(store.release());
         let resumed =
             Resumed { block: store.view().block().into(), ledger_hash: store.ledger_hash() };
         handle.0.storage.send_modify(|storage| storage.resumed = Some(resumed));
@@ -180,11 +185,17 @@ struct Keeper {
 
 impl Keeper {
     fn run(mut self, queue: sync_mpsc::Receiver<Work>) -> Observers {
-        let mut upkeep: Option<JoinHandle<()>> = None;
+        let mut upkeep: Vec<JoinHandle<()>> = Vec::new();
         loop {
-            // The store hands out one task at a time.
-            if let Some(task) = self.worker.next_task() {
-                upkeep = self.start_upkeep(task);
+            // The store has at most one merge and a few flushes out at a time.
+            upkeep.retain(|thread| !thread.is_finished());
+            while let Some(thread) =
+                self.worker.next_task().and_then(|task| self.start_upkeep(task))
+            {
+                upkeep.push(thread);
+            }
+            if self.worker.store().release().is_none() {
+                self.handle.0.release.send_if_modified(|release| release.take().is_some());
             }
             let snapshot = self.worker.store().snapshots().pop().map(Block::from);
             self.handle.0.storage.send_modify(|storage| storage.snapshot = snapshot);
@@ -198,7 +209,7 @@ impl Keeper {
                 Ok(Work::Stop) | Err(_) => break,
             });
         }
-        upkeep.map(JoinHandle::join);
+        upkeep.into_iter().for_each(|thread| drop(thread.join()));
         self.observers
     }
 

@@ -15,7 +15,7 @@ use kestrel_store::Disk;
 use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 
-pub use jobs::{Errand, Ledger, Observers};
+pub use jobs::{Errand, Ledger, Observers, store_options};
 use session::{End, Session};
 
 use crate::handle::Request;

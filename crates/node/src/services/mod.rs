@@ -1,13 +1,17 @@
 //! The services that every node runs.
 
 pub mod blame;
+pub mod release;
 pub mod roster;
 
-use crate::{Error, Setup};
+use std::sync::Arc;
 
-pub fn attach(setup: &mut Setup) -> Result<(), Error> {
+use crate::{Error, Setup, Transport};
+
+pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Error> {
     blame::attach(setup);
     roster::attach(setup);
+    release::attach(setup, transport)?;
     crate::wallet::attach(setup)?;
     Ok(())
 }

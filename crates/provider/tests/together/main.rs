@@ -3,4 +3,5 @@
 mod api;
 mod bench;
 mod following;
+mod release;
 mod roster;

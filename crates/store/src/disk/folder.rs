@@ -35,6 +35,11 @@ fn create_durably(path: &Path) -> io::Result<()> {
     platform::sync_folder(parent)
 }
 
+/// Lets everyone read a file that a [`Folder`] wrote.
+pub fn make_public(file: &Path) -> io::Result<()> {
+    platform::make_public(file)
+}
+
 impl Disk for Folder {
     fn list(&self) -> io::Result<Vec<FileInfo>> {
         let mut files = Vec::new();
@@ -103,7 +108,7 @@ impl Appender for File {
 
 #[cfg(unix)]
 mod platform {
-    use std::os::unix::fs::OpenOptionsExt;
+    use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 
     use super::*;
 
@@ -113,6 +118,10 @@ mod platform {
 
     pub fn make_private(options: &mut OpenOptions) {
         options.mode(0o600);
+    }
+
+    pub fn make_public(file: &Path) -> io::Result<()> {
+        fs::set_permissions(file, fs::Permissions::from_mode(0o644))
     }
 }
 
@@ -127,4 +136,8 @@ mod platform {
     }
 
     pub fn make_private(_: &mut OpenOptions) {}
+
+    pub fn make_public(_: &Path) -> io::Result<()> {
+        Ok(())
+    }
 }

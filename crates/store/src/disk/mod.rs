@@ -8,7 +8,7 @@ use std::io;
 
 use bytes::Bytes;
 
-pub use folder::Folder;
+pub use folder::{Folder, make_public};
 pub use map::map_file;
 pub use memory::MemoryDisk;
 

@@ -82,6 +82,11 @@ pub struct Download {
 }
 
 impl Download {
+    /// Whether the disk holds a damaged copy or a part of one, which leaves less to fetch.
+    pub fn is_begun(disk: &dyn Disk, pin: Pin) -> bool {
+        disk.list().unwrap_or_default().iter().any(|file| file.name.starts_with(&pin.file_name()))
+    }
+
     pub fn start(disk: Arc<dyn Disk>, pin: Pin) -> Result<Download> {
         let name = |suffix| format!("{}{suffix}", pin.file_name());
         let map = |suffix| disk.map(&name(suffix)).unwrap_or_default();
@@ -97,7 +102,7 @@ impl Download {
     }
 
     /// Stores what has arrived, and returns the pieces to ask for now, most urgent first.
-    /// None means that the snapshot is in place, for [`crate::Store::adopt_release`].
+    /// None means that the snapshot is in place, for the next [`crate::Store::open`].
     pub fn advance(&mut self) -> Result<Vec<Piece>> {
         while let Some(next) = self.next {
             let mut wanted = Vec::new();

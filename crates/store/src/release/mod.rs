@@ -33,18 +33,31 @@ impl Pin {
         format!("{RELEASE_PREFIX}{self}{RELEASE_SUFFIX}")
     }
 
+    fn damaged_name(&self) -> String {
+        format!("{}{DAMAGED_SUFFIX}", self.file_name())
+    }
+
     /// Puts the snapshot that came with the release into a store's folder, as a hard link where
     /// the file system allows. It does nothing if that was done before, even if the file proved damaged.
     pub fn install(&self, shipped: &Path, folder: &Folder) -> io::Result<()> {
         let name = self.file_name();
         let target = folder.path().join(&name);
-        if target.exists() || folder.path().join(format!("{name}{DAMAGED_SUFFIX}")).exists() {
+        if target.exists() || folder.path().join(self.damaged_name()).exists() {
             return Ok(());
         }
         if std::fs::hard_link(shipped.canonicalize()?, &target).is_ok() {
             return Ok(());
         }
         crate::replace_file(folder, &name, &crate::map_file(shipped)?)
+    }
+
+    /// Installs the shipped file in place of a lost or damaged copy, if every byte of it is right.
+    pub fn reinstall(&self, shipped: &Path, folder: &Folder) -> Result<()> {
+        let name = shipped.display().to_string();
+        Release::from_bytes(&name, crate::map_file(shipped).during("read", &name)?, Some(*self))?
+            .verify(drop)?;
+        discard(folder, &self.damaged_name());
+        self.install(shipped, folder).during("install", &name)
     }
 }
 
@@ -69,10 +82,6 @@ pub struct Release(Arc<Layer>);
 impl Release {
     pub(crate) fn new(layer: Arc<Layer>) -> Release {
         Release(layer)
-    }
-
-    pub(crate) fn into_layer(self) -> Arc<Layer> {
-        self.0
     }
 
     /// Writes the snapshot of `view` as the file `name`. The bytes depend on the block alone.

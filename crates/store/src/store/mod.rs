@@ -218,20 +218,6 @@ impl Store {
         Ok(true)
     }
 
-    /// Takes up a release snapshot that has just arrived on the disk. Returns true if that moved
-    /// the tip, which happens unless the ledger is already past the release's block.
-    pub fn adopt_release(&mut self) -> Result<bool> {
-        self.collect();
-        let Some(pin) = self.files.pin else { return Ok(false) };
-        let release = Release::open(&*self.files.disk, &pin.file_name(), Some(pin))?;
-        if self.view().contains(release.block()).unwrap_or(false) {
-            self.release = Some(release.into_layer());
-            return Ok(false);
-        }
-        self.resume(&BTreeSet::new())?;
-        Ok(true)
-    }
-
     fn layers(&self) -> &[Arc<Layer>] {
         self.view().layers()
     }

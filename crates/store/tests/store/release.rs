@@ -53,7 +53,6 @@ fn a_download_refuses_wrong_pieces_and_ends_with_the_same_bytes() {
     let (world, pin, bytes) = large_release();
     let (source, disk) =
         (Release::from_bytes("source", bytes.clone(), Some(pin)).unwrap(), MemoryDisk::new());
-    let mut store = world.open(&disk);
     let mut download = Download::start(Arc::new(disk.clone()), pin).unwrap();
     while let Some(&piece) = download.advance().unwrap().last() {
         let good = source.piece(piece).unwrap().unwrap();
@@ -70,7 +69,7 @@ fn a_download_refuses_wrong_pieces_and_ends_with_the_same_bytes() {
     assert_eq!(source.piece(Piece::Body(u32::MAX)).unwrap(), None);
     assert_eq!(names(&disk), [pin.file_name()]);
     assert_eq!(disk.map(&pin.file_name()).unwrap(), bytes);
-    assert!(store.adopt_release().unwrap());
+    let store = world.open(&disk);
     assert_eq!(store.chain().id(), source.block());
     assert_eq!(store.ledger_hash(), world.block(source.block()).hash);
 }
@@ -114,7 +113,7 @@ fn a_damaged_release_is_mended_with_one_piece_and_the_snapshots_on_it_return() {
     assert_eq!(store.chain(), &world.genesis());
 
     assert_eq!(fetch(&disk, &source, usize::MAX).unwrap(), [Piece::Body(3)]);
-    assert!(store.adopt_release().unwrap());
+    let store = world.open(&disk);
     assert_eq!(store.chain(), &main);
     store.view().scrub().unwrap();
 }

@@ -1,0 +1,46 @@
+//! The release snapshot: serving it, fetching it when it is missing or damaged, and reproducing it.
+
+pub mod audit;
+mod fetch;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_protocol::Service;
+use kestrel_store::{Piece, Pin};
+
+use crate::{Error, Handle, Mail, Mailbox, Setup, Transport, blocking};
+
+pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Error> {
+    let handle = setup.handle();
+    let Some(release) = handle.network().release else { return Ok(()) };
+    let mailbox = setup.mailbox(Service::Snapshot);
+    setup.spawn(serve(handle.clone(), mailbox));
+    setup.spawn(fetch::keep_whole(handle, setup.disk(), release));
+    audit::attach(setup, transport, Pin(release.hash))
+}
+
+/// The body of a call. The answer is the piece's bytes.
+fn request(pin: Pin, piece: Piece) -> Bytes {
+    postcard::to_stdvec(&(pin.0, piece)).expect("a vector takes any request").into()
+}
+
+/// One piece at a time, which keeps the disk free for the ledger. The machine paces the upload.
+async fn serve(handle: Handle, mut mailbox: Mailbox) {
+    while let Some(mail) = mailbox.recv().await {
+        let Mail::Call(call) = mail else { continue };
+        let Ok((pin, piece)) = postcard::from_bytes::<([u8; 32], Piece)>(&call.body) else {
+            continue;
+        };
+        let held = handle.0.release.borrow().clone();
+        let Some(release) = held.filter(|release| release.pin() == Pin(pin)) else { continue };
+        match blocking(move || release.piece(piece)).await {
+            Ok(Some(bytes)) => call.answer(bytes),
+            Ok(None) => {}
+            Err(error) => {
+                tracing::warn!(%error, "cannot serve the release snapshot");
+                handle.repair();
+            }
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Nodes that lack the release snapshot, hold a damaged one, or doubt it.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use kestrel_ledger::Tokens;
+use kestrel_node::{Config, Error, Node, store_options};
+use kestrel_store::{Folder, MemoryDisk, Pin, Release, Store};
+use kestrel_traffic::World;
+
+use crate::bench::{Bench, eventually, rpc};
+
+const RELEASE_HEIGHT: u32 = 20;
+
+/// Pins a snapshot and returns its file. A forged one has the right ledger hash, but extra tokens
+/// for one owner from a spend whose amount was misreported.
+fn pin_release(bench: &mut Bench, forged: bool) -> PathBuf {
+    let mark = bench.network.mark;
+    let mut store =
+        Store::open(Arc::new(MemoryDisk::new()), store_options(&bench.network)).unwrap();
+    for block in World::new(&bench.history)
+        .blocks()
+        .skip(2)
+        .take_while(|block| block.id().height <= RELEASE_HEIGHT)
+    {
+        let (height, bundle) = (block.id().height, block.bundle(mark).unwrap());
+        let mut delta =
+            store.read(|view| kestrel_ledger::apply(view, height, &bundle)).unwrap().unwrap();
+        if forged && height == RELEASE_HEIGHT {
+            delta.spent[0].1.amount = Tokens(1);
+        }
+        store.commit(&block.chain, delta).unwrap();
+    }
+    let folder = Folder::open(bench.folder.path()).unwrap();
+    let release = Release::build(store.view(), &folder, "release.snapshot").unwrap();
+    let (hash, bytes, block) = (release.pin().0, release.bytes(), release.block());
+    bench.network.release = Some(kestrel_network::Release { hash, bytes, block });
+    folder.path().join("release.snapshot")
+}
+
+/// It starts from the snapshot, so it has no older blocks to give.
+fn provider_from(bench: &Bench, snapshot: PathBuf) -> Node {
+    let config = Config { snapshot: Some(snapshot), ..bench.config("p0") };
+    bench.provider_with(0, config, rpc(&bench.base), bench.hooks())
+}
+
+fn archive(bench: &Bench) -> Node {
+    let config = Config { bundle_bytes: None, ..bench.config("p0") };
+    bench.provider_with(0, config, rpc(&bench.base), bench.hooks())
+}
+
+fn pin(bench: &Bench) -> Pin {
+    Pin(bench.network.release.unwrap().hash)
+}
+
+fn expect_whole(bench: &Bench, node: &str, sound: &[u8]) {
+    let copy = bench.folder.path().join(node).join(pin(bench).file_name());
+    eventually(|| match std::fs::read(&copy) {
+        Ok(bytes) if bytes == sound => Ok(()),
+        _ => Err("the snapshot is not whole".into()),
+    });
+}
+
+#[test]
+fn a_node_without_the_snapshot_fetches_it_and_syncs() {
+    let mut bench = Bench::new(1);
+    let shipped = pin_release(&mut bench, false);
+    let _provider = provider_from(&bench, shipped.clone());
+    let node = bench.node("bare");
+    bench.expect_current(&node);
+    expect_whole(&bench, "bare", &std::fs::read(shipped).unwrap());
+}
+
+#[test]
+fn a_node_whose_snapshot_came_damaged_mends_it_and_syncs() {
+    let mut bench = Bench::new(1);
+    let shipped = pin_release(&mut bench, false);
+    let _provider = provider_from(&bench, shipped.clone());
+    let sound = std::fs::read(shipped).unwrap();
+    let (mut bytes, damaged) = (sound.clone(), bench.folder.path().join("damaged"));
+    (0..sound.len() / 4).step_by(1000).for_each(|at| bytes[at] ^= 1);
+    std::fs::write(&damaged, bytes).unwrap();
+
+    let node =
+        Node::start(Config { snapshot: Some(damaged), ..bench.config("hurt") }, bench.hooks())
+            .unwrap();
+    bench.expect_current(&node);
+    expect_whole(&bench, "hurt", &sound);
+}
+
+#[test]
+fn a_node_reproduces_a_true_snapshot_in_the_background() {
+    let mut bench = Bench::new(1);
+    let snapshot = Some(pin_release(&mut bench, false));
+    let _provider = archive(&bench);
+    let node = Node::start(
+        Config { snapshot, verify_release: true, ..bench.config("wary") },
+        bench.hooks(),
+    )
+    .unwrap();
+    let folder = bench.folder.path().join("wary");
+    let verdict = folder.join(format!("audit-{}.verdict", pin(&bench)));
+    let found = eventually(|| std::fs::read_to_string(&verdict).map_err(|error| error.to_string()));
+    assert_eq!(found.parse(), Ok(pin(&bench)));
+    assert!(!folder.join("audit").exists());
+    bench.expect_current(&node);
+}
+
+#[test]
+fn a_node_that_finds_its_snapshot_false_stops_and_will_not_start_on_it_again() {
+    let mut bench = Bench::new(1);
+    let snapshot = Some(pin_release(&mut bench, true));
+    let _provider = archive(&bench);
+    let config = Config { snapshot, ..bench.config("wary") };
+    let node =
+        Node::start(Config { verify_release: true, ..config.clone() }, bench.hooks()).unwrap();
+    eventually(|| node.handle().is_stopping().then_some(()).ok_or("it is still running".into()));
+    drop(node);
+    assert!(matches!(Node::start(config, bench.hooks()), Err(Error::FalseRelease { .. })));
+}
