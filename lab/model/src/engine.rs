@@ -23,7 +23,7 @@ pub type HostId = u32;
 const OUTSIDE: HostId = HostId::MAX;
 
 /// Fewer hosts than this in a shard are not worth waking a thread for.
-const MIN_SHARD_HOSTS: usize = 128;
+const MIN_SHARD_HOSTS: usize = 16;
 
 /// Several shards to a thread, so that a busy shard does not leave the other threads idle.
 const SHARDS_PER_THREAD: usize = 4;

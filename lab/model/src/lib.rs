@@ -30,9 +30,8 @@ use kestrel_store::{LOG_BYTES, Limits};
 pub use phases::Breakdown;
 pub use random::Trial;
 
-/// Up to this many nodes have stores of their own; more if the scenario strikes their disks.
-const OWN_STORE_NODES: usize = 100;
-const OWN_STORE_NODES_WITH_DISK_FAULTS: usize = 2_000;
+/// Up to this many nodes get stores of their own, if the scenario strikes disks or needs wallets.
+const OWN_STORE_NODES: usize = 2_000;
 
 /// How hosts run their jobs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,7 +58,7 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// The product's own limits, and the most faithful stores that the fleet's size allows.
+    /// The product's own limits, and stores of their own for hosts that need them.
     pub fn new(timeline: &Timeline) -> Self {
         use HostEvent::{Damage, FillDisk, PowerLoss, Swap};
         let needs_disks = timeline.steps.iter().any(|step| {
@@ -68,9 +67,9 @@ impl Settings {
                 Action::Host(_, PowerLoss {} | FillDisk {} | Damage { .. } | Swap {})
             )
         });
-        let most = if needs_disks { OWN_STORE_NODES_WITH_DISK_FAULTS } else { OWN_STORE_NODES };
+        let own = needs_disks && timeline.nodes.len() <= OWN_STORE_NODES;
         Self {
-            stores: if timeline.nodes.len() <= most { Stores::Own } else { Stores::Shared },
+            stores: if own { Stores::Own } else { Stores::Shared },
             limits: Limits::default(),
             log_bytes: LOG_BYTES,
             erratic: false,

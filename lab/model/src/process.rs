@@ -6,7 +6,7 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain};
 use kestrel_liars::Liar;
 use kestrel_protocol::{
-    Blame, Command, Done, Event, Input, Job, Machine, Message, Now, Output, PeerId, State, Status,
+    Blame, Command, Done, Event, Input, Job, Machine, Message, Now, Output, PeerId, ProviderReport, Standing, State, Status,
     Tap, Target,
 };
 use kestrel_scenario::{self as scenario, Counters, Host, Reply, Seen};
@@ -116,8 +116,16 @@ impl Process {
 
     /// One line on where the node stands, for a failure's report.
     pub fn describe(&self) -> String {
-        let standings: Vec<_> = self.machine.providers().iter().map(|it| it.standing).collect();
-        format!("{:?} {:?} {standings:?}", self.status, self.machine.stats())
+        format!("{:?} {:?} {:?}", self.status, self.machine.stats(), self.standings())
+    }
+
+    /// Each provider's standing, the height that it signs, and those that it dissents from.
+    fn standings(&self) -> Vec<(Standing, Option<u32>, Vec<u32>)> {
+        let brief = |it: ProviderReport| {
+            let dissents = it.dissents.iter().map(|block| block.height).collect();
+            (it.standing, it.tip.map(|tip| tip.height), dissents)
+        };
+        self.machine.providers().into_iter().map(brief).collect()
     }
 
     /// The machine's deadline, or the moment when a confirmed reply lapses.
@@ -287,6 +295,9 @@ impl Process {
             Output::Status(status) => {
                 if self.status.is_some_and(|old| old.target != status.target) {
                     self.marks.on_header(context.now);
+                }
+                if world.traced == Some(context.id) {
+                    trace("  ", &self.standings(), context);
                 }
                 self.jobs.show(status.block);
                 self.status = Some(status);

@@ -17,6 +17,10 @@ impl Tree {
 
     /// Forgets every branch but this one.
     pub fn reset(&mut self, tip: Chain) {
+        // A store that loses its release snapshot falls back to the genesis.
+        if tip.height() < self.anchor.height() {
+            self.anchor = tip.clone();
+        }
         self.tips = vec![tip];
     }
 
