@@ -61,6 +61,8 @@ pub const MAX_LAG: u32 = 2;
 pub const DECISIVE_LEAD: u32 = 6;
 /// How long a provider may be more than `MAX_LAG` from the best chain without dissenting.
 pub const FAR_GRACE: Duration = secs(15);
+/// How long a statement takes to reach a node whose line works.
+pub(crate) const WORD_TRAVELS: Duration = secs(3);
 /// A provider that signs a block this long after the first is late once.
 pub(crate) const LATE_AFTER: Duration = secs(3);
 /// Late blocks, less timely ones, that make a provider habitually late.

@@ -6,8 +6,8 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain};
 use kestrel_liars::Liar;
 use kestrel_protocol::{
-    Blame, Command, Done, Event, Input, Job, Machine, Message, Now, Output, PeerId, ProviderReport, Standing, State, Status,
-    Tap, Target,
+    Blame, Command, Done, Event, Input, Job, Machine, Message, Now, Output, PeerId, ProviderReport,
+    Standing, State, Status, Tap, Target,
 };
 use kestrel_scenario::{self as scenario, Counters, Host, Reply, Seen};
 use rand::{Rng, rngs::SmallRng};

@@ -6,7 +6,8 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain};
 
 use crate::limits::{
-    CLOCK_SLACK, DECISIVE_LEAD, FAR_GRACE, HABITUALLY_LATE, LATE_AFTER, MAX_LAG, SILENCE,
+    CLOCK_SLACK, DECISIVE_LEAD, DOUBT_AFTER, FAR_GRACE, HABITUALLY_LATE, HEARTBEAT, LATE_AFTER,
+    MAX_LAG, SILENCE, WORD_TRAVELS,
 };
 use crate::sync::tree::{distance, lead};
 use crate::timing::Alarm;
@@ -38,6 +39,8 @@ pub(crate) struct Watch {
     pub unresolved_since: Option<Duration>,
     /// It was asked for the header of its own block, and did not give it.
     pub failed_to_prove: bool,
+    /// When its latest statement arrived.
+    pub news_at: Duration,
     far_since: Option<Duration>,
     /// Since when it has lacked the block at this height, which another provider signed.
     lacking: Option<(Duration, u32)>,
@@ -59,6 +62,7 @@ impl Watch {
             heard: None,
             unresolved_since: None,
             failed_to_prove: false,
+            news_at: Duration::ZERO,
             far_since: None,
             lacking: None,
             lateness: 0,
@@ -115,6 +119,7 @@ impl Watch {
 
     pub fn accept(&mut self, now: Duration, statement: Arc<Statement>) {
         self.hear(now, statement.claim.time_ms);
+        self.news_at = now;
         if self.tip.as_ref().is_none_or(|tip| tip.id() != statement.claim.block) {
             self.unresolved_since.get_or_insert(now);
         } else {
@@ -165,14 +170,26 @@ impl Watch {
             self.far_since = None;
         } else {
             // At a decisive lead its dissent would change nothing, so there is none to wait for.
+            if lead(target, tip, DECISIVE_LEAD) == DECISIVE_LEAD {
+                self.far_since = None;
+                return Standing::Behind;
+            }
             let since = *self.far_since.get_or_insert(now);
-            let decided = lead(target, tip, DECISIVE_LEAD) == DECISIVE_LEAD;
-            if decided || alarm.reached(now, since + FAR_GRACE) {
+            if alarm.reached(now, since + FAR_GRACE) {
                 return Standing::Behind;
             }
         }
         let stuck = self.lacking.is_some_and(|(since, _)| alarm.reached(now, since + SILENCE));
         if stuck || self.lateness >= HABITUALLY_LATE { Standing::Late } else { Standing::Current }
+    }
+
+    /// If it has lost its say by time alone: when its word was due.
+    pub fn word_was_due(&self) -> Option<Duration> {
+        match self.standing {
+            Standing::Silent => self.heard.map(|heard| heard + HEARTBEAT + WORD_TRAVELS),
+            Standing::Behind => self.far_since.map(|since| since + DOUBT_AFTER + WORD_TRAVELS),
+            _ => None,
+        }
     }
 
     /// It signed a block before this node could hold that against anyone.

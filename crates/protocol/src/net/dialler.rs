@@ -78,6 +78,12 @@ impl Dialler {
         self.not_ready &= !(1 << provider);
     }
 
+    /// Drops the back-off for a silent provider, and counts its answer as awaited.
+    pub fn ask_at_once(&mut self, provider: ProviderId) {
+        self.providers[usize::from(provider)] = Backoff::default();
+        self.on_nonce_declined(provider);
+    }
+
     pub fn on_nonce_declined(&mut self, provider: ProviderId) {
         self.not_ready |= 1 << provider;
     }

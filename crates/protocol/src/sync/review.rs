@@ -20,6 +20,8 @@ pub(crate) struct Showing {
     confirmed: bool,
     /// When the node started or woke, until it has shown the providers' block.
     starting: Option<Duration>,
+    /// Every provider has been asked, and none is heard.
+    deserted: bool,
     /// When the best chain last gained work.
     pub last_block_at: Duration,
     /// Since when most providers have had a block that the node can't show.
@@ -35,6 +37,7 @@ impl Showing {
             block,
             confirmed: false,
             starting: Some(now),
+            deserted: false,
             last_block_at: now,
             trailing_since: None,
             mismatch: None,
@@ -43,7 +46,7 @@ impl Showing {
     }
 
     pub fn on_wake(&mut self, now: Duration) {
-        (self.starting, self.trailing_since) = (Some(now), None);
+        (self.starting, self.deserted, self.trailing_since) = (Some(now), false, None);
     }
 }
 
@@ -151,6 +154,8 @@ impl Machine {
     fn restart_headers(&mut self, tip: Chain) {
         self.tree.reset(tip.clone());
         self.roster.unresolve(self.out.now);
+        self.signer.iter_mut().for_each(|signer| signer.source_tip = None);
+        self.peers.values_mut().for_each(|peer| peer.headers.reached = None);
         self.showing.on_wake(self.out.now);
         self.retarget(tip);
         let announced =
@@ -220,11 +225,27 @@ impl Machine {
         }
     }
 
+    /// After a time with no provider, the first to be heard must not decide alone. The others get
+    /// the chance that they get at a start.
+    fn notice_return(&mut self) {
+        let now = self.out.now;
+        if !self.roster.iter().any(|(_, watch)| watch.is_heard(now)) {
+            self.showing.deserted |= self.has_asked_all();
+        } else if std::mem::take(&mut self.showing.deserted) {
+            self.showing.on_wake(now);
+            let unheard =
+                self.roster.iter().filter(|(_, it)| !it.is_heard(now) && it.blamed.is_none());
+            unheard.for_each(|(provider, _)| self.dialler.ask_at_once(provider));
+            self.alarms.connections.ring();
+        }
+    }
+
     /// A lite node's reason, and until when `Current` holds without further news.
     fn readiness(&mut self, choice: &Choice) -> (Reason, Duration) {
         let now = self.out.now;
+        self.notice_return();
         let wanted = self.roster.reached_by_most(&choice.target);
-        if let Some(wanted) = wanted {
+        if let Some(wanted) = wanted.filter(|_| !self.roster.may_be_cut_off()) {
             self.show(wanted, choice);
         }
         let has_asked_all = self.has_asked_all();
