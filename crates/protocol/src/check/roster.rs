@@ -160,15 +160,12 @@ impl Roster {
         Some(if self.current().next().is_some() { until } else { until.min(since + PAROLE) })
     }
 
-    /// Lifts blame that has run its term. Returns whose.
-    pub fn lapse(&mut self, now: Duration) -> Vec<ProviderId> {
+    /// Lifts blame that has run its term. Returns whose, and when it began.
+    pub fn lapse(&mut self, now: Duration) -> Vec<(ProviderId, Duration)> {
         let due =
             self.iter().filter(|(_, watch)| self.lapses_at(watch).is_some_and(|at| at <= now));
-        let lapsed: Vec<ProviderId> = due.map(|(provider, _)| provider).collect();
-        for &provider in &lapsed {
-            self[provider].blamed = None;
-        }
-        lapsed
+        let due: Vec<ProviderId> = due.map(|(provider, _)| provider).collect();
+        due.into_iter().filter_map(|id| Some((id, self[id].blamed.take()?.0))).collect()
     }
 
     /// Sets every provider's standing.

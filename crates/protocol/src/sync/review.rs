@@ -56,9 +56,11 @@ impl Machine {
         for provider in self.roster.resolve(&self.tree) {
             self.on_statement_resolved(provider);
         }
-        for provider in self.roster.lapse(now) {
-            // A provider that still signs the same lie is blamed again at once.
-            self.roster[provider].latest.iter().for_each(|latest| self.audit.compare(latest));
+        for (provider, blamed_at) in self.roster.lapse(now) {
+            // A provider that has signed the same lie since is blamed again at once.
+            let watch = &self.roster[provider];
+            let signed_since = watch.latest.iter().filter(|_| watch.news_at > blamed_at);
+            signed_since.for_each(|latest| self.audit.compare(latest));
             self.alarms.connections.ring();
         }
         for (provider, evidence) in std::mem::take(&mut self.audit.lies) {

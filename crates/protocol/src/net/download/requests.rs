@@ -38,6 +38,8 @@ pub(crate) struct PeerDownload {
     pub(super) holds: Option<(u32, BlockId)>,
     /// The height up to which its history is on the target's branch.
     reach: u32,
+    /// It has refused slices of a block at this height, so it serves older ones only whole.
+    whole_to: u32,
     haves: Vec<(BlockId, SliceSet)>,
     requests: Vec<Request>,
     /// The parts so far of a bundle that is on its way.
@@ -72,7 +74,15 @@ impl PeerDownload {
         self.holds.is_some_and(|(from, _)| (from..=self.reach).contains(&height))
     }
 
-    pub(super) fn have(&self, block: BlockId) -> Option<SliceSet> {
+    pub(super) fn serves_only_whole(&self, height: u32) -> bool {
+        height <= self.whole_to && self.covers(height)
+    }
+
+    pub(super) fn has_announced(&self, block: BlockId) -> bool {
+        self.have(block).is_some() && !self.serves_only_whole(block.height)
+    }
+
+    fn have(&self, block: BlockId) -> Option<SliceSet> {
         self.haves.iter().find(|(other, _)| *other == block).map(|(_, slices)| *slices)
     }
 
@@ -86,6 +96,9 @@ impl PeerDownload {
 
     /// The slices of this block that it can serve.
     pub fn offers(&self, spread: &Spread) -> SliceSet {
+        if self.serves_only_whole(spread.block.height()) {
+            return SliceSet::EMPTY;
+        }
         let announced = self.have(spread.block.id()).unwrap_or_default();
         match (self.covers(spread.block.height()), spread.all) {
             (true, Some(all)) => all,
@@ -175,10 +188,14 @@ impl PeerDownload {
     pub(super) fn refuse(&mut self, block: BlockId) -> Vec<Request> {
         let refused: Vec<Request> = self.requests.extract_if(.., |r| r.block == block).collect();
         if !refused.is_empty() {
-            self.strikes = self.strikes.saturating_add(1);
             self.strays = (self.strays + refused.len() as u16).min(MAX_STRAYS);
             self.haves.retain(|(other, _)| *other != block);
-            self.holds.iter_mut().for_each(|(from, _)| *from = (*from).max(block.height + 1));
+            if self.covers(block.height) && refused.iter().all(|r| r.item != Item::Bundle) {
+                self.whole_to = self.whole_to.max(block.height);
+            } else {
+                self.strikes = self.strikes.saturating_add(1);
+                self.holds.iter_mut().for_each(|(from, _)| *from = (*from).max(block.height + 1));
+            }
         }
         refused
     }

@@ -96,16 +96,30 @@ impl Machine {
                         && !self.replay.has(block.id())
                         && suppliers
                             .iter()
-                            .any(|id| self.peers[id].download.have(block.id()).is_some())
+                            .any(|id| self.peers[id].download.has_announced(block.id()))
                 });
             for block in announced.cloned().collect::<Vec<_>>() {
                 self.add_spread(Spread::new(block));
             }
         }
+        self.give_up_spreads(suppliers);
         for place in 0..self.downloads.spreads.len() {
             if !self.downloads.spreads[place].is_complete() {
                 self.request_spread(place, suppliers);
             }
+        }
+    }
+
+    /// A block that is no longer new to anyone must be fetched whole.
+    fn give_up_spreads(&mut self, suppliers: &[PeerId]) {
+        let downloads = || suppliers.iter().map(|id| &self.peers[id].download);
+        let hopeless = self.downloads.spreads.extract_if(.., |spread| {
+            !spread.is_complete()
+                && downloads().any(|peer| peer.serves_only_whole(spread.block.height()))
+                && downloads().all(|peer| (peer.offers(spread) - spread.have).is_empty())
+        });
+        for spread in hopeless {
+            self.downloads.again.insert(spread.block.height());
         }
     }
 
