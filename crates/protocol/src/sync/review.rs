@@ -20,7 +20,7 @@ pub(crate) struct Showing {
     confirmed: bool,
     /// When the node started or woke, until it has shown the providers' block.
     starting: Option<Duration>,
-    /// Every provider has been asked, and none is heard.
+    /// Every provider has been asked, and none is heard any more.
     deserted: bool,
     /// When the best chain last gained work.
     pub last_block_at: Duration,
@@ -213,7 +213,7 @@ impl Machine {
         }
         if wanted.height() < lowest && self.replay.tip.contains(wanted.id()) {
             let needed = !(may_stay && shown.contains(wanted.id()));
-            if needed && distance(wanted, &self.target) <= MAX_LAG && self.has_asked_all() {
+            if needed && distance(wanted, &self.target) <= MAX_LAG {
                 self.replay.rewind(&mut self.out, Rewind::ForView, wanted);
             }
             return;
@@ -231,7 +231,7 @@ impl Machine {
     /// the chance that they get at a start.
     fn notice_return(&mut self) {
         let now = self.out.now;
-        if !self.roster.iter().any(|(_, watch)| watch.is_heard(now)) {
+        if self.roster.may_be_cut_off() || !self.roster.iter().any(|(_, it)| it.is_heard(now)) {
             self.showing.deserted |= self.has_asked_all();
         } else if std::mem::take(&mut self.showing.deserted) {
             self.showing.on_wake(now);
@@ -247,10 +247,11 @@ impl Machine {
         let now = self.out.now;
         self.notice_return();
         let wanted = self.roster.reached_by_most(&choice.target);
-        if let Some(wanted) = wanted.filter(|_| !self.roster.may_be_cut_off()) {
+        let has_asked_all = self.has_asked_all();
+        // A block stays once it is shown, so the first to answer must not get to choose it.
+        if let Some(wanted) = wanted.filter(|_| has_asked_all && !self.showing.deserted) {
             self.show(wanted, choice);
         }
-        let has_asked_all = self.has_asked_all();
         let quiet = Duration::from_secs(u64::from(self.rules.params.spacing_s * QUIET_INTERVALS));
         let quiet_at = self.showing.last_block_at + quiet;
         let last_heard = self.roster.current().filter_map(|watch| watch.heard).max();
@@ -271,7 +272,9 @@ impl Machine {
         let too_old = Duration::from_secs(u64::from(choice.target.header().time))
             + Duration::from_secs(u64::from(MAX_FUTURE_S))
             + quiet;
-        let stale = self.roster.current().all(|watch| watch.clock(now) > Some(too_old));
+        // Either clock alone may be wrong.
+        let stale = self.out.unix > too_old
+            && self.roster.current().all(|watch| watch.clock(now) > Some(too_old));
 
         let reason = if showing.mismatch.is_some() {
             Reason::LedgerMismatch
