@@ -1,0 +1,154 @@
+//! Power cuts, restarts, rollbacks and rebuilt ledgers.
+
+use std::sync::Arc;
+
+use kestrel_store::{Journal, MemoryDisk};
+use kestrel_wallet::api::{Outcome, State};
+use kestrel_wallet::{Action, Ledger, Order, Side, Terms, Wallet};
+
+use crate::trader::{Trader, market, sell, send};
+use crate::world::{Shown, World};
+
+/// Opens the wallet on `disk` and places `orders` until the disk fails. Gives the ids that the
+/// trader was told, and the transactions that were let out.
+fn run(disk: &MemoryDisk, world: &World, orders: &[Order]) -> (Vec<u64>, Vec<bitcoin::Txid>) {
+    let (mut told, mut sent) = (Vec::new(), Vec::new());
+    let Ok((mut journal, writes)) = Journal::open(Arc::new(disk.clone()), "wallet") else {
+        return (told, sent);
+    };
+    let mut wallet = Wallet::open(world.network, &writes).unwrap();
+    for order in orders {
+        let Outcome::Placed(item) = wallet.place(&world.shown(), 0, order).unwrap() else {
+            panic!()
+        };
+        let saved = wallet.save(|write| journal.append(write));
+        sent.extend(std::iter::from_fn(|| wallet.poll_send()).map(|parcel| parcel.txid));
+        if saved.is_err() {
+            break;
+        }
+        told.push(item.id);
+    }
+    (told, sent)
+}
+
+#[test]
+fn a_power_cut_at_any_write_loses_nothing_that_was_told_or_sent_and_repeats_nothing() {
+    let (mut world, mut trader, mut other) = market();
+    let (_, offer) = other.list(&mut world, 400, 50_000);
+    trader.sync(&mut world);
+    let to = other.wallet.receive(false).token_address;
+    let actions =
+        [Action::Take(offer), sell(10, 500), send(&to, 5), Action::Bump(5), Action::Cancel(5)];
+    let orders = actions.map(|action| Order {
+        key: Some(format!("{action:.20?}").chars().take(20).collect()),
+        ..action.into()
+    });
+    let start = MemoryDisk::new();
+    Journal::open(Arc::new(start.clone()), "wallet").unwrap().0.append_all(&trader.writes).unwrap();
+    let history = |disk: &MemoryDisk| {
+        let writes = Journal::open(Arc::new(disk.clone()), "wallet").unwrap().1;
+        let mut wallet = Wallet::open(world.network, &writes).unwrap();
+        wallet.follow(&world.shown());
+        wallet.history(None, 99, false).items
+    };
+    let whole = start.fork();
+    let before = whole.operations();
+    let (all_told, all_sent) = run(&whole, &world, &orders);
+    let operations = whole.operations() - before;
+    assert!(all_told.len() == 5 && operations >= 10);
+
+    for (cut, seed) in (0..operations).flat_map(|cut| (0..6).map(move |seed| (cut, seed))) {
+        let disk = start.fork();
+        disk.fail_after(cut);
+        let (told, sent) = run(&disk, &world, &orders);
+        assert_eq!(sent, all_sent[..told.len()], "nothing is sent before it is saved");
+        disk.lose_power(seed);
+        // The power fails again while the journal is being recovered.
+        disk.fail_after(seed);
+        run(&disk, &world, &[]);
+        disk.lose_power(cut);
+
+        let (items, expected) = (history(&disk), [told.len(), told.len() + 1]);
+        let after = |count: usize| {
+            let disk = start.fork();
+            run(&disk, &world, &orders[..count]);
+            history(&disk)
+        };
+        assert!(expected.map(after).contains(&items), "cut {cut}, seed {seed}");
+        assert_eq!(run(&disk, &world, &orders).0, all_told);
+        assert_eq!(history(&disk), history(&whole), "cut {cut}, seed {seed}");
+    }
+}
+
+#[test]
+fn a_swap_that_was_saved_but_never_sent_is_sent_after_a_restart() {
+    let (mut world, mut buyer, mut seller) = market();
+    let (_, offer) = seller.list(&mut world, 400, 50_000);
+    buyer.sync(&mut world);
+    buyer.wallet.place(&world.shown(), 0, &Action::Take(offer).into()).unwrap();
+    buyer.save();
+    buyer.restart(&world);
+    buyer.flush(&mut world);
+    world.mine(1);
+    assert_eq!(buyer.audit(&mut world).0, 1_400);
+}
+
+#[test]
+fn a_reservation_survives_a_restart_until_it_is_abandoned() {
+    let (mut world, mut maker, _) = market();
+    let terms = Terms { side: Side::Sell, tokens: kestrel_ledger::Tokens(1), price: 5_000 };
+    let (id, _) = maker.wallet.quote(&world.shown(), 0, terms).unwrap();
+    maker.save();
+    maker.restart(&world);
+    assert_eq!(
+        (maker.state(id), maker.balance(&world).tokens.spendable.0),
+        (State::Negotiating, 0)
+    );
+    assert_eq!(maker.place(&mut world, Action::Cancel(id)).state, State::Cancelled);
+    assert_eq!(maker.balance(&world).tokens.spendable.0, 1_000);
+}
+
+fn final_swap() -> (World, Trader, u64) {
+    let (mut world, mut buyer, mut seller) = market();
+    let (_, offer) = seller.list(&mut world, 400, 50_000);
+    buyer.sync(&mut world);
+    let id = buyer.place(&mut world, Action::Take(offer)).id;
+    world.mine(7);
+    buyer.sync(&mut world);
+    (world, buyer, id)
+}
+
+#[test]
+fn a_final_swap_survives_restarts_rollbacks_and_a_rebuilt_ledger() {
+    let (mut world, mut buyer, id) = final_swap();
+    let (item, tip) = (buyer.wallet.activity(id).unwrap(), world.base.tip().height());
+    assert_eq!(item.state, State::Final);
+    // The node replays from the genesis, crashing all the way, and stale providers even confirm it.
+    for (height, synced) in (1..=tip).flat_map(|height| [(height, false), (height, true)]) {
+        let shown = Shown { synced, ..world.shown_at(height) };
+        buyer.observe(&world, &shown);
+        buyer.wallet.follow(&shown);
+        assert_eq!(buyer.wallet.activity(id).as_ref(), Ok(&item), "at {height}");
+        buyer.save();
+        buyer.restart(&world);
+        assert_eq!(buyer.wallet.activity(id).as_ref(), Ok(&item), "at {height}");
+    }
+    buyer.wallet.rescan(0);
+    assert_eq!((buyer.audit(&mut world).0, buyer.wallet.activity(id)), (1_400, Ok(item)));
+}
+
+#[test]
+fn a_final_swap_is_undone_only_by_a_deeper_reorganisation_that_the_node_confirms() {
+    let (mut world, mut buyer, id) = final_swap();
+    world.reorganise(6, Vec::new());
+    buyer.audit(&mut world);
+    assert_eq!(buyer.state(id), State::Final);
+
+    world.reorganise(8, Vec::new());
+    let unconfirmed = Shown { synced: false, ..world.shown() };
+    buyer.observe(&world, &unconfirmed);
+    buyer.wallet.follow(&unconfirmed);
+    assert_eq!(buyer.state(id), State::Final);
+    assert_ne!(buyer.wallet.history(None, 1, false).block, Some(unconfirmed.block()));
+    assert_eq!((buyer.audit(&mut world).0, buyer.state(id)), (1_000, State::Reorged));
+}

@@ -1,0 +1,10 @@
+//! Wallets against a simulated full node, which checks every script, lock and fee that they produce.
+
+mod cheat;
+mod cheating;
+mod crashes;
+mod payments;
+mod random;
+mod restoring;
+mod trader;
+mod world;

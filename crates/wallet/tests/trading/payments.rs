@@ -1,0 +1,379 @@
+//! Honest traders.
+
+use kestrel_wallet::api::{Change, Kind, Outcome, State, Units};
+use kestrel_wallet::{Action, Error, Ledger, Order, Side, Terms};
+
+use crate::cheat::{Cheat, build, output, payload};
+use crate::trader::{COIN, HONEST, TOKENS, market, offer_of, sell, send};
+use crate::world::{Shown, World};
+
+const START: (i128, i128) = (TOKENS as i128, COIN as i128);
+
+#[test]
+fn a_standing_offer_goes_from_signed_to_final_while_the_seller_is_away() {
+    let (mut world, mut buyer, mut seller) = market();
+    let listed = seller.place(&mut world, sell(400, 50_000));
+    assert_eq!((listed.state, listed.offer.as_ref().unwrap().open), (State::Signed, false));
+    let take = Action::Take(offer_of(&listed));
+    assert_eq!(buyer.order(&mut world, take.clone()), Err(Error::OfferUnknown));
+
+    world.mine(1);
+    buyer.sync(&mut world);
+    let bought = buyer.place(&mut world, take.clone());
+    assert_eq!(buyer.place(&mut world, take).id, bought.id, "a repeated take trades once");
+    assert_eq!(
+        (bought.state, bought.tokens, bought.coin),
+        (State::Pending, Some(Units(400)), Some(Units(-50_000)))
+    );
+    for depth in 0..=6 {
+        world.mine(1);
+        buyer.sync(&mut world);
+        let item = buyer.wallet.activity(bought.id).unwrap();
+        assert_eq!(
+            (item.depth, item.state),
+            (Some(depth), if depth < 6 { State::Confirmed } else { State::Final })
+        );
+    }
+    assert_eq!(buyer.audit(&mut world), (1_400, START.1 - 50_000 - bought.fee.unwrap().0));
+    assert_eq!(seller.audit(&mut world), (600, START.1 + 50_000 - listed.fee.unwrap().0));
+    let sold = seller.wallet.activity(listed.id).unwrap();
+    assert_eq!(
+        (sold.state, sold.txid, sold.tokens),
+        (State::Final, bought.txid, Some(Units(-400)))
+    );
+}
+
+#[test]
+fn a_live_swap_works_from_either_side() {
+    for side in [Side::Buy, Side::Sell] {
+        let (mut world, mut maker, mut taker) = market();
+        let terms = Terms { side, tokens: kestrel_ledger::Tokens(123), price: 7_000 };
+        let (quote, share) = maker.wallet.quote(&world.shown(), 0, terms).unwrap();
+        let (id, psbt) =
+            taker.wallet.propose(&world.shown(), 0, terms.mirrored(), &share, None).unwrap();
+        assert_eq!((maker.state(quote), taker.state(id)), (State::Negotiating, State::Signed));
+        let signed = maker.wallet.accept(&world.shown(), quote, psbt.clone()).unwrap();
+        assert_eq!(maker.wallet.accept(&world.shown(), quote, psbt), Ok(signed.clone()));
+        taker.wallet.complete(id, signed).unwrap();
+        taker.flush(&mut world);
+        world.mine(1);
+
+        let sign = if side == Side::Buy { 1 } else { -1 };
+        let fee = taker.wallet.activity(id).unwrap().fee.unwrap().0;
+        assert_eq!(maker.audit(&mut world), (START.0 + sign * 123, START.1 - sign * 7_000));
+        assert_eq!(taker.audit(&mut world), (START.0 - sign * 123, START.1 + sign * 7_000 - fee));
+    }
+}
+
+#[test]
+fn nothing_is_signed_or_confirmed_unless_synced() {
+    let (mut world, mut buyer, mut seller) = market();
+    let (id, offer) = seller.list(&mut world, 10, 1_000);
+    buyer.sync(&mut world);
+    let unsynced = Shown { synced: false, ..world.shown() };
+    let to = buyer.wallet.receive(false).token_address;
+    for action in [send(&to, 1), sell(1, 1), Action::Cancel(id), Action::Reattach] {
+        assert_eq!(seller.wallet.place(&unsynced, 0, &action.into()), Err(Error::Unsynced));
+    }
+    assert_eq!(buyer.wallet.place(&unsynced, 0, &Action::Take(offer).into()), Err(Error::Unsynced));
+    let terms = Terms { side: Side::Buy, tokens: kestrel_ledger::Tokens(1), price: 1 };
+    assert_eq!(buyer.wallet.quote(&unsynced, 0, terms), Err(Error::Unsynced));
+    assert_eq!(buyer.wallet.balance(&unsynced), Err(Error::Unsynced));
+}
+
+#[test]
+fn a_dry_run_changes_nothing_and_tells_the_truth() {
+    let (mut world, mut payer, mut payee) = market();
+    let action = send(&payee.wallet.receive(false).token_address, 5);
+    let order = Order { dry_run: true, fee_rate: Some(3.5), ..action.into() };
+    let writes = payer.writes.len();
+    let Ok(Outcome::Preview(preview)) = payer.wallet.place(&world.shown(), 0, &order) else {
+        panic!()
+    };
+    payer.flush(&mut world);
+    assert_eq!((payer.writes.len(), payer.items().len()), (writes, 2));
+
+    let sent = payer.place(&mut world, Order { dry_run: false, ..order });
+    assert_eq!(
+        (sent.tokens, sent.coin, sent.fee),
+        (Some(preview.tokens), Some(preview.coin), Some(preview.fee))
+    );
+    let vbytes = world.transaction(sent.txid.unwrap()).unwrap().vsize() as f64;
+    assert!((3.5..3.6).contains(&(preview.fee.0 as f64 / vbytes)), "{preview:?}");
+}
+
+#[test]
+fn unconfirmed_change_is_spent_as_far_as_full_nodes_relay() {
+    let (mut world, mut payer, mut payee) = market();
+    let to = payee.wallet.receive(false).token_address;
+    let sent =
+        (0..30).map_while(|_| payer.order(&mut world, send(&to, 10)).ok()).collect::<Vec<_>>();
+    assert_eq!(sent.len(), 21);
+    assert!(sent.iter().all(|item| item.rejected.is_none()));
+    assert_eq!(payer.balance(&world).tokens.pending, Units(-210));
+    world.mine(1);
+    assert_eq!((payer.audit(&mut world).0, payee.audit(&mut world).0), (790, 1_210));
+}
+
+#[test]
+fn token_outputs_are_never_spent_as_plain_coin() {
+    let (mut world, mut payer, mut payee) = market();
+    // A careless sender puts tokens, and much base coin, on a base-coin address.
+    world.pay(&payer.wallet.receive(false).coin_script, 5 * COIN, 77);
+    world.mine(1);
+    payer.sync(&mut world);
+    let to = payee.wallet.receive(false).coin_address;
+    assert!(matches!(
+        payer.order(&mut world, send(&to, 2 * COIN)),
+        Err(Error::InsufficientCoin { spendable: COIN, .. })
+    ));
+    payer.place(&mut world, Action::Send { to, amount: None });
+    world.mine(1);
+    assert_eq!(payer.audit(&mut world), (1_077, 5 * START.1));
+    assert_eq!(payer.balance(&world).tokens.spendable, Units(1_077));
+}
+
+#[test]
+fn a_mined_but_invalid_transfer_is_not_shown_as_received() {
+    let (mut world, mut payee, payer) = market();
+    let (cheat, to) = (Cheat::new(&payer), payee.wallet.receive(false).token_script);
+    let outputs = vec![output(330, &to), payload(&[(0, TOKENS + 1)], 2), output(1_000, &to)];
+    world
+        .send(cheat.sign(&world, build(&[cheat.tokens(&world), cheat.coin(&world)], outputs)))
+        .unwrap();
+    world.mine(1);
+    assert_eq!(payee.audit(&mut world).0, START.0);
+    let mut restored = payee.restored(&mut world, 0);
+    assert_eq!(restored.audit(&mut world).0, START.0);
+    assert_eq!([&payee, &restored].map(|trader| trader.items()[0].tokens), [Some(Units(0)); 2]);
+}
+
+#[test]
+fn a_bumped_payment_is_made_once_whichever_version_is_mined() {
+    for mine_first_version in [false, true] {
+        let (mut world, mut payer, mut payee) = market();
+        let first = payer.place(&mut world, send(&payee.wallet.receive(false).token_address, 5));
+        let too_low = Order { fee_rate: Some(2.5), ..Action::Bump(first.id).into() };
+        assert!(matches!(payer.order(&mut world, too_low), Err(Error::BadAmount(_))));
+        let second = payer.place(&mut world, Action::Bump(first.id));
+        assert!(second.fee > first.fee && second.id == first.id);
+        assert!(world.base.pending(&first.txid.unwrap()).is_none(), "the mempool has replaced it");
+
+        let mined = if mine_first_version { &first } else { &second };
+        world.mine_only(vec![world.transaction(mined.txid.unwrap()).unwrap().clone()]);
+        assert_eq!(payer.audit(&mut world), (995, START.1 - 330 - mined.fee.unwrap().0));
+        assert_eq!(payer.wallet.activity(first.id).unwrap().txid, mined.txid);
+        assert_eq!(payee.audit(&mut world).0, 1_005);
+    }
+}
+
+#[test]
+fn a_bumped_split_has_an_offer_that_can_be_taken() {
+    let (mut world, mut buyer, mut seller) = market();
+    let first = seller.place(&mut world, sell(5, 900));
+    let second = seller.place(&mut world, Action::Bump(first.id));
+    world.mine(1);
+    buyer.sync(&mut world);
+    assert_eq!(buyer.order(&mut world, Action::Take(offer_of(&first))), Err(Error::OfferUnknown));
+    let taken = buyer.place(&mut world, Action::Take(offer_of(&second)));
+    buyer.place(&mut world, Action::Bump(taken.id));
+    world.mine(1);
+    assert_eq!((buyer.audit(&mut world).0, seller.audit(&mut world).0), (1_005, 995));
+}
+
+#[test]
+fn a_payment_with_a_child_is_not_replaced() {
+    let (mut world, mut payer, mut payee) = market();
+    let to = payee.wallet.receive(false).coin_address;
+    let [parent, child] = [(); 2].map(|()| payer.place(&mut world, send(&to, 1_000)));
+    let refusal = payer.order(&mut world, Action::Cancel(parent.id)).unwrap_err().to_string();
+    assert!(refusal.contains(&format!("item {}", child.id)), "{refusal}");
+    assert_eq!(payer.place(&mut world, Action::Cancel(child.id)).state, State::Cancelling);
+    world.mine(1);
+    assert_eq!(payee.audit(&mut world).1, START.1 + 1_000);
+    payer.audit(&mut world);
+    assert_eq!(
+        (payer.state(parent.id), payer.state(child.id)),
+        (State::Confirmed, State::Cancelled)
+    );
+}
+
+#[test]
+fn a_cancelled_offer_is_dead_and_its_tokens_are_free() {
+    let (mut world, mut buyer, mut seller) = market();
+    let (id, offer) = seller.list(&mut world, TOKENS, 1_000);
+    assert_eq!(
+        (seller.balance(&world).tokens.offered, seller.wallet.open_offers()),
+        (TOKENS.into(), vec![offer.clone()])
+    );
+    let to = buyer.wallet.receive(false).token_address;
+    assert!(matches!(
+        seller.order(&mut world, send(&to, 1)),
+        Err(Error::InsufficientTokens { spendable: 0, .. })
+    ));
+    assert_eq!(seller.place(&mut world, Action::Cancel(id)).state, State::Cancelling);
+    world.mine(1);
+    assert_eq!((seller.audit(&mut world).0, seller.state(id)), (START.0, State::Cancelled));
+    assert_eq!(seller.balance(&world).tokens.spendable, TOKENS.into());
+    assert_eq!(buyer.order(&mut world, Action::Take(offer)), Err(Error::OfferUnknown));
+}
+
+#[test]
+fn a_key_makes_a_repeated_order_pay_once_even_after_a_restart() {
+    let (mut world, mut payer, mut payee) = market();
+    let to = payee.wallet.receive(false).token_address;
+    let order = |amount| Order { key: Some("rent".into()), ..send(&to, amount).into() };
+    let first = payer.place(&mut world, order(5));
+    payer.restart(&world);
+    assert_eq!(payer.place(&mut world, order(5)), first);
+    assert_eq!(payer.order(&mut world, order(6)), Err(Error::KeyReused));
+    world.mine(1);
+    assert_eq!(payee.audit(&mut world).0, 1_005);
+}
+
+#[test]
+fn a_plain_spend_is_noticed_and_its_tokens_are_recovered() {
+    let (mut world, mut owner, mut payee) = market();
+    let cheat = Cheat::new(&owner);
+    let (tokens, coin) = (cheat.tokens(&world), cheat.coin(&world));
+    cheat.spend_plainly(&mut world, tokens, coin);
+    world.mine(1);
+    assert_eq!((owner.audit(&mut world).0, owner.items()[0].kind), (START.0, Kind::Detach));
+    let balance = owner.balance(&world).tokens;
+    assert_eq!((balance.detached, balance.spendable), (TOKENS.into(), Units(0)));
+
+    world.mine(98);
+    owner.sync(&mut world);
+    assert!(
+        owner.order(&mut world, Action::Reattach).unwrap_err().to_string().contains("in 1 blocks")
+    );
+    world.mine(1);
+    owner.restart(&world);
+    owner.sync(&mut world);
+    let recovery = owner.place(&mut world, Action::Reattach);
+    assert!(owner.order(&mut world, Action::Reattach).is_err(), "one recovery is on its way");
+    owner.place(&mut world, Action::Bump(recovery.id));
+    world.mine(99);
+    owner.audit(&mut world);
+    let to = payee.wallet.receive(false).token_address;
+    assert_eq!(owner.balance(&world).tokens.maturing, TOKENS.into());
+    assert!(matches!(owner.order(&mut world, send(&to, 1)), Err(Error::InsufficientTokens { .. })));
+
+    world.mine(1);
+    owner.sync(&mut world);
+    owner.place(&mut world, send(&to, 1));
+    world.mine(1);
+    assert_eq!((owner.audit(&mut world).0, payee.audit(&mut world).0), (999, 1_001));
+}
+
+#[test]
+fn a_deposit_that_a_provider_hides_is_found_when_an_honest_one_returns() {
+    const LIAR: [u8; 32] = [2; 32];
+    let (mut world, mut trader, mut payer) = market();
+    payer.place(&mut world, send(&trader.wallet.receive(false).coin_address, 5_000));
+    let before = trader.balance(&world).coin;
+    world.mine(60);
+    trader.observe(&world, &world.shown());
+    trader.wallet.follow(&world.shown());
+    trader.search(&world, LIAR, false);
+    // The figure keeps its old block while an honest provider may still answer.
+    trader.wallet.conclude(&[LIAR, HONEST], &[LIAR, HONEST], 0);
+    assert_eq!(trader.balance(&world).coin, before);
+    trader.wallet.conclude(&[LIAR, HONEST], &[LIAR], 0);
+    assert_eq!(trader.balance(&world).coin.total, before.total);
+
+    trader.save();
+    trader.restart(&world);
+    assert_eq!(trader.audit(&mut world).1, START.1 + 5_000);
+}
+
+#[test]
+fn a_proof_from_another_block_or_with_other_bytes_is_refused() {
+    let (mut world, mut trader, _) = market();
+    world.pay(&trader.wallet.receive(false).coin_script, COIN, 0);
+    world.mine(2);
+    let (shown, paid) = (world.shown(), world.shown_at(world.base.tip().height() - 1));
+    trader.wallet.follow(&shown);
+    let proofs = paid.at.indexed.proofs(&(0..4096).collect::<Vec<_>>(), 1).0;
+    let mut altered = proofs.clone();
+    altered[0].spender[10] ^= 1;
+    assert_eq!(trader.wallet.found(&shown, shown.block(), proofs.clone()), None);
+    assert_eq!(trader.wallet.found(&shown, paid.block(), altered), None);
+    assert_eq!(
+        (trader.items().len(), trader.wallet.read_filter(paid.block(), &[0xff; 9])),
+        (2, None)
+    );
+    assert_eq!(
+        (trader.wallet.found(&shown, paid.block(), proofs), trader.items().len()),
+        (Some(()), 3)
+    );
+}
+
+#[test]
+fn lying_estimates_cost_a_bounded_fee() {
+    let (_, mut trader, _) = market();
+    (0..3).for_each(|provider| trader.wallet.estimated([provider; 32], 5_000));
+    (3..5).for_each(|provider| trader.wallet.estimated([provider; 32], u64::MAX));
+    assert_eq!(trader.wallet.info().fee_rate, 5.0);
+    (5..14).for_each(|provider| trader.wallet.estimated([provider; 32], u64::MAX));
+    assert_eq!(trader.wallet.info().fee_rate, 100.0);
+}
+
+#[test]
+fn events_tell_of_a_reorganisation_and_resume_after_a_restart() {
+    let (mut world, mut payer, mut payee) = market();
+    let start = payer.wallet.last_event();
+    payer.place(&mut world, send(&payee.wallet.receive(false).token_address, 5));
+    for step in [
+        |world: &mut World| world.mine(1),
+        |world: &mut World| world.reorganise(1, vec![]),
+        |world: &mut World| world.mine(7),
+    ] {
+        step(&mut world);
+        payer.sync(&mut world);
+        payer.restart(&world);
+    }
+    let events = payer.wallet.events(start).unwrap();
+    assert!(events.iter().map(|event| event.number).eq(start + 1..=payer.wallet.last_event()));
+    let told = events.iter().filter_map(|event| match event.change {
+        Change::Activity { id, state, .. } => (id == 3).then(|| state.to_string()),
+        Change::Reorganisation { .. } => Some("reorganisation".into()),
+    });
+    assert_eq!(
+        told.collect::<Vec<_>>(),
+        ["pending", "confirmed", "reorganisation", "reorged", "final"]
+    );
+    assert_eq!(payer.wallet.events(u64::MAX), Err(Error::EventsExpired));
+}
+
+#[test]
+fn the_csv_has_time_both_legs_fee_and_status() {
+    let (mut world, mut buyer, mut seller) = market();
+    let (_, offer) = seller.list(&mut world, 400, 50_000);
+    buyer.sync(&mut world);
+    let item = buyer.place(&mut world, Order { fee_rate: Some(2.0), ..Action::Take(offer).into() });
+    let (csv, txid) = (buyer.wallet.csv(), item.txid.unwrap());
+    let fee = item.fee.unwrap().0 as f64 / 1e8;
+    let rows: Vec<_> = csv.lines().collect();
+    assert_eq!(rows[0], "id,time,kind,tokens,coin,fee,status,depth,height,block,txid,to");
+    assert_eq!(rows[3], format!("3,2027-01-15T08:00:00Z,buy,400,-0.0005,{fee},pending,,,,{txid},"));
+}
+
+#[test]
+fn an_offer_survives_mail_and_chat_but_not_a_typo() {
+    let (mut world, _, mut seller) = market();
+    let (_, offer) = seller.list(&mut world, 400, 50_000);
+    let text = offer.to_string();
+    let lines: Vec<_> =
+        text.as_bytes().chunks(70).map(|line| std::str::from_utf8(line).unwrap()).collect();
+    for pasted in [
+        format!("> {}\r\n", lines.join("\r\n> ")),
+        text.to_uppercase(),
+        format!("\u{feff}`{text}`"),
+    ] {
+        assert_eq!(pasted.parse(), Ok(offer.clone()));
+    }
+    let cause = |text: &str| text.parse::<kestrel_wallet::Offer>().unwrap_err().to_string();
+    assert!(cause(&text[..text.len() - 1]).contains("mistyped or cut short"));
+    assert!(cause("kst1qqqq").contains("starts with kstoffer1"));
+}

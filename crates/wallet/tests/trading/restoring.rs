@@ -1,0 +1,148 @@
+//! Moving to another machine.
+
+use kestrel_wallet::api::{Activity, Kind, State, Units};
+use kestrel_wallet::{Action, Error, Network, Wallet, backup};
+
+use crate::trader::{Trader, market, send};
+use crate::world::{MARK, World};
+
+/// A wallet that has bought, sold, cancelled and paid, and has one offer open.
+fn veteran() -> (World, Trader, Trader) {
+    let (mut world, mut trader, mut other) = market();
+    let (_, theirs) = other.list(&mut world, 300, 9_000);
+    trader.sync(&mut world);
+    trader.place(&mut world, Action::Take(theirs));
+    let (_, sold) = trader.list(&mut world, 1_100, 20_000);
+    other.sync(&mut world);
+    other.place(&mut world, Action::Take(sold));
+    let (cancelled, _) = trader.list(&mut world, 50, 1_000);
+    trader.place(&mut world, Action::Cancel(cancelled));
+    let to = other.wallet.receive(false);
+    trader.place(&mut world, send(&to.token_address, 7));
+    trader.place(&mut world, send(&to.coin_address, 70_000));
+    trader.list(&mut world, 20, 4_000);
+    world.mine(6);
+    trader.audit(&mut world);
+    other.audit(&mut world);
+    (world, trader, other)
+}
+
+#[test]
+fn words_restore_the_balances_the_history_and_open_offers() {
+    let (mut world, mut lost, _) = veteran();
+    let mut found = lost.restored(&mut world, 0);
+    assert_eq!(found.audit(&mut world), lost.audit(&mut world));
+    assert_eq!(found.balance(&world), lost.balance(&world));
+    let outline = |items: Vec<Activity>| {
+        let mut rows: Vec<_> = items
+            .iter()
+            .map(|it| format!("{} {} {:?} {:?}", it.kind, it.state, it.txid, it.tokens))
+            .collect();
+        rows.sort();
+        rows
+    };
+    assert_eq!(outline(found.items()), outline(lost.items()));
+
+    let gaps = found.wallet.info().gaps;
+    assert!(
+        matches!(&gaps[..], [gap] if gap.starts_with("Offers") && gap.ends_with(": 1.")),
+        "{gaps:?}"
+    );
+    let open = found.wallet.history(None, 9, true).items.remove(0);
+    assert_eq!(
+        (open.kind, open.state, open.tokens, open.coin),
+        (Kind::Sell, State::Signed, Some(Units(-20)), None)
+    );
+    found.place(&mut world, Action::Cancel(open.id));
+    world.mine(1);
+    found.audit(&mut world);
+    assert_eq!(found.wallet.info().gaps, Vec::<String>::new());
+    // The old machine follows what the new one did.
+    assert_eq!(lost.audit(&mut world), found.audit(&mut world));
+    assert_eq!(lost.items()[0].state, State::Cancelled);
+}
+
+#[test]
+fn a_restore_that_starts_too_late_names_the_gap_and_a_rescan_closes_it() {
+    let (mut world, mut lost, _) = veteran();
+    let from = world.base.tip().height();
+    let mut found = lost.restored(&mut world, from);
+    let (partial, whole) = (found.balance(&world), lost.balance(&world));
+    assert_eq!((partial.tokens.total, partial.tokens.spendable), (whole.tokens.total, Units(0)));
+    assert_eq!(found.wallet.info().gaps.len(), 2);
+
+    found.wallet.rescan(0);
+    assert_eq!(found.wallet.balance(&world.shown()), Err(Error::Rescanning(0)));
+    assert_eq!(found.audit(&mut world), lost.audit(&mut world));
+    assert_eq!(found.wallet.info().gaps.len(), 1);
+}
+
+#[test]
+fn a_restore_reaches_past_many_unpaid_addresses() {
+    let (mut world, mut lost, _) = market();
+    for _ in 0..3 {
+        let last = (0..100).map(|_| lost.wallet.receive(true)).last().unwrap();
+        world.pay(&last.coin_script, 1_000, 0);
+        world.pay(&last.token_script, 330, 1);
+        world.mine(1);
+        lost.sync(&mut world);
+    }
+    assert_eq!(lost.audit(&mut world).0, 1_003);
+    assert_eq!(lost.restored(&mut world, 0).audit(&mut world), lost.audit(&mut world));
+}
+
+#[test]
+fn an_old_backup_keeps_its_offers_and_catches_up() {
+    let (mut world, mut lost, mut other) = veteran();
+    let text = backup::encode(&lost.writes).replace('\n', "\r\n");
+    let offers = lost.wallet.open_offers();
+    lost.place(&mut world, send(&other.wallet.receive(false).token_address, 3));
+    world.mine(3);
+
+    let mut found = lost.restored(&mut world, u32::MAX);
+    found.writes = backup::decode(&text).unwrap();
+    found.restart(&world);
+    assert_eq!(found.audit(&mut world), lost.audit(&mut world));
+    assert_eq!((found.wallet.open_offers(), offers.len()), (offers, 1));
+}
+
+#[test]
+fn a_damaged_or_foreign_backup_is_refused_with_its_cause() {
+    let (_, trader, _) = market();
+    let text = backup::encode(&trader.writes);
+    let cause = |text: &str| backup::decode(text).unwrap_err().to_string();
+    assert!(cause(&text[..text.len() - 77]).contains("damaged or cut short"));
+    assert!(cause(&text.replacen("version 1", "version 2", 1)).contains("this version"));
+    let elsewhere = Network::new([8; 32], "bcrt", MARK, 1).unwrap();
+    assert!(
+        Wallet::open(elsewhere, &trader.writes)
+            .err()
+            .unwrap()
+            .to_string()
+            .contains("another network")
+    );
+}
+
+/// A backup's checksum guards against accidents, and anyone can recompute it.
+#[test]
+fn no_change_to_the_file_panics_the_wallet() {
+    let (world, trader, _) = veteran();
+    let mut opened = 0;
+    for (index, write) in trader.writes.iter().enumerate() {
+        let mut without = trader.writes.clone();
+        without.remove(index);
+        let changed = (0..write.len()).step_by(if index == 0 { 97 } else { 5 }).map(|at| {
+            let mut writes = trader.writes.clone();
+            writes[index][at] ^= 1 << (at % 8);
+            writes
+        });
+        for mut wallet in
+            changed.chain([without]).filter_map(|writes| Wallet::open(world.network, &writes).ok())
+        {
+            let _ =
+                (wallet.balance(&world.shown()), wallet.csv(), wallet.info(), wallet.receive(true));
+            opened += 1;
+        }
+    }
+    assert!(opened > 100);
+}

@@ -1,0 +1,258 @@
+//! Drives a wallet as a node does, and audits it against the chain.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+
+use bitcoin::bip32::{ChildNumber, Xpub};
+use bitcoin::secp256k1::Secp256k1;
+use bitcoin::{OutPoint, ScriptBuf};
+use kestrel_chain::Chain;
+use kestrel_wallet::api::{Activity, Balance, Outcome, State, Units};
+use kestrel_wallet::{
+    Action, Error, Ledger, Offer, Order, Origin, ProviderKey, Seed, Signer, Step, Vault, Wallet,
+    filter,
+};
+
+use crate::world::{Shown, World};
+
+pub const HONEST: ProviderKey = [1; 32];
+pub const COIN: u64 = 1_000_000;
+/// The least that the faucet puts in an output.
+const CARRIER: u64 = 546;
+pub const TOKENS: u64 = 1_000;
+
+pub struct Trader {
+    pub wallet: Wallet,
+    pub writes: Vec<Vec<u8>>,
+    number: u8,
+    /// The last block that its node applied.
+    applied: Chain,
+}
+
+pub fn send(to: &str, amount: u64) -> Action {
+    Action::Send { to: to.into(), amount: Some(amount.into()) }
+}
+
+pub fn sell(tokens: u64, price: u64) -> Action {
+    Action::Sell { tokens: tokens.into(), price: price.into() }
+}
+
+pub fn offer_of(item: &Activity) -> Offer {
+    item.offer.as_ref().unwrap().text.as_ref().unwrap().parse().unwrap()
+}
+
+/// Two traders, each with [`COIN`] and [`TOKENS`].
+pub fn market() -> (World, Trader, Trader) {
+    let mut world = World::new();
+    let (first, second) = (Trader::funded(&mut world, 1), Trader::funded(&mut world, 2));
+    let mut traders = [first, second];
+    traders.iter_mut().for_each(|trader| trader.sync(&mut world));
+    let [first, second] = traders;
+    (world, first, second)
+}
+
+impl Trader {
+    pub fn new(world: &mut World, number: u8) -> Self {
+        Self::with(world, number, Origin::New { height: world.base.tip().height() })
+    }
+
+    pub fn funded(world: &mut World, number: u8) -> Self {
+        let mut trader = Self::new(world, number);
+        let to = trader.wallet.receive(false);
+        world.pay(&to.coin_script, COIN, 0);
+        world.pay(&to.token_script, CARRIER, TOKENS);
+        world.mine(1);
+        trader.sync(world);
+        trader
+    }
+
+    /// The same seed on a machine that has seen no block.
+    pub fn restored(&self, world: &mut World, from_height: u32) -> Self {
+        Self::with(world, self.number, Origin::Restored { from_height })
+    }
+
+    pub fn seed(&self) -> Seed {
+        Seed::from_entropy([self.number; 16])
+    }
+
+    fn with(world: &mut World, number: u8, origin: Origin) -> Self {
+        let seed = Seed::from_entropy([number; 16]);
+        let vault = Vault::seal(&seed, "", 0, [number; 24]).unwrap();
+        let wallet = Wallet::create(world.network, vault, Signer::new(&seed, 1), origin);
+        let mut trader =
+            Self { wallet, writes: Vec::new(), number, applied: world.base.tip().clone() };
+        trader.sync(world);
+        trader
+    }
+
+    /// Loses all that was not saved.
+    pub fn restart(&mut self, world: &World) {
+        self.wallet = Wallet::open(world.network, &self.writes).unwrap();
+    }
+
+    pub fn save(&mut self) {
+        let write = |bytes: &[u8]| {
+            self.writes.push(bytes.to_vec());
+            Ok::<_, Infallible>(())
+        };
+        let Ok(()) = self.wallet.save(write);
+    }
+
+    /// Saves, then sends.
+    pub fn flush(&mut self, world: &mut World) {
+        self.save();
+        while let Some(parcel) = self.wallet.poll_send() {
+            let verdicts: Vec<_> =
+                parcel.transactions.into_iter().map(|tx| world.send(tx)).collect();
+            self.wallet.submitted(
+                parcel.txid,
+                verdicts.last().unwrap().as_ref().err().map(String::as_str),
+            );
+        }
+    }
+
+    /// Shows the wallet each block up to `shown`.
+    pub fn observe(&mut self, world: &World, shown: &Shown) {
+        let tip = &shown.at.chain;
+        for height in self.applied.fork_point(tip).unwrap().height() + 1..=tip.height() {
+            let block = &world.blocks[&tip.ancestor(height).unwrap().hash()];
+            self.wallet.observe(block.chain.id(), &block.bundle, &block.delta);
+        }
+        self.applied = tip.clone();
+    }
+
+    /// Jumps to the tip, as a node does from a release snapshot.
+    pub fn skip(&mut self, world: &World) {
+        self.applied = world.base.tip().clone();
+    }
+
+    /// Searches with one provider, which proves what `tells` lets it.
+    pub fn search(&mut self, world: &World, provider: ProviderKey, tells: bool) {
+        let shown = world.shown();
+        let indexed = |block: kestrel_chain::BlockId| &world.blocks[&block.hash].indexed;
+        while self.wallet.is_unsearched(&shown, &provider) {
+            let blocks = self.wallet.unsearched(&shown, &provider).into_iter();
+            let claims: Vec<_> =
+                blocks.map(|block| (block, filter::hash(indexed(block).filter()))).collect();
+            let mut done = None;
+            while let Some(step) = self.wallet.search(&shown, provider, &claims, done.as_ref()) {
+                match &step {
+                    Step::Filter(block) => {
+                        self.wallet.read_filter(*block, indexed(*block).filter()).unwrap()
+                    }
+                    Step::Proofs(block, tags) if tells => {
+                        self.wallet
+                            .found(&shown, *block, indexed(*block).proofs(tags, 0).0)
+                            .unwrap();
+                    }
+                    Step::Proofs(..) => {}
+                }
+                done = Some(step);
+            }
+        }
+    }
+
+    pub fn sync(&mut self, world: &mut World) {
+        self.observe(world, &world.shown());
+        self.wallet.follow(&world.shown());
+        self.search(world, HONEST, true);
+        self.wallet.conclude(&[HONEST], &[HONEST], 0);
+        self.flush(world);
+    }
+
+    pub fn order(&mut self, world: &mut World, order: impl Into<Order>) -> Result<Activity, Error> {
+        let outcome = self.wallet.place(&world.shown(), 1_800_000_000, &order.into());
+        self.flush(world);
+        let Outcome::Placed(item) = outcome? else { panic!("a dry run") };
+        self.wallet.activity(item.id)
+    }
+
+    /// Places an order that the mempool must take.
+    #[track_caller]
+    pub fn place(&mut self, world: &mut World, order: impl Into<Order>) -> Activity {
+        let item = self.order(world, order).unwrap();
+        assert_eq!(item.rejected, None);
+        item
+    }
+
+    /// Offers tokens, and mines the split.
+    pub fn list(&mut self, world: &mut World, tokens: u64, price: u64) -> (u64, Offer) {
+        let item = self.place(world, sell(tokens, price));
+        world.mine(1);
+        self.sync(world);
+        (item.id, offer_of(&item))
+    }
+
+    pub fn state(&self, id: u64) -> State {
+        self.wallet.activity(id).unwrap().state
+    }
+
+    pub fn items(&self) -> Vec<Activity> {
+        self.wallet.history(None, usize::MAX, false).items
+    }
+
+    pub fn balance(&mut self, world: &World) -> Balance {
+        self.wallet.balance(&world.shown()).unwrap()
+    }
+
+    /// Syncs, checks the balances against the chain and the history against the balances, and gives
+    /// the tokens and the base coin, without the little that carries the first tokens.
+    #[track_caller]
+    pub fn audit(&mut self, world: &mut World) -> (i128, i128) {
+        self.sync(world);
+        let (shown, scripts) = (world.shown(), self.scripts());
+        let Balance { block, tokens, coin } = self.balance(world);
+        assert_eq!((block, coin.block), (shown.block(), shown.block()));
+
+        let entries =
+            shown.at.ledger.entries.values().filter(|entry| scripts.contains(entry.owner.script()));
+        assert_eq!(tokens.total, entries.map(|entry| entry.amount.0).sum::<u64>().into(), "tokens");
+        let outpoints = world.sent.iter().flat_map(|tx| {
+            let (txid, outputs) = (tx.compute_txid(), (0..).zip(&tx.output));
+            let own = outputs.filter(|(_, output)| scripts.contains(&output.script_pubkey));
+            own.map(move |(vout, output)| (OutPoint::new(txid, vout), output.value.to_sat()))
+        });
+        let unspent = outpoints.filter(|(outpoint, _)| world.base.utxo(outpoint, false).is_some());
+        assert_eq!(coin.total, unspent.map(|(_, value)| value).sum::<u64>().into(), "base coin");
+
+        let items = self.items();
+        let done =
+            || items.iter().filter(|item| matches!(item.state, State::Confirmed | State::Final));
+        assert_eq!(
+            Units(done().map(|item| item.tokens.unwrap().0).sum()),
+            tokens.total,
+            "{items:#?}"
+        );
+        // Fees that are still to be paid are listed too.
+        if coin.pending == Units(0) {
+            let fees: i128 = items.iter().filter_map(|item| item.fee).map(|fee| fee.0).sum();
+            assert_eq!(
+                Units(done().map(|item| item.coin.unwrap().0).sum::<i128>() - fees),
+                coin.total,
+                "{items:#?}"
+            );
+        }
+        (tokens.total.0, coin.total.0 - i128::from(CARRIER))
+    }
+
+    /// The wallet's scripts, derived from its descriptors without its help.
+    pub fn scripts(&self) -> BTreeSet<ScriptBuf> {
+        let secp = Secp256k1::verification_only();
+        let branch = |descriptor: String| {
+            let xpub: Xpub = descriptor
+                .strip_prefix("tr(")
+                .unwrap()
+                .strip_suffix("/*)")
+                .unwrap()
+                .parse()
+                .unwrap();
+            let key = move |secp: &Secp256k1<_>, index| {
+                xpub.ckd_pub(secp, ChildNumber::Normal { index }).unwrap()
+            };
+            (0..100)
+                .map(|index| ScriptBuf::new_p2tr(&secp, key(&secp, index).to_x_only_pub(), None))
+                .collect::<Vec<_>>()
+        };
+        self.wallet.info().descriptors.into_iter().flat_map(branch).collect()
+    }
+}

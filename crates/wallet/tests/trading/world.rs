@@ -1,0 +1,176 @@
+//! A base chain whose every block a test chooses, with the token ledger after each.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use bitcoin::{BlockHash, OutPoint, Script, Transaction, TxMerkleNode, Txid};
+use kestrel_basechain::FullNode;
+use kestrel_chain::{BlockId, Bundle, Chain, Header, Params};
+use kestrel_ledger::{Delta, Entry, MemoryLedger, Owner, View, apply};
+use kestrel_traffic::{Block, History, Load, Payment, Recipe};
+use kestrel_wallet::filter::Indexed;
+use kestrel_wallet::{Ledger, Network};
+
+pub const MARK: u8 = 0x4b;
+
+/// A block, and all that nodes and providers make of it.
+pub struct Applied {
+    pub chain: Chain,
+    pub ledger: MemoryLedger,
+    pub bundle: Bundle,
+    pub delta: Delta,
+    pub indexed: Indexed,
+}
+
+/// What a node shows.
+#[derive(Clone)]
+pub struct Shown {
+    pub at: Rc<Applied>,
+    pub synced: bool,
+}
+
+impl View for Shown {
+    fn entry(&self, outpoint: &OutPoint) -> Option<Entry> {
+        self.at.ledger.entry(outpoint)
+    }
+
+    fn merkle_root(&self, height: u32) -> Option<TxMerkleNode> {
+        self.header(height).map(|header| header.merkle_root)
+    }
+
+    fn genesis_height(&self) -> u32 {
+        1
+    }
+}
+
+impl Ledger for Shown {
+    fn block(&self) -> BlockId {
+        self.at.chain.id()
+    }
+
+    fn is_synced(&self) -> bool {
+        self.synced
+    }
+
+    fn header(&self, height: u32) -> Option<Header> {
+        self.at.chain.ancestor(height).filter(|_| height >= 1).map(|block| *block.header())
+    }
+
+    fn entries_of(&self, owner: &Owner) -> Vec<(OutPoint, Entry)> {
+        let owned = self.at.ledger.entries.iter().filter(|(_, entry)| entry.owner == *owner);
+        owned.map(|(outpoint, entry)| (*outpoint, *entry)).collect()
+    }
+}
+
+pub struct World {
+    pub base: FullNode,
+    pub network: Network,
+    pub blocks: BTreeMap<BlockHash, Rc<Applied>>,
+    builder: kestrel_traffic::World,
+    /// Every transaction that the mempool has taken, parents first.
+    pub sent: Vec<Transaction>,
+    time: u32,
+}
+
+impl World {
+    pub fn new() -> Self {
+        let (params, end_time) = (Params::simulated(63, 2016), 1_800_000_000);
+        let history =
+            History { seed: 1, params, mark: MARK, live_outputs: 20, end_time, phases: vec![] };
+        let mut world = Self {
+            base: FullNode::new(&history),
+            network: Network::new([7; 32], "bcrt", MARK, 1).unwrap(),
+            blocks: BTreeMap::new(),
+            builder: kestrel_traffic::World::new(&history),
+            sent: Vec::new(),
+            time: end_time,
+        };
+        while let Some(block) = world.builder.next_in_history() {
+            world.apply(&block);
+        }
+        world
+    }
+
+    fn apply(&mut self, block: &Block) {
+        let raw = block.raw();
+        let bundle = Bundle::from_block(&raw, MARK).unwrap();
+        let (mut ledger, mut delta) = (MemoryLedger::new(self.builder.genesis()), Delta::default());
+        if block.chain.height() > 1 {
+            let parent =
+                Shown { at: self.blocks[&block.header().prev_blockhash].clone(), synced: true };
+            delta = apply(&parent, block.chain.height(), &bundle).unwrap();
+            ledger = parent.at.ledger.clone();
+            ledger.commit(&delta);
+        }
+        let (chain, indexed) = (block.chain.clone(), Indexed::new(&raw, MARK).unwrap());
+        self.blocks.insert(chain.hash(), Applied { chain, ledger, bundle, delta, indexed }.into());
+    }
+
+    pub fn shown(&self) -> Shown {
+        self.shown_at(self.base.tip().height())
+    }
+
+    pub fn shown_at(&self, height: u32) -> Shown {
+        Shown {
+            at: self.blocks[&self.base.tip().ancestor(height).unwrap().hash()].clone(),
+            synced: true,
+        }
+    }
+
+    /// Offers a transaction to the mempool, which gives its reason for refusing.
+    pub fn send(&mut self, tx: Transaction) -> Result<(), String> {
+        let txid = tx.compute_txid();
+        if self.base.pending(&txid).is_none() {
+            self.base.send_transaction(tx.clone()).map_err(|reject| reject.to_string())?;
+        }
+        if self.transaction(txid).is_none() {
+            self.sent.push(tx);
+        }
+        Ok(())
+    }
+
+    pub fn transaction(&self, txid: Txid) -> Option<&Transaction> {
+        self.sent.iter().find(|tx| tx.compute_txid() == txid)
+    }
+
+    /// Has the faucet pay `script`, and gives the output.
+    pub fn pay(&mut self, script: &Script, sats: u64, tokens: u64) -> OutPoint {
+        let txid = self.base.faucet(&[Payment { script: script.into(), sats, tokens }]).unwrap();
+        self.sent.push(self.base.pending(&txid).unwrap().clone());
+        OutPoint::new(txid, 0)
+    }
+
+    /// Mines `count` blocks, the first with all of the mempool.
+    pub fn mine(&mut self, count: u32) {
+        let pending = self.sent.iter().filter(|tx| self.base.pending(&tx.compute_txid()).is_some());
+        self.mine_only(pending.cloned().collect());
+        (1..count).for_each(|_| self.mine_only(Vec::new()));
+    }
+
+    /// Mines a block with just these, whatever the mempool holds. The block must be valid.
+    pub fn mine_only(&mut self, include: Vec<Transaction>) {
+        self.mine_on(self.base.tip().hash(), include);
+    }
+
+    /// Replaces the top `depth` blocks with one more, the first of which holds `include`.
+    pub fn reorganise(&mut self, depth: u32, mut include: Vec<Transaction>) {
+        let mut tip = self.shown_at(self.base.tip().height() - depth).block().hash;
+        for _ in 0..=depth {
+            tip = self.mine_on(tip, std::mem::take(&mut include));
+        }
+        assert_eq!(self.base.tip().hash(), tip);
+    }
+
+    fn mine_on(&mut self, parent: BlockHash, include: Vec<Transaction>) -> BlockHash {
+        self.time += 63;
+        let recipe = Recipe {
+            salt: self.time.into(),
+            include,
+            ..Recipe::new(parent, self.time, Load::EMPTY)
+        };
+        let block = self.builder.build(&recipe).unwrap();
+        self.base.submit(&block, u64::from(self.time) * 1000).expect("a valid block");
+        self.apply(&block);
+        block.chain.hash()
+    }
+}
