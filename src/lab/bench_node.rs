@@ -21,8 +21,17 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
 }
 
 fn describe(report: &Report) -> String {
-    let heading = ["blocks", "call p50 ms", "p99", "max", "memory MB", "peak", "slowest restart s"]
-        .map(String::from);
+    let heading = [
+        "blocks",
+        "call p50 ms",
+        "p99",
+        "max",
+        "memory MB",
+        "peak",
+        "slowest restart s",
+        "restart CPU s",
+    ]
+    .map(String::from);
     format!(
         "{}\n{} balances match the reference.\nThe provider took {:.0} visits a second, at {} µs of CPU each.",
         table(std::iter::once(heading).chain(report.stages.iter().map(row))),
@@ -32,10 +41,20 @@ fn describe(report: &Report) -> String {
     )
 }
 
-fn row(Stage { blocks, call_ms, memory_mb, peak_memory_mb, restart_s }: &Stage) -> [String; 7] {
+fn row(stage: &Stage) -> [String; 8] {
+    let Stage { blocks, call_ms, memory_mb, peak_memory_mb, restart_s, restart_cpu_s } = stage;
     let [p50, p99, max] = [call_ms.p50, call_ms.p99, call_ms.max].map(|ms| figure(Some(ms), 2));
     let restart = figure(restart_s.first().copied(), 3);
-    [blocks.to_string(), p50, p99, max, figure(*memory_mb, 1), figure(*peak_memory_mb, 1), restart]
+    [
+        blocks.to_string(),
+        p50,
+        p99,
+        max,
+        figure(*memory_mb, 1),
+        figure(*peak_memory_mb, 1),
+        restart,
+        figure(*restart_cpu_s, 2),
+    ]
 }
 
 fn figure(value: Option<f64>, decimals: usize) -> String {

@@ -23,6 +23,8 @@ pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// Callers at once, visitors and unfinished handshakes included. More wait in the listen queue.
 pub const RELAY_CALLERS: usize = 256;
 pub const PROVIDER_CALLERS: usize = 8_192;
+/// One public host may hold this fraction of those places.
+pub const HOSTS_TO_FILL: usize = 64;
 pub const LISTEN_BACKLOG: i32 = 4_096;
 
 /// The kernel's queue of bytes that it has not yet sent, for each socket.
@@ -35,6 +37,9 @@ pub const CALLER_FRAME_BYTES: usize = 4 * MAX_MESSAGE_BYTES;
 
 /// Checks of up to this many bytes take less time than a trip to another thread and back.
 pub const INLINE_JOB_BYTES: usize = 24 << 10;
+/// Free memory goes back to the system this long after the ledger's last job, and then ever less often.
+pub const TRIM_AFTER: Duration = Duration::from_millis(500);
+pub const TRIM_INTERVAL: Duration = Duration::from_secs(30);
 /// A spare thread ends after this long without work.
 pub const IDLE_THREAD: Duration = Duration::from_secs(5);
 /// Threads for the services' blocking work.

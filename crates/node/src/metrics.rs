@@ -25,6 +25,7 @@ pub struct Metrics {
     pub failed_dials: Counter,
     pub wakes: Counter,
     pub blames: Counter,
+    pub ledger_mismatches: Counter,
     pub rollbacks: Family<Label, Counter>,
     /// By what began the wait.
     pub wait_until_ready: Family<Label, Histogram, fn() -> Histogram>,
@@ -43,6 +44,7 @@ impl Default for Metrics {
             failed_dials: Counter::default(),
             wakes: Counter::default(),
             blames: Counter::default(),
+            ledger_mismatches: Counter::default(),
             rollbacks: Family::default(),
             // From 25 ms to 7 minutes.
             wait_until_ready: Family::new_with_constructor(|| {
@@ -75,6 +77,11 @@ impl Metrics {
             ("failed_dials", "Dials that reached nobody", &self.failed_dials),
             ("wakes", "Returns from sleep or a pause", &self.wakes),
             ("blames", "Times that a provider was caught in a lie", &self.blames),
+            (
+                "ledger_mismatches",
+                "Times that no provider agreed with the ledger hash",
+                &self.ledger_mismatches,
+            ),
         ] {
             registry.register(name, help, counter.clone());
         }

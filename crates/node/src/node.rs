@@ -44,6 +44,7 @@ impl Node {
         folder.adopt(&config.network)?;
         let disk = hooks.disk.unwrap_or_else(|| Arc::new(folder.disk().clone()));
         platform::allow_many_sockets();
+        crate::allocator::share_one_arena();
         let bind_api = |address: SocketAddr| match net::bind("the API", address) {
             Err(_) if config.api_on_any_port => net::bind("the API", (address.ip(), 0).into()),
             bound => bound,

@@ -52,12 +52,7 @@ impl Board {
 
     /// `view_at` gives the ledger at the status's block, if the store still has it.
     pub fn publish(&self, mut status: Status, view_at: impl FnOnce(BlockId) -> Option<LedgerView>) {
-        let shown = self.latest.borrow().1.clone();
-        let ledger = if shown.block() == status.block {
-            shown
-        } else {
-            view_at(status.block).unwrap_or(shown)
-        };
+        let ledger = view_at(status.block).unwrap_or_else(|| self.latest.borrow().1.clone());
         if ledger.block() != status.block && status.reason == Reason::Current {
             // The ledger thread has run on past that block, so another status is on its way.
             status.reason = Reason::CatchingUp;

@@ -1,5 +1,6 @@
 //! Runs each job on the thread that suits it.
 
+use std::sync::mpsc::RecvTimeoutError;
 use std::sync::{Arc, mpsc as sync_mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
@@ -13,7 +14,7 @@ use kestrel_worker::{Observer, Reader, Worker};
 use tokio::sync::mpsc;
 
 use crate::api::{Block, Resumed};
-use crate::limits::INLINE_JOB_BYTES;
+use crate::limits::{INLINE_JOB_BYTES, TRIM_AFTER, TRIM_INTERVAL};
 use crate::{Error, Handle};
 
 /// Work for the ledger's thread that is not one of the machine's jobs. It returns `Done::Rewound` if it moved
@@ -200,7 +201,7 @@ impl Keeper {
             let snapshot = self.worker.store().snapshots().pop().map(Block::from);
             self.handle.0.storage.send_modify(|storage| storage.snapshot = snapshot);
             let (worker, observers) = (&mut self.worker, &mut self.observers);
-            self.reporter.send(match queue.recv() {
+            self.reporter.send(match next_work(&queue) {
                 Ok(Work::Job(job)) => {
                     timed(&self.handle, phase(&job), || worker.run(job, observers))
                 }
@@ -227,6 +228,18 @@ impl Keeper {
         thread
             .inspect_err(|error| tracing::warn!(%error, "cannot start a thread for a snapshot"))
             .ok()
+    }
+}
+
+/// While there is nothing to do, gives back the memory that the last work freed.
+fn next_work(queue: &sync_mpsc::Receiver<Work>) -> Result<Work, RecvTimeoutError> {
+    let mut patience = TRIM_AFTER;
+    loop {
+        match queue.recv_timeout(patience) {
+            Err(RecvTimeoutError::Timeout) => crate::allocator::trim(),
+            work => return work,
+        }
+        patience = (patience * 2).min(TRIM_INTERVAL);
     }
 }
 

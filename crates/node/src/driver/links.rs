@@ -20,6 +20,7 @@ use super::engine::Engine;
 use crate::SourceLink;
 use crate::limits::{CALLER_FRAME_BYTES, HANDSHAKE_TIMEOUT};
 use crate::net::link::{self, News, Outbox};
+use crate::net::places::Places;
 use crate::net::{self, Route};
 
 enum Link {
@@ -153,11 +154,12 @@ impl Links {
 
     /// Accepts callers for ever, at most `most` at once.
     pub async fn accept(self: Rc<Self>, listener: Rc<TcpListener>, tls: TlsAcceptor, most: usize) {
-        let places = Arc::new(Semaphore::new(most));
+        let places = Places::new(most);
         for peer in (0..).map(PeerId::accepted) {
-            let place = places.clone().acquire_owned().await;
+            places.vacancy().await;
             let (socket, from) = net::accept(&listener).await;
             self.driver.handle.0.metrics.callers.inc();
+            let Some(place) = places.take(from.ip()) else { continue };
             let Ok(stream) = self.driver.transport.accepted(socket) else { continue };
             let (links, handshake) =
                 (self.clone(), Box::pin(timeout(HANDSHAKE_TIMEOUT, tls.accept(stream))));

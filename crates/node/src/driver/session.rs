@@ -215,6 +215,7 @@ impl Session {
             Event::LedgerMismatch { block } => {
                 let (height, hash) = (block.height, block.hash);
                 tracing::warn!(height, %hash, "this node's ledger hash differs from that of every current provider");
+                metrics.ledger_mismatches.inc();
             }
             Event::RolledBack { from, to, cause } => {
                 let cause = match cause {

@@ -1,6 +1,7 @@
 //! Sockets, TLS and frames.
 
 pub mod link;
+pub mod places;
 pub mod tls;
 pub mod visit;
 

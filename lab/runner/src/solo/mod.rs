@@ -4,7 +4,7 @@ mod calls;
 mod pair;
 
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_basechain::Order;
@@ -21,6 +21,8 @@ use pair::Pair;
 const UNSNAPPED_BLOCKS: u32 = 99;
 const RESTARTS: usize = 5;
 const REORGANISATIONS: usize = 3;
+/// A small part of the wait for the next block.
+const SETTLE: Duration = Duration::from_secs(4);
 const VISITS: usize = 10_000;
 const VISITORS: usize = 64;
 
@@ -40,11 +42,13 @@ pub struct Stage {
     pub blocks: &'static str,
     /// Of the busiest key's balance.
     pub call_ms: Latencies,
-    /// After the last block, and the most after any.
+    /// Between blocks, after the last reorganisation, and the most at the instant that any block was shown.
     pub memory_mb: Option<f64>,
     pub peak_memory_mb: Option<f64>,
     /// From the start of the process, after SIGKILL, to its first confirmed balance. Slowest first.
     pub restart_s: Vec<f64>,
+    /// The CPU time of the last restart, which a busy machine changes less.
+    pub restart_cpu_s: Option<f64>,
 }
 
 pub fn run(binary: &Path, seed: u64, live_outputs: u32) -> Result<Report> {
@@ -52,6 +56,7 @@ pub fn run(binary: &Path, seed: u64, live_outputs: u32) -> Result<Report> {
         let mut pair = Pair::start(binary, seed, live_outputs).await?;
         let mut answers = Answers::default();
         answers.poll_until(&pair, pair.tip()?, &mut Vec::new()).await?;
+        tokio::time::sleep(SETTLE).await;
         let mut stages = Vec::new();
         for (name, load) in [("mean", Load::MEAN), ("full", Load::FULL)] {
             stages.push(stage(&mut pair, name, load, &mut answers).await?);
@@ -82,9 +87,11 @@ async fn stage(
     for order in orders {
         let tip = pair.release(order).await?;
         answers.poll_until(pair, tip, &mut samples).await?;
-        memory
-            .extend(pair.node_id().and_then(private_memory_bytes).map(|bytes| bytes as f64 / 1e6));
+        memory.extend(megabytes(pair));
     }
+
+    tokio::time::sleep(SETTLE).await;
+    let memory_mb = megabytes(pair);
 
     let mut restart_s = Vec::new();
     for _ in 0..RESTARTS {
@@ -92,9 +99,21 @@ async fn stage(
         let ready = answers.poll_until(pair, pair.tip()?, &mut Vec::new()).await?;
         restart_s.push((ready - started).as_secs_f64());
     }
+    let restart_cpu_s = pair.node_id().and_then(cpu_seconds);
     restart_s.sort_by(|a, b| b.total_cmp(a));
-    let (memory_mb, peak_memory_mb) = (memory.last().copied(), memory.into_iter().reduce(f64::max));
-    Ok(Stage { blocks, call_ms: Latencies::of(samples), memory_mb, peak_memory_mb, restart_s })
+    let peak_memory_mb = memory.into_iter().reduce(f64::max);
+    Ok(Stage {
+        blocks,
+        call_ms: Latencies::of(samples),
+        memory_mb,
+        peak_memory_mb,
+        restart_s,
+        restart_cpu_s,
+    })
+}
+
+fn megabytes(pair: &Pair) -> Option<f64> {
+    Some(private_memory_bytes(pair.node_id()?)? as f64 / 1e6)
 }
 
 /// Short connections, as from nodes that have just started.
