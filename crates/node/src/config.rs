@@ -45,6 +45,11 @@ pub struct Config {
 }
 
 impl Config {
+    /// An archive replays from the genesis, and takes up the release snapshot only once it has passed it.
+    pub fn is_archive(&self) -> bool {
+        self.bundle_bytes.is_none()
+    }
+
     /// A node that accepts no connections and serves no API.
     pub fn new(folder: impl Into<PathBuf>, network: impl Into<Arc<Network>>) -> Self {
         Self {

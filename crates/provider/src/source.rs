@@ -3,6 +3,7 @@
 //! Any failure closes the link. The machine then stops signing and dials again, which rides out a restart.
 
 use std::collections::VecDeque;
+use std::sync::{Arc, Once};
 
 use kestrel_chain::{BlockId, Bundle};
 use kestrel_node::{Handle, Setup, SourceLink};
@@ -85,11 +86,13 @@ async fn announce(
 /// Works on a few requests at once, and answers in order.
 async fn serve(base: &BaseNode, mark: u8, mut link: SourceLink) -> Result<(), RpcError> {
     let mut working: VecDeque<JoinHandle<Result<Option<Message>, RpcError>>> = VecDeque::new();
+    let warning = Arc::new(Once::new());
     loop {
         tokio::select! {
             request = link.incoming.recv(), if working.len() < PARALLEL_FETCHES => {
                 let (Some(request), node) = (request, base.clone()) else { return Ok(()) };
-                working.push_back(spawn_blocking(move || answer(&node, mark, request)));
+                let warning = warning.clone();
+                working.push_back(spawn_blocking(move || answer(&node, mark, request, &warning)));
             }
             Some(done) = async { Some(working.front_mut()?.await) } => {
                 working.pop_front();
@@ -101,7 +104,13 @@ async fn serve(base: &BaseNode, mark: u8, mut link: SourceLink) -> Result<(), Rp
     }
 }
 
-fn answer(base: &BaseNode, mark: u8, request: Message) -> Result<Option<Message>, RpcError> {
+/// Any peer can ask for a pruned block, so `warning` keeps them from filling the log.
+fn answer(
+    base: &BaseNode,
+    mark: u8,
+    request: Message,
+    warning: &Once,
+) -> Result<Option<Message>, RpcError> {
     Ok(match request {
         Message::GetHeaders { want, locator } => {
             let (parent, headers) = base
@@ -119,11 +128,8 @@ fn answer(base: &BaseNode, mark: u8, request: Message) -> Result<Option<Message>
             Some(match bundle {
                 Ok(bundle) => Message::Bundle { block, part: 0, parts: 1, bytes: bundle.wire() },
                 Err(cause) => {
-                    tracing::warn!(
-                        height = block.height,
-                        cause,
-                        "cannot read a block; run `kestrel provider check`"
-                    );
+                    let advice = "cannot read a block; run `kestrel provider check`";
+                    warning.call_once(|| tracing::warn!(height = block.height, cause, "{advice}"));
                     Message::NotHeld { block }
                 }
             })

@@ -57,6 +57,7 @@ impl Ledger {
         let (config, network) = (handle.config(), handle.network());
         let options = store_options(network);
         if let (Some(pin), Some(shipped)) = (options.pin, &config.snapshot)
+            && !config.is_archive()
             && let Err(error) =
                 Folder::open(&config.folder).and_then(|folder| pin.install(shipped, &folder))
         {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use kestrel_basechain::{Config, Order, Process};
 use kestrel_node::api::ProvidersReply;
 use kestrel_node::{Clock, Hooks, Node, SystemClock};
-use kestrel_protocol::{Reason, State};
+use kestrel_protocol::{Done, Evidence, Input, Machine, Now, Reason, State, Tap};
 use kestrel_provider::{Login, Rpc};
 use kestrel_traffic::Load;
 
@@ -122,4 +122,44 @@ fn a_provider_passes_a_good_block_to_its_full_node_and_dissents_from_a_bad_one()
         seen.iter().any(|block| block.id == bad && !block.valid),
         "the full node itself judged the block"
     );
+}
+
+/// Gives a provider a replay with a bug in it.
+struct WrongLedger;
+
+impl Tap for WrongLedger {
+    fn handle(&mut self, machine: &mut Machine, now: Now, mut input: Input) {
+        if let Input::Done(Done::Applied { ledger, .. }) = &mut input {
+            ledger.0[0] ^= 1;
+        }
+        machine.handle(now, input);
+    }
+}
+
+#[test]
+fn a_provider_with_another_ledger_is_warned_and_the_evidence_outlives_a_restart() {
+    let bench = Bench::new(2);
+    let hooks = Hooks { tap: Box::new(WrongLedger), ..bench.hooks() };
+    let (sound, buggy) =
+        (bench.provider(0), bench.provider_with(1, bench.config("p1"), rpc(&bench.base), hooks));
+    let node = bench.node("trader");
+    bench.expect_current(&node);
+    eventually(|| {
+        let metrics: String = get(&buggy, "/metrics");
+        if metrics.contains("kestrel_ledger_mismatches_total 0") { Err(metrics) } else { Ok(()) }
+    });
+    let file = bench.config("trader").folder.join("blame.json");
+    eventually(|| std::fs::read(&file).map_err(|error| error.to_string()));
+
+    node.stop().unwrap();
+    bench.stop(sound);
+    bench.stop(buggy);
+    let reply: ProvidersReply = get(&bench.node("trader"), "/v1/providers");
+    let [sound, buggy] = [0, 1].map(|id| reply.providers[id].blame.clone());
+    assert_eq!(sound, None);
+    let Evidence::WrongLedger { statement, replayed, .. } = buggy.unwrap().evidence else {
+        panic!("other evidence")
+    };
+    assert!(statement.is_signed(&bench.network.rules(&bench.network.roster)));
+    assert_ne!(statement.claim.ledger, replayed);
 }

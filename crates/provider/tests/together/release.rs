@@ -118,3 +118,19 @@ fn a_node_that_finds_its_snapshot_false_stops_and_will_not_start_on_it_again() {
     drop(node);
     assert!(matches!(Node::start(config, bench.hooks()), Err(Error::FalseRelease { .. })));
 }
+
+#[test]
+fn an_archive_keeps_the_blocks_under_the_snapshot_that_it_was_given() {
+    let mut bench = Bench::new(1);
+    let shipped = pin_release(&mut bench, false);
+    let config =
+        Config { bundle_bytes: None, snapshot: Some(shipped.clone()), ..bench.config("p0") };
+    let archive = bench.provider_with(0, config, rpc(&bench.base), bench.hooks());
+    expect_whole(&bench, "p0", &std::fs::read(shipped).unwrap());
+    bench.expect_current(&archive);
+
+    let reader =
+        eventually(|| archive.handle().reader().ok_or("the ledger is being reopened".into()));
+    let mut after_genesis = bench.base.client().blocks(2).unwrap().into_iter();
+    assert!(after_genesis.all(|block| reader.bundle(block.id).is_some()));
+}

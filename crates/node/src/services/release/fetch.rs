@@ -20,6 +20,9 @@ use crate::{Handle, blocking, finished};
 pub async fn keep_whole(handle: Handle, disk: Arc<dyn Disk>, release: Release) {
     let (pin, mut held) = (Pin(release.hash), handle.0.release.subscribe());
     while held.wait_for(Option::is_none).await.is_ok() {
+        if handle.config().is_archive() {
+            handle.wait_for(|view| view.block().height >= release.block.height).await;
+        }
         if !reinstall(&handle, pin).await {
             wait_until_worthwhile(&handle, &*disk, &release).await;
             tracing::info!(bytes = release.bytes, "fetching the release snapshot from other nodes");
@@ -51,7 +54,7 @@ async fn reinstall(handle: &Handle, pin: Pin) -> bool {
 
 /// A node that has state of its own may be ready sooner by replaying the blocks in between.
 async fn wait_until_worthwhile(handle: &Handle, disk: &dyn Disk, release: &Release) {
-    let archive = handle.config().bundle_bytes.is_none();
+    let archive = handle.config().is_archive();
     let mut last_height = None;
     loop {
         let height = handle.reader().map(|reader| reader.view().block().height);
