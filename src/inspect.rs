@@ -61,7 +61,7 @@ pub fn run(args: Args, context: &Context) -> Result<()> {
 }
 
 /// A file's bytes, or what they spell if they are all hex. No real header is: its version has a zero byte.
-fn read(path: &Path) -> Result<Vec<u8>> {
+pub fn read(path: &Path) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
     File::open(path)
         .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes))

@@ -1,9 +1,10 @@
 //! `kestrel lab bench`: benchmarks of the node's own code paths.
 
 use std::fmt::Write;
+use std::path::PathBuf;
 
 use anyhow::Result;
-use kestrel_bench::{ReplayReport, Shape, Workload};
+use kestrel_bench::{ReplayReport, Shape, Sizes, Workload};
 use kestrel_traffic::Load;
 
 use crate::cli::Context;
@@ -19,6 +20,14 @@ pub enum Command {
         /// Times to repeat the measurement
         #[arg(long, default_value_t = 3)]
         rounds: usize,
+    },
+    /// Measure a block's bytes as a bundle, as slices, with inclusion proofs alone and whole
+    Bytes {
+        #[command(flatten)]
+        traffic: Traffic,
+        /// A raw block to measure in place of generated ones
+        #[arg(long, value_name = "FILE")]
+        block: Option<PathBuf>,
     },
 }
 
@@ -54,6 +63,16 @@ pub fn run(command: Command, context: &Context) -> Result<()> {
         Command::Replay { traffic, rounds } => {
             let workload = Workload::generate(&traffic.shape())?;
             context.show(&kestrel_bench::replay(&workload, rounds)?, replay_text)
+        }
+        Command::Bytes { traffic, block } => {
+            let sizes = match block {
+                Some(file) => Sizes::of_block(&crate::inspect::read(&file)?)?,
+                None => Sizes::of_traffic(&traffic.shape())?,
+            };
+            context.show(&serde_json::to_value(sizes)?, |sizes| {
+                let sizes = sizes.as_object().into_iter().flatten();
+                sizes.map(|(name, bytes)| format!("{name:24} {:>8}\n", bytes.to_string())).collect()
+            })
         }
     }
 }

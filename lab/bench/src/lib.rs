@@ -2,7 +2,43 @@
 
 mod plain;
 mod replay;
+mod sizes;
 mod workload;
 
 pub use replay::{Phases, ReplayReport, Round, replay};
+pub use sizes::Sizes;
 pub use workload::{Shape, Workload};
+
+#[cfg(test)]
+mod tests {
+    use kestrel_traffic::Load;
+
+    use super::*;
+
+    const SMALL: Shape = Shape { seed: 1, live_outputs: 2_000, blocks: 110, load: Load::ODD };
+
+    #[test]
+    fn a_replay_passes_only_with_the_references_ledger() {
+        let mut workload = Workload::generate(&SMALL).unwrap();
+        assert_eq!(replay(&workload, 1).unwrap().blocks, 110);
+        workload.balances[0].1.0 += 1;
+        assert!(replay(&workload, 1).unwrap_err().to_string().contains("balance"));
+        workload.ledger_hash.0[0] ^= 1;
+        assert!(replay(&workload, 1).unwrap_err().to_string().contains("ledger hash"));
+    }
+
+    #[test]
+    fn completeness_costs_more_than_inclusion_and_less_than_the_block() {
+        let sizes = Sizes::of_traffic(&Shape { blocks: 2, load: Load::MEAN, ..SMALL }).unwrap();
+        assert!(
+            [
+                sizes.thin_slices,
+                sizes.inclusion_proof,
+                sizes.bundle,
+                sizes.slices,
+                sizes.whole_block
+            ]
+            .is_sorted()
+        );
+    }
+}

@@ -1,5 +1,6 @@
 use bitcoin::ScriptBuf;
-use kestrel_ledger::{Delta, Payload, Tokens, Void, apply};
+use kestrel_chain::{Bundle, BundleError, Leaf, encode_leaves};
+use kestrel_ledger::{Delta, Payload, Tokens, Void, apply, preview};
 
 use crate::world::*;
 
@@ -155,4 +156,24 @@ fn the_ledger_hash_tells_any_change() {
         world.hash.next(id, &delta)
     });
     assert_eq!(std::collections::BTreeSet::from(hashes).len(), changes.len());
+}
+
+#[test]
+fn inclusion_proofs_let_an_omission_through_and_a_bundle_does_not() {
+    let mut world = World::new();
+    let (mut fooled, shown) = (world.ledger.clone(), transfer(&[world.first(1)], "d", &[], 0));
+    let hidden = transfer(&[world.first(0)], "e", &[], 0);
+    world.mine(&[hidden, shown.clone()]);
+    let block = world.blocks.last().unwrap();
+
+    // All that the liar shows is proven, and yet `a` seems to hold what it has sold.
+    assert!(world.proof(&shown).verify(block.header.merkle_root).is_some());
+    fooled.commit(&preview(&fooled, world.height(), Some(MARK), &shown).unwrap().unwrap());
+    assert_eq!([&fooled, &world.ledger].map(|ledger| ledger.balance(&owner('a')).0), [100, 0]);
+
+    let truth = bundle(block);
+    let mut leaves: Vec<_> = truth.leaves().collect();
+    leaves[1] = Leaf::Bare(leaves[1].txid());
+    let verdict = Bundle::verify(&block.header, MARK, encode_leaves(&leaves));
+    assert_eq!(verdict.unwrap_err(), BundleError::Hidden { position: 1 });
 }
