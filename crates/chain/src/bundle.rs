@@ -90,7 +90,7 @@ impl Bundle {
     pub fn verify(header: &Header, mark: u8, wire: Bytes) -> Result<Self, BundleError> {
         let mut reader = Reader::new(&wire);
         let count = read_count(&mut reader)?;
-        let mut list = List::with_capacity(count, 0);
+        let mut list = List::for_wire(count, wire.len());
         let mut bounds = vec![wire.len() - reader.rest().len()];
         for index in 0..count.div_ceil(SLICE_LEAVES) {
             run::read(&mut reader, slice::range(index, count).len(), None, &mut list)?;

@@ -55,6 +55,13 @@ impl List {
         Self { bytes: Vec::with_capacity(bytes), ids: Vec::with_capacity(leaves), full: Vec::new() }
     }
 
+    /// Room for what `wire_bytes` of runs usually decode to.
+    pub(crate) fn for_wire(leaves: usize, wire_bytes: usize) -> Self {
+        // Bare leaves take 32 bytes here and none there. A usual transaction takes 180 and 250.
+        let bytes = 2 * wire_bytes.saturating_sub(32 * leaves);
+        Self::with_capacity(leaves, bytes.min(MAX_BLOCK_BYTES))
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.ids.len()
     }
@@ -97,6 +104,16 @@ impl List {
             .map(|full| (full.index as usize, &self.bytes[full.start as usize..full.end as usize]));
         hash::many(messages, |index, id| self.ids[index] = id);
         self.full.iter_mut().for_each(|full| full.hashed = true);
+    }
+
+    /// The txid of a leaf that a later one spends, which can't wait for the batch.
+    pub(crate) fn id_now(&mut self, index: usize) -> Hash {
+        let found = self.full.binary_search_by_key(&index, |full| full.index as usize);
+        if let Some(full) = found.ok().map(|at| &mut self.full[at]).filter(|full| !full.hashed) {
+            self.ids[index] = hash::one(&self.bytes[full.start as usize..full.end as usize]);
+            full.hashed = true;
+        }
+        self.ids[index]
     }
 
     pub(crate) fn ids(&self) -> &[Hash] {

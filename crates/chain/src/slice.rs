@@ -81,7 +81,7 @@ impl Slice {
         let mut reader = Reader::new(&wire);
         let branch = WireBranch::read(&mut reader, index, outline.slices())?;
         let run_at = wire.len() - reader.rest().len();
-        let mut list = List::with_capacity(positions.len(), 0);
+        let mut list = List::for_wire(positions.len(), wire.len());
         run::read(&mut reader, positions.len(), pool, &mut list)?;
         if !reader.is_empty() {
             return Err(BundleError::Malformed);

@@ -39,17 +39,6 @@ pub(crate) fn skip_outputs(reader: &mut Reader<'_>) -> Option<()> {
     (0..reader.compact_size()?).try_for_each(|_| read_output(reader).map(drop))
 }
 
-/// Takes one transaction's bytes off `reader`, and finds where its count of outputs stands.
-pub(crate) fn take<'a>(reader: &mut Reader<'a>) -> Option<(&'a [u8], u32)> {
-    let from = reader.rest();
-    reader.u32()?;
-    skip_inputs(reader)?;
-    let outputs_at = u32::try_from(from.len() - reader.rest().len()).ok()?;
-    skip_outputs(reader)?;
-    reader.u32()?;
-    Some((&from[..from.len() - reader.rest().len()], outputs_at))
-}
-
 /// A well-formed transaction without witnesses, borrowed from its bytes, and its true txid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tx<'a> {
@@ -67,7 +56,13 @@ impl<'a> Tx<'a> {
 
     /// Takes one transaction off `reader`, and hashes it.
     pub fn read(reader: &mut Reader<'a>) -> Option<Self> {
-        let (bytes, outputs_at) = take(reader)?;
+        let from = reader.rest();
+        reader.u32()?;
+        skip_inputs(reader)?;
+        let outputs_at = u32::try_from(from.len() - reader.rest().len()).ok()?;
+        skip_outputs(reader)?;
+        reader.u32()?;
+        let bytes = &from[..from.len() - reader.rest().len()];
         Some(Self { bytes, id: hash::one(bytes), outputs_at })
     }
 

@@ -28,7 +28,7 @@ pub fn spend(previous: OutPoint, script_len: usize) -> Transaction {
 /// Varies the lock time until the transaction is marked, or is not.
 pub fn with_mark(mut tx: Transaction, marked: bool) -> Transaction {
     while is_marked(tx.compute_txid(), MARK) != marked {
-        tx.lock_time = LockTime::from_consensus(tx.lock_time.to_consensus_u32() + 1);
+        tx.lock_time = LockTime::from_consensus(tx.lock_time.to_consensus_u32().wrapping_add(1));
     }
     tx
 }

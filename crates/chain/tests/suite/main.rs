@@ -2,5 +2,6 @@
 
 mod blocks;
 mod bundles;
+mod compact;
 mod headers;
 mod slices;

@@ -1,12 +1,18 @@
 //! The wire form of a *run*: the leaves of one slice. A bundle is its runs back to back, so slices
 //! are cut from it and joined into it without encoding anything again.
 
+mod format;
+mod pack;
+mod unpack;
+
 use bitcoin::Txid;
 use bitcoin::hashes::Hash;
 
 use crate::list::List;
 use crate::pool::ShortId;
-use crate::{BundleError, Leaf, Pool, Reader, tx};
+use crate::{BundleError, Leaf, Pool, Reader};
+use pack::Packer;
+use unpack::Unpacker;
 
 /// One bit for each leaf of a run, lowest first.
 type Bits = u128;
@@ -36,12 +42,14 @@ pub(crate) fn write<'a>(
         write_bits(out, short.iter().map(Option::is_some), count);
     }
     write_bits(out, leaves.clone().map(|leaf| matches!(leaf, Leaf::Full(_))), count);
+    let mut packer = Packer::new();
     for (leaf, short) in leaves.zip(short) {
         match (short, leaf) {
             (Some(short), _) => out.extend_from_slice(&short),
             (None, Leaf::Bare(txid)) => out.extend_from_slice(txid.as_byte_array()),
-            (None, Leaf::Full(tx)) => out.extend_from_slice(tx.bytes()),
+            (None, Leaf::Full(tx)) => packer.pack(out, tx),
         }
+        packer.note_leaf(leaf.txid().to_byte_array());
     }
 }
 
@@ -55,15 +63,14 @@ pub(crate) fn read(
     use BundleError::{Malformed, Miss};
     let short = if pool.is_some() { read_bits(reader, count).ok_or(Malformed)? } else { 0 };
     let full = read_bits(reader, count).ok_or(Malformed)?;
+    let mut unpacker = Unpacker::new(list, full.count_ones() as usize);
     for at in 0..count {
         let is_full = full >> at & 1 == 1;
         if let Some(pool) = pool.filter(|_| short >> at & 1 == 1) {
             let short: &ShortId = reader.array().ok_or(Malformed)?;
             list.push(pool.get(short, is_full).ok_or(Miss)?);
         } else if is_full {
-            let (bytes, outputs_at) = tx::take(reader).ok_or(Malformed)?;
-            list.bytes.extend_from_slice(bytes);
-            list.push_appended(outputs_at);
+            unpacker.unpack(reader, list).ok_or(Malformed)?;
         } else {
             list.push(Leaf::Bare(Txid::from_byte_array(*reader.array().ok_or(Malformed)?)));
         }

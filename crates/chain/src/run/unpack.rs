@@ -1,0 +1,206 @@
+//! Reads transactions from their compact form. Whatever it accepts comes out well formed.
+
+use super::format::*;
+use crate::list::List;
+use crate::{MAX_BLOCK_BYTES, Reader};
+
+/// The least that an input and an output take in a transaction. They bound the counts, and so the
+/// memory that a few bytes of back references can ask for.
+const MIN_INPUT_BYTES: usize = 41;
+const MIN_OUTPUT_BYTES: usize = 9;
+
+/// The state of one run.
+pub(super) struct Unpacker {
+    recent: Recent,
+    /// The place in the list of the run's first leaf.
+    first_leaf: usize,
+    /// Where each literal txid lies in the list's bytes.
+    txids: Vec<usize>,
+    /// The same for each templated script, with its length before it.
+    scripts: Vec<usize>,
+}
+
+#[inline]
+fn write_compact_size(out: &mut Vec<u8>, size: usize) {
+    match size {
+        ..0xfd => out.push(size as u8),
+        0xfd..=0xffff => out.extend([0xfd].into_iter().chain((size as u16).to_le_bytes())),
+        _ => out.extend([0xfe].into_iter().chain((size as u32).to_le_bytes())),
+    }
+}
+
+#[inline]
+fn read_script<'a>(reader: &mut Reader<'a>) -> Option<&'a [u8]> {
+    let len = reader.varint32()?;
+    reader.take(len as usize)
+}
+
+fn copy_script(reader: &mut Reader<'_>, out: &mut Vec<u8>) -> Option<()> {
+    let script = read_script(reader)?;
+    write_compact_size(out, script.len());
+    out.extend_from_slice(script);
+    Some(())
+}
+
+#[inline]
+fn copy_count(
+    reader: &mut Reader<'_>,
+    out: &mut Vec<u8>,
+    code: u8,
+    min_bytes: usize,
+) -> Option<usize> {
+    let count = match code & head::COUNT_MASK {
+        0 => reader.varint32()? as usize,
+        count => count.into(),
+    };
+    write_compact_size(out, count);
+    (count <= MAX_BLOCK_BYTES / min_bytes).then_some(count)
+}
+
+/// Reads a distance back from the last of `count` items, and gives that item's place.
+#[inline]
+fn back(reader: &mut Reader<'_>, count: usize) -> Option<usize> {
+    count.checked_sub(reader.varint32()? as usize)?.checked_sub(1)
+}
+
+impl Unpacker {
+    /// For a run with so many `transactions` that is to be added to `list`.
+    pub(super) fn new(list: &List, transactions: usize) -> Self {
+        let (txids, scripts) =
+            (Vec::with_capacity(4 * transactions), Vec::with_capacity(4 * transactions));
+        Self { recent: Recent::default(), first_leaf: list.len(), txids, scripts }
+    }
+
+    /// Adds one transaction to `list`.
+    #[inline]
+    pub(super) fn unpack(&mut self, reader: &mut Reader<'_>, list: &mut List) -> Option<()> {
+        let (tag, start) = (reader.byte()?, list.bytes.len());
+        if tag & head::NEW_VERSION != 0 {
+            self.recent.version = reader.u32()?;
+        }
+        list.bytes.extend_from_slice(&self.recent.version.to_le_bytes());
+        for _ in 0..copy_count(reader, &mut list.bytes, tag, MIN_INPUT_BYTES)
+            .filter(|&count| count > 0)?
+        {
+            self.input(reader, list)?;
+        }
+        let outputs_at = list.bytes.len() - start;
+        for _ in
+            0..copy_count(reader, &mut list.bytes, tag >> head::OUTPUTS_SHIFT, MIN_OUTPUT_BYTES)?
+        {
+            self.output(reader, &mut list.bytes)?;
+        }
+        let mut lock_time = 0;
+        if tag & head::LOCK_TIME != 0 {
+            let zigzag = reader.varint32()?;
+            lock_time =
+                self.recent.lock_time.wrapping_add(zigzag >> 1 ^ (zigzag & 1).wrapping_neg());
+            self.recent.lock_time = lock_time;
+        }
+        list.bytes.extend_from_slice(&lock_time.to_le_bytes());
+        list.push_appended(outputs_at.try_into().ok()?);
+        Some(())
+    }
+
+    #[inline(always)]
+    fn input(&mut self, reader: &mut Reader<'_>, list: &mut List) -> Option<()> {
+        let tag = reader.byte()?;
+        let txid = match tag & input::TXID_MASK {
+            input::TXID_LITERAL => {
+                self.txids.push(list.bytes.len());
+                *reader.array()?
+            }
+            input::TXID_OF_INPUT => {
+                *list.bytes[self.txids[back(reader, self.txids.len())?]..].first_chunk()?
+            }
+            input::TXID_OF_LEAF => {
+                list.id_now(self.first_leaf + back(reader, list.len() - self.first_leaf)?)
+            }
+            _ => return None,
+        };
+        let vout = match tag >> input::VOUT_SHIFT {
+            input::VOUT_LITERAL => reader.varint32()?,
+            vout => vout.into(),
+        };
+        let out = &mut list.bytes;
+        out.extend_from_slice(&txid);
+        out.extend_from_slice(&vout.to_le_bytes());
+        if tag & input::SCRIPT == 0 {
+            out.push(0);
+        } else {
+            copy_script(reader, out)?;
+        }
+        let usual = input::SEQUENCES.get(usize::from(tag >> input::SEQUENCE_SHIFT & 3));
+        out.extend_from_slice(&usual.copied().or_else(|| reader.u32())?.to_le_bytes());
+        Some(())
+    }
+
+    #[inline(always)]
+    fn output(&mut self, reader: &mut Reader<'_>, out: &mut Vec<u8>) -> Option<()> {
+        let tag = reader.byte()?;
+        let value = match tag & output::VALUE_MASK {
+            output::VALUE_ZERO => 0,
+            output::VALUE_DUST => self.recent.dust,
+            output::VALUE_VARINT => {
+                let value = reader.varint().filter(|&value| value < VARINT_LIMIT)?;
+                if value < DUST_LIMIT {
+                    self.recent.dust = value;
+                }
+                value
+            }
+            _ => reader.u64()?,
+        };
+        out.extend_from_slice(&value.to_le_bytes());
+        match tag & output::SCRIPT_MASK {
+            output::SCRIPT_DATA => self.data(tag, reader, out),
+            _ if tag >= output::DATA_SAME_START => None,
+            output::SCRIPT_LITERAL => copy_script(reader, out),
+            output::SCRIPT_REPEAT => {
+                let at = self.scripts[back(reader, self.scripts.len())?];
+                out.extend_from_within(at..=at + usize::from(out[at]));
+                Some(())
+            }
+            // Spelt out, so that each is compiled with its lengths as constants.
+            0 => self.templated(&TEMPLATES[0], reader, out),
+            1 => self.templated(&TEMPLATES[1], reader, out),
+            code => self.templated(&TEMPLATES[usize::from(code)], reader, out),
+        }
+    }
+
+    #[inline(always)]
+    fn templated(
+        &mut self,
+        template: &Template,
+        reader: &mut Reader<'_>,
+        out: &mut Vec<u8>,
+    ) -> Option<()> {
+        self.scripts.push(out.len());
+        out.push((template.prefix.len() + template.hash_len + template.suffix.len()) as u8);
+        out.extend_from_slice(template.prefix);
+        out.extend_from_slice(reader.take(template.hash_len)?);
+        out.extend_from_slice(template.suffix);
+        Some(())
+    }
+
+    #[inline(always)]
+    fn data(&mut self, tag: u8, reader: &mut Reader<'_>, out: &mut Vec<u8>) -> Option<()> {
+        let (rest, same_start) = (read_script(reader)?, tag & output::DATA_SAME_START != 0);
+        let start_len = if same_start { self.recent.data_start.len() } else { 0 };
+        let len = start_len + rest.len() + usize::from(tag >> output::DATA_ZEROS_SHIFT);
+        if len > MAX_DATA_BYTES {
+            return None;
+        }
+        out.extend_from_slice(&[len as u8 + 2, OP_RETURN, len as u8]);
+        let at = out.len();
+        if same_start {
+            out.extend_from_slice(&self.recent.data_start);
+        }
+        out.extend_from_slice(rest);
+        out.extend_from_slice(&[0; output::MAX_DATA_ZEROS]);
+        out.truncate(at + len);
+        if !same_start && let Some(start) = out[at..].first_chunk() {
+            self.recent.data_start = *start;
+        }
+        Some(())
+    }
+}
