@@ -19,7 +19,7 @@ use crate::limits::{LOG_INDEXED_SEGMENTS, LOG_SEGMENT_BLOCKS, LOG_SEGMENT_BYTES}
 use crate::lock;
 
 /// The last byte is the format's version.
-const MAGIC: [u8; 4] = *b"KSB\x01";
+const MAGIC: [u8; 4] = *b"KSB\x02";
 /// A capped log has at least this many segments, so that dropping one keeps most of it.
 const MIN_SEGMENTS: u64 = 8;
 
