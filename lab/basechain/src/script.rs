@@ -37,6 +37,8 @@ fn shaped(load: Load, shape: BlockShape) -> Load {
         BlockShape::OddTail => {
             Load { others: (transfers + others).next_power_of_two() - transfers, ..load }
         }
+        BlockShape::VoidSpends => Load { bad_payloads: 6, plain_spends: 2, ..load },
+        BlockShape::TinyCoinbase => Load { tiny_coinbase: true, ..Load::EMPTY },
         BlockShape::Chained => Load { transfers: 0, chained: transfers, ..load },
     }
 }

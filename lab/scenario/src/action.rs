@@ -99,6 +99,10 @@ pub enum BlockShape {
     OddTail,
     /// Each token transaction spends the one before.
     Chained,
+    /// Also holds spends of tokens that move nothing: each kind of bad payload, and plain spends.
+    VoidSpends,
+    /// Nothing but a coinbase of exactly 64 bytes.
+    TinyCoinbase,
 }
 
 /// Something that happens to one host. An event that does not fit the host's state, such as

@@ -79,10 +79,12 @@ impl Shared {
     /// Changes the state, announces any new blocks, and wakes all who wait.
     pub fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.lock();
-        let began_ms = self.now_ms();
+        // Later than any stamp so far, so that only this change's stamps move.
+        let began_ms =
+            self.now_ms().max(state.node.tips()[1..].last().map_or(0, |tip| tip.at_ms + 1));
         state.now_ms = began_ms;
         let result = change(&mut state);
-        let ended_ms = self.now_ms();
+        let ended_ms = self.now_ms().max(began_ms);
         state.now_ms = ended_ms;
         state.node.restamp(began_ms, ended_ms);
         let new: Vec<_> = state.node.seen().skip(state.announced_blocks).collect();
