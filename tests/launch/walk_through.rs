@@ -6,6 +6,8 @@ use std::process::{Command, Stdio};
 use crate::programs::free_address;
 
 const PAGE: &str = include_str!("../../docs/launching.md");
+/// Only ever reached by a guide that is stuck.
+const PATIENCE_S: &str = "600";
 /// Stops what the commands left running, also if one of them fails.
 const PRELUDE: &str = "set -euxo pipefail\ntrap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT\n";
 
@@ -17,8 +19,8 @@ fn the_launch_guide_works() {
     });
     let built = Path::new(env!("CARGO_BIN_EXE_kestrel")).parent().unwrap().display().to_string();
     let folder = tempfile::tempdir().unwrap();
-    let output = Command::new("bash")
-        .args(["-c", &format!("{PRELUDE}{script}")])
+    let output = Command::new("timeout")
+        .args([PATIENCE_S, "bash", "-c", &format!("{PRELUDE}{script}")])
         .env("PATH", format!("{built}:{}", std::env::var("PATH").unwrap()))
         .env("KESTREL_PASSPHRASE", "what the maintainer would type")
         .current_dir(folder.path())
