@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use kestrel_ledger::Delta;
+use kestrel_ledger::{Delta, Owner};
 
 use crate::error::Result;
 use crate::table::{Source, Span, Table, build_in_memory};
@@ -17,13 +17,14 @@ pub enum Layer {
         span: Span,
         delta: Arc<Delta>,
         sorted: OnceLock<Box<Table>>,
+        by_owner: OnceLock<Box<[u64]>>,
     },
     Table(Table),
 }
 
 impl Layer {
     pub fn of_block(span: Span, delta: Arc<Delta>) -> Arc<Layer> {
-        Arc::new(Layer::Block { span, delta, sorted: OnceLock::new() })
+        Arc::new(Layer::Block { span, delta, sorted: OnceLock::new(), by_owner: OnceLock::new() })
     }
 
     pub fn of_table(table: Table) -> Arc<Layer> {
@@ -47,13 +48,41 @@ impl Layer {
     #[inline]
     pub fn table(&self) -> &Table {
         match self {
-            Layer::Block { span, delta, sorted } => sorted.get_or_init(|| {
+            Layer::Block { span, delta, sorted, .. } => sorted.get_or_init(|| {
                 build_in_memory(span, &Source::Blocks(vec![(&span.to.header, delta)]))
                     .map(Box::new)
                     .expect("neither the source nor the result is on disk")
             }),
             Layer::Table(table) => table,
         }
+    }
+
+    /// What this layer adds to an owner's balance. The first call on a block must not wait for its table to be
+    /// built, which takes milliseconds, so a block gets a small index of its own.
+    pub fn balance_change(&self, owner: &Owner) -> Result<i64> {
+        let Layer::Block { delta, by_owner, .. } = self else {
+            return self.table().balance_change(owner);
+        };
+        let rows = by_owner.get_or_init(|| {
+            let entries = delta.spent.iter().chain(&delta.created);
+            let mut rows: Box<[u64]> =
+                (0..).zip(entries).map(|(row, (_, entry))| tag(&entry.owner) | row).collect();
+            rows.sort_unstable();
+            rows
+        });
+        let (tag, row_of) = (tag(owner), |packed: u64| packed as u32 as usize);
+        let tagged = rows[rows.partition_point(|packed| *packed < tag)..]
+            .iter()
+            .take_while(|packed| *packed >> 32 == tag >> 32);
+        let change = |sum: i64, row: usize| {
+            let (entry, sign) = match row.checked_sub(delta.spent.len()) {
+                None => (&delta.spent[row].1, -1),
+                Some(row) => (&delta.created[row].1, 1),
+            };
+            let amount = if entry.owner == *owner { entry.amount.0.cast_signed() } else { 0 };
+            sum.wrapping_add(amount.wrapping_mul(sign))
+        };
+        Ok(tagged.map(|packed| row_of(*packed)).fold(0, change))
     }
 
     /// The table, if it is mapped from a file.
@@ -77,6 +106,12 @@ impl Layer {
         self.delta()
             .map_or(0, |delta| delta.spent.len() + delta.created.len() + delta.transient.len())
     }
+}
+
+/// Four bytes of an owner's program, above the room for a row number. Owners that share them cost only a longer scan.
+fn tag(owner: &Owner) -> u64 {
+    let [_, _, a, b, c, d, ..] = *owner.as_bytes();
+    u64::from_be_bytes([a, b, c, d, 0, 0, 0, 0])
 }
 
 /// Consecutive layers, oldest first, as the makings of one table. There must be at least one.

@@ -68,7 +68,7 @@ impl LedgerView {
     /// One lookup in each layer, however many entries the owner has.
     pub fn balance(&self, owner: &Owner) -> Result<Tokens> {
         let add = |sum: u64, layer: &Arc<Layer>| {
-            Ok(sum.wrapping_add_signed(layer.table().balance_change(owner)?))
+            Ok(sum.wrapping_add_signed(layer.balance_change(owner)?))
         };
         self.layers().iter().try_fold(0, add).map(Tokens)
     }
