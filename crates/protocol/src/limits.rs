@@ -27,8 +27,9 @@ pub const MAX_LOCATOR: usize = 64;
 /// Bundles longer than this go in parts, so that a new block never waits long behind one.
 pub const PART_BYTES: usize = 160_000;
 pub const MAX_BUNDLE_BYTES: usize = kestrel_chain::MAX_WIRE_BYTES;
-/// What the length prefix, TLS and TCP add to a message, for pacing.
-pub const FRAMING_BYTES: usize = 26;
+/// What the length prefix, TLS, TCP and IP add to a message, and to a long one, for pacing.
+pub(crate) const FRAMING_BYTES: usize = 60;
+pub(crate) const BYTES_PER_HEADER_BYTE: usize = 26;
 /// A peer may send this many messages, headers and statements at once...
 pub(crate) const MESSAGE_BURST: u32 = 4_000;
 /// ...and one more in each of these.
@@ -155,6 +156,9 @@ pub(crate) const ASK_JITTER: Duration = secs(5);
 pub(crate) const ASK_FOR_HEADER: Duration = secs(1);
 /// A relay that makes no progress for up to this long turns to a provider. A leaf waits twice that.
 pub(crate) const RESCUE_AFTER: Duration = secs(4);
+/// Hosts that a node visits for history, beside its own peers, and how often it looks for more.
+pub(crate) const EXTRA_SUPPLIERS: usize = 5;
+pub(crate) const REINFORCE_EVERY: Duration = secs(4);
 /// Addresses in one `Peers` or `Welcome`.
 pub const MAX_REFERRALS: usize = 8;
 pub(crate) const PROVIDER_REFERRALS: usize = 4;
@@ -170,6 +174,12 @@ pub(crate) const RECHECK_AFTER: Duration = secs(1_800);
 pub(crate) const REINVITE_AFTER: Duration = secs(300);
 /// A provider replaces its oldest member this often, so that nobody can hold its places for good.
 pub(crate) const ROTATE_AFTER: Duration = secs(60);
+/// The least time between two rounds of a relay's load balancing.
+pub(crate) const BALANCE_GAP: Duration = ms(500);
+/// A relay passes leaves to a neighbour whose load is this many points lower...
+pub(crate) const LOAD_MARGIN_PERCENT: u8 = 6;
+/// ...at most this many to any one.
+pub(crate) const MOVES_PER_NEIGHBOUR: u8 = 8;
 
 // Gossip
 
@@ -198,13 +208,16 @@ pub(crate) const HOLDS_GAP: Duration = ms(250);
 /// The newest blocks of the target, which move as slices. Older ones move whole.
 pub const FRESH_BLOCKS: u32 = 16;
 /// Bytes of slices asked of one peer at once, by a relay and by a leaf.
-pub(crate) const SLICE_WINDOW_BYTES: [usize; 2] = [48_000, 32_000];
+pub(crate) const SLICE_WINDOW_BYTES: [usize; 2] = [48_000, 24_000];
+/// The same for a peer whose last reply took this long.
+pub(crate) const BUSY_WINDOW_BYTES: usize = 16_000;
+pub(crate) const BUSY_WAIT: Duration = ms(200);
 /// The same in slices, whatever their size.
-pub(crate) const SLICE_WINDOW: std::ops::RangeInclusive<usize> = 2..=16;
+pub(crate) const SLICE_WINDOW: std::ops::RangeInclusive<usize> = 1..=16;
 /// Slices that may wait for their block's outline.
 pub(crate) const PARKED_SLICES: usize = 24;
 /// Bytes of bundles asked of one relay at once. A provider has a faster line, and gets thrice that.
-pub(crate) const BUNDLE_WINDOW_BYTES: usize = 500_000;
+pub(crate) const BUNDLE_WINDOW_BYTES: usize = 300_000;
 pub(crate) const BUNDLE_WINDOW: std::ops::RangeInclusive<usize> = 2..=24;
 /// How far the download may run ahead of the ledger.
 pub(crate) const AHEAD_BYTES: usize = 10_000_000;
@@ -214,7 +227,7 @@ pub(crate) const LONGEST_HEDGE: Duration = secs(5);
 /// A peer that delivers nothing it was asked for in this long is replaced.
 pub(crate) const DELIVERY_TIMEOUT: Duration = secs(20);
 /// So is one whose requests others had to fill this many times in a row...
-pub(crate) const MAX_STRIKES: u8 = 3;
+pub(crate) const MAX_STRIKES: u8 = 4;
 /// ...counting one in each of these.
 pub(crate) const STRIKE_GAP: Duration = secs(2);
 /// Displaced blocks whose transactions are kept for thin slices, and for how long.
@@ -240,5 +253,7 @@ pub(crate) const FETCHING_VISITORS: usize = 32;
 pub(crate) const SMALL_REPLY_BYTES: usize = 4_000;
 /// Slices stay ready to send for this long after the last request.
 pub(crate) const SLICE_CACHE_TIME: Duration = secs(5);
-/// In the queue for history, a relay counts as this many blocks further on, since it serves others.
-pub(crate) const RELAY_HEAD_START: u32 = 200;
+/// In the queue for history, a relay counts as having waited this much longer, since it serves others.
+pub(crate) const RELAY_HEAD_START: Duration = secs(10);
+/// One in this many bundles goes to the next peer in turn, not to the one that has waited longest.
+pub(crate) const ROUND_ROBIN_TURNS: u32 = 8;

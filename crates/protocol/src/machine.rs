@@ -11,6 +11,7 @@ use crate::check::audit::Audit;
 use crate::check::roster::Roster;
 use crate::limits::{LONG_SLEEP, MAX_PROVIDERS, MESSAGE_BURST, MESSAGE_INTERVAL};
 use crate::net::announce::Announcer;
+use crate::net::balance::Balancer;
 use crate::net::calls::Calls;
 use crate::net::dialler::Dialler;
 use crate::net::directory::Directory;
@@ -100,6 +101,7 @@ pub struct Machine {
     pub(crate) host: Option<Host>,
     pub(crate) dialler: Dialler,
     pub(crate) directory: Directory,
+    pub(crate) balancer: Balancer,
     pub(crate) gossip: Gossip,
     pub(crate) feeds: Feeds,
     pub(crate) announcer: Announcer,
@@ -136,6 +138,7 @@ impl Machine {
             host,
             dialler: Dialler::new(&mut out, rules.roster.len()),
             directory: Directory::default(),
+            balancer: Balancer::default(),
             gossip: Gossip::new(rules.roster.len()),
             feeds: Feeds::default(),
             announcer: Announcer::default(),
@@ -242,7 +245,7 @@ impl Machine {
             Message::Headers { parent, headers } => self.on_headers(id, parent, &headers),
             Message::Statements(statements) => self.on_statements(id, statements),
             Message::Holds { from, to } => self.on_holds(id, from, to),
-            Message::GetBundle { block } => self.on_get_bundle(id, block),
+            Message::GetBundle { block, waited_ms } => self.on_get_bundle(id, block, waited_ms),
             Message::Bundle { block, part, parts, bytes } => {
                 self.on_bundle(id, block, part, parts, bytes);
             }
@@ -262,6 +265,8 @@ impl Machine {
                 self.on_slice(id, block, index, form, bytes);
             }
             Message::Cancel { block, slice } => self.on_cancel(id, block, slice),
+            Message::Load(percent) => self.on_load(id, percent),
+            Message::Move(address) => self.on_move(id, address),
             Message::GetPeers => self.on_get_peers(id),
             Message::Peers(addresses) => self.on_peers(id, &addresses),
             Message::Hello(_) | Message::Welcome(_) | Message::WrongVersion { .. } => {

@@ -11,7 +11,7 @@ use crate::limits::MAX_MESSAGE_BYTES;
 use crate::{NetworkId, Nonce, ProviderId, SliceSet, Statement};
 
 /// Peers with another version are refused, and a node that meets only newer ones says "upgrade".
-pub const VERSION: u16 = 1;
+pub const VERSION: u16 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -48,8 +48,10 @@ pub enum Message {
         from: u32,
         to: BlockId,
     },
+    /// `waited_ms` is how long the sender says that it has been catching up.
     GetBundle {
         block: BlockId,
+        waited_ms: u32,
     },
     /// One part of a bundle. Parts come in order, and join to its wire form.
     Bundle {
@@ -91,6 +93,10 @@ pub enum Message {
         slice: Option<u8>,
     },
 
+    /// Between relays: the share of the sender's places that is taken, in percent.
+    Load(u8),
+    /// A relay asks a leaf to take this less busy one in its place.
+    Move(SocketAddr),
     GetPeers,
     Peers(Vec<SocketAddr>),
 

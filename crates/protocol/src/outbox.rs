@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::limits::{FRAMING_BYTES, UPLOAD_BURST};
+use crate::limits::{BYTES_PER_HEADER_BYTE, FRAMING_BYTES, UPLOAD_BURST};
 use crate::{Event, Job, Message, Now, Output, PeerId};
 
 pub(crate) struct Outbox {
@@ -43,7 +43,10 @@ impl Outbox {
     }
 
     pub fn time_to_send(&self, bytes: usize) -> Duration {
-        Duration::from_nanos((bytes + FRAMING_BYTES) as u64 * 1_000_000_000 / self.upload_rate)
+        Duration::from_nanos(
+            (bytes + bytes / BYTES_PER_HEADER_BYTE + FRAMING_BYTES) as u64 * 1_000_000_000
+                / self.upload_rate,
+        )
     }
 
     /// When bulk data may go again, if not now.

@@ -118,7 +118,7 @@ fn answer(
                 .unwrap_or((want, Vec::new()));
             Some(Message::Headers { parent, headers })
         }
-        Message::GetBundle { block } => {
+        Message::GetBundle { block, .. } => {
             let bundle = match base.raw_block(block.hash) {
                 Ok(raw) => Bundle::from_block(&raw, mark).map_err(|error| error.to_string()),
                 // The block is pruned or unknown, and the full node itself is well.

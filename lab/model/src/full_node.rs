@@ -29,7 +29,7 @@ pub fn answer(request: Message, tip: &Chain, catalogue: &Catalogue) -> Option<(M
                 headers_after(branch, &locator, MAX_HEADERS).unwrap_or((want, Vec::new()));
             (Message::Headers { parent, headers }, rpc_cost(0))
         }
-        Message::GetBundle { block } => match catalogue.get(block) {
+        Message::GetBundle { block, .. } => match catalogue.get(block) {
             Some(mined) => {
                 let bundle =
                     Message::Bundle { block, part: 0, parts: 1, bytes: mined.wire.clone() };

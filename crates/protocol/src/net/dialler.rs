@@ -11,9 +11,9 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use super::address::may_dial;
 use super::peer::{Errand, Kind, Peer};
 use crate::limits::{
-    ASK_DIRECTLY, ASK_FOR_HEADER, ASK_JITTER, BOOK_SIZE, FIRST_RETRY, KEPT_PROVIDERS,
-    LONGEST_RETRY, LONGEST_SEARCH, MAX_REFERRALS, NEEDY_BELOW, OUTBOUND_RELAYS, RESCUE_AFTER,
-    SLOW_DIAL,
+    ASK_DIRECTLY, ASK_FOR_HEADER, ASK_JITTER, BOOK_SIZE, EXTRA_SUPPLIERS, FIRST_RETRY,
+    KEPT_PROVIDERS, LONGEST_RETRY, LONGEST_SEARCH, MAX_REFERRALS, NEEDY_BELOW, OUTBOUND_RELAYS,
+    REINFORCE_EVERY, RESCUE_AFTER, SLOW_DIAL,
 };
 use crate::outbox::Outbox;
 use crate::timing::Backoff;
@@ -34,6 +34,7 @@ pub(crate) struct Dialler {
     pub turned_away: bool,
     search: Backoff,
     rescue: Backoff,
+    reinforce: Backoff,
     /// This node's own delays, drawn once so that a fleet does not act in step.
     ask_delay: Duration,
     rescue_delay: Duration,
@@ -52,6 +53,7 @@ impl Dialler {
             turned_away: false,
             search: Backoff::default(),
             rescue: Backoff::default(),
+            reinforce: Backoff::default(),
             ask_delay: ASK_DIRECTLY + ASK_JITTER.mul_f64(out.rng.random()),
             rescue_delay: out.jitter(RESCUE_AFTER),
         }
@@ -121,7 +123,7 @@ impl Machine {
             || self.dialled().any(|(_, peer)| peer.nonce.is_some())
     }
 
-    fn visit(&mut self, target: Target, errand: Errand) -> PeerId {
+    pub(crate) fn visit(&mut self, target: Target, errand: Errand) -> PeerId {
         let hello = self.hello(target, errand);
         self.dial(target, errand, Some(hello))
     }
@@ -187,6 +189,8 @@ impl Machine {
             self.tend_directory();
         } else {
             self.tend_relays();
+            self.reinforce();
+            self.balance();
             self.rescue();
         }
     }
@@ -270,7 +274,7 @@ impl Machine {
         let missing = OUTBOUND_RELAYS.saturating_sub(self.outbound(Kind::Relay));
         if missing == 0 {
             self.dialler.search.succeeded();
-            return;
+            return self.release_providers();
         }
         let joining = self.dialled().filter(|(_, peer)| {
             peer.kind == Kind::Relay && peer.errand == Errand::Join && !peer.is_greeted()
@@ -297,6 +301,19 @@ impl Machine {
         }
     }
 
+    /// The first nodes of a network stay with every provider. Once they have relays they make room,
+    /// so that a new block starts from many relays and not from the same few.
+    fn release_providers(&mut self) {
+        let kept = self.dialled().filter(|(_, peer)| {
+            peer.is_member() && peer.provider().is_some() && peer.errand == Errand::Join
+        });
+        let mut kept: Vec<PeerId> = kept.map(|(id, _)| id).collect();
+        if kept.len() > KEPT_PROVIDERS {
+            kept.shuffle(&mut self.out.rng);
+            kept.into_iter().skip(KEPT_PROVIDERS).for_each(|id| self.close(id));
+        }
+    }
+
     /// Asks a peer for addresses, and a provider too if few peers are left to ask.
     fn search(&mut self, missing: usize) {
         self.dialler.search.attempt(&mut self.out, LONGEST_SEARCH);
@@ -309,6 +326,45 @@ impl Machine {
         }
         if OUTBOUND_RELAYS - missing < NEEDY_BELOW && self.outbound(Kind::Provider) < NEEDY_BELOW {
             self.call_on_providers(1, Errand::Join);
+        }
+    }
+
+    /// In a storm the older relays are all busy, while those that came since stand idle. A node that
+    /// is far behind keeps asking a provider for more, and visits them.
+    fn reinforce(&mut self) {
+        if !self.is_far_behind() {
+            return self.dialler.reinforce.succeeded();
+        }
+        if !self.alarms.connections.reached(self.out.now, self.dialler.reinforce.next) {
+            return;
+        }
+        let first = self.dialler.reinforce.attempts == 0;
+        self.dialler.reinforce.attempt(&mut self.out, REINFORCE_EVERY);
+        self.alarms.connections.set(self.dialler.reinforce.next);
+
+        if first {
+            let spare = self.dialler.book.len().saturating_sub(EXTRA_SUPPLIERS);
+            let spare = self.dialler.book.split_off(spare);
+            self.fetch_from(&spare);
+        } else if self.extra_suppliers() < EXTRA_SUPPLIERS {
+            self.call_on_providers(1, Errand::Fetch);
+        }
+    }
+
+    fn extra_suppliers(&self) -> usize {
+        self.dialled().filter(|(_, peer)| peer.errand == Errand::Fetch).count()
+    }
+
+    pub(crate) fn fetch_from(&mut self, addresses: &[SocketAddr]) {
+        for &address in addresses.iter().take(MAX_REFERRALS) {
+            let open = self.peers.values().any(|peer| peer.address == Some(address));
+            if may_dial(address, &self.rules)
+                && !open
+                && !self.avoids(address)
+                && self.extra_suppliers() < EXTRA_SUPPLIERS
+            {
+                self.visit(Target::Relay(address), Errand::Fetch);
+            }
         }
     }
 

@@ -8,8 +8,8 @@ use rand::seq::IteratorRandom;
 use super::address::is_public;
 use super::peer::{Errand, Kind, Peer, Phase};
 use crate::limits::{
-    KEPT_PROVIDERS, MAX_REFERRALS, MEMBERS_PER_ADDRESS, NEEDED_BELOW, OUTBOUND_RELAYS,
-    PROVIDER_MEMBERS, RELAY_MEMBERS, UPLOAD_PER_PEER, VISIT_LINGER, VISITOR_IDLE,
+    FRESH_BLOCKS, KEPT_PROVIDERS, MAX_REFERRALS, MEMBERS_PER_ADDRESS, NEEDED_BELOW,
+    OUTBOUND_RELAYS, PROVIDER_MEMBERS, RELAY_MEMBERS, UPLOAD_PER_PEER, VISIT_LINGER, VISITOR_IDLE,
 };
 use crate::{
     Admission, Config, Event, Feed, Hello, Machine, Message, PeerId, Role, Target, VERSION, Welcome,
@@ -40,7 +40,7 @@ impl Host {
 
 impl Machine {
     pub(crate) fn hello(&mut self, target: Target, errand: Errand) -> Hello {
-        let join = !matches!(errand, Errand::Call | Errand::Check);
+        let join = !matches!(errand, Errand::Call | Errand::Check | Errand::Fetch);
         let asks_nonce = join && matches!(target, Target::Provider(_));
         Hello {
             version: VERSION,
@@ -48,7 +48,7 @@ impl Machine {
             roster_number: self.rules.roster_number,
             nonce: asks_nonce.then(|| self.out.rng.random()),
             join,
-            port: self.host.as_ref().and_then(|host| host.port).filter(|_| join),
+            port: self.host.as_ref().and_then(|host| host.port).filter(|_| errand != Errand::Call),
             needy: join && self.is_needy(),
             provider: self.signer.as_ref().map(|signer| signer.id),
         }
@@ -190,7 +190,13 @@ impl Machine {
 
     pub(crate) fn on_peers(&mut self, id: PeerId, addresses: &[SocketAddr]) {
         let asked = self.peers.get_mut(&id).is_some_and(|p| std::mem::take(&mut p.asked_for_peers));
-        if asked { self.learn_addresses(addresses) } else { self.expel(id) }
+        if !asked {
+            return self.expel(id);
+        }
+        self.learn_addresses(addresses);
+        if self.peers[&id].errand == Errand::Fetch {
+            self.fetch_from(addresses);
+        }
     }
 
     fn on_welcome(&mut self, id: PeerId, welcome: Welcome) {
@@ -209,9 +215,12 @@ impl Machine {
         if admitted && self.wants_to_stay(id, welcome.admission) {
             self.make_member(id);
         } else if errand == Errand::Rescue {
+            self.keep_to_history(id);
             // A provider must hear of a branch before it can dissent from it.
             self.out.send(id, self.tip_message(&self.showing.block));
             self.out.send(id, Message::Subscribe(Feed::Nothing));
+        } else if errand == Errand::Fetch {
+            self.keep_to_history(id);
         } else if errand == Errand::Call {
             self.peers.entry(id).and_modify(|peer| peer.expires += VISIT_LINGER);
         }
@@ -224,13 +233,22 @@ impl Machine {
         }
     }
 
+    /// A node that is far behind leaves the newest blocks to the swarm, which has them by then.
+    fn keep_to_history(&mut self, id: PeerId) {
+        let ceiling = self.is_far_behind().then(|| self.target.height() - FRESH_BLOCKS);
+        self.peers.entry(id).and_modify(|peer| peer.download.ceiling = ceiling);
+    }
+
     fn wants_to_stay(&self, id: PeerId, admission: Admission) -> bool {
         let peer = &self.peers[&id];
         let (relays, providers) = (self.outbound(Kind::Relay), self.outbound(Kind::Provider));
         let Some(provider) = peer.provider() else {
-            return peer.errand == Errand::Join && relays < OUTBOUND_RELAYS;
+            let replaces = peer.load.replaces.is_some_and(|old| self.peers.contains_key(&old));
+            return peer.errand == Errand::Join && (relays < OUTBOUND_RELAYS || replaces);
         };
-        if peer.errand == Errand::Call || self.member_provider(provider).is_some() {
+        if matches!(peer.errand, Errand::Call | Errand::Fetch)
+            || self.member_provider(provider).is_some()
+        {
             return false;
         }
         let alone = !self.dialler.knows_relays() && relays + providers < OUTBOUND_RELAYS;
@@ -251,5 +269,7 @@ impl Machine {
         if self.host.is_some() || peer.errand == Errand::Rescue {
             self.introduce(id);
         }
+        self.on_members_changed();
+        self.peers[&id].load.replaces.into_iter().for_each(|old| self.close(old));
     }
 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod address;
 pub(crate) mod announce;
+pub(crate) mod balance;
 pub(crate) mod calls;
 pub(crate) mod dialler;
 pub(crate) mod directory;

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use super::balance::PeerLoad;
 use super::download::PeerDownload;
 use super::feeds::PeerFeed;
 use super::upload::PeerUpload;
@@ -46,6 +47,8 @@ pub(crate) enum Errand {
     Listen,
     /// As `Listen`, and for blocks that no relay supplies, even as a visitor.
     Rescue,
+    /// For history alone, as a visitor, when the node's own peers are not enough.
+    Fetch,
     /// A provider checks that a relay can be reached.
     Check,
 }
@@ -76,6 +79,7 @@ pub(crate) struct Peer {
     pub told: u64,
     /// What it wants pushed.
     pub subscription: Feed,
+    pub load: PeerLoad,
     pub feed: PeerFeed,
     pub headers: PeerHeaders,
     pub download: PeerDownload,
@@ -101,6 +105,7 @@ impl Peer {
             open_calls: 0,
             told: 0,
             subscription: Feed::Nothing,
+            load: PeerLoad::default(),
             feed: PeerFeed::default(),
             headers: PeerHeaders::default(),
             download: PeerDownload::default(),
@@ -132,7 +137,7 @@ impl Peer {
     pub fn supplies(&self) -> bool {
         match self.phase {
             Phase::Member => self.kind != Kind::Leaf,
-            Phase::Visitor => self.errand == Errand::Rescue,
+            Phase::Visitor => matches!(self.errand, Errand::Rescue | Errand::Fetch),
             Phase::Dialling | Phase::Greeting => false,
         }
     }
@@ -177,6 +182,13 @@ impl Machine {
         peer.phase = Phase::Greeting;
         peer.nonce = hello.nonce.map(|nonce| (nonce, self.out.now));
         self.out.send(id, Message::Hello(hello));
+        if peer.errand == Errand::Fetch {
+            self.out.send(id, Message::Subscribe(Feed::Nothing));
+            if peer.kind == Kind::Provider {
+                peer.asked_for_peers = true;
+                self.out.send(id, Message::GetPeers);
+            }
+        }
         self.send_calls(id);
     }
 
@@ -264,13 +276,15 @@ impl Machine {
             self.signer.iter_mut().for_each(|signer| signer.on_source_lost());
         } else if peer.is_member() {
             self.out.event(Event::PeerDown { peer: id });
+            self.on_members_changed();
         }
         if peer.errand == Errand::Check {
             self.on_check_ended(&peer);
         } else if peer.dialled.is_some() {
             self.alarms.review.ring();
             self.alarms.connections.ring();
-            self.dialler.turned_away |= peer.kind == Kind::Relay && !peer.is_member();
+            self.dialler.turned_away |=
+                peer.kind == Kind::Relay && peer.errand == Errand::Join && !peer.is_member();
         }
         if peer.headers.is_busy() {
             self.alarms.headers.ring();

@@ -11,8 +11,8 @@ use kestrel_chain::BlockId;
 use super::peer::{Kind, Peer};
 use crate::limits::{
     CONFIRM_BYTES, FETCHING_VISITORS, FRESH_BLOCKS, MAX_MESSAGE_BYTES, PART_BYTES,
-    QUEUED_ANSWER_BYTES, QUEUED_BUNDLES, QUEUED_SLICES, RELAY_HEAD_START, SLICE_BURST,
-    SLICE_CACHE_TIME, SLICE_INTERVAL, SMALL_REPLY_BYTES,
+    QUEUED_ANSWER_BYTES, QUEUED_BUNDLES, QUEUED_SLICES, RELAY_HEAD_START, ROUND_ROBIN_TURNS,
+    SLICE_BURST, SLICE_CACHE_TIME, SLICE_INTERVAL, SMALL_REPLY_BYTES,
 };
 use crate::timing::Allowance;
 use crate::{Form, Job, Machine, Message, PeerId, Piece, SliceSet};
@@ -22,6 +22,8 @@ pub(crate) struct PeerUpload {
     queued_slices: usize,
     slice_allowance: Allowance,
     bundles: VecDeque<BlockId>,
+    /// Its place in the queue for history: the higher, the earlier it began to wait.
+    rank: i64,
     /// The rest of the bundle that it is being sent.
     parts: VecDeque<Message>,
     reply_bytes: usize,
@@ -53,13 +55,14 @@ pub(crate) struct Uploads {
     cache_until: Duration,
     replies: VecDeque<(PeerId, Message, usize)>,
     reply_bytes: usize,
-    /// Peers that want history, longest waiting first.
+    /// Peers that want history, least recently served first.
     waiting: Vec<PeerId>,
     reading: Option<(PeerId, BlockId)>,
     /// That bundle is being read from a provider's full node.
     reading_source: bool,
     /// Replies and history take turns.
     history_next: bool,
+    bundles_read: u32,
 }
 
 impl Machine {
@@ -152,7 +155,7 @@ impl Machine {
         self.alarms.upload.ring();
     }
 
-    pub(crate) fn on_get_bundle(&mut self, id: PeerId, block: BlockId) {
+    pub(crate) fn on_get_bundle(&mut self, id: PeerId, block: BlockId, waited_ms: u32) {
         let waiting = &mut self.uploads.waiting;
         let visitors =
             waiting.iter().filter(|id| self.peers.get(id).is_some_and(|p| !p.is_member()));
@@ -167,6 +170,9 @@ impl Machine {
             }
             waiting.push(id);
         }
+        let head_start = if peer.kind == Kind::Relay { RELAY_HEAD_START } else { Duration::ZERO };
+        peer.upload.rank =
+            i64::from(waited_ms) + head_start.as_millis() as i64 - self.out.now.as_millis() as i64;
         // The lowest block first: the peer can apply nothing above it.
         let bundles = &mut peer.upload.bundles;
         bundles.insert(bundles.partition_point(|other| other.height <= block.height), block);
@@ -201,7 +207,7 @@ impl Machine {
         match self.signer.as_ref().and_then(|signer| signer.source).filter(|_| bytes.is_none()) {
             Some(source) if self.peers.get(&source).is_some_and(|peer| peer.is_member()) => {
                 self.uploads.reading_source = true;
-                self.out.send(source, Message::GetBundle { block });
+                self.out.send(source, Message::GetBundle { block, waited_ms: 0 });
             }
             _ => self.on_bundle_read(bytes),
         }
@@ -324,8 +330,8 @@ impl Machine {
 
     /// The peer that has a part ready to send. If there is none, it reads the next bundle.
     ///
-    /// That goes to the peer that is furthest on, so a storm drains in order of arrival, and
-    /// nobody's place depends on a claim about how long it has waited.
+    /// That goes to the peer that has waited longest, so a storm drains in order of arrival. A wait
+    /// is only a claim, so some turns go round the queue whatever is claimed.
     fn prepare_history(&mut self) -> Option<PeerId> {
         let peers = &self.peers;
         self.uploads
@@ -339,12 +345,15 @@ impl Machine {
         if self.uploads.reading.is_some() {
             return None;
         }
-        let next =
-            open.filter_map(|(id, peer)| Some((id, peer.kind, *peer.upload.bundles.front()?)));
-        let (id, _, block) = next.min_by_key(|(_, kind, block)| {
-            let head_start = if *kind == Kind::Relay { RELAY_HEAD_START } else { 0 };
-            std::cmp::Reverse(block.height.saturating_add(head_start))
-        })?;
+        let mut next = open
+            .filter_map(|(id, peer)| Some((id, peer.upload.rank, *peer.upload.bundles.front()?)));
+        let (id, _, block) = match self.uploads.bundles_read % ROUND_ROBIN_TURNS {
+            0 => next.next(),
+            _ => next.max_by_key(|(_, rank, _)| *rank),
+        }?;
+        self.uploads.bundles_read = self.uploads.bundles_read.wrapping_add(1);
+        self.uploads.waiting.retain(|other| *other != id);
+        self.uploads.waiting.push(id);
         self.uploads.reading = Some((id, block));
         self.out.job(Job::Read { block, piece: Piece::Bundle });
         None

@@ -26,11 +26,17 @@ impl Machine {
         let peer = &self.peers[&id];
         let covers = |height: u32| peer.is_source() || peer.download.covers(height);
         let is_asked = |height: u32| peer.download.requests().any(|r| r.block.height == height);
+        // In a storm every peer is slow, and asking them all would only double the load.
+        let is_prompt = peer.download.strikes == 0 && !peer.download.requests().any(|r| r.overdue);
+        let may_retry = is_prompt || !peer.download.is_busy();
         while let Some(height) =
-            self.downloads.again.iter().copied().find(|&h| covers(h) && !is_asked(h))
+            self.downloads.again.iter().copied().find(|&h| may_retry && covers(h) && !is_asked(h))
         {
             self.downloads.again.remove(&height);
             if let Some(block) = self.wanted_whole(height) {
+                if is_prompt {
+                    self.withdraw(|request| request.block == block && request.overdue);
+                }
                 return Some(block);
             }
         }
@@ -66,6 +72,8 @@ impl Machine {
                 (*id, window.saturating_sub(asked))
             })
             .collect();
+        let waited = self.out.now - *self.downloads.behind_since.get_or_insert(self.out.now);
+        let waited_ms = u32::try_from(waited.as_millis()).unwrap_or(u32::MAX);
         // One at a time in turn, so that the blocks needed first come in parallel.
         while !rooms.is_empty() {
             rooms.retain_mut(|(id, room)| {
@@ -76,7 +84,7 @@ impl Machine {
                 self.peers
                     .entry(*id)
                     .and_modify(|peer| peer.download.ask(self.out.now, block, Item::Bundle));
-                self.note_request(*id, Message::GetBundle { block });
+                self.note_request(*id, Message::GetBundle { block, waited_ms });
                 true
             });
         }

@@ -37,6 +37,8 @@ pub(crate) struct Downloads {
     wait: Duration,
     /// Since when blocks have been missing and none of their bytes has come.
     starved_since: Option<Duration>,
+    /// Since when the ledger has lacked blocks of the target.
+    behind_since: Option<Duration>,
     /// The worker holds displaced transactions until then, so slices can be thin.
     pool_until: Option<Duration>,
     pooled: Option<BlockId>,
@@ -52,6 +54,7 @@ impl Default for Downloads {
             bundle_bytes: 100_000,
             wait: Duration::ZERO,
             starved_since: None,
+            behind_since: None,
             pool_until: None,
             pooled: None,
         }
@@ -80,6 +83,9 @@ impl Machine {
     /// looked at anew.
     pub(crate) fn retarget_downloads(&mut self, grew: bool) {
         self.alarms.download.ring();
+        if self.is_far_behind() {
+            self.alarms.connections.ring();
+        }
         let (target, tree) = (&self.target, &self.tree);
         for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.supplies()) {
             peer.download.measure_reach(target, tree);
@@ -126,6 +132,11 @@ impl Machine {
         self.alarms.download.ring();
     }
 
+    /// Whether the ledger lacks history, and not just the newest few blocks.
+    pub(crate) fn is_far_behind(&self) -> bool {
+        self.target.height() > self.replay.tip.height() + 2 * FRESH_BLOCKS
+    }
+
     /// Since when the node has waited in vain for a block, or for any provider to sign it.
     pub(crate) fn stuck_since(&self) -> Option<Duration> {
         let signed =
@@ -169,8 +180,8 @@ impl Machine {
         false
     }
 
-    /// Withdraws requests that another peer has filled.
-    fn cancel_filled(&mut self, filled: impl Fn(&Request) -> bool) {
+    /// Withdraws requests that another peer has filled or taken over.
+    fn withdraw(&mut self, filled: impl Fn(&Request) -> bool) {
         for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.download.is_busy()) {
             peer.download.cancel(&mut self.out, id, &filled);
         }
@@ -201,7 +212,7 @@ impl Machine {
 
     /// The whole of a block's bundle is checked and with the worker.
     fn on_block_complete(&mut self, block: BlockId) {
-        self.cancel_filled(|request| request.block == block);
+        self.withdraw(|request| request.block == block);
         if self.target.contains(block) && !self.replay.tip.contains(block) {
             self.replay.held.insert(block);
             self.alarms.replay.ring();
@@ -248,7 +259,10 @@ impl Machine {
         self.downloads.starved_since =
             is_missing.then(|| self.downloads.starved_since.unwrap_or(now));
         self.downloads.starved_since.into_iter().for_each(|since| self.watch_progress(since));
-        let Some(fork) = fork else { return };
+        let Some(fork) = fork else {
+            self.downloads.behind_since = None;
+            return;
+        };
 
         // Nobody is always asked first, and peers that have failed are asked last.
         let turn = self.stats.blocks_applied as usize % suppliers.len().max(1);

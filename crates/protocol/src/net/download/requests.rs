@@ -45,6 +45,10 @@ pub(crate) struct PeerDownload {
     /// The parts so far of a bundle that is on its way.
     pub(super) parts: Vec<Bytes>,
     delivered_at: Duration,
+    /// How long its last reply took.
+    pub(super) last_wait: Duration,
+    /// It is asked for nothing above this height.
+    pub ceiling: Option<u32>,
     strays: u16,
     pub(super) strikes: u8,
     struck_at: Option<Duration>,
@@ -72,6 +76,7 @@ impl PeerDownload {
     /// Whether it holds the target's block at this height.
     pub(super) fn covers(&self, height: u32) -> bool {
         self.holds.is_some_and(|(from, _)| (from..=self.reach).contains(&height))
+            && self.ceiling.is_none_or(|ceiling| height <= ceiling)
     }
 
     pub(super) fn serves_only_whole(&self, height: u32) -> bool {
@@ -124,8 +129,8 @@ impl PeerDownload {
         patience: Duration,
         mut on_overdue: impl FnMut(&Request),
     ) {
-        // A peer that has just failed gets another chance, but a shorter one.
-        let patience = patience / (1 + u32::from(self.strikes));
+        // A peer that has failed twice gets another chance, but nothing waits for it.
+        let patience = if self.strikes < 2 { patience } else { Duration::ZERO };
         for request in self.requests.iter_mut().filter(|request| !request.overdue) {
             let silent = request.at.max(self.delivered_at) + patience;
             if alarm.reached(now, silent.min(request.at + patience * TRICKLE_FACTOR)) {
@@ -146,10 +151,7 @@ impl PeerDownload {
         let place = self.requests.iter().position(|r| (r.block, r.item) == (block, item))?;
         let request = if is_last { self.requests.remove(place) } else { self.requests[place] };
         let wait = now - request.at.max(self.delivered_at);
-        self.delivered_at = now;
-        if !request.overdue {
-            self.strikes = 0;
-        }
+        (self.delivered_at, self.last_wait, self.strikes) = (now, now - request.at, 0);
         Some(wait)
     }
 
@@ -178,7 +180,12 @@ impl PeerDownload {
             slice
                 .into_iter()
                 .for_each(|slice| out.send(id, Message::Cancel { block: request.block, slice }));
-            if request.overdue && self.struck_at.is_none_or(|at| out.now >= at + STRIKE_GAP) {
+            // Honest relays serve history to others first, so that alone gets nobody replaced.
+            let counts = request.item != Item::Bundle || self.strikes == 0;
+            if request.overdue
+                && counts
+                && self.struck_at.is_none_or(|at| out.now >= at + STRIKE_GAP)
+            {
                 (self.strikes, self.struck_at) = (self.strikes.saturating_add(1), Some(out.now));
             }
         }

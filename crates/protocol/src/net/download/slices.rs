@@ -6,7 +6,8 @@ use rand::seq::IteratorRandom;
 
 use super::requests::Item;
 use crate::limits::{
-    FRESH_BLOCKS, MAX_BUNDLE_BYTES, PARKED_SLICES, SLICE_WINDOW, SLICE_WINDOW_BYTES,
+    BUSY_WAIT, BUSY_WINDOW_BYTES, FRESH_BLOCKS, MAX_BUNDLE_BYTES, PARKED_SLICES, SLICE_WINDOW,
+    SLICE_WINDOW_BYTES,
 };
 use crate::net::peer::Kind;
 use crate::sync::tree::blocks_after;
@@ -155,7 +156,12 @@ impl Machine {
                     _ => {}
                 }
             }
-            let bytes = window_bytes * if peer.kind == Kind::Provider { 2 } else { 1 };
+            let bytes = match peer.kind {
+                // It has a queue. What is asked of it now can't go to whichever peer is free first.
+                _ if peer.download.last_wait > BUSY_WAIT => BUSY_WINDOW_BYTES,
+                Kind::Provider => 2 * window_bytes,
+                _ => window_bytes,
+            };
             let window = match peer.download.strikes {
                 0 => (bytes / slice_bytes).clamp(*SLICE_WINDOW.start(), *SLICE_WINDOW.end()),
                 _ => 1,
@@ -210,7 +216,7 @@ impl Machine {
         for (from, index, form, bytes) in std::mem::take(&mut spread.parked) {
             self.out.job(Job::CheckSlice { from, block: spread.block.clone(), index, form, bytes });
         }
-        self.cancel_filled(|request| match request.item {
+        self.withdraw(|request| match request.item {
             _ if request.block != block => false,
             Item::Slice(index, _) => !all.contains(index),
             Item::Outline => true,
@@ -270,7 +276,7 @@ impl Machine {
                 spread.version = version;
                 match spread.is_complete() {
                     true => self.on_block_complete(block),
-                    false => self.cancel_filled(|request| {
+                    false => self.withdraw(|request| {
                         request.block == block
                             && matches!(request.item, Item::Slice(other, _) if other == index)
                     }),
