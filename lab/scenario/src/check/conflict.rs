@@ -30,7 +30,8 @@ pub(super) fn check_shown(
         return Err(format!("confirms block {height}, where no provider signed its ledger hash"));
     }
     if let Some(invalid) = block.tainted_by.map(|invalid| &tree[invalid]) {
-        let backed = outlook.invalid_backed_until.is_some_and(|until| until >= invalid.published);
+        // A node takes what it has heard along when it changes sides.
+        let backed = outlook.invalid_backed_until.max(node.left_backers) >= Some(invalid.published);
         if !invalid.overpowering && !backed {
             return Err(format!("confirms block {height} on the invalid block {}", invalid.hash));
         }

@@ -130,6 +130,8 @@ impl<'a> Judge<'a> {
         node.steady = false;
         if node.condition.side != before.side {
             node.moved = now;
+            let backed = self.roster.outlook(before.side).invalid_backed_until;
+            node.left_backers = node.left_backers.max(backed.map(|until| until.min(now)));
         }
         if node.condition.power != before.power {
             (node.state, node.expected, node.signed_unready) = (None, None, None);

@@ -21,6 +21,8 @@ pub(super) struct Node {
     pub changed: Millis,
     pub moved: Millis,
     pub started: Millis,
+    /// The last moment at which invalid blocks had their backing on a side that it has since left.
+    pub left_backers: Option<Millis>,
 
     /// Its last answer since it started or woke.
     pub state: Option<State>,
@@ -54,6 +56,7 @@ impl Node {
             changed: 0,
             moved: 0,
             started: 0,
+            left_backers: None,
             state: None,
             shown: None,
             shown_since: 0,

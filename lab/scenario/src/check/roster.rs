@@ -5,6 +5,9 @@ use std::collections::BTreeMap;
 use super::condition::{Condition, Power};
 use crate::{HostEvent, Lie, Millis};
 
+/// The longest that nodes hold a proven lie against a provider.
+const BLAME_MS: Millis = 3_600_000;
+
 /// Each time is when the statement last became true; `None` if it is false now.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Outlook {
@@ -16,20 +19,22 @@ pub(super) struct Outlook {
     pub deserted_since: Option<Millis>,
     /// Every provider that can be heard signs a wrong ledger hash.
     pub unsettled_since: Option<Millis>,
-    /// The last moment at which as many of them backed invalid blocks as were honest.
+    /// The last moment at which as many of them backed invalid blocks as were honest and unblamed.
     pub invalid_backed_until: Option<Millis>,
 }
 
 pub(super) struct Roster {
     /// Each provider, with the time of its last change.
     providers: Vec<(Condition, Millis)>,
+    /// When each last stopped telling a lie that proves it a liar.
+    repaired: BTreeMap<usize, Millis>,
     sides: BTreeMap<u8, Outlook>,
 }
 
 impl Roster {
     pub fn new(count: usize) -> Self {
         let providers = vec![(Condition::new(Power::On), 0); count];
-        let mut roster = Roster { providers, sides: BTreeMap::new() };
+        let mut roster = Roster { providers, repaired: BTreeMap::new(), sides: BTreeMap::new() };
         roster.review(0, 0);
         roster
     }
@@ -40,6 +45,9 @@ impl Roster {
         condition.apply(event);
         if *condition != before {
             *changed = at;
+            if before.lies().iter().any(is_provable) {
+                self.repaired.insert(provider as usize, at);
+            }
             let side = condition.side;
             self.review(before.side, at);
             self.review(side, at);
@@ -76,7 +84,11 @@ impl Roster {
         let deserted = heard().next().is_none();
         let unsettled = !deserted && heard().all(|(p, _)| p.tells_everyone(Lie::WrongLedgerHash));
         let backers = heard().filter(|(p, _)| p.lies().contains(&Lie::InvalidBlocks)).count();
-        let backed = backers > 0 && backers >= heard().filter(|(p, _)| p.is_sound()).count();
+        let has_say = |&(index, (provider, _)): &(usize, &(Condition, Millis))| {
+            let may_be_blamed = self.repaired.get(&index).is_some_and(|since| at < since + BLAME_MS);
+            provider.side == side && provider.is_sound() && !may_be_blamed
+        };
+        let backed = backers > 0 && backers >= self.providers.iter().enumerate().filter(has_say).count();
         let outlook = Outlook {
             honest_since: earliest(Condition::is_sound),
             informed_since: earliest(tells_the_tip),
@@ -90,6 +102,11 @@ impl Roster {
         };
         self.sides.insert(side, outlook);
     }
+}
+
+fn is_provable(lie: &Lie) -> bool {
+    use Lie::*;
+    matches!(lie, Omit | Invent | Reorder | Truncate | Corrupt | WrongLedgerHash | LowWorkHeaders)
 }
 
 fn tells_the_tip(provider: &Condition) -> bool {
