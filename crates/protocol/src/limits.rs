@@ -62,6 +62,8 @@ pub const MAX_LAG: u32 = 2;
 pub const DECISIVE_LEAD: u32 = 6;
 /// How long a provider may be more than `MAX_LAG` from the best chain without dissenting.
 pub const FAR_GRACE: Duration = secs(15);
+/// How long a provider takes to hear of a branch, try it on its full node and dissent.
+pub(crate) const DISSENT_TAKES: Duration = secs(4);
 /// How long a statement takes to reach a node whose line works.
 pub(crate) const WORD_TRAVELS: Duration = secs(3);
 /// A provider that signs a block this long after the first is late once.

@@ -81,7 +81,8 @@ impl Files {
 
     /// Removes every durable table that leads to a block above `height`.
     pub fn retire_above(&self, height: u32) {
-        let leads_to = |name: &str| name.strip_suffix(SNAPSHOT_SUFFIX)?.split_once('-')?.0.parse().ok();
+        let leads_to =
+            |name: &str| name.strip_suffix(SNAPSHOT_SUFFIX)?.split_once('-')?.0.parse().ok();
         let files = self.disk.list().unwrap_or_default();
         let above = files.iter().filter(|file| leads_to(&file.name) > Some(height));
         above.for_each(|file| self.retire(&file.name));

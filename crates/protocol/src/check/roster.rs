@@ -190,8 +190,8 @@ impl Roster {
         self.watches.iter().filter_map(|watch| self.lapses_at(watch)).for_each(|at| alarm.set(at));
     }
 
-    /// Whether a provider has lost its say by time alone, and no other has been heard since its word
-    /// was due. Then the silence may be this node's own, and must not hand the rest a majority.
+    /// Whether a provider has fallen silent, and no other has been heard since its heartbeat was
+    /// due. Then the silence may be this node's own, and must not hand the rest a majority.
     pub fn may_be_cut_off(&self) -> bool {
         let news_at = self.watches.iter().map(|watch| watch.news_at).max();
         self.watches.iter().filter_map(Watch::word_was_due).max() > news_at

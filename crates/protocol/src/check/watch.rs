@@ -6,10 +6,10 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain};
 
 use crate::limits::{
-    CLOCK_SLACK, DECISIVE_LEAD, DOUBT_AFTER, FAR_GRACE, HABITUALLY_LATE, HEARTBEAT, LATE_AFTER,
-    MAX_LAG, SILENCE, WORD_TRAVELS,
+    CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, HABITUALLY_LATE, HEARTBEAT, LATE_AFTER, MAX_LAG,
+    SILENCE, WORD_TRAVELS,
 };
-use crate::sync::tree::{distance, lead};
+use crate::sync::tree::distance;
 use crate::timing::Alarm;
 use crate::{Blame, Standing, Statement};
 
@@ -169,13 +169,9 @@ impl Watch {
         if tip.contains(target.id()) || distance(tip, target) <= MAX_LAG {
             self.far_since = None;
         } else {
-            // At a decisive lead its dissent would change nothing, so there is none to wait for.
-            if lead(target, tip, DECISIVE_LEAD) == DECISIVE_LEAD {
-                self.far_since = None;
-                return Standing::Behind;
-            }
+            // Only its own later word shows that it had no dissent to make. Without any, it falls silent.
             let since = *self.far_since.get_or_insert(now);
-            if alarm.reached(now, since + FAR_GRACE) {
+            if alarm.reached(now, since + FAR_GRACE) && self.heard >= Some(since + DISSENT_TAKES) {
                 return Standing::Behind;
             }
         }
@@ -183,13 +179,10 @@ impl Watch {
         if stuck || self.lateness >= HABITUALLY_LATE { Standing::Late } else { Standing::Current }
     }
 
-    /// If it has lost its say by time alone: when its word was due.
+    /// If it has fallen silent: when its next heartbeat was due.
     pub fn word_was_due(&self) -> Option<Duration> {
-        match self.standing {
-            Standing::Silent => self.heard.map(|heard| heard + HEARTBEAT + WORD_TRAVELS),
-            Standing::Behind => self.far_since.map(|since| since + DOUBT_AFTER + WORD_TRAVELS),
-            _ => None,
-        }
+        let heard = self.heard.filter(|_| self.standing == Standing::Silent)?;
+        Some(heard + HEARTBEAT + WORD_TRAVELS)
     }
 
     /// It signed a block before this node could hold that against anyone.

@@ -213,9 +213,8 @@ impl Machine {
     /// When relays will have failed to pass on this provider's heartbeat, or its block's header.
     fn visit_due(&self, provider: ProviderId) -> Duration {
         let watch = &self.roster[provider];
-        if self.signer.as_ref().is_some_and(|signer| signer.id == provider)
-            || self.signer.is_none() && watch.blamed.is_some()
-        {
+        // A blamed one is asked too. It may be repaired, and the only one to know the best chain.
+        if self.signer.as_ref().is_some_and(|signer| signer.id == provider) {
             return Duration::MAX;
         }
         let silent = watch.heard.map_or(Duration::ZERO, |heard| heard + self.dialler.ask_delay);
