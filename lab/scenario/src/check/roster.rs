@@ -85,10 +85,12 @@ impl Roster {
         let unsettled = !deserted && heard().all(|(p, _)| p.tells_everyone(Lie::WrongLedgerHash));
         let backers = heard().filter(|(p, _)| p.lies().contains(&Lie::InvalidBlocks)).count();
         let has_say = |&(index, (provider, _)): &(usize, &(Condition, Millis))| {
-            let may_be_blamed = self.repaired.get(&index).is_some_and(|since| at < since + BLAME_MS);
+            let may_be_blamed =
+                self.repaired.get(&index).is_some_and(|since| at < since + BLAME_MS);
             provider.side == side && provider.is_sound() && !may_be_blamed
         };
-        let backed = backers > 0 && backers >= self.providers.iter().enumerate().filter(has_say).count();
+        let backed =
+            backers > 0 && backers >= self.providers.iter().enumerate().filter(has_say).count();
         let outlook = Outlook {
             honest_since: earliest(Condition::is_sound),
             informed_since: earliest(tells_the_tip),
