@@ -10,7 +10,7 @@ use serde_json::json;
 
 use crate::cli::Context;
 
-const TOKEN_UNITS: u64 = 100_000_000_000;
+const TOKEN_UNITS: u64 = 10_000;
 const COIN_SATS: u64 = 100_000_000;
 
 #[derive(clap::Args)]

@@ -98,6 +98,11 @@ impl Handle {
         &self.0.config
     }
 
+    /// What the ledger resumed from, and its newest snapshot.
+    pub fn storage(&self) -> Storage {
+        *self.0.storage.borrow()
+    }
+
     pub fn network(&self) -> &Network {
         &self.0.config.network
     }

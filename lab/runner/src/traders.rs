@@ -24,7 +24,7 @@ use crate::http::Connection;
 use crate::stage::Stage;
 
 /// What one swap trades, in the smallest units.
-pub const LOT_TOKENS: u64 = 25_000_000_000;
+pub const LOT_TOKENS: u64 = 250;
 pub const LOT_PRICE_SATS: u64 = 5_000_000;
 /// Base coin for each swap that a trader makes or offers, fees included.
 const COIN_SATS: u64 = 2 * LOT_PRICE_SATS;

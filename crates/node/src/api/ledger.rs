@@ -85,7 +85,7 @@ async fn status(
         condition: Condition::from(&view),
         block: view.block().into(),
         target: view.target.into(),
-        storage: *handle.0.storage.borrow(),
+        storage: handle.storage(),
         network: handle.network().name.clone(),
         version: env!("CARGO_PKG_VERSION").to_owned(),
     }))

@@ -110,10 +110,10 @@ pub fn run() -> Result<()> {
             Ok(())
         })?,
     };
-    let ledger = node.handle().view().ledger;
-    let (block, ledger_hash) = (product::hash(ledger.block().hash), Some(ledger.ledger_hash().0));
-    drop(ledger);
-    tell(&Notice::Resumed { block, ledger_hash });
+    if let Some(resumed) = node.handle().storage().resumed {
+        let block = product::hash(resumed.block.hash);
+        tell(&Notice::Resumed { block, ledger_hash: Some(resumed.ledger_hash.0) });
+    }
     tell(&Notice::Listening);
 
     let handle = node.handle().clone();

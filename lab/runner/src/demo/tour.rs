@@ -4,7 +4,6 @@ use std::io::Write;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use kestrel_ledger::Tokens;
 use kestrel_scenario::{Action, ChainEvent, Host, HostEvent};
 use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout};
@@ -91,10 +90,7 @@ This node is yours. The faucet pays KST and base coin to the addresses that `rec
             holdings(&bob).await?
         ));
         let price = bitcoin::Amount::from_sat(LOT_PRICE_SATS).to_btc();
-        say(&format!(
-            "   Bob offers {} KST for {price} coin, and Alice takes it.",
-            Tokens(LOT_TOKENS)
-        ));
+        say(&format!("   Bob offers {} KST for {price} coin, and Alice takes it.", LOT_TOKENS));
         self.next_step += 1;
         let purchase = loop {
             match alice.swap().await? {
@@ -237,7 +233,7 @@ fn standing(swap: &Value) -> String {
 
 async fn holdings(desk: &Desk) -> Result<String> {
     let balance = desk.call_until("/balance", None, |_| true).await?;
-    let tokens = Tokens(text(&balance["tokens"]["total"]).parse()?);
+    let tokens = text(&balance["tokens"]["total"]);
     let coin = bitcoin::Amount::from_sat(text(&balance["coin"]["total"]).parse()?).to_btc();
     Ok(format!("{tokens} KST and {coin} coin at block {}", balance["block"]["height"]))
 }
