@@ -38,9 +38,9 @@ pub(crate) const MESSAGE_INTERVAL: Duration = Duration::from_micros(500);
 // Freshness
 
 /// A provider signs at least this often.
-pub const HEARTBEAT: Duration = secs(20);
+pub const HEARTBEAT: Duration = secs(10);
 /// A provider that relays have not passed on for this long is asked directly.
-pub const ASK_DIRECTLY: Duration = secs(30);
+pub const ASK_DIRECTLY: Duration = secs(15);
 /// A provider not heard for this long counts for nothing.
 pub const SILENCE: Duration = secs(45);
 /// How long a start or a wake waits for providers that have not answered the nonce.
@@ -153,7 +153,7 @@ pub(crate) const SLOW_DIAL: Duration = ms(700);
 /// The longest wait before a node that is short of peers asks for more.
 pub(crate) const LONGEST_SEARCH: Duration = secs(120);
 /// Spreads the moment at which a fleet asks a silent provider.
-pub(crate) const ASK_JITTER: Duration = secs(5);
+pub(crate) const ASK_JITTER: Duration = secs(2);
 /// A provider is asked for the header of a block that it signed, if relays take this long.
 pub(crate) const ASK_FOR_HEADER: Duration = secs(1);
 /// A relay that makes no progress for up to this long turns to a provider. A leaf waits twice that.
@@ -197,7 +197,7 @@ pub(crate) const CHANGE_INTERVAL: Duration = ms(250);
 /// A node asks all its peers for statements when a replayed block waits this long for them...
 pub(crate) const STATEMENTS_OVERDUE: Duration = ms(300);
 /// ...or a heartbeat is this old.
-pub(crate) const HEARTBEAT_OVERDUE: Duration = secs(26);
+pub(crate) const HEARTBEAT_OVERDUE: Duration = secs(13);
 /// It then goes back to the most useful few after this long.
 pub(crate) const WIDE_FOR: Duration = secs(2);
 /// The least time between two announcements of slices to relays, and to leaves.
