@@ -1,6 +1,6 @@
 //! Blocks from a seed, each with what the reference validator makes of it.
 
-use std::sync::mpsc::{Receiver, sync_channel};
+use std::sync::mpsc::{Receiver, Sender, channel, sync_channel};
 use std::thread;
 
 use anyhow::Context as _;
@@ -24,6 +24,8 @@ pub struct Feed {
     pub height: u32,
     validator: Validator,
     blocks: Receiver<anyhow::Result<(Bundle, kestrel_reference::Block)>>,
+    /// The validator's thread is the bottleneck, so blocks go back to be freed where they were made.
+    used: Sender<kestrel_reference::Block>,
 }
 
 impl Feed {
@@ -44,8 +46,12 @@ impl Feed {
         let (made, to_encode) = sync_channel(QUEUED_BLOCKS);
         let (encoded, blocks) = sync_channel(QUEUED_BLOCKS);
         thread::spawn(move || world.blocks().try_for_each(|block| made.send(block).ok()));
+        let (used, to_free) = channel();
         thread::spawn(move || {
-            to_encode.iter().try_for_each(|block| encoded.send(encode(&block, mark)).ok())
+            to_encode.iter().try_for_each(|block| {
+                to_free.try_iter().for_each(drop);
+                encoded.send(encode(&block, mark)).ok()
+            })
         });
         Ok(Feed {
             height: genesis.block.height,
@@ -54,6 +60,7 @@ impl Feed {
             watched,
             validator,
             blocks,
+            used,
         })
     }
 
@@ -68,13 +75,9 @@ impl Feed {
         let ledger = self.validator.ledger_at(block)?;
         let balances =
             self.watched.iter().map(|owner| Tokens(ledger.balance(owner.script()))).collect();
-        Ok(Frame {
-            header: parsed.header,
-            wire: bundle.wire(),
-            transfers: parsed.marked.len(),
-            ledger_hash,
-            balances,
-        })
+        let (header, transfers) = (parsed.header, parsed.marked.len());
+        let _ = self.used.send(parsed);
+        Ok(Frame { header, wire: bundle.wire(), transfers, ledger_hash, balances })
     }
 
     pub fn ledger_at(&mut self, block: BlockId) -> anyhow::Result<&Ledger> {
