@@ -4,11 +4,11 @@
 pub const RELEASE_DEPTH_BLOCKS: u32 = 100;
 /// The newest snapshots that compaction leaves alone. The one below them stays as well.
 pub(crate) const UNMERGED_SNAPSHOTS: usize = 2;
-/// A table is merged with those above it once they are this many times its size.
-pub(crate) const MERGE_RATIO: u64 = 2;
-/// More scratch tables than this are merged in the background.
-pub(crate) const SCRATCH_TABLES: usize = 10;
-/// With more than this, the background has fallen behind and a commit merges them itself.
+/// A durable table is merged with those above it once they are this many times its size.
+pub(crate) const SNAPSHOT_MERGE_RATIO: u64 = 2;
+/// The same for scratch tables. The next snapshot merges them anyway, so it seldom pays.
+pub(crate) const SCRATCH_MERGE_RATIO: u64 = 10;
+/// With more scratch tables than this, the background has fallen behind and a commit merges them itself.
 pub(crate) const MAX_SCRATCH_TABLES: usize = 32;
 /// The most that tables may take in memory while the disk refuses them.
 pub(crate) const MAX_UNSAVED_BYTES: u64 = 64 << 20;
@@ -25,6 +25,9 @@ pub(crate) const MARKS_PER_TABLE: usize = ANCESTOR_BLOCKS.div_ceil(MARK_BLOCKS) 
 pub(crate) const PAGE_BYTES: usize = 4096;
 /// Tables are written, and release snapshots travel, in pieces of this size.
 pub const PIECE_BYTES: usize = 32 * PAGE_BYTES;
+/// A release snapshot is written a huge page at a time. Linux can then cache and map it in huge
+/// pages, which spares the nodes that share it most of their page faults.
+pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// How far ahead a download asks: enough to fill 100 Mbit/s at a round trip of 160 ms.
 pub(crate) const DOWNLOAD_PIECES: u32 = 16;
 /// Enough for a table of 60 GB.

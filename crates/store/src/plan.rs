@@ -7,13 +7,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crate::layer::Layer;
-use crate::limits::{MERGE_RATIO, SCRATCH_TABLES, UNMERGED_SNAPSHOTS};
+use crate::limits::{SCRATCH_MERGE_RATIO, SNAPSHOT_MERGE_RATIO, UNMERGED_SNAPSHOTS};
 use crate::task::Target;
 
 /// The most urgent merge, and where its result goes. The first `durable` of `tables` are snapshots.
+/// The ledger can be undone in memory down to `undo_height`.
 pub fn plan(
     tables: &[Arc<Layer>],
     durable: usize,
+    undo_height: u32,
     snapshot_blocks: u32,
 ) -> Option<(Range<usize>, Target)> {
     // Catch-up may have passed several round heights since the last task. The newest will do.
@@ -21,11 +23,12 @@ pub fn plan(
         return Some((durable..durable + count, Target::Snapshot));
     }
     let old = &tables[..durable.saturating_sub(UNMERGED_SNAPSHOTS)];
-    if let Some(start) = outgrown(old) {
+    // An undo into the middle of a merged table would cost that table, and perhaps every snapshot.
+    let old = &old[..old.partition_point(|layer| layer.span().height() <= undo_height)];
+    if let Some(start) = outgrown(old, SNAPSHOT_MERGE_RATIO) {
         return Some((start..old.len(), Target::Snapshot));
     }
-    let scratch = &tables[durable..];
-    let start = outgrown(scratch).filter(|_| scratch.len() > SCRATCH_TABLES)?;
+    let start = outgrown(&tables[durable..], SCRATCH_MERGE_RATIO)?;
     Some((durable + start..tables.len(), Target::Scratch))
 }
 
@@ -33,7 +36,7 @@ pub fn plan(
 pub fn plan_relief(scratch: &[Arc<Layer>], snapshot_blocks: u32) -> Range<usize> {
     let split = through_last_snapshot(scratch, snapshot_blocks).unwrap_or(0);
     let longer = if split > scratch.len() / 2 { 0..split } else { split..scratch.len() };
-    longer.start + outgrown(&scratch[longer.clone()]).unwrap_or(0)..longer.end
+    longer.start + outgrown(&scratch[longer.clone()], SNAPSHOT_MERGE_RATIO).unwrap_or(0)..longer.end
 }
 
 fn through_last_snapshot(scratch: &[Arc<Layer>], snapshot_blocks: u32) -> Option<usize> {
@@ -44,11 +47,11 @@ fn through_last_snapshot(scratch: &[Arc<Layer>], snapshot_blocks: u32) -> Option
 }
 
 /// The oldest table that those above it have outgrown.
-fn outgrown(tables: &[Arc<Layer>]) -> Option<usize> {
+fn outgrown(tables: &[Arc<Layer>], ratio: u64) -> Option<usize> {
     let (mut above, mut oldest) = (0, None);
     for (at, layer) in tables.iter().enumerate().rev() {
         // Changes to a whole ledger mostly cancel, so merging into one sooner frees space.
-        let ratio = if layer.span().from.is_none() { 1 } else { MERGE_RATIO };
+        let ratio = if layer.span().from.is_none() { 1 } else { ratio };
         if above >= layer.table().bytes() * ratio {
             oldest = Some(at);
         }

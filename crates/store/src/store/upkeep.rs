@@ -24,7 +24,9 @@ impl Store {
         if self.running.is_some() || self.retry_in > 0 {
             return None;
         }
-        let (run, target) = plan(self.tables(), self.durable, self.limits.snapshot_blocks)?;
+        let undo_height = self.recent[0].block().height;
+        let (run, target) =
+            plan(self.tables(), self.durable, undo_height, self.limits.snapshot_blocks)?;
         let work = Work::new(&self.files, &self.layers()[run], target);
         Some(Task(self.running.insert(work).clone()))
     }

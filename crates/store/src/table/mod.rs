@@ -156,8 +156,13 @@ impl Table {
         }
         let bucket: &Bucket = self.item(R::INDEX, Bucket::number(key, buckets), check)?;
         let first = bucket.first.get() as usize;
-        if bucket.is_crowded() {
+        if usize::from(bucket.count) > 2 * Bucket::TAGS {
             return self.search(key, first, check, &mut visit);
+        }
+        if bucket.is_crowded() {
+            let untagged =
+                first.saturating_add(Bucket::TAGS)..first.saturating_add(bucket.count.into());
+            self.items(R::SECTION, untagged, check)?.iter().for_each(&mut visit);
         }
         let mut matches = bucket.matches(key);
         while matches != 0 {
@@ -171,7 +176,7 @@ impl Table {
         Ok(())
     }
 
-    /// For a crowded bucket, which anyone who chooses txids or scripts can make as large as they like.
+    /// For an overfull bucket, which anyone who chooses txids or scripts can make as large as they like.
     #[cold]
     fn search<'a, R: Record>(
         &'a self,

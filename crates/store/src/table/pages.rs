@@ -211,15 +211,21 @@ impl Pages {
     }
 
     /// Checks the pages under a range that lies in the body.
-    #[inline]
+    #[inline(always)]
     pub fn check(&self, range: Range<usize>, check: Check) -> Result<()> {
         let Some(seal) = &self.seal else { return Ok(()) };
-        let (first, end) = (range.start / PAGE_BYTES, range.end.div_ceil(PAGE_BYTES));
-        let checked = |page| check == Check::Once && seal.checked_body.get(page);
-        if end.wrapping_sub(first + 1) < 2 && checked(first) && checked(end - 1) {
+        let pages = range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES);
+        let short = check == Check::Once && (1..=2).contains(&pages.len());
+        if short && seal.checked_body.get(pages.start) && seal.checked_body.get(pages.end - 1) {
             return Ok(());
         }
-        (first..end).filter(|&page| !checked(page)).try_for_each(|page| self.check_page(seal, page))
+        self.check_pages(seal, pages, check)
+    }
+
+    #[inline(never)]
+    fn check_pages(&self, seal: &Seal, pages: Range<usize>, check: Check) -> Result<()> {
+        let mut due = pages.filter(|&page| check == Check::Always || !seal.checked_body.get(page));
+        due.try_for_each(|page| self.check_page(seal, page))
     }
 
     /// For a file that this process has just written from bytes that it summed.
@@ -230,7 +236,6 @@ impl Pages {
             .for_each(|bits| bits.store(u64::MAX, Relaxed));
     }
 
-    #[inline(never)]
     fn check_page(&self, seal: &Seal, page: usize) -> Result<()> {
         let (body, sums) = (&self.bytes[seal.footer.body()], &self.bytes[seal.footer.sums()]);
         // A sum that rots after this check can only fail a good page, so once is enough.

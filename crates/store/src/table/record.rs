@@ -31,6 +31,11 @@ pub trait Record: FromBytes + IntoBytes + Immutable + Unaligned + Copy + 'static
     /// The weight is this many bytes at the record's end.
     const WEIGHT_BYTES: usize;
 
+    /// The record of an entry's creation (weight 1) or spending (weight -1).
+    fn new(outpoint: &OutPoint, entry: &Entry, weight: i8) -> Self;
+    /// That record's key.
+    fn key_of(outpoint: &OutPoint, entry: &Entry) -> u64;
+
     /// Evenly spread. Records are sorted by it, and then by their fact.
     fn key(&self) -> u64;
     fn add_weight(&mut self, other: &Self);
@@ -87,13 +92,6 @@ pub struct Row {
 
 impl Row {
     #[inline]
-    pub fn new(outpoint: &OutPoint, entry: &Entry, weight: i8) -> Row {
-        let (txid, vout) = (outpoint.txid.to_byte_array(), outpoint.vout.into());
-        let entry = entry.to_bytes();
-        Row { txid, vout, entry, entry_sum: Row::sum(&entry).into(), weight }
-    }
-
-    #[inline]
     fn sum(entry: &[u8; Entry::BYTES]) -> u32 {
         twox_hash::XxHash3_64::oneshot(entry) as u32
     }
@@ -120,6 +118,18 @@ impl Record for Row {
     const WEIGHT_BYTES: usize = 1;
 
     #[inline]
+    fn new(outpoint: &OutPoint, entry: &Entry, weight: i8) -> Row {
+        let (txid, vout) = (outpoint.txid.to_byte_array(), outpoint.vout.into());
+        let entry = entry.to_bytes();
+        Row { txid, vout, entry, entry_sum: Row::sum(&entry).into(), weight }
+    }
+
+    #[inline]
+    fn key_of(outpoint: &OutPoint, _: &Entry) -> u64 {
+        entry_key(outpoint)
+    }
+
+    #[inline]
     fn key(&self) -> u64 {
         mix(&self.txid, self.vout.get())
     }
@@ -141,17 +151,20 @@ pub struct Balance {
     pub change: I64,
 }
 
-impl Balance {
-    #[inline]
-    pub fn new(_: &OutPoint, entry: &Entry, weight: i8) -> Balance {
-        let change = entry.amount.0.cast_signed().wrapping_mul(weight.into());
-        Balance { owner: *entry.owner.as_bytes(), change: change.into() }
-    }
-}
-
 impl Record for Balance {
     const SECTION: Section = Section::Balances;
     const WEIGHT_BYTES: usize = 8;
+
+    #[inline]
+    fn new(_: &OutPoint, entry: &Entry, weight: i8) -> Balance {
+        let change = entry.amount.0.cast_signed().wrapping_mul(weight.into());
+        Balance { owner: *entry.owner.as_bytes(), change: change.into() }
+    }
+
+    #[inline]
+    fn key_of(_: &OutPoint, entry: &Entry) -> u64 {
+        owner_key(entry.owner.as_bytes())
+    }
 
     #[inline]
     fn key(&self) -> u64 {
@@ -177,11 +190,6 @@ pub struct Posting {
 }
 
 impl Posting {
-    #[inline]
-    pub fn new(outpoint: &OutPoint, entry: &Entry, weight: i8) -> Posting {
-        Posting { weight, ..Posting::at(&entry.owner, entry_key(outpoint)) }
-    }
-
     /// A place among the postings to search for.
     pub fn at(owner: &Owner, entry_key: u64) -> Posting {
         Posting {
@@ -195,6 +203,16 @@ impl Posting {
 impl Record for Posting {
     const SECTION: Section = Section::Postings;
     const WEIGHT_BYTES: usize = 1;
+
+    #[inline]
+    fn new(outpoint: &OutPoint, entry: &Entry, weight: i8) -> Posting {
+        Posting { weight, ..Posting::at(&entry.owner, entry_key(outpoint)) }
+    }
+
+    #[inline]
+    fn key_of(_: &OutPoint, entry: &Entry) -> u64 {
+        owner_key(entry.owner.as_bytes())
+    }
 
     #[inline]
     fn key(&self) -> u64 {
@@ -211,7 +229,7 @@ impl Record for Posting {
 #[repr(C)]
 pub struct Bucket {
     pub first: U32,
-    /// Above [`Bucket::TAGS`], it says only that there are too many to tag.
+    /// It stops at 255. Only the first records have tags.
     pub count: u8,
     pub tags: [u8; Bucket::TAGS],
 }

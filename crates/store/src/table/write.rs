@@ -1,22 +1,37 @@
 //! Writing a table, in a fixed amount of memory however large it is.
 
+use std::hint::black_box;
 use std::ops::Range;
 
 use bytes::Bytes;
 use kestrel_chain::{Header, OutPoint};
-use kestrel_ledger::{Delta, Entry};
+use kestrel_ledger::{Delta, Entry, Owner};
 use zerocopy::IntoBytes;
 
 use super::record::{Balance, Bucket, Indexed, SECTIONS, Section};
-use super::{Check, Contents, Footer, Merge, Pages, Posting, Record, Row, Span, SumKind, Table};
+use super::{
+    BATCH, Check, Contents, Footer, Merge, Pages, Posting, Record, Row, Span, SumKind, Table,
+};
 use crate::disk::{Appender, Disk};
 use crate::error::{During, Result};
-use crate::limits::{PAGE_BYTES, PIECE_BYTES};
+use crate::limits::{HUGE_PAGE_BYTES, PIECE_BYTES};
 
 /// Consecutive runs of blocks, oldest first.
 pub enum Source<'a> {
     Blocks(Vec<(&'a Header, &'a Delta)>),
     Tables(Vec<&'a Table>),
+}
+
+type Change<'a> = (&'a (OutPoint, Entry), i8);
+
+fn changes<'a>(blocks: &[(&Header, &'a Delta)]) -> impl Iterator<Item = Change<'a>> {
+    blocks.iter().flat_map(|(_, delta)| {
+        delta
+            .spent
+            .iter()
+            .map(|change| (change, -1))
+            .chain(delta.created.iter().map(|change| (change, 1)))
+    })
 }
 
 /// Writes the file `name`, and returns it still open and not yet synced.
@@ -30,6 +45,9 @@ pub fn write_file(
     let file = disk.create(name).during("create", name)?;
     let sink = FileSink { disk, name, file, kind, sums: Vec::new() };
     let mut writer = Writer::new(Some(sink));
+    if kind == SumKind::Secure {
+        writer.write_bytes = HUGE_PAGE_BYTES;
+    }
     let contents = writer.write_body(span, source)?;
     let (body_bytes, mut sink) = (writer.position(), writer.sink.take().expect("set above"));
     sink.write(&writer.pending)?;
@@ -68,18 +86,26 @@ struct Writer<'a> {
     sink: Option<FileSink<'a>>,
     flushed_bytes: usize,
     pending: Vec<u8>,
+    /// The file grows by exactly this much at a time.
+    write_bytes: usize,
     sections: [Range<usize>; SECTIONS],
 }
 
 impl<'a> Writer<'a> {
     fn new(sink: Option<FileSink<'a>>) -> Self {
-        Writer { sink, flushed_bytes: 0, pending: Vec::new(), sections: Default::default() }
+        Writer {
+            sink,
+            flushed_bytes: 0,
+            pending: Vec::new(),
+            write_bytes: PIECE_BYTES,
+            sections: Default::default(),
+        }
     }
 
     fn write_body(&mut self, span: &Span, source: &Source) -> Result<Contents> {
-        self.write_records(source, Row::new)?;
-        self.write_records(source, Balance::new)?;
-        self.write_records(source, Posting::new)?;
+        self.write_records::<Row>(source)?;
+        self.write_records::<Balance>(source)?;
+        self.write_records::<Posting>(source)?;
         self.write_section(Section::Headers, |writer| writer.write_headers(source))?;
         // Aligned, so that no bucket straddles two cache lines.
         let padding = self.position().next_multiple_of(size_of::<Bucket>()) - self.position();
@@ -91,25 +117,10 @@ impl<'a> Writer<'a> {
         Ok(Contents { span: span.clone(), sections })
     }
 
-    fn write_records<R: Record>(
-        &mut self,
-        source: &Source,
-        record: impl Fn(&OutPoint, &Entry, i8) -> R,
-    ) -> Result<()> {
+    fn write_records<R: Record>(&mut self, source: &Source) -> Result<()> {
         self.write_section(R::SECTION, |writer| match source {
             Source::Blocks(blocks) => {
-                let changes =
-                    blocks.iter().map(|(_, delta)| delta.spent.len() + delta.created.len());
-                let mut records = Vec::with_capacity(changes.sum());
-                for (_, delta) in blocks {
-                    records.extend(
-                        delta.spent.iter().map(|(outpoint, entry)| record(outpoint, entry, -1)),
-                    );
-                    records.extend(
-                        delta.created.iter().map(|(outpoint, entry)| record(outpoint, entry, 1)),
-                    );
-                }
-                sum_in_order(&records, |total| writer.write(total.as_bytes()))
+                sum_in_order(changes(blocks), |total: &R| writer.write(total.as_bytes()))
             }
             Source::Tables(tables) => {
                 let mut merge = Merge::<R>::new(tables, None)?;
@@ -189,16 +200,21 @@ impl<'a> Writer<'a> {
 
     #[inline]
     fn write(&mut self, bytes: &[u8]) -> Result<()> {
-        self.pending.extend_from_slice(bytes);
-        if self.pending.len() >= PIECE_BYTES
-            && let Some(sink) = &mut self.sink
-        {
-            let whole = self.pending.len() / PAGE_BYTES * PAGE_BYTES;
-            sink.write(&self.pending[..whole])?;
-            self.pending.drain(..whole);
-            self.flushed_bytes += whole;
+        if self.pending.len() + bytes.len() >= self.write_bytes && self.sink.is_some() {
+            return self.write_out(bytes);
         }
+        self.pending.extend_from_slice(bytes);
         Ok(())
+    }
+
+    #[cold]
+    fn write_out(&mut self, bytes: &[u8]) -> Result<()> {
+        let (head, tail) = bytes.split_at(self.write_bytes - self.pending.len());
+        self.pending.extend_from_slice(head);
+        self.sink.as_mut().map_or(Ok(()), |sink| sink.write(&self.pending))?;
+        self.flushed_bytes += self.write_bytes;
+        self.pending.clear();
+        self.write(tail)
     }
 }
 
@@ -226,18 +242,40 @@ impl Written {
     }
 }
 
-/// Sorts the records, and visits the total of each fact that does not cancel.
-fn sum_in_order<R: Record>(records: &[R], mut visit: impl FnMut(&R) -> Result<()>) -> Result<()> {
-    // Plain integers sort fastest: the top half of each key, and the record's position.
-    let mut order: Vec<u64> =
-        records.iter().zip(0..).map(|(record, at)| record.key() >> 32 << 32 | at).collect();
-    order.sort_unstable();
-    let record = |packed: &u64| &records[*packed as u32 as usize];
-    for run in order.chunk_by_mut(|a, b| a >> 32 == b >> 32) {
-        run.sort_unstable_by(|a, b| record(a).order(record(b)));
-        for same in run.chunk_by(|a, b| record(a).fact() == record(b).fact()) {
-            let mut total = *record(&same[0]);
-            same[1..].iter().for_each(|other| total.add_weight(record(other)));
+/// Visits, in order, the total of each fact that does not cancel.
+fn sum_in_order<'a, R: Record>(
+    changes: impl Iterator<Item = Change<'a>>,
+    mut visit: impl FnMut(&R) -> Result<()>,
+) -> Result<()> {
+    // Only keys and references are sorted, which is quick and takes a fraction of the memory.
+    let mut order = Vec::new();
+    changes
+        .for_each(|(change, weight)| order.push((R::key_of(&change.0, &change.1), change, weight)));
+    order.sort_unstable_by_key(|&(key, ..)| key);
+    let record = |&(_, (outpoint, entry), weight): &(u64, &(OutPoint, Entry), i8)| {
+        R::new(outpoint, entry, weight)
+    };
+    let (mut tied, mut done, mut fetched) = (Vec::new(), 0, 0);
+    for run in order.chunk_by(|a, b| a.0 == b.0) {
+        if done >= fetched {
+            // The changes lie all over memory. Reading a batch at once overlaps the cache misses.
+            fetched = order.len().min(done + BATCH);
+            let touch = |sum, (_, (outpoint, entry), _): &(_, &(OutPoint, Entry), _)| {
+                sum ^ outpoint.vout ^ u32::from(entry.owner.as_bytes()[Owner::BYTES - 1])
+            };
+            black_box(order[done..fetched].iter().fold(0, touch));
+        }
+        done += run.len();
+        if let [only] = run {
+            visit(&record(only))?;
+            continue;
+        }
+        tied.clear();
+        tied.extend(run.iter().map(record));
+        tied.sort_unstable_by(|a, b| a.fact().cmp(b.fact()));
+        for same in tied.chunk_by(|a, b| a.fact() == b.fact()) {
+            let mut total = same[0];
+            same[1..].iter().for_each(|other| total.add_weight(other));
             if !total.is_void() {
                 visit(&total)?;
             }
