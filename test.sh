@@ -18,8 +18,9 @@ need() {
   "${root[@]}" apt-get update
   "${root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install --yes "${missing[@]}"
 }
-need litecoind:litecoind jq:jq
+need litecoind:litecoind jq:jq shellcheck:shellcheck
 
+shellcheck test.sh .ci/run scripts/*.sh
 cargo fmt --all --check
 cargo clippy --workspace --all-targets --locked -- -D warnings
 cargo test --workspace --locked

@@ -2,7 +2,7 @@
 
 use anyhow::{Context as _, bail, ensure};
 use kestrel_chain::BlockId;
-use kestrel_network::{Network, Notice, Provider, Roster, write_whole};
+use kestrel_network::{Network, Notice, Provider, Roster, write_public};
 use serde::Serialize;
 
 use super::Common;
@@ -85,7 +85,7 @@ pub fn run(Command::New(args): Command, context: &Context) -> anyhow::Result<()>
         genesis,
     };
     network.validate()?;
-    write_whole(&folder.network_file(), &network.to_toml(), false)?;
+    write_public(&folder.network_file(), &network.to_toml(), false)?;
 
     let made = Made {
         id: hex::encode(network.id()),

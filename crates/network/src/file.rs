@@ -90,10 +90,27 @@ fn parse<T: DeserializeOwned>(text: &str, path: &Path, kind: &'static str) -> Re
 
 /// Writes a file that only its owner can read. Its name appears once all its bytes are on disk.
 pub fn write_whole(path: &Path, text: &str, replace: bool) -> Result<(), FileError> {
+    write_through(&tempfile::Builder::new(), path, text, replace)
+}
+
+/// The same for a file that anyone may read.
+pub fn write_public(path: &Path, text: &str, replace: bool) -> Result<(), FileError> {
+    let draft = &mut tempfile::Builder::new();
+    #[cfg(unix)]
+    draft.permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644));
+    write_through(draft, path, text, replace)
+}
+
+fn write_through(
+    draft: &tempfile::Builder,
+    path: &Path,
+    text: &str,
+    replace: bool,
+) -> Result<(), FileError> {
     let folder =
         path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let write = || {
-        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+        let mut draft = draft.tempfile_in(folder)?;
         draft.write_all(text.as_bytes())?;
         draft.as_file().sync_all()?;
         if replace { draft.persist(path) } else { draft.persist_noclobber(path) }?;

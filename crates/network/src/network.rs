@@ -7,7 +7,7 @@ use kestrel_ledger::{Genesis, GenesisError};
 use kestrel_protocol::{NetworkId, Rules};
 use serde::{Deserialize, Serialize};
 
-use crate::file::{FileError, read_versioned, versioned, write_whole};
+use crate::file::{FileError, read_versioned, versioned, write_public};
 use crate::{Endpoint, Notice, PublicKey, Roster, RosterError};
 
 /// The fields are written in this order, so a file that is cut short lacks its checkpoint and is refused.
@@ -117,7 +117,7 @@ impl Network {
 
     /// Replaces any file at `path` in one step.
     pub fn write(&self, path: &Path) -> Result<(), FileError> {
-        write_whole(path, &self.to_toml(), true)
+        write_public(path, &self.to_toml(), true)
     }
 }
 

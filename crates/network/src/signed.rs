@@ -7,7 +7,7 @@ use kestrel_protocol::NetworkId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::file::{FileError, read_versioned, versioned, write_whole};
+use crate::file::{FileError, read_versioned, versioned, write_public};
 use crate::{PublicKey, RosterError};
 
 pub trait Notice: Serialize + DeserializeOwned {
@@ -50,6 +50,6 @@ impl<T: Notice> Signed<T> {
     }
 
     pub fn write(&self, path: &Path) -> Result<(), FileError> {
-        write_whole(path, &versioned(&format!("A {}. Any change voids it.", T::KIND), self), true)
+        write_public(path, &versioned(&format!("A {}. Any change voids it.", T::KIND), self), true)
     }
 }

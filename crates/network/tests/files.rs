@@ -94,6 +94,8 @@ fn a_key_file_is_never_replaced_and_damage_is_noticed() {
     write_key(&path, &key(1)).unwrap();
     assert!(matches!(write_key(&path, &key(2)), Err(FileError::Exists { .. })));
     assert_eq!(read_key(&path).unwrap(), key(1));
+    #[cfg(unix)]
+    assert_eq!(std::os::unix::fs::MetadataExt::mode(&path.metadata().unwrap()) & 0o077, 0);
 
     fs::write(&path, fs::read_to_string(&path).unwrap().replace("\"0101", "\"0102")).unwrap();
     assert!(read_key(&path).unwrap_err().to_string().contains("halves"));

@@ -49,6 +49,9 @@ pub const SERVICE_THREADS: usize = 16;
 pub const COMMAND_QUEUE: usize = 1_024;
 /// Calls and notes that wait for one service. More are refused or dropped.
 pub const SERVICE_QUEUE: usize = 256;
+/// Mail above this size is taken only while less than [`LARGE_MAIL_QUEUE`] waits, which bounds a mailbox's bytes.
+pub const SMALL_MAIL_BYTES: usize = 16 << 10;
+pub const LARGE_MAIL_QUEUE: usize = 4;
 /// Events kept for the slowest listener.
 pub const EVENT_QUEUE: usize = 32;
 /// Messages that wait between a provider's machine and its full node, each way.

@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::Handle;
 use crate::api::{Routes, Sections};
-use crate::limits::{SERVICE_QUEUE, SOURCE_QUEUE};
+use crate::limits::{LARGE_MAIL_QUEUE, SERVICE_QUEUE, SMALL_MAIL_BYTES, SOURCE_QUEUE};
 
 pub(crate) type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
 
@@ -91,6 +91,18 @@ pub enum Mail {
     Note { peer: PeerId, body: Bytes },
 }
 
+impl Mail {
+    /// Drops the mail if the mailbox has no room for it.
+    pub(crate) fn post(self, mailbox: &mpsc::Sender<Self>) {
+        let (Self::Call(Call { body, .. }) | Self::Note { body, .. }) = &self;
+        if body.len() <= SMALL_MAIL_BYTES
+            || mailbox.max_capacity() - mailbox.capacity() < LARGE_MAIL_QUEUE
+        {
+            let _ = mailbox.try_send(self);
+        }
+    }
+}
+
 /// Another node's question. Dropping it refuses.
 #[derive(Debug)]
 pub struct Call {
@@ -120,5 +132,24 @@ impl SourceLink {
             Self { incoming: from_far, outgoing: to_far },
             Self { incoming: from_near, outgoing: to_near },
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_service_holds_only_a_few_large_notes() {
+        let (sender, mailbox) = mpsc::channel(SERVICE_QUEUE);
+        for (bytes, waiting) in
+            [(SMALL_MAIL_BYTES + 1, LARGE_MAIL_QUEUE), (SMALL_MAIL_BYTES, SERVICE_QUEUE)]
+        {
+            let body = Bytes::from(vec![0; bytes]);
+            for _ in 0..2 * SERVICE_QUEUE {
+                Mail::Note { peer: PeerId(1), body: body.clone() }.post(&sender);
+            }
+            assert_eq!(mailbox.len(), waiting);
+        }
     }
 }

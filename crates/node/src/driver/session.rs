@@ -232,7 +232,7 @@ impl Session {
 
     fn post(&self, service: Service, mail: Mail) {
         if let Some(mailbox) = self.driver.mailboxes.get(&service) {
-            let _ = mailbox.try_send(mail);
+            mail.post(mailbox);
         }
     }
 

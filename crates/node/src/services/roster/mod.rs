@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::limits::{COMPARE_INTERVAL, ROSTER_HANDOVER, ROSTER_SPREAD, STRANDED_AFTER};
 use crate::platform::random;
-use crate::{Handle, Mail, Mailbox, Setup, View};
+use crate::{Handle, Mail, Mailbox, Setup, View, blocking};
 use book::{Book, Forged, Notices};
 
 const FILE: &str = "roster.notices";
@@ -62,12 +62,13 @@ struct State {
     book: Book,
     encoded: Bytes,
     hash: blake3::Hash,
+    saved: bool,
 }
 
 impl State {
     fn of(book: Book) -> Self {
         let encoded = Bytes::from(book.notices().encode());
-        Self { book, hash: blake3::hash(&encoded), encoded }
+        Self { book, hash: blake3::hash(&encoded), encoded, saved: true }
     }
 }
 
@@ -76,27 +77,31 @@ impl Keeper {
     async fn learn(&self, offered: Notices) -> Result<std::io::Result<()>, Forged> {
         let mut state = self.state.lock().await;
         let news = state.book.merge(offered, self.handle.clock().elapsed())?;
-        if news == Notices::default() {
+        if news != Notices::default() {
+            state.encoded = state.book.notices().encode().into();
+            (state.hash, state.saved) = (blake3::hash(&state.encoded), false);
+            self.spread(state.book.roster(), &news);
+        }
+        if state.saved {
             return Ok(Ok(()));
         }
-        state.encoded = state.book.notices().encode().into();
-        state.hash = blake3::hash(&state.encoded);
-        let roster = state.book.roster();
+        let (disk, encoded) = (self.disk.clone(), state.encoded.clone());
+        let saved = blocking(move || replace_file(&*disk, FILE, &encoded)).await;
+        state.saved = saved.is_ok();
+        Ok(saved.inspect_err(|error| tracing::warn!(%error, "cannot save the roster")))
+    }
+
+    fn spread(&self, roster: Roster, news: &Notices) {
         tracing::info!(
             roster = roster.number,
             moves = news.moves.len(),
             "took newer word of the providers"
         );
         self.handle.0.roster.send_replace(Arc::new(roster));
-
         let news = Bytes::from(news.encode());
         for &peer in self.handle.peers().borrow().keys() {
             self.handle.tell(peer, Service::Roster, news.clone());
         }
-        let (disk, encoded) = (self.disk.clone(), state.encoded.clone());
-        let saved = tokio::task::spawn_blocking(move || replace_file(&*disk, FILE, &encoded)).await;
-        let saved = saved.unwrap_or_else(|ended| Err(ended.into()));
-        Ok(saved.inspect_err(|error| tracing::warn!(%error, "cannot save the roster")))
     }
 
     /// Announces a provider's addresses, if the network has other ones for it.
