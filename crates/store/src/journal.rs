@@ -12,6 +12,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::disk::{Appender, Disk, discard};
 use crate::error::{During, Error, Result};
+use crate::sums_match;
 
 const MAGIC: [u8; 4] = *b"KSTJ";
 const VERSION: u32 = 1;
@@ -204,7 +205,8 @@ fn read_batches(file: &str, mut bytes: &[u8]) -> Result<Vec<(u64, Batch)>> {
         let body = rest.get(..frame.body_bytes.get() as usize).filter(|_| frame.magic == MAGIC);
         let Some(left) = budget_bytes.checked_sub(body.map_or(0, <[u8]>::len)) else { break };
         budget_bytes = left;
-        let Some(body) = body.filter(|body| frame.sum_with(body) == frame.sum.get()) else {
+        let Some(body) = body.filter(|body| sums_match(frame.sum_with(body), frame.sum.get()))
+        else {
             bytes = &bytes[1..];
             continue;
         };

@@ -37,3 +37,8 @@ pub use view::{LedgerView, Reader};
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
+
+/// A fuzzer can't forge checksums, so its builds take them all as good and reach the code behind.
+fn sums_match<T: PartialEq>(a: T, b: T) -> bool {
+    cfg!(fuzzing) || a == b
+}

@@ -373,7 +373,7 @@ fn scan(disk: &dyn Disk, name: &str) -> Vec<Slot> {
     while slots.len() < LOG_SEGMENT_BLOCKS
         && let Ok((frame, after)) = Frame::ref_from_prefix(rest)
         && frame.magic == MAGIC
-        && frame.sum.get() == frame.expected_sum()
+        && crate::sums_match(frame.sum.get(), frame.expected_sum())
         && frame.wire_bytes.get() as usize <= after.len().min(MAX_WIRE_BYTES)
     {
         let header: Header =

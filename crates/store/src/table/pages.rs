@@ -13,6 +13,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::error::{Error, Result};
 use crate::limits::{MAX_FOOTER_BYTES, PAGE_BYTES};
+use crate::sums_match;
 
 const MAGIC: [u8; 8] = *b"KSTTABLE";
 const VERSION: u32 = 1;
@@ -100,7 +101,8 @@ impl Footer {
         }
         let length = trailer.footer_bytes.get() as usize;
         let start = rest.len().checked_sub(length).filter(|_| length <= MAX_FOOTER_BYTES);
-        let start = start.filter(|&start| blake3::hash(&rest[start..]) == trailer.footer_hash);
+        let start = start
+            .filter(|&start| sums_match(blake3::hash(&rest[start..]), trailer.footer_hash.into()));
         let start = start.ok_or_else(|| damaged("its footer fails its checksum"))?;
         let footer: Footer =
             postcard::from_bytes(&rest[start..]).map_err(|_| damaged("its footer is malformed"))?;
@@ -129,7 +131,9 @@ impl Footer {
     /// Whether `pages`, from page `first` of a region, match that region's `sums`.
     pub fn accepts(&self, sums: &[u8], first: usize, pages: &[u8]) -> bool {
         let expected = sums.as_chunks::<SUM_BYTES>().0;
-        self.kind.of_pages(pages).zip(first..).all(|(sum, page)| expected.get(page) == Some(&sum))
+        self.kind.of_pages(pages).zip(first..).all(|(sum, page)| {
+            expected.get(page).is_some_and(|expected| sums_match(*expected, sum))
+        })
     }
 }
 

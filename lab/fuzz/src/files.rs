@@ -1,0 +1,145 @@
+//! Text that people are sent: network files, signed notices, addresses, amounts and words.
+
+use std::fmt::{Debug, Display};
+use std::path::Path;
+use std::str::FromStr;
+
+use kestrel_ledger::{Address, LedgerHash, Tokens};
+use kestrel_network::{
+    Endpoint, Network, Provider, PublicKey, Roster, Signed, SigningKey, Whereabouts, read_key,
+};
+use kestrel_store::Pin;
+use kestrel_wallet::api::Units;
+use kestrel_wallet::{Asset, Seed};
+
+use crate::Target;
+use crate::fixture::{FIXTURE, MARK};
+
+fn key() -> SigningKey {
+    SigningKey::from_bytes(&[1; 32])
+}
+
+fn network() -> Network {
+    let addresses =
+        ["one.example:7411", "[2001:db8::1]:7411"].map(|text| text.parse().unwrap()).into();
+    let provider = Provider { name: "one".into(), key: (&key()).into(), addresses };
+    Network {
+        name: "fuzz".into(),
+        mark: MARK,
+        coin_prefix: "bcrt".into(),
+        private_addresses: false,
+        maintainer: Some((&key()).into()),
+        release: Some(kestrel_network::Release {
+            hash: [3; 32],
+            bytes: 1_000,
+            block: FIXTURE.main[2].chain.id(),
+        }),
+        roster: Roster { number: 1, providers: vec![provider] },
+        chain: FIXTURE.params.clone(),
+        genesis: kestrel_ledger::Genesis {
+            allocations: FIXTURE.genesis.allocations[..2].to_vec(),
+            ..FIXTURE.genesis
+        },
+        checkpoint: FIXTURE.main[0].chain.checkpoint(),
+    }
+}
+
+fn as_file<T>(bytes: &[u8], read: impl FnOnce(&Path) -> T) -> T {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, bytes).unwrap();
+    read(file.path())
+}
+
+/// The bytes as each kind of TOML file. A network that passes must be usable.
+pub const NETWORK_FILE: Target = Target {
+    name: "network_file",
+    run: |data| {
+        as_file(data, |path| {
+            let _ =
+                (read_key(path), Signed::<Roster>::read(path), Signed::<Whereabouts>::read(path));
+            let Ok(network) = Network::read(path) else { return };
+            let _ = (
+                network.rules(&network.roster),
+                network.checkpoint.next(&network.chain, FIXTURE.main[1].chain.header()),
+            );
+            let _ =
+                kestrel_wallet::Network::new(network.id(), &network.coin_prefix, network.mark, 0);
+            assert_eq!(as_file(network.to_toml().as_bytes(), Network::read).ok(), Some(network));
+        })
+    },
+    seeds: || {
+        let signed = Signed::new(network().roster, &network().id(), &key()).unwrap();
+        let roster = as_file(b"", |path| signed.write(path).map(|()| std::fs::read(path)));
+        vec![network().to_toml().into(), roster.unwrap().unwrap()]
+    },
+};
+
+/// A roster or a provider's addresses, as peers pass them on.
+pub const NOTICE: Target = Target {
+    name: "notice",
+    run: |data| {
+        let (id, key) = ([0; 32], PublicKey::from(&key()));
+        if let Ok(signed) = postcard::from_bytes::<Signed<Roster>>(data) {
+            assert!(!signed.is_by(&key, &id) || signed.notice == network().roster);
+        }
+        if let Ok(signed) = postcard::from_bytes::<Signed<Whereabouts>>(data) {
+            assert!(!signed.is_by(&key, &id) || signed.notice == whereabouts());
+        }
+    },
+    seeds: || {
+        let roster = postcard::to_stdvec(&Signed::new(network().roster, &[0; 32], &key()).unwrap());
+        let moved = postcard::to_stdvec(&Signed::new(whereabouts(), &[0; 32], &key()).unwrap());
+        vec![roster.unwrap(), moved.unwrap()]
+    },
+};
+
+fn whereabouts() -> Whereabouts {
+    Whereabouts {
+        key: (&key()).into(),
+        number: 1,
+        addresses: network().roster.providers.remove(0).addresses,
+    }
+}
+
+/// Whatever parses prints as text that parses to the same.
+pub fn assert_round_trip<T: FromStr + Display + PartialEq + Debug>(text: &str) {
+    if let Ok(value) = text.parse::<T>() {
+        assert_eq!(value.to_string().parse().ok(), Some(value));
+    }
+}
+
+/// The text as everything that a person may type or paste.
+pub const TEXT: Target = Target {
+    name: "text",
+    run: |data| {
+        let text = &*String::from_utf8_lossy(data);
+        assert_round_trip::<Address>(text);
+        assert_round_trip::<Tokens>(text);
+        assert_round_trip::<LedgerHash>(text);
+        assert_round_trip::<Pin>(text);
+        assert_round_trip::<PublicKey>(text);
+        assert_round_trip::<Endpoint>(text);
+        assert_round_trip::<kestrel_wallet::Offer>(text);
+        let _ = Seed::from_words(text, "");
+        let _ = kestrel_wallet::backup::vault(text);
+        let _ = kestrel_wallet::Network::new([0; 32], "bc", MARK, 0).unwrap().destination(text);
+        for asset in [Asset::TOKEN, Asset::COIN] {
+            let _ = Units::parse(text, asset).map(|units| units.decimal(asset));
+        }
+    },
+    seeds: || {
+        let made = [
+            FIXTURE.genesis.allocations[0].owner.to_string(),
+            PublicKey::from(&key()).to_string(),
+            Seed::from_entropy([7; 16]).words().to_string(),
+        ];
+        let typed = [
+            "1,234.50 coin",
+            "[::1]:7411",
+            "kstoffer1qq",
+            "Kestrel wallet backup, version 1.\nAAAA",
+            "1BoatSLRHtKNngkdXEeobR76b53LETtpyT",
+        ];
+        made.into_iter().map(Vec::from).chain(typed.map(Vec::from)).collect()
+    },
+};

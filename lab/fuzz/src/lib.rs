@@ -1,0 +1,40 @@
+//! Fuzz targets: what to do with arbitrary bytes, and good inputs to start from.
+//!
+//! `fuzz/` runs them under libFuzzer. This crate's tests run each on a few hundred random changes
+//! to its seeds. A target panics if the product does, or if the product gives a wrong answer.
+
+mod blocks;
+mod files;
+mod fixture;
+mod machine;
+mod peers;
+mod storage;
+
+pub struct Target {
+    pub name: &'static str,
+    pub run: fn(&[u8]),
+    pub seeds: fn() -> Vec<Vec<u8>>,
+}
+
+pub const TARGETS: &[Target] = &[
+    blocks::HEADERS,
+    blocks::RAW_BLOCK,
+    blocks::BUNDLE,
+    blocks::TRANSACTIONS,
+    machine::MESSAGE,
+    machine::MACHINE,
+    storage::RELEASE,
+    storage::FOLDER_DAMAGE,
+    files::NETWORK_FILE,
+    files::NOTICE,
+    files::TEXT,
+];
+
+/// # Panics
+/// If there is no such target.
+pub fn target(name: &str) -> &'static Target {
+    TARGETS
+        .iter()
+        .find(|target| target.name == name)
+        .unwrap_or_else(|| panic!("there is no target `{name}`"))
+}
