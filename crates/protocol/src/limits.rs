@@ -150,6 +150,8 @@ pub(crate) const RELAY_CONNECTIONS: usize = 512;
 pub(crate) const MEMBERS_PER_ADDRESS: usize = 2;
 /// A dial that has taken this long no longer holds a place.
 pub(crate) const SLOW_DIAL: Duration = ms(700);
+/// A peer that says nothing for this long about a block that the node has shown is gone.
+pub(crate) const MUTE_AFTER: Duration = secs(8);
 /// The longest wait before a node that is short of peers asks for more.
 pub(crate) const LONGEST_SEARCH: Duration = secs(120);
 /// Spreads the moment at which a fleet asks a silent provider.

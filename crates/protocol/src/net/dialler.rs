@@ -12,8 +12,8 @@ use super::address::may_dial;
 use super::peer::{Errand, Kind, Peer};
 use crate::limits::{
     ASK_DIRECTLY, ASK_FOR_HEADER, ASK_JITTER, BOOK_SIZE, EXTRA_SUPPLIERS, FIRST_RETRY,
-    KEPT_PROVIDERS, LONGEST_RETRY, LONGEST_SEARCH, MAX_REFERRALS, NEEDY_BELOW, OUTBOUND_RELAYS,
-    REINFORCE_EVERY, RESCUE_AFTER, SLOW_DIAL,
+    KEPT_PROVIDERS, LONGEST_RETRY, LONGEST_SEARCH, MAX_REFERRALS, MUTE_AFTER, NEEDY_BELOW,
+    OUTBOUND_RELAYS, REINFORCE_EVERY, RESCUE_AFTER, SLOW_DIAL,
 };
 use crate::outbox::Outbox;
 use crate::timing::Backoff;
@@ -32,6 +32,8 @@ pub(crate) struct Dialler {
     shunned: VecDeque<SocketAddr>,
     /// A relay refused this node or could not be reached.
     pub turned_away: bool,
+    /// A block that every supplier should have by now, and when this node showed it.
+    shown: Option<(u32, Duration)>,
     search: Backoff,
     rescue: Backoff,
     reinforce: Backoff,
@@ -51,6 +53,7 @@ impl Dialler {
             book: Vec::new(),
             shunned: VecDeque::new(),
             turned_away: false,
+            shown: None,
             search: Backoff::default(),
             rescue: Backoff::default(),
             reinforce: Backoff::default(),
@@ -176,6 +179,7 @@ impl Machine {
         (dialler.starting, dialler.not_ready, dialler.turned_away) = (true, 0, false);
         (dialler.search, dialler.rescue) = Default::default();
         dialler.providers.fill(Backoff::default());
+        dialler.shown = None;
         if all_dead {
             dialler.book.clear();
         }
@@ -188,6 +192,7 @@ impl Machine {
             self.tend_source();
             self.tend_directory();
         } else {
+            self.drop_mute_peers();
             self.tend_relays();
             self.reinforce();
             self.balance();
@@ -266,6 +271,26 @@ impl Machine {
         if starting {
             self.alarms.review.ring();
         }
+    }
+
+    /// Every supplier announces each block, so there is no need for pings: one that has neither
+    /// done so nor said anything else since is gone.
+    fn drop_mute_peers(&mut self) {
+        let (now, alarm) = (self.out.now, &mut self.alarms.connections);
+        let due = self.dialler.shown.take_if(|(_, at)| alarm.reached(now, *at + MUTE_AFTER));
+        let Some((height, at)) = due else { return };
+        let mute = self.peers.iter().filter(|(_, peer)| {
+            let has_block = peer.download.holds.is_some_and(|(_, to)| to.height >= height);
+            peer.is_member() && peer.supplies() && !has_block && peer.last_message_at < at
+        });
+        for id in mute.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.expel(id);
+        }
+    }
+
+    pub(crate) fn on_block_shown(&mut self, height: u32) {
+        let (_, at) = *self.dialler.shown.get_or_insert((height, self.out.now));
+        self.alarms.connections.set(at + MUTE_AFTER);
     }
 
     fn tend_relays(&mut self) {

@@ -224,6 +224,9 @@ impl Machine {
         if !(may_stay && shown.contains(block.id())) {
             (self.showing.block, self.showing.confirmed) = (block.clone(), true);
             self.showing.trailing_since = None;
+            if self.showing.starting.is_none() {
+                self.on_block_shown(block.height());
+            }
         }
     }
 

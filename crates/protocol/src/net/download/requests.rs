@@ -35,7 +35,7 @@ pub(super) struct Request {
 
 #[derive(Default)]
 pub(crate) struct PeerDownload {
-    pub(super) holds: Option<(u32, BlockId)>,
+    pub holds: Option<(u32, BlockId)>,
     /// The height up to which its history is on the target's branch.
     reach: u32,
     /// It has refused slices of a block at this height, so it serves older ones only whole.
