@@ -9,6 +9,7 @@ mod observer;
 mod pieces;
 mod reader;
 mod shelf;
+pub mod wallet;
 mod worker;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use kestrel_protocol::{
-    Done, Input, Machine, Message, NetworkId, Now, Output, PeerId, Piece, ProviderId, Service, Tap,
-    Target,
+    Command, Done, Event, Input, Machine, Message, NetworkId, Now, Output, PeerId, Piece,
+    ProviderId, Service, Tap, Target,
 };
 use kestrel_scenario::{Lie, Lying};
+use kestrel_wallet::query::{self, Answer, Query};
 
 use crate::claims::Claims;
 use crate::contents::Contents;
@@ -74,6 +75,12 @@ impl Liar {
 
     fn tells(&self, lie: Lie) -> bool {
         self.plot.as_ref().is_some_and(|plot| plot.tells(lie))
+    }
+
+    /// Whether a wallet's call is a transaction that this liar will say it has passed on.
+    fn swallows(&self, peer: PeerId, call: &[u8]) -> bool {
+        self.plot.as_ref().is_some_and(|plot| plot.tells(Lie::DropSwaps) && plot.targets(peer))
+            && matches!(query::decode(call), Some(Query::Submit(_)))
     }
 
     fn follow_switch(&mut self) {
@@ -201,6 +208,13 @@ impl Tap for Liar {
                     continue;
                 }
                 Output::Dial { peer, target: Target::Source } => self.source = Some(peer),
+                Output::Event(Event::Asked { peer, call, service: Service::Wallet, ref body })
+                    if self.swallows(peer, body) =>
+                {
+                    let body = Some(query::encode(&Answer::Accepted).into());
+                    machine.handle(now, Input::Command(Command::Answer { peer, call, body }));
+                    continue;
+                }
                 Output::Job(ref job) => self.contents.watch(job),
                 Output::Close { peer } => self.post.close(peer),
                 _ => {}

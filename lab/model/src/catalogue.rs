@@ -6,6 +6,7 @@ use bytes::Bytes;
 use kestrel_chain::{BlockId, Bundle, Chain, Header, Outline};
 use kestrel_ledger::LedgerHash;
 use kestrel_scenario::Figures;
+use kestrel_wallet::filter::Indexed;
 
 use crate::engine::Nanos;
 
@@ -20,8 +21,8 @@ pub struct Mined {
     pub wire: Bytes,
     /// Bytes on the wire of this bundle and of all before it.
     pub wire_total: u64,
-    /// The length of the whole base block.
-    pub raw_len: usize,
+    /// The whole base block.
+    pub raw: Bytes,
     pub ledger: LedgerHash,
     pub figures: Arc<Figures>,
     /// The first block of this branch that full nodes reject.
@@ -29,6 +30,7 @@ pub struct Mined {
     /// `None` for the history before the run.
     pub published: Option<Nanos>,
     pub cut: OnceLock<Cut>,
+    pub indexed: OnceLock<Indexed>,
 }
 
 /// A bundle in pieces.
@@ -41,6 +43,11 @@ pub struct Cut {
 impl Mined {
     pub fn id(&self) -> BlockId {
         self.chain.id()
+    }
+
+    /// The block's filter and proofs, for wallets.
+    pub fn indexed(&self, mark: u8) -> &Indexed {
+        self.indexed.get_or_init(|| Indexed::new(&self.raw, mark).expect("it was bundled before"))
     }
 
     /// Made on first use, since history is never sliced.

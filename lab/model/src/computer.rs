@@ -4,6 +4,7 @@ use kestrel_chain::BlockId;
 use kestrel_liars::Liar;
 use kestrel_protocol::{Config, Input, Machine, Role};
 use kestrel_scenario::{Host, HostEvent, Lie, Line, Lying, Seen};
+use kestrel_wallet::Offer;
 use rand::{SeedableRng, rngs::SmallRng};
 
 use crate::engine::{self, NEVER, Nanos};
@@ -13,6 +14,7 @@ use crate::phases::Marks;
 use crate::process::{Hardware, Process, Work, trace};
 use crate::sockets::{Packet, Sockets};
 use crate::storage::Storage;
+use crate::trader::{Errand, Need};
 use crate::world::{PORT, SECOND, World};
 
 /// A node takes a longer gap in its own running for sleep.
@@ -37,12 +39,18 @@ pub enum Event {
     },
     /// A provider's full nodes have moved.
     Tips(Tips),
+    Errand(Errand),
+    /// Offers for a trader to take.
+    Offers(Vec<Offer>),
     /// Asks for counters.
     Count,
 }
 
 pub enum Note {
     Seen(Seen),
+    /// Raw transactions that a provider has given its full node.
+    Submitted(Vec<Vec<u8>>),
+    Need(Need),
     /// A node confirmed a new block.
     Ready {
         node: u32,
@@ -80,6 +88,7 @@ impl Computer {
             blame: Vec::new(),
             full_node: None,
             lenient: false,
+            trader: None,
             rng: SmallRng::from_seed(world.draw("faults", id, 0)),
         };
         let lying = ever_lies.then_some(None);
@@ -133,6 +142,9 @@ impl Computer {
                 host.storage.damage(how, files, context.world, &mut host.rng);
             }
             HostEvent::Lie(lying) => self.set_lying(Some(lying), context),
+            HostEvent::Swap {} if self.frozen.is_none() => {
+                self.on_work(Work::Errand(Errand::Swap), context)
+            }
             HostEvent::Honest {} => self.set_lying(None, context),
             // The director moves hosts between sides, and the checker does the expecting.
             _ => {}
@@ -263,6 +275,11 @@ impl engine::Host for Computer {
                 self.tips = Some(tips);
                 self.follow_full_node(context);
             }
+            Event::Errand(errand) => {
+                self.hardware.trader.get_or_insert_default();
+                self.on_work(Work::Errand(errand), context);
+            }
+            Event::Offers(offers) => self.hardware.trader.get_or_insert_default().learn(offers),
             Event::Count => {
                 if let Some(process) = &mut self.process {
                     process.count(self.hardware.who, context);

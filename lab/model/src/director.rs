@@ -1,18 +1,20 @@
 //! Plays a timeline on the engine, and hands what happens to the checker.
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
+use bitcoin::consensus::deserialize;
 use bitcoin::hashes::Hash as _;
 use ed25519_dalek::SigningKey;
 use kestrel_chain::{Bundle, Chain};
 use kestrel_protocol::Rules;
 use kestrel_reference::Validator;
 use kestrel_scenario::{
-    self as scenario, Action, Checker, Hash, Host, HostEvent, Millis, Observation, Report, Seen,
-    Start, Timeline,
+    self as scenario, Action, BlockShape, BlockSize, ChainEvent, Checker, Hash, Host, HostEvent,
+    Millis, Observation, Reply, Report, Seen, Start, Timeline,
 };
 use kestrel_traffic::{Block, Origin};
 
@@ -20,10 +22,11 @@ use crate::computer::{Computer, Event, Note};
 use crate::engine::{Engine, HostId, Nanos};
 use crate::miners::Miners;
 use crate::oracle::{Oracle, Raw, hash_of};
-use crate::past::Past;
+use crate::past::{Past, kind};
 use crate::phases::Stopwatch;
 use crate::process::Process;
 use crate::shared_worker::Commons;
+use crate::trader::{Errand, Need};
 use crate::verifier::SharedVerifier;
 use crate::world::{MS, Place, SECOND, World, draw, one_way};
 use crate::{Outcome, Settings, Stores};
@@ -33,6 +36,10 @@ const WARM_UP_GAP: Nanos = MS / 2;
 /// How long they then get to find their peers, and the most that they may take to be synced.
 const SETTLING: Nanos = 10 * SECOND;
 const MAX_SETTLING: Nanos = 120 * SECOND;
+/// Traders get this many blocks to open their offers, and this long before and after each.
+const PREPARING_ROUNDS: usize = 8;
+const PREPARING_STEP: Nanos = 4 * SECOND;
+const COIN_PREFIX: &str = "bcrt";
 /// Hosts whose state is listed when a promise is broken.
 const LISTED_HOSTS: usize = 24;
 
@@ -46,6 +53,7 @@ pub struct Director<'a> {
     reference: Validator,
     checker: Checker<'a>,
     stopwatch: Stopwatch,
+    needs: Vec<(HostId, Need)>,
     /// The simulation's time at time zero, once that has come.
     zero: Option<Nanos>,
     began: Instant,
@@ -56,7 +64,7 @@ impl<'a> Director<'a> {
     pub fn new(timeline: &'a Timeline, settings: &'a Settings) -> Result<Self> {
         let began = Instant::now();
         let past = Past::new(timeline, settings)?;
-        let world = make_world(timeline, settings, &past);
+        let world = make_world(timeline, settings, &past)?;
         let host_events = || {
             timeline.steps.iter().filter_map(|step| match &step.action {
                 Action::Host(host, event) => Some((*host, event)),
@@ -76,7 +84,7 @@ impl<'a> Director<'a> {
             let host = world.host(id);
             let storage = match host {
                 Host::Provider(_) => &past.providers,
-                Host::Node(node) => &past.nodes[&timeline.nodes[node as usize].start],
+                Host::Node(node) => &past.nodes[&kind(node, timeline, settings)],
             };
             Computer::new(host, storage.clone(), liars.contains(&host), &world)
         });
@@ -87,6 +95,7 @@ impl<'a> Director<'a> {
             reference: past.reference,
             checker: Checker::new(timeline),
             stopwatch: Stopwatch::default(),
+            needs: Vec::new(),
             zero: None,
             reported_s: 0,
             timeline,
@@ -151,10 +160,57 @@ impl<'a> Director<'a> {
         {
             self.run_until(self.engine.now() + SECOND)?;
         }
+        self.prepare_traders()?;
         let zero = self.engine.now();
         self.zero = Some(zero);
         self.count()?;
         Ok(zero)
+    }
+
+    /// Funds the wallets, and opens an offer for every swap. Each trader buys from the next.
+    fn prepare_traders(&mut self) -> Result<()> {
+        let count = self.timeline.world.traders.min(self.timeline.nodes.len() as u32);
+        let swaps = |node: u32| {
+            let swap = Action::Host(Host::Node(node), HostEvent::Swap {});
+            self.timeline.steps.iter().filter(|step| step.action == swap).count()
+        };
+        let mut preparing = BTreeMap::new();
+        for node in 0..count {
+            let customer = (node + count - 1) % count;
+            let errand = Errand::Prepare { buys: swaps(node), sells: swaps(customer) };
+            let [id, customer] = [node, customer].map(|node| self.world.id(Host::Node(node)));
+            preparing.insert(id, (errand, customer));
+        }
+        for _ in 0..PREPARING_ROUNDS {
+            for (&id, &(errand, _)) in &preparing {
+                self.engine.inject(id, self.engine.now(), Event::Errand(errand));
+            }
+            self.run_until(
+                self.engine.now() + PREPARING_STEP * Nanos::from(!preparing.is_empty()),
+            )?;
+            for (id, need) in std::mem::take(&mut self.needs) {
+                match (need, preparing.entry(id)) {
+                    (Need::Funds(payments), _) => drop(self.miners.full_node.faucet(&payments)?),
+                    (Need::Buyer(offers), Entry::Occupied(ready)) => {
+                        self.engine.inject(
+                            ready.remove().1,
+                            self.engine.now(),
+                            Event::Offers(offers),
+                        );
+                    }
+                    (Need::Buyer(_), Entry::Vacant(_)) => {}
+                }
+            }
+            if preparing.is_empty() {
+                return Ok(());
+            }
+            let mine =
+                ChainEvent::Mine { blocks: 1, size: BlockSize::Empty, shape: BlockShape::Plain };
+            let blocks = self.miners.perform(&mine, self.engine.now())?;
+            self.publish(&blocks)?;
+            self.run_until(self.engine.now() + PREPARING_STEP)?;
+        }
+        bail!("the traders could not open their offers: each must be running at time zero")
     }
 
     fn count(&mut self) -> Result<()> {
@@ -179,7 +235,7 @@ impl<'a> Director<'a> {
             Action::Host(host, event) => {
                 let id = self.world.id(*host);
                 let place = *self.world.place(id);
-                let moved = match **&event {
+                let moved = match *event {
                     HostEvent::Partition { side } => Some(Place { side, ..place }),
                     HostEvent::Heal {} => Some(Place { side: 0, ..place }),
                     HostEvent::Line(line) => Some(Place { line, ..place }),
@@ -201,8 +257,8 @@ impl<'a> Director<'a> {
     fn run_until(&mut self, end: Nanos) -> Result<()> {
         while self.engine.now() < end {
             let until = end.min(self.engine.now() + SECOND).min(self.miners.next_at());
-            for (at, _, note) in self.engine.run_until(until, &self.world) {
-                self.take_note(at, note);
+            for (at, host, note) in self.engine.run_until(until, &self.world) {
+                self.take_note(at, host, note);
             }
             if self.miners.next_at() <= until {
                 let blocks = self.miners.run(until)?;
@@ -213,12 +269,21 @@ impl<'a> Director<'a> {
         Ok(())
     }
 
-    fn take_note(&mut self, at: Nanos, note: Note) {
+    fn take_note(&mut self, at: Nanos, host: HostId, note: Note) {
         match note {
             Note::Ready { node, block, marks } => self.stopwatch.ready(node, block, &marks, at),
+            Note::Need(need) => self.needs.push((host, need)),
+            // A provider may be sent anything, and the mempool refuses what it must.
+            Note::Submitted(raw) => {
+                for transaction in raw.iter().filter_map(|raw| deserialize(raw).ok()) {
+                    let _verdict = self.miners.full_node.send_transaction(transaction);
+                }
+            }
             Note::Seen(mut seen) => {
                 match &mut seen {
-                    Seen::Reply { reply, .. } => reply.sent = self.millis(at),
+                    Seen::Reply { reply: Reply { sent, .. }, .. } | Seen::Swap { sent, .. } => {
+                        *sent = self.millis(at)
+                    }
                     Seen::Did { step } => {
                         let step = &self.timeline.steps[*step];
                         if let (Action::Host(Host::Node(node), _), Some(event)) =
@@ -241,13 +306,7 @@ impl<'a> Director<'a> {
             self.reference.add_block(&raw)?;
             let (chain, bundle) =
                 (block.chain.clone(), Bundle::from_block(&raw, self.world.commons.mark)?);
-            self.oracle.replay(Raw {
-                chain,
-                bundle,
-                bytes: raw.len(),
-                forged,
-                published: Some(now),
-            })?;
+            self.oracle.replay(Raw { chain, bundle, bytes: raw, forged, published: Some(now) })?;
             let outside = block.txs.iter().skip(1).filter(|tx| tx.origin() == Origin::Outside);
             let swaps = outside.map(|tx| Hash(tx.txid().to_byte_array())).collect();
             self.observe(now, Seen::Block(describe(&block.chain, !forged, swaps)));
@@ -301,7 +360,7 @@ fn describe(block: &Chain, valid: bool, swaps: Vec<Hash>) -> scenario::Block {
     }
 }
 
-fn make_world(timeline: &Timeline, settings: &Settings, past: &Past) -> World {
+fn make_world(timeline: &Timeline, settings: &Settings, past: &Past) -> Result<World> {
     let key = |index| SigningKey::from_bytes(&draw(timeline.seed, "key", index, 0));
     let keys: Vec<_> = (0..timeline.providers.len() as HostId).map(key).collect();
     let providers = timeline.providers.iter().map(|&line| Place { line, reachable: true, side: 0 });
@@ -309,10 +368,20 @@ fn make_world(timeline: &Timeline, settings: &Settings, past: &Past) -> World {
         timeline.nodes.iter().map(|it| Place { line: it.line, reachable: it.reachable, side: 0 });
     let catalogue = past.oracle.catalogue.clone();
     let shares_chains = settings.stores == Stores::Shared;
+    let (network, mark) = (
+        draw(timeline.seed, "network", keys.len() as HostId, 0),
+        past.full_node.world().history().mark,
+    );
     let mut world = World {
+        coin: kestrel_wallet::Network::new(
+            network,
+            COIN_PREFIX,
+            mark,
+            past.options.genesis.block.height,
+        )?,
         seed: timeline.seed,
         rules: Arc::new(Rules {
-            network: draw(timeline.seed, "network", keys.len() as HostId, 0),
+            network,
             params: past.options.params.clone(),
             roster: keys.iter().map(SigningKey::verifying_key).collect(),
             roster_number: 0,
@@ -322,7 +391,7 @@ fn make_world(timeline: &Timeline, settings: &Settings, past: &Past) -> World {
         verifier: Arc::new(SharedVerifier { catalogue: shares_chains.then(|| catalogue.clone()) }),
         commons: Commons {
             catalogue,
-            mark: past.full_node.world().history().mark,
+            mark,
             anchor: past.anchor.clone(),
             snapshot_blocks: settings.limits.snapshot_blocks,
             log_bytes: settings.log_bytes,
@@ -335,5 +404,5 @@ fn make_world(timeline: &Timeline, settings: &Settings, past: &Past) -> World {
         traced: None,
     };
     world.traced = settings.trace.map(|host| world.id(host));
-    world
+    Ok(world)
 }

@@ -33,7 +33,7 @@ pub fn answer(request: Message, tip: &Chain, catalogue: &Catalogue) -> Option<(M
             Some(mined) => {
                 let bundle =
                     Message::Bundle { block, part: 0, parts: 1, bytes: mined.wire.clone() };
-                (bundle, rpc_cost(mined.raw_len))
+                (bundle, rpc_cost(mined.raw.len()))
             }
             None => (Message::NotHeld { block }, rpc_cost(0)),
         },

@@ -19,6 +19,7 @@ mod random;
 mod shared_worker;
 mod sockets;
 mod storage;
+mod trader;
 mod verifier;
 mod world;
 
@@ -30,7 +31,7 @@ use kestrel_store::{LOG_BYTES, Limits};
 pub use phases::Breakdown;
 pub use random::Trial;
 
-/// Up to this many nodes get stores of their own, if the scenario strikes disks or needs wallets.
+/// Up to this many nodes get stores of their own, if the scenario strikes disks.
 const OWN_STORE_NODES: usize = 2_000;
 
 /// How hosts run their jobs.
@@ -38,7 +39,8 @@ const OWN_STORE_NODES: usize = 2_000;
 pub enum Stores {
     /// Each has the product's worker and store, on a simulated disk.
     Own,
-    /// One worker replays each block, and all share its results. Disk faults are only sketched.
+    /// One worker replays each block, and all but the traders share its results. Disk faults are
+    /// only sketched.
     Shared,
 }
 
@@ -60,12 +62,9 @@ pub struct Settings {
 impl Settings {
     /// The product's own limits, and stores of their own for hosts that need them.
     pub fn new(timeline: &Timeline) -> Self {
-        use HostEvent::{Damage, FillDisk, PowerLoss, Swap};
+        use HostEvent::{Damage, FillDisk, PowerLoss};
         let needs_disks = timeline.steps.iter().any(|step| {
-            matches!(
-                step.action,
-                Action::Host(_, PowerLoss {} | FillDisk {} | Damage { .. } | Swap {})
-            )
+            matches!(step.action, Action::Host(_, PowerLoss {} | FillDisk {} | Damage { .. }))
         });
         let own = needs_disks && timeline.nodes.len() <= OWN_STORE_NODES;
         Self {

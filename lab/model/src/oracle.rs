@@ -44,7 +44,7 @@ impl Watched {
 pub struct Raw {
     pub chain: Chain,
     pub bundle: Bundle,
-    pub bytes: usize,
+    pub bytes: Bytes,
     pub forged: bool,
     pub published: Option<Nanos>,
 }
@@ -71,8 +71,9 @@ impl Oracle {
             invalid_from: parent.and_then(|it| it.invalid_from).or(forged.then(|| chain.id())),
             ledger: view.ledger_hash(),
             figures: self.watched.figures(view)?,
-            raw_len: bytes,
+            raw: bytes,
             cut: OnceLock::new(),
+            indexed: OnceLock::new(),
             chain,
             bundle,
             wire,

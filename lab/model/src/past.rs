@@ -33,7 +33,8 @@ pub struct Past {
     /// The release snapshot's block.
     pub anchor: Chain,
     pub providers: Storage,
-    pub nodes: BTreeMap<Start, Storage>,
+    /// By how they start, and whether they have stores of their own.
+    pub nodes: BTreeMap<(Start, bool), Storage>,
 }
 
 impl Past {
@@ -61,23 +62,25 @@ impl Past {
         let watched = full_node.world().watched();
         let watched =
             Watched::new(watched.iter().filter_map(|it| Owner::from_script(it.as_bytes())));
-        let own = settings.stores == Stores::Own;
+        let kinds: BTreeSet<_> =
+            (0..timeline.nodes.len() as u32).map(|node| kind(node, timeline, settings)).collect();
+        let release_at = Some(&anchor).filter(|_| kinds.iter().any(|&(_, own)| own));
         let (reference, replayed) = rayon::join(
             || replay_reference(&blocks, genesis.txid.to_byte_array(), history.mark),
-            || replay_product(&blocks, &options, own.then_some(&anchor), watched, history.mark),
+            || replay_product(&blocks, &options, release_at, watched, history.mark),
         );
         let Replayed { oracle, archive, release } = replayed?;
         let options = Options { pin: release.as_ref().map(|(pin, _)| *pin), ..options };
 
         let mut nodes = BTreeMap::new();
-        for start in timeline.nodes.iter().map(|node| node.start).collect::<BTreeSet<_>>() {
+        for (start, own) in kinds {
             let last = match start {
                 Start::Following => tip.clone(),
                 Start::Away { blocks } => below(blocks)?,
                 Start::Release => anchor.clone(),
                 Start::Empty => blocks[0].0.clone(),
             };
-            let storage = match &release {
+            let storage = match release.as_ref().filter(|_| own) {
                 // A store that is older than the release snapshot gives way to it.
                 None if start != Start::Empty && last.height() < anchor.height() => {
                     Storage::Shared(Saved::new(&anchor, anchor.clone()))
@@ -97,17 +100,22 @@ impl Past {
                     own_storage(&disk)
                 }
             };
-            nodes.insert(start, storage);
+            nodes.insert((start, own), storage);
         }
-        let providers = match own {
-            true => own_storage(&archive),
-            false => Storage::Shared(Saved::new(&blocks[0].0, tip.clone())),
+        let providers = match settings.stores {
+            Stores::Own => own_storage(&archive),
+            Stores::Shared => Storage::Shared(Saved::new(&blocks[0].0, tip.clone())),
         };
         Ok(Self { reference: reference?, full_node, oracle, options, anchor, providers, nodes })
     }
 }
 
-/// The disk as a clean shutdown and some time leave it.
+/// How a node starts, and whether it has a store of its own.
+pub fn kind(node: u32, timeline: &Timeline, settings: &Settings) -> (Start, bool) {
+    let own = settings.stores == Stores::Own || node < timeline.world.traders;
+    (timeline.nodes[node as usize].start, own)
+}
+
 fn own_storage(disk: &MemoryDisk) -> Storage {
     Storage::Own(Box::new(OwnDisk::new(disk)))
 }
@@ -141,7 +149,7 @@ fn replay_product(
 ) -> Result<Replayed> {
     let bundle = |(chain, raw): &(Chain, Bytes)| {
         let bundle = Bundle::from_block(raw, mark)?;
-        Ok(Raw { chain: chain.clone(), bundle, bytes: raw.len(), forged: false, published: None })
+        Ok(Raw { chain: chain.clone(), bundle, bytes: raw.clone(), forged: false, published: None })
     };
     let blocks = blocks.par_iter().map(bundle).collect::<Result<Vec<_>>>()?;
     let limits = Limits { overlay_changes: BULK_OVERLAY_CHANGES, ..options.limits };

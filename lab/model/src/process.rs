@@ -7,9 +7,11 @@ use kestrel_chain::{BlockId, Chain};
 use kestrel_liars::Liar;
 use kestrel_protocol::{
     Blame, Command, Done, Event, Input, Job, Machine, Message, Now, Output, PeerId, ProviderReport,
-    Standing, State, Status, Tap, Target,
+    Service, Standing, State, Status, Tap, Target,
 };
 use kestrel_scenario::{self as scenario, Counters, Host, Reply, Seen};
+use kestrel_wallet::query::{self, Answer, Query};
+use kestrel_worker::wallet::Shown;
 use rand::{Rng, rngs::SmallRng};
 
 use crate::computer::{Context, Note};
@@ -20,6 +22,7 @@ use crate::oracle::hash_of;
 use crate::phases::Marks;
 use crate::sockets::{Packet, Sockets};
 use crate::storage::{Jobs, NoFigures, Storage};
+use crate::trader::{Errand, Trader};
 use crate::world::{EPOCH, MS, SECOND};
 
 /// How long a snapshot or compaction takes on its own thread.
@@ -41,6 +44,7 @@ pub enum Work {
     /// A job's time is up, so it takes effect.
     Job(Job),
     Task,
+    Errand(Errand),
 }
 
 /// The parts of a host that outlive its processes.
@@ -55,6 +59,7 @@ pub struct Hardware {
     /// Whether that accepts invalid blocks.
     pub lenient: bool,
     pub rng: SmallRng,
+    pub trader: Option<Box<Trader>>,
 }
 
 impl Hardware {
@@ -171,6 +176,7 @@ impl Process {
                 }
                 done.map(Input::Done)
             }
+            Work::Errand(errand) => return self.run_errand(errand, host, context),
             Work::Task => {
                 self.jobs.finish_task();
                 host.storage.note_arrivals();
@@ -179,6 +185,26 @@ impl Process {
             }
         };
         if let Some(input) = input {
+            self.handle(input, host, context);
+        }
+    }
+
+    fn run_errand(&mut self, errand: Errand, host: &mut Hardware, context: &mut Context) {
+        let elapsed = host.now(self.started, context.now).elapsed;
+        let synced = self.status.is_some_and(|it| it.reason_at(elapsed).state() == State::Synced);
+        let (Jobs::Own(own), Some(trader), Host::Node(node)) =
+            (&mut self.jobs, &mut host.trader, host.who)
+        else {
+            return;
+        };
+        let view = own.shown.as_ref().unwrap_or(own.worker.store().view()).clone();
+        let is_synced = || synced;
+        let ledger = Shown::new(view, context.world.coin.genesis_height, &is_synced);
+        let calls = trader.run(errand, node, &mut own.wallet, &ledger, context);
+        let fell_back = ledger.is_damaged().then(|| own.worker.repair(&mut own.wallet)).flatten();
+        for input in
+            fell_back.map(Input::Done).into_iter().chain(calls.into_iter().map(Input::Command))
+        {
             self.handle(input, host, context);
         }
     }
@@ -313,6 +339,14 @@ impl Process {
                 return host.blame.push(*blame);
             }
             Event::RolledBack { .. } => return self.counters.rollbacks += 1,
+            Event::Asked { peer, call, service: Service::Wallet, body }
+                if host.full_node.is_some()
+                    && let Some(Query::Submit(transactions)) = query::decode(&body) =>
+            {
+                context.note(Note::Submitted(transactions));
+                let body = Some(query::encode(&Answer::Accepted).into());
+                (context.now + rpc_cost(0), Command::Answer { peer, call, body })
+            }
             Event::Asked { peer, call, .. } => {
                 (context.now, Command::Answer { peer, call, body: None })
             }
@@ -366,6 +400,9 @@ impl Process {
             }
         };
         if state == State::Synced {
+            if host.trader.is_some() {
+                host.sockets.later(context.now, Work::Errand(Errand::Review), context);
+            }
             let marks = std::mem::take(&mut self.marks);
             context.note(Note::Ready { node, block: status.block, marks: Box::new(marks) });
         }

@@ -96,6 +96,9 @@ fn fleet(seed: u64, rng: &mut ChaCha8Rng) -> Timeline {
             _ => Start::Following,
         },
     };
+    let mut nodes: Vec<_> = (0..rng.random_range(2..=10)).map(|_| node(rng)).collect();
+    let traders = if rng.random_bool(0.25) { 2 } else { 0 };
+    nodes.iter_mut().take(traders as usize).for_each(|trader| trader.start = Start::Following);
     Timeline {
         name: format!("random-{seed}"),
         mode: Mode::Model,
@@ -111,10 +114,11 @@ fn fleet(seed: u64, rng: &mut ChaCha8Rng) -> Timeline {
             full_transfers: 130,
             live_outputs: 20,
             snapshot_age_blocks: HISTORY_BLOCKS,
+            traders,
             ..World::default()
         },
         providers: (0..providers).map(|_| line(rng)).collect(),
-        nodes: (0..rng.random_range(2..=10)).map(|_| node(rng)).collect(),
+        nodes,
         steps: Vec::new(),
         events: vec![Event { name: HEALED.into(), limits: Limits::default() }],
         limits: Limits::default(),
@@ -157,6 +161,11 @@ impl Storm<'_> {
         for _ in 0..self.rng.random_range(4..30) {
             let at = self.moment();
             self.pick(&kinds)(&mut self, at);
+        }
+        for trader in 0..self.timeline.world.traders {
+            for _ in 0..self.rng.random_range(1..=2) {
+                self.swap(trader);
+            }
         }
         if self.rng.random_bool(0.3) {
             let invalid_share = self.pick(&[0.0, 0.3]);
@@ -230,9 +239,10 @@ impl Storm<'_> {
     }
 
     fn grow(&mut self, at: Millis) {
-        use BlockShape::{Chained, CoinbaseOnly, OddTail, Plain, SixtyFourBytes};
-        let shape =
-            self.pick(&[Plain, Plain, Plain, CoinbaseOnly, SixtyFourBytes, OddTail, Chained]);
+        use BlockShape::*;
+        let odd =
+            self.pick(&[CoinbaseOnly, SixtyFourBytes, OddTail, Chained, VoidSpends, TinyCoinbase]);
+        let shape = self.pick(&[Plain, odd]);
         let (blocks, size) = match self.rng.random_range(0..20) {
             0 => (1, BlockSize::Full),
             1 => (self.rng.random_range(5..20), BlockSize::Empty),
@@ -240,6 +250,17 @@ impl Storm<'_> {
             _ => (1, BlockSize::Mean),
         };
         self.chain(at, ChainEvent::Mine { blocks, size, shape });
+    }
+
+    /// Most swaps are soon buried, so that the faults after them have a final swap to lose.
+    fn swap(&mut self, trader: u32) {
+        let at = self.moment();
+        self.host(at, Host::Node(trader), HostEvent::Swap {});
+        let (at, blocks) = (self.after((at + 2_000).min(self.calm)), self.rng.random_range(1..10));
+        self.chain(
+            at,
+            ChainEvent::Mine { blocks, size: BlockSize::Empty, shape: BlockShape::Plain },
+        );
     }
 
     fn fork(&mut self, at: Millis) {

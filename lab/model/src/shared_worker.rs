@@ -25,10 +25,13 @@ pub struct Commons {
     pub pools: Mutex<BTreeMap<Vec<BlockId>, Arc<SharedPool>>>,
 }
 
+/// Each slice's bytes, and what a node with the same pool makes of them.
+type ThinSlices = Arc<[OnceLock<(Bytes, Verdict)>]>;
+
 /// The pool of all nodes that displaced the same blocks, and the thin slices that it makes.
 pub struct SharedPool {
     pool: Pool,
-    thin: RwLock<BTreeMap<BlockId, Arc<[OnceLock<(Bytes, Verdict)>]>>>,
+    thin: RwLock<BTreeMap<BlockId, ThinSlices>>,
 }
 
 impl Commons {

@@ -5,8 +5,11 @@ use std::sync::Arc;
 use kestrel_chain::BlockId;
 use kestrel_protocol::{Done, Job, Resume};
 use kestrel_scenario::{Damage, Figures, Files};
-use kestrel_store::{BundleLog, Disk, LedgerView, MemoryDisk, Store, Task};
+use kestrel_store::{
+    BundleLog, Disk, LedgerView, MemoryDisk, Store, Task, is_ledger_file, replace_file,
+};
 use kestrel_worker::Worker;
+use kestrel_worker::wallet::WalletFile;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -43,11 +46,11 @@ impl OwnDisk {
     }
 
     fn note_arrivals(&mut self) {
-        let files = self.disk.list().unwrap_or_default();
-        self.arrivals.retain(|name| files.iter().any(|file| file.name == *name));
+        let files = ledger_files(&self.disk);
+        self.arrivals.retain(|name| files.contains(name));
         for file in files {
-            if !self.arrivals.contains(&file.name) {
-                self.arrivals.push(file.name);
+            if !self.arrivals.contains(&file) {
+                self.arrivals.push(file);
             }
         }
     }
@@ -57,7 +60,9 @@ impl OwnDisk {
         let victims = match files {
             Files::Any => Vec::from_iter(self.arrivals.choose(rng).cloned()),
             Files::Newest => Vec::from_iter(self.arrivals.last().cloned()),
-            Files::All if how == Damage::Stale => return self.disk = self.original.fork(),
+            Files::All if how == Damage::Stale => {
+                [self.arrivals.clone(), ledger_files(&self.original)].concat()
+            }
             Files::All => self.arrivals.clone(),
         };
         for name in victims {
@@ -70,12 +75,18 @@ impl OwnDisk {
                 (Damage::Truncate, _) => self.disk.damage(&name, |bytes| {
                     bytes.truncate(rng.random_range(0..bytes.len().max(1)));
                 }),
-                (Damage::Stale, Ok(old)) => self.disk.damage(&name, |bytes| *bytes = old.into()),
+                (Damage::Stale, Ok(old)) => replace_file(&self.disk, &name, &old),
                 (Damage::Delete | Damage::Stale, _) => self.disk.remove(&name),
             };
-            harmed.expect("the file was just listed");
+            // Restoring a backup fails on a full disk, which is a kind of damage too.
+            drop(harmed);
         }
     }
+}
+
+fn ledger_files(disk: &MemoryDisk) -> Vec<String> {
+    let names = disk.list().unwrap_or_default().into_iter().map(|file| file.name);
+    names.filter(|name| is_ledger_file(name)).collect()
 }
 
 impl Storage {
@@ -86,9 +97,16 @@ impl Storage {
                 let cap = (!is_provider).then_some(world.commons.log_bytes);
                 let (worker, resume) =
                     open_worker(&own.disk, &world.store, cap, world.commons.mark)?;
+                let wallet = WalletFile::new(Arc::new(own.disk.clone()), world.coin);
                 let snapshot = worker.store().snapshots().pop();
                 (
-                    Jobs::Own(Box::new(OwnWorker { worker, task: None, snapshot, shown: None })),
+                    Jobs::Own(Box::new(OwnWorker {
+                        worker,
+                        wallet,
+                        task: None,
+                        snapshot,
+                        shown: None,
+                    })),
                     resume,
                 )
             }
@@ -168,11 +186,12 @@ pub enum Jobs {
 
 pub struct OwnWorker {
     pub worker: Worker,
+    pub wallet: WalletFile,
     /// The snapshot or compaction that is under way.
     task: Option<Task>,
     snapshot: Option<BlockId>,
     /// The view that was published with the last status.
-    shown: Option<LedgerView>,
+    pub shown: Option<LedgerView>,
 }
 
 /// Why a node can't give the figures at the block that its status names.
@@ -185,7 +204,7 @@ pub enum NoFigures {
 impl Jobs {
     pub fn run(&mut self, job: Job, world: &World) -> Option<Done> {
         match self {
-            Jobs::Own(own) => own.worker.run(job, &mut ()),
+            Jobs::Own(own) => own.worker.run(job, &mut own.wallet),
             Jobs::Shared(worker) => worker.run(job, &world.commons),
         }
     }

@@ -44,6 +44,8 @@ pub struct World {
     pub commons: Commons,
     pub store: kestrel_store::Options,
     pub watched: Watched,
+    /// The network as wallets see it.
+    pub coin: kestrel_wallet::Network,
     /// The providers', then the nodes'.
     pub places: Vec<Place>,
     /// Whether jobs take uneven times, so that they overtake each other.

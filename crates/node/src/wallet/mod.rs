@@ -3,9 +3,7 @@
 //! Until a node has a wallet, this costs it one atomic read for each block and a few parked tasks.
 
 mod events;
-mod file;
 mod keys;
-mod ledger;
 mod routes;
 mod search;
 mod submit;
@@ -21,11 +19,10 @@ use kestrel_store::LedgerView;
 use kestrel_wallet::query::{self, Answer, Query};
 use kestrel_wallet::{Error, Ledger, Network, Parcel, ProviderKey, Wallet};
 use kestrel_worker::Observer;
+use kestrel_worker::wallet::{Shown, WalletFile};
 use tokio::sync::{Notify, mpsc, watch};
 
 use crate::{Handle, Setup};
-use file::WalletFile;
-use ledger::Shown;
 pub use routes::{Body, Refusal, idempotency_key};
 
 /// The way to a node's wallet, for routes and other services. Clones are cheap.
@@ -100,22 +97,19 @@ impl Purse {
             return Err(Error::NoWallet);
         }
         self.with_file(|purse, file| {
-            let ledger = Shown::new(&purse.0.handle);
-            let wallet = file.wallet()?;
-            wallet.follow(&ledger);
-            let result = work(wallet, &ledger);
+            let Shared { handle, network, parcels, progress, .. } = &*purse.0;
+            let view = handle.view();
+            let was_synced = view.is_synced();
+            let is_synced = || was_synced && handle.view().is_synced();
+            let ledger = Shown::new(view.ledger, network.genesis_height, &is_synced);
+            let send = |parcel| drop(parcels.send(parcel));
+            let result = file.run(&ledger, |wallet| work(wallet, &ledger), send);
             if ledger.is_damaged() {
-                // What was worked out from a failed read must not last.
-                file.discard();
-                purse.0.handle.repair();
-                return Err(Error::Unsynced);
+                handle.repair();
             }
-            let wallet = file.save()?;
-            while let Some(parcel) = wallet.poll_send() {
-                let _ = purse.0.parcels.send(parcel);
+            if let Some(event) = file.loaded().map(|wallet| wallet.last_event()) {
+                progress.send_if_modified(|last| last.replace(event) != Some(event));
             }
-            let event = Some(wallet.last_event());
-            purse.0.progress.send_if_modified(|last| std::mem::replace(last, event) != event);
             result
         })
         .await
@@ -201,13 +195,10 @@ impl Purse {
     }
 }
 
-/// It writes nothing, so that no block waits for the disk. What a crash loses, filters find again.
 impl Observer for Purse {
     fn applied(&mut self, view: &LedgerView, bundle: &Bundle, delta: &Delta) {
-        if self.exists()
-            && let Some(wallet) = self.file().loaded()
-        {
-            wallet.observe(view.block(), bundle, delta);
+        if self.exists() {
+            self.file().applied(view, bundle, delta);
         }
     }
 

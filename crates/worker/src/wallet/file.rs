@@ -2,12 +2,17 @@
 
 use std::sync::Arc;
 
-use kestrel_store::{Disk, Journal};
-use kestrel_wallet::{Error, Network, Signer, Wallet};
+use kestrel_chain::Bundle;
+use kestrel_ledger::Delta;
+use kestrel_store::{Disk, Journal, LedgerView};
+use kestrel_wallet::{Error, Network, Parcel, Signer, Wallet};
+
+use super::Shown;
+use crate::Observer;
 
 const NAME: &str = "wallet";
 
-pub(super) struct WalletFile {
+pub struct WalletFile {
     disk: Arc<dyn Disk>,
     network: Network,
     journal: Option<Journal>,
@@ -73,6 +78,27 @@ impl WalletFile {
         self.wallet()
     }
 
+    /// Runs `work` on the wallet at the ledger's block. It returns only once all that `work` changed
+    /// is synced to disk, and only then are transactions given to `send`.
+    pub fn run<T>(
+        &mut self,
+        ledger: &Shown<'_>,
+        work: impl FnOnce(&mut Wallet) -> Result<T, Error>,
+        send: impl FnMut(Parcel),
+    ) -> Result<T, Error> {
+        let wallet = self.wallet()?;
+        wallet.follow(ledger);
+        let result = work(wallet);
+        if ledger.is_damaged() {
+            // What was worked out from a failed read must not last.
+            self.discard();
+            return Err(Error::Unsynced);
+        }
+        let wallet = self.save()?;
+        std::iter::from_fn(|| wallet.poll_send()).for_each(send);
+        result
+    }
+
     pub fn lock(&mut self) {
         self.signer = None;
         self.wallet.iter_mut().for_each(Wallet::lock);
@@ -102,4 +128,13 @@ impl WalletFile {
         (self.wallet, self.saved) = (Some(wallet), Some(earlier.len()));
         Ok(())
     }
+}
+
+/// It writes nothing, so that no block waits for the disk. What a crash loses, filters find again.
+impl Observer for WalletFile {
+    fn applied(&mut self, view: &LedgerView, bundle: &Bundle, delta: &Delta) {
+        self.wallet.iter_mut().for_each(|wallet| wallet.observe(view.block(), bundle, delta));
+    }
+
+    fn rewound(&mut self, _: &LedgerView) {}
 }

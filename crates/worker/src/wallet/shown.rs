@@ -7,20 +7,18 @@ use kestrel_ledger::{Entry, Owner, View};
 use kestrel_store::LedgerView;
 use kestrel_wallet::Ledger;
 
-use crate::Handle;
-
 /// The wallet expects reads that can't fail. One that does gives nothing, and ends being synced.
-pub(super) struct Shown<'a> {
-    handle: &'a Handle,
+pub struct Shown<'a> {
     ledger: LedgerView,
-    synced: bool,
+    genesis_height: u32,
+    is_synced: &'a dyn Fn() -> bool,
     damaged: Cell<bool>,
 }
 
 impl<'a> Shown<'a> {
-    pub fn new(handle: &'a Handle) -> Self {
-        let view = handle.view();
-        Self { handle, synced: view.is_synced(), ledger: view.ledger, damaged: Cell::new(false) }
+    /// `is_synced` is asked each time, in case the laptop has slept since the view was taken.
+    pub fn new(ledger: LedgerView, genesis_height: u32, is_synced: &'a dyn Fn() -> bool) -> Self {
+        Self { ledger, genesis_height, is_synced, damaged: Cell::new(false) }
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -38,7 +36,7 @@ impl View for Shown<'_> {
     }
 
     fn genesis_height(&self) -> u32 {
-        self.handle.network().genesis.block.height
+        self.genesis_height
     }
 
     fn merkle_root(&self, height: u32) -> Option<TxMerkleNode> {
@@ -51,9 +49,8 @@ impl Ledger for Shown<'_> {
         self.ledger.block()
     }
 
-    /// Asks the node anew, in case the laptop slept since this view was taken.
     fn is_synced(&self) -> bool {
-        self.synced && !self.is_damaged() && self.handle.view().is_synced()
+        !self.is_damaged() && (self.is_synced)()
     }
 
     fn header(&self, height: u32) -> Option<Header> {
