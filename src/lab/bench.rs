@@ -13,6 +13,15 @@ use crate::cli::Context;
 pub enum Command {
     /// Time one node's restart and balance calls, weigh its memory, and storm a provider
     Node(super::bench_node::Args),
+    /// Time each command of a large wallet
+    Wallet {
+        /// Swaps in its history. It has as many token outputs, and as many coins
+        #[arg(long, default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(100..))]
+        swaps: u32,
+        /// Times to repeat the measurement
+        #[arg(long, default_value_t = 5)]
+        rounds: usize,
+    },
     /// Time the check and replay of blocks, against plain hashing and on eight threads
     Replay {
         #[command(flatten)]
@@ -60,6 +69,9 @@ impl Traffic {
 pub fn run(command: Command, context: &Context) -> Result<()> {
     match command {
         Command::Node(args) => super::bench_node::run(args, context),
+        Command::Wallet { swaps, rounds } => {
+            context.show(&kestrel_bench::wallet(swaps, rounds)?, wallet_text)
+        }
         Command::Replay { traffic, rounds } => {
             let workload = Workload::generate(&traffic.shape())?;
             context.show(&kestrel_bench::replay(&workload, rounds)?, replay_text)
@@ -75,6 +87,16 @@ pub fn run(command: Command, context: &Context) -> Result<()> {
             })
         }
     }
+}
+
+fn wallet_text(report: &kestrel_bench::WalletReport) -> String {
+    let row = |(step, slowest, fastest): &(&str, f64, f64)| {
+        [step.to_string(), format!("{slowest:.1}"), format!("{fastest:.1}")]
+    };
+    let heading = ["step", "slowest ms", "fastest"].map(String::from);
+    let rows =
+        crate::cli::table(std::iter::once(heading).chain(report.milliseconds.iter().map(row)));
+    format!("{} swaps, in a file of {:.1} MB\n{rows}", report.swaps, report.file_bytes as f64 / 1e6)
 }
 
 fn replay_text(report: &ReplayReport) -> String {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Context as _;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use kestrel_node::api::StatusReply;
-use kestrel_wallet::api::{Backup, Create, Created, Info, Rescan, Restore, Unlock};
+use kestrel_wallet::api::{Backup, Create, Created, Info, Rescan, Restore, Reveal, Unlock};
 use kestrel_wallet::backup;
 use serde_json::json;
 
@@ -19,7 +19,7 @@ const POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make a wallet, and show its twelve words once
+    /// Make a wallet, and show its twelve words
     Create(Protection),
     /// Restore a wallet from its words or a backup file, and search the chain for it
     Restore {
@@ -37,7 +37,13 @@ pub enum Command {
         waiting: Waiting,
     },
     /// Write the seed, still encrypted, the history and the signed offers to a new file
-    Backup { file: PathBuf },
+    Backup {
+        #[arg(required_unless_present = "words")]
+        file: Option<PathBuf>,
+        /// Show the seed's words instead
+        #[arg(long, conflicts_with = "file")]
+        words: bool,
+    },
     /// Search the chain again
     Rescan {
         /// The first block to search [default: the token's genesis]
@@ -100,7 +106,13 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             client.post::<Info>("/v1/wallet/restore", &restore)?;
             waiting.search(&client, client.post("/v1/wallet/lock", &())?)?
         }
-        Command::Backup { file } => {
+        Command::Backup { file: None, .. } => {
+            let sealed = client.get::<Info>("/v1/wallet", &[])?.encrypted;
+            let passphrase =
+                sealed.then(|| secret::passphrase("Passphrase: ")).transpose()?.unwrap_or_default();
+            return context.show(&client.post("/v1/wallet/words", &Reveal { passphrase })?, words);
+        }
+        Command::Backup { file: Some(file), .. } => {
             let Backup { backup } = client.get("/v1/wallet/backup", &[])?;
             kestrel_network::write_whole(&file, &backup, false)
                 .context("the backup was not written")?;
@@ -146,8 +158,7 @@ impl Waiting {
 
 fn words(Created { words }: &Created) -> String {
     format!(
-        "Write these words down, in order, and keep them off this machine. They are shown only now,\n\
-         and whoever has them has the wallet.\n\n  {}\n",
+        "Write these words down, in order, and keep them off this machine. Whoever has them has the wallet.\n\n  {}\n",
         words.as_str()
     )
 }

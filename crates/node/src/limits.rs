@@ -88,7 +88,7 @@ pub const SUBMIT_PAUSES: [Duration; 4] =
 /// A wallet that nobody has asked about for this long, and that expects nothing, searches filters this often.
 pub const IDLE_SEARCH: Duration = Duration::from_secs(600);
 /// How long the base-coin balance waits for slower providers before it moves on without them.
-pub const SEARCH_GRACE: Duration = Duration::from_secs(2);
+pub const SEARCH_GRACE: Duration = Duration::from_secs(5);
 /// The first and the longest pause before a provider whose search failed is tried again.
 pub const SEARCH_BACKOFF: std::ops::Range<Duration> =
     Duration::from_secs(1)..Duration::from_secs(60);
@@ -97,6 +97,13 @@ pub const LAGGARD_TRIES: u32 = 4;
 pub const LAGGARD_PAUSE: Duration = Duration::from_millis(500);
 /// How long a search waits for another's download of filters before it starts its own.
 pub const DOWNLOAD_TURN: Duration = Duration::from_secs(2);
+/// Relays asked for a filter before its provider is, and how long each gets.
+pub const FILTER_RELAYS_ASKED: usize = 3;
+pub const FILTER_RELAY_PATIENCE: Duration = Duration::from_millis(500);
+/// Filters that a relay with a wallet keeps for others: about half an hour's.
+pub const RELAYED_FILTER_BYTES: usize = 512 << 10;
+/// Applied blocks that wait for a busy wallet. The next one waits on the ledger's thread.
+pub const UNREAD_BLOCKS: usize = 16;
 /// Items in a page of the history unless told, and at most.
 pub const HISTORY_PAGE: usize = 100;
 pub const LONGEST_HISTORY_PAGE: usize = 10_000;

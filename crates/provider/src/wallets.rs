@@ -69,6 +69,7 @@ struct Desk {
 impl Desk {
     async fn answer(&self, query: Query) -> Option<Answer> {
         match query {
+            Query::Relayed(_) => None,
             Query::Submit(transactions) => self.submit(transactions).await,
             Query::Hashes(blocks) => {
                 let hashes = self.filters(blocks).await.into_iter().map(|(hash, _)| hash).collect();

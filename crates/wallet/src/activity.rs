@@ -162,6 +162,15 @@ impl Wallet {
         }
     }
 
+    /// Has the next [`Wallet::restate`] look at the items that a transaction bears on.
+    pub(crate) fn unsettle(&mut self, txid: Txid) {
+        let Activities { listed, stale, .. } = &mut self.activities;
+        let known = &self.graph.txs[&txid];
+        stale.extend(
+            known.spends().filter_map(|from| listed.get(&from).copied()).chain(known.activity),
+        );
+    }
+
     /// Announces the states that have changed.
     pub(crate) fn restate(&mut self) {
         for id in std::mem::take(&mut self.activities.stale) {

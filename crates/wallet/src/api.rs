@@ -52,9 +52,16 @@ pub struct Create {
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Created {
-    /// The BIP39 seed. It is shown only here.
+    /// The BIP39 seed.
     #[schema(value_type = String)]
     pub words: Zeroizing<String>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Reveal {
+    #[schema(value_type = String)]
+    pub passphrase: Zeroizing<String>,
 }
 
 /// Give `words` or `backup`.
@@ -169,6 +176,8 @@ pub struct CoinBalance {
     pub total: Units,
     pub spendable: Units,
     pub pending: Units,
+    /// Providers not yet searched up to `block`. `total` is exact if one of the others is honest.
+    pub unheard_providers: u32,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Txid};
-use kestrel_chain::BlockId;
 use kestrel_ledger::{Entry, RECOVERY_BLOCKS};
 
 use crate::api::{Balance, CoinBalance, State, TokenBalance, Units};
@@ -74,10 +73,11 @@ impl Wallet {
             };
             part.0 += i128::from(entry.amount.0);
         }
-        let height = self.position.scanned.min(block.height);
+        let searched = self.position.searched_block(ledger).ok_or(Error::Unsynced)?;
         let mut coin = CoinBalance {
-            block: BlockId { height, hash: ledger.hash_at(height).ok_or(Error::Unsynced)? },
-            total: self.coin_at(height),
+            block: searched,
+            total: self.coin_at(searched.height),
+            unheard_providers: self.position.unheard_providers(),
             spendable: sum(funds.coin.iter().map(|output| output.value)),
             pending: Units(0),
         };

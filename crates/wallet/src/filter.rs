@@ -67,15 +67,19 @@ pub fn hash(filter: &[u8]) -> FilterHash {
 }
 
 /// The tags of the items that `filter` holds, in order. None if it is malformed.
-pub(crate) fn matches(block: BlockHash, filter: &[u8], items: &[Item]) -> Option<Vec<Tag>> {
+pub(crate) fn matches(
+    block: BlockHash,
+    filter: &[u8],
+    items: impl FnOnce() -> Vec<Item>,
+) -> Option<Vec<Tag>> {
     // The reader multiplies this count without checking it.
     let VarInt(count) = VarInt::consensus_decode(&mut &filter[..]).ok()?;
     if count > filter.len() as u64 {
         return None;
     }
-    let keys = keys(block);
+    let (keys, items) = (keys(block), if count == 0 { Vec::new() } else { items() });
     let reader = GcsFilterReader::new(keys.0, keys.1, GOLOMB_M, GOLOMB_P);
-    let (mut tags, mut groups) = (Vec::new(), vec![items]);
+    let (mut tags, mut groups) = (Vec::new(), vec![&items[..]]);
     while let Some(group) = groups.pop() {
         let query = group.iter().map(|item| item.as_slice());
         if group.is_empty() || !reader.match_any(&mut &filter[..], query).ok()? {

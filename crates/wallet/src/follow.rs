@@ -1,7 +1,7 @@
 //! Following the chain: reading blocks as the node applies them, and settling on the chain that it
 //! shows. The two are apart because a node also applies blocks that it never comes to show.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{BlockHash, OutPoint, Script, Transaction};
 use kestrel_chain::{BlockId, Bundle, Header, Tx};
@@ -37,6 +37,8 @@ pub(crate) struct Seen {
     parent: BlockHash,
     /// The wallet's entries that it made or removed.
     touched: Vec<OutPoint>,
+    /// How many keys the wallet had then.
+    keys: usize,
     /// False once the wallet has learnt of keys or coins that it did not look for then.
     pub thorough: bool,
 }
@@ -76,7 +78,8 @@ impl Wallet {
         }
         let touched = spent.into_keys().chain(created.into_keys()).collect();
         let parent = bundle.header().prev_blockhash;
-        self.seen.insert(block, Seen { parent, touched, thorough: true });
+        self.seen
+            .insert(block, Seen { parent, touched, keys: self.keys.all().len(), thorough: true });
         if self.seen.len() > MAX_SEEN_BLOCKS {
             self.seen.pop_first();
         }
@@ -120,7 +123,9 @@ impl Wallet {
     pub fn follow(&mut self, ledger: &dyn Ledger) {
         let shown = ledger.block();
         let tip = self.position.tip();
-        if !ledger.is_synced() || (self.entries_at == Some(shown) && self.unread.is_empty()) {
+        if !ledger.is_synced()
+            || (self.entries_at == Some(shown) && self.entries_keys == self.keys.all().len())
+        {
             return;
         }
         let fork = self.position.fork_height(ledger);
@@ -136,12 +141,25 @@ impl Wallet {
             self.position.scanned = shown.height;
         }
         self.read_entries(ledger);
-        self.settle(ledger);
+        if self.position.tip() == Some(shown) {
+            self.settle(ledger);
+        }
         let oldest = self.position.scanned.min(shown.height).saturating_sub(2 * FINAL_DEPTH);
         self.seen.retain(|block, _| block.height >= oldest);
     }
 
+    /// Whether the wallet is at the ledger's block. A node that shows a lower one may be on a fork
+    /// that the trail is too sparse to tell, so nothing is placed or signed until it moves on.
+    pub(crate) fn is_at(&self, ledger: &dyn Ledger) -> bool {
+        self.entries_at == Some(ledger.block()) && self.position.tip() == self.entries_at
+    }
+
     fn unplace(&mut self, ledger: &dyn Ledger, fork: u32) {
+        // The new chain may be shorter, so what was final just below the fork may not be now.
+        let shaken = self.graph.placed_above(fork.saturating_sub(FINAL_DEPTH));
+        for txid in shaken.flat_map(|(_, contents)| contents.txids.clone()).collect::<Vec<_>>() {
+            self.unsettle(txid);
+        }
         let above: Vec<_> = self.graph.placed_above(fork).map(|(block, _)| block).collect();
         for block in above.into_iter().filter(|&block| ledger.contains(block) != Some(true)) {
             self.record(Record::Placed { block, on_chain: false });
@@ -150,8 +168,9 @@ impl Wallet {
         self.unplaced
             .extend(known.filter(|(_, contents)| !contents.placed).map(|(block, _)| block));
         self.matched.clear();
-        self.graph.revive();
-        self.activities.unsettle_all();
+        for txid in self.graph.revive() {
+            self.unsettle(txid);
+        }
     }
 
     /// Places the blocks that are on the chain, and brings every state up to date.
@@ -175,39 +194,45 @@ impl Wallet {
 
     /// Brings the copy of the wallet's entries to the ledger's block.
     pub(crate) fn read_entries(&mut self, ledger: &dyn Ledger) {
-        match self.touched_since_read(ledger.block()) {
-            Some(touched) => {
-                for outpoint in touched {
-                    match ledger.entry(&outpoint) {
-                        Some(entry) => self.entries.insert(outpoint, entry),
-                        None => self.entries.remove(&outpoint),
-                    };
-                }
-            }
-            None => (self.entries, self.unread) = (BTreeMap::new(), self.keys.scripts().collect()),
+        let (touched, covered) = self.changes_since_read(ledger.block()).unwrap_or_default();
+        if covered == 0 {
+            self.entries.clear();
+        } else if covered < self.entries_keys {
+            let newer = &self.keys.all()[covered..];
+            let doubtful: BTreeSet<_> =
+                newer.iter().map(|&key| owner(&self.keys.script(key))).collect();
+            self.entries.retain(|_, entry| !doubtful.contains(&entry.owner));
         }
-        self.entries_at = Some(ledger.block());
-        while !self.unread.is_empty() {
-            for script in std::mem::take(&mut self.unread) {
-                let entries = ledger.entries_of(&owner(&script));
-                if let Some(key) = self.keys.owner(&script).filter(|_| !entries.is_empty()) {
-                    self.keys.mark_used(key);
-                }
-                self.entries.extend(entries);
+        for outpoint in touched {
+            match ledger.entry(&outpoint) {
+                Some(entry) => self.entries.insert(outpoint, entry),
+                None => self.entries.remove(&outpoint),
+            };
+        }
+        (self.entries_at, self.entries_keys) = (Some(ledger.block()), covered);
+        while let Some(&key) = self.keys.all().get(self.entries_keys) {
+            let entries = ledger.entries_of(&owner(&self.keys.script(key)));
+            if !entries.is_empty() && self.keys.mark_used(key) {
+                self.derive();
             }
-            self.derive();
+            self.entries.extend(entries);
+            self.entries_keys += 1;
         }
     }
 
-    /// None unless the wallet has seen every block from its copy's up to `block`.
-    fn touched_since_read(&self, mut block: BlockId) -> Option<Vec<OutPoint>> {
-        let mut touched = Vec::new();
-        while block != self.entries_at? {
-            let seen = self.seen.get(&block)?;
+    /// The entries that differ between the copy's block and `block`, and for how many keys that
+    /// list is whole. None unless the wallet has seen every block on the way.
+    fn changes_since_read(&self, block: BlockId) -> Option<(Vec<OutPoint>, usize)> {
+        let (mut touched, mut covered) = (Vec::new(), self.entries_keys);
+        let mut ends = [self.entries_at?, block];
+        while ends[0] != ends[1] {
+            let higher = ends.iter_mut().max()?;
+            let seen = self.seen.get(higher)?;
             touched.extend(&seen.touched);
-            block = BlockId { height: block.height.checked_sub(1)?, hash: seen.parent };
+            covered = covered.min(seen.keys);
+            *higher = BlockId { height: higher.height.checked_sub(1)?, hash: seen.parent };
         }
-        Some(touched)
+        Some((touched, covered))
     }
 }
 

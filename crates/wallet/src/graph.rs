@@ -89,6 +89,7 @@ pub(crate) struct Graph {
     pub coins: BTreeMap<OutPoint, Coin>,
     /// Neither mined nor dead.
     pub open: BTreeSet<Txid>,
+    dead: BTreeSet<Txid>,
     spenders: BTreeMap<OutPoint, Vec<Txid>>,
 }
 
@@ -137,6 +138,7 @@ impl Graph {
         let Some(known) = self.txs.get_mut(&txid) else { return };
         (known.block, known.was_mined, known.dead) = (Some(block), true, false);
         self.open.remove(&txid);
+        self.dead.remove(&txid);
         self.recount(txid, keys);
     }
 
@@ -182,16 +184,18 @@ impl Graph {
                 suspects.extend(self.spenders.range(outputs).flat_map(|(_, children)| children));
                 self.open.remove(&txid);
                 self.txs.get_mut(&txid).expect("looked up above").dead = true;
+                self.dead.insert(txid);
             }
         }
     }
 
     /// After a reorganisation, what was dead may live. Follow with [`Graph::bury`].
-    pub fn revive(&mut self) {
-        for (&txid, known) in self.txs.iter_mut().filter(|(_, known)| known.dead) {
-            known.dead = false;
-            self.open.insert(txid);
+    pub fn revive(&mut self) -> BTreeSet<Txid> {
+        for txid in &self.dead {
+            self.txs.get_mut(txid).expect("nothing is forgotten").dead = false;
         }
+        self.open.extend(&self.dead);
+        std::mem::take(&mut self.dead)
     }
 
     pub fn output(&self, outpoint: &OutPoint) -> Option<&TxOut> {

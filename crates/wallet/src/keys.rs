@@ -100,11 +100,13 @@ pub(crate) struct Keychain {
     public: [Xpub; 5],
     branches: [Keys; 5],
     owners: BTreeMap<OutputKey, KeyId>,
+    /// In the order of their deriving.
+    all: Vec<KeyId>,
 }
 
 impl Keychain {
     pub fn new(public: [Xpub; 5]) -> Self {
-        Self { public, branches: Default::default(), owners: BTreeMap::new() }
+        Self { public, branches: Default::default(), owners: BTreeMap::new(), all: Vec::new() }
     }
 
     pub fn owner(&self, script: &Script) -> Option<KeyId> {
@@ -118,6 +120,11 @@ impl Keychain {
 
     pub fn scripts(&self) -> impl Iterator<Item = ScriptBuf> {
         self.owners.keys().map(script)
+    }
+
+    /// Every key, oldest first.
+    pub fn all(&self) -> &[KeyId] {
+        &self.all
     }
 
     /// The key to hand out next. Once `GAP` unused keys are out, the last is handed out again: a
@@ -161,9 +168,12 @@ impl Keychain {
         }
     }
 
-    pub fn mark_used(&mut self, key: KeyId) {
+    /// Says whether that is news.
+    pub fn mark_used(&mut self, key: KeyId) -> bool {
         let keys = &mut self.branches[key.branch as usize];
+        let news = key.index >= keys.used;
         keys.used = keys.used.max(key.index + 1);
+        news
     }
 
     /// Derives the keys that `branch` lacks for its lookahead. They are stored, because deriving
@@ -181,7 +191,9 @@ impl Keychain {
     pub fn extend(&mut self, branch: Branch, more: &[OutputKey]) {
         let derived = &mut self.branches[branch as usize].derived;
         for &key in more {
-            self.owners.insert(key, KeyId { branch, index: derived.len() as u32 });
+            let id = KeyId { branch, index: derived.len() as u32 };
+            self.owners.insert(key, id);
+            self.all.push(id);
             derived.push(key);
         }
     }

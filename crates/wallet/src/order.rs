@@ -148,7 +148,7 @@ impl Wallet {
     /// Also refuses while the node shows an older block than the wallet has followed.
     pub(crate) fn ready_to_sign(&mut self, ledger: &dyn Ledger) -> Result<(), Error> {
         self.ready(ledger)?;
-        if self.position.tip() == Some(ledger.block()) { Ok(()) } else { Err(Error::Unsynced) }
+        if self.is_at(ledger) { Ok(()) } else { Err(Error::Unsynced) }
     }
 
     /// The outcome of an order that needs nothing signed.

@@ -21,6 +21,8 @@ pub enum Query {
         tags: Vec<Tag>,
         from: u32,
     },
+    /// Filters by their hashes, asked of another wallet's node.
+    Relayed(Vec<FilterHash>),
 }
 
 /// Lists answer as many of the blocks as the provider could, in order.

@@ -93,14 +93,29 @@ impl Wallet {
         } else {
             let (txid, known) = self.version(activity, Role::Deal).ok_or_else(refusal)?;
             let made = known.made.as_ref().ok_or_else(refusal)?;
+            // A deposit that a reorganisation removed may never come back, and would sink this too.
+            let usable = |from: &OutPoint| {
+                let parent =
+                    self.graph.txs.get(&from.txid).filter(|_| self.own_key(from).is_some());
+                parent.is_some_and(|parent| parent.block.is_some() || parent.made.is_some())
+            };
+            if !known.spends().any(|from| usable(&from)) {
+                return Err(Error::WrongState(format!(
+                    "item {id} spends only deposits that are no longer on the chain, so it has nothing to take back"
+                )));
+            }
             for (old, prevout) in known.tx.input.iter().zip(&made.prevouts) {
-                if self.own_key(&old.previous_output).is_some() {
+                if usable(&old.previous_output) {
                     let unsigned = bitcoin::TxIn { witness: Default::default(), ..old.clone() };
                     draft.inputs.push((unsigned, prevout.clone()));
                 }
             }
-            let spent =
-                known.moved.iter().flat_map(|moved| &moved.spent).map(|(_, amount)| amount.0);
+            let spent = known
+                .moved
+                .iter()
+                .flat_map(|moved| &moved.spent)
+                .filter(|(from, _)| usable(from))
+                .map(|(_, amount)| amount.0);
             (spent.sum(), self.funds_apart_from(known), self.outbid(txid, made, rate)?)
         };
         if tokens > 0 {

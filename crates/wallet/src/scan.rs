@@ -74,6 +74,17 @@ impl Position {
         )
     }
 
+    /// The highest block that has been searched and is known to be on the ledger's chain.
+    pub fn searched_block(&self, ledger: &dyn Ledger) -> Option<BlockId> {
+        let shared = self.trail.iter().find(|&&block| ledger.contains(block) == Some(true));
+        let height = shared.map_or(ledger.genesis_height(), |block| block.height).min(self.scanned);
+        Some(BlockId { height, hash: ledger.hash_at(height)? })
+    }
+
+    pub fn unheard_providers(&self) -> u32 {
+        self.cursors.values().filter(|&&cursor| cursor < self.scanned).count() as u32
+    }
+
     pub fn move_to(&mut self, ledger: &dyn Ledger, fork: Option<u32>) {
         let height = ledger.block().height;
         if self.trail.is_empty() && self.searched_from.is_none() {
@@ -119,8 +130,7 @@ impl Wallet {
 
     /// Whether there are blocks to search with `provider`.
     pub fn is_unsearched(&self, ledger: &dyn Ledger, provider: &ProviderKey) -> bool {
-        self.entries_at == Some(ledger.block())
-            && self.position.cursor(provider) < ledger.block().height
+        self.is_at(ledger) && self.position.cursor(provider) < ledger.block().height
     }
 
     /// The next blocks to search with `provider`.
@@ -143,7 +153,7 @@ impl Wallet {
         claims: &[(BlockId, FilterHash)],
         done: Option<&Step>,
     ) -> Option<Step> {
-        self.entries_at.filter(|&at| at == ledger.block())?;
+        self.is_at(ledger).then_some(())?;
         for &(block, hash) in claims {
             if block.height != self.position.cursor(&provider).saturating_add(1) {
                 continue;
@@ -163,6 +173,15 @@ impl Wallet {
 
     /// Matches a block's filter against all that the wallet watches. None if it is malformed.
     pub fn read_filter(&mut self, block: BlockId, filter: &[u8]) -> Option<()> {
+        let tags = filter::matches(block.hash, filter, || self.watched(block))?;
+        if self.matched.len() >= MAX_MATCHED_FILTERS {
+            self.matched.pop_first();
+        }
+        self.matched.insert((block, filter::hash(filter)), tags);
+        Some(())
+    }
+
+    fn watched(&self, block: BlockId) -> Vec<filter::Item> {
         let read = self.seen.get(&block).is_some_and(|seen| seen.thorough);
         let mut items = Vec::new();
         for &marked in if read { &[false][..] } else { &[false, true] } {
@@ -173,12 +192,7 @@ impl Wallet {
         for outpoint in self.graph.open.iter().flat_map(|txid| self.graph.txs[txid].spends()) {
             items.extend([false, true].map(|marked| spend_item(marked, &outpoint)));
         }
-        let tags = filter::matches(block.hash, filter, &items)?;
-        if self.matched.len() >= MAX_MATCHED_FILTERS {
-            self.matched.pop_first();
-        }
-        self.matched.insert((block, filter::hash(filter)), tags);
-        Some(())
+        items
     }
 
     /// Takes in what a provider sent for a [`Step::Proofs`].
@@ -191,7 +205,7 @@ impl Wallet {
     ) -> Option<()> {
         let header =
             ledger.header(block.height).filter(|header| header.block_hash() == block.hash)?;
-        self.entries_at.filter(|&at| at == ledger.block())?;
+        self.is_at(ledger).then_some(())?;
         let mut proven = Vec::new();
         for proof in proofs {
             proven.push((filter::proven(&header, &proof)?, proof));
@@ -246,7 +260,7 @@ impl Wallet {
         self.position.cursors = cursors.filter(|&(_, cursor)| cursor != scanned).collect();
         self.position.scanned = scanned;
         let caught_up = |tip: BlockId| scanned >= tip.height;
-        if self.entries_at.is_some_and(caught_up) {
+        if self.entries_at.and(self.position.tip()).is_some_and(caught_up) {
             self.position.rescanning_from = None;
         }
         (lead > scanned).then_some(lead)

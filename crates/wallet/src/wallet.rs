@@ -11,7 +11,7 @@ use crate::api::{Addresses, Change, Info};
 use crate::filter::{FilterHash, Tag};
 use crate::follow::Seen;
 use crate::graph::Graph;
-use crate::keys::{self, Branch, KeyId, Keychain};
+use crate::keys::{Branch, KeyId, Keychain};
 use crate::outbox::Outbox;
 use crate::record::{self, Birth, Record};
 use crate::scan::{Position, ProviderKey};
@@ -46,8 +46,8 @@ pub struct Wallet {
     /// read from the ledger, so that the wallet can't come to another balance than the node.
     pub(crate) entries: BTreeMap<OutPoint, Entry>,
     pub(crate) entries_at: Option<BlockId>,
-    /// Scripts derived since the entries were read.
-    pub(crate) unread: Vec<ScriptBuf>,
+    /// How many keys the copy covers.
+    pub(crate) entries_keys: usize,
     pub(crate) seen: BTreeMap<BlockId, Seen>,
     /// Blocks with contents that have yet to be looked for on the chain.
     pub(crate) unplaced: BTreeSet<BlockId>,
@@ -122,7 +122,7 @@ impl Wallet {
             keyed: BTreeMap::new(),
             entries: BTreeMap::new(),
             entries_at: None,
-            unread: Vec::new(),
+            entries_keys: 0,
             seen: BTreeMap::new(),
             unplaced: BTreeSet::new(),
             matched: BTreeMap::new(),
@@ -158,12 +158,7 @@ impl Wallet {
     fn apply(&mut self, record: Record) -> Option<()> {
         match record {
             Record::Born(_) => return None,
-            Record::Derived { branch, keys } => {
-                self.keys.extend(branch, &keys);
-                if self.entries_at.is_some() {
-                    self.unread.extend(keys.iter().map(keys::script));
-                }
-            }
+            Record::Derived { branch, keys } => self.keys.extend(branch, &keys),
             Record::Issued(key) => self.keys.mark_issued(key)?,
             Record::Transaction { tx, made } => {
                 let fits = made.as_ref().is_none_or(|made| made.prevouts.len() == tx.input.len());

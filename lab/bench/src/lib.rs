@@ -3,10 +3,12 @@
 mod plain;
 mod replay;
 mod sizes;
+mod wallet;
 mod workload;
 
 pub use replay::{Phases, ReplayReport, Round, replay};
 pub use sizes::Sizes;
+pub use wallet::{WalletReport, wallet};
 pub use workload::{Shape, Workload};
 
 #[cfg(test)]

@@ -3,13 +3,13 @@
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
+use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use kestrel_protocol::{
     Command, Done, Event, Input, Machine, Message, NetworkId, Now, Output, PeerId, Piece,
     ProviderId, Service, Tap, Target,
 };
 use kestrel_scenario::{Lie, Lying};
-use kestrel_wallet::query::{self, Answer, Query};
 
 use crate::claims::Claims;
 use crate::contents::Contents;
@@ -17,6 +17,7 @@ use crate::flood;
 use crate::headers::FalseBranch;
 use crate::plot::Plot;
 use crate::post::{Post, Waiter};
+use crate::wallets;
 
 /// A trickler's gap between pieces: just under the silence after which a node asks another peer.
 const TRICKLE_GAP: Duration = Duration::from_millis(350);
@@ -77,10 +78,9 @@ impl Liar {
         self.plot.as_ref().is_some_and(|plot| plot.tells(lie))
     }
 
-    /// Whether a wallet's call is a transaction that this liar will say it has passed on.
-    fn swallows(&self, peer: PeerId, call: &[u8]) -> bool {
-        self.plot.as_ref().is_some_and(|plot| plot.tells(Lie::DropSwaps) && plot.targets(peer))
-            && matches!(query::decode(call), Some(Query::Submit(_)))
+    /// What this liar says to a wallet's call, if not what an honest provider would.
+    fn false_answer(&self, peer: PeerId, call: &[u8]) -> Option<Bytes> {
+        wallets::answer(self.plot.as_ref().filter(|plot| plot.targets(peer))?, call)
     }
 
     fn follow_switch(&mut self) {
@@ -136,8 +136,7 @@ impl Liar {
             message,
             Message::Bundle { .. } | Message::Slice { .. } | Message::Outline { .. }
         );
-        let is_swap =
-            matches!(message, Message::Tell { service: Service::Market | Service::Wallet, .. });
+        let is_swap = matches!(message, Message::Tell { service: Service::Market, .. });
         let (mut due, mut gap) = (now.elapsed, Duration::ZERO);
         for lie in plot.lies() {
             match lie {
@@ -209,9 +208,9 @@ impl Tap for Liar {
                 }
                 Output::Dial { peer, target: Target::Source } => self.source = Some(peer),
                 Output::Event(Event::Asked { peer, call, service: Service::Wallet, ref body })
-                    if self.swallows(peer, body) =>
+                    if let Some(lie) = self.false_answer(peer, body) =>
                 {
-                    let body = Some(query::encode(&Answer::Accepted).into());
+                    let body = Some(lie);
                     machine.handle(now, Input::Command(Command::Answer { peer, call, body }));
                     continue;
                 }

@@ -13,5 +13,6 @@ mod headers;
 mod liar;
 mod plot;
 mod post;
+mod wallets;
 
 pub use liar::{Liar, Switch};

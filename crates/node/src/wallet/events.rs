@@ -30,7 +30,7 @@ struct Resume {
 }
 
 /// Server-sent events: each change of an item's state, and each reorganisation.
-#[utoipa::path(get, path = "/v1/wallet/events", params(Resume), security(("token" = [])),
+#[utoipa::path(get, path = "/v1/wallet/events", tag = "wallet", params(Resume), security(("token" = [])),
     responses((status = OK, body = Event, content_type = "text/event-stream"), Refusal))]
 async fn events(
     State(purse): State<Purse>,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{DefaultBodyLimit, State};
-use kestrel_wallet::api::{Backup, Create, Created, Info, Rescan, Restore, Unlock};
+use kestrel_wallet::api::{Backup, Create, Created, Info, Rescan, Restore, Reveal, Unlock};
 use kestrel_wallet::limits::DEFAULT_KDF_MEMORY_MIB;
 use kestrel_wallet::{Error, Network, Origin, Seed, Signer, Vault, Wallet, backup};
 use utoipa_axum::router::OpenApiRouter;
@@ -21,6 +21,7 @@ pub(super) fn routes() -> OpenApiRouter<Purse> {
         .layer(DefaultBodyLimit::max(BACKUP_BYTES))
         .routes(routes!(info, create))
         .routes(routes!(export))
+        .routes(routes!(words))
         .routes(routes!(rescan))
         .routes(routes!(unlock))
         .routes(routes!(lock))
@@ -74,13 +75,13 @@ impl Purse {
 }
 
 /// The wallet's lock, its progress along the chain, and any gaps that a restore has left.
-#[utoipa::path(get, path = "/v1/wallet", security(("token" = [])), responses((status = OK, body = Info), Refusal))]
+#[utoipa::path(get, path = "/v1/wallet", tag = "wallet", security(("token" = [])), responses((status = OK, body = Info), Refusal))]
 async fn info(State(purse): State<Purse>) -> Reply<Info> {
     purse.info().await
 }
 
 /// Makes a wallet with a new seed, and leaves it unlocked.
-#[utoipa::path(post, path = "/v1/wallet", request_body = Create, security(("token" = [])),
+#[utoipa::path(post, path = "/v1/wallet", tag = "wallet", request_body = Create, security(("token" = [])),
     responses((status = OK, body = Created), Refusal))]
 async fn create(State(purse): State<Purse>, Body(body): Body<Create>) -> Reply<Created> {
     let seed = Seed::from_entropy(random()?);
@@ -94,7 +95,7 @@ async fn create(State(purse): State<Purse>, Body(body): Body<Create>) -> Reply<C
 }
 
 /// Restores a wallet from its words or from a backup, and starts to search the chain.
-#[utoipa::path(post, path = "/v1/wallet/restore", request_body = Restore, security(("token" = [])),
+#[utoipa::path(post, path = "/v1/wallet/restore", tag = "wallet", request_body = Restore, security(("token" = [])),
     responses((status = OK, body = Info), Refusal))]
 async fn restore(State(purse): State<Purse>, Body(body): Body<Restore>) -> Reply<Info> {
     if body.words.is_some() == body.backup.is_some() {
@@ -122,7 +123,7 @@ async fn restore(State(purse): State<Purse>, Body(body): Body<Restore>) -> Reply
 }
 
 /// The whole wallet as text: the seed under its passphrase, the history and signed offers.
-#[utoipa::path(get, path = "/v1/wallet/backup", security(("token" = [])), responses((status = OK, body = Backup), Refusal))]
+#[utoipa::path(get, path = "/v1/wallet/backup", tag = "wallet", security(("token" = [])), responses((status = OK, body = Backup), Refusal))]
 async fn export(State(purse): State<Purse>) -> Reply<Backup> {
     purse.serve(|_, _| Ok(())).await?;
     let backup =
@@ -130,8 +131,19 @@ async fn export(State(purse): State<Purse>) -> Reply<Backup> {
     Ok(Json(Backup { backup }))
 }
 
+/// The seed's words. It takes the passphrase even while the wallet is unlocked.
+#[utoipa::path(post, path = "/v1/wallet/words", tag = "wallet", request_body = Reveal, security(("token" = [])),
+    responses((status = OK, body = Created), Refusal))]
+async fn words(
+    State(purse): State<Purse>,
+    Body(Reveal { passphrase }): Body<Reveal>,
+) -> Reply<Created> {
+    let vault = purse.serve(|wallet, _| Ok(wallet.vault().clone())).await?;
+    Ok(Json(Created { words: purse.stretch(move |_| vault.open(&passphrase)).await?.words() }))
+}
+
 /// Searches the chain again. Follow its progress at `GET /v1/wallet`.
-#[utoipa::path(post, path = "/v1/wallet/rescan", request_body = Rescan, security(("token" = [])),
+#[utoipa::path(post, path = "/v1/wallet/rescan", tag = "wallet", request_body = Rescan, security(("token" = [])),
     responses((status = OK, body = Info), Refusal))]
 async fn rescan(State(purse): State<Purse>, Body(body): Body<Rescan>) -> Reply<Info> {
     let rescan = purse.reply(move |wallet, _| {
@@ -142,7 +154,7 @@ async fn rescan(State(purse): State<Purse>, Body(body): Body<Rescan>) -> Reply<I
 }
 
 /// Decrypts the seed, so that orders can be signed.
-#[utoipa::path(post, path = "/v1/wallet/unlock", request_body = Unlock, security(("token" = [])),
+#[utoipa::path(post, path = "/v1/wallet/unlock", tag = "wallet", request_body = Unlock, security(("token" = [])),
     responses((status = OK, body = Info), Refusal))]
 async fn unlock(
     State(purse): State<Purse>,
@@ -172,7 +184,7 @@ async fn lock_later(purse: Purse, unlocking: u64, after: Duration) {
 }
 
 /// Forgets the decrypted seed. The wallet still follows the chain.
-#[utoipa::path(post, path = "/v1/wallet/lock", security(("token" = [])), responses((status = OK, body = Info), Refusal))]
+#[utoipa::path(post, path = "/v1/wallet/lock", tag = "wallet", security(("token" = [])), responses((status = OK, body = Info), Refusal))]
 async fn lock(State(purse): State<Purse>) -> Reply<Info> {
     purse.with_file(|_, file| file.lock()).await;
     purse.info().await

@@ -4,15 +4,16 @@
 
 mod events;
 mod keys;
+mod relay;
 mod routes;
 mod search;
 mod submit;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
 use std::time::Duration;
 
-use kestrel_chain::Bundle;
+use kestrel_chain::{BlockId, Bundle};
 use kestrel_ledger::Delta;
 use kestrel_protocol::{Callee, ProviderId, Service};
 use kestrel_store::LedgerView;
@@ -22,6 +23,7 @@ use kestrel_worker::Observer;
 use kestrel_worker::wallet::{Shown, WalletFile};
 use tokio::sync::{Notify, mpsc, watch};
 
+use crate::limits::UNREAD_BLOCKS;
 use crate::{Handle, Setup};
 pub use routes::{Body, Refusal, idempotency_key};
 
@@ -34,6 +36,9 @@ struct Shared {
     network: Network,
     file: Mutex<WalletFile>,
     exists: AtomicBool,
+    /// Applied blocks that came while the wallet was busy.
+    unread: Mutex<Vec<(BlockId, Bundle, Delta)>>,
+    shelf: relay::Shelf,
     /// The number of the newest saved event. None while there is no wallet.
     progress: watch::Sender<Option<u64>>,
     parcels: mpsc::UnboundedSender<Parcel>,
@@ -70,6 +75,8 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
         network,
         file: Mutex::new(file),
         exists: exists.into(),
+        unread: Mutex::default(),
+        shelf: relay::Shelf::default(),
         progress: watch::Sender::new(exists.then_some(0)),
         parcels,
         search: Notify::new(),
@@ -80,6 +87,11 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
         routes::routes().merge(keys::routes()).merge(events::routes()).with_state(purse.clone()),
     );
     setup.observe(purse.clone());
+    // A provider answers wallets from its full node.
+    if purse.0.handle.config().provider_key.is_none() {
+        let mailbox = setup.mailbox(Service::Wallet);
+        setup.spawn(relay::serve(purse.clone(), mailbox));
+    }
     setup.spawn(purse.clone().follow());
     setup.spawn(search::run(purse.clone()));
     setup.spawn(submit::run(purse.clone(), outgoing));
@@ -102,6 +114,7 @@ impl Purse {
             let was_synced = view.is_synced();
             let is_synced = || was_synced && handle.view().is_synced();
             let ledger = Shown::new(view.ledger, network.genesis_height, &is_synced);
+            purse.catch_up(file.wallet()?);
             let send = |parcel| drop(parcels.send(parcel));
             let result = file.run(&ledger, |wallet| work(wallet, &ledger), send);
             if ledger.is_damaged() {
@@ -162,6 +175,15 @@ impl Purse {
         })
     }
 
+    fn unread(&self) -> MutexGuard<'_, Vec<(BlockId, Bundle, Delta)>> {
+        self.0.unread.lock().expect("nothing panics under this lock")
+    }
+
+    fn catch_up(&self, wallet: &mut Wallet) {
+        let unread = std::mem::take(&mut *self.unread());
+        unread.iter().for_each(|(block, bundle, delta)| wallet.observe(*block, bundle, delta));
+    }
+
     async fn created(&self) {
         let _ = self.progress().wait_for(Option::is_some).await;
     }
@@ -173,9 +195,13 @@ impl Purse {
 
     async fn follow(self) {
         self.created().await;
+        let mut was_synced = true;
         loop {
             let view = self.0.handle.view();
-            if let Err(error @ Error::Storage(_)) = self.with(|_, _| Ok(())).await {
+            // What was sent before a sleep or an outage may have reached nobody.
+            let back = !std::mem::replace(&mut was_synced, view.is_synced()) && view.is_synced();
+            let step = self.with(move |wallet, _| Ok(back.then(|| wallet.resend())));
+            if let Err(error @ Error::Storage(_)) = step.await {
                 tracing::warn!(%error, "the wallet could not follow the chain");
             }
             self.0.search.notify_one();
@@ -189,16 +215,32 @@ impl Purse {
             .collect()
     }
 
-    async fn ask(&self, provider: ProviderId, question: &Query) -> Option<Answer> {
+    async fn ask(&self, callee: Callee, question: &Query) -> Option<Answer> {
         let body = query::encode(question).into();
-        query::decode(&self.0.handle.ask(Callee::Provider(provider), Service::Wallet, body).await?)
+        query::decode(&self.0.handle.ask(callee, Service::Wallet, body).await?)
     }
 }
 
+/// It writes nothing and seldom waits, so that neither the disk nor a long call holds up the ledger.
+/// What a crash loses, filters find again.
 impl Observer for Purse {
     fn applied(&mut self, view: &LedgerView, bundle: &Bundle, delta: &Delta) {
-        if self.exists() {
-            self.file().applied(view, bundle, delta);
+        if !self.exists() {
+            return;
+        }
+        let mut file = match self.0.file.try_lock() {
+            Ok(file) => file,
+            Err(TryLockError::WouldBlock) if self.unread().len() < UNREAD_BLOCKS => {
+                return self.unread().push((view.block(), bundle.clone(), delta.clone()));
+            }
+            Err(error) => {
+                drop(error);
+                self.file()
+            }
+        };
+        if let Some(wallet) = file.loaded() {
+            self.catch_up(wallet);
+            wallet.observe(view.block(), bundle, delta);
         }
     }
 

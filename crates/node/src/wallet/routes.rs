@@ -138,7 +138,7 @@ impl Purse {
 }
 
 /// Gives addresses for tokens and for base coin.
-#[utoipa::path(post, path = "/v1/wallet/receive", request_body = Receive, security(("token" = [])),
+#[utoipa::path(post, path = "/v1/wallet/receive", tag = "wallet", request_body = Receive, security(("token" = [])),
     responses((status = OK, body = Addresses), Refusal))]
 async fn receive(
     State(purse): State<Purse>,
@@ -148,14 +148,14 @@ async fn receive(
 }
 
 /// The wallet's holdings, each with its block. Refused unless the node is synced.
-#[utoipa::path(get, path = "/v1/wallet/balance", security(("token" = [])),
+#[utoipa::path(get, path = "/v1/wallet/balance", tag = "wallet", security(("token" = [])),
     responses((status = OK, body = Balance), Refusal))]
 async fn balance(State(purse): State<Purse>) -> Reply<Balance> {
     purse.reply(|wallet, ledger| wallet.balance(ledger)).await
 }
 
 /// Pays tokens or base coin.
-#[utoipa::path(post, path = "/v1/wallet/send", request_body = Send, params(Keyed), security(("token" = [])),
+#[utoipa::path(post, path = "/v1/wallet/send", tag = "wallet", request_body = Send, params(Keyed), security(("token" = [])),
     responses((status = OK, body = Outcome), Refusal))]
 async fn send(
     State(purse): State<Purse>,
@@ -176,7 +176,7 @@ async fn send(
 }
 
 /// Sets tokens apart and signs a standing offer of them. The signature never expires.
-#[utoipa::path(post, path = "/v1/wallet/sell", request_body = Sell, params(Keyed), security(("token" = [])),
+#[utoipa::path(post, path = "/v1/wallet/sell", tag = "wallet", request_body = Sell, params(Keyed), security(("token" = [])),
     responses((status = OK, body = Outcome), Refusal))]
 async fn sell(
     State(purse): State<Purse>,
@@ -188,7 +188,7 @@ async fn sell(
 }
 
 /// Buys all of a standing offer.
-#[utoipa::path(post, path = "/v1/wallet/take", request_body = Take, params(Keyed), security(("token" = [])),
+#[utoipa::path(post, path = "/v1/wallet/take", tag = "wallet", request_body = Take, params(Keyed), security(("token" = [])),
     responses((status = OK, body = Outcome), Refusal))]
 async fn take(
     State(purse): State<Purse>,
@@ -199,7 +199,7 @@ async fn take(
 }
 
 /// Recovers the largest detached entry that is old enough.
-#[utoipa::path(post, path = "/v1/wallet/reattach", request_body = Options, params(Keyed), security(("token" = [])),
+#[utoipa::path(post, path = "/v1/wallet/reattach", tag = "wallet", request_body = Options, params(Keyed), security(("token" = [])),
     responses((status = OK, body = Outcome), Refusal))]
 async fn reattach(
     State(purse): State<Purse>,
@@ -212,7 +212,7 @@ async fn reattach(
 type Id = Result<Path<u64>, PathRejection>;
 
 /// Withdraws an offer, or races an unconfirmed payment or swap with a spend to oneself.
-#[utoipa::path(post, path = "/v1/wallet/history/{id}/cancel", request_body = Options,
+#[utoipa::path(post, path = "/v1/wallet/history/{id}/cancel", tag = "wallet", request_body = Options,
     params(("id" = u64, Path), Keyed), security(("token" = [])), responses((status = OK, body = Outcome), Refusal))]
 async fn cancel(
     State(purse): State<Purse>,
@@ -226,7 +226,7 @@ async fn cancel(
 }
 
 /// Replaces an item's unconfirmed transaction with one that pays more.
-#[utoipa::path(post, path = "/v1/wallet/history/{id}/bump", request_body = Options,
+#[utoipa::path(post, path = "/v1/wallet/history/{id}/bump", tag = "wallet", request_body = Options,
     params(("id" = u64, Path), Keyed), security(("token" = [])), responses((status = OK, body = Outcome), Refusal))]
 async fn bump(
     State(purse): State<Purse>,
@@ -240,7 +240,7 @@ async fn bump(
 }
 
 /// One item of the history.
-#[utoipa::path(get, path = "/v1/wallet/history/{id}", params(("id" = u64, Path)), security(("token" = [])),
+#[utoipa::path(get, path = "/v1/wallet/history/{id}", tag = "wallet", params(("id" = u64, Path)), security(("token" = [])),
     responses((status = OK, body = Activity), Refusal))]
 async fn item(State(purse): State<Purse>, id: Id) -> Reply<Activity> {
     let Path(id) = id.map_err(bad_request)?;
@@ -261,7 +261,7 @@ struct Page {
 }
 
 /// The history, newest first. It is served while the node is unsynced too, as of its `block`.
-#[utoipa::path(get, path = "/v1/wallet/history", params(Page), security(("token" = [])),
+#[utoipa::path(get, path = "/v1/wallet/history", tag = "wallet", params(Page), security(("token" = [])),
     responses((status = OK, body = History), Refusal))]
 async fn history(
     State(purse): State<Purse>,
@@ -273,7 +273,7 @@ async fn history(
 }
 
 /// The whole history at one block, oldest first, in whole tokens and coins.
-#[utoipa::path(get, path = "/v1/wallet/history.csv", security(("token" = [])),
+#[utoipa::path(get, path = "/v1/wallet/history.csv", tag = "wallet", security(("token" = [])),
     responses((status = OK, body = String, content_type = "text/csv"), Refusal))]
 async fn history_csv(State(purse): State<Purse>) -> Result<Response, ApiError> {
     let Json(csv) = purse.reply(|wallet, _| Ok(wallet.csv())).await?;

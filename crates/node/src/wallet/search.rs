@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kestrel_chain::BlockId;
-use kestrel_protocol::ProviderId;
-use kestrel_wallet::filter::{self, FilterHash, Tag};
+use kestrel_protocol::{Callee, ProviderId};
+use kestrel_wallet::filter::{FilterHash, Tag};
 use kestrel_wallet::limits::MAX_PROOF_PAGES;
 use kestrel_wallet::query::{Answer, Query};
 use kestrel_wallet::{ProviderKey, Step};
@@ -13,7 +13,7 @@ use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::Purse;
+use super::{Purse, relay};
 use crate::limits::{
     DOWNLOAD_TURN, IDLE_SEARCH, LAGGARD_PAUSE, LAGGARD_TRIES, SEARCH_BACKOFF, SEARCH_GRACE,
 };
@@ -29,6 +29,7 @@ pub(super) async fn run(purse: Purse) {
     let downloading = Arc::new(Mutex::new(()));
     let mut searches = JoinSet::new();
     let mut running = BTreeSet::<ProviderKey>::new();
+    let mut tried = BTreeSet::<ProviderKey>::new();
     let mut failing = BTreeMap::<ProviderKey, Failing>::new();
     // A height that some provider has reached, and when the others have had their time to.
     let mut lead: Option<(u32, Instant)> = None;
@@ -45,7 +46,10 @@ pub(super) async fn run(purse: Purse) {
             let behind = keys.into_iter().filter(|key| wallet.is_unsearched(ledger, key));
             Ok((reached, behind.collect::<BTreeSet<_>>(), wallet.is_expecting()))
         });
-        let (reached, behind, expecting) = survey.await.unwrap_or_default();
+        let (reached, mut behind, expecting) = survey.await.unwrap_or_default();
+        if purse.0.handle.view().is_synced() {
+            behind.extend(providers.iter().map(|(_, key)| *key).filter(|key| tried.insert(*key)));
+        }
 
         // Every wallet asking every provider about every block would not scale, so idle ones wait.
         let wanted =
@@ -104,14 +108,16 @@ struct Search {
 
 impl Search {
     async fn run(self) -> Option<()> {
-        let key = self.key;
+        let (key, mut asked) = (self.key, false);
         loop {
             let blocks = self.purse.with(move |wallet, ledger| Ok(wallet.unsearched(ledger, &key)));
             let blocks = blocks.await.ok()?;
-            if blocks.is_empty() {
+            if blocks.is_empty() && asked {
                 return Some(());
             }
+            // With no block to search, this still brings the provider's fee rate.
             self.search(self.claims(&blocks).await?).await?;
+            asked = true;
         }
     }
 
@@ -119,8 +125,7 @@ impl Search {
     async fn claims(&self, blocks: &[BlockId]) -> Option<Arc<[(BlockId, FilterHash)]>> {
         let query = Query::Hashes(blocks.iter().map(|block| block.hash).collect());
         for _ in 0..LAGGARD_TRIES {
-            let Answer::Hashes { hashes, fee_rate } = self.purse.ask(self.provider, &query).await?
-            else {
+            let Answer::Hashes { hashes, fee_rate } = self.ask(&query).await? else {
                 return None;
             };
             if let Some(rate) = fee_rate {
@@ -131,7 +136,7 @@ impl Search {
                 });
                 note.await.ok()?;
             }
-            if !hashes.is_empty() {
+            if !hashes.is_empty() || blocks.is_empty() {
                 return Some(blocks.iter().copied().zip(hashes).collect());
             }
             sleep(LAGGARD_PAUSE).await;
@@ -171,24 +176,37 @@ impl Search {
 
     async fn filters(
         &self,
-        claims: impl Iterator<Item = &(BlockId, FilterHash)> + Clone,
+        claims: impl Iterator<Item = &(BlockId, FilterHash)>,
     ) -> Option<BTreeMap<BlockId, Vec<u8>>> {
-        let query = Query::Filters(claims.clone().map(|(block, _)| block.hash).collect());
-        let Answer::Filters(filters) = self.purse.ask(self.provider, &query).await? else {
-            return None;
+        let (blocks, hashes): (Vec<BlockId>, Vec<FilterHash>) = claims.copied().unzip();
+        let filters = match relay::fetch(&self.purse, &hashes).await {
+            Some(filters) => filters,
+            None => match self
+                .ask(&Query::Filters(blocks.iter().map(|block| block.hash).collect()))
+                .await?
+            {
+                Answer::Filters(filters) if relay::are(&filters, &hashes) => filters,
+                _ => return None,
+            },
         };
-        let checked = claims.zip(filters).map(|(&(block, hash), filter)| {
-            (filter::hash(&filter) == hash).then_some((block, filter))
-        });
-        checked.collect()
+        if self.purse.0.handle.config().listen.is_some() {
+            hashes
+                .iter()
+                .zip(&filters)
+                .for_each(|(hash, filter)| self.purse.0.shelf.keep(*hash, filter));
+        }
+        Some(blocks.into_iter().zip(filters).collect())
+    }
+
+    async fn ask(&self, query: &Query) -> Option<Answer> {
+        self.purse.ask(Callee::Provider(self.provider), query).await
     }
 
     async fn prove(&self, block: BlockId, tags: &[Tag]) -> Option<()> {
         let mut from = 0;
         for _ in 0..MAX_PROOF_PAGES {
             let query = Query::Proofs { block: block.hash, tags: tags.to_vec(), from };
-            let Answer::Proofs { proofs, next } = self.purse.ask(self.provider, &query).await?
-            else {
+            let Answer::Proofs { proofs, next } = self.ask(&query).await? else {
                 return None;
             };
             self.purse

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use kestrel_chain::Txid;
-use kestrel_protocol::ProviderId;
+use kestrel_protocol::{Callee, ProviderId};
 use kestrel_wallet::Parcel;
 use kestrel_wallet::query::{Answer, Query};
 use tokio::sync::{Semaphore, mpsc};
@@ -60,7 +60,7 @@ async fn deliver(
             tokio::time::sleep(pause).await;
         }
         let _turn = lane.turns.acquire().await;
-        if let Some(answer) = purse.ask(provider, query).await {
+        if let Some(answer) = purse.ask(Callee::Provider(provider), query).await {
             return Some(answer);
         }
     }

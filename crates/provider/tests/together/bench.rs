@@ -115,6 +115,16 @@ impl Bench {
         Node::start(self.config(name), self.hooks()).unwrap()
     }
 
+    /// A node that accepts others, at the port that it tells them.
+    pub fn relay(&self, name: &str) -> Node {
+        let node =
+            Node::start(Config { listen: Some(ANY_PORT), ..self.config(name) }, self.hooks())
+                .unwrap();
+        let address = node.listen_address().unwrap();
+        self.ports.0.lock().unwrap().insert(address, address);
+        node
+    }
+
     pub fn provider(&self, index: u8) -> Node {
         self.provider_with(index, self.config(&format!("p{index}")), rpc(&self.base), self.hooks())
     }

@@ -5,3 +5,4 @@ mod bench;
 mod following;
 mod release;
 mod roster;
+mod wallet;

@@ -152,3 +152,26 @@ fn a_final_swap_is_undone_only_by_a_deeper_reorganisation_that_the_node_confirms
     assert_ne!(buyer.wallet.history(None, 1, false).block, Some(unconfirmed.block()));
     assert_eq!((buyer.audit(&mut world).0, buyer.state(id)), (1_000, State::Reorged));
 }
+
+#[test]
+fn a_node_on_a_shorter_fork_never_mixes_it_with_the_wallets_chain() {
+    let (mut world, mut payer, mut payee) = market();
+    world.mine(10);
+    payer.sync(&mut world);
+    let (to, before) = (payee.wallet.receive(false).coin_address, payee.audit(&mut world));
+    payer.place(&mut world, send(&to, 5_000));
+    world.mine(2);
+    let dead = world.shown();
+    world.reorganise(2, Vec::new());
+    world.mine(6);
+    let paid = payee.audit(&mut world);
+    assert_eq!(paid.1, before.1 + 5_000);
+
+    // Stale providers confirm the dead fork, which holds the same payment in another block.
+    payee.restart(&world);
+    payee.observe(&world, &dead);
+    let coin = payee.wallet.balance(&dead).unwrap().coin;
+    assert_eq!(dead.contains(coin.block), Some(true));
+    assert!(coin.block.height + 2 <= dead.block().height, "{coin:?}");
+    assert_eq!(payee.audit(&mut world), paid);
+}

@@ -377,3 +377,19 @@ fn an_offer_survives_mail_and_chat_but_not_a_typo() {
     assert!(cause(&text[..text.len() - 1]).contains("mistyped or cut short"));
     assert!(cause("kst1qqqq").contains("starts with kstoffer1"));
 }
+
+#[test]
+fn a_payment_built_on_a_vanished_deposit_can_be_cancelled() {
+    let (mut world, mut payer, mut payee) = market();
+    world.pay(&payer.wallet.receive(false).coin_script, COIN, 0);
+    world.mine(1);
+    payer.sync(&mut world);
+    let item =
+        payer.place(&mut world, send(&payee.wallet.receive(false).coin_address, COIN + 5_000));
+    world.reorganise(1, Vec::new());
+    payer.sync(&mut world);
+    let cancel = payer.order(&mut world, Action::Cancel(item.id)).unwrap();
+    world.mine_only(vec![world.transaction(cancel.txid.unwrap()).unwrap().clone()]);
+    assert_eq!(payer.audit(&mut world), (START.0, START.1 - cancel.fee.unwrap().0));
+    assert_eq!(payer.state(item.id), State::Cancelled);
+}

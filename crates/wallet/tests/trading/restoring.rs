@@ -146,3 +146,22 @@ fn no_change_to_the_file_panics_the_wallet() {
     }
     assert!(opened > 100);
 }
+
+#[test]
+fn tokens_that_arrive_on_a_far_key_during_a_restore_leave_with_their_block() {
+    let (mut world, mut lost, _) = market();
+    for _ in 0..3 {
+        let last = (0..20).map(|_| lost.wallet.receive(true)).last().unwrap();
+        world.pay(&last.token_script, 330, 1);
+        world.mine(1);
+        lost.sync(&mut world);
+    }
+    let mut found = lost.restored_unsynced(&world, 0);
+    // The block is read while the key is still beyond the lookahead.
+    world.pay(&lost.wallet.receive(true).token_script, 330, 50);
+    world.mine(1);
+    found.observe(&world, &world.shown());
+    found.wallet.follow(&world.shown());
+    world.reorganise(1, Vec::new());
+    assert_eq!(found.audit(&mut world).0, 1_003);
+}

@@ -53,7 +53,10 @@ pub fn market() -> (World, Trader, Trader) {
 
 impl Trader {
     pub fn new(world: &mut World, number: u8) -> Self {
-        Self::with(world, number, Origin::New { height: world.base.tip().height() })
+        let mut trader =
+            Self::with(world, number, Origin::New { height: world.base.tip().height() });
+        trader.sync(world);
+        trader
     }
 
     pub fn funded(world: &mut World, number: u8) -> Self {
@@ -68,6 +71,12 @@ impl Trader {
 
     /// The same seed on a machine that has seen no block.
     pub fn restored(&self, world: &mut World, from_height: u32) -> Self {
+        let mut trader = self.restored_unsynced(world, from_height);
+        trader.sync(world);
+        trader
+    }
+
+    pub fn restored_unsynced(&self, world: &World, from_height: u32) -> Self {
         Self::with(world, self.number, Origin::Restored { from_height })
     }
 
@@ -75,14 +84,11 @@ impl Trader {
         Seed::from_entropy([self.number; 16])
     }
 
-    fn with(world: &mut World, number: u8, origin: Origin) -> Self {
+    fn with(world: &World, number: u8, origin: Origin) -> Self {
         let seed = Seed::from_entropy([number; 16]);
         let vault = Vault::seal(&seed, "", 0, [number; 24]).unwrap();
         let wallet = Wallet::create(world.network, vault, Signer::new(&seed, 1), origin);
-        let mut trader =
-            Self { wallet, writes: Vec::new(), number, applied: world.base.tip().clone() };
-        trader.sync(world);
-        trader
+        Self { wallet, writes: Vec::new(), number, applied: world.base.tip().clone() }
     }
 
     /// Loses all that was not saved.

@@ -17,8 +17,10 @@ pub struct WalletFile {
     network: Network,
     journal: Option<Journal>,
     wallet: Option<Wallet>,
-    /// The writes known to be synced. None until the journal has been read.
-    saved: Option<usize>,
+    /// The writes known to be synced.
+    saved: usize,
+    /// A write after those has failed, and may still be in the file.
+    failed: bool,
     /// The keys of a discarded wallet, so that a fault does not also lock it.
     signer: Option<Signer>,
 }
@@ -29,7 +31,7 @@ fn storage(error: kestrel_store::Error) -> Error {
 
 impl WalletFile {
     pub fn new(disk: Arc<dyn Disk>, network: Network) -> Self {
-        Self { disk, network, journal: None, wallet: None, saved: None, signer: None }
+        Self { disk, network, journal: None, wallet: None, saved: 0, failed: false, signer: None }
     }
 
     /// The wallet, read from the file if need be.
@@ -54,12 +56,12 @@ impl WalletFile {
         let opened = Journal::open(self.disk.clone(), NAME);
         let (mut journal, mut writes) =
             opened.map_err(|error| Error::BadFile(error.to_string()))?;
-        if let Some(saved) = self.saved.filter(|&saved| saved < writes.len()) {
+        if self.failed && self.saved < writes.len() {
             // This write was reported as failed, so it must not take effect now.
-            writes.truncate(saved);
+            writes.truncate(self.saved);
             journal.rewrite(&writes).map_err(storage)?;
         }
-        (self.journal, self.saved) = (Some(journal), Some(writes.len()));
+        (self.journal, self.saved, self.failed) = (Some(journal), writes.len(), false);
         Ok(writes)
     }
 
@@ -67,11 +69,11 @@ impl WalletFile {
         if self.journal.is_none() {
             self.read()?;
         }
-        let Self { journal: Some(journal), wallet: Some(wallet), saved: Some(saved), .. } = self
-        else {
+        let Self { journal: Some(journal), wallet: Some(wallet), saved, .. } = self else {
             return Err(Error::NoWallet);
         };
         if let Err(error) = wallet.save(|write| journal.append(write).map(|()| *saved += 1)) {
+            self.failed = true;
             self.discard();
             return Err(storage(error));
         }
@@ -124,8 +126,8 @@ impl WalletFile {
             earlier.push(write.to_vec());
             Ok(())
         })?;
-        journal.append_all(&earlier).map_err(storage)?;
-        (self.wallet, self.saved) = (Some(wallet), Some(earlier.len()));
+        journal.append_all(&earlier).inspect_err(|_| self.failed = true).map_err(storage)?;
+        (self.wallet, self.saved) = (Some(wallet), earlier.len());
         Ok(())
     }
 }

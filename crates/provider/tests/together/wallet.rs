@@ -1,0 +1,367 @@
+//! The wallet through its HTTP API, against providers that lie to it and a disk that fails.
+
+use std::io::{BufRead, BufReader};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use kestrel_basechain::Order;
+use kestrel_liars::Liar;
+use kestrel_node::{Hooks, Node};
+use kestrel_protocol::{Input, Machine, Message, Now, Service, Tap, Target};
+use kestrel_scenario::{Lie, Lying};
+use kestrel_store::MemoryDisk;
+use kestrel_traffic::Payment;
+use kestrel_wallet::api::{Addresses, Balance, Units};
+use kestrel_wallet::query::{self, Query};
+use serde_json::{Value, json};
+
+use crate::bench::{Bench, LOAD, agent, call, eventually, key, rpc, url};
+
+const COIN: u64 = 1_000_000;
+
+struct Trader<'a> {
+    bench: &'a Bench,
+    node: Node,
+    token: String,
+}
+
+impl<'a> Trader<'a> {
+    fn start(bench: &'a Bench, name: &str, disk: &MemoryDisk) -> Self {
+        let hooks = Hooks { disk: Some(Arc::new(disk.clone())), ..bench.hooks() };
+        let trader = Self::with(bench, Node::start(bench.config(name), hooks).unwrap(), name);
+        bench.expect_current(&trader.node);
+        trader
+    }
+
+    fn with(bench: &'a Bench, node: Node, name: &str) -> Self {
+        let token = kestrel_node::folder::read_token(&bench.config(name).folder).unwrap();
+        Self { bench, node, token: format!("Bearer {token}") }
+    }
+
+    /// With 1,000 tokens, and base coin from a transaction that no bundle shows.
+    fn funded(bench: &'a Bench, name: &str, disk: &MemoryDisk, passphrase: &str) -> Self {
+        let banker = Self::start(bench, &format!("{name}-banker"), &MemoryDisk::new());
+        let trader = Self::start(bench, name, disk);
+        banker.ok("", json!({ "passphrase": "" }));
+        trader.ok("", json!({ "passphrase": passphrase, "kdf_memory_mib": 8 }));
+        let (from, to) = (banker.addresses(), trader.addresses());
+        let payments = [
+            Payment { script: from.coin_script, sats: 2 * COIN, tokens: 0 },
+            Payment { script: to.token_script, sats: 1_000, tokens: 1_000 },
+        ];
+        bench.base.client().faucet(&payments).unwrap();
+        bench.mine(Order::extend(1, LOAD));
+        banker.balance();
+        banker.confirm(
+            &banker.ok("/send", json!({ "to": to.coin_address, "amount": COIN.to_string() })),
+        );
+        trader.expect(|balance| balance.coin.spendable == COIN.into());
+        trader
+    }
+
+    fn post(&self, path: &str, key: Option<&str>, body: Value) -> (u16, Value) {
+        let request = agent()
+            .post(url(&self.node, &format!("/v1/wallet{path}")))
+            .header("authorization", &self.token);
+        let request =
+            key.into_iter().fold(request, |request, key| request.header("idempotency-key", key));
+        let mut reply = request.send_json(body).unwrap();
+        (reply.status().as_u16(), reply.body_mut().read_json().unwrap())
+    }
+
+    #[track_caller]
+    fn ok(&self, path: &str, body: Value) -> Value {
+        let (status, reply) = self.post(path, None, body);
+        assert_eq!(status, 200, "{reply}");
+        reply
+    }
+
+    /// The status and code of a refusal.
+    fn refusal(&self, path: &str, body: Value) -> String {
+        let (status, reply) = self.post(path, None, body);
+        format!("{status} {}", reply["code"].as_str().unwrap_or("none"))
+    }
+
+    fn get(&self, path: &str) -> Value {
+        call(&self.node, &format!("/v1/wallet{path}"), &[("authorization", &self.token)]).1
+    }
+
+    fn addresses(&self) -> Addresses {
+        serde_json::from_value(self.ok("/receive", json!({}))).unwrap()
+    }
+
+    /// The balance, once both of its parts are at the base chain's tip and `holds`.
+    fn expect(&self, holds: impl Fn(&Balance) -> bool) -> Balance {
+        let tip = self.bench.tip();
+        eventually(|| {
+            let reply = self.get("/balance");
+            let balance = serde_json::from_value::<Balance>(reply.clone()).ok();
+            let current = balance.filter(|it| (it.block, it.coin.block) == (tip, tip) && holds(it));
+            current.ok_or(format!("wanted {tip}, got {reply}"))
+        })
+    }
+
+    fn balance(&self) -> Balance {
+        self.expect(|_| true)
+    }
+
+    fn mempool(&self) -> Vec<Value> {
+        self.bench.base.client().call("getrawmempool", json!([])).unwrap()
+    }
+
+    /// Waits for an item's transaction to reach the miner, and mines it.
+    fn confirm(&self, item: &Value) {
+        let txid = item["offer"]["outpoint"]
+            .as_str()
+            .map_or(item["txid"].clone(), |outpoint| outpoint[..64].into());
+        eventually(|| {
+            self.mempool().contains(&txid).then_some(()).ok_or(format!("{item} is not sent"))
+        });
+        self.bench.mine(Order::extend(1, LOAD));
+    }
+
+    fn state(&self, item: &Value) -> Value {
+        self.balance();
+        self.get(&format!("/history/{}", item["id"]))["state"].take()
+    }
+
+    /// The first `count` events after number `after`, as the stream gives them.
+    fn events(&self, after: &Value, count: usize) -> impl Iterator<Item = Value> + use<> {
+        let request =
+            agent().get(url(&self.node, "/v1/wallet/events")).header("authorization", &self.token);
+        let reply = request.header("last-event-id", after.to_string()).call().unwrap();
+        let lines = BufReader::new(reply.into_body().into_reader()).lines();
+        lines
+            .filter_map(|line| serde_json::from_str(line.unwrap().strip_prefix("data:")?).ok())
+            .take(count)
+    }
+}
+
+#[test]
+fn one_honest_provider_is_enough_to_find_deposits_and_to_swap() {
+    let bench = Bench::new(4);
+    let _liars = [(0, Lie::Omit), (1, Lie::Truncate), (2, Lie::Omit)].map(|(index, lie)| {
+        let liar = Liar::new(bench.network.id(), bench.network.mark, Some((index, key(index))));
+        liar.switch().set(Some(Lying {
+            lies: vec![lie, Lie::DropSwaps],
+            toward: 1.0,
+            together: false,
+            plot: 1,
+        }));
+        let hooks = Hooks { tap: Box::new(liar), ..bench.hooks() };
+        bench.provider_with(index, bench.config(&format!("p{index}")), rpc(&bench.base), hooks)
+    });
+    let honest = bench.provider(3);
+    let [seller, buyer] =
+        ["seller", "buyer"].map(|name| Trader::funded(&bench, name, &MemoryDisk::new(), ""));
+    seller.balance();
+    let sale = seller.ok("/sell", json!({ "tokens": "400", "price": "50000" }));
+    seller.confirm(&sale);
+    buyer.balance();
+
+    // The liars acknowledge the swap and drop it, until the honest provider is back.
+    bench.stop(honest);
+    let purchase = buyer.ok("/take", json!({ "offer": sale["offer"]["text"] }));
+    assert_eq!(buyer.mempool(), Vec::<Value>::new());
+    let _honest = bench.provider(3);
+    buyer.confirm(&purchase);
+    assert_eq!(
+        [&seller, &buyer].map(|trader| trader.balance().tokens.total),
+        [Units(600), Units(1_400)]
+    );
+}
+
+#[test]
+fn a_final_swap_survives_power_loss_and_a_rebuilt_ledger_and_events_resume() {
+    let (bench, disk) = (Bench::new(1), MemoryDisk::new());
+    let _provider = bench.provider(0);
+    let (seller, buyer) = (
+        Trader::funded(&bench, "seller", &MemoryDisk::new(), ""),
+        Trader::funded(&bench, "buyer", &disk, ""),
+    );
+    seller.balance();
+    let sale = seller.ok("/sell", json!({ "tokens": "400", "price": "50000" }));
+    seller.confirm(&sale);
+    buyer.balance();
+    let start = buyer.get("/history")["event"].take();
+    let live = buyer.events(&start, 6);
+    let purchase = buyer.ok("/take", json!({ "offer": sale["offer"]["text"] }));
+    buyer.confirm(&purchase);
+    assert_eq!(buyer.state(&purchase), "confirmed");
+    bench.mine(Order { mempool: false, ..Order::reorganise(1, LOAD, 0) });
+    assert_eq!(buyer.state(&purchase), "reorged");
+    buyer.confirm(&purchase);
+    bench.mine(Order::extend(6, LOAD));
+    assert_eq!(buyer.state(&purchase), "final");
+    let live: Vec<_> = live.collect();
+    let of_purchase = live
+        .iter()
+        .filter(|event| event["id"] == purchase["id"] || event["type"] == "reorganisation");
+    let told: Vec<_> =
+        of_purchase.map(|event| event.get("state").unwrap_or(&event["type"])).collect();
+    assert_eq!(told[..4], ["pending", "confirmed", "reorganisation", "reorged"]);
+
+    let (balance, history) = (buyer.balance(), buyer.get("/history"));
+    disk.fail_after(0);
+    drop(buyer);
+    disk.lose_power(1);
+    for file in kestrel_store::Disk::list(&disk)
+        .unwrap()
+        .iter()
+        .filter(|file| !file.name.starts_with("wallet"))
+    {
+        kestrel_store::Disk::remove(&disk, &file.name).unwrap();
+    }
+    let buyer = Trader::start(&bench, "buyer", &disk);
+    assert_eq!((buyer.balance(), buyer.get("/history")), (balance, history));
+    assert_eq!(buyer.events(&live[1]["number"], 4).collect::<Vec<_>>(), live[2..]);
+}
+
+#[test]
+fn an_order_that_cannot_be_saved_is_never_sent() {
+    let (bench, disk) = (Bench::new(1), MemoryDisk::new());
+    let _provider = bench.provider(0);
+    let trader = Trader::funded(&bench, "trader", &disk, "secret");
+    let order = |amount: &str| json!({ "to": bench.owners[0].to_string(), "amount": amount });
+    disk.set_capacity(Some(0));
+    assert_eq!(trader.refusal("/send", order("7")), "507 storage");
+    disk.set_capacity(None);
+
+    let [first, again] = [(); 2].map(|()| trader.post("/send", Some("k"), order("5")));
+    assert_eq!((first.0, &first.1["id"]), (200, &again.1["id"]));
+    assert_eq!(trader.post("/send", Some("k"), order("6")).1["code"], "key_reused");
+    trader.confirm(&first.1);
+    drop(trader);
+    let trader = Trader::start(&bench, "trader", &disk);
+    assert_eq!((trader.balance().tokens.spendable, trader.mempool()), (Units(995), vec![]));
+}
+
+#[test]
+fn the_wallet_is_guarded_and_moves_by_backup() {
+    let (bench, disk) = (Bench::new(1), MemoryDisk::new());
+    let provider = bench.provider(0);
+    drop(Trader::funded(&bench, "old", &disk, "secret"));
+    let old = Trader::start(&bench, "old", &disk);
+    let (balance, to) = (old.balance(), bench.owners[0].to_string());
+    let pay = json!({ "to": to, "amount": "5" });
+    for (path, body, refusal) in [
+        ("", json!({ "passphrase": "" }), "409 wallet_exists"),
+        ("/send", pay.clone(), "403 locked"),
+        ("/unlock", json!({ "passphrase": "guess" }), "403 wrong_passphrase"),
+        ("/send", json!({ "to": to, "amount": "5", "dryrun": true }), "400 bad_request"),
+        ("/send", json!({ "to": to, "amount": "5.5" }), "400 bad_request"),
+        ("/send", json!({ "to": to, "amount": "-5" }), "400 bad_amount"),
+        ("/send", json!({ "to": to, "amount": "5", "fee_rate": 1e9 }), "400 bad_amount"),
+        ("/send", json!({ "to": to[..30], "amount": "5" }), "400 bad_address"),
+        ("/send", json!({ "to": to, "amount": "1001" }), "422 insufficient_tokens"),
+        ("/take", json!({ "offer": to }), "400 bad_offer"),
+        ("/history/99/bump", json!({}), "404 not_found"),
+        ("/history/1/cancel", json!({}), "409 wrong_state"),
+    ] {
+        assert_eq!(old.refusal(path, body), refusal);
+    }
+    let described = call(&old.node, "/v1/openapi.json", &[]).1;
+    let paths = described["paths"]
+        .as_object()
+        .unwrap()
+        .iter()
+        .filter(|(path, _)| path.starts_with("/v1/wallet"));
+    for (path, methods) in paths {
+        let url = url(&old.node, &path.replace("{id}", "1"));
+        let reply = if methods.get("get").is_some() {
+            agent().get(url).call()
+        } else {
+            agent().post(url).send_empty()
+        };
+        assert_eq!(reply.unwrap().status(), 401, "{path} needs the token");
+    }
+
+    let (new, backup) =
+        (Trader::start(&bench, "new", &MemoryDisk::new()), old.get("/backup")["backup"].take());
+    assert_eq!(new.get("/balance")["code"], "no_wallet");
+    assert_eq!(
+        new.refusal("/restore", json!({ "backup": backup, "passphrase": "" })),
+        "403 wrong_passphrase"
+    );
+    new.ok("/restore", json!({ "backup": backup, "passphrase": "secret" }));
+    assert_eq!(new.balance(), balance);
+    assert_eq!(new.refusal("/words", json!({ "passphrase": "" })), "403 wrong_passphrase");
+    assert_eq!(
+        new.ok("/words", json!({ "passphrase": "secret" }))["words"]
+            .as_str()
+            .unwrap()
+            .split(' ')
+            .count(),
+        12
+    );
+    new.confirm(&new.ok("/send", pay.clone()));
+    assert_eq!(old.balance().tokens.total, Units(995));
+    new.ok("/unlock", json!({ "passphrase": "secret", "seconds": 1 }));
+    eventually(|| (new.get("")["locked"] == true).then_some(()).ok_or("still unlocked".into()));
+
+    bench.stop(provider);
+    drop(old);
+    let node =
+        Node::start(bench.config("old"), Hooks { disk: Some(Arc::new(disk)), ..bench.hooks() })
+            .unwrap();
+    let alone = Trader::with(&bench, node, "old");
+    alone.ok("/unlock", json!({ "passphrase": "secret" }));
+    assert_eq!(
+        (alone.refusal("/send", pay), alone.get("/balance")["code"].take()),
+        ("503 unsynced".into(), "unsynced".into())
+    );
+    assert_eq!(alone.get("/history")["items"].as_array().unwrap().len(), 3);
+}
+
+/// Counts the filters that a provider is asked for.
+struct FilterCount(Arc<AtomicUsize>);
+
+impl Tap for FilterCount {
+    fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
+        if let Input::Received {
+            message: Message::Ask { service: Service::Wallet, body, .. }, ..
+        } = &input
+            && let Some(Query::Filters(blocks)) = query::decode(body)
+        {
+            self.0.fetch_add(blocks.len(), Ordering::SeqCst);
+        }
+        machine.handle(now, input);
+    }
+}
+
+#[test]
+fn a_wallet_takes_filters_from_a_relay_that_has_them() {
+    let (bench, asked) = (Bench::new(1), Arc::new(AtomicUsize::new(0)));
+    let hooks = Hooks { tap: Box::new(FilterCount(asked.clone())), ..bench.hooks() };
+    let _provider = bench.provider_with(0, bench.config("p0"), rpc(&bench.base), hooks);
+    let restore = json!({ "words": "abandon ".repeat(11) + "about", "passphrase": "", "from_height": bench.tip().height - 19 });
+    let relay = Trader::with(&bench, bench.relay("relay"), "relay");
+    relay.ok("/restore", restore.clone());
+    relay.balance();
+    assert_eq!(asked.load(Ordering::SeqCst), 20);
+
+    let leaf = Trader::start(&bench, "leaf", &MemoryDisk::new());
+    let is_relay = |peer: &kestrel_node::Peer| matches!(peer.dialled, Some(Target::Relay(_)));
+    eventually(|| {
+        leaf.node
+            .handle()
+            .peers()
+            .borrow()
+            .values()
+            .any(is_relay)
+            .then_some(())
+            .ok_or("no relay".into())
+    });
+    let again = json!({ "from_height": restore["from_height"] });
+    leaf.ok("/restore", restore);
+    leaf.balance();
+    // On a busy machine the relay may miss its short turn, and then the provider is asked.
+    eventually(|| {
+        let before = asked.load(Ordering::SeqCst);
+        leaf.ok("/rescan", again.clone());
+        leaf.balance();
+        (asked.load(Ordering::SeqCst) == before)
+            .then_some(())
+            .ok_or("the provider was asked".into())
+    });
+}
