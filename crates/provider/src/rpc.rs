@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::path::PathBuf;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use base64::Engine;
 use serde::Deserialize;
@@ -84,7 +85,7 @@ impl RpcError {
 /// A connection pool to one full node. Clones share it.
 #[derive(Clone, Debug)]
 pub struct Rpc {
-    agent: Agent,
+    agent: Arc<Mutex<Agent>>,
     url: String,
     login: Login,
 }
@@ -132,7 +133,7 @@ impl Rpc {
             .http_status_as_error(false)
             .timeout_connect(Some(CONNECT_TIMEOUT))
             .timeout_global(Some(CALL_TIMEOUT));
-        Ok(Self { agent: config.build().into(), url: full, login })
+        Ok(Self { agent: Arc::new(Mutex::new(config.build().into())), url: full, login })
     }
 
     pub fn call<T: DeserializeOwned>(
@@ -171,12 +172,19 @@ impl Rpc {
         Ok(replies.into_iter().map(|reply| reply.decode(method)).collect())
     }
 
+    /// Any failure closes the idle connections, because a full node that is shutting down waits for them.
     fn post(&self, body: &Value) -> Result<Vec<u8>, RpcError> {
+        let shared = || self.agent.lock().unwrap_or_else(PoisonError::into_inner);
+        let agent = shared().clone();
+        self.post_with(&agent, body).inspect_err(|_| *shared() = agent.config().clone().into())
+    }
+
+    fn post_with(&self, agent: &Agent, body: &Value) -> Result<Vec<u8>, RpcError> {
         let unreachable = |cause: ureq::Error| RpcError::Unreachable {
             url: self.url.clone(),
             cause: cause.to_string(),
         };
-        let request = self.agent.post(&self.url).header("authorization", self.authorisation()?);
+        let request = agent.post(&self.url).header("authorization", self.authorisation()?);
         let mut reply =
             request.content_type("application/json").send(body.to_string()).map_err(unreachable)?;
         match reply.status().as_u16() {

@@ -11,7 +11,7 @@ use axum::routing::get;
 use axum::serve::ListenerExt;
 use axum::{Router, middleware};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{Info, OpenApi};
+use utoipa::openapi::{Info, OpenApi, RefOr};
 use utoipa_axum::router::OpenApiRouter;
 
 pub use error::{ApiError, ErrorBody};
@@ -70,5 +70,18 @@ fn describe(mut description: OpenApi) -> String {
     description.info = Info::new("Kestrel node", env!("CARGO_PKG_VERSION"));
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme(TOKEN_SCHEME, bearer);
+    // OpenAPI requires words for every response, and for most the status's own name says it all.
+    let paths = description.paths.paths.values_mut();
+    let operations = paths
+        .flat_map(|path| [&mut path.get, &mut path.post, &mut path.put, &mut path.delete])
+        .flatten();
+    for (status, response) in operations.flat_map(|operation| &mut operation.responses.responses) {
+        if let RefOr::T(response) = response
+            && response.description.is_empty()
+        {
+            let name = status.parse().ok().and_then(|status: StatusCode| status.canonical_reason());
+            response.description = name.unwrap_or("A refusal").to_owned();
+        }
+    }
     description.to_json().expect("the description is plain data")
 }

@@ -4,6 +4,7 @@ use kestrel_basechain::Order;
 use kestrel_node::api::{Routes, StatusReply};
 use kestrel_node::{Config, Error, Node, folder};
 use kestrel_protocol::State;
+use serde_json::Value;
 
 use crate::bench::*;
 
@@ -91,4 +92,19 @@ fn a_folder_serves_one_process_and_one_network() {
     assert!(matches!(start(Config::new(&path, other)), Err(Error::OtherNetwork { .. })));
     let public = Config { api: Some(([0, 0, 0, 0], 0).into()), ..bench.config("trader") };
     assert!(matches!(start(public), Err(Error::PublicApi(_))));
+}
+
+#[test]
+fn the_openapi_document_describes_every_response_and_every_schema_that_it_names() {
+    let bench = Bench::new(1);
+    let document: Value = get(&bench.node("trader"), "/v1/openapi.json");
+    let members = |value: &Value| value.as_object().unwrap().values().cloned().collect::<Vec<_>>();
+    for operation in members(&document["paths"]).iter().flat_map(members) {
+        let is_described = |response: &Value| response["description"].is_string();
+        assert!(members(&operation["responses"]).iter().all(is_described), "{operation}");
+    }
+    for rest in document.to_string().split(r##""$ref":"#"##).skip(1) {
+        let pointer = rest.split('"').next().unwrap();
+        assert!(document.pointer(pointer).is_some(), "{pointer}");
+    }
 }

@@ -1,0 +1,89 @@
+//! The RPC client against the replies of a full node that is starting, stopping or not what it seems.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use kestrel_provider::{BaseNode, Login, Rpc, RpcError, Submitted};
+use serde_json::json;
+
+/// Gives these replies on one connection, and then says whether the client hung up.
+fn full_node(replies: Vec<(u16, String)>) -> (Rpc, JoinHandle<bool>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let login = Login::Password { user: "user".into(), password: "secret".into() };
+    let rpc = Rpc::new(&listener.local_addr().unwrap().to_string(), login).unwrap();
+    let server = thread::spawn(move || {
+        let mut stream = BufReader::new(listener.accept().unwrap().0);
+        stream.get_ref().set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        for (status, body) in replies {
+            let head: Vec<_> = (&mut stream)
+                .lines()
+                .map(Result::unwrap)
+                .take_while(|line| !line.is_empty())
+                .collect();
+            let length =
+                head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+            stream.read_exact(&mut vec![0; length.unwrap()]).unwrap();
+            let reply =
+                format!("HTTP/1.1 {status} -\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+            stream.get_mut().write_all(reply.as_bytes()).unwrap();
+        }
+        matches!(stream.read(&mut [0]), Ok(0))
+    });
+    (rpc, server)
+}
+
+fn fault(code: i32) -> (u16, String) {
+    (500, json!({ "result": null, "error": { "code": code, "message": "Loading block index" }, "id": 0 }).to_string())
+}
+
+fn result(value: serde_json::Value) -> (u16, String) {
+    (200, json!({ "result": value, "error": null, "id": 0 }).to_string())
+}
+
+#[test]
+fn each_refusal_names_its_cause_and_never_the_password() {
+    for (reply, complaint) in [
+        (fault(-28), "warming up: Loading block index"),
+        (fault(-1), "refused getblockcount"),
+        ((401, String::new()), "refused the password of user user"),
+        ((403, String::new()), "rpcallowip"),
+        ((503, "Work queue depth exceeded".into()), "rpcworkqueue"),
+        ((200, "<html>".into()), "is not Bitcoin Core's"),
+        (result(json!("seven")), "is not Bitcoin Core's"),
+    ] {
+        let error = full_node(vec![reply]).0.call::<u32>("getblockcount", json!([])).unwrap_err();
+        let said = format!("{error} {error:?}");
+        assert!(said.contains(complaint) && !said.contains("secret"), "{said}");
+    }
+}
+
+#[test]
+fn a_full_node_that_is_stopping_is_not_kept_waiting_by_an_idle_connection() {
+    let (rpc, server) = full_node(vec![result(json!(7)), (503, String::new())]);
+    assert_eq!(rpc.call::<u32>("getblockcount", json!([])).unwrap(), 7);
+    assert!(matches!(rpc.call::<u32>("getblockcount", json!([])), Err(RpcError::Busy)));
+    assert!(server.join().unwrap());
+}
+
+#[test]
+fn a_batch_is_matched_by_id() {
+    let batch = |ids: [u32; 2]| {
+        (200, json!(ids.map(|id| json!({ "result": id * 10, "id": id }))).to_string())
+    };
+    let (rpc, _) = full_node(vec![batch([1, 0]), batch([0, 0])]);
+    let call = || rpc.batch::<u32>("getblockhash", [json!([0]), json!([1])]);
+    assert_eq!(call().unwrap().into_iter().map(Result::unwrap).collect::<Vec<_>>(), [0, 10]);
+    assert!(matches!(call(), Err(RpcError::Malformed { .. })));
+}
+
+#[test]
+fn an_altered_copy_of_a_block_is_never_taken_for_an_invalid_block() {
+    let submit = |reply| BaseNode::new(full_node(vec![reply]).0).submit_block(&[0]).unwrap();
+    assert_eq!(submit(result(json!(null))), Submitted::Taken);
+    assert_eq!(submit(result(json!("inconclusive"))), Submitted::Taken);
+    assert!(matches!(submit(result(json!("bad-witness-merkle-match"))), Submitted::Undecided(_)));
+    assert!(matches!(submit(fault(-22)), Submitted::Undecided(_)));
+    assert!(matches!(submit(result(json!("bad-cb-amount"))), Submitted::Invalid(_)));
+}
