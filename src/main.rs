@@ -49,9 +49,11 @@ enum Command {
     Balance(trade::balance::Args),
     /// Pay tokens or base coin
     Send(trade::send::Args),
-    /// Offer tokens for base coin
+    /// Buy tokens with base coin
+    Buy(trade::buy::Args),
+    /// Sell tokens for base coin
     Sell(trade::sell::Args),
-    /// Take and cancel standing offers
+    /// List, take and cancel offers
     #[command(subcommand)]
     Offer(trade::offer::Command),
     /// Show payments and swaps, with their depth
@@ -102,6 +104,7 @@ fn main() -> ExitCode {
         Command::Receive(args) => trade::receive::run(args, &context),
         Command::Balance(args) => trade::balance::run(args, &context),
         Command::Send(args) => trade::send::run(args, &context),
+        Command::Buy(args) => trade::buy::run(args, &context),
         Command::Sell(args) => trade::sell::run(args, &context),
         Command::Offer(command) => trade::offer::run(command, &context),
         Command::History(args) => trade::history::run(args, &context),

@@ -1,7 +1,10 @@
 //! The traders' commands. Each talks to the wallet in a running node.
 
 pub mod balance;
+mod book;
+pub mod buy;
 pub mod history;
+mod market;
 pub mod offer;
 mod order;
 pub mod reattach;

@@ -1,4 +1,4 @@
-//! `kestrel offer`: taking and cancelling standing offers.
+//! `kestrel offer`: the book, and taking and cancelling offers.
 
 use std::path::Path;
 
@@ -11,6 +11,8 @@ use crate::cli::Context;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Show who is selling and buying, best first
+    List(super::book::Args),
     /// Buy all of an offer
     Take {
         /// The offer's text (kstoffer1...), a file that holds it, or `-` for standard input
@@ -19,12 +21,13 @@ pub enum Command {
         #[command(flatten)]
         consent: Consent,
     },
-    /// Withdraw one of this wallet's offers, with a transaction
+    /// Withdraw one of this wallet's offers, with a transaction, or a live quote, for free
     Cancel(Amend),
 }
 
 pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
     match command {
+        Command::List(args) => super::book::run(&args, context),
         Command::Take { offer, consent } => {
             // A text that mail has broken into lines arrives as several arguments.
             let offer = offer.join(" ");

@@ -1,30 +1,42 @@
-//! `kestrel sell`: a standing offer.
+//! `kestrel sell`: by a standing offer, to the book at once, or by a live quote.
 
-use kestrel_wallet::Asset;
-use kestrel_wallet::api::{Sell, Units};
+use kestrel_wallet::Side;
+use kestrel_wallet::api::Sell;
 
+use super::market::{Deal, Live};
 use super::order::Consent;
 use crate::cli::Context;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// How many KST to offer, as one lot
+    /// How many KST to sell. Without --now or --live they are one lot, which sells while you are offline too
     #[arg(allow_negative_numbers = true)]
     tokens: String,
-    /// Base coin for the whole lot, such as 0.015
-    #[arg(long = "for", alias = "price", value_name = "COIN")]
-    price: String,
+    /// Base coin for all of them, such as 0.015
+    #[arg(long = "for", alias = "price", value_name = "COIN", required_unless_present = "now")]
+    price: Option<String>,
+    /// Sell at once to the best bids, for no less than --for or what the preview shows
+    #[arg(long, conflicts_with = "live")]
+    now: bool,
+    /// Sell only to this row of `kestrel offer list --ids`
+    #[arg(long, value_name = "ID", requires = "now")]
+    row: Option<String>,
+    #[command(flatten)]
+    live: Live,
     #[command(flatten)]
     consent: Consent,
 }
 
 pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
-    let (tokens, price) =
-        (Units::parse(&args.tokens, Asset::TOKEN)?, Units::parse(&args.price, Asset::COIN)?);
-    args.consent.place(context, "/v1/wallet/sell", |fee_rate, dry_run| Sell {
-        tokens,
-        price,
-        fee_rate,
-        dry_run,
-    })
+    let deal = Deal::new(Side::Sell, &args.tokens, args.price.as_deref())?;
+    match deal.price.filter(|_| !args.now) {
+        None => deal.trade(args.row, &args.consent, context),
+        Some(_) if args.live.live => deal.quote(args.live, &args.consent, context),
+        Some(price) => args.consent.place(context, "/v1/wallet/sell", |fee_rate, dry_run| Sell {
+            tokens: deal.tokens,
+            price,
+            fee_rate,
+            dry_run,
+        }),
+    }
 }

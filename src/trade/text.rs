@@ -25,6 +25,7 @@ pub fn state(item: &Activity) -> String {
     match (item.state, item.depth, &item.offer) {
         (State::Confirmed, Some(depth), _) => format!("confirmed, depth {depth} of {FINAL_DEPTH}"),
         (State::Final, Some(depth), _) => format!("final, depth {depth}"),
+        (State::Negotiating, ..) => "negotiating, open to takers".into(),
         (State::Signed, _, Some(offer)) if offer.open => "signed, open to buyers".into(),
         (State::Signed, _, Some(_)) => "signed, open to buyers after the next block".into(),
         (state, ..) if item.rejected.is_some() => format!("{state}, but refused by providers"),

@@ -11,9 +11,9 @@ use kestrel_store::Disk;
 use kestrel_worker::Observer;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::Handle;
 use crate::api::{Routes, Sections};
 use crate::limits::{LARGE_MAIL_QUEUE, SERVICE_QUEUE, SMALL_MAIL_BYTES, SOURCE_QUEUE};
+use crate::{Handle, Market};
 
 pub(crate) type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
 
@@ -26,17 +26,22 @@ pub struct Setup {
     pub(crate) observers: Vec<Box<dyn Observer + Send>>,
     pub(crate) mailboxes: BTreeMap<Service, mpsc::Sender<Mail>>,
     pub(crate) source: Option<mpsc::Sender<SourceLink>>,
+    pub(crate) market: Option<Market>,
 }
 
 impl Setup {
     pub(crate) fn new(handle: Handle, disk: Arc<dyn Disk>) -> Self {
         let (routes, tasks, observers, mailboxes, source) = Default::default();
-        Self { handle, disk, routes, tasks, observers, mailboxes, source }
+        Self { handle, disk, routes, tasks, observers, mailboxes, source, market: None }
     }
 
     /// Its views exist only once tasks and routes run.
     pub fn handle(&self) -> Handle {
         self.handle.clone()
+    }
+
+    pub fn market(&self) -> Market {
+        self.market.clone().expect("the node's own services attach first")
     }
 
     /// The data folder.

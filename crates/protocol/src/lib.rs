@@ -29,3 +29,4 @@ pub use net::address::is_public;
 pub use slice_set::SliceSet;
 pub use statement::*;
 pub use status::*;
+pub use timing::Allowance;

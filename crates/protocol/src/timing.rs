@@ -62,7 +62,7 @@ impl Backoff {
 
 /// A token bucket that starts full.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Allowance {
+pub struct Allowance {
     full_at: Duration,
 }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bitcoin::consensus::encode::deserialize_hex;
+use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
 use kestrel_chain::{BlockHash, BlockId, Header};
 use kestrel_network::Network;
 use serde::Deserialize;
@@ -80,6 +81,25 @@ impl BaseNode {
 
     pub fn chain_info(&self) -> Result<ChainInfo, RpcError> {
         self.rpc.call("getblockchaininfo", json!([]))
+    }
+
+    /// Each of these outputs, unless it is unknown or spent. The mempool counts, both ways.
+    pub fn unspent(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<TxOut>>, RpcError> {
+        #[derive(Deserialize)]
+        struct Script {
+            hex: ScriptBuf,
+        }
+        #[derive(Deserialize)]
+        struct Unspent {
+            #[serde(with = "bitcoin::amount::serde::as_btc")]
+            value: Amount,
+            #[serde(rename = "scriptPubKey")]
+            script: Script,
+        }
+        let calls = outpoints.iter().map(|outpoint| json!([outpoint.txid, outpoint.vout, true]));
+        let output = |Unspent { value, script }| TxOut { value, script_pubkey: script.hex };
+        let replies = self.rpc.batch::<Option<Unspent>>("gettxout", calls)?;
+        replies.into_iter().map(|reply| Ok(reply?.map(output))).collect()
     }
 
     /// Succeeds if the full node is up, has caught up, and follows this network's base chain.

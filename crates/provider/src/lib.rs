@@ -4,6 +4,7 @@ mod base;
 mod check;
 mod doubt;
 mod limits;
+mod offers;
 mod rpc;
 mod source;
 mod wallets;
@@ -25,6 +26,7 @@ pub fn start(mut config: Config, key: SigningKey, rpc: Rpc, hooks: Hooks) -> Res
     Node::start_with(config, hooks, |setup| {
         source::attach(setup, base.clone());
         doubt::attach(setup, base.clone());
+        offers::attach(setup, base.clone());
         wallets::attach(setup, base.clone());
         Ok(())
     })

@@ -38,3 +38,6 @@ pub const CACHED_FILTERS: usize = 4_096;
 /// Wallets are told the fee rate that should confirm within this many blocks, as of this long ago at most.
 pub const FEE_TARGET_BLOCKS: u32 = 2;
 pub const FEE_LIFETIME: Duration = Duration::from_secs(30);
+
+/// The most new blocks at once that are searched for spent offers.
+pub const WATCHED_BLOCKS: usize = 32;

@@ -4,11 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
+use bitcoin::{OutPoint, TxOut};
 use kestrel_chain::BlockHash;
 use kestrel_node::{Mail, Setup, blocking};
 use kestrel_protocol::Service;
 use kestrel_wallet::filter::{self, Indexed};
-use kestrel_wallet::limits::{MAX_PARCEL_TRANSACTIONS, MAX_QUERY_BLOCKS, REPLY_BYTES};
+use kestrel_wallet::limits::{
+    MAX_PARCEL_TRANSACTIONS, MAX_QUERY_BLOCKS, MAX_QUERY_OUTPUTS, REPLY_BYTES,
+};
 use kestrel_wallet::query::{self, Answer, Query};
 use serde::Deserialize;
 use serde_json::json;
@@ -42,7 +45,11 @@ pub fn attach(setup: &mut Setup, base: BaseNode) {
             let Some(query) = query::decode::<Query>(&std::mem::take(&mut call.body)) else {
                 continue;
             };
-            let queue = if matches!(query, Query::Submit(_)) { &submissions } else { &searches };
+            let queue = if matches!(query, Query::Submit(_) | Query::Unspent(_)) {
+                &submissions
+            } else {
+                &searches
+            };
             let (Ok(place), desk) = (queue.clone().try_acquire_owned(), desk.clone()) else {
                 continue;
             };
@@ -71,6 +78,7 @@ impl Desk {
         match query {
             Query::Relayed(_) => None,
             Query::Submit(transactions) => self.submit(transactions).await,
+            Query::Unspent(outputs) => self.unspent(outputs).await,
             Query::Hashes(blocks) => {
                 let hashes = self.filters(blocks).await.into_iter().map(|(hash, _)| hash).collect();
                 Some(Answer::Hashes { hashes, fee_rate: self.fee_rate().await })
@@ -112,6 +120,16 @@ impl Desk {
             Err(RpcError::Refused { message, .. }) => Some(Answer::Rejected(message)),
             Err(_) => None,
         }
+    }
+
+    async fn unspent(&self, outputs: Vec<(OutPoint, TxOut)>) -> Option<Answer> {
+        if outputs.len() > MAX_QUERY_OUTPUTS {
+            return None;
+        }
+        let (_turn, base) = (self.submitting.acquire().await, self.base.clone());
+        let (outpoints, claimed): (Vec<_>, Vec<_>) = outputs.into_iter().unzip();
+        let found = blocking(move || base.unspent(&outpoints)).await.ok()?;
+        Some(Answer::Unspent(found.into_iter().eq(claimed.into_iter().map(Some))))
     }
 
     /// The filters of as many of `blocks` as the full node has and the time allows.

@@ -10,8 +10,9 @@ use crate::api::{Change, Event, Kind, State};
 use crate::graph::Known;
 use crate::keys::Branch;
 use crate::limits::{FINAL_DEPTH, MAX_EVENTS};
+use crate::quote::Quoted;
 use crate::record::Record;
-use crate::{Error, Offer, Share, Terms, Wallet};
+use crate::{Error, Offer, Terms, Wallet};
 
 /// What a transaction is to its item. Fee bumps give an item several of one role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,11 +23,11 @@ pub(crate) enum Role {
     Cancel,
 }
 
-/// This wallet's side of a live swap.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// This wallet's side of a live swap, or what is left of a quote.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Negotiation {
     pub terms: Terms,
-    pub share: Share,
+    pub quoted: Option<Quoted>,
 }
 
 pub(crate) struct Activity {

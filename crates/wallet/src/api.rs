@@ -269,7 +269,7 @@ pub enum Kind {
 #[serde(rename_all = "snake_case")]
 #[schema(as = SwapState)]
 pub enum State {
-    /// Coins are reserved, and nothing is signed.
+    /// A live quote, open to takers. Nothing is signed.
     Negotiating,
     /// This wallet's signature is out, and the other side can complete the swap at any time.
     Signed,
@@ -323,6 +323,8 @@ pub struct Activity {
     pub fee: Option<Units>,
     pub to: Option<String>,
     pub offer: Option<Listed>,
+    /// When a live quote ends, in Unix seconds.
+    pub expires: Option<u64>,
     /// Why most providers refuse the transaction, in the words of one.
     pub rejected: Option<String>,
 }

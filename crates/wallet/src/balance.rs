@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::{Entry, RECOVERY_BLOCKS};
 
-use crate::api::{Balance, CoinBalance, State, TokenBalance, Units};
+use crate::api::{Balance, CoinBalance, TokenBalance, Units};
 use crate::graph::Known;
 use crate::keys::KeyId;
 use crate::limits::{COINBASE_MATURITY_BLOCKS, MAX_ANCESTORS};
@@ -157,23 +157,14 @@ impl Wallet {
         funds
     }
 
-    /// Outputs that a signature or a negotiation has promised to someone.
+    /// Outputs that a signature has promised to someone.
     fn reserved(&self, pending: &[(Txid, &Known)]) -> BTreeSet<OutPoint> {
         // A swap that providers refuse has mostly lost a race. Spending its coins again is safe: it
         // only makes sure of that.
         let holding = pending.iter().filter(|(txid, known)| {
             !self.outbox.rejected.contains_key(txid) || self.is_all_own(known)
         });
-        let unsettled =
-            self.activities.unsettled.iter().filter_map(|&id| self.activities.get(id).ok());
-        let negotiating = unsettled.filter(|activity| activity.state == Some(State::Negotiating));
-        let shares = negotiating
-            .flat_map(|activity| &activity.negotiation)
-            .flat_map(|with| &with.share.inputs);
-        holding
-            .flat_map(|(_, known)| known.spends())
-            .chain(shares.map(|(outpoint, _)| *outpoint))
-            .collect()
+        holding.flat_map(|(_, known)| known.spends()).collect()
     }
 
     /// Whether a pending transaction is likely to be mined as it is, and full nodes would relay a child.

@@ -24,6 +24,12 @@ pub(crate) struct Net {
     pub coin: i128,
 }
 
+impl Net {
+    pub fn after_fee(self, fee: u64) -> Self {
+        Self { coin: self.coin - i128::from(fee), ..self }
+    }
+}
+
 /// A transaction that has passed the gate. Nothing else can be signed.
 pub(crate) struct Checked {
     psbt: Psbt,
@@ -61,7 +67,7 @@ impl View for WithPending<'_> {
     }
 }
 
-fn require(holds: bool, otherwise: &str) -> Result<(), Error> {
+pub(crate) fn require(holds: bool, otherwise: &str) -> Result<(), Error> {
     if holds { Ok(()) } else { Err(Error::unsafe_because(otherwise)) }
 }
 

@@ -69,6 +69,14 @@ impl Draft {
         self.outputs.push(carrier);
     }
 
+    /// Each output, with its tokens.
+    pub fn payments(&self) -> impl Iterator<Item = (TxOut, Tokens)> {
+        let tokens = |vout| self.amounts.iter().find(|(at, _)| *at == vout).map(|(_, it)| *it);
+        (0..)
+            .zip(&self.outputs)
+            .map(move |(vout, to)| (to.clone(), tokens(vout).unwrap_or_default()))
+    }
+
     fn payload(&self) -> Option<Payload> {
         let remainder = self.outputs.len() as u32 + 1;
         let transfer = || Payload::Transfer { amounts: self.amounts.clone(), remainder };

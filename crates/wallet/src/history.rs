@@ -85,6 +85,7 @@ impl Wallet {
                 open: state == State::Signed && self.entries.contains_key(outpoint),
                 outpoint: *outpoint,
             }),
+            expires: activity.negotiation.as_ref().and_then(|it| Some(it.quoted?.expires)),
             rejected: txid
                 .filter(|txid| self.graph.open.contains(txid))
                 .and_then(|txid| self.outbox.rejected.get(&txid).cloned()),

@@ -26,8 +26,13 @@ pub(crate) const FALLBACK_FEE_KVB: u64 = 2_000;
 
 /// Inputs of each kind in one transaction. Twice this stays within the standard 100,000 vbytes.
 pub(crate) const MAX_INPUTS: usize = 700;
-/// Inputs and outputs that a counterparty may bring to a swap.
-pub(crate) const MAX_SHARE_ITEMS: usize = 100;
+/// Inputs that a maker may bring to a live swap. The taker pays the fee for them.
+pub const MAX_SHARE_INPUTS: usize = 12;
+/// The longest OP_RETURN script that every full node relays.
+pub(crate) const MAX_PAYLOAD_BYTES: usize = 83;
+/// Live quotes that a wallet may have open, and how long each may last.
+pub const MAX_QUOTES: usize = 8;
+pub const QUOTE_SECONDS: RangeInclusive<u32> = 1..=86_400;
 /// Unconfirmed ancestors of a coin that may be spent. Full nodes relay chains of 25.
 pub(crate) const MAX_ANCESTORS: usize = 20;
 pub(crate) const COINBASE_MATURITY_BLOCKS: u32 = 100;
@@ -51,6 +56,8 @@ pub(crate) const MAX_REASON_CHARS: usize = 120;
 
 /// Blocks in one query for filters or their hashes.
 pub const MAX_QUERY_BLOCKS: usize = 16;
+/// Outputs in one query for whether they are unspent.
+pub const MAX_QUERY_OUTPUTS: usize = 64;
 /// Transactions in one submission: one and its unconfirmed ancestors.
 pub const MAX_PARCEL_TRANSACTIONS: usize = 25;
 /// A reply with filters or proofs stops growing at this size.

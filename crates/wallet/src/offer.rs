@@ -100,6 +100,11 @@ impl Offer {
         self.verify_entry(ledger)
     }
 
+    /// The output that a buyer would spend.
+    pub fn prevout(&self) -> TxOut {
+        self.input().1
+    }
+
     /// The seller's input, and the output that it spends.
     pub(crate) fn input(&self) -> (TxIn, TxOut) {
         let value = Amount::from_sat(self.carrier);

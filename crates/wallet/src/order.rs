@@ -14,8 +14,8 @@ use crate::limits::{FEE_RATE_KVB, MAX_COIN, MAX_INPUTS, MAX_KEY_BYTES};
 use crate::record::Record;
 use crate::{Destination, Error, Ledger, Offer, Wallet};
 
-const OFFER_WARNING: &str = "An offer's signature never expires. Anyone who has its text can take it \
-    at this price until you cancel it, which takes a transaction and a fee.";
+const OFFER_WARNING: &str = "An offer's signature never expires. It is listed for all, and anyone can \
+    take it at this price until you cancel it, which takes a transaction and a fee.";
 
 #[derive(Clone, Debug, Serialize)]
 pub enum Action {
@@ -97,8 +97,7 @@ impl Wallet {
                 let Plan { item, role, funded, least, offer } =
                     self.plan(ledger, &order.action, rate)?;
                 let Funded { psbt, fee, change, rate } = funded;
-                let least = Net { coin: least.coin - i128::from(fee), ..least };
-                let checked = self.check(ledger, psbt, |_| true, least)?;
+                let checked = self.check(ledger, psbt, |_| true, least.after_fee(fee))?;
                 if order.dry_run {
                     return Ok(Outcome::Preview(preview(
                         ledger,
@@ -146,9 +145,18 @@ impl Wallet {
     }
 
     /// Also refuses while the node shows an older block than the wallet has followed.
-    pub(crate) fn ready_to_sign(&mut self, ledger: &dyn Ledger) -> Result<(), Error> {
+    pub fn ready_to_sign(&mut self, ledger: &dyn Ledger) -> Result<(), Error> {
         self.ready(ledger)?;
         if self.is_at(ledger) { Ok(()) } else { Err(Error::Unsynced) }
+    }
+
+    pub fn check_unlocked(&self) -> Result<(), Error> {
+        self.signer.as_ref().map(drop).ok_or(Error::Locked)
+    }
+
+    /// The rate that a trader named for a virtual byte or else the estimate, for 1,000 virtual bytes.
+    pub fn fee_rate(&self, named: Option<f64>) -> Result<u64, Error> {
+        named.map_or(Ok(self.fee_estimate()), fee_rate)
     }
 
     /// The outcome of an order that needs nothing signed.

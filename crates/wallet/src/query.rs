@@ -1,6 +1,6 @@
 //! What wallets ask of providers. No answer is trusted: each is proven, or only ever adds work.
 
-use bitcoin::BlockHash;
+use bitcoin::{BlockHash, OutPoint, TxOut};
 use kestrel_ledger::SpendProof;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,8 @@ pub enum Query {
     },
     /// Filters by their hashes, asked of another wallet's node.
     Relayed(Vec<FilterHash>),
+    /// Whether all of these outputs are as described, and unspent in the chain and the mempool.
+    Unspent(Vec<(OutPoint, TxOut)>),
 }
 
 /// Lists answer as many of the blocks as the provider could, in order.
@@ -40,6 +42,7 @@ pub enum Answer {
         proofs: Vec<SpendProof>,
         next: Option<u32>,
     },
+    Unspent(bool),
 }
 
 /// The bytes of a [`Query`] or an [`Answer`].

@@ -68,7 +68,7 @@ pub(crate) enum Record {
         outpoint: OutPoint,
         offer: Option<Offer>,
     },
-    Reserved {
+    Agreed {
         id: u64,
         negotiation: Negotiation,
     },

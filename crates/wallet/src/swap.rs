@@ -1,15 +1,22 @@
-//! Live swaps, for any amount, between two wallets that are both awake.
+//! Live swaps, for any part of a quote, between two wallets that are both awake.
 //!
 //! ```text
 //! maker                          taker
-//! quote ────── Share ──────────► propose   (builds the swap, pays the fee, signs)
+//! share ────── Share ──────────► propose   (builds the swap, pays the fee, signs)
 //! accept ◄───── PSBT ───────────
 //!   (signs, sends) ─── tx ─────► complete  (optional: the chain tells it anyway)
 //! ```
 //!
 //! Each side signs the whole transaction after checking it against its own terms, so neither
-//! needs to trust the other or the channel. A maker that stalls holds a free option on the taker's
-//! signature, which only a cancellation ends.
+//! needs to trust the other or the channel. Anyone may ask for a share, so giving one reserves and
+//! records nothing. A maker that stalls holds a free option on the taker's signature, which only a
+//! cancellation ends.
+//!
+//! A swap is laid out as the taking of a standing offer is, so that the chain shows its price:
+//! output 0 pays the seller, and output 1 carries the buyer's tokens. The payment includes the coin
+//! that carried the tokens, unless the seller needs that for its token change.
+
+use std::collections::BTreeSet;
 
 use bitcoin::sighash::SighashCache;
 use bitcoin::{OutPoint, Psbt, Transaction, TxOut};
@@ -17,131 +24,113 @@ use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
 use crate::activity::{Negotiation, Role};
-use crate::api::{Kind, State};
-use crate::check::{Net, is_signed};
+use crate::api::State;
+use crate::balance::Funds;
+use crate::check::{Checked, is_signed, require};
 use crate::draft::{Draft, Fee, input, output, value_of};
 use crate::graph::Made;
 use crate::keys::Branch;
-use crate::limits::{MAX_COIN, MAX_SHARE_ITEMS};
-use crate::order::{Item, amount, fee_rate};
+use crate::limits::{FEE_RATE_KVB, MAX_COIN, MAX_PAYLOAD_BYTES, MAX_SHARE_INPUTS};
+use crate::order::Item;
 use crate::record::Record;
-use crate::{Error, Ledger, Wallet};
+use crate::{Error, Ledger, Side, Terms, Wallet};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Side {
-    Buy,
-    Sell,
-}
-
-/// A swap as one wallet sees it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Terms {
-    pub side: Side,
-    pub tokens: Tokens,
-    /// Base units for all of the tokens.
-    pub price: u64,
-}
-
-impl Terms {
-    /// The same swap as the other wallet sees it.
-    pub fn mirrored(self) -> Self {
-        Self { side: if self.side == Side::Buy { Side::Sell } else { Side::Buy }, ..self }
-    }
-
-    fn net(&self) -> Result<Net, Error> {
-        let tokens = i128::from(amount(self.tokens.0.into(), u64::MAX)?);
-        let price = i128::from(amount(self.price.into(), MAX_COIN)?);
-        Ok(match self.side {
-            Side::Buy => Net { tokens, coin: -price },
-            Side::Sell => Net { tokens: -tokens, coin: price },
-        })
-    }
-
-    fn kind(&self) -> Kind {
-        if self.side == Side::Buy { Kind::Buy } else { Kind::Sell }
-    }
-}
-
-/// What the maker brings to a swap, and the outputs that it wants, each with its tokens.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// What the maker brings to a swap, and the outputs that it wants.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Share {
+    /// The history's item for the quote.
+    pub quote: u64,
+    /// As the maker sees them.
+    pub terms: Terms,
     pub inputs: Vec<(OutPoint, TxOut)>,
+    /// Each with its tokens: what the maker trades for, and then its change.
     pub outputs: Vec<(TxOut, Tokens)>,
+    /// In base units for 1,000 virtual bytes. A swap that lingers is a free option for the taker.
+    pub least_fee_rate: u64,
+}
+
+impl Share {
+    pub fn spends(&self, outpoint: &OutPoint) -> bool {
+        self.inputs.iter().any(|(its, _)| its == outpoint)
+    }
 }
 
 impl Wallet {
-    /// As the maker: reserves coins for `terms`, in a new item that is `negotiating`.
-    pub fn quote(
+    /// As the maker: its part in a swap for `tokens` of an open quote, without the coins in `avoid`.
+    pub fn share(
         &mut self,
         ledger: &dyn Ledger,
         time: u64,
-        terms: Terms,
-    ) -> Result<(u64, Share), Error> {
-        terms.net()?;
+        (quote, tokens): (u64, Tokens),
+        avoid: &BTreeSet<OutPoint>,
+    ) -> Result<Share, Error> {
         self.ready_to_sign(ledger)?;
-        self.signer.as_ref().ok_or(Error::Locked)?;
-        let (mut draft, mut coins) = (Draft::default(), self.funds().coin);
-        coins.retain(|coin| coin.confirmed);
-        self.add_token_leg(&mut draft, terms)?;
-        let free = Fee { rate: 0, replaced: None };
-        let left = if terms.side == Side::Buy {
-            self.fund_coin(&mut draft, coins, terms.price, free)?.1
-        } else {
-            // The price is coin that the other side brings.
-            draft.inputs.push((input(OutPoint::null()), output(terms.price, Default::default())));
-            let left = self.fund_coin(&mut draft, coins, self.network.dust, free)?.1;
-            draft.inputs.retain(|(input, _)| !input.previous_output.is_null());
-            left + self.network.dust
+        self.check_unlocked()?;
+        let terms = self.part_of(quote, time, tokens)?;
+        let mut funds = self.funds_to_swap();
+        funds.coin.retain(|coin| !avoid.contains(&coin.outpoint));
+        funds.tokens.retain(|output| !avoid.contains(&output.outpoint));
+        let Funds { coin, tokens: held } = funds;
+        let mut draft = self.leg(terms, held)?;
+        let left = match terms.side {
+            Side::Buy => {
+                self.fund_coin(&mut draft, coin, terms.price, Fee { rate: 0, replaced: None })?.1
+            }
+            Side::Sell => {
+                let brought = value_of(draft.inputs.iter().map(|(_, prevout)| prevout));
+                let spare = brought.saturating_sub(self.network.dust);
+                let change = if spare < self.network.dust { 0 } else { spare };
+                if let Some(carrier) = draft.outputs.get_mut(1) {
+                    carrier.value += bitcoin::Amount::from_sat(spare - change);
+                }
+                let carriers = value_of(&draft.outputs[1..]);
+                let payout = terms.price + brought - change - carriers;
+                draft.outputs[0].value = bitcoin::Amount::from_sat(payout);
+                change
+            }
         };
-        let tokens =
-            |vout| draft.amounts.iter().find(|(at, _)| *at == vout).map(|(_, tokens)| *tokens);
-        let outputs = (0..)
-            .zip(&draft.outputs)
-            .map(|(vout, output)| (output.clone(), tokens(vout).unwrap_or_default()));
-        let share = Share {
-            inputs: draft
-                .inputs
-                .iter()
-                .map(|(input, prevout)| (input.previous_output, prevout.clone()))
-                .collect(),
-            outputs: outputs
-                .chain([(output(left, self.next_script(Branch::CoinChange)), Tokens::ZERO)])
-                .collect(),
-        };
-        if share.inputs.len() > MAX_SHARE_ITEMS {
+        if left > 0 {
+            draft.outputs.push(output(left, self.next_script(Branch::CoinChange)));
+        }
+        if draft.inputs.len() > MAX_SHARE_INPUTS {
             return Err(Error::TooManyInputs);
         }
-        for key in share
-            .outputs
-            .iter()
-            .filter_map(|(output, _)| self.keys.owner(&output.script_pubkey))
-            .collect::<Vec<_>>()
-        {
-            self.issue(key);
-        }
-        let id = self.open_activity(Some(terms.kind()), time, None);
-        self.record(Record::Reserved {
-            id,
-            negotiation: Negotiation { terms, share: share.clone() },
-        });
-        self.restate();
-        Ok((id, share))
+        let inputs = draft.inputs.iter().map(|(input, from)| (input.previous_output, from.clone()));
+        Ok(Share {
+            quote,
+            terms,
+            inputs: inputs.collect(),
+            outputs: draft.payments().collect(),
+            least_fee_rate: (self.fee_estimate() / 2).max(*FEE_RATE_KVB.start()),
+        })
     }
 
-    /// Adds the tokens that this wallet gives, or the output for those that it gets.
-    fn add_token_leg(&self, draft: &mut Draft, terms: Terms) -> Result<(), Error> {
+    /// What the other side can check for itself: it sees no pending transaction, and takes no
+    /// tokens straight from a recovery.
+    pub(crate) fn funds_to_swap(&self) -> Funds {
+        let mut funds = self.funds();
+        funds.coin.retain(|coin| coin.confirmed);
+        funds.tokens.retain(|output| output.confirmed && !output.recovered);
+        funds
+    }
+
+    /// The output that this wallet trades for, and a seller's token inputs and change.
+    fn leg(&self, terms: Terms, held: Vec<crate::balance::Spendable>) -> Result<Draft, Error> {
+        let mut draft = Draft::default();
         if terms.side == Side::Buy {
             draft.pay_tokens(self.carrier(Branch::TokenChange), terms.tokens.0);
-            return Ok(());
+        } else {
+            draft.outputs.push(output(terms.price, self.next_script(Branch::CoinChange)));
+            self.fund_tokens(&mut draft, held, terms.tokens.0)?;
+            if draft.amounts.is_empty() {
+                draft.outputs[0].value += bitcoin::Amount::from_sat(self.network.dust);
+            }
         }
-        // The buyer must find these in its own ledger, and takes none straight from a recovery.
-        let mut held = self.funds().tokens;
-        held.retain(|output| output.confirmed && !output.recovered);
-        self.fund_tokens(draft, held, terms.tokens.0)
+        Ok(draft)
     }
 
     /// As the taker: builds the swap around the maker's share, and signs it in a new item that is
-    /// `signed`. `fee_rate` is in base units for a virtual byte.
+    /// `signed`. `rate` is in base units for a virtual byte.
     pub fn propose(
         &mut self,
         ledger: &dyn Ledger,
@@ -151,61 +140,54 @@ impl Wallet {
         rate: Option<f64>,
     ) -> Result<(u64, Psbt), Error> {
         let least = terms.net()?;
-        let rate = rate.map_or(Ok(self.fee_estimate()), fee_rate)?;
+        let rate = self.fee_rate(rate)?;
         self.ready_to_sign(ledger)?;
-        let mut all = theirs
-            .inputs
-            .iter()
-            .map(|(_, prevout)| prevout)
-            .chain(theirs.outputs.iter().map(|(output, _)| output));
-        let plain =
-            all.all(|output| output.script_pubkey.is_p2tr() && output.value.to_sat() <= MAX_COIN);
-        if !plain {
-            return Err(Error::unsafe_because(
-                "the other side's inputs and outputs are not all native segwit with taproot",
-            ));
-        }
+        require(rate >= theirs.least_fee_rate, "the other side wants a higher fee rate")?;
         // The taker pays for every byte.
-        if !(1..=MAX_SHARE_ITEMS).contains(&theirs.inputs.len()) || theirs.outputs.len() > 2 {
-            return Err(Error::unsafe_because(
-                "the other side brings no inputs, or too many inputs or outputs",
-            ));
+        require(
+            (1..=MAX_SHARE_INPUTS).contains(&theirs.inputs.len())
+                && (1..=3).contains(&theirs.outputs.len()),
+            "the other side brings too few or too many inputs or outputs",
+        )?;
+        let spent = theirs.inputs.iter().map(|(_, prevout)| prevout);
+        let mut all = spent.chain(theirs.outputs.iter().map(|(output, _)| output));
+        require(
+            all.all(|output| output.script_pubkey.is_p2tr() && output.value.to_sat() <= MAX_COIN),
+            "the other side's inputs and outputs are not all native segwit with taproot",
+        )?;
+        // Checked here too, so that a greedy share is not mistaken for a lack of funds.
+        let brought = i128::from(value_of(theirs.inputs.iter().map(|(_, prevout)| prevout)));
+        let taken = i128::from(value_of(theirs.outputs.iter().map(|(output, _)| output)));
+        require(brought - taken >= least.coin, "the other side wants more than the price")?;
+
+        let ours = self.leg(terms, self.funds_to_swap().tokens)?;
+        let mut legs = [theirs.outputs.clone(), ours.payments().collect()];
+        if terms.side == Side::Sell {
+            legs.reverse();
         }
+        let [seller, buyer] = &legs;
         let mut draft = Draft::default();
-        draft.inputs.extend(
-            theirs.inputs.iter().map(|(outpoint, prevout)| (input(*outpoint), prevout.clone())),
-        );
-        for (output, tokens) in &theirs.outputs {
+        let inputs = theirs.inputs.iter().map(|(from, prevout)| (input(*from), prevout.clone()));
+        draft.inputs = inputs.chain(ours.inputs).collect();
+        for (output, tokens) in [&seller[..1], &buyer[..1], &seller[1..], &buyer[1..]].concat() {
             match tokens {
-                Tokens(0) => draft.outputs.push(output.clone()),
-                Tokens(tokens) => draft.pay_tokens(output.clone(), *tokens),
+                Tokens(0) => draft.outputs.push(output),
+                Tokens(tokens) => draft.pay_tokens(output, tokens),
             }
         }
-        self.add_token_leg(&mut draft, terms)?;
         let funded = self.fund(draft, self.funds().coin, Fee { rate, replaced: None })?;
-        let least = Net { coin: least.coin - i128::from(funded.fee), ..least };
-        let own = |outpoint: &OutPoint| theirs.inputs.iter().all(|(its, _)| its != outpoint);
-        let checked = self.check(ledger, funded.psbt, own, least)?;
+        let least = least.after_fee(funded.fee);
+        let checked = self.check(ledger, funded.psbt, |from| !theirs.spends(from), least)?;
         // Without an input of its own, the taker would sign nothing and the maker could change anything.
-        if checked.prevouts.len() == theirs.inputs.len() {
-            return Err(Error::unsafe_because(
-                "the other side's share needs nothing from this wallet",
-            ));
-        }
+        require(
+            checked.prevouts.len() > theirs.inputs.len(),
+            "the other side's share needs nothing from this wallet",
+        )?;
         let made =
             Made { prevouts: checked.prevouts.clone(), fee: funded.fee, change: funded.change };
-        let id = self.commit(
-            ledger,
-            time,
-            Item::New { kind: terms.kind(), to: None },
-            Role::Deal,
-            &checked,
-            made,
-        )?;
-        self.record(Record::Reserved {
-            id,
-            negotiation: Negotiation { terms, share: Share::default() },
-        });
+        let item = Item::New { kind: terms.kind(), to: None };
+        let id = self.commit(ledger, time, item, Role::Deal, &checked, made)?;
+        self.record(Record::Agreed { id, negotiation: Negotiation { terms, quoted: None } });
         self.restate();
         let mut psbt = checked.psbt().clone();
         let signed = &self.graph.txs[&psbt.unsigned_tx.compute_txid()].tx;
@@ -216,50 +198,78 @@ impl Wallet {
         Ok((id, psbt))
     }
 
-    /// As the maker: signs the taker's proposal if it meets the quote and lacks only this wallet's
-    /// signatures, and queues it for the providers. The same proposal again gives the same result.
+    /// As the maker: the swap that it has already signed for this proposal, if any.
+    pub fn accepted(&self, proposal: &Psbt) -> Option<Transaction> {
+        let known = self.graph.txs.get(&proposal.unsigned_tx.compute_txid())?;
+        let is_live = self.activities.get(known.activity?).ok()?.negotiation.is_some();
+        (is_live && known.is_complete()).then(|| known.tx.clone())
+    }
+
+    /// As the maker: signs a proposal built around `share`, which must be one that this wallet gave,
+    /// and queues it for the providers. The same proposal again gives the same result.
     pub fn accept(
         &mut self,
         ledger: &dyn Ledger,
-        id: u64,
-        psbt: Psbt,
+        time: u64,
+        share: &Share,
+        proposal: Psbt,
     ) -> Result<Transaction, Error> {
-        let activity = self.activities.get(id)?;
-        let txid = psbt.unsigned_tx.compute_txid();
-        if activity.txs.contains(&(txid, Role::Deal)) {
-            return Ok(self.graph.txs[&txid].tx.clone());
+        if let Some(signed) = self.accepted(&proposal) {
+            return Ok(signed);
         }
-        let negotiation =
-            activity.negotiation.clone().filter(|_| activity.state == Some(State::Negotiating));
-        let Negotiation { terms, share } =
-            *negotiation.ok_or_else(|| Error::WrongState(format!("item {id} is no open quote")))?;
         self.ready_to_sign(ledger)?;
-        let quoted = |outpoint: &OutPoint| share.inputs.iter().any(|(its, _)| its == outpoint);
-        let checked = self.check(ledger, psbt, quoted, terms.net()?)?;
-        let signed = self.sign(ledger, &checked)?;
-        let spends_own = signed.input.iter().any(|input| quoted(&input.previous_output));
-        if !spends_own || value_of(&checked.prevouts) <= value_of(&signed.output) {
-            return Err(Error::unsafe_because("it pays no fee, or uses nothing from the quote"));
+        let terms = self.part_of(share.quote, time, share.terms.tokens)?;
+        let Funds { coin, tokens } = self.funds_to_swap();
+        let free = coin.iter().chain(&tokens).filter(|free| share.spends(&free.outpoint));
+        if free.count() < share.inputs.len() {
+            return Err(Error::WrongState("the share's coins have gone to another swap".into()));
         }
+        let checked = self.check(ledger, proposal, |from| share.spends(from), terms.net()?)?;
+        self.check_shape(share, &checked)?;
+        let signed = self.sign(ledger, &checked)?;
         fully_signed(&signed, &checked.prevouts)?;
+        let fee = value_of(&checked.prevouts).saturating_sub(value_of(&signed.output));
+        let least = Fee { rate: share.least_fee_rate, replaced: None }.of(signed.vsize() as u64);
+        require(fee >= least, "its fee is too low")?;
+
         let made = Made { prevouts: checked.prevouts.clone(), fee: 0, change: false };
-        self.commit(ledger, 0, Item::Old(id), Role::Deal, &checked, made)?;
+        let item = self.item_for_fill(share.quote, terms);
+        let id = self.commit(ledger, time, item, Role::Deal, &checked, made)?;
+        self.note_fill(share.quote, id, terms);
         self.restate();
         Ok(signed)
+    }
+
+    /// The right totals are not enough. Paid in crumbs or to the wrong branch they are of little
+    /// use, and a transaction that full nodes won't relay can be kept for later.
+    fn check_shape(&self, share: &Share, checked: &Checked) -> Result<(), Error> {
+        let tx = &checked.psbt().unsigned_tx;
+        let spent = tx.input.iter().filter(|input| share.spends(&input.previous_output));
+        let tokens_on = |vout| checked.moved.created.iter().find(|(at, _)| *at == vout);
+        let own =
+            (0..).zip(&tx.output).filter(|(_, to)| self.keys.owner(&to.script_pubkey).is_some());
+        let paid =
+            own.map(|(vout, to)| (to.clone(), tokens_on(vout).map_or(Tokens::ZERO, |it| it.1)));
+        require(
+            spent.count() == share.inputs.len() && paid.eq(share.outputs.iter().cloned()),
+            "it does not have the inputs and outputs that this wallet asked for",
+        )?;
+        let others: Vec<_> = tx.output.iter().filter(|to| !to.script_pubkey.is_p2tr()).collect();
+        let is_payload = |to: &TxOut| {
+            to.script_pubkey.is_op_return() && to.script_pubkey.len() <= MAX_PAYLOAD_BYTES
+        };
+        require(matches!(others[..], [only] if is_payload(only)), "full nodes might not relay it")
     }
 
     /// As the taker: takes the maker's signatures, so that this wallet can send the swap too.
     pub fn complete(&mut self, id: u64, signed: Transaction) -> Result<(), Error> {
         let txid = signed.compute_txid();
         let proposed = self.activities.get(id)?.txs.contains(&(txid, Role::Deal));
+        let made = self.graph.txs.get(&txid).and_then(|known| known.made.as_ref());
+        let made = made.filter(|_| proposed);
         let made =
-            self.graph.txs.get(&txid).and_then(|known| known.made.as_ref()).filter(|_| proposed);
-        fully_signed(
-            &signed,
-            &made
-                .ok_or_else(|| Error::unsafe_because("it is not the swap that was proposed"))?
-                .prevouts,
-        )?;
+            made.ok_or_else(|| Error::unsafe_because("it is not the swap that was proposed"))?;
+        fully_signed(&signed, &made.prevouts)?;
         if !self.graph.txs[&txid].is_complete() {
             self.record(Record::Transaction { tx: signed, made: None });
             self.outbox.queue.push_back(txid);
@@ -269,23 +279,27 @@ impl Wallet {
         Ok(())
     }
 
-    /// Ends a negotiation and frees its coins. Once something is signed, only a cancellation can.
-    pub fn abandon(&mut self, id: u64) -> Result<(), Error> {
-        let activity = self.activities.get(id)?;
-        if !activity.txs.is_empty() {
-            return Err(Error::WrongState(format!("item {id} is signed; cancel it instead")));
-        }
-        if !activity.abandoned {
-            self.record(Record::Abandoned { id });
-            self.restate();
-        }
-        Ok(())
+    /// The live swaps that the other side could still complete whenever it suits: those that it has
+    /// not signed, and those that providers refuse.
+    pub fn stalled_swaps(&self) -> Vec<u64> {
+        let is_stalled = |id: &u64| {
+            let Ok(activity) = self.activities.get(*id) else { return false };
+            activity.negotiation.is_some()
+                && match self.assess(activity) {
+                    (State::Signed, _) => true,
+                    (State::Pending | State::Reorged, Some(txid)) => {
+                        self.outbox.rejected.contains_key(&txid)
+                            || !self.graph.txs[&txid].is_complete()
+                    }
+                    _ => false,
+                }
+        };
+        self.activities.unsettled.iter().copied().filter(is_stalled).collect()
     }
 }
 
 fn fully_signed(signed: &Transaction, prevouts: &[TxOut]) -> Result<(), Error> {
     let mut hasher = SighashCache::new(signed);
     let all = (0..signed.input.len()).all(|index| is_signed(&mut hasher, index, prevouts));
-    all.then_some(())
-        .ok_or_else(|| Error::unsafe_because("the other side's signature is missing or wrong"))
+    require(all, "the other side's signature is missing or wrong")
 }

@@ -195,7 +195,7 @@ impl Wallet {
                 self.graph.output(&outpoint)?;
                 self.activities.list(id, outpoint, offer)?;
             }
-            Record::Reserved { id, negotiation } => {
+            Record::Agreed { id, negotiation } => {
                 self.activities.edit(id)?.negotiation = Some(negotiation.into());
             }
             Record::Abandoned { id } => self.activities.edit(id)?.abandoned = true,

@@ -12,6 +12,7 @@ pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Er
     blame::attach(setup);
     roster::attach(setup);
     release::attach(setup, transport)?;
-    crate::wallet::attach(setup)?;
+    let purse = crate::wallet::attach(setup)?;
+    setup.market = Some(crate::market::attach(setup, purse));
     Ok(())
 }

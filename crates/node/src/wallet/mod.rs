@@ -8,6 +8,7 @@ mod relay;
 mod routes;
 mod search;
 mod submit;
+mod unspent;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
@@ -26,6 +27,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use crate::limits::UNREAD_BLOCKS;
 use crate::{Handle, Setup};
 pub use routes::{Body, Refusal, idempotency_key};
+pub(crate) use routes::{Keyed, Reply, bad_request};
 
 /// The way to a node's wallet, for routes and other services. Clones are cheap.
 #[derive(Clone)]
@@ -109,17 +111,11 @@ impl Purse {
             return Err(Error::NoWallet);
         }
         self.with_file(|purse, file| {
-            let Shared { handle, network, parcels, progress, .. } = &*purse.0;
-            let view = handle.view();
-            let was_synced = view.is_synced();
-            let is_synced = || was_synced && handle.view().is_synced();
-            let ledger = Shown::new(view.ledger, network.genesis_height, &is_synced);
-            purse.catch_up(file.wallet()?);
-            let send = |parcel| drop(parcels.send(parcel));
-            let result = file.run(&ledger, |wallet| work(wallet, &ledger), send);
-            if ledger.is_damaged() {
-                handle.repair();
-            }
+            let Shared { parcels, progress, .. } = &*purse.0;
+            let result = purse.with_ledger(|ledger| {
+                purse.catch_up(file.wallet()?);
+                file.run(ledger, |wallet| work(wallet, ledger), |parcel| drop(parcels.send(parcel)))
+            });
             if let Some(event) = file.loaded().map(|wallet| wallet.last_event()) {
                 progress.send_if_modified(|last| last.replace(event) != Some(event));
             }
@@ -136,6 +132,19 @@ impl Purse {
         let result = self.with(work).await;
         self.0.attended.store(self.0.handle.clock().elapsed().as_secs(), Ordering::Relaxed);
         self.0.search.notify_one();
+        result
+    }
+
+    /// Runs `work` on the ledger that the node shows, and has any damage that it meets repaired.
+    pub(crate) fn with_ledger<T>(&self, work: impl FnOnce(&Shown<'_>) -> T) -> T {
+        let (handle, view) = (&self.0.handle, self.0.handle.view());
+        let was_synced = view.is_synced();
+        let is_synced = || was_synced && handle.view().is_synced();
+        let ledger = Shown::new(view.ledger, self.0.network.genesis_height, &is_synced);
+        let result = work(&ledger);
+        if ledger.is_damaged() {
+            handle.repair();
+        }
         result
     }
 

@@ -20,7 +20,7 @@ use super::Purse;
 use crate::api::{ApiError, ErrorBody};
 use crate::limits::{HISTORY_PAGE, LONGEST_HISTORY_PAGE};
 
-pub(super) type Reply<T> = Result<Json<T>, ApiError>;
+pub(crate) type Reply<T> = Result<Json<T>, ApiError>;
 
 pub(super) fn routes() -> OpenApiRouter<Purse> {
     OpenApiRouter::new()
@@ -87,14 +87,14 @@ impl<T: DeserializeOwned, S: std::marker::Send + Sync> FromRequest<S> for Body<T
     }
 }
 
-pub(super) fn bad_request(cause: impl ToString) -> ApiError {
+pub(crate) fn bad_request(cause: impl ToString) -> ApiError {
     Error::BadRequest(cause.to_string()).into()
 }
 
 /// Describes the header that [`idempotency_key`] reads.
 #[derive(IntoParams)]
 #[into_params(parameter_in = Header)]
-struct Keyed {
+pub(crate) struct Keyed {
     /// Repeating an order with its key gives the same item and does nothing more, also after a restart.
     #[param(rename = "Idempotency-Key")]
     _key: Option<String>,
@@ -119,7 +119,7 @@ impl Purse {
     }
 
     /// Serves a call, and adds the node's own reason to a refusal for not being synced.
-    pub(super) async fn reply<T: std::marker::Send + 'static>(
+    pub(crate) async fn reply<T: std::marker::Send + 'static>(
         &self,
         work: impl FnOnce(&mut kestrel_wallet::Wallet, &dyn kestrel_wallet::Ledger) -> Result<T, Error>
         + std::marker::Send

@@ -41,7 +41,13 @@ impl Table {
         let spent = prevout(&self.world, outpoint);
         let payout = output(PRICE + spent.value.to_sat() - 330, &self.pocket);
         let outputs = vec![(payout, Tokens(0)), (output(330, &self.pocket), Tokens(change))];
-        Share { inputs: vec![(outpoint, spent)], outputs }
+        Share {
+            quote: 1,
+            terms: BUY.mirrored(),
+            inputs: vec![(outpoint, spent)],
+            outputs,
+            least_fee_rate: 0,
+        }
     }
 
     fn propose(&mut self, share: &Share) -> Result<(u64, Psbt), Error> {
@@ -56,21 +62,28 @@ impl Table {
     }
 
     /// The honest side makes a quote, and the rogue builds a fair swap on it.
-    fn quote(&mut self, side: Side) -> (u64, Transaction) {
+    fn quote(&mut self, side: Side) -> (Share, Transaction) {
         let terms = Terms { side, ..BUY };
-        let (id, share) = self.honest.wallet.quote(&self.world.shown(), 0, terms).unwrap();
+        let (shown, maker) = (self.world.shown(), &mut self.honest.wallet);
+        let id = maker.quote(&shown, 0, terms, terms.tokens, 60).unwrap();
+        let share = maker.share(&shown, 0, (id, terms.tokens), &Default::default()).unwrap();
         let (_, psbt) = self
             .rogue
             .wallet
             .propose(&self.world.shown(), 0, terms.mirrored(), &share, Some(10.0))
             .unwrap();
-        (id, psbt.unsigned_tx)
+        (share, psbt.unsigned_tx)
     }
 
     /// Marks and signs a changed swap, and puts it to the honest maker.
-    fn accept(&mut self, id: u64, mut tx: Transaction) -> Result<Transaction, Error> {
+    fn accept(&mut self, share: &Share, mut tx: Transaction) -> Result<Transaction, Error> {
         let _ = find_nonce(&mut tx, MARK);
-        self.honest.wallet.accept(&self.world.shown(), id, self.cheat.propose(&self.world, tx))
+        self.honest.wallet.accept(
+            &self.world.shown(),
+            0,
+            share,
+            self.cheat.propose(&self.world, tx),
+        )
     }
 
     #[track_caller]
@@ -118,11 +131,11 @@ fn inputs_with_no_tokens_or_too_few() {
     refused(table.propose(&table.share(coin, 0)), "would move no tokens");
     refused(table.propose(&table.share(tokens, 601)), "would move no tokens");
 
-    let (id, mut swap) = table.quote(Side::Buy);
+    let (quoted, mut swap) = table.quote(Side::Buy);
     swap.input.iter_mut().find(|input| input.previous_output == tokens).unwrap().previous_output =
         coin;
     swap.input.dedup();
-    refused(table.accept(id, swap), "would move no tokens");
+    refused(table.accept(&quoted, swap), "would move no tokens");
 
     // The rogue forgets its half-made swap.
     table.rogue.restart(&table.world);
@@ -187,11 +200,11 @@ fn inputs_that_are_freshly_recovered() {
 #[test]
 fn a_hidden_extra_input() {
     let mut table = Table::new();
-    let (id, mut swap) = table.quote(Side::Buy);
+    let (quoted, mut swap) = table.quote(Side::Buy);
     // Tokens that the maker's ledger does not show yet are surplus, which voids nothing.
     let pocket = table.pocket.clone();
     swap.input.push(input(table.world.pay(&pocket, 330, 55)));
-    table.accept(id, swap).unwrap();
+    table.accept(&quoted, swap).unwrap();
     table.expect((UNTOUCHED.0 + 400, UNTOUCHED.1 - i128::from(PRICE)));
 
     // After the taker has signed, no input can be added at all.
@@ -209,13 +222,12 @@ fn an_extra_input_from_the_victims_own_wallet() {
     let (_, offer) = table.honest.list(&mut table.world, 100, 2 * PRICE);
     table.rogue.sync(&mut table.world);
     let before = table.honest.audit(&mut table.world);
-    let (id, fair) = table.quote(Side::Sell);
+    let (quoted, fair) = table.quote(Side::Sell);
     for outpoint in [offer.outpoint, Cheat::new(&table.honest).coin(&table.world)] {
         let mut swap = fair.clone();
         swap.input.push(input(outpoint));
-        refused(table.accept(id, swap), "more of this wallet's coins");
+        refused(table.accept(&quoted, swap), "more of this wallet's coins");
     }
-    table.honest.wallet.abandon(id).unwrap();
     refused(table.propose(&table.share(offer.outpoint, 0)), "more of this wallet's coins");
     table.expect(before);
 }
@@ -230,10 +242,9 @@ fn an_input_that_is_not_segwit() {
     let mut share = table.share(table.cheat.tokens(&table.world), 600);
     share.inputs.push((outpoint, prevout(&table.world, outpoint)));
     refused(table.propose(&share), "native segwit");
-    let (id, mut swap) = table.quote(Side::Buy);
+    let (quoted, mut swap) = table.quote(Side::Buy);
     swap.input.push(input(outpoint));
-    refused(table.accept(id, swap), "native segwit");
-    table.honest.wallet.abandon(id).unwrap();
+    refused(table.accept(&quoted, swap), "native segwit");
 
     // If it lies about the script, the honest signature is void for the real one.
     share.inputs[1].1.script_pubkey = table.pocket.clone();
@@ -247,48 +258,87 @@ fn an_input_that_is_not_segwit() {
     table.expect(UNTOUCHED);
 }
 
-/// Changes a swap, given one of the rogue's scripts.
-type Tampering = fn(&mut Transaction, &ScriptBuf);
+/// Where a swap has the honest side's tokens and coin, and its payload.
+struct Layout {
+    tokens: usize,
+    coin: usize,
+    payload: usize,
+}
 
-/// The swap's outputs are the maker's tokens and coin, the taker's tokens, the payload and the
-/// taker's change.
+const BUYING_MAKER: Layout = Layout { tokens: 1, coin: 3, payload: 4 };
+const SELLING_MAKER: Layout = Layout { tokens: 2, coin: 0, payload: 3 };
+const BUYING_TAKER: Layout = Layout { tokens: 1, coin: 4, payload: 3 };
+
+/// Changes a swap, given one of the rogue's scripts.
+type Tampering = fn(&mut Transaction, &Layout, &ScriptBuf);
+
 const TAMPERINGS: [(&str, Tampering); 9] = [
-    ("token units", |tx, pocket| tx.output[0].script_pubkey = pocket.clone()),
-    ("base units", |tx, pocket| tx.output[1].script_pubkey = pocket.clone()),
-    ("base units", |tx, _| tx.output[1].value -= bitcoin::Amount::ONE_SAT),
-    ("token units", |tx, _| tx.output[3] = payload(&[(0, 399)], 2)),
-    ("would move no tokens", |tx, _| tx.output[3] = payload(&[(0, 5_000)], 2)),
-    ("would move no tokens", |tx, _| tx.output.push(tx.output[3].clone())),
-    ("as plain coin", |tx, _| drop(tx.output.remove(3))),
-    ("time lock", |tx, _| tx.lock_time = bitcoin::absolute::LockTime::from_consensus(400_000)),
-    ("time lock", |tx, _| tx.input.last_mut().unwrap().sequence = Sequence::from_height(60_000)),
+    ("token units", |tx, at, pocket| tx.output[at.tokens].script_pubkey = pocket.clone()),
+    ("base units", |tx, at, pocket| tx.output[at.coin].script_pubkey = pocket.clone()),
+    ("base units", |tx, at, _| tx.output[at.coin].value -= bitcoin::Amount::ONE_SAT),
+    ("token units", |tx, at, _| {
+        tx.output[at.payload] = payload(&[(at.tokens as u32, 399)], at.payload as u32 + 1)
+    }),
+    ("would move no tokens", |tx, at, _| tx.output[at.payload] = payload(&[(1, 5_000)], 2)),
+    ("would move no tokens", |tx, at, _| tx.output.push(tx.output[at.payload].clone())),
+    ("as plain coin", |tx, at, _| drop(tx.output.remove(at.payload))),
+    ("time lock", |tx, _, _| tx.lock_time = bitcoin::absolute::LockTime::from_consensus(400_000)),
+    ("time lock", |tx, _, _| tx.input.last_mut().unwrap().sequence = Sequence::from_height(60_000)),
+];
+
+/// These leave a maker's totals as agreed.
+const NUISANCES: [(&str, Tampering); 4] = [
+    ("asked for", |tx, at, _| {
+        tx.output[at.coin].value -= bitcoin::Amount::from_sat(400);
+        tx.output.push(output(400, &tx.output[at.coin].script_pubkey));
+    }),
+    ("asked for", |tx, at, _| {
+        tx.output[at.coin].script_pubkey = tx.output[at.tokens].script_pubkey.clone();
+    }),
+    ("fee is too low", |tx, at, _| {
+        let fee = 10 * (tx.vsize() as u64 + 16 * tx.input.len() as u64);
+        tx.output[at.payload + 1].value += bitcoin::Amount::from_sat(fee);
+    }),
+    ("might not relay", |tx, _, _| tx.output.push(output(1_000, &ScriptBuf::from(vec![0x51])))),
 ];
 
 #[test]
 fn a_changed_payload_or_output_before_the_honest_signature() {
-    for side in [Side::Buy, Side::Sell] {
+    for (side, layout) in [(Side::Buy, BUYING_MAKER), (Side::Sell, SELLING_MAKER)] {
         let mut table = Table::new();
-        let (id, fair) = table.quote(side);
-        for (cause, tamper) in TAMPERINGS {
+        let (quoted, fair) = table.quote(side);
+        for (cause, tamper) in TAMPERINGS.into_iter().chain(NUISANCES) {
             let mut swap = fair.clone();
-            tamper(&mut swap, &table.pocket);
-            refused(table.accept(id, swap), cause);
+            tamper(&mut swap, &layout, &table.pocket);
+            refused(table.accept(&quoted, swap), cause);
         }
         table.expect(UNTOUCHED);
-        table.accept(id, fair).unwrap();
+        table.accept(&quoted, fair).unwrap();
     }
+}
+
+#[test]
+fn a_maker_that_asks_for_more_than_it_listed() {
+    let mut table = Table::new();
+    let fair = table.share(table.cheat.tokens(&table.world), 600);
+    let mut dearer = fair.clone();
+    dearer.outputs[0].0.value += bitcoin::Amount::ONE_SAT;
+    refused(table.propose(&dearer), "more than the price");
+    let bulky = Share { inputs: vec![fair.inputs[0].clone(); 13], ..fair };
+    refused(table.propose(&bulky), "too many inputs");
+    table.expect(UNTOUCHED);
 }
 
 #[test]
 fn a_changed_nonce_before_the_honest_signature() {
     let mut table = Table::new();
-    let (id, mut swap) = table.quote(Side::Buy);
+    let (quoted, mut swap) = table.quote(Side::Buy);
     while kestrel_chain::is_marked(swap.compute_txid(), MARK) {
-        let nonce = swap.output[3].script_pubkey.as_mut_bytes().last_mut().unwrap();
+        let nonce = swap.output[4].script_pubkey.as_mut_bytes().last_mut().unwrap();
         *nonce = nonce.wrapping_add(1);
     }
     let psbt = table.cheat.propose(&table.world, swap);
-    refused(table.honest.wallet.accept(&table.world.shown(), id, psbt), "not marked");
+    refused(table.honest.wallet.accept(&table.world.shown(), 0, &quoted, psbt), "not marked");
     table.expect(UNTOUCHED);
 }
 
@@ -297,11 +347,10 @@ fn any_change_after_the_honest_signature() {
     let mut table = Table::new();
     let (id, psbt) = table.propose(&table.share(table.cheat.tokens(&table.world), 600)).unwrap();
     let nonce: Tampering =
-        |tx, _| *tx.output[3].script_pubkey.as_mut_bytes().last_mut().unwrap() ^= 1;
-    let redirect: Tampering = |tx, pocket| tx.output[2].script_pubkey = pocket.clone();
-    for tamper in TAMPERINGS[2..].iter().map(|(_, tamper)| *tamper).chain([nonce, redirect]) {
+        |tx, at, _| *tx.output[at.payload].script_pubkey.as_mut_bytes().last_mut().unwrap() ^= 1;
+    for tamper in TAMPERINGS.map(|(_, tamper)| tamper).into_iter().chain([nonce]) {
         let mut swap = psbt.clone().extract_tx_unchecked_fee_rate();
-        tamper(&mut swap, &table.pocket);
+        tamper(&mut swap, &BUYING_TAKER, &table.pocket);
         let swap = table.cheat.sign(&table.world, swap);
         assert!(table.world.send(swap.clone()).is_err());
         refused(table.honest.wallet.complete(id, swap), "not the swap that was proposed");
@@ -379,7 +428,7 @@ fn stalling_after_the_first_signature() {
             (table.honest.state(id), table.honest.balance(&table.world).coin.spendable),
             (State::Signed, Units(0))
         );
-        refused(table.honest.wallet.abandon(id), "cancel it instead");
+        assert_eq!(table.honest.wallet.stalled_swaps(), [id]);
         assert_eq!(
             table.honest.place(&mut table.world, Action::Cancel(id)).state,
             State::Cancelling

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kestrel_store::{Journal, MemoryDisk};
 use kestrel_wallet::api::{Outcome, State};
-use kestrel_wallet::{Action, Ledger, Order, Side, Terms, Wallet};
+use kestrel_wallet::{Action, Ledger, Order, Wallet};
 
 use crate::trader::{Trader, market, sell, send};
 use crate::world::{Shown, World};
@@ -91,21 +91,6 @@ fn a_swap_that_was_saved_but_never_sent_is_sent_after_a_restart() {
     buyer.flush(&mut world);
     world.mine(1);
     assert_eq!(buyer.audit(&mut world).0, 1_400);
-}
-
-#[test]
-fn a_reservation_survives_a_restart_until_it_is_abandoned() {
-    let (mut world, mut maker, _) = market();
-    let terms = Terms { side: Side::Sell, tokens: kestrel_ledger::Tokens(1), price: 5_000 };
-    let (id, _) = maker.wallet.quote(&world.shown(), 0, terms).unwrap();
-    maker.save();
-    maker.restart(&world);
-    assert_eq!(
-        (maker.state(id), maker.balance(&world).tokens.spendable.0),
-        (State::Negotiating, 0)
-    );
-    assert_eq!(maker.place(&mut world, Action::Cancel(id)).state, State::Cancelled);
-    assert_eq!(maker.balance(&world).tokens.spendable.0, 1_000);
 }
 
 fn final_swap() -> (World, Trader, u64) {

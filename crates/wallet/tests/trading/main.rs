@@ -4,6 +4,7 @@ mod cheat;
 mod cheating;
 mod crashes;
 mod payments;
+mod quotes;
 mod random;
 mod restoring;
 mod trader;

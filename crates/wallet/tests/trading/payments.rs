@@ -44,28 +44,6 @@ fn a_standing_offer_goes_from_signed_to_final_while_the_seller_is_away() {
 }
 
 #[test]
-fn a_live_swap_works_from_either_side() {
-    for side in [Side::Buy, Side::Sell] {
-        let (mut world, mut maker, mut taker) = market();
-        let terms = Terms { side, tokens: kestrel_ledger::Tokens(123), price: 7_000 };
-        let (quote, share) = maker.wallet.quote(&world.shown(), 0, terms).unwrap();
-        let (id, psbt) =
-            taker.wallet.propose(&world.shown(), 0, terms.mirrored(), &share, None).unwrap();
-        assert_eq!((maker.state(quote), taker.state(id)), (State::Negotiating, State::Signed));
-        let signed = maker.wallet.accept(&world.shown(), quote, psbt.clone()).unwrap();
-        assert_eq!(maker.wallet.accept(&world.shown(), quote, psbt), Ok(signed.clone()));
-        taker.wallet.complete(id, signed).unwrap();
-        taker.flush(&mut world);
-        world.mine(1);
-
-        let sign = if side == Side::Buy { 1 } else { -1 };
-        let fee = taker.wallet.activity(id).unwrap().fee.unwrap().0;
-        assert_eq!(maker.audit(&mut world), (START.0 + sign * 123, START.1 - sign * 7_000));
-        assert_eq!(taker.audit(&mut world), (START.0 - sign * 123, START.1 + sign * 7_000 - fee));
-    }
-}
-
-#[test]
 fn nothing_is_signed_or_confirmed_unless_synced() {
     let (mut world, mut buyer, mut seller) = market();
     let (id, offer) = seller.list(&mut world, 10, 1_000);
@@ -76,8 +54,8 @@ fn nothing_is_signed_or_confirmed_unless_synced() {
         assert_eq!(seller.wallet.place(&unsynced, 0, &action.into()), Err(Error::Unsynced));
     }
     assert_eq!(buyer.wallet.place(&unsynced, 0, &Action::Take(offer).into()), Err(Error::Unsynced));
-    let terms = Terms { side: Side::Buy, tokens: kestrel_ledger::Tokens(1), price: 1 };
-    assert_eq!(buyer.wallet.quote(&unsynced, 0, terms), Err(Error::Unsynced));
+    let terms = Terms { side: Side::Buy, tokens: kestrel_ledger::Tokens(1), price: 1_000 };
+    assert_eq!(buyer.wallet.quote(&unsynced, 0, terms, terms.tokens, 60), Err(Error::Unsynced));
     assert_eq!(buyer.wallet.balance(&unsynced), Err(Error::Unsynced));
 }
 

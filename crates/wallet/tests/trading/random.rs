@@ -71,14 +71,21 @@ fn play(
             let terms = Terms { side, tokens: Tokens(size), price: 10 * size };
             me.sync(world);
             you.sync(world);
-            let (id, share) = you.wallet.quote(&world.shown(), 0, terms)?;
-            let proposal = me.wallet.propose(&world.shown(), 0, terms.mirrored(), &share, None);
+            let id = you.wallet.quote(&world.shown(), 0, terms, terms.tokens, 60)?;
+            let swap = you
+                .wallet
+                .share(&world.shown(), 0, (id, terms.tokens), &Default::default())
+                .and_then(|share| {
+                    let (_, psbt) =
+                        me.wallet.propose(&world.shown(), 0, terms.mirrored(), &share, None)?;
+                    Ok((share, psbt))
+                });
             me.save();
-            match proposal {
-                Ok((_, psbt)) if matches!(what, Move::Swap(_)) => {
-                    drop(you.wallet.accept(&world.shown(), id, psbt)?)
+            match swap {
+                Ok((share, psbt)) if matches!(what, Move::Swap(_)) => {
+                    drop(you.wallet.accept(&world.shown(), 0, &share, psbt)?)
                 }
-                _ => you.wallet.abandon(id)?,
+                _ => drop(you.order(world, Action::Cancel(id))?),
             }
             return Ok(());
         }

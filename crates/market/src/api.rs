@@ -1,0 +1,230 @@
+//! What the market takes and gives over HTTP. Amounts are strings of digits, in the smallest unit.
+
+use bitcoin::Txid;
+use kestrel_chain::BlockId;
+use kestrel_ledger::Tokens;
+use kestrel_wallet::api::{Activity, Block, State, Units};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Source;
+pub use kestrel_wallet::Side;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Book {
+    /// The block that the rows were checked against.
+    #[schema(value_type = Block)]
+    pub block: BlockId,
+    /// If not, the rows may be out of date and the node trades nothing.
+    pub synced: bool,
+    /// False while the node is still fetching rows from its peers.
+    pub complete: bool,
+    /// Pass this as `after` to wait for a change.
+    pub cursor: String,
+    pub ask_count: usize,
+    pub bid_count: usize,
+    /// Offers to sell, cheapest first.
+    pub asks: Vec<Row>,
+    /// Offers to buy, dearest first.
+    pub bids: Vec<Row>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RowKind {
+    /// One whole lot, which can be taken while its seller is offline.
+    Standing,
+    /// Any part, from a maker who must be online and may refuse.
+    Live,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Row {
+    pub id: String,
+    pub kind: RowKind,
+    /// The most and the least that one swap can trade.
+    pub tokens: Units,
+    pub least: Units,
+    /// Base units for all of `tokens`.
+    pub price: Units,
+    /// Base units for one token. It is not exact: use it for display.
+    pub unit_price: f64,
+    /// Whether it is this wallet's.
+    pub own: bool,
+    /// A standing offer's text.
+    pub offer: Option<String>,
+}
+
+impl From<&crate::Row<'_>> for Row {
+    fn from(row: &crate::Row<'_>) -> Self {
+        Self {
+            id: row.id.to_string(),
+            kind: row.source.kind(),
+            tokens: row.most.0.into(),
+            least: row.least.0.into(),
+            price: row.rate.part(row.most).price.into(),
+            unit_price: unit_price(row.rate.price, row.rate.tokens),
+            own: row.is_own,
+            offer: if let Source::Standing(offer) = row.source {
+                Some(offer.to_string())
+            } else {
+                None
+            },
+        }
+    }
+}
+
+impl<O, S> Source<O, S> {
+    fn kind(&self) -> RowKind {
+        if matches!(self, Self::Standing(_)) { RowKind::Standing } else { RowKind::Live }
+    }
+}
+
+fn unit_price(price: u64, tokens: Tokens) -> f64 {
+    price as f64 / tokens.0 as f64
+}
+
+/// An order to trade with the book at once. It fills as much as it can, and the rest lapses.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(as = MarketOrder)]
+pub struct Order {
+    pub tokens: Units,
+    /// The most to pay or the least to get for all of `tokens`, fees aside. A part keeps to it pro
+    /// rata. Only a dry run may leave it out.
+    pub limit: Option<Units>,
+    /// Trade only with the row that has this id.
+    pub row: Option<String>,
+    /// Base units for a virtual byte. The default is the providers' estimate.
+    pub fee_rate: Option<f64>,
+    /// Reply with the fills that the book offers, and sign nothing.
+    #[serde(default)]
+    pub dry_run: bool,
+}
+
+/// What an order did, or in a dry run would do.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Traded {
+    #[schema(value_type = Block)]
+    pub block: BlockId,
+    /// The sums over the fills, but for those that have failed. None has moved until it confirms.
+    pub tokens: Units,
+    pub price: Units,
+    /// In a dry run, an estimate.
+    pub fee: Units,
+    /// The order's limit. If it named none, the tightest that allows these fills.
+    pub limit: Units,
+    pub fills: Vec<Fill>,
+    /// Why rows were passed over, or the order stopped short.
+    pub skipped: Vec<String>,
+    /// Show this before the trader agrees.
+    pub warning: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Fill {
+    /// Null, like `kind`, when an order is repeated with its key.
+    pub row: Option<String>,
+    pub kind: Option<RowKind>,
+    pub tokens: Units,
+    pub price: Units,
+    pub fee: Units,
+    /// The swap in the wallet's history. Null in a dry run.
+    pub item: Option<Activity>,
+}
+
+impl Fill {
+    pub fn planned(fill: &crate::Fill) -> Self {
+        Self {
+            row: Some(fill.row.to_string()),
+            kind: Some(fill.source.kind()),
+            tokens: fill.terms.tokens.0.into(),
+            price: fill.terms.price.into(),
+            fee: fill.fee.into(),
+            item: None,
+        }
+    }
+
+    pub fn made(item: Activity, fill: Option<&crate::Fill>) -> Self {
+        let size = |leg: Option<Units>| Units(leg.unwrap_or_default().0.abs());
+        Self {
+            row: fill.map(|fill| fill.row.to_string()),
+            kind: fill.map(|fill| fill.source.kind()),
+            tokens: size(item.tokens),
+            price: size(item.coin),
+            fee: size(item.fee),
+            item: Some(item),
+        }
+    }
+
+    fn has_failed(&self) -> bool {
+        let failed = [State::Signed, State::Cancelling, State::Cancelled, State::Conflicted];
+        self.item.as_ref().is_some_and(|item| failed.contains(&item.state))
+    }
+}
+
+impl Traded {
+    pub fn new(block: BlockId, limit: Units, fills: Vec<Fill>, skipped: Vec<String>) -> Self {
+        let done = || fills.iter().filter(|fill| !fill.has_failed());
+        let is_planned_live = |fill: &Fill| fill.item.is_none() && fill.kind == Some(RowKind::Live);
+        let warning = "If the maker of a live quote does not sign after you have, that swap is \
+            cancelled for you, which costs a fee.";
+        Self {
+            block,
+            tokens: Units(done().map(|fill| fill.tokens.0).sum()),
+            price: Units(done().map(|fill| fill.price.0).sum()),
+            fee: Units(fills.iter().map(|fill| fill.fee.0).sum()),
+            limit,
+            warning: fills.iter().any(is_planned_live).then(|| warning.into()),
+            fills,
+            skipped,
+        }
+    }
+}
+
+/// A live quote to post. The node must stay online and its wallet unlocked for it to be filled.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Quote {
+    pub side: Side,
+    pub tokens: Units,
+    /// Base units for all of `tokens`. Parts are priced pro rata, and the taker pays the fee.
+    pub price: Units,
+    /// The smallest part to trade. The default is the smallest whose price full nodes relay.
+    pub least: Option<Units>,
+    /// How long it lasts, up to a day. The default is 600.
+    pub seconds: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Trades {
+    /// All of the trades are on the chain that ends here.
+    #[schema(value_type = Block)]
+    pub block: BlockId,
+    /// False if the node has older blocks still to read. Ask again for more.
+    pub complete: bool,
+    /// Newest first.
+    pub trades: Vec<Trade>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Trade {
+    #[schema(value_type = String)]
+    pub txid: Txid,
+    #[schema(value_type = Block)]
+    pub block: BlockId,
+    /// The block's time, in Unix seconds.
+    pub time: u32,
+    pub tokens: Units,
+    pub price: Units,
+    /// Base units for one token. It is not exact: use it for display.
+    pub unit_price: f64,
+}
+
+impl Trade {
+    pub fn new(trade: &crate::Trade, block: BlockId, time: u32) -> Self {
+        let crate::Trade { txid, tokens, price } = *trade;
+        let unit_price = unit_price(price, tokens);
+        Self { txid, block, time, tokens: tokens.0.into(), price: price.into(), unit_price }
+    }
+}

@@ -1,0 +1,241 @@
+//! One listing for each ledger entry, within a fixed size.
+//!
+//! When the book is full, the listings with the fewest tokens behind each slot go. So to push out an
+//! honest listing, a flooder must hold more tokens than it does for every slot in the book.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bitcoin::OutPoint;
+use kestrel_wallet::{Ledger, Network};
+
+use crate::limits::{DORMANT_BLOCKS, IDS_PER_SUM, SHUN_BLOCKS};
+use crate::listing::{Flaw, slots};
+use crate::{Id, Listing};
+
+/// Ids fall into this many buckets by their first byte.
+const BUCKETS: usize = 256;
+
+pub(crate) struct Held {
+    pub listing: Listing,
+    pub id: Id,
+    /// Tokens for each slot. It is zero while dormant.
+    pub stake: u64,
+    slots: u8,
+    pub is_own: bool,
+    /// The height at which its entry was found to have left the ledger.
+    dormant_since: Option<u32>,
+    /// When it came, in elapsed time.
+    pub received: Duration,
+    /// When its entry was last in this node's news.
+    pub announced: Option<Duration>,
+    failures: u8,
+    shunned_until: u32,
+}
+
+pub struct Book {
+    network: Network,
+    /// Boxed, because a tree's nodes are half empty.
+    held: BTreeMap<OutPoint, Box<Held>>,
+    /// The listings that are not dormant.
+    live: BTreeMap<Id, OutPoint>,
+    by_stake: BTreeSet<(u64, OutPoint)>,
+    free_slots: usize,
+    height: u32,
+    version: u64,
+}
+
+impl Book {
+    pub fn new(network: Network, slots: usize) -> Self {
+        let (held, live, by_stake) = Default::default();
+        Self { network, held, live, by_stake, free_slots: slots, height: 0, version: 0 }
+    }
+
+    /// The listings that stand at the last block checked.
+    pub fn listings(&self) -> usize {
+        self.live.len()
+    }
+
+    /// Whether it holds nothing at all, dormant listings included.
+    pub fn is_empty(&self) -> bool {
+        self.held.is_empty()
+    }
+
+    /// Rises whenever a trader might see something else.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn at(&self, outpoint: &OutPoint) -> Option<&Listing> {
+        self.standing(outpoint).map(|held| &held.listing)
+    }
+
+    pub fn get(&self, id: &Id) -> Option<&Listing> {
+        self.at(self.live.get(id)?)
+    }
+
+    pub(crate) fn standing(&self, outpoint: &OutPoint) -> Option<&Held> {
+        self.held.get(outpoint).map(Box::as_ref).filter(|held| held.dormant_since.is_none())
+    }
+
+    pub(crate) fn all(&self) -> impl Iterator<Item = &Held> {
+        self.held.values().map(Box::as_ref).filter(|held| held.dormant_since.is_none())
+    }
+
+    /// The listings to show to this node's trader.
+    pub(crate) fn shown(&self) -> impl Iterator<Item = &Held> {
+        self.all().filter(|held| held.shunned_until <= self.height)
+    }
+
+    /// Takes a listing if it is good, outranks its entry's present one, and has the stake for a
+    /// place. Says whether it did. The signature is checked last, so junk costs one look-up.
+    pub(crate) fn admit(
+        &mut self,
+        listing: Listing,
+        is_own: bool,
+        ledger: &dyn Ledger,
+        now: Duration,
+    ) -> Result<bool, Flaw> {
+        let (outpoint, (id, bytes)) = (listing.outpoint(), listing.measure());
+        let slots = slots(bytes).ok_or(Flaw::Forged)?;
+        if let Some(held) = self.held.get_mut(&outpoint) {
+            held.is_own |= is_own;
+            if held.dormant_since.is_none()
+                && (held.listing.rank(), held.id) >= (listing.rank(), id)
+            {
+                return Ok(false);
+            }
+        }
+        let entry = listing.entry(ledger).filter(|_| !listing.has_expired(ledger.block().height));
+        let entry = entry.ok_or(Flaw::Stale)?;
+        let stake = (entry.amount.0 / slots as u64).max(1);
+        let Some(evicted) = self.room_for(outpoint, stake, slots) else { return Ok(false) };
+        listing.verify(&entry, &self.network)?;
+
+        let old = self.remove(&outpoint);
+        evicted.iter().for_each(|outpoint| drop(self.remove(outpoint)));
+        let (announced, failures, shunned_until) = old
+            .as_ref()
+            .map_or((None, 0, 0), |old| (old.announced, old.failures, old.shunned_until));
+        self.insert(Box::new(Held {
+            listing,
+            id,
+            stake,
+            slots: slots as u8,
+            is_own: is_own || old.is_some_and(|old| old.is_own),
+            dormant_since: None,
+            received: now,
+            announced,
+            failures,
+            shunned_until,
+        }));
+        Ok(true)
+    }
+
+    /// The listings that must go. None if that would take one with more stake.
+    fn room_for(&self, outpoint: OutPoint, stake: u64, slots: usize) -> Option<Vec<OutPoint>> {
+        let taken_by =
+            |outpoint| self.held.get(&outpoint).map_or(0, |held| usize::from(held.slots));
+        let (mut free, mut evicted) = (self.free_slots + taken_by(outpoint), Vec::new());
+        let mut lesser =
+            self.by_stake.range(..(stake, outpoint)).filter(|(_, its)| *its != outpoint);
+        while free < slots {
+            let &(_, next) = lesser.next()?;
+            free += taken_by(next);
+            evicted.push(next);
+        }
+        Some(evicted)
+    }
+
+    fn insert(&mut self, held: Box<Held>) {
+        let outpoint = held.listing.outpoint();
+        if held.dormant_since.is_none() {
+            self.live.insert(held.id, outpoint);
+        }
+        self.by_stake.insert((held.stake, outpoint));
+        self.free_slots -= usize::from(held.slots);
+        self.held.insert(outpoint, held);
+        self.version += 1;
+    }
+
+    fn remove(&mut self, outpoint: &OutPoint) -> Option<Box<Held>> {
+        let held = self.held.remove(outpoint)?;
+        self.live.remove(&held.id);
+        self.by_stake.remove(&(held.stake, *outpoint));
+        self.free_slots += usize::from(held.slots);
+        self.version += 1;
+        Some(held)
+    }
+
+    /// Checks every listing against another block. It looks only at the ledger there, so no missed
+    /// block or reorganisation can leave the book wrong.
+    pub(crate) fn follow(&mut self, ledger: &dyn Ledger) {
+        self.height = ledger.block().height;
+        self.version += 1;
+        let changes: Vec<_> = (self.held.iter())
+            .filter_map(|(outpoint, held)| {
+                let entry = held.listing.entry(ledger);
+                let given_up = |since: u32| entry.is_none() && since + DORMANT_BLOCKS < self.height;
+                let keep = !held.listing.has_expired(self.height)
+                    && !held.dormant_since.is_some_and(given_up);
+                (!keep || entry.is_some() == held.dormant_since.is_some())
+                    .then_some((*outpoint, entry, keep))
+            })
+            .collect();
+        for (outpoint, entry, keep) in changes {
+            if let Some(mut held) = self.remove(&outpoint).filter(|_| keep) {
+                held.stake =
+                    entry.map_or(0, |entry| (entry.amount.0 / u64::from(held.slots)).max(1));
+                held.dormant_since = entry.is_none().then_some(self.height);
+                self.insert(held);
+            }
+        }
+    }
+
+    pub(crate) fn keep_only_own(&mut self) {
+        let others: Vec<_> =
+            self.held.iter().filter(|(_, held)| !held.is_own).map(|(at, _)| *at).collect();
+        others.iter().for_each(|outpoint| drop(self.remove(outpoint)));
+    }
+
+    /// Leaves a listing out of this node's rows for a time. It is still passed on, since there is no proof.
+    pub fn shun(&mut self, outpoint: &OutPoint) {
+        if let Some(held) = self.held.get_mut(outpoint) {
+            held.shunned_until = self.height + (SHUN_BLOCKS << held.failures);
+            held.failures = (held.failures + 1).min(10);
+            self.version += 1;
+        }
+    }
+
+    pub(crate) fn note_announced(&mut self, outpoint: &OutPoint, now: Duration) {
+        if let Some(held) = self.held.get_mut(outpoint) {
+            held.announced = Some(now);
+        }
+    }
+
+    /// A summary that differs between two books wherever they do.
+    pub(crate) fn summary(&self) -> Vec<u64> {
+        self.sums((self.listings() / IDS_PER_SUM).next_power_of_two().min(BUCKETS))
+    }
+
+    fn sums(&self, count: usize) -> Vec<u64> {
+        let mut sums = vec![0; count];
+        for Id(id) in self.live.keys() {
+            sums[usize::from(id[0]) % count] ^=
+                u64::from_le_bytes(*id.last_chunk().expect("12 bytes"));
+        }
+        sums
+    }
+
+    /// Up to `most` ids that a book with this summary may lack, from id `from` on and round again.
+    pub(crate) fn differences(&self, summary: &[u64], from: Id, most: usize) -> Option<Vec<Id>> {
+        let count = Some(summary.len()).filter(|count| (1..=BUCKETS).contains(count))?;
+        let own = self.sums(count);
+        let differs = |Id(id): &Id| {
+            let bucket = usize::from(id[0]) % count;
+            own[bucket] != summary[bucket]
+        };
+        let ids = self.live.range(from..).chain(self.live.range(..from)).map(|(id, _)| *id);
+        Some(ids.filter(differs).take(most).collect())
+    }
+}

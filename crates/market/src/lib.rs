@@ -1,0 +1,30 @@
+//! The offer book, its spreading, and live quotes, with no I/O, clock or randomness.
+//!
+//! The market only helps traders find each other. Whatever it gets wrong, a wallet still checks each
+//! swap against its own ledger before it signs. `docs/market.md` has the rules and the messages.
+//!
+//! - [`Book`] holds one [`Listing`] for each ledger entry, and [`Gossip`] keeps it like its peers'.
+//! - [`Row`]s are the book as traders see it, and a [`Wish`] picks the rows to trade with.
+//! - [`Maker`] answers the takers of a wallet's live quotes.
+//! - [`Trade`] reads swaps from the chain.
+
+pub mod api;
+mod book;
+mod gossip;
+pub mod limits;
+mod listing;
+mod maker;
+pub mod message;
+mod row;
+mod spends;
+mod trade;
+mod wish;
+
+pub use book::Book;
+pub use gossip::{Gossip, Output};
+pub use listing::{Host, Id, Listing, Route, Sheet, Stall};
+pub use maker::{Firm, Maker, Settlement, Step};
+pub use row::{Row, RowId, Source};
+pub use spends::WholeBlock;
+pub use trade::Trade;
+pub use wish::{Fill, Wish};

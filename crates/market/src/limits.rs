@@ -1,0 +1,75 @@
+//! Every limit and time-out of the market.
+
+use std::time::Duration;
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+// The book
+
+/// The book's size. A listing takes one slot for each `SLOT_BYTES`, and a standing offer takes one.
+pub const BOOK_SLOTS: usize = 16_384;
+pub(crate) const SLOT_BYTES: usize = 256;
+/// Enough for the proof of an ordinary spend, with its two branches and a large coinbase.
+pub(crate) const MAX_LISTING_BYTES: usize = 8_192;
+/// How long a standing offer stays listed after its seller was last online: a week of 63 s blocks.
+pub const OFFER_BLOCKS: u32 = 10_000;
+/// An offer's listing is extended in steps of this many blocks, so that nobody can do so all the time.
+pub const RENEWAL_BLOCKS: u32 = 1_000;
+/// How long a sheet of live quotes stays listed. Its maker renews it half-way.
+pub const SHEET_BLOCKS: u32 = 12;
+/// How far a peer's chain may be ahead of this node's when it sets an expiry.
+pub(crate) const SLACK_BLOCKS: u32 = 6;
+/// How long a listing whose entry has left the ledger is kept, in case a reorganisation returns it.
+pub(crate) const DORMANT_BLOCKS: u32 = 12;
+/// How long a listing that could not be traded with is left out. Each further failure doubles it.
+pub(crate) const SHUN_BLOCKS: u32 = 2;
+/// Relays through which a maker can be reached.
+pub const MAX_ROUTES: usize = 3;
+
+// Spreading
+
+/// The longest note that a node reads, and the size at which it stops adding listings to one.
+pub const MAX_NOTE_BYTES: usize = 96_000;
+pub(crate) const FULL_NOTE_BYTES: usize = MAX_NOTE_BYTES - 2 * MAX_LISTING_BYTES;
+/// Ids that wait for one peer, which is also the most in one announcement.
+pub(crate) const QUEUED_IDS: usize = 2_048;
+/// Listings asked of one peer at once, and how long it has to answer.
+pub(crate) const WANT_IDS: usize = 256;
+pub(crate) const WANT_TIMEOUT: Duration = ms(3_000);
+/// How long a peer is asked for nothing after it has failed to answer.
+pub(crate) const REST: Duration = ms(10_000);
+/// Listings that are remembered as refused until the next block.
+pub(crate) const REFUSED_IDS: usize = 2 * BOOK_SLOTS;
+/// Each peer may give this many listings at once, and take as many, and then one in each interval.
+/// So one peer costs at most 1% of a core and 50 KB/s.
+pub(crate) const LISTING_BURST: u32 = 2 * BOOK_SLOTS as u32;
+pub(crate) const LISTING_INTERVAL: Duration = ms(5);
+/// News goes out a little slower than peers take it, largest stake first.
+pub(crate) const NEWS_INTERVAL: Duration = ms(7);
+/// The least time between two announcements to a peer, and between two about one entry.
+pub(crate) const NEWS_GAP: Duration = ms(100);
+pub(crate) const ENTRY_GAP: Duration = ms(1_000);
+/// How often a node with listings compares its book with one peer's.
+pub const COMPARE_INTERVAL: Duration = ms(20_000);
+/// Listings for each sum in a comparison.
+pub(crate) const IDS_PER_SUM: usize = 32;
+/// Peers that tell a leaf their news.
+pub(crate) const WATCHED_PEERS: usize = 3;
+
+// Live swaps
+
+/// How long a maker stands by a share, unless it cancels the quote.
+pub const FIRM_FOR: Duration = ms(15_000);
+/// How long it keeps the share's coins from other takers, and for how many takers at once.
+pub const HOLD_FOR: Duration = ms(2_000);
+pub(crate) const MAX_HOLDS: usize = 64;
+/// A maker answers this many requests at once, and then one in each interval.
+pub(crate) const REQUEST_BURST: u32 = 100;
+pub(crate) const REQUEST_INTERVAL: Duration = ms(20);
+/// Swaps that one order may make.
+pub const MAX_FILLS: usize = 8;
+/// The usual sizes of the two kinds of swap, for comparing rows with their fees.
+pub(crate) const STANDING_VBYTES: u64 = 290;
+pub(crate) const LIVE_VBYTES: u64 = 350;

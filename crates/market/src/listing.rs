@@ -1,0 +1,201 @@
+//! What the book holds. Each listing stands on one ledger entry, which is what makes it scarce.
+
+use std::cmp::Reverse;
+use std::net::SocketAddr;
+
+use bitcoin::OutPoint;
+use bitcoin::hashes::Hash;
+use kestrel_ledger::{Entry, SpendProof, Tokens};
+use kestrel_protocol::ProviderId;
+use kestrel_wallet::limits::MAX_QUOTES;
+use kestrel_wallet::{Ledger, Network, Offer, Quote, Voucher, Wallet};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{
+    MAX_LISTING_BYTES, MAX_ROUTES, OFFER_BLOCKS, RENEWAL_BLOCKS, SHEET_BLOCKS, SLACK_BLOCKS,
+    SLOT_BYTES,
+};
+use crate::message::{Slot, encode};
+
+/// The start of the hash of a listing's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Id(pub [u8; 12]);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Listing {
+    /// Nobody signs `until`: the offer itself never expires, so whoever has it may list it.
+    Offer {
+        offer: Offer,
+        until: u32,
+    },
+    Sheet(Box<Sheet>),
+    /// The entry's output was spent as plain coin, which the ledger does not show.
+    Spent {
+        outpoint: OutPoint,
+        proof: Box<SpendProof>,
+    },
+}
+
+/// One maker's live quotes, signed by the owner of an entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sheet {
+    pub stall: Stall,
+    /// The last height at which it is listed.
+    pub until: u32,
+    /// A higher one replaces it.
+    pub serial: u64,
+    pub voucher: Voucher,
+}
+
+/// What a maker offers, and where.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stall {
+    /// Requests are encrypted to this X25519 key.
+    pub key: [u8; 32],
+    pub routes: Vec<Route>,
+    pub quotes: Vec<Quote>,
+}
+
+/// A node that passes requests on to the maker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    pub host: Host,
+    pub slot: Slot,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Host {
+    Provider(ProviderId),
+    Relay(SocketAddr),
+}
+
+/// Why a listing is refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Flaw {
+    /// It may be good on the sender's chain.
+    Stale,
+    /// No honest node would have sent it.
+    Forged,
+}
+
+impl Stall {
+    /// Whether the two differ only in the time that has passed.
+    pub fn is_like(&self, other: &Self) -> bool {
+        let timeless = |quote: &Quote| Quote { seconds: 0, ..*quote };
+        (self.key, &self.routes) == (other.key, &other.routes)
+            && self.quotes.iter().map(timeless).eq(other.quotes.iter().map(timeless))
+    }
+}
+
+impl Sheet {
+    /// None if the wallet is locked, or the entry is not its own.
+    pub fn sign(
+        wallet: &Wallet,
+        stake: OutPoint,
+        stall: Stall,
+        height: u32,
+        serial: u64,
+    ) -> Option<Self> {
+        let until = height + SHEET_BLOCKS;
+        let voucher = wallet.vouch(stake, &encode(&(&stall, until, serial)))?;
+        Some(Self { stall, until, serial, voucher })
+    }
+
+    fn is_sound(&self, entry: &Entry, network: &Network) -> bool {
+        let Self { stall, until, serial, voucher } = self;
+        let is_sound = |quote: &Quote| {
+            quote.rate.check().is_ok()
+                && [Tokens(1), quote.least, quote.most, quote.rate.tokens].is_sorted()
+        };
+        stall.routes.len() <= MAX_ROUTES
+            && stall.quotes.len() <= MAX_QUOTES
+            && stall.quotes.iter().all(is_sound)
+            && voucher.is_by(&entry.owner, network, &encode(&(stall, until, serial)))
+    }
+}
+
+impl Listing {
+    /// An offer, listed for as long as is allowed at `height`.
+    pub fn offer(offer: Offer, height: u32) -> Self {
+        let latest = height + OFFER_BLOCKS + RENEWAL_BLOCKS;
+        let until = latest - (latest - phase(&offer.outpoint)) % RENEWAL_BLOCKS;
+        Self::Offer { offer, until }
+    }
+
+    pub fn outpoint(&self) -> OutPoint {
+        match self {
+            Self::Offer { offer, .. } => offer.outpoint,
+            Self::Sheet(sheet) => sheet.voucher.outpoint,
+            Self::Spent { outpoint, .. } => *outpoint,
+        }
+    }
+
+    /// Its id, and its length in bytes.
+    pub(crate) fn measure(&self) -> (Id, usize) {
+        let bytes = encode(self);
+        (Id(*blake3::hash(&bytes).as_bytes().first_chunk().expect("32 bytes")), bytes.len())
+    }
+
+    pub fn id(&self) -> Id {
+        self.measure().0
+    }
+
+    /// Of two listings for one entry, every node keeps the one that ranks higher, so books converge.
+    /// Every price that was ever signed can be taken, and so the lowest one counts.
+    pub(crate) fn rank(&self) -> impl Ord + use<> {
+        match self {
+            Self::Sheet(sheet) => (0, Reverse(0), sheet.serial),
+            Self::Offer { offer, until } => (1, Reverse(offer.price), u64::from(*until)),
+            Self::Spent { .. } => (2, Reverse(0), 0),
+        }
+    }
+
+    pub(crate) fn has_expired(&self, height: u32) -> bool {
+        let (until, longest) = match self {
+            Self::Offer { until, .. } => (*until, OFFER_BLOCKS + RENEWAL_BLOCKS),
+            Self::Sheet(sheet) => (sheet.until, SHEET_BLOCKS),
+            // Anyone can list the offer again, so its proof lasts as long as the entry does.
+            Self::Spent { .. } => return false,
+        };
+        !(height..=height + longest + SLACK_BLOCKS).contains(&until)
+    }
+
+    /// The entry that it stands on, if the ledger's chain bears it out. This is the cheap check, and
+    /// is repeated at each block.
+    pub(crate) fn entry(&self, ledger: &dyn Ledger) -> Option<Entry> {
+        let entry = ledger.entry(&self.outpoint())?;
+        match self {
+            Self::Offer { offer, .. } => offer.verify_entry(ledger).ok()?,
+            Self::Sheet(_) => {}
+            Self::Spent { outpoint, proof } => {
+                let spender = proof.verify(ledger.merkle_root(proof.height)?)?;
+                spender.inputs().find(|input| input.outpoint == *outpoint)?;
+            }
+        }
+        Some(entry)
+    }
+
+    /// The costly check, whose result no block changes.
+    pub(crate) fn verify(&self, entry: &Entry, network: &Network) -> Result<(), Flaw> {
+        let is_sound = match self {
+            Self::Offer { offer, until } => {
+                until % RENEWAL_BLOCKS == phase(&offer.outpoint)
+                    && offer.verify_signature(network).is_ok()
+            }
+            Self::Sheet(sheet) => sheet.is_sound(entry, network),
+            Self::Spent { .. } => true,
+        };
+        is_sound.then_some(()).ok_or(Flaw::Forged)
+    }
+}
+
+/// The slots that a listing of this length takes. None if it is too long for the book.
+pub(crate) fn slots(bytes: usize) -> Option<usize> {
+    (bytes <= MAX_LISTING_BYTES).then(|| bytes.div_ceil(SLOT_BYTES))
+}
+
+/// Staggers the heights at which offers are extended.
+fn phase(outpoint: &OutPoint) -> u32 {
+    let last = outpoint.txid.as_byte_array().last_chunk().expect("32 bytes");
+    u32::from_le_bytes(*last) % RENEWAL_BLOCKS
+}

@@ -1,0 +1,92 @@
+//! What nodes say to each other about the market.
+
+use kestrel_chain::BlockId;
+use kestrel_ledger::Tokens;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Firm, Id, Listing};
+
+const VERSION: u8 = 1;
+
+/// One way, between peers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Note {
+    /// Asks for the ids where the books differ, and for all news from now on. With `back`, the
+    /// sender also offers its own side.
+    Compare {
+        summary: Vec<u64>,
+        back: bool,
+    },
+    /// No more news.
+    Stop,
+    /// Listings that stand at the sender's `height`. With `more`, another comparison would give others.
+    Have {
+        height: u32,
+        ids: Vec<Id>,
+        more: bool,
+    },
+    Want(Vec<Id>),
+    /// Answers a `Want` with those that are still held and fit in a note.
+    Listings(Vec<Listing>),
+}
+
+/// Names a maker at one host. It is the hash of a secret, so no other peer can claim it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slot([u8; 16]);
+
+impl Slot {
+    pub fn of(secret: &[u8; 32]) -> Self {
+        Self(*blake3::derive_key("kestrel slot 1", secret).first_chunk().expect("32 bytes"))
+    }
+}
+
+/// The calls by which a host joins a taker to a maker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Call {
+    /// Maker to host: pass me what comes for this secret's slot.
+    Lodge([u8; 32]),
+    /// Taker to host, with an encrypted [`Request`]. The answer is the maker's.
+    Forward(Slot, Vec<u8>),
+    /// Host to maker. The answer is an encrypted [`Reply`].
+    Deliver(Vec<u8>),
+}
+
+/// Taker to maker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Asks for a firm share in part of a quote. Unless it `insists`, the maker may say to wait.
+    Share { quote: u64, tokens: Tokens, block: BlockId, insists: bool },
+    /// The swap as a PSBT, with the taker's signatures.
+    Settle { firm: Box<Firm>, proposal: Vec<u8> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Firm(Box<Firm>),
+    /// The whole swap, in the base chain's encoding.
+    Signed(Vec<u8>),
+    Refused(Refusal),
+}
+
+/// It has no text, so that a maker gives away nothing about its wallet and can put nothing in a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the maker is busy, or at another block")]
+    Wait,
+    #[error("the maker no longer offers that")]
+    Gone,
+    #[error("the maker can't sign now")]
+    Unable,
+    #[error("the maker finds the swap unsound")]
+    Unsound,
+}
+
+pub fn encode(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(&(VERSION, message)).expect("plain data always encodes")
+}
+
+/// None also for another version's message, which is no offence.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(bytes.strip_prefix(&[VERSION])?).ok()
+}

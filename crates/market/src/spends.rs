@@ -1,0 +1,41 @@
+//! Finding the listed offers that a block spends as plain coin. Only a provider has whole blocks.
+
+use bitcoin::{Block, Transaction};
+use kestrel_chain::Bundle;
+use kestrel_ledger::SpendProof;
+
+use crate::{Book, Listing};
+
+pub struct WholeBlock {
+    height: u32,
+    bundle: Bundle,
+    transactions: Vec<Transaction>,
+}
+
+impl WholeBlock {
+    /// None unless `raw` is a block that matches its own header.
+    pub fn new(raw: &[u8], height: u32, mark: u8) -> Option<Self> {
+        let bundle = Bundle::from_block(raw, mark).ok()?;
+        let (block, _) = bitcoin::consensus::deserialize_partial::<Block>(raw).ok()?;
+        Some(Self { height, bundle, transactions: block.txdata })
+    }
+}
+
+impl Book {
+    /// A proof for each offer that still stands although `block` spends its output.
+    pub fn spends_in(&self, block: &WholeBlock) -> Vec<Listing> {
+        let spends = block
+            .transactions
+            .iter()
+            .flat_map(|tx| tx.input.iter().map(move |input| (input.previous_output, tx)));
+        let listed =
+            spends.filter(|(outpoint, _)| matches!(self.at(outpoint), Some(Listing::Offer { .. })));
+        let prove = |(outpoint, tx)| {
+            Some(Listing::Spent {
+                outpoint,
+                proof: SpendProof::new(block.height, &block.bundle, tx)?.into(),
+            })
+        };
+        listed.filter_map(prove).collect()
+    }
+}

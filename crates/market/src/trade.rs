@@ -1,0 +1,39 @@
+//! Swaps as the chain shows them, for prices.
+
+use bitcoin::{Script, Txid};
+use kestrel_chain::{Bundle, Tx};
+use kestrel_ledger::{Payload, Tokens};
+
+/// A mined transaction in the shape of a swap. Anyone can trade with itself, so it proves no price.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Trade {
+    pub txid: Txid,
+    pub tokens: Tokens,
+    /// Base units for all of the tokens.
+    pub price: u64,
+}
+
+impl Trade {
+    /// A block's trades, in its order. `carrier` is the coin that wallets put with tokens.
+    pub fn all_in(bundle: &Bundle, carrier: u64) -> Vec<Self> {
+        bundle.marked().filter_map(|tx| Self::read(tx, carrier)).collect()
+    }
+
+    /// In a swap, output 0 pays the seller and output 1 has the buyer's tokens. In a wallet's other
+    /// transfers, output 0 has tokens.
+    fn read(tx: Tx<'_>, carrier: u64) -> Option<Self> {
+        let mut outputs =
+            tx.outputs().take_while(|(_, script)| Script::from_bytes(script).is_p2tr());
+        let ((payout, _), _) = (outputs.next()?, outputs.next()?);
+        let Ok(Payload::Transfer { amounts, .. }) = Payload::from_transaction(&tx.to_transaction())
+        else {
+            return None;
+        };
+        let (tokens, price) = match amounts[..] {
+            [(1, tokens)] => (tokens, payout.checked_sub(carrier)?),
+            [(1, tokens), (2, _)] => (tokens, payout),
+            _ => return None,
+        };
+        (price > 0 && tokens > Tokens::ZERO).then(|| Self { txid: tx.txid(), tokens, price })
+    }
+}

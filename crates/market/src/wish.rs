@@ -1,0 +1,121 @@
+//! Choosing the rows with which to fill a taker's order.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kestrel_ledger::Tokens;
+use kestrel_wallet::api::Units;
+use kestrel_wallet::{Error, Ledger, Side, Terms, Wallet};
+
+use crate::api::Order;
+use crate::limits::{LIVE_VBYTES, MAX_FILLS, STANDING_VBYTES};
+use crate::row::better;
+use crate::{Book, Row, RowId, Source};
+
+/// An order to trade up to an amount at once, and how far it has come.
+#[derive(Clone, Debug)]
+pub struct Wish {
+    side: Side,
+    tokens: Tokens,
+    /// Base units for all of the tokens. Every fill must meet it pro rata, so their sum does too.
+    limit: Option<u64>,
+    only: Option<RowId>,
+    /// In base units for 1,000 virtual bytes.
+    fee_rate: u64,
+    left: Tokens,
+    fills: usize,
+    tried: BTreeSet<RowId>,
+}
+
+/// One swap that would go towards a wish.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fill {
+    pub row: RowId,
+    /// As the taker sees them.
+    pub terms: Terms,
+    /// An estimate.
+    pub fee: u64,
+    pub source: Source,
+}
+
+impl Wish {
+    /// Refuses an order that is malformed, or that the wallet could not sign now.
+    pub fn new(
+        wallet: &mut Wallet,
+        ledger: &dyn Ledger,
+        side: Side,
+        order: &Order,
+    ) -> Result<Self, Error> {
+        if order.limit.is_none() && !order.dry_run {
+            return Err(Error::BadRequest(
+                "an order needs a `limit`; a dry run suggests one".into(),
+            ));
+        }
+        let Terms { tokens, price, .. } =
+            Terms::new(side, order.tokens, order.limit.unwrap_or(Units(1)))?;
+        let only = order.row.as_deref().map(str::parse).transpose()?;
+        let fee_rate = wallet.fee_rate(order.fee_rate)?;
+        wallet.ready_to_sign(ledger)?;
+        if !order.dry_run {
+            wallet.check_unlocked()?;
+        }
+        let limit = order.limit.map(|_| price);
+        Ok(Self {
+            side,
+            tokens,
+            limit,
+            only,
+            fee_rate,
+            left: tokens,
+            fills: 0,
+            tried: BTreeSet::new(),
+        })
+    }
+
+    /// The best fill from a row that has not been tried. The fee counts, so that a crumb at a fine
+    /// rate does not win. It is greedy, and may miss a better mix of whole lots.
+    pub fn next(&mut self, book: &Book, now: Duration) -> Option<Fill> {
+        let rows = book.rows(self.side.opposite(), now);
+        let fits = rows.iter().filter_map(|row| Some((row, self.fit(row)?)));
+        let with_fee = |&(terms, fee): &(Terms, u64)| match self.side {
+            Side::Buy => Terms { price: terms.price.saturating_add(fee), ..terms },
+            Side::Sell => Terms { price: terms.price.saturating_sub(fee), ..terms },
+        };
+        let (row, (terms, fee)) = fits.min_by(|(_, a), (_, b)| better(with_fee(a), with_fee(b)))?;
+        self.tried.insert(row.id);
+        let source = match row.source {
+            Source::Standing(offer) => Source::Standing(offer.clone()),
+            Source::Live(stall) => Source::Live(stall.clone()),
+        };
+        Some(Fill { row: row.id, terms: terms.mirrored(), fee, source })
+    }
+
+    /// The maker's terms for as much of the row as is wanted, and the fee.
+    fn fit(&self, row: &Row<'_>) -> Option<(Terms, u64)> {
+        let terms = row.rate.part(row.most.min(self.left));
+        let limit = self.limit.map(|price| Terms { tokens: self.tokens, price, ..terms });
+        let vbytes = if row.id.quote.is_some() { LIVE_VBYTES } else { STANDING_VBYTES };
+        let fits = self.fills < MAX_FILLS
+            && row.least <= self.left
+            && !row.is_own
+            && terms.price > 0
+            && self.only.is_none_or(|only| only == row.id)
+            && limit.is_none_or(|limit| better(terms, limit).is_le())
+            && !self.tried.contains(&row.id);
+        fits.then(|| (terms, self.fee_rate.saturating_mul(vbytes).div_ceil(1000)))
+    }
+
+    /// Counts a fill that was signed.
+    pub fn filled(&mut self, fill: &Fill) {
+        self.left.0 -= fill.terms.tokens.0;
+        self.fills += 1;
+    }
+
+    /// The fills that it would make if every one went through, after the tightest limit that allows them.
+    pub fn plan(mut self, book: &Book, now: Duration) -> (u64, Vec<Fill>) {
+        let fills: Vec<_> =
+            std::iter::from_fn(|| self.next(book, now).inspect(|fill| self.filled(fill))).collect();
+        let worst = fills.iter().map(|fill| fill.terms.mirrored()).max_by(|a, b| better(*a, *b));
+        (worst.map_or(0, |worst| worst.part(self.tokens).price), fills)
+    }
+}

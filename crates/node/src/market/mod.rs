@@ -1,0 +1,205 @@
+//! The market service: it gives the book its peers and the ledger, and joins takers to makers.
+//!
+//! On a node that does not trade, and on a relay while the book is empty, its tasks stay parked.
+
+mod channel;
+mod exchange;
+mod routes;
+mod stall;
+mod taker;
+mod trades;
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::time::Duration;
+
+use kestrel_market::limits::BOOK_SLOTS;
+use kestrel_market::message::{Note, decode, encode};
+use kestrel_market::{Book, Gossip, Listing, Output, WholeBlock};
+use kestrel_protocol::{Now, PeerId, Service};
+use kestrel_wallet::Ledger;
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::time::{sleep, timeout};
+
+use crate::limits::{BOOK_INTEREST, BOOK_LOAD_WAIT, MARKET_NOTES};
+use crate::wallet::Purse;
+use crate::{Handle, Setup};
+
+/// The way to a node's book. Clones are cheap.
+#[derive(Clone)]
+pub struct Market(Arc<Shared>);
+
+struct Shared {
+    handle: Handle,
+    purse: Purse,
+    gossip: Mutex<Gossip>,
+    standing: watch::Sender<Standing>,
+    /// The book has work that no peer's note brought.
+    stir: Notify,
+    /// The elapsed time until which a trader wants others' listings.
+    wanted_until: Mutex<Duration>,
+    /// Made with the first live quote.
+    counter: OnceLock<stall::Counter>,
+    /// The idempotency keys of the orders under way.
+    ordering: Mutex<BTreeSet<String>>,
+    trades: Mutex<trades::Cache>,
+}
+
+/// What can be known of the book without its lock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Standing {
+    version: u64,
+    listings: usize,
+    is_loaded: bool,
+}
+
+pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Market {
+    let handle = setup.handle();
+    let carries = handle.config().listen.is_some();
+    let market = Market(Arc::new(Shared {
+        gossip: Mutex::new(Gossip::new(Book::new(*purse.network(), BOOK_SLOTS), carries)),
+        standing: watch::Sender::new(Standing { is_loaded: carries, ..Standing::default() }),
+        handle,
+        purse,
+        stir: Notify::new(),
+        wanted_until: Mutex::default(),
+        counter: OnceLock::new(),
+        ordering: Mutex::default(),
+        trades: Mutex::default(),
+    }));
+    let (notes, inbox) = mpsc::channel(MARKET_NOTES);
+    let mailbox = setup.mailbox(Service::Market);
+    setup.private_routes(routes::routes().with_state(market.clone()));
+    setup.spawn(exchange::run(market.clone(), mailbox, notes));
+    setup.spawn(market.clone().spread(inbox));
+    setup.spawn(stall::run(market.clone()));
+    market
+}
+
+impl Market {
+    /// How many listings the node holds.
+    pub fn listings(&self) -> usize {
+        self.0.standing.borrow().listings
+    }
+
+    /// Finds the listed offers that a whole block spends as plain coin, and spreads the proofs.
+    pub async fn read_block(&self, block: WholeBlock) {
+        self.edit(move |gossip, ledger, now| {
+            let proofs = gossip.book().spends_in(&block);
+            proofs.into_iter().for_each(|proof| gossip.publish(proof, ledger, now));
+        })
+        .await;
+    }
+
+    async fn publish(&self, listings: Vec<Listing>) {
+        self.edit(|gossip, ledger, now| {
+            listings.into_iter().for_each(|listing| gossip.publish(listing, ledger, now));
+        })
+        .await;
+    }
+
+    /// Runs `work` on the book, at the block that the node shows. It is off the services' thread,
+    /// since checking signatures would hold up balance calls.
+    async fn read<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Gossip, &dyn Ledger, Duration) -> T + Send + 'static,
+    ) -> T {
+        let shared = self.0.clone();
+        crate::blocking(move || {
+            let mut gossip = lock(&shared.gossip);
+            shared.purse.with_ledger(|ledger| {
+                gossip.follow(ledger);
+                work(&mut gossip, ledger, shared.handle.clock().elapsed())
+            })
+        })
+        .await
+    }
+
+    /// The same for work that changes it.
+    async fn edit(&self, work: impl FnOnce(&mut Gossip, &dyn Ledger, Duration) + Send + 'static) {
+        self.read(work).await;
+        self.0.stir.notify_one();
+    }
+
+    /// Notes a trader's interest in the book, and gives a node that had none a moment to fetch it.
+    async fn attend(&self) {
+        let now = self.now().elapsed;
+        let lapsed = std::mem::replace(&mut *lock(&self.0.wanted_until), now + BOOK_INTEREST);
+        if lapsed <= now {
+            self.0.stir.notify_one();
+        }
+        if lapsed <= now || !self.0.standing.borrow().is_loaded && self.listings() == 0 {
+            let mut standing = self.0.standing.subscribe();
+            let _ = timeout(BOOK_LOAD_WAIT, standing.wait_for(|it| it.is_loaded)).await;
+        }
+    }
+
+    async fn spread(self, mut inbox: mpsc::Receiver<(PeerId, bytes::Bytes)>) {
+        let handle = &self.0.handle;
+        let (mut peers, mut view) = (handle.peers(), None);
+        let mut pause = None;
+        loop {
+            let mut notes = Vec::new();
+            // While the book is idle there is no view, and it follows neither peers nor blocks.
+            tokio::select! {
+                _ = inbox.recv_many(&mut notes, MARKET_NOTES) => {}
+                () = self.0.stir.notified() => {}
+                _ = peers.changed(), if view.is_some() => {}
+                Some(_) = async { Some(handle.changed(view.as_ref()?).await) } => {}
+                () = sleep(pause.unwrap_or_default()), if pause.is_some() => {}
+            }
+            let seen = handle.view();
+            let carriers = (peers.borrow_and_update().iter())
+                .map(|(id, peer)| (*id, peer.relays || peer.dialled.is_some()))
+                .collect();
+            let shared = self.0.clone();
+            let turn = self.read(move |gossip, ledger, now| {
+                gossip.want(now < *lock(&shared.wanted_until));
+                gossip.set_peers(&carriers);
+                for (peer, body) in notes {
+                    if let Some(note) = decode::<Note>(&body) {
+                        gossip.receive(peer, note, ledger, now);
+                    }
+                }
+                let deadline = gossip.advance(ledger, now);
+                shared.carry_out(gossip);
+                (gossip.is_idle(), deadline.map(|at| at.saturating_sub(now)))
+            });
+            let is_idle;
+            (is_idle, pause) = turn.await;
+            view = (!is_idle).then_some(seen);
+        }
+    }
+
+    fn now(&self) -> Now {
+        Now { elapsed: self.0.handle.clock().elapsed(), unix: self.0.handle.unix_time() }
+    }
+}
+
+impl Shared {
+    fn carry_out(&self, gossip: &mut Gossip) {
+        while let Some(output) = gossip.poll() {
+            match output {
+                Output::Tell(peer, note) => {
+                    self.handle.tell(peer, Service::Market, encode(&note).into())
+                }
+                Output::Expel(peer) => {
+                    tracing::debug!(?peer, "dropped a peer that sent a forged listing");
+                    self.handle.expel(peer);
+                }
+            }
+        }
+        let book = gossip.book();
+        let standing = Standing {
+            version: book.version(),
+            listings: book.listings(),
+            is_loaded: gossip.is_loaded(),
+        };
+        self.standing.send_if_modified(|last| std::mem::replace(last, standing) != standing);
+    }
+}
+
+/// All that these locks guard can be fetched or worked out again, so a panic need not end its use.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

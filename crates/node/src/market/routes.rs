@@ -1,0 +1,171 @@
+//! The book, orders, live quotes and trades over HTTP.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::HeaderMap;
+use kestrel_ledger::Tokens;
+use kestrel_market::api::{Book, Order, Quote, Traded, Trades};
+use kestrel_wallet::api::Activity;
+use kestrel_wallet::{Side, Terms};
+use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::{Market, Standing};
+use crate::limits::{
+    BOOK_PAGE, LONGEST_BOOK_PAGE, LONGEST_POLL, MAX_TRADES, TRADES_PAGE, USUAL_POLL, USUAL_QUOTE_S,
+};
+use crate::wallet::{Body, Keyed, Refusal, Reply, bad_request, idempotency_key};
+use crate::{blocking, finished};
+
+pub(super) fn routes() -> OpenApiRouter<Market> {
+    OpenApiRouter::new()
+        .routes(routes!(book))
+        .routes(routes!(buy))
+        .routes(routes!(sell))
+        .routes(routes!(quote))
+        .routes(routes!(trades))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Page {
+    /// Rows of each side: 50 unless given, and at most 1,000.
+    limit: Option<usize>,
+    /// Rows of each side to pass over.
+    #[serde(default)]
+    offset: usize,
+    /// A `cursor` from an earlier reply. The call then waits for the book to change.
+    after: Option<String>,
+    /// The most seconds to wait: 30 unless given, and at most 100.
+    wait: Option<u64>,
+}
+
+/// The offers and live quotes that this node knows of, best first.
+///
+/// A node that accepts no connections fetches the book at the first call, and follows it until none
+/// has come for 15 minutes.
+#[utoipa::path(get, path = "/v1/market/book", tag = "market", params(Page), security(("token" = [])),
+    responses((status = OK, body = Book), Refusal))]
+async fn book(
+    State(market): State<Market>,
+    page: Result<Query<Page>, QueryRejection>,
+) -> Reply<Book> {
+    let Query(Page { limit, offset, after, wait }) = page.map_err(bad_request)?;
+    let limit = limit.unwrap_or(BOOK_PAGE).min(LONGEST_BOOK_PAGE);
+    let cursor = |standing: &Standing, synced: bool| {
+        format!("{}-{}{}", standing.version, u8::from(standing.is_loaded), u8::from(synced))
+    };
+    market.attend().await;
+    let (handle, mut standing) = (&market.0.handle, market.0.standing.subscribe());
+    if let Some(after) = after {
+        let view = handle.view();
+        let changed = standing.wait_for(|standing| cursor(standing, view.is_synced()) != after);
+        tokio::select! {
+            _ = changed => {}
+            _ = handle.changed(&view) => {}
+            () = tokio::time::sleep(wait.map_or(USUAL_POLL, Duration::from_secs).min(LONGEST_POLL)) => {}
+        }
+    }
+    // Taken before the rows, so that a change in between is reported again rather than missed.
+    let standing = *standing.borrow();
+    let read = market.read(move |gossip, ledger, now| {
+        let [(ask_count, asks), (bid_count, bids)] = [Side::Sell, Side::Buy].map(|side| {
+            let rows = gossip.book().sorted_rows(side, now);
+            (rows.len(), rows.iter().skip(offset).take(limit).map(Into::into).collect())
+        });
+        let (block, synced) = (gossip.block().unwrap_or(ledger.block()), ledger.is_synced());
+        let (complete, cursor) = (standing.is_loaded, cursor(&standing, synced));
+        Book { block, synced, complete, cursor, ask_count, bid_count, asks, bids }
+    });
+    Ok(Json(read.await))
+}
+
+/// Buys from the cheapest offers and live quotes, within a limit.
+///
+/// `no_match` means that nothing was signed. `in_progress` means that the same key is still at work.
+#[utoipa::path(post, path = "/v1/market/buy", tag = "market", request_body = Order, params(Keyed),
+    security(("token" = [])), responses((status = OK, body = Traded), Refusal))]
+async fn buy(
+    State(market): State<Market>,
+    headers: HeaderMap,
+    Body(order): Body<Order>,
+) -> Reply<Traded> {
+    trade(market, Side::Buy, order, &headers).await
+}
+
+/// Sells to the best live quotes, within a limit. It refuses as `buy` does.
+#[utoipa::path(post, path = "/v1/market/sell", tag = "market", operation_id = "sell_now", request_body = Order,
+    params(Keyed), security(("token" = [])), responses((status = OK, body = Traded), Refusal))]
+async fn sell(
+    State(market): State<Market>,
+    headers: HeaderMap,
+    Body(order): Body<Order>,
+) -> Reply<Traded> {
+    trade(market, Side::Sell, order, &headers).await
+}
+
+/// It has a task of its own, so that a client that hangs up leaves no swap half done.
+async fn trade(market: Market, side: Side, order: Order, headers: &HeaderMap) -> Reply<Traded> {
+    finished(tokio::spawn(market.trade(side, order, idempotency_key(headers)?)).await)
+        .await
+        .map(Json)
+}
+
+/// Posts a live quote, as an item of the history that is `negotiating`.
+///
+/// Each partial fill is a new item, and the last fill takes over this one. Cancelling it is free.
+#[utoipa::path(post, path = "/v1/market/quotes", tag = "market", request_body = Quote, params(Keyed),
+    security(("token" = [])), responses((status = OK, body = Activity), Refusal))]
+async fn quote(
+    State(market): State<Market>,
+    headers: HeaderMap,
+    Body(quote): Body<Quote>,
+) -> Reply<Activity> {
+    let (key, time) = (idempotency_key(&headers)?, market.0.purse.time());
+    let terms = Terms::new(quote.side, quote.tokens, quote.price)?;
+    let least = Tokens(quote.least.map_or(1, |least| least.0.try_into().unwrap_or(0)));
+    let post = market.0.purse.reply(move |wallet, ledger| {
+        let id = match wallet.recall(key.as_deref(), &quote)? {
+            Some(id) => id,
+            None => {
+                let id = wallet.quote(
+                    ledger,
+                    time,
+                    terms,
+                    least,
+                    quote.seconds.unwrap_or(USUAL_QUOTE_S),
+                )?;
+                wallet.remember(key.as_deref(), &quote, id);
+                id
+            }
+        };
+        wallet.activity(id)
+    });
+    post.await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Recent {
+    /// 500 unless given, and at most 10,000.
+    limit: Option<usize>,
+}
+
+/// The swaps in the last 1,440 blocks whose bundles this node holds.
+#[utoipa::path(get, path = "/v1/market/trades", tag = "market", params(Recent), security(("token" = [])),
+    responses((status = OK, body = Trades), Refusal))]
+async fn trades(
+    State(market): State<Market>,
+    recent: Result<Query<Recent>, QueryRejection>,
+) -> Reply<Trades> {
+    let limit = recent.map_err(bad_request)?.limit.unwrap_or(TRADES_PAGE).min(MAX_TRADES);
+    let read = move || market.0.purse.with_ledger(|ledger| market.recent_trades(ledger, limit));
+    Ok(Json(blocking(read).await))
+}

@@ -1,0 +1,134 @@
+//! Live quotes between honest traders, and takers who want more than was quoted.
+
+use std::collections::BTreeSet;
+
+use kestrel_ledger::Tokens;
+use kestrel_wallet::api::{State, Units};
+use kestrel_wallet::{Action, Error, Share, Side, Terms};
+
+use crate::trader::{COIN, TOKENS, Trader, market};
+use crate::world::World;
+
+const START: (i128, i128) = (TOKENS as i128, COIN as i128);
+
+fn terms(side: Side) -> Terms {
+    Terms { side, tokens: Tokens(300), price: 10_000 }
+}
+
+fn share(
+    maker: &mut Trader,
+    world: &World,
+    time: u64,
+    quote: u64,
+    tokens: u64,
+) -> Result<Share, Error> {
+    maker.wallet.share(&world.shown(), time, (quote, Tokens(tokens)), &BTreeSet::new())
+}
+
+/// Trades part of a quote, mines it, and gives the taker's fee.
+fn fill(
+    world: &mut World,
+    maker: &mut Trader,
+    taker: &mut Trader,
+    quote: u64,
+    tokens: u64,
+) -> i128 {
+    let share = share(maker, world, 0, quote, tokens).unwrap();
+    let (id, psbt) =
+        taker.wallet.propose(&world.shown(), 0, share.terms.mirrored(), &share, None).unwrap();
+    assert_eq!((taker.state(id), taker.wallet.stalled_swaps()), (State::Signed, vec![id]));
+    let signed = maker.wallet.accept(&world.shown(), 0, &share, psbt.clone()).unwrap();
+    maker.save();
+    maker.restart(world);
+    assert_eq!(
+        maker.wallet.accept(&world.shown(), 0, &share, psbt),
+        Ok(signed.clone()),
+        "it trades once"
+    );
+    taker.wallet.complete(id, signed).unwrap();
+    taker.flush(world);
+    assert_eq!((taker.state(id), taker.wallet.stalled_swaps()), (State::Pending, vec![]));
+    world.mine(1);
+    maker.sync(world);
+    taker.sync(world);
+    taker.wallet.activity(id).unwrap().fee.unwrap().0
+}
+
+#[test]
+fn a_quote_is_filled_in_parts_and_never_beyond_its_amount() {
+    for (side, sign, prices) in [(Side::Sell, -1, [3_334, 6_667]), (Side::Buy, 1, [3_333, 6_666])] {
+        let (mut world, mut maker, mut taker) = market();
+        let quote = maker.wallet.quote(&world.shown(), 0, terms(side), Tokens(50), 60).unwrap();
+        assert!(share(&mut maker, &world, 0, quote, 49).is_err());
+
+        let mut fees = fill(&mut world, &mut maker, &mut taker, quote, 100);
+        let rest = maker.wallet.activity(quote).unwrap();
+        assert_eq!((rest.state, rest.tokens), (State::Negotiating, Some(Units(sign * 200))));
+        assert_eq!(maker.audit(&mut world), (START.0 + sign * 100, START.1 - sign * prices[0]));
+        assert!(share(&mut maker, &world, 0, quote, 201).is_err());
+
+        fees += fill(&mut world, &mut maker, &mut taker, quote, 200);
+        assert_eq!((maker.state(quote), maker.wallet.open_quotes(0)), (State::Confirmed, vec![]));
+        let paid = sign * prices.iter().sum::<i128>();
+        assert_eq!(maker.audit(&mut world), (START.0 + sign * 300, START.1 - paid));
+        assert_eq!(taker.audit(&mut world), (START.0 - sign * 300, START.1 + paid - fees));
+    }
+}
+
+#[test]
+fn giving_a_share_writes_and_reserves_nothing() {
+    let (mut world, mut maker, _) = market();
+    let quote = maker.wallet.quote(&world.shown(), 0, terms(Side::Sell), Tokens(1), 60).unwrap();
+    maker.flush(&mut world);
+    let before = (maker.writes.len(), maker.balance(&world));
+    (10..100).for_each(|tokens| drop(share(&mut maker, &world, 0, quote, tokens).unwrap()));
+    maker.flush(&mut world);
+    assert_eq!((maker.writes.len(), maker.balance(&world)), before);
+}
+
+#[test]
+fn a_quote_that_is_cancelled_or_expired_signs_nothing_more() {
+    for expires in [false, true] {
+        let (mut world, mut maker, mut taker) = market();
+        let quote =
+            maker.wallet.quote(&world.shown(), 0, terms(Side::Sell), Tokens(1), 60).unwrap();
+        let share = share(&mut maker, &world, 59, quote, 100).unwrap();
+        let (_, psbt) =
+            taker.wallet.propose(&world.shown(), 0, share.terms.mirrored(), &share, None).unwrap();
+        maker.save();
+        maker.restart(&world);
+        assert_eq!(maker.wallet.open_quotes(59).len(), 1);
+        if !expires {
+            assert_eq!(maker.place(&mut world, Action::Cancel(quote)).fee, Some(Units(0)));
+        }
+        let time = if expires { 60 } else { 59 };
+        assert!(matches!(
+            maker.wallet.accept(&world.shown(), time, &share, psbt),
+            Err(Error::WrongState(_))
+        ));
+        assert_eq!(
+            (maker.wallet.open_quotes(time), maker.state(quote)),
+            (vec![], State::Cancelled)
+        );
+        assert_eq!(maker.audit(&mut world), START);
+    }
+}
+
+#[test]
+fn of_two_takers_with_the_same_share_one_trades() {
+    let (mut world, mut maker, mut first) = market();
+    let mut second = Trader::funded(&mut world, 3);
+    [&mut maker, &mut first].into_iter().for_each(|trader| trader.sync(&mut world));
+    let quote = maker.wallet.quote(&world.shown(), 0, terms(Side::Sell), Tokens(1), 60).unwrap();
+    let share = share(&mut maker, &world, 0, quote, 100).unwrap();
+    let [(_, won), (lost_id, lost)] = [&mut first, &mut second].map(|taker| {
+        taker.wallet.propose(&world.shown(), 0, share.terms.mirrored(), &share, None).unwrap()
+    });
+    maker.wallet.accept(&world.shown(), 0, &share, won).unwrap();
+    assert!(maker.wallet.accept(&world.shown(), 0, &share, lost).is_err());
+    assert_eq!(maker.wallet.open_quotes(0)[0].most, Tokens::ZERO, "its change is not confirmed");
+    maker.flush(&mut world);
+    world.mine(1);
+    assert_eq!((maker.audit(&mut world).0, first.audit(&mut world).0), (900, 1_100));
+    assert_eq!((second.audit(&mut world), second.state(lost_id)), (START, State::Conflicted));
+}

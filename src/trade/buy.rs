@@ -1,0 +1,32 @@
+//! `kestrel buy`: from the book at once, or by a live quote.
+
+use kestrel_wallet::Side;
+
+use super::market::{Deal, Live};
+use super::order::Consent;
+use crate::cli::Context;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many KST to buy, at most
+    #[arg(allow_negative_numbers = true)]
+    tokens: String,
+    /// The most base coin to pay for all of them, fees aside [default: what the preview shows]
+    #[arg(long = "for", alias = "price", value_name = "COIN")]
+    price: Option<String>,
+    /// Buy only from this row of `kestrel offer list --ids`
+    #[arg(long, value_name = "ID")]
+    row: Option<String>,
+    #[command(flatten)]
+    live: Live,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
+    let deal = Deal::new(Side::Buy, &args.tokens, args.price.as_deref())?;
+    match args.live.live {
+        true => deal.quote(args.live, &args.consent, context),
+        false => deal.trade(args.row, &args.consent, context),
+    }
+}
