@@ -187,9 +187,10 @@ pub(crate) const MOVES_PER_NEIGHBOUR: u8 = 8;
 
 // Gossip
 
-/// Peers that push every statement to a node, and further ones that push only changes.
-pub(crate) const FULL_FEEDS: usize = 2;
-pub(crate) const CHANGE_FEEDS: usize = 1;
+/// Peers that push statements to a node.
+pub(crate) const FEEDS: usize = 3;
+/// Those of them that push heartbeats too, to a relay and to a leaf. Nobody depends on a leaf.
+pub(crate) const FULL_FEEDS: [usize; 2] = [2, 1];
 /// The least time between two batches of changes, and how long a heartbeat waits for others.
 pub(crate) const CHANGE_GAP: Duration = ms(20);
 pub(crate) const HEARTBEAT_DELAY: Duration = ms(300);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use kestrel_chain::BlockId;
 
 use super::peer::Kind;
-use crate::limits::{CHANGE_FEEDS, FULL_FEEDS, HEARTBEAT_OVERDUE, STATEMENTS_OVERDUE, WIDE_FOR};
+use crate::limits::{FEEDS, FULL_FEEDS, HEARTBEAT_OVERDUE, STATEMENTS_OVERDUE, WIDE_FOR};
 use crate::{Feed, Machine, Message};
 
 pub(crate) struct PeerFeed {
@@ -92,8 +92,8 @@ impl Machine {
         });
         for (rank, (&id, peer)) in ranked.into_iter().enumerate() {
             let feed = match rank {
-                _ if wide || rank < FULL_FEEDS => Feed::Everything,
-                _ if rank < FULL_FEEDS + CHANGE_FEEDS => Feed::Changes,
+                _ if wide || rank < FULL_FEEDS[usize::from(self.host.is_none())] => Feed::Everything,
+                _ if rank < FEEDS => Feed::Changes,
                 _ => Feed::Nothing,
             };
             if std::mem::replace(&mut peer.feed.subscribed, feed) != feed {

@@ -1,0 +1,188 @@
+//! The cross-check's rules, one to a test. `kestrel lab faults` tests them in combination.
+
+mod bench;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bench::Bench;
+use kestrel_protocol::{Input, Message, Reason, RollbackCause, Standing};
+
+#[test]
+fn a_block_is_shown_once_most_providers_have_reached_it() {
+    let mut bench = Bench::synced(5);
+    bench.reach(0..2, "a2");
+    assert_eq!(bench.shows(), Ok("a1"));
+    bench.reach(2..3, "a2");
+    assert_eq!(bench.shows(), Ok("a2"));
+}
+
+#[test]
+fn thirteen_laggards_hold_a_node_back_for_a_bounded_time() {
+    let mut bench = Bench::synced(14);
+    bench.reach(0..1, "a3");
+    assert_eq!(bench.shows(), Ok("a1"));
+    bench.reach(0..1, "a4");
+    assert_eq!(bench.shows(), Err(Reason::AwaitingProviders));
+    bench.wait(16);
+    assert_eq!((bench.shows(), bench.standing(1)), (Ok("a4"), Standing::Behind));
+    bench.reach(1..14, "a4");
+    assert_eq!(bench.standing(1), Standing::Current);
+}
+
+#[test]
+fn one_agreeing_provider_settles_a_ledger_hash_even_if_it_comes_last() {
+    let mut bench = Bench::synced(14);
+    bench.change(1..14, |script| (script.tip, script.wrong_ledger) = ("a2".into(), true));
+    assert_eq!((bench.shows(), bench.standing(1)), (Ok("a1"), Standing::Current));
+    bench.reach(0..1, "a2");
+    assert_eq!((bench.shows(), bench.standing(1)), (Ok("a2"), Standing::Blamed));
+    assert_eq!(bench.rollbacks, []);
+}
+
+#[test]
+fn a_ledger_hash_that_nobody_shares_is_a_conflict_with_one_revalidation() {
+    let mut bench = Bench::synced(3);
+    bench.change(0..3, |script| (script.tip, script.wrong_ledger) = ("a2".into(), true));
+    bench.reach(0..3, "a5");
+    bench.wait(60);
+    assert_eq!(bench.shows(), Err(Reason::LedgerMismatch));
+    assert_eq!(bench.rollbacks, [RollbackCause::Revalidation]);
+    bench.change(0..1, |script| script.wrong_ledger = false);
+    assert_eq!(bench.shows(), Ok("a5"));
+}
+
+#[test]
+fn revalidation_mends_a_corrupt_ledger_and_blames_nobody() {
+    let mut bench = Bench::synced(3);
+    bench.corrupt = true;
+    bench.reach(0..3, "a2");
+    bench.wait(1);
+    assert_eq!(bench.shows(), Ok("a2"));
+    assert_eq!(bench.rollbacks, [RollbackCause::Revalidation]);
+    assert!(bench.machine.providers().iter().all(|provider| provider.blame.is_none()));
+}
+
+#[test]
+fn bad_contents_convict_their_sender_and_cause_no_rollback() {
+    let mut bench = Bench::synced(3);
+    bench.change(0..2, |script| (script.tip, script.bad_bundles) = ("a2".into(), true));
+    assert_eq!([bench.standing(0), bench.standing(1)], [Standing::Blamed; 2]);
+    bench.reach(2..3, "a2");
+    assert_eq!((bench.shows(), &bench.rollbacks[..]), (Ok("a2"), &[][..]));
+}
+
+#[test]
+fn a_repaired_provider_is_used_again() {
+    let mut bench = Bench::synced(1);
+    bench.change(0..1, |script| (script.tip, script.bad_bundles) = ("a2".into(), true));
+    assert_eq!(bench.shows(), Err(Reason::NoCurrentProvider));
+    bench.change(0..1, |script| script.bad_bundles = false);
+    bench.wait(40);
+    assert_eq!(bench.shows(), Ok("a2"));
+}
+
+#[test]
+fn the_most_work_wins_and_a_fork_is_no_lie() {
+    let mut bench = Bench::synced(3);
+    bench.fork("b", "a1", 7);
+    bench.reach(0..3, "a7");
+    bench.reach(0..2, "b8");
+    assert_eq!(bench.shows(), Ok("b8"));
+    assert_eq!(bench.rollbacks, [RollbackCause::Reorganisation]);
+    bench.wait(30);
+    assert_eq!(bench.standing(2), Standing::Behind);
+}
+
+#[test]
+fn a_tie_goes_to_the_tip_that_most_providers_signed() {
+    let mut bench = Bench::synced(5);
+    bench.fork("b", "a1", 1);
+    bench.reach(0..2, "a2");
+    bench.reach(2..5, "b2");
+    assert_eq!(bench.shows(), Ok("b2"));
+}
+
+#[test]
+fn one_dissent_holds_a_branch_back_until_it_leads_by_three() {
+    let mut bench = Bench::synced(5);
+    bench.change(0..1, |script| script.dissent = Some("a2"));
+    for (tip, shown) in [("a2", "a1"), ("a3", "a1"), ("a4", "a4")] {
+        bench.reach(1..5, tip);
+        assert_eq!(bench.shows(), Ok(shown), "with the others at {tip}");
+    }
+    // It was overruled, so its next dissent counts for nothing.
+    bench.change(0..1, |script| (script.tip, script.dissent) = ("a4".into(), Some("a5")));
+    bench.reach(1..5, "a5");
+    assert_eq!(bench.shows(), Ok("a5"));
+}
+
+#[test]
+fn dissent_by_most_of_the_roster_is_a_conflict_until_a_lead_of_six() {
+    let mut bench = Bench::synced(5);
+    bench.change(0..3, |script| script.dissent = Some("a2"));
+    for (tip, shown) in [("a3", Ok("a1")), ("a4", Err(Reason::DisputedBranch)), ("a6", Err(Reason::DisputedBranch))] {
+        bench.reach(3..5, tip);
+        assert_eq!(bench.shows(), shown, "with the others at {tip}");
+    }
+    bench.reach(3..5, "a7");
+    bench.wait(25);
+    assert_eq!(bench.shows(), Ok("a7"));
+}
+
+#[test]
+fn a_start_waits_for_a_mute_provider_only_until_the_deadline() {
+    let mut bench = Bench::new(3);
+    bench.providers[2].mute = true;
+    bench.wait(1);
+    assert!(bench.shows().is_err());
+    bench.wait(1);
+    assert_eq!(bench.shows(), Ok("a1"));
+}
+
+#[test]
+fn a_wake_needs_fresh_answers() {
+    let mut bench = Bench::synced(3);
+    bench.change(0..3, |script| script.mute = true);
+    bench.now += Duration::from_secs(5);
+    bench.give(Input::Woke);
+    assert_eq!(bench.shows(), Err(Reason::Starting));
+    bench.wait(2);
+    assert_eq!(bench.shows(), Err(Reason::NoProvider));
+}
+
+#[test]
+fn old_heartbeats_that_are_dripped_keep_nobody_fresh() {
+    let mut bench = Bench::synced(1);
+    let hoard: Vec<_> = (0..6).map(|_| Arc::new(bench.sign(0, None))).collect();
+    bench.change(0..1, |script| script.mute = true);
+    for statement in hoard {
+        bench.relay(0, Message::Statements(vec![statement]));
+        bench.wait(2);
+    }
+    assert!(bench.machine.providers()[0].heard_ms_ago >= Some(11_900));
+    bench.wait(34);
+    assert_eq!(bench.shows(), Err(Reason::NoProvider));
+}
+
+#[test]
+fn a_forged_statement_is_not_believed() {
+    let mut bench = Bench::synced(3);
+    bench.reach(0..1, "a2");
+    bench.providers[0].tip = "a2".into();
+    let mut forged = bench.sign(0, None);
+    forged.claim.provider = 1;
+    bench.relay(0, Message::Statements(vec![Arc::new(forged)]));
+    assert_eq!((bench.shows(), bench.machine.stats().peers_expelled), (Ok("a1"), 1));
+}
+
+#[test]
+fn thirteen_quiet_intervals_end_the_sync() {
+    let mut bench = Bench::synced(2);
+    bench.wait(13 * 63 - 2);
+    assert_eq!(bench.shows(), Ok("a1"));
+    bench.wait(2);
+    assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
+    bench.reach(0..2, "a2");
+    assert_eq!(bench.shows(), Ok("a2"));
+}

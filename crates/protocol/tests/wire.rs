@@ -1,0 +1,64 @@
+//! The vectors in `docs/wire.md`, and decoding of bytes that are no message.
+
+use std::sync::Arc;
+
+use ed25519_dalek::SigningKey;
+use kestrel_chain::BlockId;
+use kestrel_ledger::LedgerHash;
+use kestrel_protocol::limits::MAX_MESSAGE_BYTES;
+use kestrel_protocol::{Claim, DecodeError, Form, Message, SliceSet};
+use proptest::prelude::*;
+
+const NETWORK: [u8; 32] = [0x11; 32];
+
+fn block() -> BlockId {
+    BlockId { height: 1000, hash: "22".repeat(32).parse().unwrap() }
+}
+
+fn claim(provider: u8) -> Claim {
+    let (ledger, time_ms) = (LedgerHash([0x33; 32]), 1_800_000_000_000);
+    Claim { provider, block: block(), ledger, time_ms, dissents: Vec::new(), nonce: None }
+}
+
+fn statements() -> Message {
+    let key = SigningKey::from_bytes(&[0x44; 32]);
+    Message::Statements([3, 4].map(|provider| Arc::new(claim(provider).sign(&NETWORK, &key))).to_vec())
+}
+
+fn encoded(message: &Message) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    message.encode(&mut bytes);
+    assert_eq!((message.wire_len(), Message::decode(&bytes).as_ref()), (bytes.len(), Ok(message)));
+    bytes
+}
+
+#[test]
+fn the_documented_vectors_are_the_real_bytes() {
+    let page: String = include_str!("../../../docs/wire.md").split_whitespace().collect();
+    let slices: SliceSet = [0, 9].into_iter().collect();
+    let request = Message::GetSlices { block: block(), slices, outline: true, form: Form::Thin };
+    let vectors = [claim(3).signed_bytes(&NETWORK), encoded(&statements()), encoded(&request)];
+    let missing: Vec<_> = vectors.iter().map(hex::encode).filter(|hex| !page.contains(hex)).collect();
+    assert!(missing.is_empty(), "not in the page: {missing:#?}");
+}
+
+#[test]
+fn a_version_refusal_has_the_same_bytes_for_ever() {
+    assert_eq!(encoded(&Message::WrongVersion { speaks: 9 }), [1, 9]);
+}
+
+#[test]
+fn long_and_padded_messages_are_refused() {
+    let long = vec![0; MAX_MESSAGE_BYTES + 1];
+    assert_eq!(Message::decode(&long), Err(DecodeError::TooLong(long.len())));
+    assert_eq!(Message::decode(&[1, 9, 0]), Err(DecodeError::Trailing(1)));
+}
+
+proptest! {
+    #[test]
+    fn a_damaged_message_is_refused_or_is_another_message(place: prop::sample::Index, flip in 1..=u8::MAX) {
+        let mut bytes = encoded(&statements());
+        *place.get_mut(&mut bytes) ^= flip;
+        prop_assert_ne!(Message::decode(&bytes), Ok(statements()));
+    }
+}
