@@ -219,6 +219,10 @@ pub(crate) const BUSY_WINDOW_BYTES: usize = 16_000;
 pub(crate) const BUSY_WAIT: Duration = ms(200);
 /// The same in slices, whatever their size.
 pub(crate) const SLICE_WINDOW: std::ops::RangeInclusive<usize> = 1..=16;
+/// Slices that are asked for before anyone has them, which is all of a mean block's...
+pub(crate) const PUSHED_SLICES: u8 = 18;
+/// ...and among how many peers a relay, and a leaf, shares them out.
+pub(crate) const STRIPES: [u8; 2] = [3, 8];
 /// Slices that may wait for their block's outline.
 pub(crate) const PARKED_SLICES: usize = 24;
 /// Bytes of bundles asked of one relay at once. A provider has a faster line, and gets thrice that.

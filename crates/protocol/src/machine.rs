@@ -20,6 +20,7 @@ use crate::net::feeds::Feeds;
 use crate::net::gossip::Gossip;
 use crate::net::greeting::Host;
 use crate::net::peer::Peer;
+use crate::net::stripes::Stripes;
 use crate::net::upload::Uploads;
 use crate::outbox::Outbox;
 use crate::signer::Signer;
@@ -107,6 +108,7 @@ pub struct Machine {
     pub(crate) announcer: Announcer,
     pub(crate) downloads: Downloads,
     pub(crate) uploads: Uploads,
+    pub(crate) stripes: Stripes,
     pub(crate) calls: Calls,
 }
 
@@ -144,6 +146,7 @@ impl Machine {
             announcer: Announcer::default(),
             downloads: Downloads::default(),
             uploads: Uploads::default(),
+            stripes: Stripes::default(),
             calls: Calls::default(),
             rules,
             out,
@@ -240,7 +243,13 @@ impl Machine {
             Message::Bundle { block, bytes, .. }
                 if from_source && self.is_read_from_source(block, Some(&bytes)) => {}
             Message::NotHeld { block } if from_source && self.is_read_from_source(block, None) => {}
-            Message::Tip { tip, headers } => self.on_tip(id, tip, &headers),
+            Message::Tip { tip, headers } => {
+                self.on_tip(id, tip, &headers);
+                // Without headers, it names a block that the sender has had for a while.
+                if !headers.is_empty() {
+                    self.ask_for_stripe(id, tip);
+                }
+            }
             Message::GetHeaders { want, locator } => self.on_get_headers(id, want, locator),
             Message::Headers { parent, headers } => self.on_headers(id, parent, &headers),
             Message::Statements(statements) => self.on_statements(id, statements),
@@ -267,6 +276,7 @@ impl Machine {
             Message::Cancel { block, slice } => self.on_cancel(id, block, slice),
             Message::Load(percent) => self.on_load(id, percent),
             Message::Move(address) => self.on_move(id, address),
+            Message::Push { block, slices, outline } => self.on_push(id, block, slices, outline),
             Message::GetPeers => self.on_get_peers(id),
             Message::Peers(addresses) => self.on_peers(id, &addresses),
             Message::Hello(_) | Message::Welcome(_) | Message::WrongVersion { .. } => {
@@ -279,6 +289,7 @@ impl Machine {
         match done {
             Done::Checked { from, block, piece, verdict } => {
                 self.on_checked(from, block, piece, verdict);
+                self.push_stripes();
             }
             Done::Read { block, piece, bytes } => self.on_read(block, piece, bytes),
             Done::ReadHeaders { to, found } => self.on_headers_read(to, found),

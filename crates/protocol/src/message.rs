@@ -97,6 +97,12 @@ pub enum Message {
     Load(u8),
     /// A relay asks a leaf to take this less busy one in its place.
     Move(SocketAddr),
+    /// Asks for the outline and these slices of a block just announced, each as soon as it is held.
+    Push {
+        block: BlockId,
+        slices: SliceSet,
+        outline: bool,
+    },
     GetPeers,
     Peers(Vec<SocketAddr>),
 

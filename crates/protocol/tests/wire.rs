@@ -22,7 +22,9 @@ fn claim(provider: u8) -> Claim {
 
 fn statements() -> Message {
     let key = SigningKey::from_bytes(&[0x44; 32]);
-    Message::Statements([3, 4].map(|provider| Arc::new(claim(provider).sign(&NETWORK, &key))).to_vec())
+    Message::Statements(
+        [3, 4].map(|provider| Arc::new(claim(provider).sign(&NETWORK, &key))).to_vec(),
+    )
 }
 
 fn encoded(message: &Message) -> Vec<u8> {
@@ -38,7 +40,8 @@ fn the_documented_vectors_are_the_real_bytes() {
     let slices: SliceSet = [0, 9].into_iter().collect();
     let request = Message::GetSlices { block: block(), slices, outline: true, form: Form::Thin };
     let vectors = [claim(3).signed_bytes(&NETWORK), encoded(&statements()), encoded(&request)];
-    let missing: Vec<_> = vectors.iter().map(hex::encode).filter(|hex| !page.contains(hex)).collect();
+    let missing: Vec<_> =
+        vectors.iter().map(hex::encode).filter(|hex| !page.contains(hex)).collect();
     assert!(missing.is_empty(), "not in the page: {missing:#?}");
 }
 

@@ -80,8 +80,8 @@ impl Audit {
         };
         if claim.ledger == replayed.ledger {
             replayed.agreed_by.get_or_insert(claim.provider);
-// It has been repaired, and may be the only provider that has.
-replayed.differing.retain(|other| !same_provider(other));
+            // It has been repaired, and may be the only provider that has.
+            replayed.differing.retain(|other| !same_provider(other));
         } else if !replayed.differing.iter().any(same_provider) {
             replayed.differing.push(statement.clone());
         }

@@ -92,7 +92,9 @@ impl Machine {
         });
         for (rank, (&id, peer)) in ranked.into_iter().enumerate() {
             let feed = match rank {
-                _ if wide || rank < FULL_FEEDS[usize::from(self.host.is_none())] => Feed::Everything,
+                _ if wide || rank < FULL_FEEDS[usize::from(self.host.is_none())] => {
+                    Feed::Everything
+                }
                 _ if rank < FEEDS => Feed::Changes,
                 _ => Feed::Nothing,
             };

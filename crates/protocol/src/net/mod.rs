@@ -11,4 +11,5 @@ pub(crate) mod feeds;
 pub(crate) mod gossip;
 pub(crate) mod greeting;
 pub(crate) mod peer;
+pub(crate) mod stripes;
 pub(crate) mod upload;

@@ -187,6 +187,7 @@ impl Machine {
                 .parts
                 .retain(|part| !matches!(part, Message::Bundle { block: b, .. } if *b == block));
         };
+        self.stripes.cancel(id, block, index);
         let cancelled = |piece: Piece| matches!(piece, Piece::Slice(other, _) if other == index);
         for queue in &mut self.uploads.fresh {
             let before = queue.len();

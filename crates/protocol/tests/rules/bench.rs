@@ -75,9 +75,27 @@ impl Bench {
         let first = header(&params, BlockHash::all_zeros(), 0, "a0");
         let genesis = Chain::from_checkpoint(Checkpoint::genesis(first));
         let roster = (0..providers).map(|provider| key(provider).verifying_key()).collect();
-        let rules = Rules { network: NETWORK, params: params.clone(), roster, roster_number: 0, private_addresses: false };
-        let config = Config { rules: Arc::new(rules), role: Role::Leaf, upload_rate: 1 << 20, max_inbound: None, seed: [1; 32], blame: Vec::new() };
-        let resume = Resume { anchor: genesis.clone(), tip: genesis.clone(), ledger: true_ledger(genesis.id()), held_from: 1 };
+        let rules = Rules {
+            network: NETWORK,
+            params: params.clone(),
+            roster,
+            roster_number: 0,
+            private_addresses: false,
+        };
+        let config = Config {
+            rules: Arc::new(rules),
+            role: Role::Leaf,
+            upload_rate: 1 << 20,
+            max_inbound: None,
+            seed: [1; 32],
+            blame: Vec::new(),
+        };
+        let resume = Resume {
+            anchor: genesis.clone(),
+            tip: genesis.clone(),
+            ledger: true_ledger(genesis.id()),
+            held_from: 1,
+        };
         let now = Duration::from_secs(1);
         let mut bench = Self {
             machine: Machine::new(config, resume, Arc::new(DirectVerifier), at(now)),
@@ -109,7 +127,8 @@ impl Bench {
         let mut tip = self.blocks[parent].clone();
         for height in tip.height() + 1..=tip.height() + count {
             let name = format!("{branch}{height}");
-            tip = tip.extend(&self.params, &header(&self.params, tip.hash(), height, &name)).unwrap();
+            tip =
+                tip.extend(&self.params, &header(&self.params, tip.hash(), height, &name)).unwrap();
             self.blocks.insert(name, tip.clone());
         }
     }
@@ -118,7 +137,9 @@ impl Bench {
     pub fn shows(&self) -> Result<&str, Reason> {
         let status = self.status.ok_or(Reason::Starting)?;
         match status.reason_at(self.now) {
-            Reason::Current => Ok(self.blocks.iter().find(|(_, b)| b.id() == status.block).unwrap().0),
+            Reason::Current => {
+                Ok(self.blocks.iter().find(|(_, b)| b.id() == status.block).unwrap().0)
+            }
             reason => Err(reason),
         }
     }
@@ -213,7 +234,8 @@ impl Bench {
             Output::Dial { target, .. } => panic!("nobody referred the node to {target:?}"),
             Output::Close { peer } => drop(self.links.remove(&peer)),
             Output::Send { peer, message, .. } => {
-                let replies = self.links.get(&peer).copied().map(|provider| self.reply(provider, message));
+                let replies =
+                    self.links.get(&peer).copied().map(|provider| self.reply(provider, message));
                 let replies = replies.into_iter().flatten();
                 self.inputs.extend(replies.map(|message| Input::Received { peer, message }));
             }
@@ -234,7 +256,12 @@ impl Bench {
             _ if script.mute => vec![],
             Message::Hello(hello) => {
                 let fresh = hello.nonce.map(|nonce| self.sign(provider, Some(nonce)));
-                let welcome = Welcome { roster_number: 0, admission: Admission::Needed, fresh, referrals: vec![] };
+                let welcome = Welcome {
+                    roster_number: 0,
+                    admission: Admission::Needed,
+                    fresh,
+                    referrals: vec![],
+                };
                 vec![Message::Welcome(Box::new(welcome)), Message::Holds { from: 0, to: tip.id() }]
             }
             Message::GetHeaders { want, locator } => {
@@ -246,7 +273,8 @@ impl Bench {
                 vec![Message::Headers { parent, headers }]
             }
             Message::GetBundle { block, .. } if tip.contains(block) => {
-                let bytes = Bytes::from_static(if script.bad_bundles { b"false" } else { TRUE_BUNDLE });
+                let bytes =
+                    Bytes::from_static(if script.bad_bundles { b"false" } else { TRUE_BUNDLE });
                 vec![Message::Bundle { block, part: 0, parts: 1, bytes }]
             }
             Message::GetBundle { block, .. } => vec![Message::NotHeld { block }],
@@ -258,13 +286,18 @@ impl Bench {
         let revalidates = matches!(job, Job::Revalidate { .. });
         Some(match job {
             Job::CheckBundle { from, block, parts } => {
-                let verdict = if parts[0] == TRUE_BUNDLE { Verdict::Good { slices: 1 } } else { Verdict::Bad };
+                let verdict = if parts[0] == TRUE_BUNDLE {
+                    Verdict::Good { slices: 1 }
+                } else {
+                    Verdict::Bad
+                };
                 Done::Checked { from, block: block.id(), piece: Piece::Bundle, verdict }
             }
             Job::Apply { block } => {
                 assert_eq!(block.parent(), Some(&self.ledger));
                 self.ledger = block.clone();
-                let ledger = if self.corrupt { LedgerHash([0xbb; 32]) } else { true_ledger(block.id()) };
+                let ledger =
+                    if self.corrupt { LedgerHash([0xbb; 32]) } else { true_ledger(block.id()) };
                 Done::Applied { block: block.id(), ledger, held_from: 1 }
             }
             Job::Rewind { toward } | Job::Revalidate { toward } => {
@@ -272,11 +305,13 @@ impl Bench {
                 let held_to = fork.height();
                 self.ledger = if revalidates { &self.blocks["a0"] } else { fork }.clone();
                 self.corrupt &= !revalidates;
-                Done::Rewound { tip: self.ledger.clone(), ledger: true_ledger(self.ledger.id()), held_to }
+                Done::Rewound {
+                    tip: self.ledger.clone(),
+                    ledger: true_ledger(self.ledger.id()),
+                    held_to,
+                }
             }
             _ => return None,
         })
     }
 }
-
-

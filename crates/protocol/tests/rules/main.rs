@@ -121,7 +121,9 @@ fn one_dissent_holds_a_branch_back_until_it_leads_by_three() {
 fn dissent_by_most_of_the_roster_is_a_conflict_until_a_lead_of_six() {
     let mut bench = Bench::synced(5);
     bench.change(0..3, |script| script.dissent = Some("a2"));
-    for (tip, shown) in [("a3", Ok("a1")), ("a4", Err(Reason::DisputedBranch)), ("a6", Err(Reason::DisputedBranch))] {
+    for (tip, shown) in
+        [("a3", Ok("a1")), ("a4", Err(Reason::DisputedBranch)), ("a6", Err(Reason::DisputedBranch))]
+    {
         bench.reach(3..5, tip);
         assert_eq!(bench.shows(), shown, "with the others at {tip}");
     }

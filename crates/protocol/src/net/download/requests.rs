@@ -119,7 +119,13 @@ impl PeerDownload {
 
     /// Since when it has owed something and sent nothing.
     pub(super) fn silent_since(&self) -> Option<Duration> {
-        self.requests.first().map(|oldest| oldest.at.max(self.delivered_at))
+        // It owes no stripe of a block that it never got.
+        let is_owed = |request: &&Request| {
+            request.item == Item::Bundle
+                || self.covers(request.block.height)
+                || self.have(request.block).is_some()
+        };
+        self.requests.iter().find(is_owed).map(|oldest| oldest.at.max(self.delivered_at))
     }
 
     pub(super) fn mark_overdue(

@@ -6,8 +6,8 @@ use rand::seq::IteratorRandom;
 
 use super::requests::Item;
 use crate::limits::{
-    BUSY_WAIT, BUSY_WINDOW_BYTES, FRESH_BLOCKS, MAX_BUNDLE_BYTES, PARKED_SLICES, SLICE_WINDOW,
-    SLICE_WINDOW_BYTES,
+    BUSY_WAIT, BUSY_WINDOW_BYTES, FRESH_BLOCKS, MAX_BUNDLE_BYTES, PARKED_SLICES, PUSHED_SLICES,
+    SLICE_WINDOW, SLICE_WINDOW_BYTES, STRIPES,
 };
 use crate::net::peer::Kind;
 use crate::sync::tree::blocks_after;
@@ -38,6 +38,8 @@ pub(crate) struct Spread {
     plain_only: SliceSet,
     /// How many slices have come, and their bytes.
     received: (usize, usize),
+    /// Stripes that peers have been asked to push.
+    stripes: u8,
 }
 
 impl Spread {
@@ -53,6 +55,7 @@ impl Spread {
             parked: Vec::new(),
             plain_only: SliceSet::EMPTY,
             received: (0, 0),
+            stripes: 0,
         }
     }
 
@@ -77,6 +80,44 @@ impl Machine {
         spreads.retain(|other| other.block != spread.block);
         let place = spreads.partition_point(|other| other.block.height() < spread.block.height());
         spreads.insert(place, spread);
+    }
+
+    /// Each of the first relays to announce a block is asked to push one stripe of its first slices.
+    /// Headers run ahead of data, so this saves a round trip at every hop.
+    pub(crate) fn ask_for_stripe(&mut self, id: PeerId, block: BlockId) {
+        let is_next = |chain: &&Chain| chain.header().prev_blockhash == self.replay.tip.hash();
+        let Some(chain) = self.tree.find(block).filter(is_next).cloned() else { return };
+        let from_relay = self.peers.get(&id).is_some_and(|peer| {
+            peer.is_member() && peer.kind == Kind::Relay && peer.download.strikes == 0
+        });
+        // A provider's members have the block first, and nobody to wait for.
+        if !from_relay
+            || self.signer.is_some()
+            || self.replay.has(block)
+            || self.outbound(Kind::Provider) > 0
+        {
+            return;
+        }
+        if self.downloads.spread(block).is_none() {
+            self.add_spread(Spread::new(chain));
+        }
+        let count = STRIPES[usize::from(self.host.is_none())];
+        let Some(spread) =
+            self.downloads.spread(block).filter(|s| s.stripes < count && s.received.0 == 0)
+        else {
+            return;
+        };
+        let slices: SliceSet = (spread.stripes..PUSHED_SLICES).step_by(count.into()).collect();
+        let outline = usize::from(spread.stripes) < OUTLINE_COPIES;
+        let Some(peer) = self.peers.get_mut(&id).filter(|peer| !peer.download.is_busy()) else {
+            return;
+        };
+        spread.stripes += 1;
+        let items = slices.iter().map(|index| Item::Slice(index, Form::Plain));
+        items
+            .chain(outline.then_some(Item::Outline))
+            .for_each(|item| peer.download.ask(self.out.now, block, item));
+        self.note_request(id, Message::Push { block, slices, outline });
     }
 
     pub(crate) fn on_have(&mut self, id: PeerId, block: BlockId, slices: SliceSet) {
