@@ -1,5 +1,4 @@
 //! What the commands share: global options, output, and a client for a running node's API.
-#![allow(dead_code, unused_imports)]
 
 mod client;
 pub mod log;

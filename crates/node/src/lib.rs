@@ -40,6 +40,7 @@ pub use limits::LEASE;
 pub use market::Market;
 pub use net::visit::visit;
 pub use node::Node;
+pub use platform::{allow_many_files, interrupted};
 pub use services::release::audit::Audit;
 pub use services::roster::stored_roster;
 pub use setup::{Call, Mail, Mailbox, Setup, SourceLink};

@@ -43,7 +43,7 @@ impl Node {
         let folder = LockedFolder::open(&config.folder)?;
         folder.adopt(&config.network)?;
         let disk = hooks.disk.unwrap_or_else(|| Arc::new(folder.disk().clone()));
-        platform::allow_many_sockets();
+        platform::allow_many_files();
         crate::allocator::share_one_arena();
         let bind_api = |address: SocketAddr| match net::bind("the API", address) {
             Err(_) if config.api_on_any_port => net::bind("the API", (address.ip(), 0).into()),
@@ -109,10 +109,9 @@ impl Node {
     pub fn stop_on_signal(self) -> Self {
         let handle = self.handle.clone();
         self.services.spawn(async move {
-            if platform::asked_to_stop().await.is_ok() {
-                tracing::info!("stopping");
-                handle.stop();
-            }
+            platform::interrupted().await;
+            tracing::info!("stopping");
+            handle.stop();
         });
         self
     }

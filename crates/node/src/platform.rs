@@ -37,32 +37,36 @@ pub fn limit_unsent(_: &TcpStream, _: u32) -> std::io::Result<()> {
 }
 
 /// Raises the limit on open files as far as allowed. The usual 1,024 is too few for a provider in a storm.
-#[cfg(unix)]
-pub fn allow_many_sockets() {
-    use rustix::process::{Resource, getrlimit, setrlimit};
-    let mut limit = getrlimit(Resource::Nofile);
-    limit.current = limit.maximum.or(limit.current);
-    // With the old limit the node still works, and accepts fewer callers at once.
-    let _ = setrlimit(Resource::Nofile, limit);
-}
-
-#[cfg(not(unix))]
-pub fn allow_many_sockets() {}
-
-/// Resolves when the user or the service manager asks the process to end.
-#[cfg(unix)]
-pub async fn asked_to_stop() -> std::io::Result<()> {
-    use tokio::signal::unix::{SignalKind, signal};
-    let mut terminate = signal(SignalKind::terminate())?;
-    tokio::select! {
-        result = tokio::signal::ctrl_c() => result,
-        _ = terminate.recv() => Ok(()),
+pub fn allow_many_files() {
+    #[cfg(unix)]
+    {
+        use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+        /// The most that macOS grants when it names no maximum.
+        const FALLBACK: u64 = 10_240;
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        // With the old limit the node still works, and accepts fewer callers at once.
+        let _ =
+            setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(FALLBACK)), maximum });
     }
 }
 
-#[cfg(not(unix))]
-pub async fn asked_to_stop() -> std::io::Result<()> {
-    tokio::signal::ctrl_c().await
+/// Resolves at Ctrl-C, or when a service manager asks the process to end.
+pub async fn interrupted() {
+    let ctrl_c = async {
+        if tokio::signal::ctrl_c().await.is_err() {
+            std::future::pending::<()>().await;
+        }
+    };
+    #[cfg(unix)]
+    if let Ok(mut terminate) =
+        tokio::signal::unix::signal(tokio::signal::unix::SignalKind::terminate())
+    {
+        return tokio::select! {
+            () = ctrl_c => {}
+            _ = terminate.recv() => {}
+        };
+    }
+    ctrl_c.await;
 }
 
 /// What to lock in order to claim a folder. A lock file would be shared by copies made with hard links.

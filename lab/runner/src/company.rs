@@ -15,12 +15,12 @@ use crate::clock::Stopwatch;
 use crate::fleet::Fleet;
 use crate::layout::Layout;
 use crate::member::Cue;
+use crate::product;
 use crate::record::Recorder;
 use crate::role::Role;
 use crate::stage::Stage;
 use crate::traders::Traders;
 use crate::world::{Prepared, Recipe};
-use crate::{process, product};
 
 /// How long a host may take to get synced before time zero.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -63,7 +63,7 @@ pub fn fresh_folder(path: &Path) -> Result<()> {
 impl Venue {
     /// Prepares the world. No process runs yet.
     pub async fn into_stage(self, timeline: &Timeline, recorder: Recorder) -> Result<Arc<Stage>> {
-        process::allow_many_files();
+        kestrel_node::allow_many_files();
         let recipe = Recipe::new(timeline, self.end_time);
         let cached = recipe.ensure(&self.binary, &self.cache).await?;
         let world = Prepared::install(recipe, &cached, self.work.join("world"))?;

@@ -97,7 +97,7 @@ fn supervise<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     process::supervise(async {
         tokio::select! {
             result = work => result,
-            () = process::interrupted() => bail!("interrupted"),
+            () = kestrel_node::interrupted() => bail!("interrupted"),
         }
     })
 }

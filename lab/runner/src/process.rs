@@ -128,31 +128,3 @@ pub fn die_with_parent() {
     #[cfg(target_os = "linux")]
     let _ = rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL));
 }
-
-/// Lifts the limit on open files as far as allowed: the runner holds four for each node.
-pub fn allow_many_files() {
-    #[cfg(unix)]
-    {
-        use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-        /// The most that macOS grants when it names no maximum.
-        const FALLBACK: u64 = 10_240;
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        let _ =
-            setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(FALLBACK)), maximum });
-    }
-}
-
-/// Completes on Ctrl-C or a request to terminate.
-pub async fn interrupted() {
-    #[cfg(unix)]
-    {
-        use tokio::signal::unix::{SignalKind, signal};
-        if let Ok(mut terminate) = signal(SignalKind::terminate()) {
-            tokio::select! {
-                _ = terminate.recv() => return,
-                _ = tokio::signal::ctrl_c() => return,
-            }
-        }
-    }
-    let _ = tokio::signal::ctrl_c().await;
-}

@@ -34,7 +34,7 @@ async fn show(binary: PathBuf, folder: &Path, duration: Option<Duration>) -> Res
     let end = duration.and_then(|duration| Instant::now().checked_add(duration));
     let mut company = tokio::select! {
         company = open(binary, folder) => company?,
-        () = process::interrupted() => bail!("interrupted"),
+        () = kestrel_node::interrupted() => bail!("interrupted"),
     };
     let stage = company.stage.clone();
     let mut toured = false;
@@ -55,7 +55,7 @@ async fn show(binary: PathBuf, folder: &Path, duration: Option<Duration>) -> Res
         result = visit => result?,
         error = keep_record(&stage) => return Err(error),
         error = stage.failed() => return Err(error),
-        () = process::interrupted() => {}
+        () = kestrel_node::interrupted() => {}
     }
     ensure!(toured, "interrupted before the tour was over");
 

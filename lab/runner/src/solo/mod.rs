@@ -12,7 +12,7 @@ use kestrel_traffic::Load;
 use serde::Serialize;
 use tokio::task::JoinSet;
 
-use crate::process::{interrupted, supervise};
+use crate::process::supervise;
 use crate::usage::{cpu_seconds, private_memory_bytes};
 use calls::{Answers, Latencies};
 use pair::Pair;
@@ -67,7 +67,7 @@ pub fn run(binary: &Path, seed: u64, live_outputs: u32) -> Result<Report> {
     supervise(async {
         tokio::select! {
             biased;
-            () = interrupted() => bail!("interrupted"),
+            () = kestrel_node::interrupted() => bail!("interrupted"),
             report = measure => report,
         }
     })
