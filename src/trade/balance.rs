@@ -21,7 +21,7 @@ pub fn run(Args { addresses }: Args, context: &Context) -> anyhow::Result<()> {
     let query: Vec<_> = addresses.iter().map(|address| ("address", address.as_str())).collect();
     context.show(&client.get("/v1/balances", &query)?, |ConfirmedBalances { figures, .. }| {
         let line = |(address, tokens): (&String, &kestrel_ledger::Tokens)| {
-            format!("{address}  {}\n", text::amount(tokens.0.into(), Asset::TOKEN))
+            format!("{address}  {}\n", Units::from(tokens.0).named(Asset::TOKEN))
         };
         format!(
             "{}at {}",
@@ -33,10 +33,9 @@ pub fn run(Args { addresses }: Args, context: &Context) -> anyhow::Result<()> {
 
 fn describe(Balance { block, tokens, coin }: &Balance) -> String {
     let some = |units: Units| Some(units).filter(|units| units.0 != 0);
-    let part =
-        |units, note: &str| some(units).map(|units| text::amount(units, Asset::TOKEN) + note);
+    let part = |units, note: &str| some(units).map(|units| units.named(Asset::TOKEN) + note);
     let token_parts = text::table([
-        ("spendable", Some(text::amount(tokens.spendable, Asset::TOKEN))),
+        ("spendable", Some(tokens.spendable.named(Asset::TOKEN))),
         ("pending", some(tokens.pending).map(|units| text::change(Some(units), Asset::TOKEN))),
         ("offered", part(tokens.offered, "")),
         (
@@ -46,14 +45,14 @@ fn describe(Balance { block, tokens, coin }: &Balance) -> String {
         ("maturing", part(tokens.maturing, ", spendable 100 blocks after their recovery")),
     ]);
     let coin_parts = text::table([
-        ("spendable", Some(text::amount(coin.spendable, Asset::COIN))),
+        ("spendable", Some(coin.spendable.named(Asset::COIN))),
         ("pending", some(coin.pending).map(|units| text::change(Some(units), Asset::COIN))),
     ]);
     format!(
         "{} at {}\n{token_parts}{} at {}\n{coin_parts}",
-        text::amount(tokens.total, Asset::TOKEN),
+        tokens.total.named(Asset::TOKEN),
         text::block(*block),
-        text::amount(coin.total, Asset::COIN),
+        coin.total.named(Asset::COIN),
         text::block(coin.block),
     )
 }

@@ -90,8 +90,8 @@ impl Deal {
             "A live quote to {} up to {} for {}, or any part at that rate, for {minutes} minutes.\n\
              This node then signs swaps at that rate without asking. Takers pay the fees.\n",
             self.verb(),
-            text::amount(self.tokens, Asset::TOKEN),
-            text::amount(price, Asset::COIN),
+            self.tokens.named(Asset::TOKEN),
+            price.named(Asset::COIN),
         );
         if consent.dry_run {
             return context.show(&quote, |_| preview);
@@ -114,7 +114,7 @@ impl Deal {
 
     fn describe(&self, traded: &Traded, title: &str) -> String {
         let (tokens, coin) =
-            (|units| text::amount(units, Asset::TOKEN), |units| text::amount(units, Asset::COIN));
+            (|units: Units| units.named(Asset::TOKEN), |units: Units| units.named(Asset::COIN));
         let fill = |fill: &Fill| {
             let how = match (&fill.item, fill.kind) {
                 (Some(item), _) => format!("item {}, {}", item.id, text::state(item)),

@@ -88,11 +88,8 @@ pub fn unlocked<T>(client: &Client, call: impl Fn() -> anyhow::Result<T>) -> any
 }
 
 fn describe(preview: &Preview) -> String {
-    let fee = format!(
-        "{} ({} units a virtual byte)",
-        text::amount(preview.fee, Asset::COIN),
-        preview.fee_rate
-    );
+    let fee =
+        format!("{} ({} units a virtual byte)", preview.fee.named(Asset::COIN), preview.fee_rate);
     let lines = text::table([
         ("tokens", Some(text::change(Some(preview.tokens), Asset::TOKEN))),
         ("coin", Some(text::change(Some(preview.coin), Asset::COIN))),

@@ -3,7 +3,7 @@
 use std::io::{IsTerminal, stdin};
 use std::path::Path;
 
-use anyhow::{Context as _, bail, ensure};
+use anyhow::{Context as _, anyhow, bail, ensure};
 use zeroize::Zeroizing;
 
 pub const PASSPHRASE_VARIABLE: &str = "KESTREL_PASSPHRASE";
@@ -36,7 +36,8 @@ impl Protection {
         if self.no_passphrase {
             return Ok(Zeroizing::default());
         }
-        let first = passphrase("New passphrase: ").context("or choose --no-passphrase")?;
+        let first = passphrase("New passphrase: ")
+            .map_err(|error| anyhow!("{error:#}, or choose --no-passphrase"))?;
         ensure!(
             !first.is_empty(),
             "the passphrase is empty; to go without, choose --no-passphrase"

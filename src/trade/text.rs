@@ -5,14 +5,10 @@ use kestrel_wallet::Asset;
 use kestrel_wallet::api::{Activity, State, Units};
 use kestrel_wallet::limits::FINAL_DEPTH;
 
-pub fn amount(units: Units, asset: Asset) -> String {
-    format!("{} {}", units.decimal(asset), asset.name)
-}
-
 /// A leg of a trade, with its sign.
 pub fn change(units: Option<Units>, asset: Asset) -> String {
     match units {
-        Some(units) => format!("{}{}", if units.0 > 0 { "+" } else { "" }, amount(units, asset)),
+        Some(units) => format!("{}{}", if units.0 > 0 { "+" } else { "" }, units.named(asset)),
         None => format!("? {}", asset.name),
     }
 }
@@ -39,7 +35,7 @@ pub fn item(item: &Activity) -> String {
         ("state", Some(state(item))),
         ("tokens", Some(change(item.tokens, Asset::TOKEN))),
         ("coin", Some(change(item.coin, Asset::COIN))),
-        ("fee", item.fee.map(|fee| amount(fee, Asset::COIN))),
+        ("fee", item.fee.map(|fee| fee.named(Asset::COIN))),
         ("to", item.to.clone()),
         ("txid", item.txid.map(|txid| txid.to_string())),
         ("in", item.block.map(block)),

@@ -156,10 +156,15 @@ impl Waiting {
     }
 }
 
-fn words(Created { words }: &Created) -> String {
+fn words(Created { words, from_height }: &Created) -> String {
+    let hint = from_height.map(|height| {
+        format!("Note block {height} with them: `--from-height {height}` makes a restore quick.")
+    });
     format!(
-        "Write these words down, in order, and keep them off this machine. Whoever has them has the wallet.\n\n  {}\n",
-        words.as_str()
+        "Write these words down, in order, and keep them off this machine.\n\
+         Whoever has them has the wallet.\n\n  {}\n\n{}",
+        words.as_str(),
+        hint.unwrap_or_default()
     )
 }
 

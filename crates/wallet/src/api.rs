@@ -55,6 +55,8 @@ pub struct Created {
     /// The BIP39 seed.
     #[schema(value_type = String)]
     pub words: Zeroizing<String>,
+    /// For a new wallet, the `from_height` that makes its restore quick.
+    pub from_height: Option<u32>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]

@@ -1,5 +1,15 @@
 //! Why the wallet refuses.
 
+use crate::Asset;
+use crate::api::Units;
+
+/// Base units, as people count them.
+pub(crate) fn coin(units: u64) -> String {
+    Units::from(units).named(Asset::COIN)
+}
+
+const HELD: &str = "; any more is in an offer or a swap, or waits for a block";
+
 /// [`Error::code`] is stable, and the text may change.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -29,9 +39,9 @@ pub enum Error {
         "the offer's tokens are not in the ledger: it is taken, cancelled or not yet confirmed"
     )]
     OfferUnknown,
-    #[error("this needs {needed} token units, and {spendable} can be spent")]
+    #[error("this needs {needed} KST, and {spendable} can be spent now{HELD}")]
     InsufficientTokens { needed: u64, spendable: u64 },
-    #[error("this needs {needed} base units with the fee, and {spendable} can be spent")]
+    #[error("this needs {} with the fee, and {} can be spent now{HELD}", coin(*.needed), coin(*.spendable))]
     InsufficientCoin { needed: u64, spendable: u64 },
     #[error("this needs more coins than fit in a transaction; send part to yourself first")]
     TooManyInputs,

@@ -28,6 +28,11 @@ impl Units {
         }
     }
 
+    /// The same, with the asset's name.
+    pub fn named(self, asset: Asset) -> String {
+        format!("{} {}", self.decimal(asset), asset.name)
+    }
+
     /// Reads whole tokens or coins as people type them: `1234.5`, `1,234.5`, `1.234,5`, `1 234,5`,
     /// with or without the asset's name after. It never guesses what `1,234` means, and never rounds.
     pub fn parse(text: &str, asset: Asset) -> Result<Self, Error> {

@@ -8,6 +8,7 @@ use crate::activity::Role;
 use crate::api::{Kind, Outcome, Preview, Units};
 use crate::check::{Checked, Net};
 use crate::draft::{Draft, Fee, Funded, INPUT_VBYTES, output};
+use crate::error::coin;
 use crate::graph::Made;
 use crate::keys::Branch;
 use crate::limits::{FEE_RATE_KVB, MAX_COIN, MAX_INPUTS, MAX_KEY_BYTES};
@@ -212,7 +213,7 @@ impl Wallet {
             Action::Take(offer) => self.plan_take(ledger, offer, fee),
             Action::Reattach => self.plan_reattach(ledger, fee),
             Action::Cancel(id) => self.plan_cancel(*id, rate),
-            Action::Bump(id) => self.plan_bump(*id, rate),
+            Action::Bump(id) => self.plan_bump(ledger, *id, rate),
         }
     }
 
@@ -252,7 +253,8 @@ impl Wallet {
             let value = amount(units, MAX_COIN)?;
             if value < least {
                 return Err(Error::BadAmount(format!(
-                    "full nodes relay no payment of under {least} base units"
+                    "full nodes relay no payment of under {}",
+                    coin(least)
                 )));
             }
             draft.outputs[0].value = bitcoin::Amount::from_sat(value);

@@ -12,10 +12,15 @@ use crate::graph::{Known, Made};
 use crate::keys::Branch;
 use crate::limits::FEE_RATE_KVB;
 use crate::order::{Item, Plan};
-use crate::{Error, Wallet};
+use crate::{Error, Ledger, Wallet};
 
 impl Wallet {
-    pub(crate) fn plan_bump(&self, id: u64, rate: Option<u64>) -> Result<Plan, Error> {
+    pub(crate) fn plan_bump(
+        &self,
+        ledger: &dyn Ledger,
+        id: u64,
+        rate: Option<u64>,
+    ) -> Result<Plan, Error> {
         let activity = self.activities.get(id)?;
         let (state, txid) = self.assess(activity);
         let open = activity
@@ -40,6 +45,8 @@ impl Wallet {
             let mut new = old.clone();
             if self.own_key(&old.previous_output).is_some() {
                 new.witness.clear();
+            } else if ledger.entry(&old.previous_output).is_none() {
+                return Err(Error::OfferUnknown);
             }
             draft.inputs.push((new, prevout.clone()));
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{DefaultBodyLimit, State};
 use kestrel_wallet::api::{Backup, Create, Created, Info, Rescan, Restore, Reveal, Unlock};
-use kestrel_wallet::limits::DEFAULT_KDF_MEMORY_MIB;
+use kestrel_wallet::limits::{DEFAULT_KDF_MEMORY_MIB, FINAL_DEPTH};
 use kestrel_wallet::{Error, Network, Origin, Seed, Signer, Vault, Wallet, backup};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -85,13 +85,13 @@ async fn info(State(purse): State<Purse>) -> Reply<Info> {
     responses((status = OK, body = Created), Refusal))]
 async fn create(State(purse): State<Purse>, Body(body): Body<Create>) -> Reply<Created> {
     let seed = Seed::from_entropy(random()?);
-    let (words, origin) =
-        (seed.words(), Origin::New { height: purse.0.handle.view().block().height });
+    let height = purse.0.handle.view().block().height;
+    let (words, origin) = (seed.words(), Origin::New { height });
     let wallet = purse.stretch(move |network| {
         from_seed(network, &seed, &body.passphrase, body.kdf_memory_mib, origin)
     });
     purse.install(wallet.await?, Vec::new()).await?;
-    Ok(Json(Created { words }))
+    Ok(Json(Created { words, from_height: Some(height.saturating_sub(FINAL_DEPTH)) }))
 }
 
 /// Restores a wallet from its words or from a backup, and starts to search the chain.
@@ -139,7 +139,10 @@ async fn words(
     Body(Reveal { passphrase }): Body<Reveal>,
 ) -> Reply<Created> {
     let vault = purse.serve(|wallet, _| Ok(wallet.vault().clone())).await?;
-    Ok(Json(Created { words: purse.stretch(move |_| vault.open(&passphrase)).await?.words() }))
+    Ok(Json(Created {
+        words: purse.stretch(move |_| vault.open(&passphrase)).await?.words(),
+        from_height: None,
+    }))
 }
 
 /// Searches the chain again. Follow its progress at `GET /v1/wallet`.

@@ -371,3 +371,14 @@ fn a_payment_built_on_a_vanished_deposit_can_be_cancelled() {
     assert_eq!(payer.audit(&mut world), (START.0, START.1 - cancel.fee.unwrap().0));
     assert_eq!(payer.state(item.id), State::Cancelled);
 }
+
+#[test]
+fn a_purchase_whose_offer_has_left_the_ledger_is_not_bumped() {
+    let (mut world, mut buyer, mut seller) = market();
+    let (_, offer) = seller.list(&mut world, 400, 50_000);
+    buyer.sync(&mut world);
+    let id = buyer.place(&mut world, Action::Take(offer)).id;
+    world.reorganise(1, Vec::new());
+    buyer.sync(&mut world);
+    assert_eq!(buyer.order(&mut world, Action::Bump(id)), Err(Error::OfferUnknown));
+}

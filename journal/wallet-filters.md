@@ -1,0 +1,44 @@
+# Finding base coin
+
+## The problem
+
+Bundles prove that no *marked* transaction is hidden. Base-coin deposits, plain spends of token outputs and everything before a restore
+are outside that proof. The wallet must find them with one honest provider among 14, without fetching whole blocks.
+
+## Sizes
+
+Measured on two Bitcoin blocks.
+
+| Block | Whole | Filter | Making it | Transactions for one 12-bit tag | Their proofs |
+|---|---|---|---|---|---|
+| 702861 | 1,382 KB | 17.2 KB | 15 ms | 1.6 | 37 KB |
+| 481829 | 998 KB | 13.8 KB | 10 ms | 1.3 | 15 KB |
+
+The proofs are larger than expected: a transaction with hundreds of inputs has hundreds of tags, so it comes back for many of them.
+
+## Choices
+
+**Outpoints, not the spent scripts of BIP158.** A provider can then build a filter from the block alone, and a buyer can watch a seller's
+outpoint. Only taproot scripts go in, since the wallet has no others. Each item says whether its transaction is marked, so the wallet's own
+swaps, which it has read in the bundle, cause no fetch.
+
+**A union, not a vote.** Neutrino's way is to compare filters, fetch the block when they differ, and ban the liar. That settles the filter
+but not the answer to a request for proofs, which can omit too. Here every provider gives a 16-byte hash for each filter, each distinct
+filter is fetched once, and every provider is asked for the proofs that its own filter promises. Proven transactions are pooled. A liar
+costs at most its own filter's bytes, and nobody needs to be convicted.
+
+**A place for each provider.** With one shared position, an honest provider that is away for a minute lets the liars hide a deposit for
+good. So each has its own, and one that returns is searched from where it left off. The balance's block waits 5 s for the slowest, since
+waiting longer would let one liar freeze it, and the reply counts the providers that were not heard.
+
+**Tags, not whole blocks.** Fetching the block would hide which transaction matched, at 30 to 70 times the bytes of one answer, and the
+providers' lines are the scarce thing. A tag hides little, and the guide says so.
+
+## What does not scale yet
+
+These figures are arithmetic, not measurements. If 200,000 wallets each fetched a 16 KB filter for every block, each provider would send
+29 Mbit/s. So wallets ask up to three relays first, by the filter's hash. A test shows that this works; its hit rate in a fleet is unmeasured.
+
+The hashes still come from every provider directly. Idle wallets ask every ten minutes, which is 330 visits a second at each provider. If
+all were active at once it would be 3,200. The fix is to put the filter's hash in the provider's signed statement, which the swarm already
+relays. Restores are slow for a similar reason: providers keep 4,096 filters in memory and make older ones from their full node on demand.

@@ -1,0 +1,55 @@
+# How the wallet follows the chain
+
+## The problem
+
+A final swap must stay in the history through restarts, rollbacks and a ledger rebuilt from the genesis. But a node applies
+blocks that it never shows: a liar's branch, a disputed block, or old blocks again after a repair. It can also skip blocks, when it
+starts from a release snapshot or loses power before the wallet has written.
+
+## Options
+
+Only the last was built. The others failed on paper.
+
+| Option | Why not |
+|---|---|
+| Apply and undo blocks in step with the ledger | A rebuild is a rewind to the genesis, so every final swap would turn `reorged` for hours |
+| Queue blocks, and apply them once shown | Catching up applies hundreds before any is shown, so the queue is unbounded or drops the deltas |
+| Keep facts, and choose among them | Chosen |
+
+"Block B holds transaction T" is recorded for any applied block and never removed. Only a synced view that has *another* block at
+that height takes B off the wallet's chain. Whatever was missed is found again by filters. Token balances are a copy of the ledger's
+entries, refreshed by outpoint, so the wallet has no arithmetic of its own that could drift.
+
+The file is a log of such records, one atomic write for each call. The transaction, its item and its idempotency key go in together,
+and the outbox opens only after the write. If a write fails, the wallet in memory is thrown away and read again. Keeping it and retrying
+would have sent, minutes later, a payment that the trader was told had failed.
+
+## Wrong guesses
+
+- **"A node that shows a lower block is on an ancestor."** The wallet keeps a sparse trail of hashes. A stale fork that parts from it
+  between two of them looked like an ancestor, and its blocks could be placed beside the wallet's own. Found by reading, now tested:
+  nothing is placed or signed until the node has caught up, and the coin balance falls back to a block that both share.
+- **"A block's delta tells all that changed for the wallet."** Not during a restore, when the block was read before the key was
+  derived. Each block now notes how many keys there were, and newer keys are read from the ledger again.
+- **"An open offer's transaction is its split."** The promise checker took that id for a swap, and failed the demo when the sale
+  replaced it. A client would have made the same mistake, so an open offer has no `txid`.
+- **"A dead swap can always be proven dead."** A test expected `conflicted` when a fork removes the seller's *parent* transaction. The
+  buyer never saw that parent, so it has no proof. The swap stays `pending` or `reorged`, marked as refused, and its coins are freed.
+  The test now checks that, and has a further case for a rival that spends the swap's own input.
+
+## Size
+
+`kestrel lab bench wallet`, with 100,000 swaps. The machine was shared and heavily loaded.
+
+The first version read every entry and restated every item after each reorganisation, which took 425 to 690 ms, on a lock that the
+ledger's thread needs. Walking both branches to their fork, and restating only what they hold, takes 0.1 to 0.2 ms. Blocks now also
+queue, 16 at most, while a long call such as a CSV export holds the wallet.
+
+Derived public keys are stored, because 200,000 derivations would take several times as long as reading the whole file. The log is never
+compacted, and all of it is in memory. That is the next thing to change if wallets grow far past this size.
+
+## Encryption
+
+Only the seed is encrypted. Encrypting the whole file would stop a locked wallet from following the chain, and a seller must be able
+to leave one running. Argon2id took 235 ms at 64 MiB and 28 ms at 8 MiB. A node stretches one passphrase at a time, the cost is a
+field of the file, and the empty passphrase costs nothing, so 500 trader nodes fit on one machine.
