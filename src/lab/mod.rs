@@ -9,6 +9,7 @@ mod history;
 mod host;
 mod merge;
 mod model;
+mod record;
 mod run;
 
 use clap::Subcommand;
@@ -25,6 +26,8 @@ pub enum Command {
     Faults(faults::Args),
     /// Check the records of a run on many machines, and write one report
     Merge(merge::Args),
+    /// Print all that a run observed, as one JSON object a line
+    Record(record::Args),
     /// Get KST and base coin from a simulated chain
     Faucet(faucet::Args),
     /// A lite node of a run, which tells it what to do over standard input
@@ -51,6 +54,7 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         Command::Model(args) => model::run(args, context),
         Command::Faults(args) => faults::run(args, context),
         Command::Merge(args) => merge::run(args, context),
+        Command::Record(args) => record::run(args),
         Command::Faucet(args) => faucet::run(args, context),
         Command::Node(args) | Command::Provider(args) => host::run(args),
         Command::Prepare => kestrel_runner::child::prepare(),

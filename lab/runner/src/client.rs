@@ -52,11 +52,12 @@ pub fn asked_addresses(watched: &[String]) -> &[String] {
     &watched[..watched.len().min(1 + GROUPS * OTHER_ADDRESSES)]
 }
 
-/// Polls one node until it is cancelled.
+/// Polls one node until it is cancelled. Only `recorded` replies reach the checker.
 pub async fn follow(
     stage: Arc<Stage>,
     node: u32,
     api: SocketAddr,
+    recorded: bool,
     latest: watch::Sender<Option<Reply>>,
 ) {
     let all = asked_addresses(&stage.world.facts.watched);
@@ -78,7 +79,9 @@ pub async fn follow(
         match answer {
             Ok((mut reply, next)) => {
                 reply.sent = if cursor.replace(next).is_some() { at } else { sent };
-                stage.recorder.observe(at, Seen::Reply { node, reply: reply.clone() });
+                if recorded {
+                    stage.recorder.observe(at, Seen::Reply { node, reply: reply.clone() });
+                }
                 latest.send_replace(Some(reply));
             }
             Err(error) => {

@@ -57,6 +57,7 @@ impl Member {
             rng: SmallRng::from_seed(seed),
             process: None,
             paused: false,
+            begun: stage.watch.now() > 0,
             client: None,
             latest,
         };
@@ -87,6 +88,9 @@ struct Actor {
     rng: SmallRng,
     process: Option<Process>,
     paused: bool,
+    /// Whether time zero has come. The record has no times before it, so a reply from the set-up
+    /// would be held against blocks that came after it.
+    begun: bool,
     client: Option<JoinHandle<()>>,
     latest: watch::Sender<Option<Reply>>,
 }
@@ -121,6 +125,10 @@ impl Actor {
             Cue::TimeZero => {
                 if self.role.needs_backup {
                     folders::clone_tree(&self.role.launch.folder, &self.role.backup())?;
+                }
+                self.begun = true;
+                if self.client.is_some() {
+                    self.ask_afresh().await;
                 }
                 self.count().await?;
             }
@@ -168,10 +176,7 @@ impl Actor {
                 let (folder, backup) = (&self.role.launch.folder, self.role.backup());
                 folders::damage(folder, &backup, how, files, &mut self.rng)?;
             }
-            Expect { .. } if running && !self.paused => {
-                self.stop_client().await;
-                self.start_client();
-            }
+            Expect { .. } if running && !self.paused => self.ask_afresh().await,
             event => {
                 if self.role.note(&event, &self.stage) {
                     self.order(Order::Set(self.role.launch.conditions.clone())).await?;
@@ -302,8 +307,19 @@ impl Actor {
     fn start_client(&mut self) {
         if let Host::Node(node) = self.role.host {
             let (stage, api) = (self.stage.clone(), self.role.launch.api);
-            self.client = Some(tokio::spawn(client::follow(stage, node, api, self.latest.clone())));
+            self.client = Some(tokio::spawn(client::follow(
+                stage,
+                node,
+                api,
+                self.begun,
+                self.latest.clone(),
+            )));
         }
+    }
+
+    async fn ask_afresh(&mut self) {
+        self.stop_client().await;
+        self.start_client();
     }
 
     async fn stop_client(&mut self) {

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_scenario::{
-    Action, Host, HostEvent, Millis, Mode, Options, Report, Seen, Size, Start, Timeline, millis,
+    Action, Host, HostEvent, Millis, Mode, Observation, Options, Report, Seen, Size, Start,
+    Timeline, millis,
 };
 use serde_json::json;
 use tokio::time::{Instant, interval, sleep};
@@ -329,6 +330,13 @@ pub fn merge(
         .and_then(|()| fs::write(out.join("machines.json"), format!("{machines:#}\n")))
         .with_context(|| format!("cannot write to {}", out.display()))?;
     Ok(report)
+}
+
+/// What one record holds, in order of time.
+pub fn observations(record: &Path) -> Result<Vec<Observation>> {
+    let mut observations = Record::read(record)?.observations;
+    observations.sort_by_key(verdict::order);
+    Ok(observations)
 }
 
 fn find_records(path: &Path, records: &mut Vec<Record>) -> Result<()> {

@@ -89,10 +89,14 @@ pub fn judge(
     Ok(replay(timeline, &records, &faults).finish(end))
 }
 
+/// The key for a stable sort, which keeps parents before children and a node's replies in order.
+pub fn order(observation: &Observation) -> (Millis, bool) {
+    (observation.at, !matches!(observation.seen, Seen::Block(_)))
+}
+
 fn replay<'a>(timeline: &'a Timeline, records: &[Record], more: &[Observation]) -> Checker<'a> {
     let mut all: Vec<_> = records.iter().flat_map(|r| &r.observations).chain(more).collect();
-    // Stable, so parents stay before their children, and one node's replies in their order.
-    all.sort_by_key(|observation| (observation.at, !matches!(observation.seen, Seen::Block(_))));
+    all.sort_by_key(|observation| order(observation));
     let (mut checker, mut truth) = (Checker::new(timeline), Table::new(records));
     all.into_iter().for_each(|observation| checker.observe(observation, &mut truth));
     checker

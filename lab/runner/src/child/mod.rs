@@ -7,7 +7,7 @@ mod prepare;
 mod switchboard;
 
 use std::io::Write;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use anyhow::{Context, Result};
 use kestrel_basechain::Credentials;
@@ -65,10 +65,15 @@ pub fn run() -> Result<()> {
         (provider.index as u8, product::provider_key(provider.seed, provider.index))
     });
     let liar = Liar::new(network.id(), network.mark, signer.clone());
-    let published = |name: &str| {
-        product::snapshot_block(name)
-            .into_iter()
-            .for_each(|block| tell(&Notice::Snapshot { block }))
+    // A node may write a snapshot while it starts, but only after it has resumed.
+    let early = Arc::new(Mutex::new(Some(Vec::new())));
+    let held = early.clone();
+    let published = move |name: &str| {
+        let Some(block) = product::snapshot_block(name) else { return };
+        match &mut *held.lock().unwrap_or_else(PoisonError::into_inner) {
+            Some(held) => held.push(Notice::Snapshot { block }),
+            None => tell(&Notice::Snapshot { block }),
+        }
     };
     let detour = launch.provider.as_ref().and_then(|p| Some((p.full_node, p.lying_full_node?)));
     let mut controls = Controls {
@@ -114,6 +119,7 @@ pub fn run() -> Result<()> {
         let block = product::hash(resumed.block.hash);
         tell(&Notice::Resumed { block, ledger_hash: Some(resumed.ledger_hash.0) });
     }
+    early.lock().unwrap_or_else(PoisonError::into_inner).take().iter().flatten().for_each(tell);
     tell(&Notice::Listening);
 
     let handle = node.handle().clone();
