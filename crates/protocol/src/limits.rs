@@ -64,8 +64,8 @@ pub const DECISIVE_LEAD: u32 = 6;
 pub const FAR_GRACE: Duration = secs(15);
 /// How long a provider takes to hear of a branch, try it on its full node and dissent.
 pub(crate) const DISSENT_TAKES: Duration = secs(4);
-/// How long a statement takes to reach a node whose line works.
-pub(crate) const WORD_TRAVELS: Duration = secs(3);
+/// A provider that works is heard within this time, directly if need be.
+pub(crate) const FRESH_FOR: Duration = secs(20);
 /// A provider that signs a block this long after the first is late once.
 pub(crate) const LATE_AFTER: Duration = secs(3);
 /// Late blocks, less timely ones, that make a provider habitually late.

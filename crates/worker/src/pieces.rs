@@ -85,6 +85,10 @@ impl Pieces {
         let outline = lock(&self.waiting).get(block.id()).and_then(|held| held.outline.clone());
         let Some(outline) = outline else { return Verdict::Unusable };
         let (header, index) = (block.header(), usize::from(index));
+        // It can have been asked for only because its sender announced it.
+        if index >= outline.slices() {
+            return Verdict::Bad;
+        }
         let checked = match form {
             Form::Plain => Slice::verify(header, &outline, self.mark, index, bytes),
             Form::Thin => {

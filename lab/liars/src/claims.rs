@@ -150,3 +150,71 @@ impl Claims {
         self.forged.clone()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::hashes::Hash;
+    use kestrel_scenario::Lying;
+
+    use super::*;
+
+    fn at(height: u32) -> (BlockId, LedgerHash) {
+        let bytes = [height as u8; 32];
+        (BlockId { height, hash: Hash::from_byte_array(bytes) }, LedgerHash(bytes))
+    }
+
+    /// What a provider that begins to lie at height 10 signs at heights 10 to 14.
+    fn signed(lie: Lie) -> Vec<Claim> {
+        let (network, key) = ([1; 32], SigningKey::from_bytes(&[2; 32]));
+        let plot = Plot(Lying { lies: vec![lie], toward: 1.0, together: true, plot: 7 });
+        let mut claims = Claims::new(network, Some((3, key.clone())));
+        let sign = |height: u32| {
+            let (block, ledger) = at(height);
+            claims.reached(block, ledger);
+            let (time_ms, dissents) = (height.into(), Vec::new());
+            let honest = Claim { provider: 3, block, ledger, time_ms, dissents, nonce: None };
+            let honest = Message::Statements(vec![Arc::new(honest.sign(&network, &key))]);
+            let Some(Message::Statements(told)) = claims.rewrite(&plot, None, honest) else {
+                panic!()
+            };
+            assert_eq!(
+                *told[0],
+                told[0].claim.clone().sign(&network, &key),
+                "a lie is well signed"
+            );
+            told[0].claim.clone()
+        };
+        (10..15).map(sign).collect()
+    }
+
+    #[test]
+    fn laggards_sign_true_but_old_blocks() {
+        let cases = [
+            (Lie::Stale { blocks: 2 }, [10, 10, 10, 11, 12], 14),
+            (Lie::Frozen, [10; 5], 14),
+            (Lie::ReplayStatements, [10; 5], 10),
+            (Lie::FalseDissent, [10, 10, 11, 12, 13], 14),
+        ];
+        for (lie, heights, last_time_ms) in cases {
+            let claims = signed(lie);
+            let tips: Vec<_> = claims.iter().map(|claim| (claim.block, claim.ledger)).collect();
+            assert_eq!(
+                (tips, claims[4].time_ms),
+                (heights.map(at).into(), last_time_ms),
+                "{lie:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_false_dissent_is_from_the_true_tip() {
+        assert_eq!(signed(Lie::FalseDissent)[4].dissents, [at(14).0]);
+    }
+
+    #[test]
+    fn a_wrong_ledger_hash_goes_with_the_true_block() {
+        let claim = &signed(Lie::WrongLedgerHash)[4];
+        assert_eq!(claim.block, at(14).0);
+        assert_ne!(claim.ledger, at(14).1);
+    }
+}

@@ -201,3 +201,73 @@ fn spoil(plot: &Plot, lie: Lie, wire: &Bytes) -> Bytes {
     bytes.iter_mut().skip(at).take(4).for_each(|byte| *byte ^= 0x55);
     bytes.into()
 }
+
+#[cfg(test)]
+mod tests {
+    use kestrel_chain::{BundleError, Params};
+    use kestrel_protocol::PeerId;
+    use kestrel_scenario::Lying;
+    use kestrel_traffic::{Block, History, Load, Phase, World};
+
+    use super::*;
+
+    const MARK: u8 = 0x4b;
+
+    fn block(load: Load) -> Block {
+        let (params, phases) = (Params::simulated(63, 2016), vec![Phase { blocks: 1, load }]);
+        let end_time = 1_800_000_000;
+        let history = History { seed: 1, params, mark: MARK, live_outputs: 200, end_time, phases };
+        World::new(&history).blocks().last().unwrap()
+    }
+
+    /// What a liar sends as the bundle, in two parts, and as the second slice.
+    fn told(lie: Lie, plot: u64, block: &Block) -> (Bytes, Option<Bytes>) {
+        let plot = Plot(Lying { lies: vec![lie], toward: 1.0, together: true, plot });
+        let (mut contents, bundle) = (Contents::new(MARK), block.bundle(MARK).unwrap());
+        let (from, parts) = (PeerId(0), vec![bundle.wire()]);
+        contents.watch(&Job::CheckBundle { from, block: block.chain.clone(), parts });
+        let block = block.id();
+        contents.prepare(&plot, block, &bundle.wire());
+        let mut send = |message| match contents.rewrite(&plot, message) {
+            Message::Bundle { bytes, .. } | Message::Slice { bytes, .. } => bytes,
+            other => panic!("{other:?}"),
+        };
+        let parts =
+            [0, 1].map(|part| send(Message::Bundle { block, part, parts: 2, bytes: Bytes::new() }));
+        let slice = |bytes| send(Message::Slice { block, index: 1, form: Form::Plain, bytes });
+        (parts.concat().into(), bundle.slice(1).map(slice))
+    }
+
+    #[test]
+    fn each_lie_fails_the_check_that_it_is_aimed_at() {
+        let block = block(Load::new(100, 200));
+        let (header, bundle) = (block.header(), block.bundle(MARK).unwrap());
+        let outline = Outline::verify(header, &bundle.outline()).unwrap();
+        for lie in [Lie::Omit, Lie::Invent, Lie::Reorder, Lie::Truncate, Lie::Corrupt] {
+            let (whole, slice) = told(lie, 7, &block);
+            let whole = Bundle::verify(header, MARK, whole).unwrap_err();
+            let slice = Slice::verify(header, &outline, MARK, 1, slice.unwrap()).unwrap_err();
+            for error in [whole, slice] {
+                let as_aimed = match lie {
+                    Lie::Omit => matches!(error, BundleError::Hidden { .. }),
+                    Lie::Invent | Lie::Reorder => error == BundleError::WrongRoot,
+                    _ => error.is_lie(),
+                };
+                assert!(as_aimed, "{lie:?} gave {error:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn liars_hide_the_same_transaction_only_if_they_share_a_plot() {
+        let block = block(Load::new(100, 200));
+        assert_eq!(told(Lie::Omit, 7, &block), told(Lie::Omit, 7, &block));
+        assert_ne!(told(Lie::Omit, 7, &block), told(Lie::Omit, 8, &block));
+    }
+
+    #[test]
+    fn a_block_with_nothing_to_hide_goes_out_true() {
+        let block = block(Load::EMPTY);
+        assert!(Bundle::verify(block.header(), MARK, told(Lie::Omit, 7, &block).0).is_ok());
+    }
+}

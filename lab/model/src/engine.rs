@@ -340,7 +340,7 @@ mod tests {
             let draw = self.digest >> 32;
             context.note(self.digest);
             if draw.is_multiple_of(5) {
-                context.schedule(context.now + draw % 3, self.digest);
+                context.schedule(context.now + 1 + draw % 3, self.digest);
             } else {
                 let at = context.now + LOOK_AHEAD + draw % 7;
                 context.send((draw % HOSTS) as HostId, at, self.digest);

@@ -185,6 +185,7 @@ impl SharedWorker {
             Piece::Slice(..) if !self.waiting.get(&block).is_some_and(|held| held.outline) => {
                 Verdict::Unusable
             }
+            Piece::Slice(index, _) if usize::from(index) >= mined.bundle.slices() => Verdict::Bad,
             Piece::Slice(index, Form::Plain) => {
                 let (cut, index) = (mined.cut(), usize::from(index));
                 match cut.slices.get(index) {

@@ -190,19 +190,22 @@ impl Roster {
         self.watches.iter().filter_map(|watch| self.lapses_at(watch)).for_each(|at| alarm.set(at));
     }
 
-    /// Whether a provider has fallen silent, and no other has been heard since its heartbeat was
-    /// due. Then the silence may be this node's own, and must not hand the rest a majority.
-    pub fn may_be_cut_off(&self) -> bool {
-        let news_at = self.watches.iter().map(|watch| watch.news_at).max();
-        self.watches.iter().filter_map(Watch::word_was_due).max() > news_at
-    }
-
-    /// The highest block of `target` that most current providers have reached.
-    pub fn reached_by_most<'a>(&self, target: &'a Chain) -> Option<&'a Chain> {
-        let forks = self.current().map(|watch| target.fork_point(watch.tip.as_ref()?));
-        let mut forks: Vec<Option<&Chain>> = forks.collect();
-        forks.sort_unstable_by_key(|fork| std::cmp::Reverse(fork.map(Chain::height)));
-        *forks.get(forks.len() / 2)?
+    /// The highest block of `target` that most current providers have reached, and most of those
+    /// heard lately too. Otherwise old votes could win as the others fell silent one by one.
+    pub fn reached_by_most<'a>(&self, target: &'a Chain, now: Duration) -> Option<&'a Chain> {
+        let median = |counted: &dyn Fn(&&Watch) -> bool| {
+            let forks =
+                self.current().filter(counted).map(|it| target.fork_point(it.tip.as_ref()?));
+            let mut forks: Vec<Option<&Chain>> = forks.collect();
+            forks.sort_unstable_by_key(|fork| std::cmp::Reverse(fork.map(Chain::height)));
+            forks.get(forks.len() / 2).copied()
+        };
+        let all = median(&|_| true)??;
+        if self.current().all(|watch| watch.is_fresh(now)) {
+            return Some(all);
+        }
+        let fresh = median(&|watch| watch.is_fresh(now)).unwrap_or(Some(all))?;
+        Some(std::cmp::min_by_key(all, fresh, |block| block.height()))
     }
 
     pub fn report(&self, now: Duration, target: &Chain) -> Vec<ProviderReport> {

@@ -6,8 +6,7 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain};
 
 use crate::limits::{
-    CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, HABITUALLY_LATE, HEARTBEAT, LATE_AFTER, MAX_LAG,
-    SILENCE, WORD_TRAVELS,
+    CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, FRESH_FOR, HABITUALLY_LATE, LATE_AFTER, MAX_LAG, SILENCE,
 };
 use crate::sync::tree::distance;
 use crate::timing::Alarm;
@@ -81,6 +80,10 @@ impl Watch {
 
     pub fn is_heard(&self, now: Duration) -> bool {
         self.heard.is_some_and(|heard| now < heard + SILENCE)
+    }
+
+    pub fn is_fresh(&self, now: Duration) -> bool {
+        self.heard.is_some_and(|heard| now < heard + FRESH_FOR)
     }
 
     /// Its clock now, if it is anchored.
@@ -177,12 +180,6 @@ impl Watch {
         }
         let stuck = self.lacking.is_some_and(|(since, _)| alarm.reached(now, since + SILENCE));
         if stuck || self.lateness >= HABITUALLY_LATE { Standing::Late } else { Standing::Current }
-    }
-
-    /// If it has fallen silent: when its next heartbeat was due.
-    pub fn word_was_due(&self) -> Option<Duration> {
-        let heard = self.heard.filter(|_| self.standing == Standing::Silent)?;
-        Some(heard + HEARTBEAT + WORD_TRAVELS)
     }
 
     /// It signed a block before this node could hold that against anyone.

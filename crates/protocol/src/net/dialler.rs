@@ -26,6 +26,8 @@ pub(crate) struct Dialler {
     providers: Vec<Backoff>,
     /// One bit for each provider that was reached but was not ready to sign.
     not_ready: u64,
+    /// One bit for each that is being asked anew, after a time in which none was heard.
+    recalled: u64,
     source: Backoff,
     /// Addresses of relays, not tried yet.
     book: Vec<SocketAddr>,
@@ -48,6 +50,7 @@ impl Dialler {
             dials: 0,
             starting: true,
             not_ready: 0,
+            recalled: 0,
             providers: vec![Backoff::default(); providers],
             source: Backoff::default(),
             book: Vec::new(),
@@ -81,12 +84,18 @@ impl Dialler {
     pub fn on_nonce_answered(&mut self, provider: ProviderId) {
         self.providers[usize::from(provider)].succeeded();
         self.not_ready &= !(1 << provider);
+        self.recalled &= !(1 << provider);
     }
 
     /// Drops the back-off for a silent provider, and counts its answer as awaited.
     pub fn ask_at_once(&mut self, provider: ProviderId) {
         self.providers[usize::from(provider)] = Backoff::default();
-        self.on_nonce_declined(provider);
+        self.recalled |= 1 << provider;
+    }
+
+    /// How many providers were reached, and have yet to be ready to sign.
+    pub fn declined(&self) -> usize {
+        self.not_ready.count_ones() as usize
     }
 
     pub fn on_nonce_declined(&mut self, provider: ProviderId) {
@@ -122,7 +131,7 @@ impl Machine {
 
     pub(crate) fn awaits_nonces(&self) -> bool {
         self.dialler.starting
-            || self.dialler.not_ready != 0
+            || self.dialler.not_ready | self.dialler.recalled != 0
             || self.dialled().any(|(_, peer)| peer.nonce.is_some())
     }
 
@@ -177,6 +186,7 @@ impl Machine {
         }
         let dialler = &mut self.dialler;
         (dialler.starting, dialler.not_ready, dialler.turned_away) = (true, 0, false);
+        dialler.recalled = 0;
         (dialler.search, dialler.rescue) = Default::default();
         dialler.providers.fill(Backoff::default());
         dialler.shown = None;

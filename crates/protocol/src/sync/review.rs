@@ -9,8 +9,8 @@ use super::replay::Rewind;
 use super::tree::distance;
 use crate::check::choice::{Choice, choose};
 use crate::limits::{
-    AUDITED_BLOCKS, EXPIRY_STEP, MAX_LAG, NONCE_DEADLINE, QUIET_INTERVALS, SHOWN_DEPTH, SILENCE,
-    STALLED_AFTER,
+    AUDITED_BLOCKS, EXPIRY_STEP, FAR_GRACE, MAX_LAG, NONCE_DEADLINE, QUIET_INTERVALS, SHOWN_DEPTH,
+    SILENCE, STALLED_AFTER,
 };
 use crate::{Event, Machine, Output, Reason, RollbackCause, Standing, Status};
 
@@ -20,7 +20,7 @@ pub(crate) struct Showing {
     confirmed: bool,
     /// When the node started or woke, until it has shown the providers' block.
     starting: Option<Duration>,
-    /// Every provider has been asked, and none is heard any more.
+    /// Every provider has been asked, and none has been heard lately.
     deserted: bool,
     /// When the best chain last gained work.
     pub last_block_at: Duration,
@@ -172,7 +172,10 @@ impl Machine {
     fn has_asked_all(&mut self) -> bool {
         let Some(since) = self.showing.starting else { return true };
         let now = self.out.now;
-        (!self.awaits_nonces() || self.alarms.review.reached(now, since + NONCE_DEADLINE))
+        // Providers that are busy with a reorganisation get longer, if they could outvote the rest.
+        let outvoted = self.dialler.declined() >= self.roster.current().count().max(1);
+        let deadline = since + if outvoted { FAR_GRACE } else { NONCE_DEADLINE };
+        (!self.awaits_nonces() || self.alarms.review.reached(now, deadline))
             && !self.roster.awaits_headers(now)
     }
 
@@ -234,12 +237,12 @@ impl Machine {
     /// the chance that they get at a start.
     fn notice_return(&mut self) {
         let now = self.out.now;
-        if self.roster.may_be_cut_off() || !self.roster.iter().any(|(_, it)| it.is_heard(now)) {
+        if !self.roster.iter().any(|(_, watch)| watch.is_fresh(now)) {
             self.showing.deserted |= self.has_asked_all();
         } else if std::mem::take(&mut self.showing.deserted) {
             self.showing.on_wake(now);
             let unheard =
-                self.roster.iter().filter(|(_, it)| !it.is_heard(now) && it.blamed.is_none());
+                self.roster.iter().filter(|(_, it)| !it.is_fresh(now) && it.blamed.is_none());
             unheard.for_each(|(provider, _)| self.dialler.ask_at_once(provider));
             self.alarms.connections.ring();
         }
@@ -249,7 +252,7 @@ impl Machine {
     fn readiness(&mut self, choice: &Choice) -> (Reason, Duration) {
         let now = self.out.now;
         self.notice_return();
-        let wanted = self.roster.reached_by_most(&choice.target);
+        let wanted = self.roster.reached_by_most(&choice.target, now);
         let has_asked_all = self.has_asked_all();
         // A block stays once it is shown, so the first to answer must not get to choose it.
         if let Some(wanted) = wanted.filter(|_| has_asked_all && !self.showing.deserted) {

@@ -160,8 +160,10 @@ impl Machine {
                 && downloads().any(|peer| peer.serves_only_whole(spread.block.height()))
                 && downloads().all(|peer| (peer.offers(spread) - spread.have).is_empty())
         });
-        for spread in hopeless {
-            self.downloads.again.insert(spread.block.height());
+        for block in hopeless.map(|spread| spread.block.id()).collect::<Vec<_>>() {
+            // A request left open would pass for one of the bundle, and its reply be thrown away.
+            self.withdraw(|request| request.block == block && request.item != Item::Bundle);
+            self.downloads.again.insert(block.height);
         }
     }
 

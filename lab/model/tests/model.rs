@@ -1,0 +1,81 @@
+//! The model as a whole, and through it the product under faults.
+
+use kestrel_model::{Settings, Stores, Trial, play};
+use kestrel_scenario::{Mode, Options, Promise, Report, Timeline};
+use rayon::prelude::*;
+
+const SEEDS: u64 = 300;
+
+/// Two slices in a block, a reorganisation that is mostly mined again, and some liars.
+const SCENARIO: &str = r#"
+[world]
+live_outputs = 500
+other_transactions = 150
+mean_transfers = 20
+snapshot_age_blocks = 5
+
+[[step]]
+at_s = 0.5
+do = "lie"
+providers = "all"
+count = 5
+lies = ["omit", "wrong-ledger-hash"]
+
+[[step]]
+at_s = 1
+do = "mine"
+repeat = 3
+every_s = 3
+event = "main"
+
+[[step]]
+at_s = 12
+do = "reorg"
+depth = 2
+blocks = 3
+reuse = 0.8
+event = "reorg"
+"#;
+
+fn report(stores: Stores, threads: usize) -> Report {
+    let options = Options { mode: Mode::Model, nodes: Some(150), seed: 3, size: None };
+    let timeline = Timeline::parse("test", SCENARIO, options).unwrap();
+    let settings = Settings { stores, ..Settings::new(&timeline) };
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
+    let report = pool.install(|| play(&timeline, &settings)).unwrap().report;
+    assert!(report.passed() && report.waits["reorg"].count == 150, "{report}");
+    report
+}
+
+#[test]
+fn the_result_depends_on_neither_threads_nor_shared_stores() {
+    let expected = format!("{:?}", report(Stores::Shared, 1));
+    assert_eq!(format!("{:?}", report(Stores::Shared, 3)), expected);
+    assert_eq!(format!("{:?}", report(Stores::Own, 2)), expected);
+}
+
+#[test]
+fn a_seed_repeats_its_run() {
+    let run = |seed| {
+        let outcome = Trial::new(seed).run().1.unwrap();
+        (outcome.events, outcome.hosts)
+    };
+    assert_eq!(run(1), run(1));
+    assert_ne!(run(1), run(2));
+}
+
+#[test]
+fn every_promise_holds_under_random_faults_and_every_node_recovers() {
+    let runs: Vec<_> =
+        (0..SEEDS).into_par_iter().map(|seed| (seed, Trial::new(seed).run())).collect();
+    for (seed, (failures, _)) in &runs {
+        assert!(failures.is_empty(), "kestrel lab faults --seed {seed}: {failures:#?}");
+    }
+    use Promise::{Balance, Conflict, Freshness, History, Recovery};
+    for promise in [Balance, Freshness, Conflict, Recovery, History] {
+        let reports = runs.iter().flat_map(|(_, (_, outcome))| outcome).map(|it| &it.report);
+        let checks: u64 =
+            reports.filter_map(|it| it.promises.get(&promise)).map(|it| it.checks).sum();
+        assert!(checks > SEEDS, "{promise} was checked only {checks} times");
+    }
+}
