@@ -208,6 +208,14 @@ impl Roster {
         Some(std::cmp::min_by_key(all, fresh, |block| block.height()))
     }
 
+    /// By how many the providers that have reached that block outnumber the other current ones.
+    pub fn margin(&self, target: &Chain, now: Duration) -> usize {
+        let Some(block) = self.reached_by_most(target, now) else { return 0 };
+        let has_it =
+            |watch: &&Watch| watch.tip.as_ref().is_some_and(|tip| tip.contains(block.id()));
+        (2 * self.current().filter(has_it).count()).saturating_sub(self.current().count())
+    }
+
     pub fn report(&self, now: Duration, target: &Chain) -> Vec<ProviderReport> {
         let report = |(provider, watch): (ProviderId, &Watch)| ProviderReport {
             provider,

@@ -105,7 +105,11 @@ impl Machine {
     fn accept_headers(&mut self, from: PeerId, parent: Chain, headers: &[Header]) -> Option<Chain> {
         // A wrong local clock must not keep the node off the real chain.
         let clock = self.out.unix.max(self.roster.median_clock(self.out.now));
-        let latest_time = clock.as_secs() + u64::from(MAX_FUTURE_S);
+        // A provider's full node has judged the time already, by a clock that may be the better one.
+        let latest_time = match self.peers.get(&from).is_some_and(|peer| peer.is_source()) {
+            true => u64::MAX,
+            false => clock.as_secs() + u64::from(MAX_FUTURE_S),
+        };
         let (mut branch, mut count) = (parent, 0);
         // A header from the future is no lie. It is asked for again when it is next named.
         for header in headers.iter().take_while(|header| u64::from(header.time) <= latest_time) {

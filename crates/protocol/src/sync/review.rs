@@ -173,7 +173,8 @@ impl Machine {
         let Some(since) = self.showing.starting else { return true };
         let now = self.out.now;
         // Providers that are busy with a reorganisation get longer, if they could outvote the rest.
-        let outvoted = self.dialler.declined() >= self.roster.current().count().max(1);
+        let busy = self.dialler.declined();
+        let outvoted = busy > 0 && busy >= self.roster.margin(&self.target, now);
         let deadline = since + if outvoted { FAR_GRACE } else { NONCE_DEADLINE };
         (!self.awaits_nonces() || self.alarms.review.reached(now, deadline))
             && !self.roster.awaits_headers(now)
