@@ -2,12 +2,14 @@
 
 /// A release snapshot's block has at least this many on top.
 pub const RELEASE_DEPTH_BLOCKS: u32 = 100;
-/// The newest snapshots that compaction leaves alone. The one below them stays as well.
+/// The newest snapshots at round heights that compaction leaves alone. The one below them stays as well.
 pub(crate) const UNMERGED_SNAPSHOTS: usize = 2;
-/// A durable table is merged with those above it once they are this many times its size.
-pub(crate) const SNAPSHOT_MERGE_RATIO: u64 = 2;
-/// The same for scratch tables. The next snapshot merges them anyway, so it seldom pays.
-pub(crate) const SCRATCH_MERGE_RATIO: u64 = 10;
+/// A table is merged with those above it once they are this many times its size.
+pub(crate) const MERGE_RATIO: u64 = 2;
+/// This many scratch tables become a snapshot without waiting for a round height.
+pub(crate) const SCRATCH_TABLES: usize = 12;
+/// Freeing a table larger than this takes milliseconds, so it is left to a task.
+pub(crate) const LARGE_TABLE_BYTES: u64 = 8 << 20;
 /// With more scratch tables than this, the background has fallen behind and a commit merges them itself.
 pub(crate) const MAX_SCRATCH_TABLES: usize = 32;
 /// The most that tables may take in memory while the disk refuses them.

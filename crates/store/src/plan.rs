@@ -7,36 +7,38 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crate::layer::Layer;
-use crate::limits::{SCRATCH_MERGE_RATIO, SNAPSHOT_MERGE_RATIO, UNMERGED_SNAPSHOTS};
-use crate::task::Target;
+use crate::limits::{MERGE_RATIO, SCRATCH_TABLES, UNMERGED_SNAPSHOTS};
 
-/// The most urgent merge, and where its result goes. The first `durable` of `tables` are snapshots.
-/// The ledger can be undone in memory down to `undo_height`.
+/// The tables that should become one durable table next. The first `durable` of them are durable
+/// already, and the ledger can be undone in memory down to `undo_height`.
 pub fn plan(
     tables: &[Arc<Layer>],
     durable: usize,
     undo_height: u32,
     snapshot_blocks: u32,
-) -> Option<(Range<usize>, Target)> {
+) -> Option<Range<usize>> {
+    let is_round =
+        |at: &usize| *at == 0 || tables[*at].span().height().is_multiple_of(snapshot_blocks);
+    let mut round = (0..durable).rev().filter(is_round);
     // Catch-up may have passed several round heights since the last task. The newest will do.
     if let Some(count) = through_last_snapshot(&tables[durable..], snapshot_blocks) {
-        return Some((durable..durable + count, Target::Snapshot));
+        return Some(round.next().map_or(0, |last| last + 1)..durable + count);
     }
-    let old = &tables[..durable.saturating_sub(UNMERGED_SNAPSHOTS)];
+    // Heavy blocks get snapshots in between, so that a restart has few of them to replay.
+    if tables.len() - durable >= SCRATCH_TABLES {
+        return Some(durable..tables.len());
+    }
     // An undo into the middle of a merged table would cost that table, and perhaps every snapshot.
-    let old = &old[..old.partition_point(|layer| layer.span().height() <= undo_height)];
-    if let Some(start) = outgrown(old, SNAPSHOT_MERGE_RATIO) {
-        return Some((start..old.len(), Target::Snapshot));
-    }
-    let start = outgrown(&tables[durable..], SCRATCH_MERGE_RATIO)?;
-    Some((durable + start..tables.len(), Target::Scratch))
+    let last =
+        round.skip(UNMERGED_SNAPSHOTS).find(|&at| tables[at].span().height() <= undo_height)?;
+    Some(outgrown(&tables[..=last])?..last + 1)
 }
 
 /// The scratch tables to merge when there are far too many. It spares the last snapshot's boundary.
 pub fn plan_relief(scratch: &[Arc<Layer>], snapshot_blocks: u32) -> Range<usize> {
     let split = through_last_snapshot(scratch, snapshot_blocks).unwrap_or(0);
     let longer = if split > scratch.len() / 2 { 0..split } else { split..scratch.len() };
-    longer.start + outgrown(&scratch[longer.clone()], SNAPSHOT_MERGE_RATIO).unwrap_or(0)..longer.end
+    longer.start + outgrown(&scratch[longer.clone()]).unwrap_or(0)..longer.end
 }
 
 fn through_last_snapshot(scratch: &[Arc<Layer>], snapshot_blocks: u32) -> Option<usize> {
@@ -47,11 +49,11 @@ fn through_last_snapshot(scratch: &[Arc<Layer>], snapshot_blocks: u32) -> Option
 }
 
 /// The oldest table that those above it have outgrown.
-fn outgrown(tables: &[Arc<Layer>], ratio: u64) -> Option<usize> {
+fn outgrown(tables: &[Arc<Layer>]) -> Option<usize> {
     let (mut above, mut oldest) = (0, None);
     for (at, layer) in tables.iter().enumerate().rev() {
         // Changes to a whole ledger mostly cancel, so merging into one sooner frees space.
-        let ratio = if layer.span().from.is_none() { 1 } else { ratio };
+        let ratio = if layer.span().from.is_none() { 1 } else { MERGE_RATIO };
         if above >= layer.table().bytes() * ratio {
             oldest = Some(at);
         }

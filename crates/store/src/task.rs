@@ -9,12 +9,24 @@ use crate::layer::{Layer, merge_in_memory};
 /// A piece of the store's upkeep. It may take seconds, and needs no access to the store.
 /// Tasks may run side by side, and in any order.
 #[must_use = "no snapshot is taken unless tasks are run"]
-pub struct Task(pub(crate) Arc<Work>);
+pub struct Task(pub(crate) Chore);
+
+pub enum Chore {
+    Merge(Arc<Work>),
+    /// Drops the last handle on a table, which makes the system free its pages.
+    Free(Arc<Layer>),
+}
 
 impl Task {
     /// A failure is only worth logging: the store tries again by itself.
     pub fn run(self) -> Result<()> {
-        self.0.run()
+        match self.0 {
+            Chore::Merge(work) => work.run(),
+            Chore::Free(table) => {
+                drop(table);
+                Ok(())
+            }
+        }
     }
 }
 

@@ -134,6 +134,8 @@ impl Args {
 fn play(setup: &Setup, feed: &mut Feed) -> anyhow::Result<Figures> {
     let mut command = Command::new(std::env::current_exe()?);
     command.args(["lab", "history", "--replayer"]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    // A node sets glibc's allocator up the same way.
+    command.env("MALLOC_ARENA_MAX", "1");
     let mut child = command.spawn().context("cannot start the replaying process")?;
     let mut pipe = BufWriter::new(child.stdin.take().expect("it is piped"));
     let mut send_all = || {

@@ -76,7 +76,7 @@ struct Stretch {
     check_s: f64,
     apply_s: f64,
     longest_apply_ms: f64,
-    /// Snapshots and compaction, on a second thread, with waits for the disk.
+    /// Snapshots and compaction, on other threads, with waits for the disk.
     upkeep_s: f64,
     /// Anonymous resident memory. Linux only.
     peak_private_mb: f64,
@@ -237,12 +237,24 @@ impl Run {
     }
 
     fn keep_up(&self, tasks: mpsc::Receiver<Task>) -> anyhow::Result<()> {
-        for task in tasks {
+        let timed = |task: Task| {
             let started = Instant::now();
-            task.run()?;
-            self.note(|stretch| stretch.upkeep_s += started.elapsed().as_secs_f64());
-        }
-        Ok(())
+            task.run()
+                .map(|()| self.note(|stretch| stretch.upkeep_s += started.elapsed().as_secs_f64()))
+        };
+        // A thread for each, as in the node, so that no flush waits for a compaction.
+        thread::scope(|scope| {
+            let mut running: Vec<thread::ScopedJoinHandle<_>> = Vec::new();
+            for task in tasks {
+                let mut ended = running.extract_if(.., |thread| thread.is_finished());
+                ended.try_for_each(|thread| thread.join().expect("it does not panic"))?;
+                drop(ended);
+                running.push(scope.spawn(|| timed(task)));
+            }
+            Ok(running
+                .into_iter()
+                .try_for_each(|thread| thread.join().expect("it does not panic"))?)
+        })
     }
 
     fn sample(&self) -> anyhow::Result<()> {

@@ -56,6 +56,8 @@ pub struct Store {
     overlay: Overlay,
     /// The one merge of tables that is under way.
     running: Option<Arc<Work>>,
+    /// Large tables that have been merged away, until their last reader is done.
+    retired: Vec<Arc<Layer>>,
     /// Commits to wait before a failed task is tried again.
     retry_in: u64,
 }
@@ -83,6 +85,7 @@ impl Store {
             durable: 0,
             overlay: Overlay::default(),
             running: None,
+            retired: Vec::new(),
             retry_in: 0,
         };
         store.resume(&BTreeSet::new())?;

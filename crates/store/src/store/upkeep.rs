@@ -6,9 +6,9 @@ use std::sync::Arc;
 use super::Store;
 use crate::error::{Error, Result};
 use crate::layer::{Layer, locate};
-use crate::limits::{MAX_SCRATCH_TABLES, MAX_UNSAVED_BYTES, RETRY_BLOCKS};
+use crate::limits::{LARGE_TABLE_BYTES, MAX_SCRATCH_TABLES, MAX_UNSAVED_BYTES, RETRY_BLOCKS};
 use crate::plan::{plan, plan_relief};
-use crate::task::{Target, Task, Work};
+use crate::task::{Chore, Target, Task, Work};
 use crate::view::LedgerView;
 
 impl Store {
@@ -19,16 +19,18 @@ impl Store {
         if let Some(flush) =
             self.overlay.flushes().find(|work| is_unclaimed(work) && work.output().is_none())
         {
-            return Some(Task(flush.clone()));
+            return Some(Task(Chore::Merge(flush.clone())));
+        }
+        if let Some(unread) = self.retired.iter().position(|table| Arc::strong_count(table) == 1) {
+            return Some(Task(Chore::Free(self.retired.swap_remove(unread))));
         }
         if self.running.is_some() || self.retry_in > 0 {
             return None;
         }
         let undo_height = self.recent[0].block().height;
-        let (run, target) =
-            plan(self.tables(), self.durable, undo_height, self.limits.snapshot_blocks)?;
-        let work = Work::new(&self.files, &self.layers()[run], target);
-        Some(Task(self.running.insert(work).clone()))
+        let run = plan(self.tables(), self.durable, undo_height, self.limits.snapshot_blocks)?;
+        let work = Work::new(&self.files, &self.layers()[run], Target::Snapshot);
+        Some(Task(Chore::Merge(self.running.insert(work).clone())))
     }
 
     /// Runs every task that is due, on this thread.
@@ -94,9 +96,7 @@ impl Store {
     fn install(&mut self, work: &Work, output: &Arc<Layer>) {
         // A rewind may have taken the inputs away, or the snapshots under them.
         let run = locate(self.layers(), &work.inputs);
-        if work.target != Target::Snapshot {
-            return self.replace(&work.inputs, output);
-        }
+
         let obsolete = match run.filter(|run| run.start <= self.durable) {
             Some(run) => {
                 self.durable = self.durable.max(run.end) + 1 - run.len();
@@ -105,6 +105,9 @@ impl Store {
             }
             None => std::slice::from_ref(output),
         };
+        // Otherwise a reply could be the last to let go of one, and would wait for it to be freed.
+        let large = |layer: &&Arc<Layer>| layer.table().bytes() > LARGE_TABLE_BYTES;
+        self.retired.extend(obsolete.iter().filter(large).cloned());
         let durable = &self.layers()[..self.durable];
         let in_use = |name: &str| durable.iter().any(|layer| layer.file_name() == Some(name));
         let names = obsolete.iter().filter_map(|layer| layer.file_name());

@@ -42,15 +42,18 @@ fn step() -> impl Strategy<Value = Step> {
 }
 
 fn limits() -> impl Strategy<Value = Limits> {
-    (1..12u32, 0..20usize, 1..100usize, 0..4usize, 0..100usize).prop_map(
-        |(snapshot_blocks, undo_blocks, overlay_changes, queued_flushes, undo_changes)| Limits {
-            snapshot_blocks,
-            undo_blocks,
-            overlay_changes,
-            queued_flushes,
-            undo_changes,
-        },
-    )
+    (prop_oneof![3 => 1..12u32, 1 => Just(40)], 0..20usize, 1..100usize, 0..4usize, 0..100usize)
+        .prop_map(
+            |(snapshot_blocks, undo_blocks, overlay_changes, queued_flushes, undo_changes)| {
+                Limits {
+                    snapshot_blocks,
+                    undo_blocks,
+                    overlay_changes,
+                    queued_flushes,
+                    undo_changes,
+                }
+            },
+        )
 }
 
 proptest! {

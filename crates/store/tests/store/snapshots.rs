@@ -152,3 +152,17 @@ fn a_folder_cloned_with_hard_links_is_left_as_it_was() {
     world.check(clone.view()).unwrap();
     assert_eq!(contents(), before);
 }
+
+#[test]
+fn heavy_blocks_get_snapshots_in_between_and_the_round_ones_still_stay() {
+    let limits = Limits { overlay_changes: 1, ..Limits::default() };
+    let (mut world, disk) = (World::new(10, limits), MemoryDisk::new());
+    world.load = 40;
+    let main = world.grow(&world.genesis(), 499);
+    let kept = heights(&world.synced(&disk, &main));
+    assert!([200, 300, 400].iter().all(|height| kept.contains(height)), "{kept:?}");
+    assert!(kept[1..].iter().all(|height| *height > 400 || height % 100 == 0), "{kept:?}");
+    let store = world.open(&disk);
+    assert!(store.chain().height() > 480);
+    world.check(store.view()).unwrap();
+}
