@@ -1,0 +1,121 @@
+//! `kestrel snapshot`, run as a maintainer would.
+#![cfg(feature = "lab")]
+
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+
+use kestrel_chain::Params;
+use kestrel_network::{Network, Provider, Roster, SigningKey};
+use kestrel_protocol::{Job, PeerId};
+use kestrel_store::{BundleLog, Folder, Limits, Options, Store};
+use kestrel_traffic::{History, Load, Phase, World};
+use kestrel_worker::Worker;
+use serde_json::Value;
+
+/// Leaves the files of a node that has applied `blocks` blocks, and returns its network.
+fn node(folder: &Path, blocks: usize, limits: Limits, log_bytes: Option<u64>) -> Network {
+    let history = History {
+        seed: 1,
+        params: Params::simulated(63, 2016),
+        mark: 0x4b,
+        live_outputs: 500,
+        end_time: 1_800_000_000,
+        phases: vec![Phase { blocks: 700, load: Load::new(5, 5) }],
+    };
+    let mut world = World::new(&history);
+    let address: std::net::SocketAddr = ([127, 0, 0, 1], 1).into();
+    let key = (&SigningKey::from_bytes(&[1; 32])).into();
+    let provider = Provider { name: "unused".into(), key, addresses: vec![address.into()] };
+    let network = Network {
+        name: "test".into(),
+        mark: history.mark,
+        coin_prefix: "bcrt".into(),
+        private_addresses: true,
+        maintainer: None,
+        release: None,
+        roster: Roster { number: 1, providers: vec![provider] },
+        chain: history.params.clone(),
+        genesis: world.genesis().clone(),
+        checkpoint: world.blocks().nth(1).unwrap().chain.checkpoint(),
+    };
+    let disk = Arc::new(Folder::open(folder).unwrap());
+    network.write(&folder.join("network.toml")).unwrap();
+    let store =
+        Store::open(disk.clone(), Options { limits, ..kestrel_node::store_options(&network) })
+            .unwrap();
+    let log = BundleLog::open(disk, log_bytes).unwrap();
+    let mut worker = Worker::open(store, log, network.mark, &mut ()).unwrap().0;
+    for block in world.blocks().take(blocks) {
+        let parts = vec![block.bundle(network.mark).unwrap().wire()];
+        worker
+            .run(Job::CheckBundle { from: PeerId(0), block: block.chain.clone(), parts }, &mut ());
+        worker.run(Job::Apply { block: block.chain }, &mut ());
+        std::iter::from_fn(|| worker.next_task()).for_each(|task| task.run().unwrap());
+    }
+    network
+}
+
+/// The JSON that the command prints, or its error.
+fn snapshot(root: &Path, args: &str) -> Result<Value, String> {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
+    let output = command
+        .current_dir(root)
+        .args(["--json", "snapshot"])
+        .args(args.split(' '))
+        .output()
+        .unwrap();
+    match output.status.success() {
+        true => Ok(serde_json::from_slice(&output.stdout).unwrap()),
+        false => Err(String::from_utf8(output.stderr).unwrap()),
+    }
+}
+
+#[test]
+fn two_unlike_nodes_build_the_same_bytes_and_verify_accepts_only_those() {
+    let root = tempfile::tempdir().unwrap();
+    let run = |args| snapshot(root.path(), args);
+    let network = node(&root.path().join("a"), 420, Limits::default(), None);
+    node(
+        &root.path().join("b"),
+        650,
+        Limits { snapshot_blocks: 7, overlay_changes: 50, ..Limits::default() },
+        None,
+    );
+    network.write(&root.path().join("network.toml")).unwrap();
+
+    let built = run("build --data-dir a --pin-in network.toml").unwrap();
+    assert_eq!(built["block"]["height"], 300);
+    assert_eq!(run("build --data-dir b --height 300 --out other/b").unwrap(), built);
+    let mut bytes = std::fs::read(root.path().join("release.snapshot")).unwrap();
+    assert_eq!(std::fs::read(root.path().join("other/b")).unwrap(), bytes);
+    assert_eq!(
+        run("verify release.snapshot --network network.toml --data-dir none").unwrap(),
+        built
+    );
+
+    let odd = run("build --data-dir a --height 257 --out odd").unwrap();
+    assert_eq!(run("build --data-dir b --height 257 --out odd").unwrap(), odd);
+    let refusal = |file: &str| {
+        snapshot(root.path(), &format!("verify {file} --pin {}", built["pin"].as_str().unwrap()))
+            .unwrap_err()
+    };
+    assert!(refusal("odd").contains("not the pinned"));
+    assert!(refusal("network.toml").contains("not a Kestrel snapshot"));
+    bytes[5000] ^= 1;
+    std::fs::write(root.path().join("flipped"), bytes).unwrap();
+    assert!(refusal("flipped").contains("fails its checksum"));
+}
+
+#[test]
+fn build_refuses_a_shallow_block_and_one_that_the_node_cannot_reach() {
+    let root = tempfile::tempdir().unwrap();
+    node(&root.path().join("a"), 650, Limits::default(), Some(500_000));
+    let build =
+        |height: u32| snapshot(root.path(), &format!("build --data-dir a --height {height}"));
+    assert!(build(552).unwrap_err().contains("too shallow"));
+    assert!(build(9999).unwrap_err().contains("too shallow"));
+    assert!(build(33).unwrap_err().contains("no longer holds"));
+    assert!(!root.path().join("release.snapshot").exists());
+    assert_eq!(build(551).unwrap()["block"]["height"], 551);
+}
