@@ -204,7 +204,7 @@ pub(crate) const HEARTBEAT_OVERDUE: Duration = secs(13);
 /// It then goes back to the most useful few after this long.
 pub(crate) const WIDE_FOR: Duration = secs(2);
 /// The least time between two announcements of slices to relays, and to leaves.
-pub(crate) const HAVE_GAP: [Duration; 2] = [ms(20), ms(60)];
+pub(crate) const HAVE_GAP: [Duration; 2] = [ms(25), ms(150)];
 /// The least time between two `Holds` while a relay catches up.
 pub(crate) const HOLDS_GAP: Duration = ms(250);
 
@@ -221,8 +221,8 @@ pub(crate) const BUSY_WAIT: Duration = ms(200);
 pub(crate) const SLICE_WINDOW: std::ops::RangeInclusive<usize> = 1..=16;
 /// Slices that are asked for before anyone has them, which is all of a mean block's...
 pub(crate) const PUSHED_SLICES: u8 = 18;
-/// ...and among how many peers a relay, and a leaf, shares them out.
-pub(crate) const STRIPES: [u8; 2] = [3, 8];
+/// ...and among how many relays a leaf shares them out.
+pub(crate) const STRIPES: u8 = OUTBOUND_RELAYS as u8;
 /// Slices that may wait for their block's outline.
 pub(crate) const PARKED_SLICES: usize = 24;
 /// Bytes of bundles asked of one relay at once. A provider has a faster line, and gets thrice that.

@@ -31,6 +31,8 @@ pub(super) struct Request {
     at: Duration,
     /// Others may be asked for the same thing.
     pub overdue: bool,
+    /// It was made before anyone had offered the block, so the peer owes nothing yet.
+    pub early: bool,
 }
 
 #[derive(Default)]
@@ -114,18 +116,32 @@ impl PeerDownload {
     }
 
     pub(super) fn ask(&mut self, now: Duration, block: BlockId, item: Item) {
-        self.requests.push(Request { block, item, at: now, overdue: false });
+        self.requests.push(Request { block, item, at: now, overdue: false, early: false });
+    }
+
+    pub(super) fn ask_early(&mut self, now: Duration, block: BlockId, item: Item) {
+        self.requests.push(Request { block, item, at: now, overdue: false, early: true });
+    }
+
+    /// The block has reached this part of the swarm, so what was asked early is owed from now.
+    /// Returns whether anything was.
+    pub(super) fn start_clock(&mut self, now: Duration, block: BlockId) -> bool {
+        let mut any = false;
+        for request in
+            self.requests.iter_mut().filter(|request| request.early && request.block == block)
+        {
+            (request.early, request.at) = (false, now);
+            any = true;
+        }
+        any
     }
 
     /// Since when it has owed something and sent nothing.
     pub(super) fn silent_since(&self) -> Option<Duration> {
-        // It owes no stripe of a block that it never got.
-        let is_owed = |request: &&Request| {
-            request.item == Item::Bundle
-                || self.covers(request.block.height)
-                || self.have(request.block).is_some()
-        };
-        self.requests.iter().find(is_owed).map(|oldest| oldest.at.max(self.delivered_at))
+        self.requests
+            .iter()
+            .find(|request| !request.early)
+            .map(|oldest| oldest.at.max(self.delivered_at))
     }
 
     pub(super) fn mark_overdue(
@@ -137,7 +153,8 @@ impl PeerDownload {
     ) {
         // A peer that has failed twice gets another chance, but nothing waits for it.
         let patience = if self.strikes < 2 { patience } else { Duration::ZERO };
-        for request in self.requests.iter_mut().filter(|request| !request.overdue) {
+        for request in self.requests.iter_mut().filter(|request| !request.overdue && !request.early)
+        {
             let silent = request.at.max(self.delivered_at) + patience;
             if alarm.reached(now, silent.min(request.at + patience * TRICKLE_FACTOR)) {
                 request.overdue = true;

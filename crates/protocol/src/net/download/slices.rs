@@ -82,17 +82,18 @@ impl Machine {
         spreads.insert(place, spread);
     }
 
-    /// Each of the first relays to announce a block is asked to push one stripe of its first slices.
-    /// Headers run ahead of data, so this saves a round trip at every hop.
+    /// A leaf asks each relay that announces a block to push one stripe of its first slices.
+    /// Headers run ahead of data, so this saves a round trip.
     pub(crate) fn ask_for_stripe(&mut self, id: PeerId, block: BlockId) {
         let is_next = |chain: &&Chain| chain.header().prev_blockhash == self.replay.tip.hash();
         let Some(chain) = self.tree.find(block).filter(is_next).cloned() else { return };
         let from_relay = self.peers.get(&id).is_some_and(|peer| {
             peer.is_member() && peer.kind == Kind::Relay && peer.download.strikes == 0
         });
-        // A provider's members have the block first, and nobody to wait for.
+        // Only leaves ask, because relays that waited for each other would wait in circles. A
+        // provider's members have the block first, and nobody to wait for.
         if !from_relay
-            || self.signer.is_some()
+            || self.host.is_some()
             || self.replay.has(block)
             || self.outbound(Kind::Provider) > 0
         {
@@ -101,13 +102,12 @@ impl Machine {
         if self.downloads.spread(block).is_none() {
             self.add_spread(Spread::new(chain));
         }
-        let count = STRIPES[usize::from(self.host.is_none())];
         let Some(spread) =
-            self.downloads.spread(block).filter(|s| s.stripes < count && s.received.0 == 0)
+            self.downloads.spread(block).filter(|s| s.stripes < STRIPES && s.received.0 == 0)
         else {
             return;
         };
-        let slices: SliceSet = (spread.stripes..PUSHED_SLICES).step_by(count.into()).collect();
+        let slices: SliceSet = (spread.stripes..PUSHED_SLICES).step_by(STRIPES.into()).collect();
         let outline = usize::from(spread.stripes) < OUTLINE_COPIES;
         let Some(peer) = self.peers.get_mut(&id).filter(|peer| !peer.download.is_busy()) else {
             return;
@@ -116,7 +116,7 @@ impl Machine {
         let items = slices.iter().map(|index| Item::Slice(index, Form::Plain));
         items
             .chain(outline.then_some(Item::Outline))
-            .for_each(|item| peer.download.ask(self.out.now, block, item));
+            .for_each(|item| peer.download.ask_early(self.out.now, block, item));
         self.note_request(id, Message::Push { block, slices, outline });
     }
 
@@ -171,6 +171,17 @@ impl Machine {
         let spread = &self.downloads.spreads[place];
         let (block, slice_bytes, known) =
             (spread.block.id(), spread.slice_bytes(), spread.all.is_some());
+        if suppliers.iter().any(|id| !self.peers[id].download.offers(spread).is_empty()) {
+            for id in suppliers {
+                if self
+                    .peers
+                    .get_mut(id)
+                    .is_some_and(|peer| peer.download.start_clock(self.out.now, block))
+                {
+                    self.alarms.download.ring();
+                }
+            }
+        }
         let (mut coming, mut outlines) =
             (spread.have | spread.unchecked, spread.outlines * OUTLINE_COPIES);
         for request in suppliers.iter().flat_map(|id| self.peers[id].download.requests()) {
