@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::SystemTime;
 
-use kestrel_basechain::{Config, Process};
+use kestrel_basechain::{Config, Order, Process};
 use kestrel_chain::Params;
 use kestrel_network::{Network, Provider, Roster, generate_key, write_key};
 use kestrel_traffic::{History, Load, Phase, World};
@@ -251,4 +251,26 @@ fn a_flag_beats_the_environment_which_beats_the_file() {
         &mut site.command("node --data-dir t --network network.toml --upload-mbit NaN"),
         "upload cap",
     );
+}
+
+#[test]
+fn a_maintainer_builds_a_release_that_anyone_can_reproduce_and_a_trader_without_it_syncs() {
+    let site = Site::new();
+    let order = Order { blocks: 130, load: Load::new(5, 20), ..Order::default() };
+    site.base.client().mine(&order).unwrap();
+    let provider = site.start("provider run --data-dir p --archive", "provider.log");
+    site.json("status --data-dir p --wait --timeout 90");
+
+    let built =
+        site.json("snapshot build --data-dir p --height 40 --out built --pin-in network.toml");
+    let verified =
+        site.json("snapshot verify built --network network.toml --data-dir v --reproduce");
+    assert_eq!((&verified["pin"], &verified["reproduced"]), (&built["pin"], &Value::Bool(true)));
+
+    drop(provider);
+    let upgraded = "provider run --data-dir p --archive --network network.toml --snapshot built";
+    let _provider = site.start(upgraded, "provider.log");
+    let _node = site.start("node --data-dir t --network network.toml", "node.log");
+    let status = site.json("status --data-dir t --wait --timeout 90");
+    assert_eq!(status["block"]["hash"], site.base.client().tip().unwrap().hash.to_string());
 }
