@@ -225,7 +225,7 @@ impl Process {
         }
     }
 
-    fn source_says(
+    pub fn source_says(
         &mut self,
         message: Message,
         cost: Nanos,

@@ -10,6 +10,7 @@ struct Stripe {
     block: BlockId,
     slices: SliceSet,
     outline: bool,
+    form: Form,
 }
 
 /// One for each peer at most: a newer block's replaces an older one's.
@@ -29,8 +30,15 @@ impl Stripes {
 }
 
 impl Machine {
-    pub(crate) fn on_push(&mut self, id: PeerId, block: BlockId, slices: SliceSet, outline: bool) {
-        self.stripes.0.insert(id, Stripe { block, slices, outline });
+    pub(crate) fn on_push(
+        &mut self,
+        id: PeerId,
+        block: BlockId,
+        slices: SliceSet,
+        outline: bool,
+        form: Form,
+    ) {
+        self.stripes.0.insert(id, Stripe { block, slices, outline, form });
         self.push_stripes();
     }
 
@@ -41,13 +49,19 @@ impl Machine {
             let Some((all, have)) = held else { return true };
             let ready = stripe.slices & have;
             if stripe.outline || !ready.is_empty() {
-                due.push((id, stripe.block, ready, std::mem::take(&mut stripe.outline)));
+                due.push((
+                    id,
+                    stripe.block,
+                    ready,
+                    std::mem::take(&mut stripe.outline),
+                    stripe.form,
+                ));
             }
             stripe.slices = (stripe.slices & all) - ready;
             !stripe.slices.is_empty()
         });
-        for (id, block, slices, outline) in due {
-            self.on_get_slices(id, block, slices, outline, Form::Plain);
+        for (id, block, slices, outline, form) in due {
+            self.on_get_slices(id, block, slices, outline, form);
         }
     }
 }

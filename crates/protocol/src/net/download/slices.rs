@@ -113,11 +113,12 @@ impl Machine {
             return;
         };
         spread.stripes += 1;
-        let items = slices.iter().map(|index| Item::Slice(index, Form::Plain));
+        let form = if self.downloads.pool_until.is_some() { Form::Thin } else { Form::Plain };
+        let items = slices.iter().map(|index| Item::Slice(index, form));
         items
             .chain(outline.then_some(Item::Outline))
             .for_each(|item| peer.download.ask_early(self.out.now, block, item));
-        self.note_request(id, Message::Push { block, slices, outline });
+        self.note_request(id, Message::Push { block, slices, outline, form });
     }
 
     pub(crate) fn on_have(&mut self, id: PeerId, block: BlockId, slices: SliceSet) {
