@@ -22,8 +22,6 @@ pub enum Job {
     Forget { block: BlockId },
     /// Replaces the pool for thin slices with the transactions of these logged blocks.
     Pool { blocks: Vec<BlockId> },
-    /// Adds pending transactions to that pool.
-    Pend { batch: u64, transactions: Vec<Bytes> },
 
     /// Reads a piece of a held or logged block, to serve it.
     Read { block: BlockId, piece: Piece },

@@ -276,10 +276,7 @@ impl Machine {
             Message::Cancel { block, slice } => self.on_cancel(id, block, slice),
             Message::Load(percent) => self.on_load(id, percent),
             Message::Move(address) => self.on_move(id, address),
-            Message::Push { block, slices, outline, form } => {
-                self.on_push(id, block, slices, outline, form)
-            }
-            Message::Pending { batch, transactions } => self.on_pending(batch, transactions),
+            Message::Push { block, slices, outline } => self.on_push(id, block, slices, outline),
             Message::GetPeers => self.on_get_peers(id),
             Message::Peers(addresses) => self.on_peers(id, &addresses),
             Message::Hello(_) | Message::Welcome(_) | Message::WrongVersion { .. } => {

@@ -102,7 +102,6 @@ pub enum Message {
         block: BlockId,
         slices: SliceSet,
         outline: bool,
-        form: Form,
     },
     GetPeers,
     Peers(Vec<SocketAddr>),
@@ -120,11 +119,6 @@ pub enum Message {
     Tell {
         service: Service,
         body: Bytes,
-    },
-    /// Token transactions that wait for a block.
-    Pending {
-        batch: u64,
-        transactions: Vec<Bytes>,
     },
 }
 

@@ -53,8 +53,6 @@ impl Reader {
                 pieces.forget(block);
                 return None;
             }
-            // Only the model's shared worker pools pending transactions.
-            Job::Pend { .. } => return None,
             Job::Pool { blocks } => {
                 pieces.fill_pool(&blocks);
                 return None;

@@ -39,8 +39,6 @@ pub enum Event {
     },
     /// A provider's full nodes have moved.
     Tips(Tips),
-    /// A provider's full node has new transactions.
-    Pending(Box<kestrel_protocol::Message>),
     Errand(Errand),
     /// Offers for a trader to take.
     Offers(Vec<Offer>),
@@ -272,11 +270,6 @@ impl engine::Host for Computer {
             Event::Strike { step, event } => {
                 step.into_iter().for_each(|step| context.note(Note::Seen(Seen::Did { step })));
                 self.strike(*event, context);
-            }
-            Event::Pending(message) => {
-                if let Some(process) = &mut self.process {
-                    process.source_says(*message, 0, &self.hardware, context);
-                }
             }
             Event::Tips(tips) => {
                 self.tips = Some(tips);

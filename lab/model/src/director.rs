@@ -226,33 +226,6 @@ impl<'a> Director<'a> {
             Action::Chain(event) => {
                 self.run_until(at)?;
                 let blocks = self.miners.perform(event, at)?;
-                // Nine tenths of the block's token transactions reach the providers in 20 batches, from 20 s
-                // until 3 s before it.
-                for block in &blocks {
-                    let bundle = Bundle::from_block(&block.raw(), self.world.commons.mark)?;
-                    let known: Vec<_> = bundle
-                        .marked()
-                        .enumerate()
-                        .filter(|(n, _)| n % 10 != 0)
-                        .map(|(_, tx)| bytes::Bytes::copy_from_slice(tx.bytes()))
-                        .collect();
-                    for (n, batch) in (0..).zip(known.chunks(known.len().div_ceil(20).max(1))) {
-                        self.run_until(at + n * 17 * SECOND / 19)?;
-                        let batch = kestrel_protocol::Message::Pending {
-                            batch: u64::from(block.chain.height()) * 100 + n,
-                            transactions: batch.to_vec(),
-                        };
-                        for provider in 0..self.world.keys.len() {
-                            self.engine.inject(
-                                provider as HostId,
-                                self.engine.now(),
-                                Event::Pending(Box::new(batch.clone())),
-                            );
-                        }
-                    }
-                }
-                let at = at + 20 * SECOND;
-                self.run_until(at)?;
                 if let Some((last, event)) = blocks.last().zip(step.event) {
                     self.stopwatch.start_for_block(last.id(), event, at);
                 }
@@ -423,8 +396,6 @@ fn make_world(timeline: &Timeline, settings: &Settings, past: &Past) -> Result<W
             snapshot_blocks: settings.limits.snapshot_blocks,
             log_bytes: settings.log_bytes,
             pools: Default::default(),
-            pending: Default::default(),
-            pending_pools: Default::default(),
         },
         store: past.options.clone(),
         watched: past.oracle.watched.clone(),

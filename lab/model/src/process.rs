@@ -225,7 +225,7 @@ impl Process {
         }
     }
 
-    pub fn source_says(
+    fn source_says(
         &mut self,
         message: Message,
         cost: Nanos,

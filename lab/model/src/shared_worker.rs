@@ -23,8 +23,6 @@ pub struct Commons {
     pub snapshot_blocks: u32,
     pub log_bytes: u64,
     pub pools: Mutex<BTreeMap<Vec<BlockId>, Arc<SharedPool>>>,
-    pub pending: Mutex<BTreeMap<u64, Vec<Bytes>>>,
-    pub pending_pools: Mutex<BTreeMap<Vec<u64>, Arc<SharedPool>>>,
 }
 
 /// Each slice's bytes, and what a node with the same pool makes of them.
@@ -121,7 +119,6 @@ pub struct SharedWorker {
     is_archive: bool,
     waiting: BTreeMap<BlockId, Waiting>,
     pool: Option<Arc<SharedPool>>,
-    batches: Vec<u64>,
 }
 
 impl SharedWorker {
@@ -132,10 +129,7 @@ impl SharedWorker {
             ledger: commons.mined(saved.tip.id()).ledger,
             held_from: saved.logged_from,
         };
-        (
-            Self { saved, is_archive, waiting: BTreeMap::new(), pool: None, batches: Vec::new() },
-            resume,
-        )
+        (Self { saved, is_archive, waiting: BTreeMap::new(), pool: None }, resume)
     }
 
     pub fn run(&mut self, job: Job, commons: &Commons) -> Option<Done> {
@@ -146,15 +140,7 @@ impl SharedWorker {
                 (from, block, Piece::Slice(index, form), vec![bytes])
             }
             Job::Forget { block } => return self.waiting.remove(&block).and(None),
-            Job::Pend { batch, transactions } => {
-                commons.pending.lock().unwrap().entry(batch).or_insert(transactions);
-                self.batches.push(batch);
-                self.batches.sort_unstable();
-                self.pool = None;
-                return None;
-            }
             Job::Pool { mut blocks } => {
-                self.batches.clear();
                 blocks.retain(|&block| self.holds(block, commons));
                 self.pool = Some(commons.pool(blocks));
                 return None;
@@ -230,17 +216,7 @@ impl SharedWorker {
     }
 
     fn pool(&mut self, commons: &Commons) -> &SharedPool {
-        self.pool.get_or_insert_with(|| {
-            let mut pools = commons.pending_pools.lock().unwrap();
-            let make = || {
-                let (mut pool, pending) = (Pool::new(POOL_BYTES), commons.pending.lock().unwrap());
-                for bytes in self.batches.iter().flat_map(|batch| &pending[batch]) {
-                    pool.add_transaction(kestrel_chain::Tx::parse(bytes).unwrap());
-                }
-                Arc::new(SharedPool { pool, thin: RwLock::default() })
-            };
-            pools.entry(self.batches.clone()).or_insert_with(make).clone()
-        })
+        self.pool.get_or_insert_with(|| commons.pool(Vec::new()))
     }
 
     fn holds(&self, block: BlockId, commons: &Commons) -> bool {

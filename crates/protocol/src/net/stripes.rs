@@ -10,7 +10,6 @@ struct Stripe {
     block: BlockId,
     slices: SliceSet,
     outline: bool,
-    form: Form,
 }
 
 /// One for each peer at most: a newer block's replaces an older one's.
@@ -30,15 +29,8 @@ impl Stripes {
 }
 
 impl Machine {
-    pub(crate) fn on_push(
-        &mut self,
-        id: PeerId,
-        block: BlockId,
-        slices: SliceSet,
-        outline: bool,
-        form: Form,
-    ) {
-        self.stripes.0.insert(id, Stripe { block, slices, outline, form });
+    pub(crate) fn on_push(&mut self, id: PeerId, block: BlockId, slices: SliceSet, outline: bool) {
+        self.stripes.0.insert(id, Stripe { block, slices, outline });
         self.push_stripes();
     }
 
@@ -49,19 +41,13 @@ impl Machine {
             let Some((all, have)) = held else { return true };
             let ready = stripe.slices & have;
             if stripe.outline || !ready.is_empty() {
-                due.push((
-                    id,
-                    stripe.block,
-                    ready,
-                    std::mem::take(&mut stripe.outline),
-                    stripe.form,
-                ));
+                due.push((id, stripe.block, ready, std::mem::take(&mut stripe.outline)));
             }
             stripe.slices = (stripe.slices & all) - ready;
             !stripe.slices.is_empty()
         });
-        for (id, block, slices, outline, form) in due {
-            self.on_get_slices(id, block, slices, outline, form);
+        for (id, block, slices, outline) in due {
+            self.on_get_slices(id, block, slices, outline, Form::Plain);
         }
     }
 }

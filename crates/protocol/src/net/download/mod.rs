@@ -42,7 +42,6 @@ pub(crate) struct Downloads {
     /// The worker holds displaced transactions until then, so slices can be thin.
     pool_until: Option<Duration>,
     pooled: Option<BlockId>,
-    batches: BTreeSet<u64>,
 }
 
 impl Default for Downloads {
@@ -58,7 +57,6 @@ impl Default for Downloads {
             behind_since: None,
             pool_until: None,
             pooled: None,
-            batches: BTreeSet::new(),
         }
     }
 }
@@ -126,20 +124,6 @@ impl Machine {
             self.out.job(Job::Pool { blocks });
             self.downloads.pooled = Some(tip.id());
             self.downloads.pool_until = Some(self.out.now + POOL_TIME);
-        }
-    }
-
-    /// Batches go down the heartbeat feeds, so a leaf gets each once and a relay twice.
-    pub(crate) fn on_pending(&mut self, batch: u64, transactions: Vec<bytes::Bytes>) {
-        if !self.downloads.batches.insert(batch) {
-            return;
-        }
-        self.downloads.pool_until = Some(self.out.now + POOL_TIME);
-        self.out.job(Job::Pend { batch, transactions: transactions.clone() });
-        let feeds =
-            self.peers.iter().filter(|(_, peer)| peer.subscription == crate::Feed::Everything);
-        for id in feeds.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.send_reply(id, Message::Pending { batch, transactions: transactions.clone() });
         }
     }
 

@@ -113,12 +113,11 @@ impl Machine {
             return;
         };
         spread.stripes += 1;
-        let form = if self.downloads.pool_until.is_some() { Form::Thin } else { Form::Plain };
-        let items = slices.iter().map(|index| Item::Slice(index, form));
+        let items = slices.iter().map(|index| Item::Slice(index, Form::Plain));
         items
             .chain(outline.then_some(Item::Outline))
             .for_each(|item| peer.download.ask_early(self.out.now, block, item));
-        self.note_request(id, Message::Push { block, slices, outline, form });
+        self.note_request(id, Message::Push { block, slices, outline });
     }
 
     pub(crate) fn on_have(&mut self, id: PeerId, block: BlockId, slices: SliceSet) {
