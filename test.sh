@@ -18,9 +18,14 @@ need() {
   "${root[@]}" apt-get update
   "${root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install --yes "${missing[@]}"
 }
-need litecoind:litecoind jq:jq shellcheck:shellcheck
+need litecoind:litecoind jq:jq shellcheck:shellcheck npm:npm "${CHROMIUM:-chromium}":chromium
 
 shellcheck test.sh .ci/run scripts/*.sh
 cargo fmt --all --check
 cargo clippy --workspace --all-targets --locked -- -D warnings
 cargo test --workspace --locked
+
+# The page's tests drive the binary that `cargo test` has just built.
+npm ci --no-audit --no-fund
+npm run --silent lint
+npm test --silent

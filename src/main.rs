@@ -9,6 +9,7 @@ mod inspect;
 mod lab;
 mod launch;
 mod node;
+mod page;
 mod provider;
 mod providers;
 mod roster;
@@ -40,6 +41,8 @@ enum Command {
     Status(status::Args),
     /// Show each provider's tip and standing
     Providers,
+    /// Print the link to the node's web page
+    Page,
     /// Make, back up, restore and unlock the wallet
     #[command(subcommand)]
     Wallet(trade::wallet::Command),
@@ -100,6 +103,7 @@ fn main() -> ExitCode {
         Command::Status(args) => status::run(args, &context),
         Command::Roster(command) => roster::run(command, &context),
         Command::Providers => providers::run(&context),
+        Command::Page => page::run(&context),
         Command::Wallet(command) => trade::wallet::run(command, &context),
         Command::Receive(args) => trade::receive::run(args, &context),
         Command::Balance(args) => trade::balance::run(args, &context),

@@ -92,6 +92,10 @@ impl Client {
         Ok(String::from_utf8(self.bytes(self.authorised(self.agent.get(self.url(path))).call())?)?)
     }
 
+    pub fn page_link(&self) -> Option<String> {
+        Some(kestrel_node::page::link(self.address, self.token.as_ref()?))
+    }
+
     fn url(&self, path: &str) -> String {
         format!("http://{}{path}", self.address)
     }

@@ -23,6 +23,7 @@ mod market;
 mod metrics;
 mod net;
 mod node;
+pub mod page;
 mod platform;
 mod services;
 mod setup;

@@ -75,10 +75,7 @@ impl Traders {
 
         let mut creating = JoinSet::new();
         for node in 0..count {
-            let token = kestrel_node::folder::read_token(&stage.folder(Host::Node(node)));
-            let token = token.with_context(|| format!("trader {node} must run at time zero"))?;
-            let desk =
-                Arc::new(Desk { stage: stage.clone(), node, token, wanted: Mutex::default() });
+            let desk = Desk::at(stage, node)?;
             traders.desks.insert(node, desk.clone());
             let (buys, sells) = (buys[node as usize], sells(node));
             creating.spawn(async move { desk.create_wallet(buys, sells).await });
@@ -142,13 +139,27 @@ impl Traders {
 }
 
 impl Desk {
-    /// The reply's body, or `None` if the node refuses because it is not synced.
+    pub fn at(stage: &Arc<Stage>, node: u32) -> Result<Arc<Self>> {
+        let token = kestrel_node::folder::read_token(&stage.folder(Host::Node(node)));
+        let token = token.with_context(|| format!("trader {node} must run at time zero"))?;
+        Ok(Arc::new(Self { stage: stage.clone(), node, token, wanted: Mutex::default() }))
+    }
+
+    pub fn page_link(&self) -> String {
+        kestrel_node::page::link(self.stage.layout.api_address(Host::Node(self.node)), &self.token)
+    }
+
+    /// Calls one of the wallet's routes.
     pub async fn call(&self, path: &str, body: Option<Value>) -> Result<Option<Value>> {
+        self.request(&format!("/v1/wallet{path}"), body).await
+    }
+
+    /// The reply's body, or `None` if the node refuses because it is not synced.
+    pub async fn request(&self, path: &str, body: Option<Value>) -> Result<Option<Value>> {
         let api = self.stage.layout.api_address(Host::Node(self.node));
         let mut connection = Connection::new(api, Some(self.token.clone()));
         let (method, body) = body.map_or(("GET", String::new()), |body| ("POST", body.to_string()));
-        let path = format!("/v1/wallet{path}");
-        let response = timeout(CALL_TIMEOUT, connection.call(method, &path, &body)).await??;
+        let response = timeout(CALL_TIMEOUT, connection.call(method, path, &body)).await??;
         match response.status {
             200..300 => Ok(Some(serde_json::from_slice(&response.body)?)),
             503 => Ok(None),
@@ -171,15 +182,21 @@ impl Desk {
         }
     }
 
-    /// Returns what the faucet should pay it: one coin for each swap, so that none waits for change.
-    async fn create_wallet(&self, buys: usize, sells: usize) -> Result<Vec<Payment>> {
+    /// Returns the scripts at which the wallet takes tokens and base coin.
+    pub async fn new_wallet(&self) -> Result<[ScriptBuf; 2]> {
         self.call_until("", Some(json!({ "passphrase": "" })), |_| true).await?;
         let addresses = self.call_until("/receive", Some(json!({})), |_| true).await?;
         let script = |name: &str| {
             anyhow::Ok(ScriptBuf::from_hex(addresses[name].as_str().context("no script")?)?)
         };
-        let tokens = Payment { script: script("token_script")?, sats: 0, tokens: 4 * LOT_TOKENS };
-        let coin = Payment { script: script("coin_script")?, sats: COIN_SATS, tokens: 0 };
+        Ok([script("token_script")?, script("coin_script")?])
+    }
+
+    /// Returns what the faucet should pay it: one coin for each swap, so that none waits for change.
+    async fn create_wallet(&self, buys: usize, sells: usize) -> Result<Vec<Payment>> {
+        let [tokens, coin] = self.new_wallet().await?;
+        let tokens = Payment { script: tokens, sats: 0, tokens: 4 * LOT_TOKENS };
+        let coin = Payment { script: coin, sats: COIN_SATS, tokens: 0 };
         Ok([vec![tokens; sells.max(1)], vec![coin; buys + sells + 1]].concat())
     }
 

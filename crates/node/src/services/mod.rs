@@ -9,6 +9,7 @@ use std::sync::Arc;
 use crate::{Error, Setup, Transport};
 
 pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Error> {
+    setup.open_routes(crate::page::routes());
     blame::attach(setup);
     roster::attach(setup);
     release::attach(setup, transport)?;

@@ -1,5 +1,6 @@
 //! `kestrel demo`: a small network of real processes, and a guided tour of it.
 
+mod regulars;
 mod tour;
 
 use std::path::{Path, PathBuf};
@@ -39,6 +40,7 @@ async fn show(binary: PathBuf, folder: &Path, duration: Option<Duration>) -> Res
     let stage = company.stage.clone();
     let mut toured = false;
     let visit = async {
+        let _trading = regulars::start(&company).await?;
         tour::lead(&mut company).await?;
         toured = true;
         tour::say(match end {

@@ -58,19 +58,23 @@ impl Tour<'_> {
         let [alice, carol] = [ALICE, CAROL].map(|node| stage.folder(Host::Node(node)));
         let (alice, carol) = (alice.display(), carol.display());
         let api = stage.layout.api_address(Host::Node(ALICE));
+        let alices_page = self.desk(ALICE)?.page_link();
+        let carols_page = Desk::at(stage, CAROL)?.page_link();
         let faucet = on_loopback(stage.layout.full_node_address(0));
         let busiest = &stage.world.facts.watched[0];
         say(&format!(
             "All are synced. A block comes about every {} s, and three of the providers lie.
 
-Alice's node has a page at http://{api}/
+Open these in a browser:
+  Alice's page: {alices_page}
+  Your page:    {carols_page}
 In another terminal, try:
   alias kestrel='{kestrel}'
   kestrel --data-dir '{alice}' status
   kestrel --data-dir '{alice}' providers
   kestrel --data-dir '{alice}' history
   curl 'http://{api}/v1/balances?address={busiest}'
-This node is yours. The faucet pays KST and base coin to the addresses that `receive` prints:
+This node is yours. The faucet pays KST and base coin to the addresses that its page or `receive` shows:
   export KESTREL_DATA_DIR='{carol}'
   kestrel wallet create
   kestrel receive

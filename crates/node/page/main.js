@@ -1,0 +1,56 @@
+// Draws the view that the address names, whenever the state changes.
+
+import { adoptToken } from "./api.js";
+import { drawDialog } from "./dialog.js";
+import { h, patch } from "./dom.js";
+import { changes, feeds, isSynced, redraw, state } from "./state.js";
+import { balance } from "./views/balance.js";
+import { book } from "./views/book.js";
+import { chart } from "./views/chart.js";
+import { alarm, condition, masthead } from "./views/frame.js";
+import { fullHistory, recentHistory } from "./views/history.js";
+import { network } from "./views/network.js";
+import { ticket } from "./views/ticket.js";
+import { walletView } from "./views/wallet.js";
+import { welcome } from "./views/welcome.js";
+import { refresh, watch } from "./watch.js";
+
+/** @type {Record<string, () => Child>} */
+const VIEWS = {
+  trade: () =>
+    h(
+      "div.desk",
+      {},
+      h("div.stack", {}, balance(), ticket()),
+      h("div.stack", {}, chart(), book(), recentHistory()),
+    ),
+  history: fullHistory,
+  network,
+  wallet: walletView,
+};
+
+const app = /** @type {Element} */ (document.getElementById("app"));
+
+function draw() {
+  // The network is public. All else waits for the token and a wallet.
+  const content = (state.view !== "network" && welcome()) || VIEWS[state.view]();
+  const main = h(isSynced() ? "main" : "main.stale", { key: state.view }, content);
+  patch(app, [h("div.top", {}, masthead(Object.keys(VIEWS)), alarm()), main]);
+  drawDialog();
+  document.title = isSynced() || document.hidden ? "Kestrel" : `${condition().label} · Kestrel`;
+}
+
+function route() {
+  if (adoptToken(location.hash)) history.replaceState(null, "", "/");
+  const name = location.hash.slice(1);
+  state.view = Object.hasOwn(VIEWS, name) ? name : "trade";
+  // Only the view in sight is kept current, so what the others last showed is out of date.
+  for (const feed of [feeds.recent, feeds.history, feeds.book, feeds.providers]) feed.clear();
+  redraw();
+  void refresh();
+}
+
+changes.addEventListener("change", draw);
+addEventListener("hashchange", route);
+route();
+void watch();

@@ -1,0 +1,149 @@
+// The parts of the node's replies that the page reads. /v1/openapi.json describes them in full.
+
+/** A whole number of the smallest unit. It can exceed what a `number` holds exactly. */
+type Units = string;
+type Asset = "token" | "coin";
+type Side = "buy" | "sell";
+
+interface Block {
+  hash: string;
+  height: number;
+}
+
+interface Status {
+  state: "synced" | "unsynced" | "conflict";
+  reason: string;
+  code: string;
+  cursor: string;
+  block: Block;
+  target: Block;
+  network: string;
+  version: string;
+}
+
+interface Provider {
+  id: number;
+  name: string;
+  standing: string;
+  reason: string;
+  tip: Block | null;
+  fork_height: number | null;
+  heard_ms_ago: number | null;
+  dissents: Block[];
+  overruled: boolean;
+  blame: { reason: string; evidence: object; count: number; until_unix: number } | null;
+}
+
+interface Providers {
+  state: Status["state"];
+  block: Block;
+  target: Block;
+  providers: Provider[];
+}
+
+interface WalletInfo {
+  encrypted: boolean;
+  locked: boolean;
+  scanned: number;
+  rescanning_from: number | null;
+  gaps: string[];
+}
+
+interface Balance {
+  block: Block;
+  tokens: Record<"total" | "spendable" | "pending" | "offered" | "detached" | "maturing", Units>;
+  coin: { block: Block } & Record<"total" | "spendable" | "pending", Units>;
+}
+
+interface Addresses {
+  token_address: string;
+  coin_address: string;
+}
+
+interface Preview {
+  block: Block;
+  tokens: Units;
+  coin: Units;
+  fee: Units;
+  fee_rate: number;
+  to: string | null;
+  warning: string | null;
+}
+
+interface Activity {
+  id: number;
+  kind: "receive" | "send" | "buy" | "sell" | "reattach" | "detach";
+  state:
+    | "negotiating"
+    | "signed"
+    | "pending"
+    | "confirmed"
+    | "final"
+    | "reorged"
+    | "conflicted"
+    | "cancelling"
+    | "cancelled";
+  time: number;
+  block: Block | null;
+  depth: number | null;
+  txid: string | null;
+  tokens: Units | null;
+  coin: Units | null;
+  fee: Units | null;
+  to: string | null;
+  offer: { text: string | null; open: boolean } | null;
+  expires: number | null;
+  rejected: string | null;
+}
+
+interface Activities {
+  block: Block | null;
+  items: Activity[];
+  next: number | null;
+}
+
+interface BookRow {
+  id: string;
+  kind: "standing" | "live";
+  tokens: Units;
+  least: Units;
+  price: Units;
+  unit_price: number;
+  own: boolean;
+}
+
+interface Book {
+  block: Block;
+  complete: boolean;
+  ask_count: number;
+  bid_count: number;
+  asks: BookRow[];
+  bids: BookRow[];
+}
+
+interface Trade {
+  block: Block;
+  time: number;
+  tokens: Units;
+  price: Units;
+  unit_price: number;
+}
+
+interface Trades {
+  complete: boolean;
+  trades: Trade[];
+}
+
+interface Traded {
+  block: Block;
+  tokens: Units;
+  price: Units;
+  fee: Units;
+  limit: Units;
+  fills: { item: Activity | null }[];
+  skipped: string[];
+  warning: string | null;
+}
+
+/** What an element may hold. A string is always text; the empty values hold a place and show nothing. */
+type Child = Node | string | false | null | undefined | Child[];

@@ -1,0 +1,104 @@
+// What every view has on top: the navigation, the node's state, and the alarm when it is not synced.
+
+import { h } from "../dom.js";
+import { count, duration, sentence } from "../format.js";
+import { feeds, isSynced, state } from "../state.js";
+import { badge, blockTag } from "../widgets.js";
+
+/** @returns {{ tone: import("../widgets.js").Tone, label: string, reason: string }} */
+export function condition() {
+  const { status, unreachable } = state;
+  if (unreachable) {
+    const reason = "The node does not answer. Is “kestrel node” running? This page keeps trying.";
+    return { tone: "bad", label: "Node unreachable", reason };
+  }
+  if (!status) return { tone: "plain", label: "Connecting", reason: "" };
+  const reason = sentence(status.reason);
+  if (status.state === "synced") return { tone: "good", label: "Synced", reason };
+  if (status.state === "conflict") return { tone: "bad", label: "In conflict", reason };
+  return { tone: "warn", label: "Not synced", reason };
+}
+
+/** @param {string[]} views */
+export function masthead(views) {
+  const { tone, label, reason } = condition();
+  const link = (/** @type {string} */ view) =>
+    h(
+      "a",
+      { href: `#${view}`, "aria-current": view === state.view && "page" },
+      view[0].toUpperCase() + view.slice(1),
+    );
+  return h(
+    "header.masthead",
+    {},
+    h("h1", {}, h("img", { src: "/page/icon.svg", alt: "" }), "Kestrel"),
+    h("nav", {}, views.map(link)),
+    h(
+      "div.condition",
+      { title: reason },
+      state.status && h("bdi.network", {}, state.status.network),
+      state.status && isSynced() && blockTag(state.status.block),
+      h("span", { role: "status" }, badge(tone, label)),
+    ),
+  );
+}
+
+export function alarm() {
+  const { status } = state;
+  const wallet = feeds.wallet.value;
+  if (!status && !state.unreachable) return null;
+  if (!status || !isSynced()) {
+    const { tone, label, reason } = condition();
+    return banner(tone, label, reason, status && catchUp(status));
+  }
+  if (!wallet || wallet.rescanning_from === null) return null;
+  const search = progress(wallet.rescanning_from, wallet.scanned, status.block.height);
+  return banner(
+    "warn",
+    "Restoring the wallet",
+    "It is searching the chain for your payments.",
+    search,
+  );
+}
+
+/**
+ * @param {string} tone
+ * @param {string} label
+ * @param {string} reason
+ * @param {Child} detail
+ */
+function banner(tone, label, reason, detail) {
+  const headline = h("strong", {}, `${label}. Trading is off, and no balance is confirmed.`);
+  return h(
+    `section.alarm.${tone}`,
+    { "aria-label": "Alarm" },
+    h("p", { role: "alert" }, headline, " ", reason),
+    detail,
+  );
+}
+
+/** @param {Status} status */
+function catchUp({ block, target }) {
+  if (!state.catchUp || target.height <= block.height) return null;
+  const { height, atMs } = state.catchUp;
+  const perSecond = (block.height - height) / ((performance.now() - atMs) / 1000);
+  const secondsLeft = perSecond > 0 ? (target.height - block.height) / perSecond : undefined;
+  return progress(height, block.height, target.height, secondsLeft);
+}
+
+/**
+ * @param {number} from
+ * @param {number} at
+ * @param {number} to
+ * @param {number} [secondsLeft]
+ */
+function progress(from, at, to, secondsLeft) {
+  const value = Math.max(0, at - from);
+  const time = secondsLeft === undefined ? "" : `, about ${duration(secondsLeft)}`;
+  return h(
+    "div.progress",
+    {},
+    h("progress", { value, max: Math.max(1, to - from), "aria-label": "Progress" }),
+    `Block ${at} of ${to}: ${count(Math.max(0, to - at), "block")} left${time}`,
+  );
+}

@@ -1,0 +1,109 @@
+// Who is current, behind or lying, and why.
+
+import { openDialog } from "../dialog.js";
+import { h } from "../dom.js";
+import { count, dateTime, duration, sentence } from "../format.js";
+import { feeds } from "../state.js";
+import { badge, blockTag, button, card, facts, table, unknown } from "../widgets.js";
+import { forks, loneChip } from "./forks.js";
+import { forkOf, standingOf } from "./standings.js";
+
+export function network() {
+  const report = feeds.providers.value;
+  if (!report) return card("Providers", null, unknown(feeds.providers));
+  const isCurrent = (/** @type {Provider} */ { standing }) => Number(standing === "current");
+  const troubledFirst = [...report.providers].sort((a, b) => isCurrent(a) - isCurrent(b));
+  const rows = troubledFirst.map((provider) => line(provider, report.target));
+  return h(
+    "div.stack",
+    {},
+    card(
+      "Chain and forks",
+      tally(troubledFirst),
+      forks(report),
+      h(
+        "p.hint",
+        {},
+        "Each provider stands under the newest block that it has signed. Your node checks every block itself, so a liar can delay it but can’t change a balance.",
+      ),
+    ),
+    card(
+      "Providers",
+      null,
+      h(
+        "div.providers",
+        {},
+        table("Standings", ["Provider", "Standing", "Signed", "Heard", "Why"], rows),
+      ),
+    ),
+  );
+}
+
+/** @param {Provider[]} providers */
+function tally(providers) {
+  const standings = providers.map(standingOf);
+  const kinds = new Map(standings.map(({ label, tone }) => [label, tone]));
+  return [...kinds].map(([label, tone]) =>
+    badge(
+      tone,
+      `${standings.filter((standing) => standing.label === label).length} ${label.toLowerCase()}`,
+    ),
+  );
+}
+
+/**
+ * @param {Provider} provider
+ * @param {Block} target
+ */
+function line(provider, target) {
+  const { tone, label } = standingOf(provider);
+  const { name, tip, heard_ms_ago: heard, blame } = provider;
+  return h(
+    "tr",
+    { key: provider.id },
+    h("td", {}, h("span.chips", {}, loneChip(provider), h("bdi", {}, name))),
+    h("td", {}, badge(tone, label)),
+    h("td", {}, tip ? blockTag(tip) : "nothing yet"),
+    h("td.muted", {}, heard === null ? "never" : `${duration(heard / 1000)} ago`),
+    h(
+      "td.why",
+      {},
+      reasons(provider, target).join(" "),
+      " ",
+      blame && button("Evidence", () => showEvidence(name, blame), { class: "link" }),
+    ),
+  );
+}
+
+/**
+ * @param {Provider} provider
+ * @param {Block} target
+ */
+function reasons(provider, target) {
+  const { standing, reason, tip, dissents, overruled, blame } = provider;
+  const fork = forkOf(provider);
+  const clauses = [reason];
+  if (fork !== undefined) clauses.push(`on a fork after block ${fork}`);
+  else if (standing !== "current" && tip && tip.height < target.height)
+    clauses.push(`${count(target.height - tip.height, "block")} behind`);
+  clauses.push(...dissents.map(({ height }) => `says that block ${height} is invalid`));
+  if (overruled) clauses.push("work has overruled one of its dissents");
+  if (blame && blame.reason !== reason) clauses.push(`earlier it ${blame.reason}`);
+  return clauses.map(sentence);
+}
+
+/**
+ * @param {string} name
+ * @param {NonNullable<Provider["blame"]>} blame
+ */
+function showEvidence(name, blame) {
+  openDialog("Evidence", () => [
+    facts([
+      ["Provider", h("bdi", {}, name)],
+      ["What it did", sentence(blame.reason)],
+      ["Caught", count(blame.count, "time")],
+      ["Ignored until", dateTime(blame.until_unix)],
+    ]),
+    h("pre", { tabindex: 0 }, JSON.stringify(blame.evidence, null, 2)),
+  ]);
+}

@@ -1,0 +1,243 @@
+// The forms for buying, selling and sending. Each ends in a preview.
+
+import { readAmount } from "../api.js";
+import { h } from "../dom.js";
+import { ASSET_NAMES } from "../format.js";
+import { reviewOrder, reviewQuote, reviewTrade } from "../orders.js";
+import { canTrade, confirmedBalance, redraw } from "../state.js";
+import { button, choice, field, form, segments, select, submitButton, Task } from "../widgets.js";
+import { receive } from "./receive.js";
+
+/** @typedef {Record<string, string>} Values */
+/** @typedef {{ label: string, hint: string, fields: () => Child, preview: (values: Values) => Promise<void> }} Method */
+
+const TABS = { buy: "Buy", sell: "Sell", send: "Send", receive: "Receive" };
+const LIFETIMES = { 600: "10 minutes", 3600: "1 hour", 86400: "1 day" };
+
+/** @type {keyof typeof TABS} */
+let tab = "buy";
+let task = new Task();
+const method = { buy: "now", sell: "now" };
+/** @type {{ asset: Asset, all: boolean }} */
+let payment = { asset: "token", all: false };
+
+/** @param {keyof typeof TABS} name */
+function show(name) {
+  if (name === tab) return;
+  [tab, task, payment] = [name, new Task(), { asset: "token", all: false }];
+  redraw();
+}
+
+export function ticket() {
+  const held = confirmedBalance();
+  const isEmpty = held?.coin.total === "0" && held.coin.spendable === "0";
+  return h(
+    "section.card",
+    { "aria-label": "Order" },
+    segments("Action", TABS, tab, show),
+    isEmpty &&
+      tab !== "receive" &&
+      h(
+        "div.note.plain.stack",
+        {},
+        "You need base coin to buy tokens and to pay fees.",
+        button("Fund the wallet", () => show("receive")),
+      ),
+    tab === "receive" ? receive() : tab === "send" ? send() : trade(tab),
+  );
+}
+
+/** @param {Side} side */
+function trade(side) {
+  const methods = methodsOf(side);
+  const { hint, fields, preview } = methods[method[side]];
+  const labels = Object.fromEntries(
+    Object.entries(methods).map(([name, { label }]) => [name, label]),
+  );
+  const oninput = (/** @type {{ target: HTMLSelectElement }} */ { target }) => {
+    [method[side], task] = [target.value, new Task()];
+    redraw();
+  };
+  return form(
+    side,
+    task,
+    preview,
+    choice("How", "method", labels, { chosen: method[side], oninput }),
+    h("p.hint", {}, hint),
+    fields(),
+    footer(),
+  );
+}
+
+/**
+ * @param {Side} side
+ * @returns {Record<string, Method>}
+ */
+function methodsOf(side) {
+  return {
+    now: {
+      label: "Now, at the best price",
+      hint: "Trades with the book. You see the price before you sign.",
+      fields: () => [
+        tokensField(),
+        priceField(side === "buy" ? "Highest price (optional)" : "Lowest price (optional)", false),
+        feeField(),
+      ],
+      preview: async (values) => {
+        const tokens = await readAmount(values.tokens, "token");
+        const limit = values.price.trim() ? await readPrice(values, tokens) : undefined;
+        await reviewTrade(side, { tokens, limit, fee_rate: readFeeRate(values) });
+      },
+    },
+    quote: {
+      label: "At my price, while I am online",
+      hint: "Posts a live quote. Others can take any part, and cancelling is free.",
+      fields: () => [
+        tokensField(),
+        priceField("Price", true),
+        choice("Lasts", "seconds", LIFETIMES),
+      ],
+      preview: async (values) =>
+        reviewQuote({ side, ...(await readLot(values)), seconds: Number(values.seconds) }),
+    },
+    ...(side === "sell" ? { standing: STANDING } : { pasted: PASTED }),
+  };
+}
+
+/** @type {Method} */
+const STANDING = {
+  label: "At my price, also while offline",
+  hint: "Signs a standing offer for one whole lot. Making it and cancelling it each cost a fee.",
+  fields: () => [tokensField(), priceField("Price", true), feeField()],
+  preview: async (values) =>
+    reviewOrder("Make a standing offer", "/v1/wallet/sell", {
+      ...(await readLot(values)),
+      fee_rate: readFeeRate(values),
+    }),
+};
+
+/** @type {Method} */
+const PASTED = {
+  label: "From an offer that I was sent",
+  hint: "Takes a standing offer from its text.",
+  fields: () => [
+    field("Offer", "offer", { tag: "textarea", rows: 3, placeholder: "kstoffer1…" }),
+    feeField(),
+  ],
+  preview: (values) =>
+    reviewOrder("Take an offer", "/v1/wallet/take", {
+      offer: values.offer,
+      fee_rate: readFeeRate(values),
+    }),
+};
+
+function send() {
+  const { asset, all } = payment;
+  const oninput = (/** @type {{ target: { form: HTMLFormElement } }} */ { target }) => {
+    const values = new FormData(target.form);
+    payment = { asset: assetOf(String(values.get("to"))), all: values.has("all") };
+    redraw();
+  };
+  const preview = async (/** @type {Values} */ values) => {
+    const asset = assetOf(values.to);
+    const size = values.all ? { all: true } : { amount: await readAmount(values.amount, asset) };
+    await reviewOrder(`Send ${ASSET_NAMES[asset]}`, "/v1/wallet/send", {
+      to: values.to,
+      ...size,
+      fee_rate: readFeeRate(values),
+    });
+  };
+  return form(
+    "send",
+    task,
+    preview,
+    field("To", "to", { oninput }),
+    h(
+      "p.hint",
+      {},
+      "An address that starts with kst1 is paid tokens. Any other is paid base coin.",
+    ),
+    field("Amount", "amount", { inputmode: "decimal", disabled: all }, ASSET_NAMES[asset]),
+    h(
+      "label.check",
+      {},
+      h("input", { type: "checkbox", name: "all", oninput }),
+      "Send all that can be spent",
+    ),
+    feeField(),
+    footer(),
+  );
+}
+
+/**
+ * The node decides from the whole address. This picks only the unit in which the amount is read.
+ * @param {string} address
+ * @returns {Asset}
+ */
+function assetOf(address) {
+  const letters = address.toLowerCase().replace(/[^a-z0-9]/g, "");
+  return "kst1".startsWith(letters.slice(0, 4)) ? "token" : "coin";
+}
+
+function tokensField() {
+  return field("Amount", "tokens", { inputmode: "numeric" }, "KST");
+}
+
+/**
+ * @param {string} label
+ * @param {boolean} required
+ */
+function priceField(label, required) {
+  const basis = select(
+    { name: "basis", "aria-label": "Basis" },
+    { each: "coin per KST", all: "coin in all" },
+  );
+  return field(label, "price", { inputmode: "decimal", required }, basis);
+}
+
+function feeField() {
+  const attributes = {
+    type: "number",
+    min: 1,
+    step: "any",
+    required: false,
+    placeholder: "The providers’ estimate",
+  };
+  return h(
+    "details",
+    { key: "fee" },
+    h("summary", {}, "Network fee"),
+    field("Base units for a virtual byte", "fee", attributes),
+  );
+}
+
+function footer() {
+  return [
+    task.problem(),
+    submitButton(canTrade() ? "Preview" : "Trading is off", task, canTrade()),
+  ];
+}
+
+/** @param {Values} values */
+async function readLot(values) {
+  const tokens = await readAmount(values.tokens, "token");
+  const price = await readPrice(values, tokens);
+  if (tokens === "0" || price === "0")
+    throw new Error("The amount and the price must be above zero.");
+  return { tokens, price };
+}
+
+/**
+ * The price of all of `tokens`.
+ * @param {Values} values
+ * @param {Units} tokens
+ */
+async function readPrice({ price, basis }, tokens) {
+  const units = await readAmount(price, "coin");
+  return basis === "each" ? String(BigInt(units) * BigInt(tokens)) : units;
+}
+
+/** @param {Values} values */
+function readFeeRate({ fee }) {
+  return fee ? Number(fee) : undefined;
+}

@@ -1,0 +1,55 @@
+// Keeps the state current while the page is in sight.
+
+import { get } from "./api.js";
+import { feeds, isSynced, redraw, state } from "./state.js";
+
+/** The node answers at once when its state or block changes, and after this long otherwise. */
+const BEAT_S = 1;
+/** A node that is silent for this long counts as unreachable, even if its socket is open. */
+const SILENCE_MS = 4_000;
+
+/** @type {Record<string, import("./state.js").Feed<unknown>[]>} */
+const FEEDS_OF_VIEW = {
+  trade: [feeds.recent, feeds.book, feeds.trades],
+  history: [feeds.history],
+  network: [feeds.providers],
+};
+
+/** Fetches all that the present view shows. */
+export async function refresh() {
+  const wanted = [feeds.wallet, feeds.balance, ...(FEEDS_OF_VIEW[state.view] ?? [])];
+  await Promise.all(wanted.map((feed) => feed.refresh()));
+}
+
+/** @param {Status | undefined} status */
+function accept(status) {
+  const wasSynced = isSynced();
+  state.status = status;
+  if (isSynced() !== wasSynced) feeds.balance.clear();
+  if (status?.code !== "catching_up") state.catchUp = undefined;
+  else state.catchUp ??= { height: status.block.height, atMs: performance.now() };
+  redraw();
+}
+
+export async function watch() {
+  let refreshing = false;
+  for (;;) {
+    if (document.hidden) {
+      // What was true when the page went out of sight must not greet the trader on return.
+      accept(undefined);
+      await new Promise((wake) => addEventListener("visibilitychange", wake, { once: true }));
+    }
+    const cursor = state.status?.cursor;
+    const wait = cursor ? `?wait=${BEAT_S}&after=${encodeURIComponent(cursor)}` : "";
+    /** @type {Status | undefined} */
+    const status = await get(`/v1/status${wait}`, SILENCE_MS).catch(() => undefined);
+    state.unreachable = !status;
+    accept(status);
+    if (!status) await new Promise((wake) => setTimeout(wake, BEAT_S * 1000));
+    else if (!refreshing) {
+      // Not awaited, so that a slow wallet can't delay the news that the node is unsynced.
+      refreshing = true;
+      void refresh().finally(() => (refreshing = false));
+    }
+  }
+}

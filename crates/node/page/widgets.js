@@ -1,0 +1,210 @@
+// The small parts that views share.
+
+import { h } from "./dom.js";
+import { sentence, shortHash } from "./format.js";
+import { redraw, state } from "./state.js";
+
+/** @typedef {import("./dom.js").Attributes} Attributes */
+/** @typedef {"good" | "warn" | "bad" | "plain"} Tone */
+
+const COPIED_MS = 2_000;
+
+/** Work that the trader has started: one run at a time, and what went wrong with the last. */
+export class Task {
+  busy = false;
+  error = "";
+
+  /** @param {() => Promise<unknown> | void} work */
+  async run(work) {
+    if (this.busy) return;
+    [this.busy, this.error] = [true, ""];
+    redraw();
+    try {
+      await work();
+    } catch (cause) {
+      this.error = sentence(cause instanceof Error ? cause.message : String(cause));
+    }
+    this.busy = false;
+    redraw();
+  }
+
+  problem() {
+    return this.error && h("p.note.bad", { role: "alert", key: "problem" }, this.error);
+  }
+}
+
+/**
+ * @param {string} key
+ * @param {Task} task
+ * @param {(values: Record<string, string>, form: HTMLFormElement) => Promise<unknown> | void} submit
+ * @param {Child[]} children
+ */
+export function form(key, task, submit, ...children) {
+  /** @param {SubmitEvent & { target: HTMLFormElement }} event */
+  const onsubmit = (event) => {
+    event.preventDefault();
+    const values = [...new FormData(event.target)].map(([name, value]) => [name, String(value)]);
+    return task.run(() => submit(Object.fromEntries(values), event.target));
+  };
+  return h("form.stack", { key, onsubmit, "aria-busy": task.busy }, children);
+}
+
+/**
+ * A labelled control. Spelling checkers are off because some send what is typed to a server.
+ * @param {string} label
+ * @param {string} name
+ * @param {Attributes & { tag?: string }} attributes
+ * @param {Child} [after] Beside the control, such as its unit.
+ */
+export function field(label, name, { tag = "input", ...attributes } = {}, after = undefined) {
+  const id = `field-${name}`;
+  const usual = { id, name, required: true, autocomplete: "off", spellcheck: "false" };
+  return h(
+    "div.field",
+    { key: name },
+    h("label", { for: id }, label),
+    h("div.control", {}, h(tag, { ...usual, ...attributes }), after),
+  );
+}
+
+/**
+ * @param {Attributes} attributes
+ * @param {Record<string, string>} options Labels by value.
+ * @param {string} [chosen]
+ */
+export function select(attributes, options, chosen = undefined) {
+  const option = (/** @type {[string, string]} */ [value, label]) =>
+    h("option", { value, selected: value === chosen }, label);
+  return h("select", attributes, Object.entries(options).map(option));
+}
+
+/**
+ * @param {string} label
+ * @param {string} name
+ * @param {Record<string, string>} options
+ * @param {Attributes & { chosen?: string }} attributes
+ */
+export function choice(label, name, options, { chosen, ...attributes } = {}) {
+  const id = `field-${name}`;
+  const control = select({ id, name, ...attributes }, options, chosen);
+  return h("div.field", { key: name }, h("label", { for: id }, label), control);
+}
+
+/**
+ * @param {string} label
+ * @param {() => unknown} onclick
+ * @param {Attributes} attributes
+ */
+export function button(label, onclick, attributes = {}) {
+  return h("button", { type: "button", onclick, ...attributes }, label);
+}
+
+/**
+ * @param {string} label
+ * @param {Task} task
+ */
+export function submitButton(label, task, enabled = true) {
+  // Staying enabled while busy keeps the keyboard's focus. The task ignores a second press.
+  const attributes = { key: "submit", disabled: !enabled, "aria-disabled": task.busy || !enabled };
+  return h("button.primary", attributes, task.busy ? "Working…" : label);
+}
+
+/**
+ * @template {string} T
+ * @param {string} label
+ * @param {Record<T, string>} options
+ * @param {T} chosen
+ * @param {(value: T) => void} choose
+ */
+export function segments(label, options, chosen, choose) {
+  const segment = (/** @type {T} */ value) => {
+    const onclick = () => {
+      choose(value);
+      redraw();
+    };
+    return button(options[value], onclick, { "aria-pressed": value === chosen });
+  };
+  const values = /** @type {T[]} */ (Object.keys(options));
+  return h("div.segments", { role: "group", "aria-label": label }, values.map(segment));
+}
+
+let copied = "";
+
+/**
+ * A long value, in full, with a button that copies it.
+ * @param {string} name
+ * @param {string} text
+ */
+export function copyable(name, text) {
+  const mark = (/** @type {string} */ value) => {
+    copied = value;
+    redraw();
+  };
+  const copy = async () => {
+    await navigator.clipboard.writeText(text);
+    mark(text);
+    setTimeout(() => mark(""), COPIED_MS);
+  };
+  const action = button(copied === text ? "Copied" : "Copy", copy, {
+    class: "small",
+    "aria-label": `Copy the ${name}`,
+  });
+  return h("div.copyable", { role: "group", "aria-label": name }, h("code", {}, text), action);
+}
+
+/**
+ * @param {string} title
+ * @param {Child} aside
+ * @param {Child[]} children
+ */
+export function card(title, aside, ...children) {
+  const head = h("header", {}, h("h2", {}, title), h("div.aside", {}, aside));
+  return h("section.card", { key: title, "aria-label": title }, head, children);
+}
+
+/**
+ * @param {string} label
+ * @param {string[]} headings A heading that starts with `>` is aligned right.
+ * @param {Child} rows
+ */
+export function table(label, headings, rows) {
+  const heading = (/** @type {string} */ text) =>
+    h(text.startsWith(">") ? "th.number" : "th", { scope: "col" }, text.replace(/^>/, ""));
+  const head = h("thead", {}, h("tr", {}, headings.map(heading)));
+  return h("table", { "aria-label": label }, head, h("tbody", {}, rows));
+}
+
+/** @param {[string, Child][]} pairs Those without a value are left out. */
+export function facts(pairs) {
+  const shown = pairs.filter(([, value]) => value);
+  const pair = (/** @type {[string, Child]} */ [name, value]) =>
+    h("div", { key: name }, h("dt", {}, name), h("dd", {}, value));
+  return h("dl.facts", {}, shown.map(pair));
+}
+
+/**
+ * @param {Tone} tone
+ * @param {string} text
+ */
+export function badge(tone, text) {
+  return h(`span.badge.${tone}`, {}, text);
+}
+
+/** @param {Block} block */
+export function blockTag(block) {
+  return h(
+    "span.block",
+    { title: block.hash },
+    `block ${block.height} `,
+    h("code", {}, shortHash(block)),
+  );
+}
+
+/**
+ * Stands where a feed's value would, and says why there is none.
+ * @param {import("./state.js").Feed<unknown>} feed
+ */
+export function unknown({ error }) {
+  const cause = error?.message ?? (state.unreachable && "the node does not answer");
+  return h("p.empty", {}, cause ? `Unknown: ${cause}.` : "Loading…");
+}

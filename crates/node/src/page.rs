@@ -1,0 +1,122 @@
+//! Serves the web page from the binary. Its sources are in `page/`, and are served as they are.
+
+use std::net::SocketAddr;
+
+use axum::Json;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Path, Query};
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use kestrel_wallet::Asset;
+use kestrel_wallet::api::Units;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::routes;
+
+use crate::api::{ApiError, ErrorBody, Routes};
+
+/// The page loads and calls nothing but its own node, can't be framed, and can't turn a string into markup.
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+    connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+    require-trusted-types-for 'script'; trusted-types 'none'";
+
+macro_rules! files {
+    ($($name:literal),* $(,)?) => {
+        &[$(($name, include_str!(concat!("../page/", $name)))),*]
+    };
+}
+
+const INDEX: &str = include_str!("../page/index.html");
+const FILES: &[(&str, &str)] = files![
+    "api.js",
+    "base.css",
+    "dialog.js",
+    "dom.js",
+    "format.js",
+    "icon.svg",
+    "main.js",
+    "orders.js",
+    "state.js",
+    "views.css",
+    "views/balance.js",
+    "views/book.js",
+    "views/chart.js",
+    "views/forks.js",
+    "views/frame.js",
+    "views/history.js",
+    "views/network.js",
+    "views/receive.js",
+    "views/standings.js",
+    "views/states.js",
+    "views/ticket.js",
+    "views/wallet.js",
+    "views/welcome.js",
+    "watch.js",
+    "widgets.js",
+];
+
+/// The link that opens the page with the API's token. Browsers send a fragment to no server.
+pub fn link(api: SocketAddr, token: &str) -> String {
+    format!("http://{api}/#token={token}")
+}
+
+pub(crate) fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(amount))
+        .route("/", get(async || serve("index.html", INDEX)))
+        .route("/page/{*name}", get(file))
+}
+
+async fn file(Path(name): Path<String>) -> Result<impl IntoResponse, ApiError> {
+    let found = FILES.iter().find(|(its, _)| *its == name).map(|(name, text)| serve(name, text));
+    found.ok_or_else(|| {
+        ApiError::new(StatusCode::NOT_FOUND, "not_found", "the page has no such file")
+    })
+}
+
+fn serve(name: &'static str, text: &'static str) -> impl IntoResponse {
+    let kind = match name.rsplit('.').next() {
+        Some("html") => "text/html; charset=utf-8",
+        Some("css") => "text/css; charset=utf-8",
+        Some("svg") => "image/svg+xml",
+        _ => "text/javascript; charset=utf-8",
+    };
+    ([(header::CONTENT_TYPE, kind), (header::CONTENT_SECURITY_POLICY, POLICY)], text)
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum AssetName {
+    Token,
+    Coin,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Typed {
+    /// In whole tokens or coins, such as `1 234,5`.
+    text: String,
+    #[param(inline)]
+    asset: AssetName,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Amount {
+    units: Units,
+}
+
+/// Reads an amount as a person typed it, by the rules that the commands use.
+#[utoipa::path(get, path = "/v1/amount", tag = "node", params(Typed), responses(
+    (status = 200, description = "In the smallest unit", body = Amount),
+    (status = 400, description = "`bad_amount` or `bad_request`", body = ErrorBody),
+))]
+async fn amount(typed: Result<Query<Typed>, QueryRejection>) -> Result<Json<Amount>, ApiError> {
+    let Query(Typed { text, asset }) =
+        typed.map_err(|cause| ApiError::bad_request("bad_request", cause))?;
+    let asset = match asset {
+        AssetName::Token => Asset::TOKEN,
+        AssetName::Coin => Asset::COIN,
+    };
+    Ok(Json(Amount { units: Units::parse(&text, asset)? }))
+}

@@ -1,0 +1,140 @@
+// Chromium, and what a trader does in it. Everything is found by its role and name, as a screen reader would.
+
+import assert from "node:assert/strict";
+import { existsSync } from "node:fs";
+import { readFile } from "node:fs/promises";
+import { delimiter, join } from "node:path";
+import axe from "axe-core";
+import { chromium } from "playwright-core";
+import { PATIENCE_MS } from "./world.js";
+
+const SCREENSHOTS = "out/page";
+const [WIDE, NARROW] = [
+  { width: 1280, height: 900 },
+  { width: 360, height: 740 },
+];
+
+export function launch() {
+  const onPath = (process.env.PATH ?? "")
+    .split(delimiter)
+    .map((folder) => join(folder, "chromium"));
+  return chromium.launch({ executablePath: process.env.CHROMIUM ?? onPath.find(existsSync) });
+}
+
+export class Tab {
+  /** Uncaught errors, and whatever the content security policy blocked. @type {string[]} */
+  faults = [];
+
+  /** @param {import("playwright-core").Page} page */
+  constructor(page) {
+    this.page = page;
+    this.dialog = page.getByRole("dialog");
+    page.setDefaultTimeout(PATIENCE_MS);
+    page.on("pageerror", (error) => this.faults.push(String(error.stack)));
+    page.on("console", (message) => {
+      if (/Content Security Policy|Trusted/.test(message.text())) this.faults.push(message.text());
+    });
+  }
+
+  /**
+   * @param {import("playwright-core").Browser} browser
+   * @param {string} link
+   */
+  static async open(browser, link) {
+    const tab = new Tab(await browser.newPage({ viewport: WIDE }));
+    await tab.page.goto(link);
+    return tab;
+  }
+
+  /** @param {string} name */
+  region(name) {
+    return this.page.getByRole("region", { name, exact: true });
+  }
+
+  /** @param {string | RegExp} name */
+  button(name) {
+    return this.page.getByRole("button", { name, exact: true });
+  }
+
+  /** @param {string | RegExp} name */
+  press(name) {
+    return this.button(name).click();
+  }
+
+  /** @param {string} view */
+  visit(view) {
+    return this.page.getByRole("link", { name: view, exact: true }).click();
+  }
+
+  /** @param {Record<string, string>} values By label. */
+  async fill(values) {
+    for (const [label, value] of Object.entries(values)) {
+      await this.page.getByRole("textbox", { name: label, exact: true }).fill(value);
+    }
+  }
+
+  /**
+   * Waits for text to be in sight.
+   * @param {string | RegExp} text
+   * @param {import("playwright-core").Locator} [within]
+   */
+  sees(text, within = this.page.locator("body")) {
+    return within.getByText(text).filter({ visible: true }).first().waitFor();
+  }
+
+  /** Signs the preview, and closes the receipt. */
+  async confirm() {
+    await this.press("Confirm and sign");
+    await this.button("Done").or(this.dialog.getByRole("alert")).waitFor();
+    assert.match(await this.dialog.innerText(), /Order placed/);
+    await this.press("Done");
+  }
+
+  /**
+   * The text of the file that a button gives.
+   * @param {string} name
+   */
+  async download(name) {
+    const [file] = await Promise.all([this.page.waitForEvent("download"), this.press(name)]);
+    return readFile(await file.path(), "utf8");
+  }
+
+  /** @param {string} name */
+  screenshot(name) {
+    return this.page.screenshot({
+      path: `${SCREENSHOTS}/${name}.png`,
+      fullPage: true,
+      caret: "initial",
+    });
+  }
+
+  /**
+   * Checks accessibility and width in both themes, and saves screenshots for people to look at.
+   * @param {string} name
+   */
+  async review(name) {
+    const { page } = this;
+    await page.evaluate(axe.source);
+    for (const [colorScheme, viewport] of /** @type {const} */ ([
+      ["dark", NARROW],
+      ["dark", WIDE],
+      ["light", WIDE],
+    ])) {
+      await page.emulateMedia({ colorScheme });
+      await page.setViewportSize(viewport);
+      const look = `${name}-${colorScheme}-${viewport.width}`;
+      await this.screenshot(look);
+      /** @type {axe.AxeResults} */
+      const { violations } = await page.evaluate("axe.run({ preload: false })");
+      assert.deepEqual(
+        violations.map(
+          ({ id, nodes }) => `${look}: ${id}: ${nodes[0].html} ${nodes[0].failureSummary}`,
+        ),
+        [],
+      );
+      const width = await page.evaluate(() => document.documentElement.scrollWidth);
+      assert.equal(width, viewport.width, `${look} scrolls sideways`);
+    }
+    assert.deepEqual(this.faults, []);
+  }
+}

@@ -1,0 +1,286 @@
+// A newcomer's way from an empty folder to a restored wallet, against real nodes. Each step builds on the last.
+
+import assert from "node:assert/strict";
+import { before, it } from "node:test";
+import { Tab } from "./browser.js";
+import { eventually } from "./world.js";
+
+const PASSPHRASE = "correct horse";
+
+/** @param {string} text */
+const digits = (text) => text.replace(/\u202f/g, "");
+
+/**
+ * @param {import("./world.js").World} world
+ * @param {Promise<import("playwright-core").Browser>} browser
+ */
+export function journey(world, browser) {
+  /** @type {import("./world.js").LiteNode} */
+  let node;
+  /** @type {Tab} */
+  let tab;
+  let [words, backup, tokens] = ["", "", 0];
+
+  before(async () => {
+    node = await world.join();
+    tab = await Tab.open(await browser, new URL(node.link).origin);
+  });
+
+  let hasFailed = false;
+  /** @type {(name: string, work: () => Promise<void>) => unknown} */
+  const step = (name, work) =>
+    it(name, async (test) => {
+      if (hasFailed) return test.skip("an earlier step failed");
+      await work().catch(async (cause) => {
+        hasFailed = true;
+        await tab.screenshot("failure");
+        throw cause;
+      });
+    });
+
+  /** @returns {Promise<Activity[]>} */
+  const history = async () => (await node.call("/v1/wallet/history")).items;
+  const shownTokens = async (on = tab) =>
+    digits(await on.page.getByRole("group", { name: "KST balance" }).innerText());
+  const holds = (/** @type {number} */ total, on = tab) =>
+    eventually(async () => (await shownTokens(on)).startsWith(`${total} KST`));
+  const order = (/** @type {string} */ action) =>
+    tab.region("Order").getByRole("button", { name: action, exact: true }).click();
+
+  step("in by the link of `kestrel page`, and not without it", async () => {
+    await tab.fill({ Link: "http://127.0.0.1/#token=00" });
+    await tab.press("Open");
+    await tab.sees("not this node’s link");
+    await tab.page.goto(node.link);
+    await tab.sees("Welcome to Kestrel");
+    assert.doesNotMatch(tab.page.url(), /token/);
+    await tab.page.reload();
+    await tab.sees("Welcome to Kestrel");
+    await tab.sees(/^Synced$/);
+    await tab.review("welcome");
+  });
+
+  step("through making a wallet and writing down its seed", async () => {
+    await tab.fill({ "Choose a passphrase": PASSPHRASE, "Repeat it": "other" });
+    await tab.press("Create the wallet");
+    await tab.sees("passphrases differ");
+    await tab.fill({ "Repeat it": PASSPHRASE });
+    await tab.press("Create the wallet");
+    await tab.sees("shown only now");
+    const list = await tab.page.getByRole("listitem").allInnerTexts();
+    words = list.join(" ");
+    await tab.review("seed");
+    await tab.press("I have written them down");
+    const asked = await tab.page.getByText(/^Word \d+$/).allInnerTexts();
+    await tab.fill(Object.fromEntries(asked.map((label) => [label, "wrong"])));
+    await tab.press("Finish");
+    await tab.sees("That is not word");
+    await tab.fill(
+      Object.fromEntries(
+        asked.map((label) => [label, ` ${list[Number(label.slice(5)) - 1].toUpperCase()}`]),
+      ),
+    );
+    await tab.press("Finish");
+    await holds(0);
+  });
+
+  step("through funding it, and tags the balance with its block", async () => {
+    await tab.press("Fund the wallet");
+    await world.faucet(
+      await tab.page.getByRole("group", { name: "coin address" }).locator("code").innerText(),
+    );
+    const coin = tab.page.getByRole("group", { name: "coin balance" });
+    await eventually(async () => (await coin.innerText()).startsWith("1 coin"));
+    const [text, hash] = await coin
+      .getByTitle(/^[0-9a-f]{64}$/)
+      .evaluate((tag) => [tag.textContent, tag.getAttribute("title")]);
+    assert.equal(text, `block ${await eventually(() => world.heightOf(hash))} …${hash?.slice(-8)}`);
+    await tab.review("funded");
+  });
+
+  step("through buying an offer from the book, signing only after the preview", async () => {
+    const offer = tab
+      .region("Order book")
+      .getByRole("button", { name: /^Buy \d/ })
+      .first();
+    await offer.click();
+    await tab.sees("Network fee", tab.dialog);
+    const preview = digits(await tab.dialog.innerText());
+    await tab.review("preview");
+    assert.equal((await history()).length, 1);
+    await tab.confirm();
+    const [bought] = await history();
+    tokens = Number(bought.tokens);
+    assert.ok(
+      preview.includes(`+${tokens} KST`) && preview.includes(`−${-Number(bought.coin) / 1e8} coin`),
+      preview,
+    );
+    await holds(tokens);
+  });
+
+  step("through selling part by keyboard alone, with a locked wallet", async () => {
+    await tab.visit("Wallet");
+    await tab.press("Lock now");
+    await tab.sees(/^Locked$/);
+    await tab.review("wallet");
+    await tab.visit("Trade");
+    const { keyboard } = tab.page;
+    await tab.region("Order").getByRole("button", { name: "Sell", exact: true }).press("Enter");
+    for (let stop = 0; stop < 4; stop++) await keyboard.press("Tab");
+    // Typing spans several redraws, none of which may take the focus or the text.
+    await keyboard.type("1,000", { delay: 500 });
+    await keyboard.press("Enter");
+    await tab.sees("can be read two ways");
+    await keyboard.press("ControlOrMeta+a");
+    await keyboard.type(" 40 KST");
+    await keyboard.press("Tab");
+    await keyboard.type("0.0001\n");
+    await tab.sees("−40 KST", tab.dialog);
+    await keyboard.type("wrong\n");
+    await tab.sees("not the wallet's passphrase");
+    await keyboard.press("ControlOrMeta+a");
+    await keyboard.type(`${PASSPHRASE}\n`);
+    await tab.sees("Order placed");
+    await keyboard.press("Enter");
+    await holds((tokens -= 40));
+  });
+
+  step("through a payment whose reply is lost, which is paid once", async () => {
+    await order("Send");
+    const to = world.told(/address=(\w+)/);
+    await tab.fill({ To: to.slice(0, -1), Amount: "5" });
+    await tab.press("Preview");
+    await tab.region("Order").getByRole("alert").waitFor();
+    await tab.fill({ To: ` ${to} ` });
+    await tab.press("Preview");
+    await tab.sees(to, tab.dialog);
+    await tab.page.route("**/v1/wallet/send", (route) => route.fetch().then(() => route.abort()), {
+      times: 1,
+    });
+    await tab.press("Confirm and sign");
+    await tab.sees("may or may not be placed");
+    await tab.confirm();
+    assert.equal((await history()).filter(({ kind }) => kind === "send").length, 1);
+    await holds((tokens -= 5));
+  });
+
+  step("past a mistyped price, with a warning", async () => {
+    await order("Sell");
+    await tab.page.getByLabel("How").selectOption("standing");
+    await tab.page.getByLabel("Basis").selectOption("coin in all");
+    await tab.fill({ Amount: "10", Price: "0.0002" });
+    await tab.press("Preview");
+    await tab.sees(/Check the price: it is \d+% below/);
+    await tab.page.keyboard.press("Escape");
+    await tab.page.getByLabel("Basis").selectOption("coin per KST");
+  });
+
+  step("through listing an offer and a quote, and cancelling them", async () => {
+    for (const [action, method, price] of [
+      ["Sell", "standing", "0,0003"],
+      ["Buy", "quote", "0.0001"],
+    ]) {
+      await order(action);
+      await tab.page.getByLabel("How").selectOption(method);
+      await tab.fill({ Amount: "10", Price: price });
+      await tab.press("Preview");
+      await tab.sees(action === "Sell" ? "+0.003 coin" : "−0.001 coin", tab.dialog);
+      await tab.confirm();
+      const { id } = (await history())[0];
+      const side = action === "Sell" ? "asks" : "bids";
+      await eventually(async () =>
+        (await node.call("/v1/market/book"))[side].some((/** @type {BookRow} */ row) => row.own),
+      );
+      await tab.press(`${action} #${id}`);
+      await tab.press("Cancel");
+      await tab.confirm();
+      await tab.sees("Cancelled", tab.page.getByRole("row", { name: `${action} #${id}` }));
+    }
+  });
+
+  step("to a final swap, a chart and an exported history", async () => {
+    await tab.sees(/^Final$/, tab.page.getByRole("row", { name: "Buy #2" }));
+    await tab.region("Price").getByRole("img").waitFor();
+    await tab.page.getByLabel("How").selectOption("now");
+    await tab.review("trade");
+    await tab.visit("History");
+    const rows = (await tab.download("Export CSV")).trim().split("\n");
+    assert.equal(rows.length, 1 + (await history()).length);
+    assert.match(rows[2], /^2,.*,buy,\d+,-0\.\d+,0\.\d+,final,/);
+    await tab.review("history");
+  });
+
+  step("to who is lying or behind, and why", async () => {
+    await tab.visit("Network");
+    await tab.sees("wrong ledger hash", tab.page.getByRole("row", { name: /provider 7 Lying/ }));
+    await tab.page.getByRole("row", { name: /provider 11 (Behind|Silent)/ }).waitFor();
+    await tab.review("network");
+    await tab.page
+      .getByRole("row", { name: /provider 7 / })
+      .getByRole("button")
+      .click();
+    await tab.sees("wrong_ledger", tab.dialog);
+    await tab.page.keyboard.press("Escape");
+  });
+
+  step("past a frozen node and a killed one, with no balance and no trading", async () => {
+    await tab.visit("Trade");
+    await order("Send");
+    await tab.fill({ To: world.told(/address=(\w+)/), Amount: "1" });
+    await tab.press("Preview");
+    await tab.sees("Network fee", tab.dialog);
+    node.process?.kill("SIGSTOP");
+    await tab.sees("Node unreachable. Trading is off");
+    assert.ok(await tab.button("Confirm and sign").isDisabled());
+    await tab.press("Close");
+    await tab.review("frozen");
+    node.process?.kill("SIGCONT");
+    await holds(tokens);
+
+    await node.kill();
+    await tab.sees("Node unreachable. Trading is off");
+    assert.doesNotMatch(await tab.region("Balance").innerText(), /\d/);
+    assert.ok(await tab.button("Trading is off").isDisabled());
+    await node.start();
+    await holds(tokens);
+  });
+
+  step("through unlocking and a backup", async () => {
+    await tab.visit("Wallet");
+    await tab.fill({ Passphrase: PASSPHRASE });
+    await tab.press("Unlock");
+    await tab.sees(/^Unlocked$/);
+    backup = await tab.download("Download a backup");
+    assert.deepEqual(tab.faults, []);
+    await node.kill();
+  });
+
+  step("to the same tokens on another node, from the words", async () => {
+    const other = await Tab.open(await browser, (await world.join()).link);
+    await other.press("From seed words");
+    await other.fill({
+      "Seed words": "not a seed",
+      "Choose a passphrase": "new",
+      "Repeat it": "new",
+    });
+    await other.press("Restore");
+    await other.sees("That is not a seed");
+    await other.fill({ "Seed words": words });
+    await other.press("Restore");
+    await holds(tokens, other);
+    await other.page.close();
+  });
+
+  step("and from the backup", async () => {
+    const other = await Tab.open(await browser, (await world.join()).link);
+    await other.press("From a backup");
+    await other.page
+      .getByLabel("Backup file")
+      .setInputFiles({ name: "backup", mimeType: "text/plain", buffer: Buffer.from(backup) });
+    await other.fill({ "Its passphrase": PASSPHRASE });
+    await other.press("Restore");
+    await holds(tokens, other);
+    await other.sees("Buy #2");
+    await Promise.all([other.page.close(), tab.page.close()]);
+  });
+}

@@ -1,0 +1,160 @@
+// Real processes for the page to talk to: the demo's network, and lite nodes that join it.
+
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { dirname, join } from "node:path";
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+
+const BINARY =
+  process.env.KESTREL ?? join(process.env.CARGO_TARGET_DIR ?? "target", "debug/kestrel");
+
+/** How long anything may take, on however slow a machine. */
+export const PATIENCE_MS = 120_000;
+
+/**
+ * Gives the first result that is neither a failure nor false.
+ * @template T
+ * @param {() => Promise<T>} attempt
+ * @returns {Promise<NonNullable<T>>}
+ */
+export async function eventually(attempt) {
+  const end = Date.now() + PATIENCE_MS;
+  for (let cause; ; await sleep(200)) {
+    const result = await attempt().catch((error) => void (cause = error));
+    if (result) return result;
+    if (Date.now() > end) throw new Error(`never true: ${attempt}`, { cause });
+  }
+}
+
+/** @param {string[]} args */
+async function kestrel(...args) {
+  return (await promisify(execFile)(BINARY, args)).stdout;
+}
+
+/**
+ * @param {import("node:child_process").ChildProcess | undefined} child
+ * @param {NodeJS.Signals} signal
+ */
+async function end(child, signal) {
+  if (child?.kill(signal)) await once(child, "exit");
+}
+
+export class World {
+  folder = "";
+  /** All that the demo has printed. */
+  story = "";
+  /** @type {import("node:child_process").ChildProcess | undefined} */
+  #demo;
+  /** @type {LiteNode[]} */
+  #nodes = [];
+
+  /** Returns once the tour is over, so that only the tests disturb the chain. */
+  async start() {
+    this.folder = await mkdtemp(join(tmpdir(), "kestrel-page-"));
+    const env = { ...process.env, TMPDIR: this.folder };
+    const demo = spawn(BINARY, ["demo"], { env, stdio: ["ignore", "pipe", "inherit"] });
+    this.#demo = demo;
+    await new Promise((resolve, reject) => {
+      demo
+        .on("error", reject)
+        .on("exit", () => reject(new Error(`the demo ended:\n${this.story}`)));
+      createInterface(demo.stdout).on("line", (line) => {
+        this.story += `${line}\n`;
+        if (line.startsWith("The tour is over")) resolve(undefined);
+      });
+    });
+  }
+
+  async stop() {
+    await Promise.all(this.#nodes.map((node) => node.kill()));
+    await end(this.#demo, "SIGINT");
+    await rm(this.folder, { recursive: true, force: true });
+  }
+
+  /**
+   * What the demo printed in the pattern's group.
+   * @param {RegExp} pattern
+   */
+  told(pattern) {
+    const found = pattern.exec(this.story)?.[1];
+    if (!found) throw new Error(`no ${pattern} in:\n${this.story}`);
+    return found;
+  }
+
+  /** Starts a node with an empty folder, as a new trader does. */
+  async join() {
+    const network = join(dirname(this.told(/KESTREL_DATA_DIR='(.*)'/)), "network.toml");
+    const node = new LiteNode(join(this.folder, `trader-${this.#nodes.length}`), network);
+    this.#nodes.push(node);
+    await node.start();
+    return node;
+  }
+
+  /**
+   * The height that a full node gives a block.
+   * @param {string | null} hash
+   */
+  async heightOf(hash) {
+    const reply = await fetch(`http://${this.told(/--rpc (\S+)/)}`, {
+      method: "POST",
+      headers: { Authorization: `Basic ${btoa("lab:lab")}` },
+      body: JSON.stringify({ id: 1, method: "getblockheader", params: [hash] }),
+    });
+    return (await reply.json()).result.height;
+  }
+
+  /** @param {string[]} addresses */
+  faucet(...addresses) {
+    return kestrel("lab", "faucet", "--rpc", this.told(/--rpc (\S+)/), ...addresses);
+  }
+}
+
+export class LiteNode {
+  /** What `kestrel page` prints. */
+  link = "";
+  /** @type {import("node:child_process").ChildProcess | undefined} */
+  process;
+
+  /**
+   * @param {string} folder
+   * @param {string} network
+   */
+  constructor(folder, network) {
+    this.folder = folder;
+    this.network = network;
+  }
+
+  /** It comes back on the port that it had. */
+  async start() {
+    const api = this.link ? new URL(this.link).host : "127.0.0.1:0";
+    const args = ["node", "--data-dir", this.folder, "--network", this.network, "--api", api];
+    this.process = spawn(BINARY, args, { stdio: "ignore" });
+    this.link = (await eventually(() => kestrel("page", "--data-dir", this.folder))).trim();
+  }
+
+  kill() {
+    return end(this.process, "SIGKILL");
+  }
+
+  /**
+   * Asks the API directly, to check what the page shows.
+   * @param {string} path
+   * @param {object} [body]
+   * @returns {Promise<any>}
+   */
+  async call(path, body) {
+    const [origin, token] = this.link.split("/#token=");
+    const headers = { Authorization: `Bearer ${token}` };
+    const reply = await fetch(origin + path, {
+      method: body ? "POST" : "GET",
+      headers,
+      body: JSON.stringify(body),
+    });
+    if (!reply.ok) throw new Error(`${path}: ${await reply.text()}`);
+    return reply.json();
+  }
+}
