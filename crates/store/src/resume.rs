@@ -56,7 +56,14 @@ pub fn resume(
         if release.is_some() || files.pin.is_none() {
             let unused =
                 tables.iter().filter(|table| !layers.iter().any(|layer| Arc::ptr_eq(layer, table)));
-            unused.filter_map(|layer| layer.file_name()).for_each(|name| files.retire(name));
+            let mut unused = unused
+                .filter_map(|layer| layer.file_name())
+                .filter(|name| !files.is_pinned(name))
+                .peekable();
+            // A killed process may not have synced the name of the table that replaces them.
+            if unused.peek().is_some() && files.disk.sync_names().is_ok() {
+                unused.for_each(|name| files.retire(name));
+            }
         }
         return Ok(Resumed { layers, chain, release });
     }

@@ -83,3 +83,20 @@ fn a_second_power_cut_at_any_step_of_recovery_does_no_harm() {
     }
     assert!(cases > 1000, "only {cases} pairs were tried");
 }
+
+#[test]
+fn a_kill_at_any_step_and_a_power_cut_just_after_the_restart_keep_the_snapshot() {
+    let mut world = World::new(3, SMALL);
+    let main = world.grow(&world.genesis(), 62);
+    for cut in 0.. {
+        let killed = MemoryDisk::new();
+        let Some(vouched) = run_until_cut(&world, &killed, &[&main], cut) else { break };
+        killed.fail_after(1000);
+        drop(world.open(&killed));
+        for seed in 0..4 {
+            let disk = killed.fork();
+            disk.lose_power(cut * 100 + seed);
+            check_resumes(&world, &disk, vouched, &format!("kill {cut}, seed {seed}"));
+        }
+    }
+}
