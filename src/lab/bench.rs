@@ -102,24 +102,25 @@ fn wallet_text(report: &kestrel_bench::WalletReport) -> String {
 fn replay_text(report: &ReplayReport) -> String {
     let mut text = format!(
         "{} marked transactions in {} blocks, on {} cores. Nanoseconds for each:\n\
-         plain hashing  one core  = check + apply + upkeep  eight threads\n",
+         plain hashing  one core  = check + apply + index + snapshots  eight threads\n",
         report.transactions, report.blocks, report.cores
     );
     for round in &report.rounds {
         let phases = &round.phases;
         let _ = writeln!(
             text,
-            "{:13.0} {:9.0} {:8.0} {:7.0} {:8.0} {:14.0}",
+            "{:13.0} {:9.0} {:8.0} {:7.0} {:7.0} {:11.0} {:14.0}",
             round.plain_hashing_ns,
             round.one_core_ns,
             phases.check_ns,
             phases.apply_ns,
-            phases.upkeep_ns,
+            phases.index_ns,
+            phases.snapshots_ns,
             round.eight_cores_ns
         );
     }
     format!(
-        "{text}over_plain_hashing {:.2}\nspeedup_8_cores    {:.2}",
-        report.over_plain_hashing, report.speedup_8_cores
+        "{text}over_plain_hashing {:.2} ({:.2} with snapshots)\nspeedup_8_cores    {:.2}",
+        report.over_plain_hashing, report.over_plain_hashing_with_snapshots, report.speedup_8_cores
     )
 }

@@ -73,6 +73,11 @@ impl Moves {
         builder.moves
     }
 
+    /// Every outpoint that [`Moves::apply`] will ask the view for.
+    pub fn outpoints(&self) -> &[OutPoint] {
+        &self.outpoints
+    }
+
     /// One transaction, taken as marked.
     pub(crate) fn of(tx: Tx<'_>) -> Result<Self, Void> {
         let mut builder = Builder::new(0, 1);

@@ -37,6 +37,8 @@ pub const CALLER_FRAME_BYTES: usize = 4 * MAX_MESSAGE_BYTES;
 
 /// Checks of up to this many bytes take less time than a trip to another thread and back.
 pub const INLINE_JOB_BYTES: usize = 24 << 10;
+/// Threads that do the lookups of waiting blocks, on a machine with more than that to spare.
+pub const LOOKUP_THREADS: usize = 2;
 /// Free memory goes back to the system this long after the ledger's last job, and then ever less often.
 pub const TRIM_AFTER: Duration = Duration::from_millis(500);
 pub const TRIM_INTERVAL: Duration = Duration::from_secs(30);

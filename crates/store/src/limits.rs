@@ -55,6 +55,9 @@ pub struct Limits {
     pub queued_flushes: usize,
     /// Changes that may stay in memory after that, for the sake of `undo_blocks`.
     pub undo_changes: usize,
+    /// While blocks keep coming, this replaces `overlay_changes` and `undo_changes` if it is larger.
+    /// [`Store::rest`](crate::Store::rest) ends that.
+    pub burst_changes: usize,
 }
 
 impl Default for Limits {
@@ -65,6 +68,15 @@ impl Default for Limits {
             overlay_changes: 8_000,
             queued_flushes: 1,
             undo_changes: 10_000,
+            burst_changes: 0,
         }
+    }
+}
+
+impl Limits {
+    /// For a machine that can spare about 50 MB during a catch-up. Fewer and larger tables make
+    /// lookups shorter, and are rewritten less often.
+    pub fn roomy() -> Limits {
+        Limits { burst_changes: 120_000, queued_flushes: 2, ..Limits::default() }
     }
 }

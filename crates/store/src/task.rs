@@ -18,6 +18,11 @@ pub enum Chore {
 }
 
 impl Task {
+    /// Whether it sorts and indexes new blocks. The others merge tables that are indexed already.
+    pub fn is_flush(&self) -> bool {
+        matches!(&self.0, Chore::Merge(work) if work.target == Target::ScratchOrMemory)
+    }
+
     /// A failure is only worth logging: the store tries again by itself.
     pub fn run(self) -> Result<()> {
         match self.0 {

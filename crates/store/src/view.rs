@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use kestrel_chain::{BlockId, Chain, Header, OutPoint, TxMerkleNode};
 use kestrel_ledger::{Entry, LedgerHash, Owner, Tokens, View};
-use rayon::prelude::*;
 
 use crate::error::{Error, Result};
 use crate::layer::Layer;
+use crate::lookahead::{Lookahead, search};
 use crate::overlay::Overlay;
-use crate::table::{BATCH, Batch, Check, Merge, Posting, Record, Row, Span, Table, entry_key};
+use crate::table::{Check, Merge, Posting, Record, Row, Span, Table, entry_key};
 
 /// The ledger and the headers as they stood after one block, whatever the store does later.
 ///
@@ -130,16 +130,17 @@ impl LedgerView {
 
     /// Runs token rules, which expect reads that can't fail. If one did, their result is dropped.
     pub fn read<T>(&self, rules: impl FnOnce(&Reader) -> T) -> Result<T> {
-        Reader { view: self, overlay: None, fault: OnceCell::new() }.run(rules)
+        Reader { view: self, overlay: None, ahead: None, fault: OnceCell::new() }.run(rules)
     }
 
     /// The same for replay, which needs speed. `overlay` indexes this view's top layers.
     pub(crate) fn read_through<T>(
         &self,
         overlay: &Overlay,
+        ahead: Option<(&[OutPoint], &Lookahead)>,
         rules: impl FnOnce(&Reader) -> T,
     ) -> Result<T> {
-        Reader { view: self, overlay: Some(overlay), fault: OnceCell::new() }.run(rules)
+        Reader { view: self, overlay: Some(overlay), ahead, fault: OnceCell::new() }.run(rules)
     }
 
     /// Checks every page under this view.
@@ -195,6 +196,7 @@ pub(crate) fn read_headers(layers: &[Arc<Layer>], first: u32, limit: usize) -> R
 pub struct Reader<'a> {
     view: &'a LedgerView,
     overlay: Option<&'a Overlay>,
+    ahead: Option<(&'a [OutPoint], &'a Lookahead)>,
     fault: OnceCell<Error>,
 }
 
@@ -226,23 +228,14 @@ impl View for Reader<'_> {
         };
         let layers = self.view.layers();
         let tables = &layers[..layers.len() - overlay.blocks()];
-        let search = |(outpoints, found)| {
-            let mut batch = Batch::new(outpoints, found);
-            overlay.search(&mut batch);
-            tables.iter().rev().try_for_each(|layer| batch.search(layer.table()))
-        };
         let start = found.len();
+        let ahead = self.ahead.and_then(|(asked, ahead)| {
+            ahead.under(tables).filter(|_| std::ptr::eq(asked, outpoints))
+        });
+        let (known, tables) = ahead.unwrap_or((&[], tables));
+        found.extend_from_slice(known);
         found.resize(start + outpoints.len(), None);
-        // A caller on a thread pool shares the work with it. No pool is ever started from here.
-        let result = match rayon::current_thread_index() {
-            Some(_) => outpoints
-                .par_chunks(BATCH)
-                .zip(found[start..].par_chunks_mut(BATCH))
-                .try_for_each(search),
-            None => {
-                outpoints.chunks(BATCH).zip(found[start..].chunks_mut(BATCH)).try_for_each(search)
-            }
-        };
+        let result = search(overlay, tables, outpoints, &mut found[start..]);
         self.noting_fault(result.map(Some));
     }
 

@@ -7,6 +7,7 @@
 pub mod limits;
 mod observer;
 mod pieces;
+mod prepared;
 mod reader;
 mod shelf;
 pub mod wallet;
@@ -16,6 +17,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use observer::Observer;
 pub use pieces::verdict;
+pub use prepared::Glance;
 pub use reader::Reader;
 pub use worker::Worker;
 

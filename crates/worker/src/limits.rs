@@ -14,3 +14,6 @@ pub const POOL_BYTES: usize = 8 << 20;
 
 /// Logged headers read at a time during the replay at a start.
 pub const REPLAY_BLOCKS: usize = 2_048;
+
+/// Blocks whose lookups may be done ahead of their turn. Further ahead, a merge too often voids them.
+pub const GLANCE_BLOCKS: u32 = 3;

@@ -1,28 +1,17 @@
 //! Checks pieces of blocks, holds them until they are applied, and cuts them for serving.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Bundle, BundleError, Chain, MAX_WIRE_BYTES, Outline, Pool, Slice};
-use kestrel_ledger::Moves;
 use kestrel_protocol::{Form, Piece, Verdict};
 use kestrel_store::BundleLog;
 
 use crate::limits::{POOL_BYTES, SERVING_BLOCKS, SERVING_BYTES, WAITING_BLOCKS, WAITING_BYTES};
 use crate::lock;
+use crate::prepared::Prepared;
 use crate::shelf::Shelf;
-
-/// A bundle with the ledger-free half of its replay already done.
-pub struct Prepared {
-    pub bundle: Bundle,
-    pub moves: Moves,
-}
-
-impl Prepared {
-    fn new(bundle: Bundle) -> Arc<Self> {
-        Arc::new(Self { moves: Moves::read(&bundle), bundle })
-    }
-}
 
 /// What has been checked of a block that is not applied yet.
 #[derive(Default)]
@@ -141,6 +130,11 @@ impl Pieces {
     /// The block's bundle, ready to apply, wherever it is.
     pub fn prepared(&self, block: BlockId) -> Option<Arc<Prepared>> {
         self.assembled(block).or_else(|| self.logged(block).map(Prepared::new))
+    }
+
+    /// The whole bundles that wait at these heights, on any branch.
+    pub fn waiting_at(&self, heights: Range<u32>) -> Vec<Arc<Prepared>> {
+        lock(&self.waiting).at_heights(heights).filter_map(|held| held.whole.clone()).collect()
     }
 
     pub fn bundle(&self, block: BlockId) -> Option<Bundle> {

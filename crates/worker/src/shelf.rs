@@ -1,6 +1,7 @@
 //! A bounded map that drops what was touched longest ago.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use kestrel_chain::BlockId;
 
@@ -28,6 +29,12 @@ impl<T> Shelf<T> {
         self.touches += 1;
         item.touched = self.touches;
         Some(&mut item.value)
+    }
+
+    /// Touches nothing.
+    pub fn at_heights(&self, heights: Range<u32>) -> impl Iterator<Item = &T> {
+        let items = self.items.iter().skip_while(move |(block, _)| block.height < heights.start);
+        items.take_while(move |(block, _)| block.height < heights.end).map(|(_, item)| &item.value)
     }
 
     /// Replaces what the shelf has for `block`.

@@ -7,9 +7,9 @@ use kestrel_chain::Chain;
 use kestrel_protocol::{Done, Job, Resume, Stall};
 use kestrel_store::{BundleLog, Result, Store, Task};
 
-use crate::limits::REPLAY_BLOCKS;
+use crate::limits::{GLANCE_BLOCKS, REPLAY_BLOCKS};
 use crate::pieces::Pieces;
-use crate::{Observer, Reader};
+use crate::{Glance, Observer, Reader};
 
 /// The ledger's one writer.
 pub struct Worker {
@@ -71,6 +71,20 @@ impl Worker {
         task
     }
 
+    /// Lookups that spare threads can do for checked blocks a little ahead. Ask after each ledger job.
+    pub fn glances(&self) -> impl Iterator<Item = Glance> {
+        // The very next block would only wait for its own.
+        let first = self.store.chain().height().saturating_add(2);
+        let waiting = self.reader.pieces.waiting_at(first..first.saturating_add(GLANCE_BLOCKS));
+        waiting.into_iter().filter_map(|block| block.glance(self.store.view()))
+    }
+
+    /// See [`Store::rest`].
+    pub fn rest(&mut self) {
+        self.store.rest();
+        self.reader.follow(&self.store);
+    }
+
     /// Falls back to a sound snapshot if a read has found damage. Call it when one fails, and give
     /// the machine the result.
     pub fn repair(&mut self, observer: &mut dyn Observer) -> Option<Done> {
@@ -115,7 +129,7 @@ impl Worker {
         let Some(prepared) = self.reader.pieces.prepared(block.id()) else {
             return stalled(Stall::Missing);
         };
-        let delta = match self.store.read(|view| prepared.moves.apply(view, block.height())) {
+        let delta = match prepared.apply(&self.store, block.height()) {
             Ok(Ok(delta)) => Arc::new(delta),
             Ok(Err(error)) => return self.fail(error, block, observer),
             Err(error) => return self.fail(error, block, observer),

@@ -6,23 +6,26 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_protocol::{Done, Job, PeerId, Verdict};
-use kestrel_store::Task;
 use kestrel_worker::{Reader, Worker};
 use serde::Serialize;
 
 use crate::workload::{Sent, Workload};
 
-/// Of eight threads, one applies blocks and one writes snapshots. The rest check bundles.
-const CHECKERS: usize = 6;
+/// Of eight threads, these check bundles and do their lookups ahead. One applies blocks, and
+/// three are for the store's tasks: two flushes and a merge.
+const CHECKERS: usize = 2;
+const LOOKUP_THREADS: usize = 2;
 /// Checked blocks that each checker may be ahead by.
-const CHECKED_AHEAD: usize = 2;
+const CHECKED_AHEAD: usize = 3;
 
 /// The medians of all rounds, and the rounds themselves.
 #[derive(Debug, Serialize)]
 pub struct ReplayReport {
-    /// Check and replay on one thread, over plain `sha2` hashing of the same txids and trees.
+    /// Check, apply and index on one thread, over plain `sha2` hashing of the same txids and trees.
     pub over_plain_hashing: f64,
-    /// Eight threads over one. It says little on a machine with fewer `cores`.
+    /// The same with snapshots and compaction too.
+    pub over_plain_hashing_with_snapshots: f64,
+    /// The time until the last block's balances are right, on one thread over eight. It says little on a machine with fewer `cores`.
     pub speedup_8_cores: f64,
     pub transactions_per_s: f64,
     pub transactions_per_s_8_cores: f64,
@@ -50,8 +53,10 @@ pub struct Phases {
     pub check_ns: f64,
     /// Lookups, the rules, the ledger hash, undo records and the bundle log.
     pub apply_ns: f64,
-    /// The address index, snapshots and compaction, with their waits for the disk.
-    pub upkeep_ns: f64,
+    /// Sorting changes into tables with their address index.
+    pub index_ns: f64,
+    /// Snapshots and compaction, with their waits for the disk.
+    pub snapshots_ns: f64,
 }
 
 /// Replays the workload `rounds` times each way. It fails if a replay ends at a wrong ledger.
@@ -64,7 +69,12 @@ pub fn replay(workload: &Workload, rounds: usize) -> Result<ReplayReport> {
         figures[figures.len() / 2]
     };
     Ok(ReplayReport {
-        over_plain_hashing: median(|round| round.one_core_ns / round.plain_hashing_ns),
+        over_plain_hashing: median(|round| {
+            (round.one_core_ns - round.phases.snapshots_ns) / round.plain_hashing_ns
+        }),
+        over_plain_hashing_with_snapshots: median(|round| {
+            round.one_core_ns / round.plain_hashing_ns
+        }),
         speedup_8_cores: median(|round| round.one_core_ns / round.eight_cores_ns),
         transactions_per_s: 1e9 / median(|round| round.one_core_ns),
         transactions_per_s_8_cores: 1e9 / median(|round| round.eight_cores_ns),
@@ -81,25 +91,27 @@ fn round(workload: &Workload) -> Result<Round> {
         workload.plain.iter().all(|block| block.hashes_to_its_root())
     });
     ensure!(hashed, "plain hashing gave a wrong root");
-    let mut phases = Phases::default();
-    let one_core_ns = checked_run(workload, |worker| one_thread(workload, worker, &mut phases))?;
-    let eight_cores_ns = checked_run(workload, |worker| eight_threads(workload, worker))?;
+    let (mut phases, (mut worker, home)) = (Phases::default(), workload.start()?);
+    let ready = until_ready(workload);
+    one_thread(workload, &mut worker, &mut phases)?;
+    let one_core_ns = ready(&worker)?;
+    drop((worker, home));
+    let (mut worker, _home) = workload.start()?;
+    let eight_cores_ns = eight_threads(workload, &mut worker, until_ready(workload))?;
     Ok(Round { plain_hashing_ns, one_core_ns, eight_cores_ns, phases })
 }
 
 fn timed<T>(workload: &Workload, ns: &mut f64, work: impl FnOnce() -> T) -> T {
     let start = Instant::now();
     let result = work();
-    *ns += start.elapsed().as_secs_f64() * 1e9 / workload.transactions as f64;
+    *ns += per_transaction(workload, start);
     result
 }
 
-/// Times `run` on a fresh node, up to the last balance that it then gets right.
-fn checked_run(workload: &Workload, run: impl FnOnce(&mut Worker) -> Result<()>) -> Result<f64> {
-    let (mut worker, _home) = workload.start()?;
-    let mut ns = 0.0;
-    timed(workload, &mut ns, || {
-        run(&mut worker)?;
+/// Starts a clock. What it returns checks the node's answers against the reference's, and stops it.
+fn until_ready(workload: &Workload) -> impl FnOnce(&Worker) -> Result<f64> {
+    let start = Instant::now();
+    move |worker| {
         let view = worker.reader().view();
         ensure!(
             view.ledger_hash() == workload.ledger_hash,
@@ -111,9 +123,12 @@ fn checked_run(workload: &Workload, run: impl FnOnce(&mut Worker) -> Result<()>)
                 "the balance of {owner} differs from the reference's"
             );
         }
-        Ok(())
-    })?;
-    Ok(ns)
+        Ok(per_transaction(workload, start))
+    }
+}
+
+fn per_transaction(workload: &Workload, since: Instant) -> f64 {
+    since.elapsed().as_secs_f64() * 1e9 / workload.transactions as f64
 }
 
 fn check(reader: &Reader, block: &Sent) -> Result<()> {
@@ -138,39 +153,47 @@ fn apply(worker: &mut Worker, block: &Sent) -> Result<()> {
 fn one_thread(workload: &Workload, worker: &mut Worker, phases: &mut Phases) -> Result<()> {
     let reader = worker.reader();
     for block in &workload.blocks {
+        while let Some(task) = timed(workload, &mut phases.apply_ns, || worker.next_task()) {
+            let phase =
+                if task.is_flush() { &mut phases.index_ns } else { &mut phases.snapshots_ns };
+            timed(workload, phase, || task.run())?;
+        }
         timed(workload, &mut phases.check_ns, || check(&reader, block))?;
         timed(workload, &mut phases.apply_ns, || apply(worker, block))?;
-        timed(workload, &mut phases.upkeep_ns, || {
-            std::iter::from_fn(|| worker.next_task()).try_for_each(Task::run)
-        })?;
     }
     Ok(())
 }
 
-fn eight_threads(workload: &Workload, worker: &mut Worker) -> Result<()> {
+/// As the node does it: checks and lookups run ahead, and each task gets a thread. The
+/// scope ends only when those tasks have, so `ready` is called before that.
+fn eight_threads(
+    workload: &Workload,
+    worker: &mut Worker,
+    ready: impl FnOnce(&Worker) -> Result<f64>,
+) -> Result<f64> {
+    let lookups = rayon::ThreadPoolBuilder::new().num_threads(LOOKUP_THREADS).build()?;
     thread::scope(|scope| {
-        let checked: Vec<_> = (0..CHECKERS)
-            .map(|first| {
-                let (done, checked) = mpsc::sync_channel(CHECKED_AHEAD);
-                let (reader, mut share) =
-                    (worker.reader(), workload.blocks.iter().skip(first).step_by(CHECKERS));
-                scope.spawn(move || {
-                    share.try_for_each(|block| done.send(check(&reader, block)).ok())
-                });
-                checked
-            })
-            .collect();
-        let (tasks, queue) = mpsc::channel();
-        let upkeep = scope.spawn(|| queue.into_iter().try_for_each(Task::run));
+        let checker = |first| {
+            let (done, checked) = mpsc::sync_channel(CHECKED_AHEAD);
+            let reader = worker.reader();
+            let mut share = workload.blocks.iter().skip(first).step_by(CHECKERS);
+            scope.spawn(move || share.try_for_each(|block| done.send(check(&reader, block)).ok()));
+            checked
+        };
+        let checked: Vec<_> = (0..CHECKERS).map(checker).collect();
+        let mut tasks = Vec::new();
         for (block, checked) in workload.blocks.iter().zip(checked.iter().cycle()) {
+            tasks.extend(
+                std::iter::from_fn(|| worker.next_task()).map(|task| scope.spawn(|| task.run())),
+            );
             checked.recv()??;
+            worker.glances().for_each(|glance| lookups.spawn(|| glance.run()));
             apply(worker, block)?;
-            // If the thread has stopped, joining it gives the reason.
-            worker.next_task().map(|task| tasks.send(task));
         }
-        drop(tasks);
-        upkeep.join().ok().context("a snapshot task panicked")??;
-        // One thread has written every snapshot by its end, so eight must too.
-        Ok(std::iter::from_fn(|| worker.next_task()).try_for_each(Task::run)?)
+        let ns = ready(worker)?;
+        tasks
+            .into_iter()
+            .try_for_each(|task| Ok(task.join().ok().context("a task panicked")??))
+            .map(|()| ns)
     })
 }

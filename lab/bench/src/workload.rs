@@ -76,7 +76,8 @@ impl Workload {
             Validator::new(MARK, &first.raw(), genesis.block.height, genesis.txid.to_byte_array())?;
 
         let folder = tempfile::tempdir()?;
-        let mut options = Options::new(history.params.clone(), genesis, first.chain.checkpoint());
+        let options = Options::new(history.params.clone(), genesis, first.chain.checkpoint());
+        let mut options = Options { limits: Limits::roomy(), ..options };
         let import = tempfile::tempdir_in(&folder)?;
         let limits = Limits { overlay_changes: 1 << 20, ..Limits::default() };
         let mut store = Store::open(
@@ -127,7 +128,7 @@ impl Workload {
         Ok(Self { folder, options, blocks, plain, transactions, ledger_hash, balances })
     }
 
-    /// A fresh node at the release snapshot, with the default limits and a real folder.
+    /// A fresh node at the release snapshot, with a laptop's limits and a real folder.
     pub(crate) fn start(&self) -> Result<(Worker, TempDir)> {
         let home = tempfile::tempdir_in(&self.folder)?;
         let disk = Arc::new(Folder::open(home.path())?);

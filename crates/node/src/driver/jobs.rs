@@ -9,12 +9,12 @@ use kestrel_chain::{BlockId, Bundle};
 use kestrel_ledger::Delta;
 use kestrel_network::Network;
 use kestrel_protocol::{Done, Job, Piece, Resume};
-use kestrel_store::{BundleLog, Disk, Folder, LedgerView, Options, Pin, Store};
+use kestrel_store::{BundleLog, Disk, Folder, LedgerView, Limits, Options, Pin, Store};
 use kestrel_worker::{Observer, Reader, Worker};
 use tokio::sync::mpsc;
 
 use crate::api::{Block, Resumed};
-use crate::limits::{INLINE_JOB_BYTES, TRIM_AFTER, TRIM_INTERVAL};
+use crate::limits::{INLINE_JOB_BYTES, LOOKUP_THREADS, TRIM_AFTER, TRIM_INTERVAL};
 use crate::{Error, Handle};
 
 /// Work for the ledger's thread that is not one of the machine's jobs. It returns `Done::Rewound` if it moved
@@ -55,7 +55,8 @@ impl Ledger {
         mut observers: Observers,
     ) -> Result<Self, Error> {
         let (config, network) = (handle.config(), handle.network());
-        let options = store_options(network);
+        let limits = if config.threads == 0 { Limits::default() } else { Limits::roomy() };
+        let options = Options { limits, ..store_options(network) };
         if let (Some(pin), Some(shipped)) = (options.pin, &config.snapshot)
             && !config.is_archive()
             && let Err(error) =
@@ -188,6 +189,7 @@ struct Keeper {
 impl Keeper {
     fn run(mut self, queue: sync_mpsc::Receiver<Work>) -> Observers {
         let mut upkeep: Vec<JoinHandle<()>> = Vec::new();
+        let (pool, mut patience) = (lookup_pool(self.handle.config().threads), TRIM_AFTER);
         loop {
             // The store has at most one merge and a few flushes out at a time.
             upkeep.retain(|thread| !thread.is_finished());
@@ -201,14 +203,25 @@ impl Keeper {
             }
             let snapshot = self.worker.store().snapshots().pop().map(Block::from);
             self.handle.0.storage.send_modify(|storage| storage.snapshot = snapshot);
+            if let Some(pool) = &pool {
+                self.worker.glances().for_each(|glance| pool.spawn(|| glance.run()));
+            }
             let (worker, observers) = (&mut self.worker, &mut self.observers);
-            self.reporter.send(match next_work(&queue) {
+            let work = queue.recv_timeout(patience);
+            patience = if work.is_ok() { TRIM_AFTER } else { (patience * 2).min(TRIM_INTERVAL) };
+            self.reporter.send(match work {
                 Ok(Work::Job(job)) => {
                     timed(&self.handle, phase(&job), || worker.run(job, observers))
                 }
                 Ok(Work::Errand(errand)) => errand(worker, observers),
                 Ok(Work::Upkeep) => None,
-                Ok(Work::Stop) | Err(_) => break,
+                // While there is nothing to do, give back the memory that the last work took.
+                Err(RecvTimeoutError::Timeout) => {
+                    worker.rest();
+                    crate::allocator::trim();
+                    None
+                }
+                Ok(Work::Stop) | Err(RecvTimeoutError::Disconnected) => break,
             });
         }
         upkeep.into_iter().for_each(|thread| drop(thread.join()));
@@ -232,16 +245,10 @@ impl Keeper {
     }
 }
 
-/// While there is nothing to do, gives back the memory that the last work freed.
-fn next_work(queue: &sync_mpsc::Receiver<Work>) -> Result<Work, RecvTimeoutError> {
-    let mut patience = TRIM_AFTER;
-    loop {
-        match queue.recv_timeout(patience) {
-            Err(RecvTimeoutError::Timeout) => crate::allocator::trim(),
-            work => return work,
-        }
-        patience = (patience * 2).min(TRIM_INTERVAL);
-    }
+/// Threads for the lookups of blocks that wait their turn.
+fn lookup_pool(threads: usize) -> Option<rayon::ThreadPool> {
+    let builder = rayon::ThreadPoolBuilder::new().num_threads(LOOKUP_THREADS);
+    (threads > LOOKUP_THREADS).then(|| builder.thread_name(|_| "lookup".into()).build().ok())?
 }
 
 /// These must take effect before any later job starts.

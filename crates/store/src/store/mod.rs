@@ -5,7 +5,7 @@ mod upkeep;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use kestrel_chain::{BlockId, Chain, Checkpoint, Params};
+use kestrel_chain::{BlockId, Chain, Checkpoint, OutPoint, Params};
 use kestrel_ledger::{Delta, Genesis, LedgerHash, Tokens};
 
 use crate::disk::Disk;
@@ -13,6 +13,7 @@ use crate::error::{Error, Result};
 use crate::files::Files;
 use crate::layer::{Layer, merge_in_memory};
 use crate::limits::Limits;
+use crate::lookahead::Lookahead;
 use crate::overlay::Overlay;
 use crate::release::{Pin, Release};
 use crate::resume::{Resumed, chain_at, resume};
@@ -60,6 +61,8 @@ pub struct Store {
     retired: Vec<Arc<Layer>>,
     /// Commits to wait before a failed task is tried again.
     retry_in: u64,
+    /// A block has come since the last [`Store::rest`].
+    in_burst: bool,
 }
 
 impl Store {
@@ -87,6 +90,7 @@ impl Store {
             running: None,
             retired: Vec::new(),
             retry_in: 0,
+            in_burst: false,
         };
         store.resume(&BTreeSet::new())?;
         Ok(store)
@@ -138,7 +142,17 @@ impl Store {
     /// Runs token rules on the tip: `store.read(|view| apply(view, height, &bundle))`.
     /// After an error, call [`Store::repair`].
     pub fn read<T>(&self, rules: impl FnOnce(&Reader) -> T) -> Result<T> {
-        self.view().read_through(&self.overlay, rules)
+        self.view().read_through(&self.overlay, None, rules)
+    }
+
+    /// The same, but quicker when the rules ask for `outpoints`, which `ahead` was made from.
+    pub fn read_ahead<T>(
+        &self,
+        outpoints: &[OutPoint],
+        ahead: &Lookahead,
+        rules: impl FnOnce(&Reader) -> T,
+    ) -> Result<T> {
+        self.view().read_through(&self.overlay, Some((outpoints, ahead)), rules)
     }
 
     /// Adds a child of the tip, and returns the new ledger hash. An error leaves the tip where it was.
@@ -148,6 +162,7 @@ impl Store {
         {
             return Err(Error::NotNext { height: block.height() });
         }
+        self.in_burst = true;
         self.collect();
         self.retry_in = self.retry_in.saturating_sub(1);
         self.make_room()?;
@@ -161,7 +176,7 @@ impl Store {
         if self.recent.len() > self.limits.undo_blocks + 1 {
             self.recent.pop_front();
         }
-        if self.overlay.open_changes() >= self.limits.overlay_changes
+        if self.overlay.open_changes() >= self.allowance(self.limits.overlay_changes)
             || block.height().is_multiple_of(self.limits.snapshot_blocks)
         {
             self.close_run();

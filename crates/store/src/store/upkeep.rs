@@ -41,6 +41,21 @@ impl Store {
         Ok(())
     }
 
+    /// Gives up the memory of a burst. Call it when no block has come for a while, then ask for tasks.
+    pub fn rest(&mut self) {
+        if std::mem::take(&mut self.in_burst) && self.limits.burst_changes > 0 {
+            if self.overlay.open_changes() >= self.limits.overlay_changes {
+                self.close_run();
+            }
+            self.economise();
+        }
+    }
+
+    /// A limit on changes in memory, raised during a burst.
+    pub(super) fn allowance(&self, changes: usize) -> usize {
+        if self.in_burst { changes.max(self.limits.burst_changes) } else { changes }
+    }
+
     /// The tip's layers below the overlay.
     fn tables(&self) -> &[Arc<Layer>] {
         &self.layers()[..self.layers().len() - self.overlay.blocks()]
@@ -87,8 +102,14 @@ impl Store {
             self.replace(&work.inputs, &output);
             flushed = true;
         }
-        // These are economies, and a disk that refuses them is dealt with in `make_room`.
-        if flushed && let Err(error) = self.shed_undo().and(self.relieve()) {
+        if flushed {
+            self.economise();
+        }
+    }
+
+    /// A disk that refuses these tables is dealt with in `make_room`.
+    fn economise(&mut self) {
+        if let Err(error) = self.shed_undo().and(self.relieve()) {
             tracing::debug!(%error, "could not write a scratch table");
         }
     }
@@ -123,7 +144,7 @@ impl Store {
         let mut changes = 0;
         for block in blocks {
             changes += block.unsorted_changes();
-            if changes > self.limits.undo_changes {
+            if changes > self.allowance(self.limits.undo_changes) {
                 self.merge_now(&[block], Target::Scratch)?;
             }
         }

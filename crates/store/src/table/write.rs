@@ -103,25 +103,33 @@ impl<'a> Writer<'a> {
     }
 
     fn write_body(&mut self, span: &Span, source: &Source) -> Result<Contents> {
-        self.write_records::<Row>(source)?;
-        self.write_records::<Balance>(source)?;
+        let row_keys = self.write_records::<Row>(source)?;
+        let balance_keys = self.write_records::<Balance>(source)?;
         self.write_records::<Posting>(source)?;
         self.write_section(Section::Headers, |writer| writer.write_headers(source))?;
         // Aligned, so that no bucket straddles two cache lines.
         let padding = self.position().next_multiple_of(size_of::<Bucket>()) - self.position();
         self.write(&[0; size_of::<Bucket>()][..padding])?;
-        let written = self.read_back()?;
-        self.write_index::<Row>(&written)?;
-        self.write_index::<Balance>(&written)?;
+        if let Source::Blocks(_) = source {
+            self.write_index::<Row>(row_keys.into_iter())?;
+            self.write_index::<Balance>(balance_keys.into_iter())?;
+        } else {
+            let written = self.read_back()?;
+            self.write_index::<Row>(written.keys::<Row>(&self.sections))?;
+            self.write_index::<Balance>(written.keys::<Balance>(&self.sections))?;
+        }
         let sections = self.sections.clone().map(|range| (range.start as u64, range.len() as u64));
         Ok(Contents { span: span.clone(), sections })
     }
 
-    fn write_records<R: Record>(&mut self, source: &Source) -> Result<()> {
+    /// Returns the records' keys if the source is blocks. Tables can be too large to keep them.
+    fn write_records<R: Record>(&mut self, source: &Source) -> Result<Vec<u64>> {
+        let mut keys = Vec::new();
         self.write_section(R::SECTION, |writer| match source {
-            Source::Blocks(blocks) => {
-                sum_in_order(changes(blocks), |total: &R| writer.write(total.as_bytes()))
-            }
+            Source::Blocks(blocks) => sum_in_order(changes(blocks), |key, total: &R| {
+                keys.push(key);
+                writer.write(total.as_bytes())
+            }),
             Source::Tables(tables) => {
                 let mut merge = Merge::<R>::new(tables, None)?;
                 while let Some((total, _)) = merge.next()? {
@@ -129,7 +137,8 @@ impl<'a> Writer<'a> {
                 }
                 Ok(())
             }
-        })
+        })?;
+        Ok(keys)
     }
 
     fn write_headers(&mut self, source: &Source) -> Result<()> {
@@ -145,12 +154,10 @@ impl<'a> Writer<'a> {
     }
 
     /// The number of buckets depends on how many records survived the merge, so indexes are made
-    /// afterwards, from the records as written.
-    fn write_index<R: Indexed>(&mut self, written: &Written) -> Result<()> {
-        let records = self.sections[R::SECTION as usize].clone();
-        let count = records.len() / size_of::<R>();
-        let buckets = Bucket::count_for(count);
-        let mut keys = written.keys::<R>(records).peekable();
+    /// afterwards, from the keys of the records as written.
+    fn write_index<R: Indexed>(&mut self, keys: impl ExactSizeIterator<Item = u64>) -> Result<()> {
+        let buckets = Bucket::count_for(keys.len());
+        let mut keys = keys.peekable();
         let mut position = 0u32;
         self.write_section(R::INDEX, |writer| {
             (0..buckets).try_for_each(|number| {
@@ -225,8 +232,11 @@ struct Written {
 }
 
 impl Written {
-    fn keys<R: Record>(&self, section: Range<usize>) -> impl Iterator<Item = u64> {
-        section.step_by(size_of::<R>()).map(|start| {
+    fn keys<R: Record>(
+        &self,
+        sections: &[Range<usize>],
+    ) -> impl ExactSizeIterator<Item = u64> + use<'_, R> {
+        sections[R::SECTION as usize].clone().step_by(size_of::<R>()).map(|start| {
             let flushed = self.flushed.get(start..).unwrap_or_default();
             if let Ok((record, _)) = R::read_from_prefix(flushed) {
                 return record.key();
@@ -245,13 +255,13 @@ impl Written {
 /// Visits, in order, the total of each fact that does not cancel.
 fn sum_in_order<'a, R: Record>(
     changes: impl Iterator<Item = Change<'a>>,
-    mut visit: impl FnMut(&R) -> Result<()>,
+    mut visit: impl FnMut(u64, &R) -> Result<()>,
 ) -> Result<()> {
     // Only keys and references are sorted, which is quick and takes a fraction of the memory.
     let mut order = Vec::new();
     changes
         .for_each(|(change, weight)| order.push((R::key_of(&change.0, &change.1), change, weight)));
-    order.sort_unstable_by_key(|&(key, ..)| key);
+    let order = sorted_by_even_key(order, |&(key, ..)| key);
     let record = |&(_, (outpoint, entry), weight): &(u64, &(OutPoint, Entry), i8)| {
         R::new(outpoint, entry, weight)
     };
@@ -267,7 +277,7 @@ fn sum_in_order<'a, R: Record>(
         }
         done += run.len();
         if let [only] = run {
-            visit(&record(only))?;
+            visit(only.0, &record(only))?;
             continue;
         }
         tied.clear();
@@ -277,9 +287,33 @@ fn sum_in_order<'a, R: Record>(
             let mut total = same[0];
             same[1..].iter().for_each(|other| total.add_weight(other));
             if !total.is_void() {
-                visit(&total)?;
+                visit(run[0].0, &total)?;
             }
         }
     }
     Ok(())
+}
+
+/// Keys are hashes, so dealing by their top bits leaves about one item in each pile. Piles that are
+/// larger, by chance or by design, are sorted as usual.
+fn sorted_by_even_key<T: Copy>(items: Vec<T>, key: impl Fn(&T) -> u64) -> Vec<T> {
+    let pile = |item: &T| Bucket::number(key(item), items.len());
+    let mut starts = vec![0u32; items.len()];
+    items.iter().for_each(|item| starts[pile(item)] += 1);
+    starts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+    let mut sorted = items.clone();
+    for item in &items {
+        let next = &mut starts[pile(item)];
+        sorted[*next as usize] = *item;
+        *next += 1;
+    }
+    // Each start has moved on to its pile's end.
+    starts.iter().fold(0, |start, &end| {
+        match &mut sorted[start..end as usize] {
+            [] | [_] => {}
+            pile => pile.sort_unstable_by_key(&key),
+        }
+        end as usize
+    });
+    sorted
 }

@@ -2,6 +2,7 @@
 
 use std::sync::mpsc;
 
+use kestrel_ledger::View;
 use kestrel_store::{Limits, MemoryDisk, Options, Task};
 use proptest::prelude::*;
 
@@ -15,6 +16,9 @@ enum Step {
     Fork {
         depth: u32,
     },
+    Rest,
+    /// Looks some outpoints up, and uses that after each of the following steps.
+    LookAhead,
     Revalidate,
     Restart,
     LosePower(u64),
@@ -31,6 +35,8 @@ fn step() -> impl Strategy<Value = Step> {
         2 => (1..130u32).prop_map(Step::Rush),
         3 => (1..6u32).prop_map(|depth| Step::Fork { depth }),
         1 => (6..60u32).prop_map(|depth| Step::Fork { depth }),
+        2 => Just(Step::Rest),
+        3 => Just(Step::LookAhead),
         1 => Just(Step::Revalidate),
         1 => Just(Step::Restart),
         1 => any::<u64>().prop_map(Step::LosePower),
@@ -42,15 +48,30 @@ fn step() -> impl Strategy<Value = Step> {
 }
 
 fn limits() -> impl Strategy<Value = Limits> {
-    (prop_oneof![3 => 1..12u32, 1 => Just(40)], 0..20usize, 1..100usize, 0..4usize, 0..100usize)
+    (
+        prop_oneof![3 => 1..12u32, 1 => Just(40)],
+        0..20usize,
+        1..100usize,
+        0..4usize,
+        0..100usize,
+        0..200usize,
+    )
         .prop_map(
-            |(snapshot_blocks, undo_blocks, overlay_changes, queued_flushes, undo_changes)| {
+            |(
+                snapshot_blocks,
+                undo_blocks,
+                overlay_changes,
+                queued_flushes,
+                undo_changes,
+                burst_changes,
+            )| {
                 Limits {
                     snapshot_blocks,
                     undo_blocks,
                     overlay_changes,
                     queued_flushes,
                     undo_changes,
+                    burst_changes,
                 }
             },
         )
@@ -75,6 +96,7 @@ proptest! {
         let mut store = world.open(&disk);
         let mut task: Option<Task> = None;
         let mut held_views = Vec::new();
+        let mut ahead = None;
 
         for step in steps {
             match step {
@@ -92,6 +114,14 @@ proptest! {
                     let height = branch.height().saturating_sub(depth).max(floor);
                     branch = world.grow(&branch.ancestor(height).unwrap().clone(), 1);
                     store.rewind(&branch).unwrap();
+                }
+                Step::Rest => store.rest(),
+                Step::LookAhead => {
+                    let (older, mut outpoints) = (store.recent().next().unwrap(), Vec::new());
+                    for view in [older, store.view()] {
+                        view.for_each_entry(|outpoint, _| outpoints.push(outpoint)).unwrap();
+                    }
+                    ahead = Some((older.look_ahead(&outpoints).unwrap(), outpoints));
                 }
                 Step::Revalidate => store.revalidate(&branch).unwrap(),
                 Step::Restart | Step::LosePower(_) => {
@@ -113,6 +143,11 @@ proptest! {
             prop_assert!(branch.contains(store.chain().id()));
             prop_assert!(store.snapshots().iter().all(|snapshot| branch.contains(*snapshot)));
             world.check(store.view()).unwrap();
+            if let Some((ahead, outpoints)) = &ahead {
+                let mut found = Vec::new();
+                store.read_ahead(outpoints, ahead, |view| view.entries(outpoints, &mut found)).unwrap();
+                prop_assert!(found.into_iter().eq(outpoints.iter().map(|at| store.view().entry(at).unwrap())));
+            }
             held_views.extend(store.chain().parent().and_then(|parent| store.view_at(parent.id())));
         }
 

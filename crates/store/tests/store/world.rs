@@ -22,6 +22,7 @@ pub const SMALL: Limits = Limits {
     overlay_changes: 40,
     queued_flushes: 1,
     undo_changes: 40,
+    burst_changes: 0,
 };
 
 pub fn owner(number: u8) -> Owner {

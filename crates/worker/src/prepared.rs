@@ -1,0 +1,63 @@
+//! A checked bundle, and the parts of its replay that need not wait for the blocks before it.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use kestrel_chain::Bundle;
+use kestrel_ledger::{Delta, LedgerError, Moves};
+use kestrel_store::{LedgerView, Lookahead, Reader, Result, Store};
+
+pub struct Prepared {
+    pub bundle: Bundle,
+    moves: Moves,
+    /// A [`Glance`] has been handed out.
+    glanced: AtomicBool,
+    /// `None` inside if the search met damage, which replay then meets and deals with.
+    ahead: OnceLock<Option<Lookahead>>,
+}
+
+/// The lookups of a block whose turn is near. Running it is optional, and any thread may.
+pub struct Glance {
+    block: Arc<Prepared>,
+    view: LedgerView,
+}
+
+impl Glance {
+    pub fn run(self) {
+        self.block.look_ahead(&self.view);
+    }
+}
+
+impl Prepared {
+    pub fn new(bundle: Bundle) -> Arc<Self> {
+        Arc::new(Self {
+            moves: Moves::read(&bundle),
+            bundle,
+            glanced: AtomicBool::new(false),
+            ahead: OnceLock::new(),
+        })
+    }
+
+    /// None if it was given before.
+    pub fn glance(self: Arc<Self>, view: &LedgerView) -> Option<Glance> {
+        (!self.glanced.swap(true, Relaxed)).then(|| Glance { block: self, view: view.clone() })
+    }
+
+    /// Whoever comes first searches. The other waits for it.
+    fn look_ahead(&self, view: &LedgerView) -> Option<&Lookahead> {
+        self.ahead.get_or_init(|| view.look_ahead(self.moves.outpoints()).ok()).as_ref()
+    }
+
+    /// The changes that this block, at `height`, makes to the store's tip.
+    pub fn apply(
+        &self,
+        store: &Store,
+        height: u32,
+    ) -> Result<std::result::Result<Delta, LedgerError>> {
+        let rules = |view: &Reader| self.moves.apply(view, height);
+        match self.glanced.load(Relaxed).then(|| self.look_ahead(store.view())).flatten() {
+            Some(ahead) => store.read_ahead(self.moves.outpoints(), ahead, rules),
+            None => store.read(rules),
+        }
+    }
+}
