@@ -191,9 +191,12 @@ pub(crate) const MOVES_PER_NEIGHBOUR: u8 = 8;
 pub(crate) const FEEDS: usize = 3;
 /// Those of them that push heartbeats too, to a relay and to a leaf. Nobody depends on a leaf.
 pub(crate) const FULL_FEEDS: [usize; 2] = [2, 1];
-/// The least time between two batches of changes, and how long a heartbeat waits for others.
-pub(crate) const CHANGE_GAP: Duration = ms(20);
-pub(crate) const HEARTBEAT_DELAY: Duration = ms(300);
+/// The least time between two batches of changes.
+pub(crate) const CHANGE_GAP: Duration = ms(30);
+/// How long a change, and a heartbeat, wait for others on their way to a relay and to a leaf. A
+/// message costs a leaf a wake-up, and the block's bytes take longer than this anyway.
+pub(crate) const CHANGE_DELAY: [Duration; 2] = [ms(0), ms(120)];
+pub(crate) const HEARTBEAT_DELAY: [Duration; 2] = [ms(200), ms(600)];
 /// A provider's changes are hurried this many at once, and then one in each interval.
 pub(crate) const CHANGE_BURST: u32 = 16;
 pub(crate) const CHANGE_INTERVAL: Duration = ms(250);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_chain::Chain;
 
 use super::peer::Kind;
-use crate::limits::{HAVE_GAP, HOLDS_GAP};
+use crate::limits::{HAVE_GAP, HOLDS_GAP, PUSHED_SLICES};
 use crate::{Machine, Message, PeerId};
 
 #[derive(Default)]
@@ -102,7 +102,14 @@ impl Machine {
             {
                 let told = std::mem::replace(&mut peer.told, version);
                 for spread in self.downloads.spreads.iter().filter(|spread| spread.version > told) {
-                    if !(spread.have - peer.download.offers(spread)).is_empty() {
+                    // A leaf has asked for all of a small block already, and needs to know only
+                    // where to turn if a stripe fails. `Holds` tells it that.
+                    let is_pushed = kind == Kind::Leaf
+                        && self.signer.is_none()
+                        && spread.block == self.target
+                        && self.replay.tip.height() + 1 >= self.target.height()
+                        && spread.all.is_some_and(|all| all.len() <= usize::from(PUSHED_SLICES));
+                    if !is_pushed && !(spread.have - peer.download.offers(spread)).is_empty() {
                         self.out.send(
                             id,
                             Message::Have { block: spread.block.id(), slices: spread.have },

@@ -3,27 +3,34 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::limits::{CHANGE_BURST, CHANGE_GAP, CHANGE_INTERVAL, HEARTBEAT_DELAY};
-use crate::timing::Allowance;
+use super::peer::Kind;
+use crate::limits::{CHANGE_BURST, CHANGE_DELAY, CHANGE_GAP, CHANGE_INTERVAL, HEARTBEAT_DELAY};
+use crate::timing::{Alarm, Allowance};
 use crate::{Feed, Machine, Message, Nonce, PeerId, ProviderId, Statement};
 
 /// The last statement of one provider that is fit to pass on.
 #[derive(Clone, Default)]
 struct Outgoing {
     statement: Option<Arc<Statement>>,
-    /// The least feed that has yet to get it.
-    owed_to: Option<Feed>,
+    /// The least feed that has yet to get it, among relays and among leaves.
+    owed_to: [Option<Feed>; 2],
     changes: Allowance,
 }
 
 pub(crate) struct Gossip {
     outgoing: Vec<Outgoing>,
-    sent_at: Duration,
+    /// When relays, and leaves, were last sent a batch, and when their next is due.
+    sent_at: [Duration; 2],
+    due: [Alarm; 2],
 }
 
 impl Gossip {
     pub fn new(providers: usize) -> Self {
-        Self { outgoing: vec![Outgoing::default(); providers], sent_at: Duration::ZERO }
+        Self {
+            outgoing: vec![Outgoing::default(); providers],
+            sent_at: Default::default(),
+            due: Default::default(),
+        }
     }
 
     /// Statements of one block and ledger hash are put together, which shortens their encoding.
@@ -114,30 +121,43 @@ impl Machine {
             return;
         }
         outgoing.statement = Some(latest);
-        if is_change != Some(false) && outgoing.changes.take(now, 1, CHANGE_BURST, CHANGE_INTERVAL)
-        {
-            outgoing.owed_to = Some(Feed::Changes);
-            self.alarms.gossip.set(self.gossip.sent_at + CHANGE_GAP);
-        } else {
-            outgoing.owed_to.get_or_insert(Feed::Everything);
-            self.alarms.gossip.set(now + HEARTBEAT_DELAY);
+        let hurry = is_change != Some(false)
+            && outgoing.changes.take(now, 1, CHANGE_BURST, CHANGE_INTERVAL);
+        for (class, due) in self.gossip.due.iter_mut().enumerate() {
+            if hurry {
+                outgoing.owed_to[class] = Some(Feed::Changes);
+                due.set((now + CHANGE_DELAY[class]).max(self.gossip.sent_at[class] + CHANGE_GAP));
+            } else {
+                outgoing.owed_to[class].get_or_insert(Feed::Everything);
+                due.set(now + HEARTBEAT_DELAY[class]);
+            }
+            self.alarms.gossip.set(due.at());
         }
     }
 
     pub(crate) fn pass_statements_on(&mut self) {
-        for feed in [Feed::Changes, Feed::Everything] {
-            let Some(batch) =
-                self.gossip.batch(|out| out.owed_to.is_some_and(|least| least <= feed))
-            else {
+        for class in 0..2 {
+            if !self.gossip.due[class].take(self.out.now) {
+                self.alarms.gossip.set(self.gossip.due[class].at());
                 continue;
-            };
-            let bytes = batch.wire_len();
-            for (&id, _) in self.peers.iter().filter(|(_, peer)| peer.subscription == feed) {
-                self.out.send_measured(id, batch.clone(), bytes, false);
             }
-            self.gossip.sent_at = self.out.now;
+            for feed in [Feed::Changes, Feed::Everything] {
+                let is_owed = |outgoing: &Outgoing| {
+                    outgoing.owed_to[class].is_some_and(|least| least <= feed)
+                };
+                let Some(batch) = self.gossip.batch(is_owed) else { continue };
+                let bytes = batch.wire_len();
+                let peers = self
+                    .peers
+                    .iter()
+                    .filter(|(_, peer)| usize::from(peer.kind == Kind::Leaf) == class);
+                for (&id, _) in peers.filter(|(_, peer)| peer.subscription == feed) {
+                    self.out.send_measured(id, batch.clone(), bytes, false);
+                }
+                self.gossip.sent_at[class] = self.out.now;
+            }
+            self.gossip.outgoing.iter_mut().for_each(|outgoing| outgoing.owed_to[class] = None);
         }
-        self.gossip.outgoing.iter_mut().for_each(|outgoing| outgoing.owed_to = None);
     }
 
     /// A provider's members get its own statements at once, whatever they subscribe to.
