@@ -3,7 +3,8 @@
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::rejection::{PathRejection, QueryRejection};
-use axum::extract::{FromRequest, Path, Query, Request, State};
+use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request, State};
+use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use kestrel_wallet::api::{
@@ -105,19 +106,28 @@ pub fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, ApiError> 
     key.transpose().map_err(|_| bad_request("an idempotency key is ASCII text"))
 }
 
-impl Purse {
-    async fn place(
-        &self,
-        headers: &HeaderMap,
-        action: Action,
-        fee_rate: Option<f64>,
-        dry_run: bool,
-    ) -> Reply<Outcome> {
-        let (order, time) =
-            (Order { action, fee_rate, dry_run, key: idempotency_key(headers)? }, self.time());
-        self.reply(move |wallet, ledger| wallet.place(ledger, time, &order)).await
-    }
+/// A call that places an order.
+struct Desk {
+    purse: Purse,
+    key: Option<String>,
+}
 
+impl FromRequestParts<Purse> for Desk {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, purse: &Purse) -> Result<Self, ApiError> {
+        Ok(Self { purse: purse.clone(), key: idempotency_key(&parts.headers)? })
+    }
+}
+
+impl Desk {
+    async fn place(self, action: Action, fee_rate: Option<f64>, dry_run: bool) -> Reply<Outcome> {
+        let (order, time) = (Order { action, fee_rate, dry_run, key: self.key }, self.purse.time());
+        self.purse.reply(move |wallet, ledger| wallet.place(ledger, time, &order)).await
+    }
+}
+
+impl Purse {
     /// Serves a call, and adds the node's own reason to a refusal for not being synced.
     pub(crate) async fn reply<T: std::marker::Send + 'static>(
         &self,
@@ -157,56 +167,33 @@ async fn balance(State(purse): State<Purse>) -> Reply<Balance> {
 /// Pays tokens or base coin.
 #[utoipa::path(post, path = "/v1/wallet/send", tag = "wallet", request_body = Send, params(Keyed), security(("token" = [])),
     responses((status = OK, body = Outcome), Refusal))]
-async fn send(
-    State(purse): State<Purse>,
-    headers: HeaderMap,
-    Body(body): Body<Send>,
-) -> Reply<Outcome> {
+async fn send(desk: Desk, Body(body): Body<Send>) -> Reply<Outcome> {
     if body.all == body.amount.is_some() {
         return Err(bad_request("give either `amount` or `all`"));
     }
-    purse
-        .place(
-            &headers,
-            Action::Send { to: body.to, amount: body.amount },
-            body.fee_rate,
-            body.dry_run,
-        )
-        .await
+    desk.place(Action::Send { to: body.to, amount: body.amount }, body.fee_rate, body.dry_run).await
 }
 
 /// Sets tokens apart and signs a standing offer of them. The signature never expires.
 #[utoipa::path(post, path = "/v1/wallet/sell", tag = "wallet", request_body = Sell, params(Keyed), security(("token" = [])),
     responses((status = OK, body = Outcome), Refusal))]
-async fn sell(
-    State(purse): State<Purse>,
-    headers: HeaderMap,
-    Body(body): Body<Sell>,
-) -> Reply<Outcome> {
+async fn sell(desk: Desk, Body(body): Body<Sell>) -> Reply<Outcome> {
     let action = Action::Sell { tokens: body.tokens, price: body.price };
-    purse.place(&headers, action, body.fee_rate, body.dry_run).await
+    desk.place(action, body.fee_rate, body.dry_run).await
 }
 
 /// Buys all of a standing offer.
 #[utoipa::path(post, path = "/v1/wallet/take", tag = "wallet", request_body = Take, params(Keyed), security(("token" = [])),
     responses((status = OK, body = Outcome), Refusal))]
-async fn take(
-    State(purse): State<Purse>,
-    headers: HeaderMap,
-    Body(body): Body<Take>,
-) -> Reply<Outcome> {
-    purse.place(&headers, Action::Take(body.offer.parse()?), body.fee_rate, body.dry_run).await
+async fn take(desk: Desk, Body(body): Body<Take>) -> Reply<Outcome> {
+    desk.place(Action::Take(body.offer.parse()?), body.fee_rate, body.dry_run).await
 }
 
 /// Recovers the largest detached entry that is old enough.
 #[utoipa::path(post, path = "/v1/wallet/reattach", tag = "wallet", request_body = Options, params(Keyed), security(("token" = [])),
     responses((status = OK, body = Outcome), Refusal))]
-async fn reattach(
-    State(purse): State<Purse>,
-    headers: HeaderMap,
-    Body(body): Body<Options>,
-) -> Reply<Outcome> {
-    purse.place(&headers, Action::Reattach, body.fee_rate, body.dry_run).await
+async fn reattach(desk: Desk, Body(body): Body<Options>) -> Reply<Outcome> {
+    desk.place(Action::Reattach, body.fee_rate, body.dry_run).await
 }
 
 type Id = Result<Path<u64>, PathRejection>;
@@ -214,29 +201,15 @@ type Id = Result<Path<u64>, PathRejection>;
 /// Withdraws an offer, or races an unconfirmed payment or swap with a spend to oneself.
 #[utoipa::path(post, path = "/v1/wallet/history/{id}/cancel", tag = "wallet", request_body = Options,
     params(("id" = u64, Path), Keyed), security(("token" = [])), responses((status = OK, body = Outcome), Refusal))]
-async fn cancel(
-    State(purse): State<Purse>,
-    id: Id,
-    headers: HeaderMap,
-    Body(body): Body<Options>,
-) -> Reply<Outcome> {
-    purse
-        .place(&headers, Action::Cancel(id.map_err(bad_request)?.0), body.fee_rate, body.dry_run)
-        .await
+async fn cancel(desk: Desk, id: Id, Body(body): Body<Options>) -> Reply<Outcome> {
+    desk.place(Action::Cancel(id.map_err(bad_request)?.0), body.fee_rate, body.dry_run).await
 }
 
 /// Replaces an item's unconfirmed transaction with one that pays more.
 #[utoipa::path(post, path = "/v1/wallet/history/{id}/bump", tag = "wallet", request_body = Options,
     params(("id" = u64, Path), Keyed), security(("token" = [])), responses((status = OK, body = Outcome), Refusal))]
-async fn bump(
-    State(purse): State<Purse>,
-    id: Id,
-    headers: HeaderMap,
-    Body(body): Body<Options>,
-) -> Reply<Outcome> {
-    purse
-        .place(&headers, Action::Bump(id.map_err(bad_request)?.0), body.fee_rate, body.dry_run)
-        .await
+async fn bump(desk: Desk, id: Id, Body(body): Body<Options>) -> Reply<Outcome> {
+    desk.place(Action::Bump(id.map_err(bad_request)?.0), body.fee_rate, body.dry_run).await
 }
 
 /// One item of the history.

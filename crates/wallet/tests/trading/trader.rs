@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::sync::OnceLock;
 
 use bitcoin::bip32::{ChildNumber, Xpub};
 use bitcoin::secp256k1::Secp256k1;
@@ -242,7 +243,12 @@ impl Trader {
     }
 
     /// The wallet's scripts, derived from its descriptors without its help.
-    pub fn scripts(&self) -> BTreeSet<ScriptBuf> {
+    pub fn scripts(&self) -> &'static BTreeSet<ScriptBuf> {
+        static DERIVED: [OnceLock<BTreeSet<ScriptBuf>>; 256] = [const { OnceLock::new() }; 256];
+        DERIVED[usize::from(self.number)].get_or_init(|| self.derive_scripts())
+    }
+
+    fn derive_scripts(&self) -> BTreeSet<ScriptBuf> {
         let secp = Secp256k1::verification_only();
         let branch = |descriptor: String| {
             let xpub: Xpub = descriptor
