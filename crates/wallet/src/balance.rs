@@ -1,6 +1,6 @@
 //! What the wallet holds, and what of it can be spent.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::{Entry, RECOVERY_BLOCKS};
@@ -61,8 +61,8 @@ impl Wallet {
             ..Default::default()
         };
         tokens.total = sum(self.entries.values().map(|entry| entry.amount.0));
-        for (outpoint, entry) in &self.entries {
-            let part = if self.is_detached(outpoint) {
+        for (outpoint, entry, coin) in joined(&self.entries, &self.graph.coins) {
+            let part = if coin.is_none() && self.is_detached(outpoint) {
                 &mut tokens.detached
             } else if self.activities.listed.contains_key(outpoint) {
                 &mut tokens.offered
@@ -119,8 +119,9 @@ impl Wallet {
             !reserved.contains(outpoint) && !self.activities.listed.contains_key(outpoint)
         };
         let mut funds = Funds::default();
-        for (&outpoint, coin) in self.graph.coins.iter().filter(|(outpoint, _)| free(outpoint)) {
-            let entry = self.entries.get(&outpoint);
+        for (&outpoint, coin, entry) in
+            joined(&self.graph.coins, &self.entries).filter(|(outpoint, ..)| free(outpoint))
+        {
             let ripe = coin.height + if coin.coinbase { COINBASE_MATURITY_BLOCKS } else { 0 };
             if ripe <= height && entry.is_none_or(|entry| is_mature(entry, height)) {
                 funds.add(Spendable {
@@ -181,6 +182,18 @@ impl Wallet {
                     && !known.spends().any(lost_parent)
             })
     }
+}
+
+/// Each item of `left` with its match in `right`. One pass over both is far quicker than lookups.
+fn joined<'a, L, R>(
+    left: &'a BTreeMap<OutPoint, L>,
+    right: &'a BTreeMap<OutPoint, R>,
+) -> impl Iterator<Item = (&'a OutPoint, &'a L, Option<&'a R>)> {
+    let mut right = right.iter().peekable();
+    left.iter().map(move |(outpoint, value)| {
+        while right.next_if(|(other, _)| *other < outpoint).is_some() {}
+        (outpoint, value, right.next_if(|(other, _)| *other == outpoint).map(|(_, found)| found))
+    })
 }
 
 /// Whether an entry would count as a token input in the block after `height`.
