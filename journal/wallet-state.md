@@ -42,7 +42,7 @@ would have sent, minutes later, a payment that the trader was told had failed.
 `kestrel lab bench wallet`, with 100,000 swaps. The machine was shared and heavily loaded.
 
 The first version read every entry and restated every item after each reorganisation, which took 425 to 690 ms, on a lock that the
-ledger's thread needs. Walking both branches to their fork, and restating only what they hold, takes 0.1 to 0.2 ms. Blocks now also
+ledger's thread needs. Walking both branches to their fork, and restating only what they hold, takes under a millisecond. Blocks now also
 queue, 16 at most, while a long call such as a CSV export holds the wallet.
 
 Derived public keys are stored, because 200,000 derivations would take several times as long as reading the whole file. The log is never
