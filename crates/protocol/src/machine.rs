@@ -35,7 +35,7 @@ use crate::{
 
 /// One alarm for each part. An input rings those that it concerns, so that a batch of inputs runs
 /// each part once.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Alarms {
     pub review: Alarm,
     pub replay: Alarm,
@@ -49,35 +49,22 @@ pub(crate) struct Alarms {
     pub connections: Alarm,
 }
 
-impl Alarms {
-    fn soonest(&self) -> Duration {
-        let Self {
-            review,
-            replay,
-            headers,
-            download,
-            announce,
-            gossip,
-            feeds,
-            upload,
-            calls,
-            connections,
-        } = self;
-        let all = [
-            review,
-            replay,
-            headers,
-            download,
-            announce,
-            gossip,
-            feeds,
-            upload,
-            calls,
-            connections,
-        ];
-        all.iter().fold(Duration::MAX, |soonest, alarm| soonest.min(alarm.at()))
-    }
-}
+/// A part of the machine: its alarm, and what runs when that rings.
+type Part = (fn(&mut Alarms) -> &mut Alarm, fn(&mut Machine));
+
+/// In order of precedence. The status comes first, so that nothing is done under a stale one.
+const PARTS: [Part; 10] = [
+    (|alarms| &mut alarms.review, Machine::review),
+    (|alarms| &mut alarms.replay, Machine::advance_ledger),
+    (|alarms| &mut alarms.headers, Machine::request_headers),
+    (|alarms| &mut alarms.download, Machine::download),
+    (|alarms| &mut alarms.gossip, Machine::pass_statements_on),
+    (|alarms| &mut alarms.announce, Machine::announce),
+    (|alarms| &mut alarms.feeds, Machine::choose_feeds),
+    (|alarms| &mut alarms.upload, Machine::upload),
+    (|alarms| &mut alarms.calls, Machine::expire_calls),
+    (|alarms| &mut alarms.connections, Machine::tend_connections),
+];
 
 /// A lite node's or a provider's whole logic.
 pub struct Machine {
@@ -173,30 +160,8 @@ impl Machine {
     pub fn poll(&mut self) -> Option<Output> {
         let now = self.out.now;
         while self.out.queue.is_empty() {
-            // The status comes first, so that nothing is done or sent under a stale one.
-            if self.alarms.review.take(now) {
-                self.review();
-            } else if self.alarms.replay.take(now) {
-                self.advance_ledger();
-            } else if self.alarms.headers.take(now) {
-                self.request_headers();
-            } else if self.alarms.download.take(now) {
-                self.download();
-            } else if self.alarms.gossip.take(now) {
-                self.pass_statements_on();
-            } else if self.alarms.announce.take(now) {
-                self.announce();
-            } else if self.alarms.feeds.take(now) {
-                self.choose_feeds();
-            } else if self.alarms.upload.take(now) {
-                self.upload();
-            } else if self.alarms.calls.take(now) {
-                self.expire_calls();
-            } else if self.alarms.connections.take(now) {
-                self.tend_connections();
-            } else {
-                break;
-            }
+            let (_, run) = PARTS.iter().find(|(alarm, _)| alarm(&mut self.alarms).take(now))?;
+            run(self);
         }
         self.out.queue.pop_front()
     }
@@ -204,7 +169,8 @@ impl Machine {
     /// The elapsed time at which to give [`Input::Tick`]. Read it after polling.
     pub fn deadline(&self) -> Duration {
         // A long gap between inputs then always means a long sleep.
-        self.alarms.soonest().min(self.out.now + LONG_SLEEP / 2)
+        let (latest, mut alarms) = (self.out.now + LONG_SLEEP / 2, self.alarms);
+        PARTS.iter().fold(latest, |soonest, (alarm, _)| soonest.min(alarm(&mut alarms).at()))
     }
 
     pub fn providers(&self) -> Vec<ProviderReport> {
