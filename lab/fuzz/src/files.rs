@@ -14,6 +14,7 @@ use kestrel_wallet::{Asset, Seed};
 
 use crate::Target;
 use crate::fixture::{FIXTURE, MARK};
+use crate::traders::TRADERS;
 
 fn key() -> SigningKey {
     SigningKey::from_bytes(&[1; 32])
@@ -102,7 +103,7 @@ fn whereabouts() -> Whereabouts {
 }
 
 /// Whatever parses prints as text that parses to the same.
-pub fn assert_round_trip<T: FromStr + Display + PartialEq + Debug>(text: &str) {
+fn assert_round_trip<T: FromStr + Display + PartialEq + Debug>(text: &str) {
     if let Ok(value) = text.parse::<T>() {
         assert_eq!(value.to_string().parse().ok(), Some(value));
     }
@@ -132,14 +133,10 @@ pub const TEXT: Target = Target {
             FIXTURE.genesis.allocations[0].owner.to_string(),
             PublicKey::from(&key()).to_string(),
             Seed::from_entropy([7; 16]).words().to_string(),
+            TRADERS.offer.to_string(),
+            kestrel_wallet::backup::encode(&TRADERS.maker_file),
         ];
-        let typed = [
-            "1,234.50 coin",
-            "[::1]:7411",
-            "kstoffer1qq",
-            "Kestrel wallet backup, version 1.\nAAAA",
-            "1BoatSLRHtKNngkdXEeobR76b53LETtpyT",
-        ];
+        let typed = ["1,234.50 coin", "[::1]:7411", "1BoatSLRHtKNngkdXEeobR76b53LETtpyT"];
         made.into_iter().map(Vec::from).chain(typed.map(Vec::from)).collect()
     },
 };

@@ -9,6 +9,8 @@ mod fixture;
 mod machine;
 mod peers;
 mod storage;
+mod traders;
+mod trading;
 
 pub struct Target {
     pub name: &'static str,
@@ -28,6 +30,10 @@ pub const TARGETS: &[Target] = &[
     files::NETWORK_FILE,
     files::NOTICE,
     files::TEXT,
+    trading::WALLET_FILE,
+    trading::WALLET_QUERY,
+    trading::BOOK,
+    trading::LIVE_SWAP,
 ];
 
 /// # Panics

@@ -1,0 +1,211 @@
+//! What wallets and markets take from providers, peers, counterparties and files.
+
+use std::time::Duration;
+
+use bitcoin::consensus::deserialize;
+use kestrel_ledger::Tokens;
+use kestrel_market::message::{Call, Note, Reply, Request, decode, encode};
+use kestrel_market::{Book, Firm, Gossip, Listing, Maker, Sheet, Stall, Step};
+use kestrel_protocol::{Now, PeerId};
+use kestrel_wallet::query::{self, Answer, Query};
+use kestrel_wallet::{Action, Ledger, Wallet};
+
+use crate::Target;
+use crate::traders::{TERMS, TIME, TRADERS, network};
+
+const NOW: Now = Now { elapsed: Duration::ZERO, unix: Duration::from_secs(TIME) };
+const PEER: PeerId = PeerId(1);
+
+/// What the trader may ask next, whatever the wallet has taken in.
+fn use_wallet(wallet: &mut Wallet) {
+    let _ = (wallet.balance(&TRADERS.shown), wallet.info(), wallet.csv());
+    let _ = wallet.place(
+        &TRADERS.shown,
+        TIME,
+        &Action::Sell { tokens: 1u64.into(), price: 9_000u64.into() }.into(),
+    );
+}
+
+/// A wallet's writes, from its own file or from a backup, whose checksum anyone can make.
+pub const WALLET_FILE: Target = Target {
+    name: "wallet_file",
+    run: |data| {
+        let file = postcard::from_bytes::<Vec<Vec<u8>>>(data).unwrap_or_default();
+        TRADERS.open(&file).as_mut().map(use_wallet);
+    },
+    seeds: || vec![postcard::to_stdvec(&TRADERS.maker_file).unwrap()],
+};
+
+/// A wallet's query to a provider, and a provider's answer.
+pub const WALLET_QUERY: Target = Target {
+    name: "wallet_query",
+    run: |data| {
+        if let Some(Query::Proofs { tags, from, .. }) = query::decode(data) {
+            TRADERS.indexed.proofs(&tags, from);
+        }
+        let block = TRADERS.shown.block();
+        let Some(answer @ (Answer::Filters(_) | Answer::Proofs { .. } | Answer::Hashes { .. })) =
+            query::decode(data)
+        else {
+            return;
+        };
+        let mut wallet = TRADERS.taker();
+        match answer {
+            Answer::Filters(filters) => {
+                filters.iter().take(4).for_each(|filter| _ = wallet.read_filter(block, filter))
+            }
+            Answer::Proofs { proofs, .. } => _ = wallet.found(&TRADERS.shown, block, proofs),
+            Answer::Hashes { fee_rate: Some(rate), .. } => wallet.estimated([0; 32], rate),
+            _ => {}
+        }
+        use_wallet(&mut wallet);
+    },
+    seeds: || {
+        let tags: Vec<_> = (0..4096).collect();
+        let (proofs, next) = TRADERS.indexed.proofs(&tags, 0);
+        vec![
+            query::encode(&Query::Proofs {
+                block: TRADERS.shown.block().hash,
+                tags: vec![1, 2],
+                from: 0,
+            }),
+            query::encode(&Answer::Filters(vec![TRADERS.indexed.filter().to_vec()])),
+            query::encode(&Answer::Proofs { proofs, next }),
+            query::encode(&Answer::Hashes { hashes: vec![[0; 16]], fee_rate: Some(2_000) }),
+        ]
+    },
+};
+
+/// Gives a note to a relay that has asked for whatever listings it holds.
+fn gossip(note: Note) -> Gossip {
+    let (mut gossip, shown) = (Gossip::new(Book::new(network(), 16), true), &TRADERS.shown);
+    gossip.set_peers(&[(PEER, true)].into());
+    if let Note::Listings(listings) = &note {
+        let ids = listings.iter().map(Listing::id).collect();
+        gossip.receive(PEER, Note::Have { height: 1, ids, more: false }, shown, NOW.elapsed);
+        gossip.advance(shown, NOW.elapsed);
+    } else {
+        gossip.publish(
+            Listing::offer(TRADERS.offer.clone(), shown.block().height),
+            shown,
+            NOW.elapsed,
+        );
+    }
+    gossip.receive(PEER, note, shown, NOW.elapsed);
+    gossip.advance(shown, NOW.elapsed);
+    gossip
+}
+
+fn listings() -> Vec<Listing> {
+    let (offer, height) = (&TRADERS.offer, TRADERS.shown.block().height);
+    let (proofs, _) = TRADERS.indexed.proofs(&Vec::from_iter(0..4096), 1);
+    vec![
+        Listing::offer(offer.clone(), height),
+        Listing::Sheet(
+            Sheet::sign(&TRADERS.maker(), offer.outpoint, Stall::default(), height, 1)
+                .unwrap()
+                .into(),
+        ),
+        Listing::Spent { outpoint: offer.outpoint, proof: proofs[0].clone().into() },
+    ]
+}
+
+/// A peer's note about the book. No offer but the seller's own gets in.
+pub const BOOK: Target = Target {
+    name: "book",
+    run: |data| {
+        let _ = decode::<Call>(data);
+        let Some(gossip) = decode(data).map(gossip) else { return };
+        if let Some(Listing::Offer { offer, .. }) = gossip.book().at(&TRADERS.offer.outpoint) {
+            assert_eq!(offer.price, TRADERS.offer.price);
+        }
+    },
+    seeds: || {
+        let ids = vec![listings()[0].id()];
+        let notes = [
+            Note::Compare { summary: vec![1; 64], back: true },
+            Note::Want(ids.clone()),
+            Note::Have { height: 1, ids, more: true },
+        ];
+        listings()
+            .into_iter()
+            .map(|listing| Note::Listings(vec![listing]))
+            .chain(notes)
+            .map(|note| encode(&note))
+            .collect()
+    },
+};
+
+fn answer(wallet: &mut Wallet, request: Request) -> Reply {
+    match Maker::new([0; 32]).answer(wallet, &TRADERS.shown, NOW, request) {
+        Step::Reply(reply) => reply,
+        Step::Settle(settlement) => settlement.settle(wallet, &TRADERS.shown, NOW, true),
+    }
+}
+
+fn ask() -> Request {
+    Request::Share {
+        quote: TRADERS.quote,
+        tokens: Tokens(100),
+        block: TRADERS.shown.block(),
+        insists: false,
+    }
+}
+
+fn firm(maker: &mut Wallet) -> Box<Firm> {
+    let Reply::Firm(firm) = answer(maker, ask()) else { panic!("the maker gives no share") };
+    firm
+}
+
+fn propose(taker: &mut Wallet, firm: Box<Firm>) -> Option<(u64, Request)> {
+    let (id, proposal) =
+        taker.propose(&TRADERS.shown, TIME, TERMS.mirrored(), &firm.share, None).ok()?;
+    Some((id, Request::Settle { firm, proposal: proposal.serialize() }))
+}
+
+/// A taker's request to a maker, and a maker's reply to a taker.
+pub const LIVE_SWAP: Target = Target {
+    name: "live_swap",
+    run: |data| {
+        if let Some(request) = decode(data) {
+            let mut maker = TRADERS.maker();
+            firm(&mut maker);
+            answer(&mut maker, request);
+            use_wallet(&mut maker);
+        }
+        match decode(data) {
+            Some(Reply::Firm(firm)) => _ = propose(&mut TRADERS.taker(), firm),
+            Some(Reply::Signed(bytes)) => {
+                let Ok(signed) = deserialize(&bytes) else { return };
+                let mut taker = TRADERS.taker();
+                let (id, _) = propose(&mut taker, firm(&mut TRADERS.maker())).unwrap();
+                let _ = taker.complete(id, signed);
+                use_wallet(&mut taker);
+            }
+            _ => {}
+        }
+    },
+    seeds: || {
+        let mut maker = TRADERS.maker();
+        let firm = firm(&mut maker);
+        let (_, settle) = propose(&mut TRADERS.taker(), firm.clone()).unwrap();
+        let signed = answer(&mut maker, settle.clone());
+        assert!(matches!(signed, Reply::Signed(_)), "the seed's swap must go through");
+        vec![encode(&ask()), encode(&Reply::Firm(firm)), encode(&settle), encode(&signed)]
+    },
+};
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_seeds_offer_and_sheet_get_into_a_book() {
+        for listing in listings().into_iter().take(2) {
+            assert_eq!(
+                gossip(Note::Listings(vec![listing.clone()])).book().get(&listing.id()),
+                Some(&listing)
+            );
+        }
+    }
+}
