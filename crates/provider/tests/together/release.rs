@@ -2,9 +2,11 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use kestrel_ledger::Tokens;
-use kestrel_node::{Config, Error, Node, store_options};
+use kestrel_node::{Config, Error, Hooks, Node, store_options};
+use kestrel_protocol::{Command, Input, Machine, Now, Tap};
 use kestrel_store::{Folder, MemoryDisk, Pin, Release, Store};
 use kestrel_traffic::World;
 
@@ -133,4 +135,40 @@ fn an_archive_keeps_the_blocks_under_the_snapshot_that_it_was_given() {
         eventually(|| archive.handle().reader().ok_or("the ledger is being reopened".into()));
     let mut after_genesis = bench.base.client().blocks(2).unwrap().into_iter();
     assert!(after_genesis.all(|block| reader.bundle(block.id).is_some()));
+}
+
+/// Spoils every long answer, and counts them.
+struct WrongPieces(Arc<AtomicUsize>);
+
+impl Tap for WrongPieces {
+    fn handle(&mut self, machine: &mut Machine, now: Now, mut input: Input) {
+        if let Input::Command(Command::Answer { body: Some(body), .. }) = &mut input
+            && body.len() > 300
+        {
+            let mut spoilt = body.to_vec();
+            spoilt[100] ^= 1;
+            *body = spoilt.into();
+            self.0.fetch_add(1, Ordering::SeqCst);
+        }
+        machine.handle(now, input);
+    }
+}
+
+#[test]
+fn a_node_whose_only_provider_lies_about_pieces_gets_the_snapshot_from_a_relay() {
+    let mut bench = Bench::new(1);
+    let shipped = pin_release(&mut bench, false);
+    let sound = std::fs::read(&shipped).unwrap();
+    let lies = Arc::<AtomicUsize>::default();
+    let config = Config { snapshot: Some(shipped.clone()), ..bench.config("p0") };
+    let hooks = Hooks { tap: Box::new(WrongPieces(lies.clone())), ..bench.hooks() };
+    let _provider = bench.provider_with(0, config, rpc(&bench.base), hooks);
+    let node = bench.node("bare");
+    eventually(|| (lies.load(Ordering::SeqCst) > 0).then_some(()).ok_or("no lie yet".into()));
+    assert!(!node.handle().view().is_synced());
+
+    pin(&bench).install(&shipped, &Folder::open(bench.config("relay").folder).unwrap()).unwrap();
+    let _relay = bench.relay("relay");
+    bench.expect_current(&node);
+    expect_whole(&bench, "bare", &sound);
 }
