@@ -100,8 +100,9 @@ export class Tab {
   }
 
   /** @param {string} name */
-  screenshot(name) {
-    return this.page.screenshot({
+  async screenshot(name) {
+    await this.page.evaluate(() => scrollTo(0, 0));
+    await this.page.screenshot({
       path: `${SCREENSHOTS}/${name}.png`,
       fullPage: true,
       caret: "initial",

@@ -202,6 +202,7 @@ export function journey(world, browser) {
     await tab.sees(/^Final$/, tab.page.getByRole("row", { name: "Buy #2" }));
     await tab.region("Price").getByRole("img").waitFor();
     await tab.page.getByLabel("How").selectOption("now");
+    await tab.fill({ Amount: "100", "Highest price (optional)": "" });
     await tab.review("trade");
     await tab.visit("History");
     const rows = (await tab.download("Export CSV")).trim().split("\n");

@@ -214,7 +214,8 @@ function oddPrice(side, { tokens, price }) {
 
 /** @param {Activity} item */
 function itemReceipt(item) {
-  return [facts(legs(item.tokens, item.coin)), progress(item)];
+  const isWithdrawn = item.state === "cancelling" || item.state === "cancelled";
+  return [!isWithdrawn && facts(legs(item.tokens, item.coin)), progress(item)];
 }
 
 /** @param {Activity} item */

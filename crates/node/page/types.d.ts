@@ -47,6 +47,7 @@ interface WalletInfo {
   scanned: number;
   rescanning_from: number | null;
   gaps: string[];
+  descriptors: string[];
 }
 
 interface Balance {

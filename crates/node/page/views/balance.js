@@ -36,6 +36,8 @@ export function balance() {
     ]),
     holding("coin", coin.block, coin, []),
     tokens.detached !== "0" && detached(),
+    Boolean(feeds.wallet.value?.gaps.length) &&
+      h("a.hint", { href: "#wallet" }, "The restore left gaps"),
   );
 }
 

@@ -2,22 +2,21 @@
 
 import { post } from "../api.js";
 import { h } from "../dom.js";
-import { button, copyable, Task } from "../widgets.js";
+import { feeds } from "../state.js";
+import { button, copyable, Task, unknown } from "../widgets.js";
 
 const task = new Task();
-/** @type {Addresses | undefined} */
-let addresses;
-
-/** @param {boolean} fresh */
-function fetchAddresses(fresh) {
-  return task.run(async () => {
-    addresses = await post("/v1/wallet/receive", { fresh });
-  });
-}
+/** Another wallet may come to answer at this page's address. @type {Map<string, Addresses>} */
+const byWallet = new Map();
 
 export function receive() {
-  // Drawing must not change the state, so the first fetch waits until it is done.
-  if (!addresses && !task.error) queueMicrotask(() => fetchAddresses(false));
+  const wallet = feeds.wallet.value?.descriptors[0];
+  if (!wallet) return unknown(feeds.wallet);
+  const addresses = byWallet.get(wallet);
+  const ask = (/** @type {boolean} */ fresh) =>
+    task.run(async () => byWallet.set(wallet, await post("/v1/wallet/receive", { fresh })));
+  // Drawing must not change the state, so the first call waits until it is done.
+  if (!addresses && !task.error) queueMicrotask(() => ask(false));
   return h(
     "div.stack",
     { key: "receive" },
@@ -29,6 +28,6 @@ export function receive() {
       h("p.hint", {}, "A payment shows once it is in a block. Old addresses keep working."),
     ],
     task.problem(),
-    button("New addresses", () => fetchAddresses(true), { key: "fresh" }),
+    button("New addresses", () => ask(true), { key: "fresh" }),
   );
 }

@@ -161,7 +161,7 @@ function send() {
     h(
       "label.check",
       {},
-      h("input", { type: "checkbox", name: "all", oninput }),
+      h("input", { type: "checkbox", name: "all", checked: all, oninput }),
       "Send all that can be spent",
     ),
     feeField(),
