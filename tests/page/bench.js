@@ -1,5 +1,5 @@
 // Fills the demo's book with real offers, and times the page of a node that joins afterwards.
-// Usage: KESTREL=target/release/kestrel node tests/page/bench.js [OFFERS]
+// Usage: node tests/page/bench.js [OFFERS]. KESTREL names a binary other than the debug build.
 
 import { launch, Tab } from "./browser.js";
 import { eventually, World } from "./world.js";
