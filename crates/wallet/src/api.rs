@@ -177,6 +177,7 @@ pub struct CoinBalance {
     /// All confirmed base coin, with the little that carries tokens.
     pub total: Units,
     pub spendable: Units,
+    /// What the wallet's unconfirmed transactions, and those found after `block`, add or take away.
     pub pending: Units,
     /// Providers not yet searched up to `block`. `total` is exact if one of the others is honest.
     pub unheard_providers: u32,

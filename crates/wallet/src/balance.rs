@@ -81,6 +81,9 @@ impl Wallet {
             spendable: sum(funds.coin.iter().map(|output| output.value)),
             pending: Units(0),
         };
+        if searched != block {
+            coin.pending = Units(self.coin_at(block.height).0 - coin.total.0);
+        }
         for (txid, _) in
             self.graph.pending().iter().filter(|(_, known)| !self.graph.is_replaced(known))
         {

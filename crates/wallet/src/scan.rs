@@ -266,6 +266,11 @@ impl Wallet {
         (lead > scanned).then_some(lead)
     }
 
+    /// The height at which the base-coin balance holds.
+    pub fn scanned(&self) -> u32 {
+        self.position.scanned
+    }
+
     /// Whether the wallet waits for something that a search could find.
     pub fn is_expecting(&self) -> bool {
         self.position.rescanning_from.is_some() || !self.graph.pending().is_empty()

@@ -46,6 +46,8 @@ struct Shared {
     parcels: mpsc::UnboundedSender<Parcel>,
     /// Tells the search that there may be work.
     search: Notify,
+    /// The height that the search has come to.
+    scanned: watch::Sender<u32>,
     /// When a client last asked about the wallet, in seconds of elapsed time.
     attended: AtomicU64,
     /// Counts unlockings, so that the timer of one does not end the next.
@@ -82,6 +84,7 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
         progress: watch::Sender::new(exists.then_some(0)),
         parcels,
         search: Notify::new(),
+        scanned: watch::Sender::new(0),
         unlockings: 0.into(),
         stretching: Default::default(),
     }));

@@ -19,7 +19,7 @@ use utoipa_axum::routes;
 
 use super::Purse;
 use crate::api::{ApiError, ErrorBody};
-use crate::limits::{HISTORY_PAGE, LONGEST_HISTORY_PAGE};
+use crate::limits::{BALANCE_PATIENCE, HISTORY_PAGE, LONGEST_HISTORY_PAGE};
 
 pub(crate) type Reply<T> = Result<Json<T>, ApiError>;
 
@@ -161,7 +161,16 @@ async fn receive(
 #[utoipa::path(get, path = "/v1/wallet/balance", tag = "wallet", security(("token" = [])),
     responses((status = OK, body = Balance), Refusal))]
 async fn balance(State(purse): State<Purse>) -> Reply<Balance> {
-    purse.reply(|wallet, ledger| wallet.balance(ledger)).await
+    let read = || purse.reply(|wallet, ledger| wallet.balance(ledger));
+    let first = read().await?;
+    if first.coin.block == first.block {
+        return Ok(first);
+    }
+    // Most calls come just after a block, when the search of it is about to end.
+    let mut scanned = purse.0.scanned.subscribe();
+    let searched = scanned.wait_for(|&height| height >= first.block.height);
+    let _ = tokio::time::timeout(BALANCE_PATIENCE, searched).await.is_ok();
+    read().await
 }
 
 /// Pays tokens or base coin.

@@ -41,8 +41,10 @@ pub(super) async fn run(purse: Purse) {
         let awaited: Vec<_> =
             keys.iter().filter(|key| !failing.contains_key(*key)).copied().collect();
         let overdue = lead.take_if(|(_, due)| *due <= now).map_or(0, |(height, _)| height);
+        let scanned = purse.0.scanned.clone();
         let survey = purse.with(move |wallet, ledger| {
             let reached = wallet.conclude(&keys, &awaited, overdue);
+            scanned.send_replace(wallet.scanned());
             let behind = keys.into_iter().filter(|key| wallet.is_unsearched(ledger, key));
             Ok((reached, behind.collect::<BTreeSet<_>>(), wallet.is_expecting()))
         });

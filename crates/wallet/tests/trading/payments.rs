@@ -382,3 +382,14 @@ fn a_purchase_whose_offer_has_left_the_ledger_is_not_bumped() {
     buyer.sync(&mut world);
     assert_eq!(buyer.order(&mut world, Action::Bump(id)), Err(Error::OfferUnknown));
 }
+
+#[test]
+fn base_coin_past_the_searched_block_counts_as_pending() {
+    let (mut world, mut trader, _) = market();
+    let before = trader.balance(&world).coin;
+    world.pay(&trader.wallet.receive(false).coin_script, 7_000, 0);
+    world.mine(1);
+    trader.observe(&world, &world.shown());
+    let coin = trader.balance(&world).coin;
+    assert_eq!((coin.block, coin.total, coin.pending), (before.block, before.total, Units(7_000)));
+}
