@@ -155,6 +155,11 @@ impl Client {
         self.call("lab_blocks", json!([from]))
     }
 
+    /// Each transaction that has entered the mempool, with the Unix millisecond at which it did.
+    pub fn arrivals(&self) -> Result<Vec<(Txid, u64)>, ClientError> {
+        self.call("lab_arrivals", json!([]))
+    }
+
     /// Every tip since the start, but for the first `from`.
     pub fn tips(&self, from: usize) -> Result<Vec<TipChange>, ClientError> {
         self.call("lab_tips", json!([from]))

@@ -136,7 +136,11 @@ impl Liar {
             message,
             Message::Bundle { .. } | Message::Slice { .. } | Message::Outline { .. }
         );
-        let is_swap = matches!(message, Message::Tell { service: Service::Market, .. });
+        let is_swap = matches!(
+            message,
+            Message::Tell { service: Service::Market, .. }
+                | Message::Ask { service: Service::Market, .. }
+        );
         let (mut due, mut gap) = (now.elapsed, Duration::ZERO);
         for lie in plot.lies() {
             match lie {

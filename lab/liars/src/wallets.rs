@@ -10,6 +10,7 @@ use crate::plot::Plot;
 pub fn answer(plot: &Plot, body: &[u8]) -> Option<Bytes> {
     let answer = match query::decode(body)? {
         Query::Submit(_) if plot.tells(Lie::DropSwaps) => Answer::Accepted,
+        Query::Unspent(_) if plot.tells(Lie::DropSwaps) => Answer::Unspent(false),
         Query::Proofs { .. } if plot.tells(Lie::Omit) => {
             Answer::Proofs { proofs: Vec::new(), next: None }
         }

@@ -91,5 +91,9 @@ pub struct Outcome {
 
 /// Plays the timeline on the current rayon pool. A broken promise is in the report, not an error.
 pub fn play(timeline: &Timeline, settings: &Settings) -> anyhow::Result<Outcome> {
+    anyhow::ensure!(
+        !timeline.has_market(),
+        "`trade` steps use the HTTP API; play them with `lab run`"
+    );
     director::Director::new(timeline, settings)?.play()
 }

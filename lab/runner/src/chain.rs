@@ -6,6 +6,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use kestrel_basechain::script::{self, Script};
 use kestrel_basechain::{Client, Credentials, Mining, Peer};
 use kestrel_chain::BlockId;
+use kestrel_reference::Validator;
 use kestrel_scenario::{Action, ChainEvent, HostEvent, Lie, Seen, Timeline};
 use serde::de::IgnoredAny;
 use tokio::sync::{mpsc, oneshot};
@@ -138,8 +139,12 @@ impl BaseChain {
         &self,
         call: impl FnOnce(&Client) -> Result<T, kestrel_basechain::ClientError> + Send + 'static,
     ) -> Result<T> {
-        let client = self.director.clients[0].clone();
+        let client = self.client();
         Ok(spawn_blocking(move || call(&client)).await??)
+    }
+
+    pub fn client(&self) -> Client {
+        self.director.clients[0].clone()
     }
 
     pub async fn tip(&self) -> Result<BlockId> {
@@ -148,10 +153,18 @@ impl BaseChain {
 
     /// Returns when every queued event has happened and the record holds all blocks so far.
     pub async fn witnessed(&self) -> Result<()> {
+        self.reference(|_| ()).await
+    }
+
+    /// The same, and then asks the reference validator.
+    pub async fn reference<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&mut Validator) -> T + Send + 'static,
+    ) -> Result<T> {
         let (done, drained) = oneshot::channel();
         let _ = self.jobs.send(Job::Drain(done));
         drained.await.context("the base chain has stopped")?;
-        self.witness.catch_up().await
+        self.witness.ask(question).await
     }
 
     pub async fn stop_miners(&self) -> Result<()> {

@@ -173,6 +173,10 @@ impl Company {
                     self.stage.observe(Seen::Did { step });
                     self.traders.swap(node);
                 }
+                (Host::Node(node), &HostEvent::Trade { how }) => {
+                    self.stage.observe(Seen::Did { step });
+                    self.traders.trade(node, step, how);
+                }
                 _ => drop(member.cue(Cue::Act { event, step: Some(step) })),
             }
         }
@@ -183,6 +187,12 @@ impl Company {
 
     /// Takes the last readings and completes the record. The processes go on, unwatched.
     pub async fn finish(&mut self) -> Result<()> {
+        if let Some(chain) = &self.chain {
+            self.traders.close_market(chain).await?;
+        }
+        if let Some(cause) = self.stage.failure.borrow().clone() {
+            return Err(anyhow!(cause));
+        }
         self.traders.finish().await;
         if let Some(chain) = &self.chain {
             chain.stop_miners().await?;

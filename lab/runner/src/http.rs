@@ -29,6 +29,17 @@ impl Connection {
     }
 
     pub async fn call(&mut self, method: &str, path: &str, json: &str) -> Result<Response> {
+        self.call_once(method, path, None, json).await
+    }
+
+    /// The same, with an idempotency key.
+    pub async fn call_once(
+        &mut self,
+        method: &str,
+        path: &str,
+        key: Option<&str>,
+        json: &str,
+    ) -> Result<Response> {
         let mut stream = match self.idle.take() {
             Some(stream) => stream,
             None => TcpStream::connect(self.address).await?,
@@ -36,6 +47,9 @@ impl Connection {
         let mut request = format!("{method} {path} HTTP/1.1\r\nhost: {}\r\n", self.address);
         if let Some(token) = &self.token {
             request += &format!("authorization: Bearer {token}\r\n");
+        }
+        if let Some(key) = key {
+            request += &format!("idempotency-key: {key}\r\n");
         }
         if method != "GET" {
             let len = json.len();

@@ -17,6 +17,7 @@ mod folders;
 mod http;
 mod layout;
 mod line;
+mod market;
 mod member;
 pub mod play;
 mod process;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::ScriptBuf;
 use kestrel_basechain::Order;
-use kestrel_scenario::{Action, Host, HostEvent, Reply, Seen, SwapEntry, Timeline};
+use kestrel_scenario::{Action, Host, HostEvent, Move, Reply, Seen, SwapEntry, Timeline};
 use kestrel_traffic::Payment;
 use serde_json::{Value, json};
 use tokio::sync::{Mutex, watch};
@@ -20,7 +20,8 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::chain::BaseChain;
 use crate::client::BlockTag;
 use crate::fleet::Fleet;
-use crate::http::Connection;
+use crate::http::{Connection, Response};
+use crate::market::Market;
 use crate::stage::Stage;
 
 /// What one swap trades, in the smallest units.
@@ -29,7 +30,10 @@ pub const LOT_PRICE_SATS: u64 = 5_000_000;
 /// Base coin for each swap that a trader makes or offers, fees included.
 const COIN_SATS: u64 = 2 * LOT_PRICE_SATS;
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// Further coins of each kind for a trader in the market, who has several orders open at once.
+const MARKET_COINS: usize = 3;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 const ENROL_TIMEOUT: Duration = Duration::from_secs(180);
 const POLL: Duration = Duration::from_millis(200);
 /// How often a block is mined while offers wait for one.
@@ -40,12 +44,13 @@ pub struct Traders {
     desks: BTreeMap<u32, Arc<Desk>>,
     swaps: JoinSet<()>,
     historians: JoinSet<()>,
+    market: Market,
 }
 
 /// One trader at its node.
 pub struct Desk {
-    stage: Arc<Stage>,
-    node: u32,
+    pub stage: Arc<Stage>,
+    pub node: u32,
     token: String,
     /// The offers that it is to take.
     wanted: Mutex<VecDeque<String>>,
@@ -73,12 +78,13 @@ impl Traders {
         let customer = |seller: u32| (seller + count - 1) % count;
         let sells = |seller: u32| buys[customer(seller) as usize];
 
+        let spare = if timeline.has_market() { MARKET_COINS } else { 0 };
         let mut creating = JoinSet::new();
         for node in 0..count {
             let desk = Desk::at(stage, node)?;
             traders.desks.insert(node, desk.clone());
             let (buys, sells) = (buys[node as usize], sells(node));
-            creating.spawn(async move { desk.create_wallet(buys, sells).await });
+            creating.spawn(async move { desk.create_wallet(buys, sells + spare).await });
         }
         for payments in creating.join_all().await {
             let payments = payments?;
@@ -131,6 +137,17 @@ impl Traders {
         }
     }
 
+    pub fn trade(&mut self, node: u32, step: usize, how: Move) {
+        if let Some(desk) = self.desk(node) {
+            self.market.play(desk, step, how);
+        }
+    }
+
+    /// Audits the traders, if any has been in the market.
+    pub async fn close_market(&mut self, chain: &BaseChain) -> Result<()> {
+        self.market.close(self.desks.values().cloned().collect(), chain).await
+    }
+
     /// Returns when every swap call has been answered.
     pub async fn finish(&mut self) {
         while self.swaps.join_next().await.is_some() {}
@@ -154,12 +171,22 @@ impl Desk {
         self.request(&format!("/v1/wallet{path}"), body).await
     }
 
-    /// The reply's body, or `None` if the node refuses because it is not synced.
-    pub async fn request(&self, path: &str, body: Option<Value>) -> Result<Option<Value>> {
+    pub async fn exchange(
+        &self,
+        method: &str,
+        path: &str,
+        key: Option<&str>,
+        body: &str,
+    ) -> Result<Response> {
         let api = self.stage.layout.api_address(Host::Node(self.node));
         let mut connection = Connection::new(api, Some(self.token.clone()));
+        timeout(CALL_TIMEOUT, connection.call_once(method, path, key, body)).await?
+    }
+
+    /// The reply's body, or `None` if the node refuses because it is not synced.
+    pub async fn request(&self, path: &str, body: Option<Value>) -> Result<Option<Value>> {
         let (method, body) = body.map_or(("GET", String::new()), |body| ("POST", body.to_string()));
-        let response = timeout(CALL_TIMEOUT, connection.call(method, path, &body)).await??;
+        let response = self.exchange(method, path, None, &body).await?;
         match response.status {
             200..300 => Ok(Some(serde_json::from_slice(&response.body)?)),
             503 => Ok(None),

@@ -26,7 +26,9 @@ const POLL: Duration = Duration::from_secs(1);
 const BATCH: usize = 32;
 
 /// Its thread ends when this is dropped.
-pub struct Witness(mpsc::Sender<oneshot::Sender<()>>);
+pub struct Witness(mpsc::Sender<Question>);
+
+type Question = Box<dyn FnOnce(&mut Validator) + Send>;
 
 struct Reader {
     stage: Arc<Stage>,
@@ -50,10 +52,13 @@ impl Witness {
         Self(requests)
     }
 
-    /// Returns when the record holds every block that exists now.
-    pub async fn catch_up(&self) -> Result<()> {
+    /// Asks the validator, once it and the record hold every block that exists now.
+    pub async fn ask<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&mut Validator) -> T + Send + 'static,
+    ) -> Result<T> {
         let (done, result) = oneshot::channel();
-        let _ = self.0.send(done);
+        let _ = self.0.send(Box::new(|validator| drop(done.send(question(validator)))));
         result.await.context("the reference validator has stopped")
     }
 }
@@ -73,14 +78,16 @@ impl Reader {
         })
     }
 
-    fn run(mut self, requests: mpsc::Receiver<oneshot::Sender<()>>) -> Result<()> {
+    fn run(mut self, requests: mpsc::Receiver<Question>) -> Result<()> {
         loop {
             let request = match requests.recv_timeout(POLL) {
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
                 request => request.ok(),
             };
             self.read_new_blocks()?;
-            request.map(|done| done.send(()));
+            if let Some((question, validator)) = request.zip(self.validator.as_mut()) {
+                question(validator);
+            }
         }
     }
 

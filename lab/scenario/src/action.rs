@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Line, Lying, State};
+use crate::{Line, Lying, Move, State};
 
 /// A lite node or a provider, by its index in the timeline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -151,6 +151,11 @@ pub enum HostEvent {
     Honest {},
     /// Has the node make a swap with another of the world's traders, through its API.
     Swap {},
+    /// Has a trader make one move in the market. The step's event times the swap, if the move
+    /// makes one, from the call until it is in a miner's mempool.
+    Trade {
+        how: Move,
+    },
     /// Asks the player for nothing but a reply from the node: the checker requires that the
     /// next one is in this state.
     Expect {

@@ -142,7 +142,7 @@ fn check(step: &Planned, world: &World) -> Result<(), Mistake> {
             require(lying.toward <= 1.0, "`toward` is a share, up to 1")
         }
         What::Host(HostEvent::Line(line)) => check_line(line, &step.span),
-        What::Host(HostEvent::Swap {}) => {
+        What::Host(HostEvent::Swap {} | HostEvent::Trade { .. }) => {
             require(schedule.nodes.is_some() && world.traders > 1, "a swap needs two `traders`")
         }
         What::Host(HostEvent::Expect { .. }) => {

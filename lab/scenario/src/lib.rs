@@ -15,6 +15,7 @@ mod record;
 mod report;
 mod summary;
 mod timeline;
+mod trading;
 mod waits;
 
 pub use action::{Action, BlockShape, BlockSize, ChainEvent, Damage, Files, Host, HostEvent};
@@ -28,3 +29,4 @@ pub use timeline::{
     Event, EventId, Limits, Line, Millis, Mode, NodeSpec, Options, Run, Size, Start, Step,
     Timeline, World, millis,
 };
+pub use trading::{Books, Delivery, Holdings, Item, Move, Placed};

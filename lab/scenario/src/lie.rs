@@ -32,7 +32,8 @@ pub enum Lie {
     Trickle,
     /// Sends messages that nobody asked for, as fast as its line allows.
     Flood,
-    /// Acknowledges transactions and never passes them on.
+    /// Acknowledges transactions and never passes them on. It passes on no offer or taker's call
+    /// either, and calls every coin spent.
     DropSwaps,
     /// Sends old statements in place of new ones.
     ReplayStatements,

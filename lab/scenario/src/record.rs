@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{Host, Millis};
+use crate::{Books, Delivery, Host, Millis, Placed};
 
 /// A block hash or txid, in hash order. Its text is reversed, as the base chain prints it.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -89,6 +89,12 @@ pub enum Seen {
     Copies { provider: u32, block: Hash, copies: f64 },
     /// The share of one machine's cores, from 0 to 1, that was busy since the last such line.
     HostCpu { busy: f64 },
+    /// A node accepted an order in the market.
+    Ordered { node: u32, order: Placed },
+    /// What became of the first swap that a `trade` step made.
+    Delivered { step: usize, delivery: Delivery },
+    /// A trader's books after all its orders, or why they could not be had.
+    Audited { node: u32, books: Result<Books, String> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

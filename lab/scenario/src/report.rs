@@ -34,6 +34,9 @@ pub struct Report {
     pub invalid_blocks_shown: u64,
     pub swaps_signed: u64,
     pub swaps_refused: u64,
+    pub traders_audited: u64,
+    /// Confirmed swaps in their books. Each swap has two sides.
+    pub swap_sides_audited: u64,
     pub waits: BTreeMap<String, WaitFigures>,
     /// The resources of each event, from its first step until another event's.
     pub events: BTreeMap<String, Resources>,
@@ -93,6 +96,8 @@ impl Report {
             invalid_blocks_shown: summary.invalid_shown,
             swaps_signed: summary.swaps_signed,
             swaps_refused: summary.swaps_refused,
+            traders_audited: summary.audits,
+            swap_sides_audited: summary.swap_sides_audited,
             waits: BTreeMap::new(),
             events: BTreeMap::new(),
             promises: BTreeMap::new(),
@@ -113,6 +118,13 @@ impl Report {
         if summary.nodes != timeline.nodes.len() as u64 {
             let (seen, all) = (summary.nodes, timeline.nodes.len());
             report.violations.push(format!("scenario: the record covers {seen} of {all} nodes"));
+        }
+        let traders = summary.nodes.min(timeline.world.traders.into());
+        if timeline.has_market() && (summary.audits < traders || summary.swap_sides_audited == 0) {
+            let (audits, sides) = (summary.audits, summary.swap_sides_audited);
+            report.violations.push(format!(
+                "scenario: {audits} of {traders} traders were audited, with {sides} swaps"
+            ));
         }
 
         report.hold_to("run", &timeline.limits, &summary.whole);
@@ -199,6 +211,13 @@ impl fmt::Display for Report {
         let kind = if self.modelled { "modelled" } else { "real" };
         writeln!(f, "{scenario}: {nodes} {kind} nodes, seed {seed}, {duration_s:.0} s")?;
         writeln!(f, "{replies_checked} replies checked, {wrong_balances} wrong balances")?;
+        if let (traders @ 1.., sides) = (self.traders_audited, self.swap_sides_audited) {
+            writeln!(
+                f,
+                "{traders} traders audited, with {} confirmed swaps between them",
+                sides / 2
+            )?;
+        }
         for (name, WaitFigures { p50_s, p99_s, max_s, count, never, .. }) in &self.waits {
             write!(f, "wait {name}: p50 {p50_s:.2} s, p99 {p99_s:.2} s, max {max_s:.2} s")?;
             writeln!(f, " ({count} waits, {never} never ended)")?;

@@ -18,6 +18,8 @@ pub enum Promise {
     Conflict,
     Recovery,
     History,
+    /// Not one of the five: a trader ends with what its confirmed swaps say.
+    Trading,
     /// Not one of the five: something that the scenario itself requires.
     Scenario,
 }
@@ -30,6 +32,7 @@ impl fmt::Display for Promise {
             Promise::Conflict => "promise 3 (conflict)",
             Promise::Recovery => "promise 4 (recovery)",
             Promise::History => "promise 5 (history)",
+            Promise::Trading => "trading",
             Promise::Scenario => "scenario",
         })
     }
@@ -45,6 +48,9 @@ pub struct Summary {
     pub(crate) invalid_shown: u64,
     pub(crate) swaps_signed: u64,
     pub(crate) swaps_refused: u64,
+    /// Traders whose books were checked, and the confirmed swaps in them. Each swap has two sides.
+    pub(crate) audits: u64,
+    pub(crate) swap_sides_audited: u64,
     pub(crate) worst_bytes_ratio: Option<f64>,
     pub(crate) busiest_host_cpu: Option<f64>,
     pub(crate) promises: BTreeMap<Promise, Tally>,
@@ -84,6 +90,8 @@ impl Summary {
         self.invalid_shown += other.invalid_shown;
         self.swaps_signed += other.swaps_signed;
         self.swaps_refused += other.swaps_refused;
+        self.audits += other.audits;
+        self.swap_sides_audited += other.swap_sides_audited;
         raise(&mut self.worst_bytes_ratio, other.worst_bytes_ratio);
         raise(&mut self.busiest_host_cpu, other.busiest_host_cpu);
         for (promise, theirs) in other.promises {

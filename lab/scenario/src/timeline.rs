@@ -70,6 +70,13 @@ impl Timeline {
         self.steps.last().map_or(0, |step| step.at) + millis(self.run.linger_s)
     }
 
+    /// Whether any step trades in the market.
+    pub fn has_market(&self) -> bool {
+        self.steps
+            .iter()
+            .any(|step| matches!(step.action, Action::Host(_, crate::HostEvent::Trade { .. })))
+    }
+
     /// The moment at which nodes that are still not ready count as never ready.
     pub fn give_up(&self) -> Millis {
         self.end() + millis(self.run.give_up_s)

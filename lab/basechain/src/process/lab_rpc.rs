@@ -7,7 +7,7 @@ use kestrel_traffic::{Block, Payment};
 use serde_json::{Value, json};
 
 use super::Mining;
-use super::gossip::{self, Item};
+use super::gossip::{self, Item, News};
 use super::http::{Params, RpcError};
 use super::state::Shared;
 use crate::TipChange;
@@ -59,6 +59,13 @@ pub(super) fn call(
         "blocks" => {
             let from = params.optional(0)?.unwrap_or(0);
             Ok(json!(shared.lock().node.seen().skip(from).collect::<Vec<_>>()))
+        }
+        "arrivals" => {
+            let arrival = |news: &News| match news.item {
+                Item::Tx(txid) => Some((txid, news.at_ms)),
+                Item::Block(_) => None,
+            };
+            Ok(json!(shared.lock().news.iter().filter_map(arrival).collect::<Vec<_>>()))
         }
         "tips" => {
             let from = params.optional(0)?.unwrap_or(0);

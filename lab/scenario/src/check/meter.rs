@@ -2,7 +2,7 @@
 
 use super::node::{Node, Wait};
 use crate::{
-    Counters, EventId, Millis, Summary,
+    Counters, Delivery, EventId, Millis, Summary,
     summary::{Usage, raise},
     waits::Waits,
 };
@@ -41,6 +41,14 @@ impl Meter {
         for Wait { event, since, .. } in node.waits.extract_if(.., |wait| wait.work <= work) {
             self.usage(Some(event), |usage| usage.waits.record(now - since));
         }
+    }
+
+    pub fn delivered(&mut self, event: EventId, delivery: Delivery) {
+        self.usage(Some(event), |Usage { waits, .. }| match delivery {
+            Delivery::After(wait) => waits.record(wait),
+            Delivery::Interrupted => waits.interrupted += 1,
+            Delivery::Never => waits.never += 1,
+        });
     }
 
     /// Ends all of the node's waits without its having got ready.

@@ -2,6 +2,7 @@
 //! one node, and this file routes observations. `docs/promises.md` states the rules in words.
 
 mod balance;
+mod books;
 mod condition;
 mod conflict;
 mod freshness;
@@ -80,6 +81,22 @@ impl<'a> Checker<'a> {
                 let verdict = node.swaps.check(*block, swaps, &judge.tree);
                 judge.rule(Promise::History, who, verdict);
             }),
+            Seen::Ordered { node, order } => self.on(*node, |judge, who, node| {
+                judge.rule(Promise::Trading, who, node.orders.place(order));
+            }),
+            Seen::Audited { node, books } => self.on(*node, |judge, who, node| {
+                let (summary, items) =
+                    (&mut judge.meter.summary, books.iter().flat_map(|it| &it.items));
+                summary.audits += 1;
+                summary.swap_sides_audited += items.filter(|item| item.is_swap).count() as u64;
+                let books =
+                    books.as_ref().map_err(|cause| format!("could not be audited: {cause}"));
+                judge.rule(Promise::Trading, who, books.and_then(|books| node.orders.check(books)));
+            }),
+            Seen::Delivered { step, delivery } => {
+                let event = self.judge.timeline.steps.get(*step).and_then(|step| step.event);
+                event.into_iter().for_each(|event| self.judge.meter.delivered(event, *delivery));
+            }
             Seen::Counters { node, counters } => {
                 self.on(*node, |judge, _, node| judge.meter.counters(node, *counters));
             }
@@ -107,6 +124,10 @@ impl<'a> Checker<'a> {
         let Some(step) = self.judge.timeline.steps.get(index) else {
             return self.record_is_sound(Err(format!("names step {index}, which does not exist")));
         };
+        if let Action::Host(_, HostEvent::Trade { .. }) = step.action {
+            // Its event times a swap, not the node.
+            return;
+        }
         let meter = &mut self.judge.meter;
         meter.event = step.event.or(meter.event);
         let now = meter.now;

@@ -1,6 +1,7 @@
 //! What the checker remembers about one node.
 
 use super::{
+    books::Orders,
     condition::{Condition, Power},
     history::Swaps,
     recovery::Snapshots,
@@ -41,6 +42,7 @@ pub(super) struct Node {
     pub signed_unready: Option<Millis>,
     pub snapshots: Snapshots,
     pub swaps: Swaps,
+    pub orders: Orders,
 
     /// Its counters at time zero, and the latest.
     pub first_counters: Counters,
@@ -67,6 +69,7 @@ impl Node {
             signed_unready: None,
             snapshots: Snapshots::default(),
             swaps: Swaps::default(),
+            orders: Orders::default(),
             first_counters: Counters::default(),
             counters: Counters::default(),
             steady: following,

@@ -1,0 +1,193 @@
+//! The traders' books at the end of a run: what each node says, beside what the chain says.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use bitcoin::bip32::{ChildNumber, Xpub};
+use bitcoin::hashes::Hash;
+use bitcoin::secp256k1::{Secp256k1, VerifyOnly};
+use bitcoin::{Block, OutPoint, ScriptBuf, Txid};
+use kestrel_basechain::{Client, Order};
+use kestrel_chain::BlockId;
+use kestrel_scenario::{Books, Holdings, Item, Seen};
+use kestrel_wallet::api::{Activity, Balance, History, Info, Kind, State};
+use rayon::prelude::*;
+use serde_json::json;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::{sleep, timeout};
+
+use super::{PATIENCE, RETRY};
+use crate::chain::BaseChain;
+use crate::traders::Desk;
+
+/// A search for a wallet's keys ends after this many that were never paid, as a restore's does.
+const GAP: u32 = 20;
+/// Time for what a block sets off, such as a cancellation, to reach the mempool.
+const SETTLE: Duration = Duration::from_secs(3);
+const MOST_CLOSING_BLOCKS: usize = 10;
+
+/// What a node says of its wallet at one block.
+struct Statement {
+    balance: Balance,
+    items: Vec<Activity>,
+    descriptors: Vec<String>,
+}
+
+/// Records every trader's books, and gives their histories.
+pub async fn audit(
+    desks: Vec<Arc<Desk>>,
+    chain: &BaseChain,
+) -> Result<HashMap<u32, Vec<Activity>>> {
+    chain.stop_miners().await?;
+    for _ in 0..MOST_CLOSING_BLOCKS {
+        chain.call(|client| client.mine(&Order::default())).await?;
+        sleep(SETTLE).await;
+        if chain
+            .call(|client| client.call::<Vec<Txid>>("getrawmempool", json!([])))
+            .await?
+            .is_empty()
+        {
+            break;
+        }
+    }
+    let (tip, stage) = (chain.tip().await?, desks[0].stage.clone());
+    let mut asking = JoinSet::new();
+    for desk in desks {
+        asking.spawn(async move {
+            let statement = timeout(PATIENCE, desk.statement(tip)).await;
+            (
+                desk.node,
+                statement.unwrap_or_else(|_| Err(anyhow!("it never showed its balance at {tip}"))),
+            )
+        });
+    }
+    let statements = asking.join_all().await;
+    let (client, first) = (chain.client(), stage.world.history.fan_out_height());
+    let coin = spawn_blocking(move || taproot_coin(&client, tip, first)).await??;
+    let tokens = chain.reference(move |validator| {
+        let balances = validator.ledger_at(tip.hash.to_byte_array())?.balances().iter();
+        let taproot = balances.filter(|(owner, _)| owner.is_p2tr());
+        anyhow::Ok(
+            taproot.map(|(owner, amount)| (owner.clone(), *amount)).collect::<HashMap<_, _>>(),
+        )
+    });
+    let tokens = tokens.await??;
+
+    let judge = move || {
+        let secp = Secp256k1::verification_only();
+        let audited = statements.into_par_iter().map(|(node, statement)| {
+            let books =
+                statement.as_ref().map_err(|error| anyhow!("{error:#}")).and_then(|statement| {
+                    statement.books(holdings(&secp, &statement.descriptors, &coin, &tokens)?)
+                });
+            stage.observe(Seen::Audited {
+                node,
+                books: books.map_err(|error| format!("{error:#}")),
+            });
+            (node, statement.map(|statement| statement.items).unwrap_or_default())
+        });
+        audited.collect()
+    };
+    Ok(spawn_blocking(judge).await?)
+}
+
+impl Desk {
+    async fn statement(&self, tip: BlockId) -> Result<Statement> {
+        loop {
+            let balance =
+                self.persist::<Balance>("GET", "/v1/wallet/balance", None, "").await?.reply;
+            if let Some(balance) = balance.ok().filter(|it| (it.block, it.coin.block) == (tip, tip))
+            {
+                let history: History = self.get("/v1/wallet/history?limit=10000").await?;
+                let Info { descriptors, .. } = self.get("/v1/wallet").await?;
+                return Ok(Statement { balance, items: history.items, descriptors });
+            }
+            sleep(RETRY).await;
+        }
+    }
+}
+
+impl Statement {
+    fn books(&self, actual: Holdings) -> Result<Books> {
+        let Balance { tokens, coin, .. } = &self.balance;
+        let shown = Holdings { tokens: tokens.total.0 as i64, coin: coin.total.0 as i64 };
+        let mut books = Books { actual, shown, items: Vec::new(), fees: 0 };
+        for item in &self.items {
+            let known = |figure: Option<_>| {
+                figure.with_context(|| format!("item {} lacks a figure", item.id))
+            };
+            let is_confirmed = matches!(item.state, State::Confirmed | State::Final);
+            // What is still unconfirmed shows a fee that it has yet to pay.
+            let is_over =
+                is_confirmed || matches!(item.state, State::Cancelled | State::Conflicted);
+            if is_over || item.offer.as_ref().is_some_and(|offer| offer.open) {
+                books.fees += known(item.fee)?.0 as i64;
+            }
+            if is_confirmed {
+                let legs = Holdings {
+                    tokens: known(item.tokens)?.0 as i64,
+                    coin: known(item.coin)?.0 as i64,
+                };
+                books.items.push(Item {
+                    id: item.id,
+                    is_swap: matches!(item.kind, Kind::Buy | Kind::Sell),
+                    legs,
+                });
+            }
+        }
+        Ok(books)
+    }
+}
+
+/// The unspent coin of every taproot script that was ever paid after block `first`, from whole blocks.
+fn taproot_coin(client: &Client, tip: BlockId, first: u32) -> Result<HashMap<ScriptBuf, u64>> {
+    let (mut outputs, mut spent, mut hash) =
+        (Vec::new(), std::collections::HashSet::new(), tip.hash);
+    for _ in first..tip.height {
+        let block: Block = bitcoin::consensus::deserialize(&client.raw_block(&hash)?)?;
+        for tx in &block.txdata {
+            spent.extend(tx.input.iter().map(|input| input.previous_output));
+            let taproot =
+                (0..).zip(&tx.output).filter(|(_, output)| output.script_pubkey.is_p2tr());
+            outputs
+                .extend(taproot.map(|(vout, output)| {
+                    (OutPoint::new(tx.compute_txid(), vout), output.clone())
+                }));
+        }
+        hash = block.header.prev_blockhash;
+    }
+    let mut coin = HashMap::new();
+    for (outpoint, output) in outputs {
+        *coin.entry(output.script_pubkey).or_default() +=
+            if spent.contains(&outpoint) { 0 } else { output.value.to_sat() };
+    }
+    Ok(coin)
+}
+
+/// What the keys of these `tr(XPUB/*)` descriptors hold. They are derived here without the wallet's help.
+fn holdings(
+    secp: &Secp256k1<VerifyOnly>,
+    descriptors: &[String],
+    coin: &HashMap<ScriptBuf, u64>,
+    tokens: &HashMap<ScriptBuf, u64>,
+) -> Result<Holdings> {
+    let mut holdings = Holdings::default();
+    for descriptor in descriptors {
+        let xpub = descriptor.strip_prefix("tr(").and_then(|rest| rest.split_once("/*)"));
+        let xpub: Xpub = xpub.context("a descriptor of another kind")?.0.parse()?;
+        let (mut index, mut end) = (0, GAP);
+        while index < end {
+            let key = xpub.ckd_pub(secp, ChildNumber::Normal { index })?.to_x_only_pub();
+            let script = ScriptBuf::new_p2tr(secp, key, None);
+            index += 1;
+            if let Some(&value) = coin.get(&script) {
+                holdings.coin += value as i64;
+                holdings.tokens += tokens.get(&script).copied().unwrap_or(0) as i64;
+                end = index + GAP;
+            }
+        }
+    }
+    Ok(holdings)
+}

@@ -1,0 +1,74 @@
+//! What traders do in the market, and the accounts by which they are judged.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Millis;
+
+/// One call by a trader. Its amount and price are drawn from the seed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Move {
+    /// Signs a standing offer.
+    List,
+    /// Posts a live quote, to buy or to sell.
+    Quote,
+    /// Takes one standing offer from its node's book.
+    Take,
+    /// Takes part of one live quote from its node's book, on either side.
+    Hit,
+    /// Buys from the best rows, as everyone else is trying to.
+    Buy,
+    /// Sells to the best rows.
+    Sell,
+    /// Cancels one of its open offers, quotes or swaps.
+    Cancel,
+}
+
+/// An order that a node accepted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Placed {
+    /// What all of it would do to the trader's holdings. Each part must be as good, pro rata.
+    pub terms: Holdings,
+    /// A live quote's fills are items that no reply names.
+    pub is_quote: bool,
+    /// The history's items, as the reply named them, and as the reply to a repeat with the same key did.
+    pub items: Vec<u64>,
+    pub repeated: Vec<u64>,
+}
+
+/// Tokens and base coin, or a change in them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    pub tokens: i64,
+    pub coin: i64,
+}
+
+/// A trader's affairs at the end of a run, all at one block.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Books {
+    /// What the trader's keys hold, by the reference validator and the whole blocks.
+    pub actual: Holdings,
+    /// The balance that its node shows.
+    pub shown: Holdings,
+    /// The confirmed items of its history.
+    pub items: Vec<Item>,
+    /// The fees that its history says it has paid.
+    pub fees: i64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Item {
+    pub id: u64,
+    pub is_swap: bool,
+    pub legs: Holdings,
+}
+
+/// How a trader's swap fared on its way to a miner's mempool.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Delivery {
+    /// Counted from the start of the trader's call.
+    After(Millis),
+    /// The trader's node crashed during the call, or a rival spend got there first.
+    Interrupted,
+    Never,
+}
