@@ -9,9 +9,9 @@ use std::time::Duration;
 use bitcoin::OutPoint;
 use kestrel_wallet::{Ledger, Network};
 
-use crate::limits::{DORMANT_BLOCKS, IDS_PER_SUM, SHUN_BLOCKS};
+use crate::limits::{DORMANT_BLOCKS, FORGIVEN_FAILURES, IDS_PER_SUM, SHUN_BLOCKS};
 use crate::listing::{Flaw, slots};
-use crate::{Id, Listing};
+use crate::{Fill, Id, Listing, Source};
 
 /// Ids fall into this many buckets by their first byte.
 const BUCKETS: usize = 256;
@@ -117,6 +117,7 @@ impl Book {
         let (announced, failures, shunned_until) = old
             .as_ref()
             .map_or((None, 0, 0), |old| (old.announced, old.failures, old.shunned_until));
+        let is_forgiven = matches!(listing, Listing::Sheet(_)) && failures <= FORGIVEN_FAILURES;
         self.insert(Box::new(Held {
             listing,
             id,
@@ -127,7 +128,7 @@ impl Book {
             received: now,
             announced,
             failures,
-            shunned_until,
+            shunned_until: if is_forgiven { 0 } else { shunned_until },
         }));
         Ok(true)
     }
@@ -198,11 +199,15 @@ impl Book {
         others.iter().for_each(|outpoint| drop(self.remove(outpoint)));
     }
 
-    /// Leaves a listing out of this node's rows for a time. It is still passed on, since there is no proof.
-    pub fn shun(&mut self, outpoint: &OutPoint) {
-        if let Some(held) = self.held.get_mut(outpoint) {
-            held.shunned_until = self.height + (SHUN_BLOCKS << held.failures);
-            held.failures = (held.failures + 1).min(10);
+    /// Leaves a row's listing out of this node's rows for a time, and longer if the maker `stalled`
+    /// after this node had signed. It is still passed on, since there is no proof.
+    pub fn shun(&mut self, fill: &Fill, stalled: bool) {
+        let Some(held) = self.held.get_mut(&fill.row.outpoint) else { return };
+        let has_moved = matches!((&held.listing, &fill.source), (Listing::Sheet(new), Source::Live(old))
+            if (new.stall.key, &new.stall.routes) != (old.key, &old.routes));
+        if stalled || !has_moved {
+            held.failures = (held.failures + if stalled { FORGIVEN_FAILURES + 1 } else { 1 }).min(10);
+            held.shunned_until = self.height + (SHUN_BLOCKS << (held.failures - 1));
             self.version += 1;
         }
     }

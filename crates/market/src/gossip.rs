@@ -41,6 +41,8 @@ struct Link {
     asked: Vec<Id>,
     /// While `asked` is empty, it is asked for nothing until then. Otherwise its answer is due then.
     due: Duration,
+    /// Requests in a row that it has not answered.
+    silences: u8,
     /// A comparison has yet to be answered.
     comparing: bool,
     /// Where the next list of differences for it starts.
@@ -186,7 +188,7 @@ impl Gossip {
             Note::Stop => link.watches = false,
             Note::Have { height, ids, more } if self.wants => {
                 let new = ids.into_iter().filter(|id| self.book.get(id).is_none());
-                let room = 2 * QUEUED_IDS - link.offered.len();
+                let room = (2 * QUEUED_IDS).saturating_sub(link.offered.len());
                 link.offered.extend(new.take(room));
                 (link.height, link.comparing) = (height, false);
                 link.has_more |= more;
@@ -217,7 +219,7 @@ impl Gossip {
             return;
         };
         let mut asked: BTreeSet<Id> = std::mem::take(&mut link.asked).into_iter().collect();
-        link.due = now;
+        (link.due, link.silences) = (now, 0);
         self.asked.retain(|id| !asked.contains(id));
         let mut was_useful = false;
         for listing in listings.into_iter().take(WANT_IDS) {
@@ -262,8 +264,14 @@ impl Gossip {
     fn fetch(&mut self, ledger: &dyn Ledger, now: Duration) -> Option<Duration> {
         for link in self.links.values_mut().filter(|link| !link.asked.is_empty() && link.due <= now)
         {
-            link.asked.drain(..).for_each(|id| _ = self.asked.remove(&id));
-            link.due = now + REST;
+            link.asked.iter().for_each(|id| _ = self.asked.remove(id));
+            // One note may be lost, so it is asked again, after the others have had their turn.
+            link.offered.append(&mut link.asked);
+            link.silences += 1;
+            link.due = now + REST * link.silences.into();
+            if link.silences == MAX_SILENCES {
+                (link.offered, link.silences) = (Vec::new(), 0);
+            }
         }
         let height = Some(ledger.block().height).filter(|_| ledger.is_synced());
         let mut exhausted = Vec::new();

@@ -25,6 +25,8 @@ pub(crate) const SLACK_BLOCKS: u32 = 6;
 pub(crate) const DORMANT_BLOCKS: u32 = 12;
 /// How long a listing that could not be traded with is left out. Each further failure doubles it.
 pub(crate) const SHUN_BLOCKS: u32 = 2;
+/// A maker's new sheet is tried at once after up to this many failures. A stalled swap counts as more.
+pub(crate) const FORGIVEN_FAILURES: u8 = 2;
 /// Relays through which a maker can be reached.
 pub const MAX_ROUTES: usize = 3;
 
@@ -38,8 +40,10 @@ pub(crate) const QUEUED_IDS: usize = 2_048;
 /// Listings asked of one peer at once, and how long it has to answer.
 pub(crate) const WANT_IDS: usize = 256;
 pub(crate) const WANT_TIMEOUT: Duration = ms(3_000);
-/// How long a peer is asked for nothing after it has failed to answer.
-pub(crate) const REST: Duration = ms(10_000);
+/// A peer is asked for nothing for this long for each time in a row that it has failed to answer.
+pub(crate) const REST: Duration = ms(2_000);
+/// After this many, what it has announced is forgotten.
+pub(crate) const MAX_SILENCES: u8 = 5;
 /// Listings that are remembered as refused until the next block.
 pub(crate) const REFUSED_IDS: usize = 2 * BOOK_SLOTS;
 /// Each peer may give this many listings at once, and take as many, and then one in each interval.

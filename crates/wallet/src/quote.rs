@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
-use crate::activity::Negotiation;
+use crate::activity::{Activity, Negotiation};
 use crate::api::{Kind, State, Units};
 use crate::balance::Spendable;
 use crate::check::Net;
@@ -241,6 +241,18 @@ impl Wallet {
             self.record(Record::Agreed { id: quote, negotiation });
         }
         self.record(Record::Agreed { id, negotiation: Negotiation { terms, quoted: None } });
+    }
+
+    /// Ends a quote if it is still open. Unlike a cancellation, it leaves alone a swap that has just
+    /// filled the rest of it.
+    pub fn withdraw(&mut self, id: u64) -> Result<(), Error> {
+        match self.activities.get(id)? {
+            Activity { negotiation: None, .. } => {
+                Err(Error::WrongState(format!("item {id} is no live quote")))
+            }
+            Activity { txs, .. } if txs.is_empty() => self.abandon(id),
+            _ => Ok(()),
+        }
     }
 
     /// Ends a quote. Once something is signed, only a cancellation can end an item.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::rejection::QueryRejection;
-use axum::extract::{Query, State};
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
 use kestrel_ledger::Tokens;
 use kestrel_market::api::{Book, Order, Quote, Traded, Trades};
@@ -28,6 +28,7 @@ pub(super) fn routes() -> OpenApiRouter<Market> {
         .routes(routes!(buy))
         .routes(routes!(sell))
         .routes(routes!(quote))
+        .routes(routes!(withdraw))
         .routes(routes!(trades))
 }
 
@@ -119,7 +120,7 @@ async fn trade(market: Market, side: Side, order: Order, headers: &HeaderMap) ->
 
 /// Posts a live quote, as an item of the history that is `negotiating`.
 ///
-/// Each partial fill is a new item, and the last fill takes over this one. Cancelling it is free.
+/// Each partial fill is a new item, and the last fill takes over this one.
 #[utoipa::path(post, path = "/v1/market/quotes", tag = "market", request_body = Quote, params(Keyed),
     security(("token" = [])), responses((status = OK, body = Activity), Refusal))]
 async fn quote(
@@ -148,6 +149,21 @@ async fn quote(
         wallet.activity(id)
     });
     post.await
+}
+
+/// Ends a live quote, for free. If a taker has just filled the rest, the reply is that swap, untouched.
+#[utoipa::path(post, path = "/v1/market/quotes/{id}/withdraw", tag = "market", params(("id" = u64, Path)),
+    security(("token" = [])), responses((status = OK, body = Activity), Refusal))]
+async fn withdraw(
+    State(market): State<Market>,
+    id: Result<Path<u64>, PathRejection>,
+) -> Reply<Activity> {
+    let Path(id) = id.map_err(bad_request)?;
+    market
+        .0
+        .purse
+        .reply(move |wallet, _| wallet.withdraw(id).and_then(|()| wallet.activity(id)))
+        .await
 }
 
 #[derive(Deserialize, IntoParams)]

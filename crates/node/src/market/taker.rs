@@ -172,14 +172,11 @@ impl Market {
                 Source::Standing(offer) => self.take(offer.clone(), keyed.clone()).await,
                 Source::Live(stall) => self.swap(stall, &fill, keyed.clone(), block).await,
             };
-            let outpoint = fill.row.outpoint;
-            if matches!(
-                (&made, &fill.source),
-                (Err(Failure::Row(_, true)), _)
-                    | (Ok((_, Some(_))), _)
-                    | (Ok(_), Source::Standing(_))
-            ) {
-                self.edit(move |gossip, _, _| gossip.book_mut().shun(&outpoint)).await;
+            let stalled = matches!(made, Ok((_, Some(_))));
+            let is_taken = made.is_ok() && fill.row.quote.is_none();
+            if stalled || is_taken || matches!(made, Err(Failure::Row(_, true))) {
+                let fill = fill.clone();
+                self.edit(move |gossip, _, _| gossip.book_mut().shun(&fill, stalled)).await;
             }
             match made {
                 Ok((id, stall)) => {

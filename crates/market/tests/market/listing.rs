@@ -1,0 +1,106 @@
+//! What the book keeps, and what it drops.
+
+use std::time::Duration;
+
+use kestrel_market::limits::{OFFER_BLOCKS, RENEWAL_BLOCKS};
+use kestrel_market::{Book, Gossip, Listing, WholeBlock};
+use kestrel_wallet::{Ledger, Side};
+
+use crate::cheat::Cheat;
+use crate::stock::{Stock, network};
+use crate::trader::market;
+
+fn gossip(slots: usize) -> Gossip {
+    Gossip::new(Book::new(network(), slots), true)
+}
+
+/// The tokens and price of each ask, best first.
+fn asks(gossip: &mut Gossip, ledger: &dyn Ledger) -> Vec<(u64, u64)> {
+    gossip.follow(ledger);
+    let rows = gossip.book().sorted_rows(Side::Sell, Duration::ZERO);
+    rows.iter().map(|row| (row.most.0, row.rate.price)).collect()
+}
+
+#[test]
+fn an_entry_has_one_listing_at_the_lowest_price_that_was_signed() {
+    let (mut stock, mut gossip) = (Stock::new(), gossip(10));
+    for (number, tokens, price) in [(1, 10, 2_000), (1, 10, 1_500), (1, 10, 1_800), (2, 20, 2_900)]
+    {
+        gossip.publish(stock.listing(number, tokens, price), &stock, Duration::ZERO);
+    }
+    assert_eq!(asks(&mut gossip, &stock), [(20, 2_900), (10, 1_500)]);
+}
+
+#[test]
+fn a_flood_of_small_entries_pushes_out_no_larger_one() {
+    let (mut stock, mut gossip) = (Stock::new(), gossip(4));
+    let sizes = [50, 60].into_iter().chain([1; 100]).chain([70, 80, 55]);
+    for (number, tokens) in (0..).zip(sizes) {
+        gossip.publish(stock.listing(number, tokens, 1_000), &stock, Duration::ZERO);
+        assert!(gossip.book().listings() <= 4);
+    }
+    assert_eq!(asks(&mut gossip, &stock), [80, 70, 60, 55].map(|tokens| (tokens, 1_000)));
+}
+
+#[test]
+fn a_listing_leaves_with_its_entry_and_returns_if_a_reorganisation_brings_that_back() {
+    for (blocks, returns) in [(12, true), (13, false)] {
+        let (mut stock, mut gossip) = (Stock::new(), gossip(10));
+        gossip.publish(stock.listing(1, 10, 1_000), &stock, Duration::ZERO);
+        let entries = std::mem::take(&mut stock.ledger.entries);
+        for _ in 0..=blocks {
+            stock.height += 1;
+            assert_eq!(asks(&mut gossip, &stock), []);
+        }
+        (stock.ledger.entries, stock.height) = (entries, stock.height + 1);
+        assert_eq!(asks(&mut gossip, &stock).len(), usize::from(returns));
+    }
+}
+
+#[test]
+fn an_offer_expires_and_nobody_can_list_it_for_longer() {
+    let (mut stock, mut gossip) = (Stock::new(), gossip(10));
+    let offer = stock.offer(1, 10, 1_000);
+    gossip.publish(
+        Listing::offer(offer.clone(), stock.height + 2 * RENEWAL_BLOCKS),
+        &stock,
+        Duration::ZERO,
+    );
+    assert_eq!(asks(&mut gossip, &stock), []);
+    gossip.publish(Listing::offer(offer, stock.height), &stock, Duration::ZERO);
+    stock.height += OFFER_BLOCKS;
+    assert_eq!(asks(&mut gossip, &stock).len(), 1);
+    stock.height += RENEWAL_BLOCKS + 1;
+    assert_eq!((asks(&mut gossip, &stock).len(), gossip.is_idle()), (0, true));
+}
+
+#[test]
+fn proof_of_a_plain_spend_drops_an_offer_for_as_long_as_its_block_stands() {
+    let (mut world, _, mut seller) = market();
+    let [(_, spent), (_, other)] = [400, 300].map(|tokens| seller.list(&mut world, tokens, 50_000));
+    let listings =
+        [&spent, &other].map(|offer| Listing::offer(offer.clone(), world.shown().block().height));
+    let mut gossip = gossip(10);
+    let list = |gossip: &mut Gossip, ledger: &dyn Ledger, listings: &[Listing]| {
+        listings.iter().for_each(|listing| gossip.publish(listing.clone(), ledger, Duration::ZERO));
+        asks(gossip, ledger).len()
+    };
+    let cheat = Cheat::new(&seller);
+    let coin = cheat.coin(&world);
+    cheat.spend_plainly(&mut world, spent.outpoint, coin);
+    world.mine(1);
+    assert_eq!(list(&mut gossip, &world.shown(), &listings), 2, "the ledger does not show it");
+
+    let tip = world.shown().block();
+    let block =
+        WholeBlock::new(&world.base.raw_block(&tip.hash).unwrap(), tip.height, world.network.mark);
+    let proofs = gossip.book().spends_in(&block.unwrap());
+    let [Listing::Spent { proof, .. }] = &proofs[..] else { panic!("{proofs:?}") };
+    let misused = Listing::Spent { outpoint: other.outpoint, proof: proof.clone() };
+    assert_eq!(list(&mut gossip, &world.shown(), &[misused]), 2);
+    assert_eq!(list(&mut gossip, &world.shown(), &proofs), 1);
+    assert_eq!(list(&mut gossip, &world.shown(), &listings), 1);
+
+    world.reorganise(1, Vec::new());
+    assert_eq!(list(&mut gossip, &world.shown(), &listings), 2);
+}

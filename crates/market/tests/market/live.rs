@@ -1,0 +1,195 @@
+//! Sheets of live quotes, a maker's answers, and the choice of rows.
+
+use std::time::Duration;
+
+use bitcoin::Psbt;
+use kestrel_ledger::Tokens;
+use kestrel_market::api::Order;
+use kestrel_market::limits::{FIRM_FOR, HOLD_FOR, SHEET_BLOCKS};
+use kestrel_market::message::{Note, Refusal, Reply, Request};
+use kestrel_market::{Book, Firm, Gossip, Listing, Maker, Sheet, Stall, Step, Trade, Wish};
+use kestrel_protocol::{Now, PeerId};
+use kestrel_wallet::{Action, Ledger, Side, Terms};
+
+use crate::trader::{Trader, market, send};
+use crate::world::World;
+
+struct Table {
+    world: World,
+    maker: Trader,
+    taker: Trader,
+    counter: Maker,
+    quote: u64,
+    elapsed: Duration,
+}
+
+impl Table {
+    /// The maker quotes 300 tokens for 30,000.
+    fn new(side: Side) -> Self {
+        let (world, mut maker, taker) = market();
+        let terms = Terms { side, tokens: Tokens(300), price: 30_000 };
+        let quote = maker.wallet.quote(&world.shown(), 0, terms, Tokens(10), 60).unwrap();
+        Self { world, maker, taker, counter: Maker::new([1; 32]), quote, elapsed: Duration::ZERO }
+    }
+
+    fn sheet(&mut self, serial: u64) -> Sheet {
+        let stall = Stall { quotes: self.maker.wallet.open_quotes(0), ..Stall::default() };
+        let (wallet, height) = (&self.maker.wallet, self.world.shown().block().height);
+        Sheet::sign(wallet, wallet.stake(None).unwrap(), stall, height, serial).unwrap()
+    }
+
+    /// The taker's book, after a peer has given it these.
+    fn book(&self, listings: Vec<Listing>) -> Gossip {
+        let (mut gossip, shown) =
+            (Gossip::new(Book::new(self.world.network, 100), true), self.world.shown());
+        gossip.set_peers(&[(PeerId(1), true)].into());
+        let ids = listings.iter().map(Listing::id).collect();
+        for note in [Note::Have { height: 0, ids, more: false }, Note::Listings(listings)] {
+            gossip.receive(PeerId(1), note, &shown, Duration::ZERO);
+            gossip.advance(&shown, Duration::ZERO);
+        }
+        gossip
+    }
+
+    fn ask(&mut self, request: Request, inputs_exist: bool) -> Reply {
+        let (shown, now) =
+            (self.world.shown(), Now { elapsed: self.elapsed, unix: Duration::ZERO });
+        match self.counter.answer(&mut self.maker.wallet, &shown, now, request) {
+            Step::Reply(reply) => reply,
+            Step::Settle(settlement) => {
+                settlement.settle(&mut self.maker.wallet, &shown, now, inputs_exist)
+            }
+        }
+    }
+
+    fn share(&mut self, insists: bool) -> Result<Box<Firm>, Reply> {
+        let (quote, block) = (self.quote, self.world.shown().block());
+        match self.ask(Request::Share { quote, tokens: Tokens(100), block, insists }, true) {
+            Reply::Firm(firm) => Ok(firm),
+            other => Err(other),
+        }
+    }
+
+    fn propose(&mut self, firm: &Firm) -> Psbt {
+        let terms = firm.share.terms.mirrored();
+        self.taker.wallet.propose(&self.world.shown(), 0, terms, &firm.share, None).unwrap().1
+    }
+
+    fn settle(&mut self, firm: &Firm, proposal: &Psbt, inputs_exist: bool) -> Reply {
+        self.ask(
+            Request::Settle { firm: firm.clone().into(), proposal: proposal.serialize() },
+            inputs_exist,
+        )
+    }
+
+    fn trades(&mut self) -> Vec<(u64, u64)> {
+        self.maker.flush(&mut self.world);
+        self.world.mine(1);
+        let trades = Trade::all_in(&self.world.shown().at.bundle, self.world.network.dust);
+        trades.iter().map(|trade| (trade.tokens.0, trade.price)).collect()
+    }
+}
+
+fn listing(sheet: Sheet) -> Listing {
+    Listing::Sheet(sheet.into())
+}
+
+#[test]
+fn only_an_entrys_owner_can_list_quotes_on_it_and_the_newest_sheet_counts() {
+    let mut table = Table::new(Side::Sell);
+    let rows = |gossip: &Gossip, seconds| {
+        gossip.book().rows(Side::Sell, Duration::from_secs(seconds)).len()
+    };
+    let first = table.sheet(1);
+    let (mut cheaper, mut rerouted, mut moved) = (first.clone(), first.clone(), first.clone());
+    cheaper.stall.quotes[0].rate.price -= 1;
+    rerouted.stall.key = [9; 32];
+    moved.voucher.outpoint = table.taker.wallet.stake(None).unwrap();
+    for forged in [cheaper, rerouted, moved, Sheet { serial: 2, ..first.clone() }] {
+        assert!(table.book(vec![listing(forged)]).book().is_empty());
+    }
+
+    let mut gossip = table.book(vec![listing(first.clone())]);
+    assert_eq!((rows(&gossip, 59), rows(&gossip, 60)), (1, 0));
+    table.maker.place(&mut table.world, Action::Cancel(table.quote));
+    let withdrawn = table.sheet(2);
+    assert_eq!(rows(&table.book(vec![listing(withdrawn), listing(first)]), 0), 0);
+
+    table.world.mine(SHEET_BLOCKS + 1);
+    gossip.follow(&table.world.shown());
+    assert!(gossip.book().is_empty());
+}
+
+#[test]
+fn a_maker_signs_only_for_its_own_share_in_time_and_only_once() {
+    for side in [Side::Buy, Side::Sell] {
+        let mut table = Table::new(side);
+        let firm = table.share(false).unwrap();
+        let proposal = table.propose(&firm);
+        let mut altered = firm.clone();
+        altered.share.least_fee_rate = 0;
+        assert_eq!(table.settle(&altered, &proposal, true), Reply::Refused(Refusal::Gone));
+        assert_eq!(table.settle(&firm, &proposal, false), Reply::Refused(Refusal::Unsound));
+        table.elapsed = FIRM_FOR * 2;
+        assert_eq!(table.settle(&firm, &proposal, true), Reply::Refused(Refusal::Gone));
+
+        table.elapsed = FIRM_FOR;
+        let signed = table.settle(&firm, &proposal, true);
+        assert!(matches!(signed, Reply::Signed(_)), "{signed:?}");
+        assert_eq!(table.settle(&firm, &proposal, false), signed);
+        assert_eq!(table.trades(), [(100, 10_000)]);
+    }
+}
+
+#[test]
+fn a_taker_that_never_signs_delays_others_but_cannot_keep_them_out() {
+    let mut table = Table::new(Side::Sell);
+    table.share(false).unwrap();
+    assert_eq!(table.share(false), Err(Reply::Refused(Refusal::Wait)));
+    table.share(true).unwrap();
+    table.elapsed = HOLD_FOR;
+    table.share(false).unwrap();
+}
+
+#[test]
+fn a_taken_offer_is_a_trade_and_other_transfers_are_not() {
+    let mut table = Table::new(Side::Sell);
+    let (_, offer) = table.maker.list(&mut table.world, 400, 50_000);
+    table.taker.sync(&mut table.world);
+    let to = table.taker.wallet.receive(false).token_address;
+    table.maker.place(&mut table.world, send(&to, 5));
+    table.maker.place(&mut table.world, crate::trader::sell(7, 9_000));
+    table.taker.place(&mut table.world, Action::Take(offer));
+    assert_eq!(table.trades(), [(400, 50_000)]);
+}
+
+#[test]
+fn an_order_takes_the_best_rows_that_fit_within_its_limit_counting_fees() {
+    let mut table = Table::new(Side::Sell);
+    let mut listings = Vec::new();
+    for (tokens, price) in [(1, 1), (200, 16_000), (150, 13_500), (50, 6_000)] {
+        let (_, offer) = table.maker.list(&mut table.world, tokens, price);
+        listings.push(Listing::offer(offer, table.world.shown().block().height));
+    }
+    table.taker.sync(&mut table.world);
+    listings.push(listing(table.sheet(1)));
+    let gossip = table.book(listings);
+    let mut plan = |tokens: u64, limit: Option<u64>| {
+        let order = Order {
+            tokens: tokens.into(),
+            limit: limit.map(Into::into),
+            dry_run: true,
+            ..Order::default()
+        };
+        let wish =
+            Wish::new(&mut table.taker.wallet, &table.world.shown(), Side::Buy, &order).unwrap();
+        let (limit, fills) = wish.plan(gossip.book(), Duration::ZERO);
+        (
+            limit,
+            fills.iter().map(|fill| (fill.terms.tokens.0, fill.terms.price)).collect::<Vec<_>>(),
+        )
+    };
+    assert_eq!(plan(300, None), (30_000, vec![(200, 16_000), (100, 10_000)]));
+    assert_eq!(plan(400, Some(36_000)), (36_000, vec![(200, 16_000), (150, 13_500), (1, 1)]));
+    assert_eq!(plan(199, Some(17_909)).1, [(1, 1)]);
+}

@@ -1,0 +1,17 @@
+//! The book and its spreading on made-up ledgers, and live swaps between real wallets.
+
+#[allow(dead_code)]
+#[path = "../../../wallet/tests/trading/cheat.rs"]
+mod cheat;
+#[allow(dead_code)]
+#[path = "../../../wallet/tests/trading/trader.rs"]
+mod trader;
+#[allow(dead_code)]
+#[path = "../../../wallet/tests/trading/world.rs"]
+mod world;
+
+mod listing;
+mod live;
+mod spreading;
+mod stock;
+mod swarm;

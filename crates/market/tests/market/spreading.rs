@@ -1,0 +1,187 @@
+//! How listings reach the nodes that want them, and no others.
+
+use std::time::Duration;
+
+use kestrel_market::limits::BOOK_SLOTS;
+use kestrel_market::message::{Note, decode, encode};
+use kestrel_market::{Book, Gossip, Listing, Output};
+use kestrel_protocol::PeerId;
+use proptest::prelude::*;
+
+use crate::stock::{Stock, network};
+use crate::swarm::Swarm;
+
+const PEER: PeerId = PeerId(1);
+
+#[test]
+fn an_empty_book_sends_nothing_and_sets_no_timer() {
+    let (stock, mut swarm) = (Stock::new(), Swarm::new(10, 10, 3));
+    swarm.run(&stock, 100.0);
+    for node in &mut swarm.nodes {
+        assert_eq!((node.bytes_received, node.gossip.is_idle()), (0, true));
+        assert_eq!(node.gossip.advance(&stock, swarm.now), None);
+    }
+}
+
+#[test]
+fn a_listing_reaches_each_relay_and_watcher_once_and_no_other_leaf() {
+    let (mut stock, mut swarm) = (Stock::new(), Swarm::new(20, 3, 3));
+    let (seller, watcher, bystander) = (20, 21, 22);
+    swarm.nodes[watcher].gossip.want(true);
+    swarm.run(&stock, 1.0);
+    swarm.publish(seller, stock.listing(1, 10, 1_000), &stock);
+    swarm.run(&stock, 2.0);
+    assert_eq!(swarm.listings(), [&[1; 22][..], &[0]].concat());
+    assert!(swarm.nodes.iter().all(|node| node.listings_received <= 1));
+
+    swarm.nodes[watcher].gossip.want(false);
+    swarm.run(&stock, 1.0);
+    let before = swarm.nodes[watcher].bytes_received;
+    swarm.publish(seller, stock.listing(2, 10, 1_000), &stock);
+    swarm.run(&stock, 100.0);
+    assert_eq!(
+        (swarm.nodes[watcher].bytes_received, swarm.nodes[bystander].bytes_received),
+        (before, 0)
+    );
+    assert!(swarm.nodes[watcher].gossip.is_idle());
+}
+
+#[test]
+fn books_converge_although_notes_are_lost_and_relays_withhold() {
+    let (mut stock, mut swarm) = (Stock::new(), Swarm::new(12, 4, 3));
+    let mut count = 0;
+    swarm.passes = Box::new(move |from, _, note| {
+        count += 1;
+        count % 3 != 0 && !(from % 4 == 0 && matches!(note, Note::Listings(_)))
+    });
+    swarm.nodes[12..].iter_mut().for_each(|leaf| leaf.gossip.want(true));
+    for number in 0..150 {
+        swarm.publish(13 + number as usize % 3, stock.listing(number, 10, 1_000), &stock);
+        swarm.run(&stock, 0.1);
+    }
+    swarm.run(&stock, 200.0);
+    assert_eq!(swarm.listings(), [150; 16]);
+}
+
+#[test]
+fn a_leaf_fetches_ten_thousand_offers_once_each() {
+    let (mut stock, mut swarm) = (Stock::new(), Swarm::new(3, 1, 3));
+    (0..10_000).for_each(|number| swarm.publish(0, stock.listing(number, 10, 1_000), &stock));
+    swarm.run(&stock, 10.0);
+    swarm.nodes[3].gossip.want(true);
+    swarm.run(&stock, 5.0);
+    let leaf = &swarm.nodes[3];
+    assert_eq!(
+        (swarm.listings(), leaf.listings_received, leaf.gossip.is_loaded()),
+        (vec![10_000; 4], 10_000, true)
+    );
+}
+
+/// A carrier with one peer, whose side the test plays.
+struct Lone {
+    gossip: Gossip,
+    now: Duration,
+}
+
+impl Lone {
+    fn new() -> Self {
+        let mut gossip = Gossip::new(Book::new(network(), BOOK_SLOTS), true);
+        gossip.set_peers(&[(PEER, true)].into());
+        Self { gossip, now: Duration::ZERO }
+    }
+
+    fn hear(&mut self, stock: &Stock, note: Note) -> Vec<Output> {
+        self.gossip.receive(PEER, note, stock, self.now);
+        self.gossip.advance(stock, self.now);
+        std::iter::from_fn(|| self.gossip.poll()).collect()
+    }
+
+    fn be_given(&mut self, stock: &Stock, listing: Listing) -> Vec<Output> {
+        let asked = self
+            .hear(stock, Note::Have { height: stock.height, ids: vec![listing.id()], more: false });
+        [asked, self.hear(stock, Note::Listings(vec![listing]))].concat()
+    }
+}
+
+#[test]
+fn a_forged_listing_expels_its_sender_and_a_stale_one_does_not() {
+    let (mut stock, mut lone) = (Stock::new(), Lone::new());
+    let (mut forged, stale) = (stock.offer(1, 10, 1_000), stock.listing(2, 10, 1_000));
+    forged.price -= 1;
+    stock.ledger.entries.remove(&stale.outpoint());
+    assert!(!lone.be_given(&stock, stale.clone()).contains(&Output::Expel(PEER)));
+    assert_eq!(lone.be_given(&stock, stale), [], "it is not fetched twice at one block");
+    assert!(
+        lone.be_given(&stock, Listing::offer(forged, stock.height)).contains(&Output::Expel(PEER))
+    );
+
+    let unasked = stock.listing(3, 10, 1_000);
+    lone.hear(&stock, Note::Listings(vec![unasked]));
+    assert!(lone.gossip.book().is_empty());
+}
+
+#[test]
+fn nothing_is_fetched_from_a_peer_until_this_node_has_reached_its_block() {
+    let (mut stock, mut lone) = (Stock::new(), Lone::new());
+    let ids = vec![stock.listing(1, 10, 1_000).id()];
+    assert_eq!(
+        lone.hear(&stock, Note::Have { height: stock.height + 1, ids: ids.clone(), more: false }),
+        []
+    );
+    stock.height += 1;
+    assert_eq!(lone.hear(&stock, Note::Stop), [Output::Tell(PEER, Note::Want(ids))]);
+}
+
+#[test]
+fn a_seller_that_reprices_all_the_time_is_announced_once_a_second() {
+    let (mut stock, mut lone, mut announced) = (Stock::new(), Lone::new(), 0);
+    for price in (1_000..1_300).rev() {
+        lone.now += Duration::from_millis(10);
+        let listing = stock.listing(1, 10, price);
+        let outputs = lone.be_given(&stock, listing);
+        announced += outputs
+            .iter()
+            .filter(|output| matches!(output, Output::Tell(_, Note::Have { .. })))
+            .count();
+    }
+    assert_eq!(announced, 3);
+}
+
+#[test]
+fn a_peer_that_keeps_asking_gets_a_bounded_number_of_listings() {
+    let (mut stock, mut lone) = (Stock::new(), Lone::new());
+    let listing = stock.listing(1, 10, 1_000);
+    lone.be_given(&stock, listing.clone());
+    let mut given = 0;
+    for _ in 0..500 {
+        for output in lone.hear(&stock, Note::Want(vec![listing.id(); 1_000])) {
+            let Output::Tell(_, Note::Listings(listings)) = output else { panic!("{output:?}") };
+            given += listings.len();
+        }
+    }
+    assert_eq!(given, 2 * BOOK_SLOTS);
+}
+
+proptest! {
+    #[test]
+    fn no_damaged_note_panics_a_node_or_lists_another_offer(kind in 0..4usize, at: usize, byte: u8) {
+        let (mut stock, mut lone) = (Stock::new(), Lone::new());
+        let offer = stock.offer(1, 10, 1_000);
+        let listing = Listing::offer(offer.clone(), stock.height);
+        let mut bytes = encode(&[
+            Note::Compare { summary: vec![1, 2], back: true },
+            Note::Have { height: 1, ids: vec![listing.id()], more: true },
+            Note::Want(vec![listing.id()]),
+            Note::Listings(vec![listing]),
+        ][kind]);
+        let at = at % bytes.len();
+        bytes[at] = byte;
+        match decode(&bytes) {
+            Some(Note::Listings(listings)) => listings.into_iter().for_each(|it| drop(lone.be_given(&stock, it))),
+            Some(note) => drop(lone.hear(&stock, note)),
+            None => {}
+        }
+        let listed = lone.gossip.book().at(&offer.outpoint);
+        assert!(listed.is_none_or(|it| matches!(it, Listing::Offer { offer: its, .. } if *its == offer)));
+    }
+}

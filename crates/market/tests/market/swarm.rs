@@ -1,0 +1,104 @@
+//! Nodes that spread a book over a network with 40 ms each way.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use kestrel_market::limits::{BOOK_SLOTS, MAX_NOTE_BYTES};
+use kestrel_market::message::{Note, decode, encode};
+use kestrel_market::{Book, Gossip, Listing, Output};
+use kestrel_protocol::PeerId;
+use kestrel_wallet::Ledger;
+
+use crate::stock::network;
+
+const STEP: Duration = Duration::from_millis(40);
+
+pub struct Node {
+    pub gossip: Gossip,
+    peers: BTreeMap<PeerId, bool>,
+    deadline: Option<Duration>,
+    pub bytes_received: usize,
+    pub listings_received: usize,
+}
+
+/// Says whether a note from one node reaches another.
+type Passes = Box<dyn FnMut(usize, usize, &Note) -> bool>;
+
+pub struct Swarm {
+    /// The relays come first.
+    pub nodes: Vec<Node>,
+    pub now: Duration,
+    pub passes: Passes,
+    relays: usize,
+    on_the_way: VecDeque<(usize, usize, Vec<u8>)>,
+}
+
+impl Swarm {
+    /// Each node dials `degree` relays.
+    pub fn new(relays: usize, leaves: usize, degree: usize) -> Self {
+        let node = |index| Node {
+            gossip: Gossip::new(Book::new(network(), BOOK_SLOTS), index < relays),
+            peers: BTreeMap::new(),
+            deadline: None,
+            bytes_received: 0,
+            listings_received: 0,
+        };
+        let nodes = (0..relays + leaves).map(node).collect();
+        let (now, passes, on_the_way) =
+            (Duration::ZERO, Box::new(|_, _, _: &Note| true), VecDeque::new());
+        let mut swarm = Self { nodes, now, passes, relays, on_the_way };
+        for from in 0..relays + leaves {
+            (1..=degree).for_each(|nth| swarm.connect(from, (from + nth * nth) % relays));
+        }
+        swarm
+    }
+
+    fn connect(&mut self, a: usize, b: usize) {
+        for (own, other) in [(a, b), (b, a)].into_iter().filter(|_| a != b) {
+            let node = &mut self.nodes[own];
+            node.peers.insert(PeerId(other as u64), other < self.relays);
+            node.gossip.set_peers(&node.peers);
+        }
+    }
+
+    pub fn publish(&mut self, node: usize, listing: Listing, ledger: &dyn Ledger) {
+        self.nodes[node].gossip.publish(listing, ledger, self.now);
+    }
+
+    /// Runs for this long. After the first step, a node acts only on a note or at its deadline.
+    pub fn run(&mut self, ledger: &dyn Ledger, seconds: f64) {
+        let end = self.now + Duration::from_secs_f64(seconds);
+        self.nodes.iter_mut().for_each(|node| node.deadline = Some(self.now));
+        while self.now < end {
+            self.now += STEP;
+            for (from, to, bytes) in std::mem::take(&mut self.on_the_way) {
+                let (node, note) = (&mut self.nodes[to], decode(&bytes).unwrap());
+                node.bytes_received += bytes.len();
+                if let Note::Listings(listings) = &note {
+                    node.listings_received += listings.len();
+                }
+                node.gossip.receive(PeerId(from as u64), note, ledger, self.now);
+                node.deadline = Some(self.now);
+            }
+            for (from, node) in self.nodes.iter_mut().enumerate() {
+                if node.deadline.is_some_and(|deadline| deadline <= self.now) {
+                    node.deadline = node.gossip.advance(ledger, self.now);
+                }
+                while let Some(output) = node.gossip.poll() {
+                    let Output::Tell(PeerId(to), note) = output else {
+                        panic!("an honest peer was expelled")
+                    };
+                    let bytes = encode(&note);
+                    assert!(bytes.len() <= MAX_NOTE_BYTES);
+                    if (self.passes)(from, to as usize, &note) {
+                        self.on_the_way.push_back((from, to as usize, bytes));
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn listings(&self) -> Vec<usize> {
+        self.nodes.iter().map(|node| node.gossip.book().listings()).collect()
+    }
+}

@@ -1,0 +1,180 @@
+//! A provider, a relay, and traders whose nodes accept no connections.
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use kestrel_basechain::Order;
+use kestrel_market::api::Book;
+use kestrel_node::{Hooks, Node};
+use kestrel_protocol::{Input, Machine, Message, Now, Service, Tap};
+use kestrel_store::MemoryDisk;
+use kestrel_traffic::Payment;
+use kestrel_wallet::api::{Activity, Addresses, Balance, History};
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use crate::bench::{Bench, LOAD, call, eventually};
+
+pub const TOKENS: i128 = 1_000;
+/// With the coin that carries the tokens.
+pub const COIN: i128 = 10_000_660;
+
+pub struct Floor {
+    pub bench: Bench,
+    _carriers: [Node; 2],
+}
+
+pub struct Trader<'a> {
+    bench: &'a Bench,
+    name: &'static str,
+    disk: MemoryDisk,
+    node: Option<Node>,
+    /// How many more of the market's calls its node hears.
+    pub hearing: Arc<AtomicUsize>,
+}
+
+struct Deaf(Arc<AtomicUsize>);
+
+impl Tap for Deaf {
+    fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
+        let is_call = matches!(
+            input,
+            Input::Received { message: Message::Ask { service: Service::Market, .. }, .. }
+        );
+        if !is_call
+            || self
+                .0
+                .try_update(Ordering::SeqCst, Ordering::SeqCst, |left| left.checked_sub(1))
+                .is_ok()
+        {
+            machine.handle(now, input);
+        }
+    }
+}
+
+impl Floor {
+    pub fn new() -> Self {
+        let bench = Bench::new(1);
+        let carriers = [bench.provider(0), bench.relay("relay")];
+        bench.expect_current(&carriers[1]);
+        Self { bench, _carriers: carriers }
+    }
+
+    /// Each has its tokens and its coin in two outputs.
+    pub fn traders<const N: usize>(&self, names: [&'static str; N]) -> [Trader<'_>; N] {
+        let traders = names.map(|name| {
+            let hearing = Arc::new(AtomicUsize::new(usize::MAX));
+            let mut trader =
+                Trader { bench: &self.bench, name, disk: MemoryDisk::new(), node: None, hearing };
+            trader.start();
+            trader.run::<Value>("wallet create --no-passphrase");
+            let to: Addresses = trader.run("receive");
+            let coin = Payment { script: to.coin_script, sats: 5_000_000 - 216, tokens: 0 };
+            let tokens = Payment { script: to.token_script, sats: 546, tokens: 500 };
+            self.bench.base.client().faucet(&[coin.clone(), coin, tokens.clone(), tokens]).unwrap();
+            trader
+        });
+        self.mine(N);
+        traders.iter().for_each(|trader| assert_eq!(trader.holdings(), (TOKENS, COIN)));
+        traders
+    }
+
+    /// Waits for this many transactions to reach the miner, and mines them.
+    pub fn mine(&self, count: usize) {
+        self.await_mempool(count);
+        self.bench.mine(Order::extend(1, LOAD));
+    }
+
+    pub fn await_mempool(&self, count: usize) {
+        eventually(|| {
+            let pending: Vec<Value> =
+                self.bench.base.client().call("getrawmempool", json!([])).unwrap();
+            (pending.len() == count).then_some(()).ok_or(format!("the mempool holds {pending:?}"))
+        });
+    }
+}
+
+impl Trader<'_> {
+    pub fn start(&mut self) {
+        let (disk, tap) = (Arc::new(self.disk.clone()), Box::new(Deaf(self.hearing.clone())));
+        let hooks = Hooks { disk: Some(disk), tap, ..self.bench.hooks() };
+        self.bench.expect_current(
+            self.node.insert(Node::start(self.bench.config(self.name), hooks).unwrap()),
+        );
+    }
+
+    pub fn lose_power(&mut self) {
+        let disk = self.disk.fork();
+        disk.lose_power(1);
+        self.node.take().unwrap().stop().unwrap();
+        self.disk = disk;
+    }
+
+    pub fn folder(&self) -> PathBuf {
+        self.bench.config(self.name).folder
+    }
+
+    /// What a command prints, or its complaint.
+    pub fn text(&self, line: &str) -> Result<String, String> {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
+        let output =
+            command.arg("--data-dir").arg(self.folder()).args(line.split(' ')).output().unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap();
+        if output.status.success() {
+            Ok(text(output.stdout))
+        } else {
+            Err(text(output.stdout) + &text(output.stderr))
+        }
+    }
+
+    #[track_caller]
+    pub fn run<T: DeserializeOwned>(&self, line: &str) -> T {
+        serde_json::from_str(&self.text(&format!("{line} --json")).unwrap()).unwrap()
+    }
+
+    pub fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, String> {
+        let token = format!("Bearer {}", kestrel_node::folder::read_token(&self.folder()).unwrap());
+        let (_, body) = call(self.node.as_ref().unwrap(), path, &[("authorization", &token)]);
+        serde_json::from_value(body.clone()).map_err(|_| body.to_string())
+    }
+
+    /// Its tokens and coin, once it has reached the tip.
+    pub fn holdings(&self) -> (i128, i128) {
+        let tip = self.bench.tip();
+        eventually(|| {
+            let Balance { block, tokens, coin } = self.get("/v1/wallet/balance")?;
+            ((block, coin.block) == (tip, tip))
+                .then_some((tokens.total.0, coin.total.0))
+                .ok_or(format!("at {block}"))
+        })
+    }
+
+    pub fn item(&self, id: u64) -> Activity {
+        self.holdings();
+        self.get(&format!("/v1/wallet/history/{id}")).unwrap()
+    }
+
+    pub fn fees(&self) -> i128 {
+        self.holdings();
+        self.get::<History>("/v1/wallet/history")
+            .unwrap()
+            .items
+            .iter()
+            .map(|item| item.fee.unwrap().0)
+            .sum()
+    }
+
+    /// Waits until its book, at the tip, has rows for these tokens and prices.
+    pub fn expect_book(&self, asks: &[(i128, i128)], bids: &[(i128, i128)]) -> Book {
+        eventually(|| {
+            let book: Book = self.get("/v1/market/book")?;
+            let [has_asks, has_bids] = [&book.asks, &book.bids]
+                .map(|rows| rows.iter().map(|row| (row.tokens.0, row.price.0)).collect::<Vec<_>>());
+            let is_as_expected =
+                book.block == self.bench.tip() && has_asks == asks && has_bids == bids;
+            if is_as_expected { Ok(book) } else { Err(format!("{book:#?}")) }
+        })
+    }
+}

@@ -1,0 +1,8 @@
+//! The market from the command line, on nodes that talk over real sockets.
+#![cfg(feature = "lab")]
+
+#[allow(dead_code)]
+#[path = "../../crates/provider/tests/together/bench.rs"]
+mod bench;
+mod floor;
+mod trading;

@@ -1,0 +1,145 @@
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::atomic::Ordering;
+
+use kestrel_market::api::{Traded, Trades};
+use kestrel_wallet::api::{Activity, State};
+
+use crate::bench::eventually;
+use crate::floor::{COIN, Floor, TOKENS};
+
+#[test]
+fn a_buyer_finds_the_offers_of_a_seller_who_is_offline() {
+    let floor = Floor::new();
+    let [mut seller, mut buyer, rival] = floor.traders(["seller", "buyer", "rival"]);
+    assert!(buyer.text("buy 10 --dry-run").unwrap_err().contains("nothing in the book"));
+    for offer in ["100 --for 0.0002", "200 --for 0.0003", "300 --for 0.0090"] {
+        seller.run::<Activity>(&format!("sell {offer} --yes"));
+    }
+    floor.mine(3);
+    let asks = [(200, 30_000), (100, 20_000), (300, 900_000)];
+    rival.expect_book(&asks, &[]);
+    seller.lose_power();
+
+    buyer.expect_book(&asks, &[]);
+    assert!(
+        buyer
+            .text("offer list")
+            .unwrap()
+            .contains("0.0000015000                200           0.0003  whole lot")
+    );
+    assert!(buyer.text("buy 600 --yes").unwrap_err().contains("name your limit"));
+    assert_eq!(buyer.run::<Traded>("buy 350 --dry-run").limit.0, 70_000);
+    let order = "buy 600 --for 0.0012 --yes --key once";
+    let bought: Traded = buyer.run(order);
+    assert_eq!((bought.tokens.0, bought.price.0, bought.fills.len()), (300, 50_000, 2));
+    buyer.lose_power();
+    buyer.start();
+    let ids = |traded: &Traded| {
+        traded.fills.iter().map(|fill| fill.item.as_ref().unwrap().id).collect::<Vec<_>>()
+    };
+    assert_eq!(ids(&buyer.run(order)), ids(&bought));
+    assert!(
+        buyer
+            .text("buy 601 --for 0.0012 --yes --key once")
+            .unwrap_err()
+            .contains("another request")
+    );
+
+    floor.await_mempool(2);
+    assert!(rival.text("buy 200 --for 0.0003 --yes").unwrap_err().contains("taken or withdrawn"));
+    floor.mine(2);
+    rival.expect_book(&asks[2..], &[]);
+    seller.start();
+    assert_eq!(seller.holdings(), (TOKENS - 300, COIN + 50_000 - seller.fees()));
+    assert_eq!(buyer.holdings(), (TOKENS + 300, COIN - 50_000 - bought.fee.0));
+    let Trades { trades, .. } = rival.get("/v1/market/trades").unwrap();
+    let mut trades: Vec<_> = trades.iter().map(|trade| (trade.tokens.0, trade.price.0)).collect();
+    trades.sort_unstable();
+    assert_eq!(trades, [asks[1], asks[0]]);
+}
+
+#[test]
+fn live_quotes_are_traded_in_parts_across_a_crash_until_cancelled() {
+    let floor = Floor::new();
+    let [mut maker, taker] = floor.traders(["maker", "taker"]);
+    let ask: Activity = maker.run("sell 400 --for 0.0040 --live --yes");
+    maker.run::<Activity>("buy 400 --for 0.0020 --live --least 50 --yes");
+    taker.expect_book(&[(400, 400_000)], &[(400, 200_000)]);
+    assert!(taker.text("sell 49 --now --dry-run").is_err());
+    assert!(taker.text("buy 30 --for 0.00029999 --yes").is_err());
+    assert_eq!(taker.run::<Traded>("buy 30 --for 0.0003 --yes").price.0, 30_000);
+    assert_eq!(taker.run::<Traded>("sell 70 --now --for 0.0003 --yes").price.0, 35_000);
+
+    maker.lose_power();
+    floor.mine(2);
+    maker.start();
+    taker.holdings();
+    let bought = eventually(|| taker.text("buy 1000 --for 0.01 --yes --key rest --json"));
+    assert_eq!(serde_json::from_str::<Traded>(&bought).unwrap().tokens.0, 370);
+    floor.mine(1);
+    assert_eq!(maker.item(ask.id).state, State::Confirmed);
+    assert_eq!(maker.holdings(), (TOKENS - 330, COIN + 365_000));
+    assert_eq!(taker.holdings(), (TOKENS + 330, COIN - 365_000 - taker.fees()));
+    assert_eq!(
+        taker.get::<Trades>("/v1/market/trades?limit=1").unwrap().trades[0].unit_price,
+        1_000.0
+    );
+
+    assert_eq!(
+        maker.run::<Activity>(&format!("offer cancel {} --yes", ask.id + 1)).state,
+        State::Cancelled
+    );
+    taker.expect_book(&[], &[]);
+}
+
+#[test]
+fn a_maker_that_falls_silent_after_the_takers_signature_gets_no_free_option() {
+    let floor = Floor::new();
+    let [maker, taker] = floor.traders(["maker", "taker"]);
+    maker.run::<Activity>("sell 400 --for 0.0040 --live --yes");
+    taker.expect_book(&[(400, 400_000)], &[]);
+    maker.hearing.store(1, Ordering::SeqCst);
+    let complaint = taker.text("buy 30 --for 0.0003 --yes").unwrap_err();
+    assert!(
+        complaint.contains("cancelling") && complaint.contains("did not answer"),
+        "{complaint}"
+    );
+    taker.expect_book(&[], &[]);
+    floor.mine(1);
+    assert_eq!(taker.item(2).state, State::Cancelled);
+    assert_eq!(
+        [maker.holdings(), taker.holdings()],
+        [(TOKENS, COIN), (TOKENS, COIN - taker.fees())]
+    );
+}
+
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn the_example_bot_quotes_both_sides_and_earns_its_margin() {
+    let floor = Floor::new();
+    let [maker, taker] = floor.traders(["maker", "taker"]);
+    let program =
+        Path::new(env!("CARGO_BIN_EXE_kestrel")).with_file_name("examples").join("market_maker");
+    let mut bot = Command::new(program);
+    bot.arg(maker.folder())
+        .args(["--tokens", "100", "--price", "100000", "--margin", "500"])
+        .stdout(Stdio::null());
+    let _bot = Running(bot.spawn().expect("a plain `cargo test` builds the example"));
+
+    taker.expect_book(&[(100, 105_000)], &[(100, 95_000)]);
+    taker.run::<Traded>("buy 50 --for 0.000525 --yes");
+    floor.mine(1);
+    taker.expect_book(&[(100, 107_500)], &[(100, 97_500)]);
+    taker.run::<Traded>("sell 50 --now --for 0.0004875 --yes");
+    floor.mine(1);
+    taker.expect_book(&[(100, 105_000)], &[(100, 95_000)]);
+    assert_eq!(maker.holdings(), (TOKENS, COIN + 52_500 - 48_750));
+}
