@@ -206,7 +206,8 @@ impl Book {
         let has_moved = matches!((&held.listing, &fill.source), (Listing::Sheet(new), Source::Live(old))
             if (new.stall.key, &new.stall.routes) != (old.key, &old.routes));
         if stalled || !has_moved {
-            held.failures = (held.failures + if stalled { FORGIVEN_FAILURES + 1 } else { 1 }).min(10);
+            held.failures =
+                (held.failures + if stalled { FORGIVEN_FAILURES + 1 } else { 1 }).min(10);
             held.shunned_until = self.height + (SHUN_BLOCKS << (held.failures - 1));
             self.version += 1;
         }

@@ -35,11 +35,13 @@ pub const MAX_ROUTES: usize = 3;
 /// The longest note that a node reads, and the size at which it stops adding listings to one.
 pub const MAX_NOTE_BYTES: usize = 96_000;
 pub(crate) const FULL_NOTE_BYTES: usize = MAX_NOTE_BYTES - 2 * MAX_LISTING_BYTES;
-/// Ids that wait for one peer, which is also the most in one announcement.
-pub(crate) const QUEUED_IDS: usize = 2_048;
-/// Listings asked of one peer at once, and how long it has to answer.
+/// Ids in one announcement, and ids of one peer's that may wait to be asked for.
+pub(crate) const HAVE_IDS: usize = 2_048;
+pub(crate) const QUEUED_IDS: usize = 2 * HAVE_IDS;
+/// Listings asked of one peer at once.
 pub(crate) const WANT_IDS: usize = 256;
-pub(crate) const WANT_TIMEOUT: Duration = ms(3_000);
+/// How long a peer has to answer that, or a comparison.
+pub(crate) const TIMEOUT: Duration = ms(3_000);
 /// A peer is asked for nothing for this long for each time in a row that it has failed to answer.
 pub(crate) const REST: Duration = ms(2_000);
 /// After this many, what it has announced is forgotten.
@@ -57,6 +59,12 @@ pub(crate) const NEWS_GAP: Duration = ms(100);
 pub(crate) const ENTRY_GAP: Duration = ms(1_000);
 /// How often a node with listings compares its book with one peer's.
 pub const COMPARE_INTERVAL: Duration = ms(20_000);
+/// A leaf then also names its own listings of up to this age to every carrier.
+pub(crate) const RECENT: Duration = ms(90_000);
+/// How often a summary is sent to a peer that does not answer.
+pub(crate) const COMPARE_TRIES: u8 = 3;
+/// Answering one costs about as much as sending this many listings.
+pub(crate) const COMPARE_COST: u32 = 128;
 /// Listings for each sum in a comparison.
 pub(crate) const IDS_PER_SUM: usize = 32;
 /// Peers that tell a leaf their news.

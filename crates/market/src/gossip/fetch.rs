@@ -1,0 +1,170 @@
+//! Fetching the listings that peers announce, each from one peer at a time, and serving them.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kestrel_protocol::{Allowance, PeerId};
+use kestrel_wallet::Ledger;
+
+use super::{Gossip, Output};
+use crate::limits::{
+    FULL_NOTE_BYTES, LISTING_BURST, LISTING_INTERVAL, MAX_SILENCES, QUEUED_IDS, REFUSED_IDS, REST,
+    SLOT_BYTES, TIMEOUT, WANT_IDS,
+};
+use crate::listing::Flaw;
+use crate::message::Note;
+use crate::{Id, Listing};
+
+#[derive(Default)]
+pub(super) struct Fetching {
+    /// Asked of some peer.
+    asked: BTreeSet<Id>,
+    /// Not fetched again until the next block.
+    pub refused: BTreeSet<Id>,
+}
+
+impl Fetching {
+    /// Lets others be asked for what one peer was.
+    pub fn release(&mut self, supply: &mut Supply) -> Vec<Id> {
+        supply.asked.iter().for_each(|id| _ = self.asked.remove(id));
+        std::mem::take(&mut supply.asked)
+    }
+}
+
+/// What one peer has for this node.
+#[derive(Default)]
+pub(super) struct Supply {
+    height: u32,
+    /// Announced, and not yet asked for.
+    offered: Vec<Id>,
+    /// It has more than that, and something that it has sent was of use.
+    has_more: bool,
+    was_useful: bool,
+    asked: Vec<Id>,
+    /// While `asked` is empty, it is asked for nothing until then. Otherwise its answer is due then.
+    due: Duration,
+    /// Requests in a row that it has not answered.
+    silences: u8,
+    taken: Allowance,
+}
+
+impl Supply {
+    pub fn is_busy(&self) -> bool {
+        !self.offered.is_empty() || !self.asked.is_empty()
+    }
+
+    pub fn offer(&mut self, height: u32, mut ids: impl Iterator<Item = Id>, more: bool) {
+        let room = QUEUED_IDS.saturating_sub(self.offered.len());
+        self.offered.extend(ids.by_ref().take(room));
+        self.has_more |= more || ids.next().is_some();
+        self.height = height;
+    }
+
+    /// One note may be lost, so it is asked again, after the others have had their turn.
+    fn missed(&mut self, asked: Vec<Id>, now: Duration) {
+        self.offered.extend(asked);
+        self.silences += 1;
+        self.due = now + REST * self.silences.into();
+        if self.silences == MAX_SILENCES {
+            (self.offered, self.silences) = (Vec::new(), 0);
+        }
+    }
+}
+
+impl Gossip {
+    pub(super) fn fetch(&mut self, ledger: &dyn Ledger, now: Duration) -> Option<Duration> {
+        for supply in self.links.values_mut().map(|link| &mut link.supply) {
+            if !supply.asked.is_empty() && supply.due <= now {
+                let asked = self.fetching.release(supply);
+                supply.missed(asked, now);
+            }
+        }
+        let height = Some(ledger.block().height).filter(|_| ledger.is_synced());
+        let Fetching { asked, refused } = &mut self.fetching;
+        let mut free: Vec<_> =
+            self.links.iter_mut().filter(|(_, link)| link.supply.asked.is_empty()).collect();
+        free.sort_by_key(|(_, link)| link.supply.silences);
+        for (&peer, link) in free {
+            let supply = &mut link.supply;
+            supply.offered.retain(|id| self.book.get(id).is_none() && !refused.contains(id));
+            if supply.offered.is_empty()
+                && std::mem::take(&mut supply.has_more)
+                && std::mem::take(&mut supply.was_useful)
+            {
+                link.comparison.begin(false);
+            }
+            // A peer that is a block ahead has listings that this node would refuse for now.
+            if supply.due > now || height < Some(supply.height) {
+                continue;
+            }
+            // What another peer has been asked for stays offered, in case that one withholds it.
+            let ids: BTreeSet<Id> = supply
+                .offered
+                .iter()
+                .filter(|id| !asked.contains(id))
+                .take(WANT_IDS)
+                .copied()
+                .collect();
+            if !supply.taken.take(now, ids.len() as u32, LISTING_BURST, LISTING_INTERVAL) {
+                supply.due = now + LISTING_INTERVAL * ids.len() as u32;
+            } else if !ids.is_empty() {
+                supply.offered.retain(|id| !ids.contains(id));
+                asked.extend(&ids);
+                (supply.asked, supply.due) = (ids.into_iter().collect(), now + TIMEOUT);
+                self.outputs.push_back(Output::Tell(peer, Note::Want(supply.asked.clone())));
+            }
+        }
+        let busy = self.links.values().map(|link| &link.supply).filter(|supply| supply.is_busy());
+        busy.map(|supply| supply.due).filter(|&due| due > now).min()
+    }
+
+    /// Only what was asked for is looked at, so this node sets the pace of its own checking.
+    pub(super) fn on_listings(
+        &mut self,
+        peer: PeerId,
+        listings: Vec<Listing>,
+        ledger: &dyn Ledger,
+        now: Duration,
+    ) {
+        let supply = self.links.get_mut(&peer).map(|link| &mut link.supply);
+        let Some(supply) = supply.filter(|supply| !supply.asked.is_empty()) else { return };
+        let mut asked: BTreeSet<Id> = self.fetching.release(supply).into_iter().collect();
+        (supply.due, supply.silences) = (now, 0);
+        let mut admitted = Vec::new();
+        for listing in listings.into_iter().take(WANT_IDS) {
+            let (id, outpoint) = (listing.id(), listing.outpoint());
+            match asked.remove(&id).then(|| self.book.admit(listing, false, ledger, now)) {
+                Some(Ok(true)) => admitted.push(outpoint),
+                Some(Err(Flaw::Forged)) => {
+                    self.outputs.push_back(Output::Expel(peer));
+                    break;
+                }
+                Some(_) if self.fetching.refused.len() < REFUSED_IDS => {
+                    _ = self.fetching.refused.insert(id)
+                }
+                _ => {}
+            }
+        }
+        supply.was_useful |= !admitted.is_empty();
+        if self.carries {
+            admitted.into_iter().for_each(|outpoint| self.add_news(outpoint));
+        }
+    }
+
+    pub(super) fn on_want(&mut self, peer: PeerId, ids: &[Id], now: Duration) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        let (mut listings, mut bytes) = (Vec::new(), 0);
+        for listing in ids.iter().take(WANT_IDS).filter_map(|id| self.book.get(id)) {
+            let size = listing.measure().1;
+            let cost = size.div_ceil(SLOT_BYTES) as u32;
+            if bytes > FULL_NOTE_BYTES
+                || !link.given.take(now, cost, LISTING_BURST, LISTING_INTERVAL)
+            {
+                break;
+            }
+            bytes += size;
+            listings.push(listing.clone());
+        }
+        self.tell(peer, Note::Listings(listings));
+    }
+}
