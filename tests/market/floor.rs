@@ -116,11 +116,15 @@ impl Trader<'_> {
         self.bench.config(self.name).folder
     }
 
+    pub fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
+        command.arg("--data-dir").arg(self.folder()).args(line.split(' '));
+        command
+    }
+
     /// What a command prints, or its complaint.
     pub fn text(&self, line: &str) -> Result<String, String> {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
-        let output =
-            command.arg("--data-dir").arg(self.folder()).args(line.split(' ')).output().unwrap();
+        let output = self.command(line).output().unwrap();
         let text = |bytes| String::from_utf8(bytes).unwrap();
         if output.status.success() {
             Ok(text(output.stdout))

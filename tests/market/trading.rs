@@ -1,11 +1,13 @@
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
+use kestrel_basechain::Order;
 use kestrel_market::api::{Traded, Trades};
 use kestrel_wallet::api::{Activity, State};
 
-use crate::bench::eventually;
+use crate::bench::{LOAD, eventually};
 use crate::floor::{COIN, Floor, TOKENS};
 
 #[test]
@@ -108,6 +110,32 @@ fn a_maker_that_falls_silent_after_the_takers_signature_gets_no_free_option() {
     taker.expect_book(&[], &[]);
     floor.mine(1);
     assert_eq!(taker.item(2).state, State::Cancelled);
+    assert_eq!(
+        [maker.holdings(), taker.holdings()],
+        [(TOKENS, COIN), (TOKENS, COIN - taker.fees())]
+    );
+}
+
+#[test]
+fn a_taker_that_crashes_after_signing_cancels_once_it_is_back() {
+    let floor = Floor::new();
+    let [maker, mut taker] = floor.traders(["maker", "taker"]);
+    maker.run::<Activity>("sell 400 --for 0.0040 --live --yes");
+    taker.expect_book(&[(400, 400_000)], &[]);
+    maker.hearing.store(1, Ordering::SeqCst);
+    let order = "buy 30 --for 0.0003 --yes --key once";
+    let _call =
+        Running(taker.command(order).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    eventually(|| taker.get::<Activity>("/v1/wallet/history/2"));
+    taker.lose_power();
+    maker.hearing.store(usize::MAX, Ordering::SeqCst);
+    taker.start();
+    assert!(taker.text(order).unwrap_err().contains("item 2"), "the repeat signs nothing more");
+    eventually(|| {
+        floor.bench.mine(Order::extend(1, LOAD));
+        std::thread::sleep(Duration::from_secs(1));
+        (taker.item(2).state == State::Cancelled).then_some(()).ok_or("it is not cancelled".into())
+    });
     assert_eq!(
         [maker.holdings(), taker.holdings()],
         [(TOKENS, COIN), (TOKENS, COIN - taker.fees())]

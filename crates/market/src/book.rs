@@ -9,7 +9,7 @@ use std::time::Duration;
 use bitcoin::OutPoint;
 use kestrel_wallet::{Ledger, Network};
 
-use crate::limits::{DORMANT_BLOCKS, FORGIVEN_FAILURES, IDS_PER_SUM, SHUN_BLOCKS};
+use crate::limits::{CLEAN_BLOCKS, DORMANT_BLOCKS, FORGIVEN_FAILURES, IDS_PER_SUM, SHUN_BLOCKS};
 use crate::listing::{Flaw, slots};
 use crate::{Fill, Id, Listing, Source};
 
@@ -205,6 +205,9 @@ impl Book {
         let Some(held) = self.held.get_mut(&fill.row.outpoint) else { return };
         let has_moved = matches!((&held.listing, &fill.source), (Listing::Sheet(new), Source::Live(old))
             if (new.stall.key, &new.stall.routes) != (old.key, &old.routes));
+        if held.shunned_until + CLEAN_BLOCKS < self.height {
+            held.failures = 0;
+        }
         if stalled || !has_moved {
             held.failures =
                 (held.failures + if stalled { FORGIVEN_FAILURES + 1 } else { 1 }).min(10);

@@ -25,6 +25,8 @@ pub(crate) const SLACK_BLOCKS: u32 = 6;
 pub(crate) const DORMANT_BLOCKS: u32 = 12;
 /// How long a listing that could not be traded with is left out. Each further failure doubles it.
 pub(crate) const SHUN_BLOCKS: u32 = 2;
+/// Failures are forgotten this long after that.
+pub(crate) const CLEAN_BLOCKS: u32 = 30;
 /// A maker's new sheet is tried at once after up to this many failures. A stalled swap counts as more.
 pub(crate) const FORGIVEN_FAILURES: u8 = 2;
 /// Relays through which a maker can be reached.

@@ -7,6 +7,7 @@ mod blocks;
 mod files;
 mod fixture;
 mod machine;
+mod market;
 mod peers;
 mod storage;
 mod traders;
@@ -25,6 +26,7 @@ pub const TARGETS: &[Target] = &[
     blocks::TRANSACTIONS,
     machine::MESSAGE,
     machine::MACHINE,
+    market::MARKET,
     storage::RELEASE,
     storage::FOLDER_DAMAGE,
     files::NETWORK_FILE,

@@ -6,7 +6,7 @@ use bitcoin::Psbt;
 use kestrel_ledger::Tokens;
 use kestrel_market::api::Order;
 use kestrel_market::limits::{FIRM_FOR, HOLD_FOR, SHEET_BLOCKS};
-use kestrel_market::message::{Note, Refusal, Reply, Request};
+use kestrel_market::message::{Note, Refusal, Reply, Request, decode, encode};
 use kestrel_market::{Book, Firm, Gossip, Listing, Maker, Sheet, Stall, Step, Trade, Wish};
 use kestrel_protocol::{Now, PeerId};
 use kestrel_wallet::{Action, Ledger, Side, Terms};
@@ -192,4 +192,78 @@ fn an_order_takes_the_best_rows_that_fit_within_its_limit_counting_fees() {
     assert_eq!(plan(300, None), (30_000, vec![(200, 16_000), (100, 10_000)]));
     assert_eq!(plan(400, Some(36_000)), (36_000, vec![(200, 16_000), (150, 13_500), (1, 1)]));
     assert_eq!(plan(199, Some(17_909)).1, [(1, 1)]);
+}
+
+/// Each way to change one byte of a message, for a few values of it.
+fn damaged<T: serde::Serialize + serde::de::DeserializeOwned>(
+    message: &T,
+) -> impl Iterator<Item = T> {
+    let bytes = encode(message);
+    (0..bytes.len() * 3).filter_map(move |nth| {
+        let mut bytes = bytes.clone();
+        bytes[nth / 3] ^= [1, 0x80, 0xff][nth % 3];
+        decode(&bytes)
+    })
+}
+
+#[test]
+fn no_damaged_proposal_or_share_gets_a_signature_on_other_terms() {
+    for side in [Side::Buy, Side::Sell] {
+        let mut table = Table::new(side);
+        let (firm, shown) = (table.share(false).unwrap(), table.world.shown());
+        let terms = firm.share.terms.mirrored();
+        table.taker.save();
+        for share in damaged(&firm.share) {
+            if let Ok((id, _)) = table.taker.wallet.propose(&shown, 0, terms, &share, None) {
+                let (item, sign) = (
+                    table.taker.wallet.activity(id).unwrap(),
+                    if side == Side::Sell { 1 } else { -1 },
+                );
+                assert!(
+                    item.tokens.unwrap().0 >= sign * 100 && item.coin.unwrap().0 >= -sign * 10_000,
+                    "{item:?}"
+                );
+                table.taker.restart(&table.world);
+            }
+        }
+
+        let proposal = table.propose(&firm);
+        table.maker.save();
+        for request in damaged(&Request::Settle { firm, proposal: proposal.serialize() }) {
+            if let Reply::Signed(raw) = table.ask(request, true) {
+                let signed: bitcoin::Transaction = bitcoin::consensus::deserialize(&raw).unwrap();
+                assert_eq!(signed.compute_txid(), proposal.unsigned_tx.compute_txid());
+                table.maker.restart(&table.world);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_row_that_fails_is_left_out_for_longer_each_time() {
+    let mut table = Table::new(Side::Sell);
+    let sheet = listing(table.sheet(0));
+    let mut gossip = table.book(vec![sheet]);
+    let order = Order { tokens: 100_u64.into(), dry_run: true, ..Order::default() };
+    let wish = Wish::new(&mut table.taker.wallet, &table.world.shown(), Side::Buy, &order).unwrap();
+    let next = |gossip: &Gossip| wish.clone().next(gossip.book(), Duration::ZERO);
+    let fill = next(&gossip).unwrap();
+    for (serial, is_forgiven) in [(1, true), (2, true), (3, false)] {
+        gossip.book_mut().shun(&fill, false);
+        assert_eq!(next(&gossip), None);
+        let (shown, sheet) = (table.world.shown(), listing(table.sheet(serial)));
+        for note in [
+            Note::Have { height: 0, ids: vec![sheet.id()], more: false },
+            Note::Listings(vec![sheet]),
+        ] {
+            gossip.receive(PeerId(1), note, &shown, Duration::ZERO);
+            gossip.advance(&shown, Duration::ZERO);
+        }
+        assert_eq!(next(&gossip).is_some(), is_forgiven);
+    }
+    for (blocks, is_shown) in [(7, false), (1, true)] {
+        table.world.mine(blocks);
+        gossip.follow(&table.world.shown());
+        assert_eq!(next(&gossip).is_some(), is_shown);
+    }
 }

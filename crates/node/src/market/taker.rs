@@ -31,8 +31,8 @@ struct Keyed {
 
 /// Why a row was not traded with.
 enum Failure {
-    /// Try another. With `true`, other orders should leave it out too.
-    Row(String, bool),
+    /// Try another, and leave this one out of the next orders too.
+    Row(String),
     /// No other row would do better.
     Own(Error),
 }
@@ -41,7 +41,7 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         match error {
             Error::Unsafe(_) | Error::BadOffer(_) | Error::OfferUnknown => {
-                Self::Row(error.to_string(), false)
+                Self::Row(error.to_string())
             }
             _ => Self::Own(error),
         }
@@ -174,7 +174,7 @@ impl Market {
             };
             let stalled = matches!(made, Ok((_, Some(_))));
             let is_taken = made.is_ok() && fill.row.quote.is_none();
-            if stalled || is_taken || matches!(made, Err(Failure::Row(_, true))) {
+            if stalled || is_taken || matches!(made, Err(Failure::Row(_))) {
                 let fill = fill.clone();
                 self.edit(move |gossip, _, _| gossip.book_mut().shun(&fill, stalled)).await;
             }
@@ -190,7 +190,7 @@ impl Market {
                         break;
                     }
                 }
-                Err(Failure::Row(cause, _)) => skipped.push(format!("{}: {cause}", fill.row)),
+                Err(Failure::Row(cause)) => skipped.push(format!("{}: {cause}", fill.row)),
                 Err(Failure::Own(error)) if fills.is_empty() => return Err(error),
                 Err(Failure::Own(error)) => {
                     skipped.push(error.to_string());
@@ -204,7 +204,7 @@ impl Market {
     /// Another buyer may have got there first, which the ledger won't show until the next block.
     async fn take(&self, offer: Offer, keyed: Keyed) -> Result<(u64, Option<String>), Failure> {
         if !self.0.purse.are_unspent(vec![(offer.outpoint, offer.prevout())]).await {
-            return Err(Failure::Row("providers say that it is taken or withdrawn".into(), true));
+            return Err(Failure::Row("providers say that it is taken or withdrawn".into()));
         }
         let time = self.0.purse.time();
         let order = Order { fee_rate: keyed.order.fee_rate, ..Action::Take(offer).into() };
@@ -232,14 +232,11 @@ impl Market {
         let purse = &self.0.purse;
         let firm = self.firm_share(stall, fill, block).await?;
         if firm.share.terms != fill.terms.mirrored() {
-            return Err(Failure::Row("the maker named other terms than it listed".into(), true));
+            return Err(Failure::Row("the maker named other terms than it listed".into()));
         }
         // Signing for coins that don't exist would cost a cancellation.
         if !purse.are_unspent(firm.share.inputs.clone()).await {
-            return Err(Failure::Row(
-                "providers say that the maker's coins are spent".into(),
-                true,
-            ));
+            return Err(Failure::Row("providers say that the maker's coins are spent".into()));
         }
         let (time, terms, share) = (purse.time(), fill.terms, firm.share.clone());
         let propose = purse.with(move |wallet, ledger| {
@@ -286,9 +283,9 @@ impl Market {
                 (Some(Reply::Firm(firm)), _) => return Ok(firm),
                 (Some(Reply::Refused(Refusal::Wait)), Some(wait)) => sleep(wait).await,
                 (Some(Reply::Refused(refusal)), _) => {
-                    return Err(Failure::Row(refusal.to_string(), false));
+                    return Err(Failure::Row(refusal.to_string()));
                 }
-                _ => return Err(Failure::Row("the maker can't be reached".into(), true)),
+                _ => return Err(Failure::Row("the maker can't be reached".into())),
             }
             block = self.0.handle.view().block();
         }

@@ -1,0 +1,47 @@
+//! The market's notes, calls, requests and replies.
+
+use std::fmt::Debug;
+
+use kestrel_ledger::Tokens;
+use kestrel_market::message::{Call, Note, Reply, Request, Slot, decode, encode};
+use kestrel_market::{Id, Listing};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::Target;
+use crate::fixture::FIXTURE;
+
+fn read<T: Serialize + DeserializeOwned + PartialEq + Debug>(data: &[u8]) -> Option<T> {
+    decode(data).inspect(|message| assert_eq!(decode(&encode(message)).as_ref(), Some(message)))
+}
+
+pub const MARKET: Target = Target {
+    name: "market",
+    run: |data| {
+        let _ = (read::<Note>(data), read::<Call>(data), read::<Reply>(data));
+        if let Some(Request::Settle { proposal, .. }) = read(data) {
+            let _ = bitcoin::Psbt::deserialize(&proposal);
+        }
+    },
+    seeds: || {
+        let block = FIXTURE.below_tip(0);
+        let spender =
+            block.bundle.marked().next().expect("the fixture has transfers").to_transaction();
+        let proof = kestrel_ledger::SpendProof::new(1, &block.bundle, &spender)
+            .expect("it is in that block");
+        let spent =
+            Listing::Spent { outpoint: spender.input[0].previous_output, proof: proof.into() };
+        vec![
+            encode(&Note::Compare { summary: vec![1, 2], back: true }),
+            encode(&Note::Have { height: 7, ids: vec![Id([1; 12])], more: false }),
+            encode(&Note::Listings(vec![spent])),
+            encode(&Call::Forward(Slot::of(&[1; 32]), vec![2; 80])),
+            encode(&Request::Share {
+                quote: 1,
+                tokens: Tokens(5),
+                block: block.chain.id(),
+                insists: true,
+            }),
+        ]
+    },
+};
