@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::ScriptBuf;
 use kestrel_basechain::Order;
-use kestrel_scenario::{Action, Host, HostEvent, Move, Reply, Seen, SwapEntry, Timeline};
+use kestrel_scenario::{Action, Hash, Host, HostEvent, Move, Reply, Seen, SwapEntry, Timeline};
 use kestrel_traffic::Payment;
 use serde_json::{Value, json};
 use tokio::sync::{Mutex, watch};
@@ -289,10 +289,12 @@ impl Desk {
                     "a swap is too deep"
                 );
                 let height = depth.map(|depth| block.height - depth as u32);
-                swaps.push(SwapEntry {
-                    txid: serde_json::from_value(item["txid"].clone())?,
-                    height,
-                });
+                let txid: Hash = serde_json::from_value(item["txid"].clone())?;
+                // A cancelled item names its cancellation. One that moves only coin is unmarked,
+                // and the record's blocks list no unmarked transaction.
+                if item["state"] != "cancelled" || txid.0[0] == self.stage.world.history.mark {
+                    swaps.push(SwapEntry { txid, height });
+                }
             }
         }
         Ok(Seen::History { node: self.node, block: block.hash, swaps })
