@@ -81,6 +81,18 @@ fn nodes_keep_the_promises_through_every_kind_of_fault() {
     assert!(!folder.path().join("out/work").exists());
 }
 
+#[test]
+fn traders_end_with_what_their_confirmed_swaps_say() {
+    let folder = tempfile::tempdir().unwrap();
+    let world = WORLD.replace("[world]", "[world]\ntraders = 8");
+    fs::write(folder.path().join("test.toml"), world + include_str!("scenarios/market.toml"))
+        .unwrap();
+    let report =
+        report(folder.path(), lab(folder.path(), "run test.toml --out out").output().unwrap());
+    assert_eq!(report["traders_audited"], 8, "{report:#}");
+    assert!(report["promises"]["trading"]["checks"].as_u64().unwrap() > 8, "{report:#}");
+}
+
 /// A run in which a node is paused, and so can't notice that the runner has gone.
 fn run_with_a_paused_node() -> (TempDir, Child) {
     let folder = scenario("[[step]]\nat_s = 0\ndo = 'pause'\nnodes = [0]\nfor_s = 1000");
