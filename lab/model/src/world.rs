@@ -6,17 +6,22 @@ use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use kestrel_protocol::{Rules, Verifier};
-use kestrel_scenario::{Host, Line};
+use kestrel_scenario::{Host, Line, Timeline};
 
 use crate::engine::{HostId, Nanos};
 use crate::oracle::Watched;
+use crate::past::Past;
 use crate::shared_worker::Commons;
+use crate::verifier::SharedVerifier;
+use crate::{Settings, Stores};
 
 pub const MS: Nanos = 1_000_000;
 pub const SECOND: Nanos = 1_000 * MS;
 
 /// The wall clock when a simulation starts, which is also when its history ends.
 pub const EPOCH: Duration = Duration::from_secs(1_790_000_000);
+
+const COIN_PREFIX: &str = "bcrt";
 
 /// The port of every host that accepts connections.
 pub const PORT: u16 = 7_000;
@@ -55,6 +60,57 @@ pub struct World {
 }
 
 impl World {
+    pub fn new(timeline: &Timeline, settings: &Settings, past: &Past) -> anyhow::Result<Self> {
+        let key = |index| SigningKey::from_bytes(&draw(timeline.seed, "key", index, 0));
+        let keys: Vec<_> = (0..timeline.providers.len() as HostId).map(key).collect();
+        let providers =
+            timeline.providers.iter().map(|&line| Place { line, reachable: true, side: 0 });
+        let nodes = timeline.nodes.iter().map(|it| Place {
+            line: it.line,
+            reachable: it.reachable,
+            side: 0,
+        });
+        let catalogue = past.oracle.catalogue.clone();
+        let shares_chains = settings.stores == Stores::Shared;
+        let network = draw(timeline.seed, "network", keys.len() as HostId, 0);
+        let mark = past.full_node.world().history().mark;
+        let mut world = Self {
+            coin: kestrel_wallet::Network::new(
+                network,
+                COIN_PREFIX,
+                mark,
+                past.options.genesis.block.height,
+            )?,
+            seed: timeline.seed,
+            rules: Arc::new(Rules {
+                network,
+                params: past.options.params.clone(),
+                roster: keys.iter().map(SigningKey::verifying_key).collect(),
+                roster_number: 0,
+                private_addresses: false,
+            }),
+            keys,
+            verifier: Arc::new(SharedVerifier {
+                catalogue: shares_chains.then(|| catalogue.clone()),
+            }),
+            commons: Commons {
+                catalogue,
+                mark,
+                anchor: past.anchor.clone(),
+                snapshot_blocks: settings.limits.snapshot_blocks,
+                log_bytes: settings.log_bytes,
+                pools: Default::default(),
+            },
+            store: past.options.clone(),
+            watched: past.oracle.watched.clone(),
+            places: providers.chain(nodes).collect(),
+            erratic: settings.erratic,
+            traced: None,
+        };
+        world.traced = settings.trace.map(|host| world.id(host));
+        Ok(world)
+    }
+
     pub fn id(&self, host: Host) -> HostId {
         match host {
             Host::Provider(index) => index,

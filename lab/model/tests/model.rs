@@ -68,9 +68,12 @@ fn a_seed_repeats_its_run() {
 fn every_promise_holds_under_random_faults_and_every_node_recovers() {
     let runs: Vec<_> =
         (0..SEEDS).into_par_iter().map(|seed| (seed, Trial::new(seed).run())).collect();
-    for (seed, (failures, _)) in &runs {
-        assert!(failures.is_empty(), "kestrel lab faults --seed {seed}: {failures:#?}");
-    }
+    let failures = runs.iter().flat_map(|(seed, (failures, _))| {
+        failures.iter().map(move |failure| format!("kestrel lab faults --seed {seed}: {failure}\n"))
+    });
+    let failures: String = failures.collect();
+    assert!(failures.is_empty(), "{failures}");
+
     use Promise::{Balance, Conflict, Freshness, History, Recovery};
     for promise in [Balance, Freshness, Conflict, Recovery, History] {
         let reports = runs.iter().flat_map(|(_, (_, outcome))| outcome).map(|it| &it.report);

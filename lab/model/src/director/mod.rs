@@ -1,20 +1,18 @@
 //! Plays a timeline on the engine, and hands what happens to the checker.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+mod warm_up;
+
+use std::collections::BTreeSet;
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use bitcoin::consensus::deserialize;
 use bitcoin::hashes::Hash as _;
-use ed25519_dalek::SigningKey;
 use kestrel_chain::{Bundle, Chain};
-use kestrel_protocol::Rules;
 use kestrel_reference::Validator;
 use kestrel_scenario::{
-    self as scenario, Action, BlockShape, BlockSize, ChainEvent, Checker, Hash, Host, HostEvent,
-    Millis, Observation, Reply, Report, Seen, Start, Timeline,
+    self as scenario, Action, Checker, Hash, Host, HostEvent, Millis, Observation, Reply, Report,
+    Seen, Timeline,
 };
 use kestrel_traffic::{Block, Origin};
 
@@ -25,21 +23,10 @@ use crate::oracle::{Oracle, Raw, hash_of};
 use crate::past::{Past, kind};
 use crate::phases::Stopwatch;
 use crate::process::Process;
-use crate::shared_worker::Commons;
-use crate::trader::{Errand, Need};
-use crate::verifier::SharedVerifier;
-use crate::world::{MS, Place, SECOND, World, draw, one_way};
-use crate::{Outcome, Settings, Stores};
+use crate::trader::Need;
+use crate::world::{MS, Place, SECOND, World, one_way};
+use crate::{Outcome, Settings};
 
-/// The following nodes start this far apart before time zero, as 2,000 a second.
-const WARM_UP_GAP: Nanos = MS / 2;
-/// How long they then get to find their peers, and the most that they may take to be synced.
-const SETTLING: Nanos = 10 * SECOND;
-const MAX_SETTLING: Nanos = 120 * SECOND;
-/// Traders get this many blocks to open their offers, and this long before and after each.
-const PREPARING_ROUNDS: usize = 8;
-const PREPARING_STEP: Nanos = 4 * SECOND;
-const COIN_PREFIX: &str = "bcrt";
 /// Hosts whose state is listed when a promise is broken.
 const LISTED_HOSTS: usize = 24;
 
@@ -64,7 +51,7 @@ impl<'a> Director<'a> {
     pub fn new(timeline: &'a Timeline, settings: &'a Settings) -> Result<Self> {
         let began = Instant::now();
         let past = Past::new(timeline, settings)?;
-        let world = make_world(timeline, settings, &past)?;
+        let world = World::new(timeline, settings, &past)?;
         let host_events = || {
             timeline.steps.iter().filter_map(|step| match &step.action {
                 Action::Host(host, event) => Some((*host, event)),
@@ -128,89 +115,6 @@ impl<'a> Director<'a> {
             zero_s: zero as f64 / SECOND as f64,
             events: self.engine.steps(),
         })
-    }
-
-    /// Starts the providers and the following nodes, and returns time zero.
-    fn warm_up(&mut self) -> Result<Nanos> {
-        let tip = self.miners.full_node.tip().clone();
-        let genesis = self.world.store.genesis.block.height;
-        for block in (genesis..=tip.height()).filter_map(|height| tip.ancestor(height)) {
-            self.observe(0, Seen::Block(describe(block, true, Vec::new())));
-        }
-        self.tell_providers();
-        let runs = |&id: &HostId| match self.world.host(id) {
-            Host::Provider(_) => true,
-            Host::Node(node) => self.timeline.nodes[node as usize].start == Start::Following,
-        };
-        let running: Vec<HostId> = (0..self.world.places.len() as HostId).filter(runs).collect();
-        let mut at = 0;
-        for &id in &running {
-            if id as usize >= self.world.keys.len() {
-                at = at.max(SECOND) + WARM_UP_GAP;
-            }
-            let start = Event::Strike { step: None, event: Box::new(HostEvent::Start {}) };
-            self.engine.inject(id, at, start);
-        }
-        self.run_until(at.next_multiple_of(SECOND) + SETTLING)?;
-        let is_synced = |engine: &Engine<Computer>, id| {
-            engine.host(id).process().is_some_and(Process::is_synced)
-        };
-        while !running.iter().all(|&id| is_synced(&self.engine, id))
-            && self.engine.now() < at + MAX_SETTLING
-        {
-            self.run_until(self.engine.now() + SECOND)?;
-        }
-        self.prepare_traders()?;
-        let zero = self.engine.now();
-        self.zero = Some(zero);
-        self.count()?;
-        Ok(zero)
-    }
-
-    /// Funds the wallets, and opens an offer for every swap. Each trader buys from the next.
-    fn prepare_traders(&mut self) -> Result<()> {
-        let count = self.timeline.world.traders.min(self.timeline.nodes.len() as u32);
-        let swaps = |node: u32| {
-            let swap = Action::Host(Host::Node(node), HostEvent::Swap {});
-            self.timeline.steps.iter().filter(|step| step.action == swap).count()
-        };
-        let mut preparing = BTreeMap::new();
-        for node in 0..count {
-            let customer = (node + count - 1) % count;
-            let errand = Errand::Prepare { buys: swaps(node), sells: swaps(customer) };
-            let [id, customer] = [node, customer].map(|node| self.world.id(Host::Node(node)));
-            preparing.insert(id, (errand, customer));
-        }
-        for _ in 0..PREPARING_ROUNDS {
-            for (&id, &(errand, _)) in &preparing {
-                self.engine.inject(id, self.engine.now(), Event::Errand(errand));
-            }
-            self.run_until(
-                self.engine.now() + PREPARING_STEP * Nanos::from(!preparing.is_empty()),
-            )?;
-            for (id, need) in std::mem::take(&mut self.needs) {
-                match (need, preparing.entry(id)) {
-                    (Need::Funds(payments), _) => drop(self.miners.full_node.faucet(&payments)?),
-                    (Need::Buyer(offers), Entry::Occupied(ready)) => {
-                        self.engine.inject(
-                            ready.remove().1,
-                            self.engine.now(),
-                            Event::Offers(offers),
-                        );
-                    }
-                    (Need::Buyer(_), Entry::Vacant(_)) => {}
-                }
-            }
-            if preparing.is_empty() {
-                return Ok(());
-            }
-            let mine =
-                ChainEvent::Mine { blocks: 1, size: BlockSize::Empty, shape: BlockShape::Plain };
-            let blocks = self.miners.perform(&mine, self.engine.now())?;
-            self.publish(&blocks)?;
-            self.run_until(self.engine.now() + PREPARING_STEP)?;
-        }
-        bail!("the traders could not open their offers: each must be running at time zero")
     }
 
     fn count(&mut self) -> Result<()> {
@@ -358,51 +262,4 @@ fn describe(block: &Chain, valid: bool, swaps: Vec<Hash>) -> scenario::Block {
         valid,
         swaps,
     }
-}
-
-fn make_world(timeline: &Timeline, settings: &Settings, past: &Past) -> Result<World> {
-    let key = |index| SigningKey::from_bytes(&draw(timeline.seed, "key", index, 0));
-    let keys: Vec<_> = (0..timeline.providers.len() as HostId).map(key).collect();
-    let providers = timeline.providers.iter().map(|&line| Place { line, reachable: true, side: 0 });
-    let nodes =
-        timeline.nodes.iter().map(|it| Place { line: it.line, reachable: it.reachable, side: 0 });
-    let catalogue = past.oracle.catalogue.clone();
-    let shares_chains = settings.stores == Stores::Shared;
-    let (network, mark) = (
-        draw(timeline.seed, "network", keys.len() as HostId, 0),
-        past.full_node.world().history().mark,
-    );
-    let mut world = World {
-        coin: kestrel_wallet::Network::new(
-            network,
-            COIN_PREFIX,
-            mark,
-            past.options.genesis.block.height,
-        )?,
-        seed: timeline.seed,
-        rules: Arc::new(Rules {
-            network,
-            params: past.options.params.clone(),
-            roster: keys.iter().map(SigningKey::verifying_key).collect(),
-            roster_number: 0,
-            private_addresses: false,
-        }),
-        keys,
-        verifier: Arc::new(SharedVerifier { catalogue: shares_chains.then(|| catalogue.clone()) }),
-        commons: Commons {
-            catalogue,
-            mark,
-            anchor: past.anchor.clone(),
-            snapshot_blocks: settings.limits.snapshot_blocks,
-            log_bytes: settings.log_bytes,
-            pools: Default::default(),
-        },
-        store: past.options.clone(),
-        watched: past.oracle.watched.clone(),
-        places: providers.chain(nodes).collect(),
-        erratic: settings.erratic,
-        traced: None,
-    };
-    world.traced = settings.trace.map(|host| world.id(host));
-    Ok(world)
 }

@@ -1,0 +1,236 @@
+//! A running node or provider: drives the real machine as the product's own driver does.
+
+mod client;
+mod outputs;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kestrel_chain::{BlockId, Chain};
+use kestrel_liars::Liar;
+use kestrel_protocol::{
+    Blame, Done, Input, Job, Machine, Now, PeerId, ProviderReport, Standing, State, Status, Tap,
+};
+use kestrel_scenario::{Counters, Host, Seen};
+use rand::rngs::SmallRng;
+
+use crate::computer::{Context, Note};
+use crate::cpu::Cpu;
+use crate::engine::{NEVER, Nanos};
+use crate::oracle::hash_of;
+use crate::phases::Marks;
+use crate::sockets::{Packet, Sockets};
+use crate::storage::{Jobs, Storage};
+use crate::trader::{Errand, Trader};
+use crate::world::{EPOCH, MS, SECOND};
+
+/// How long a snapshot or compaction takes on its own thread.
+const TASK_TIME: Nanos = 300 * MS;
+const TRACE_CHARS: usize = 300;
+
+/// What is due to one process.
+#[derive(Debug)]
+pub enum Work {
+    /// It has come through the line and its turn has come.
+    Packet(Packet),
+    Input(Input),
+    /// A job's time is up, so it takes effect.
+    Job(Job),
+    Task,
+    Errand(Errand),
+}
+
+/// The parts of a host that outlive its processes.
+pub struct Hardware {
+    pub who: Host,
+    pub sockets: Sockets,
+    pub storage: Storage,
+    pub clock_offset_s: i64,
+    pub blame: Vec<Blame>,
+    /// A provider's full node.
+    pub full_node: Option<Chain>,
+    /// Whether that accepts invalid blocks.
+    pub lenient: bool,
+    pub rng: SmallRng,
+    pub trader: Option<Box<Trader>>,
+}
+
+impl Hardware {
+    pub fn now(&self, started: Nanos, now: Nanos) -> Now {
+        let true_time = EPOCH + Duration::from_nanos(now);
+        let error = Duration::from_secs(self.clock_offset_s.unsigned_abs());
+        let unix = if self.clock_offset_s < 0 {
+            true_time.saturating_sub(error)
+        } else {
+            true_time + error
+        };
+        Now { elapsed: Duration::from_nanos(now - started), unix }
+    }
+}
+
+pub struct Process {
+    machine: Machine,
+    liar: Option<Box<Liar>>,
+    pub jobs: Jobs,
+    pub cpu: Cpu,
+    started: Nanos,
+    tick_at: Nanos,
+    /// The connection to the full node, and when that has answered all that it was asked.
+    source: Option<(PeerId, Nanos)>,
+    status: Option<Status>,
+    /// What the last reply said: its state, and its block if that was confirmed.
+    replied: Option<(State, Option<BlockId>)>,
+    marks: Marks,
+    counters: Counters,
+    /// A provider's bytes sent of each new block.
+    sent: BTreeMap<BlockId, usize>,
+}
+
+impl Process {
+    pub fn new(machine: Machine, liar: Option<Box<Liar>>, jobs: Jobs, now: Nanos) -> Self {
+        Self {
+            machine,
+            liar,
+            jobs,
+            cpu: Cpu::default(),
+            started: now,
+            tick_at: now,
+            source: None,
+            status: None,
+            replied: None,
+            marks: Marks::default(),
+            counters: Counters::default(),
+            sent: BTreeMap::new(),
+        }
+    }
+
+    pub fn liar(&self) -> Option<&Liar> {
+        self.liar.as_deref()
+    }
+
+    pub fn is_synced(&self) -> bool {
+        matches!(self.replied, Some((State::Synced, _)))
+    }
+
+    /// One line on where the node stands, for a failure's report.
+    pub fn describe(&self) -> String {
+        format!("{:?} {:?} {:?}", self.status, self.machine.stats(), self.standings())
+    }
+
+    /// Each provider's standing, the height that it signs, and those that it dissents from.
+    fn standings(&self) -> Vec<(Standing, Option<u32>, Vec<u32>)> {
+        let brief = |it: ProviderReport| {
+            let dissents = it.dissents.iter().map(|block| block.height).collect();
+            (it.standing, it.tip.map(|tip| tip.height), dissents)
+        };
+        self.machine.providers().into_iter().map(brief).collect()
+    }
+
+    /// The machine's deadline, or the moment when a confirmed reply lapses.
+    pub fn alarm(&self) -> Nanos {
+        let lapses = self.status.filter(|_| self.is_synced());
+        lapses.map_or(NEVER, |status| self.at(status.valid_until)).min(self.tick_at)
+    }
+
+    fn at(&self, elapsed: Duration) -> Nanos {
+        Nanos::try_from(elapsed.as_nanos())
+            .map_or(NEVER, |nanos| self.started.saturating_add(nanos))
+    }
+
+    pub fn on_alarm(&mut self, host: &mut Hardware, context: &mut Context) {
+        if context.now >= self.tick_at {
+            self.handle(Input::Tick, host, context);
+        }
+        self.settle(host, context);
+    }
+
+    /// Carries on after a pause. Clients ask anew.
+    pub fn wake(&mut self, noticed: bool, host: &mut Hardware, context: &mut Context) {
+        self.replied = None;
+        if noticed {
+            self.marks = Marks::default();
+            self.handle(Input::Woke, host, context);
+        }
+    }
+
+    /// Call [`Process::settle`] after one or more of these.
+    pub fn work(&mut self, work: Work, host: &mut Hardware, context: &mut Context) {
+        let input = match work {
+            Work::Packet(packet) => {
+                self.counters.bytes_received += packet.bytes();
+                host.sockets.receive(packet, context)
+            }
+            Work::Input(input) => Some(input),
+            Work::Job(job) => {
+                let may_snapshot = job.is_ledger_job();
+                let done = self.jobs.run(job, context.world);
+                if may_snapshot {
+                    self.keep_up(host, context);
+                }
+                done.map(Input::Done)
+            }
+            Work::Errand(errand) => return self.run_errand(errand, host, context),
+            Work::Task => {
+                self.jobs.finish_task();
+                host.storage.note_arrivals();
+                self.keep_up(host, context);
+                None
+            }
+        };
+        if let Some(input) = input {
+            self.handle(input, host, context);
+        }
+    }
+
+    pub fn keep_up(&mut self, host: &mut Hardware, context: &mut Context) {
+        if self.jobs.begin_task() {
+            host.sockets.later(context.now + TASK_TIME, Work::Task, context);
+        }
+        if let (Host::Node(node), Some(block)) = (host.who, self.jobs.new_snapshot()) {
+            context.note(Note::Seen(Seen::Snapshot { node, block: hash_of(block.hash) }));
+        }
+    }
+
+    fn handle(&mut self, input: Input, host: &Hardware, context: &mut Context) {
+        trace("<-", &input, context);
+        if let Input::Done(done) = &input {
+            self.marks.on_done(done, context.now);
+            if let Done::Applied { block, .. } = done {
+                let mined = context.world.commons.catalogue.get(*block);
+                self.counters.bundle_bytes += mined.map_or(0, |it| it.bundle.plain_len() as u64);
+            }
+        }
+        let now = host.now(self.started, context.now);
+        match &mut self.liar {
+            Some(liar) => liar.handle(&mut self.machine, now, input),
+            None => self.machine.handle(now, input),
+        }
+    }
+
+    /// Carries out all that the machine asks, and replies to the node's client.
+    pub fn settle(&mut self, host: &mut Hardware, context: &mut Context) {
+        let now = host.now(self.started, context.now);
+        while let Some(output) = match &mut self.liar {
+            Some(liar) => liar.poll(&mut self.machine, now),
+            None => self.machine.poll(),
+        } {
+            trace("->", &output, context);
+            self.carry_out(output, host, context);
+        }
+        let deadline = match &self.liar {
+            Some(liar) => liar.deadline(&self.machine),
+            None => self.machine.deadline(),
+        };
+        // Timers fire on whole milliseconds, as tokio's do.
+        self.tick_at =
+            self.at(deadline).max(context.now + 1).checked_next_multiple_of(MS).unwrap_or(NEVER);
+        self.reply(now, host, context);
+    }
+}
+
+pub fn trace(arrow: &str, what: &dyn std::fmt::Debug, context: &Context) {
+    if context.world.traced == Some(context.id) {
+        let text: String = format!("{what:?}").chars().take(TRACE_CHARS).collect();
+        eprintln!("{:10.4} {arrow} {text}", context.now as f64 / SECOND as f64);
+    }
+}

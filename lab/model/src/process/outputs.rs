@@ -1,0 +1,140 @@
+//! Carries out what the machine asks, and plays a provider's full node.
+
+use kestrel_protocol::{Command, Event, Input, Job, Message, Output, Service, Target};
+use kestrel_wallet::query::{self, Answer, Query};
+use rand::Rng;
+
+use super::{Hardware, Process, Work, trace};
+use crate::computer::{Context, Note};
+use crate::cpu::rpc_cost;
+use crate::engine::Nanos;
+use crate::full_node;
+use crate::world::{MS, SECOND};
+
+/// How long a provider takes to get a doubted block from its signers and hear its full node's word.
+const DOUBT_TIME: Nanos = 400 * MS;
+/// What a provider sends of a block within this time counts as copies of a new one.
+const NEW_FOR: Nanos = 30 * SECOND;
+/// The most that an erratic job is slowed.
+const MAX_SLOWDOWN_BITS: u32 = 12;
+
+impl Process {
+    pub(super) fn carry_out(&mut self, output: Output, host: &mut Hardware, context: &mut Context) {
+        let world = context.world;
+        let is_source = |peer| self.source.is_some_and(|(source, _)| source == peer);
+        match output {
+            Output::Dial { peer, target: Target::Source } => {
+                self.source = Some((peer, context.now));
+                host.sockets.later(context.now, Work::Input(Input::Connected { peer }), context);
+                self.announce_tip(host, context);
+            }
+            Output::Dial { peer, target: Target::Provider(id) } => {
+                host.sockets.dial(peer, Some(id.into()), context);
+            }
+            Output::Dial { peer, target: Target::Relay(address) } => {
+                host.sockets.dial(peer, world.listener(address), context);
+            }
+            Output::Send { peer, message, confirm } if is_source(peer) => {
+                let answer = |tip| full_node::answer(message, tip, &world.commons.catalogue);
+                if let Some((message, cost)) = host.full_node.as_ref().and_then(answer) {
+                    self.source_says(message, cost, host, context);
+                }
+                if confirm {
+                    host.sockets.later(context.now, Work::Input(Input::Flushed { peer }), context);
+                }
+            }
+            Output::Send { peer, message, confirm } => {
+                if host.full_node.is_some() {
+                    self.count_copy(&message, context);
+                }
+                host.sockets.send(peer, message, confirm, context);
+            }
+            Output::Close { peer } if is_source(peer) => self.source = None,
+            Output::Close { peer } => host.sockets.close(peer, context),
+            Output::Job(job @ (Job::Forget { .. } | Job::Pool { .. })) => {
+                self.jobs.run(job, world);
+            }
+            Output::Job(job) => {
+                let slowdown = match world.erratic {
+                    true => 1 << host.rng.random_range(0..MAX_SLOWDOWN_BITS),
+                    false => 1,
+                };
+                let ends = self.cpu.run(context.now, &job, slowdown, &world.commons.catalogue);
+                host.sockets.later(ends, Work::Job(job), context);
+            }
+            Output::Status(status) => {
+                if self.status.is_some_and(|old| old.target != status.target) {
+                    self.marks.on_header(context.now);
+                }
+                if world.traced == Some(context.id) {
+                    trace("  ", &self.standings(), context);
+                }
+                self.jobs.show(status.block);
+                self.status = Some(status);
+            }
+            Output::Event(event) => self.on_event(event, host, context),
+        }
+    }
+
+    fn on_event(&mut self, event: Event, host: &mut Hardware, context: &mut Context) {
+        let (at, command) = match event {
+            Event::Blamed(blame) => {
+                host.blame.retain(|old| old.provider != blame.provider);
+                return host.blame.push(*blame);
+            }
+            Event::RolledBack { .. } => return self.counters.rollbacks += 1,
+            Event::Asked { peer, call, service: Service::Wallet, body }
+                if host.full_node.is_some()
+                    && let Some(Query::Submit(transactions)) = query::decode(&body) =>
+            {
+                context.note(Note::Submitted(transactions));
+                let body = Some(query::encode(&Answer::Accepted).into());
+                (context.now + rpc_cost(0), Command::Answer { peer, call, body })
+            }
+            Event::Asked { peer, call, .. } => {
+                (context.now, Command::Answer { peer, call, body: None })
+            }
+            Event::Doubt { blocks, .. } if !host.lenient => {
+                let catalogue = &context.world.commons.catalogue;
+                let invalid =
+                    blocks.iter().find_map(|block| catalogue.get(block.id())?.invalid_from);
+                let Some(block) = invalid else { return };
+                (context.now + DOUBT_TIME, Command::Dissent { block })
+            }
+            _ => return,
+        };
+        host.sockets.later(at, Work::Input(Input::Command(command)), context);
+    }
+
+    fn count_copy(&mut self, message: &Message, context: &Context) {
+        if let Message::Bundle { block, bytes, .. }
+        | Message::Outline { block, bytes }
+        | Message::Slice { block, bytes, .. } = message
+            && let Some(mined) = context.world.commons.catalogue.get(*block)
+            && mined.published.is_some_and(|published| context.now < published + NEW_FOR)
+        {
+            *self.sent.entry(*block).or_default() += bytes.len();
+        }
+    }
+
+    /// Tells a provider's machine where its full node stands.
+    pub fn announce_tip(&mut self, host: &mut Hardware, context: &mut Context) {
+        if let Some(tip) = &host.full_node {
+            self.source_says(full_node::announcement(tip), rpc_cost(0), host, context);
+        }
+    }
+
+    fn source_says(
+        &mut self,
+        message: Message,
+        cost: Nanos,
+        host: &Hardware,
+        context: &mut Context,
+    ) {
+        if let Some((peer, free_at)) = &mut self.source {
+            *free_at = context.now.max(*free_at) + cost;
+            let input = Input::Received { peer: *peer, message };
+            host.sockets.later(*free_at, Work::Input(input), context);
+        }
+    }
+}
