@@ -177,7 +177,6 @@ impl Store {
             self.recent.pop_front();
         }
         if self.overlay.open_changes() >= self.allowance(self.limits.overlay_changes)
-            || self.overlay.is_full()
             || block.height().is_multiple_of(self.limits.snapshot_blocks)
         {
             self.close_run();

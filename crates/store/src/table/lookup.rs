@@ -26,11 +26,6 @@ impl<'a> Batch<'a> {
         Batch { outpoints, found, open: outpoints.iter().map(entry_key).zip(0..).collect() }
     }
 
-    /// The keys of the outpoints that are still open.
-    pub fn keys(&self) -> impl Iterator<Item = u64> {
-        self.open.iter().map(|&(key, _)| key)
-    }
-
     /// Settles each outpoint for which `last_change` gives an entry or its absence.
     #[inline]
     pub fn settle(&mut self, mut last_change: impl FnMut(u64, &OutPoint) -> Option<Option<Entry>>) {
