@@ -60,6 +60,18 @@ impl Board {
         self.latest.send_replace((status, ledger));
     }
 
+    /// Swaps the shown ledger for the store's present view of the same block, so that the old one's memory is freed.
+    pub fn refresh(&self, view_at: impl FnOnce(BlockId) -> Option<LedgerView>) {
+        let block = self.latest.borrow().1.block();
+        let Some(mut other) = view_at(block) else { return };
+        self.latest.send_if_modified(|(_, shown)| {
+            if shown.block() == block {
+                std::mem::swap(shown, &mut other);
+            }
+            false
+        });
+    }
+
     /// Confirms nothing more until the next status.
     pub fn withdraw(&self) {
         self.latest.send_modify(|(status, ledger)| *status = starting(ledger));

@@ -218,6 +218,7 @@ impl Keeper {
                 // While there is nothing to do, give back the memory that the last work took.
                 Err(RecvTimeoutError::Timeout) => {
                     worker.rest();
+                    self.handle.board().refresh(|block| worker.store().view_at(block));
                     crate::allocator::trim();
                     None
                 }

@@ -12,7 +12,6 @@ use kestrel_traffic::Load;
 use serde::Serialize;
 use tokio::task::JoinSet;
 
-use crate::process::supervise;
 use crate::usage::{cpu_seconds, private_memory_bytes};
 use calls::{Answers, Latencies};
 use pair::Pair;
@@ -64,7 +63,8 @@ pub fn run(binary: &Path, seed: u64, live_outputs: u32) -> Result<Report> {
         let (visits_per_s, visit_cpu_us) = storm(&pair).await?;
         Ok(Report { stages, balances_checked: answers.check(&pair)?, visits_per_s, visit_cpu_us })
     };
-    supervise(async {
+    // With one thread, no hand-over inside this client is counted against the node.
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         tokio::select! {
             biased;
             () = kestrel_node::interrupted() => bail!("interrupted"),
