@@ -52,12 +52,12 @@ pub fn asked_addresses(watched: &[String]) -> &[String] {
     &watched[..watched.len().min(1 + GROUPS * OTHER_ADDRESSES)]
 }
 
-/// Polls one node until it is cancelled. Only `recorded` replies reach the checker.
+/// Polls one node until it is cancelled. `begun` says whether time zero has come.
 pub async fn follow(
     stage: Arc<Stage>,
     node: u32,
     api: SocketAddr,
-    recorded: bool,
+    begun: bool,
     latest: watch::Sender<Option<Reply>>,
 ) {
     let all = asked_addresses(&stage.world.facts.watched);
@@ -79,9 +79,11 @@ pub async fn follow(
         match answer {
             Ok((mut reply, next)) => {
                 reply.sent = if cursor.replace(next).is_some() { at } else { sent };
-                if recorded {
-                    stage.recorder.observe(at, Seen::Reply { node, reply: reply.clone() });
-                }
+                let seen = match begun {
+                    true => Seen::Reply { node, reply: reply.clone() },
+                    false => Seen::EarlyReply { node, reply: reply.clone() },
+                };
+                stage.recorder.observe(at, seen);
                 latest.send_replace(Some(reply));
             }
             Err(error) => {

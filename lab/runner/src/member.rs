@@ -88,8 +88,7 @@ struct Actor {
     rng: SmallRng,
     process: Option<Process>,
     paused: bool,
-    /// Whether time zero has come. The record has no times before it, so a reply from the set-up
-    /// would be held against blocks that came after it.
+    /// Whether time zero has come.
     begun: bool,
     client: Option<JoinHandle<()>>,
     latest: watch::Sender<Option<Reply>>,

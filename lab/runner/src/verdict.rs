@@ -6,8 +6,8 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_scenario::{
-    Action, Checker, Event, Hash, HostEvent, Limits, Millis, Observation, Seen, Step, Summary,
-    Timeline, Truth, millis,
+    Action, ChainEvent, Checker, Event, Hash, Host, HostEvent, Limits, Millis, Observation, Seen,
+    Step, Summary, Timeline, Truth, millis,
 };
 
 use crate::record::{Answers, Record};
@@ -83,6 +83,7 @@ pub fn judge(
 ) -> Result<Summary> {
     records.sort_by_key(|r| (r.head.machine, r.head.rejoined.as_ref().map(|rejoin| rejoin.at)));
     check_whole(&records, outside)?;
+    check_blocks_come_first(timeline, &records[0])?;
     let faults = add_outside_steps(timeline, &records, outside);
     let ends = records.iter().filter(|record| record.complete).map(|record| record.alive_until);
     let end = ends.max().context("no machine played to the end")?;
@@ -124,6 +125,31 @@ fn check_whole(records: &[Record], outside: &OutsideFaults) -> Result<()> {
     Ok(())
 }
 
+/// A chain event stamped before its blocks would time a wait for the old tip, which is zero.
+fn check_blocks_come_first(timeline: &Timeline, record: &Record) -> Result<()> {
+    let mut all: Vec<_> = record.observations.iter().collect();
+    all.sort_by_key(|observation| order(observation));
+    let (mut published, mut ordered) = (0, 0);
+    for Observation { at, seen } in all.into_iter().filter(|observation| observation.at > 0) {
+        match seen {
+            Seen::Block(_) => published += 1,
+            Seen::Did { step } => {
+                if let Some(Action::Chain(
+                    ChainEvent::Mine { blocks, .. }
+                    | ChainEvent::Reorg { blocks, .. }
+                    | ChainEvent::MineInvalid { blocks },
+                )) = timeline.steps.get(*step).map(|step| &step.action)
+                {
+                    ordered += blocks;
+                    ensure!(published >= ordered, "step {step} at {at} ms precedes its blocks");
+                }
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
 fn add_outside_steps(
     timeline: &mut Timeline,
     records: &[Record],
@@ -143,7 +169,9 @@ fn add_outside_steps(
     for Record { head, complete, alive_until, .. } in records {
         if let Some(rejoin) = &head.rejoined {
             for &host in &rejoin.hosts {
-                add(rejoin.at, host, HostEvent::Start {}, Some(rejoin_event));
+                // A provider's event would time every node of the fleet.
+                let event = matches!(host, Host::Node(_)).then_some(rejoin_event);
+                add(rejoin.at, host, HostEvent::Start {}, event);
             }
         }
         if !complete {

@@ -95,6 +95,8 @@ pub enum Seen {
     Delivered { step: usize, delivery: Delivery },
     /// A trader's books after all its orders, or why they could not be had.
     Audited { node: u32, books: Result<Books, String> },
+    /// A reply from before time zero. It has no time of its own, so only its content is judged.
+    EarlyReply { node: u32, reply: Reply },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

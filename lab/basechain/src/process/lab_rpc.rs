@@ -81,8 +81,10 @@ fn release(shared: &Shared, at_ms: u64) -> Result<Value, RpcError> {
         return Err(RpcError::other("no blocks are prepared"));
     }
     shared.sleep(Duration::from_millis(at_ms.saturating_sub(shared.now_ms())));
-    Ok(json!(shared.change(|state| {
+    let tip = shared.change(|state| {
         state.node.release(&blocks, state.now_ms);
-        TipChange { tip: state.node.tip().id(), at_ms: shared.now_ms() }
-    })))
+        state.node.tip().id()
+    });
+    // Read after the change has stamped the blocks, so that it is never earlier than they are.
+    Ok(json!(TipChange { tip, at_ms: shared.lock().now_ms }))
 }

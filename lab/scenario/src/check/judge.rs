@@ -59,10 +59,7 @@ impl<'a> Judge<'a> {
     }
 
     pub fn reply(&mut self, who: Host, node: &mut Node, reply: &Reply, truth: &mut dyn Truth) {
-        self.meter.summary.replies += 1;
-        let verdict = self.balances.check(reply, &self.tree, truth);
-        let right = verdict.is_some_and(|verdict| self.rule(Promise::Balance, who, verdict));
-        self.rule(Promise::Conflict, who, conflict::check_state(reply));
+        let right = self.content(who, reply, truth);
         // An answer can be on its way when a fault strikes. It says nothing about what follows.
         if node.condition.power != Power::On || reply.sent < node.started {
             return;
@@ -80,6 +77,15 @@ impl<'a> Judge<'a> {
             Some(shown) => self.confirm(who, node, shown, reply.sent),
             None => node.unready_since = node.unready_since.or(Some(self.meter.now)),
         }
+    }
+
+    /// The checks of a reply that hold whenever it was given. True if it shows right figures.
+    pub fn content(&mut self, who: Host, reply: &Reply, truth: &mut dyn Truth) -> bool {
+        self.meter.summary.replies += 1;
+        let verdict = self.balances.check(reply, &self.tree, truth);
+        let right = verdict.is_some_and(|verdict| self.rule(Promise::Balance, who, verdict));
+        self.rule(Promise::Conflict, who, conflict::check_state(reply));
+        right
     }
 
     pub fn no_reply(&mut self, who: Host, node: &mut Node) {

@@ -58,6 +58,9 @@ impl<'a> Checker<'a> {
             Seen::Reply { node, reply } => {
                 self.on(*node, |judge, who, node| judge.reply(who, node, reply, truth));
             }
+            Seen::EarlyReply { node, reply } => self.on(*node, |judge, who, _| {
+                judge.content(who, reply, truth);
+            }),
             Seen::NoReply { node } => self.on(*node, Judge::no_reply),
             Seen::Died { host: Host::Node(node), cause } => {
                 self.on(*node, |judge, who, node| judge.died(who, node, cause));

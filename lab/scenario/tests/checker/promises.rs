@@ -25,6 +25,19 @@ fn a_balance_must_be_the_references_at_its_block() {
 }
 
 #[test]
+fn a_reply_from_before_time_zero_is_judged_by_its_content_alone() {
+    let early = |figures| {
+        let reply =
+            Reply { sent: 0, state: State::Synced, confirmed: true, figures: Some(figures) };
+        Stage::new().see(Seen::EarlyReply { node: 0, reply })
+    };
+    let mut old = figures(('a', 95));
+    early(old.clone().into()).shows(TIP).passes();
+    old.balances[0].1 += 1;
+    early(old.into()).breaks(Balance, "the reference has");
+}
+
+#[test]
 fn a_reply_must_not_mix_forks() {
     let other = figures(('b', 100));
     confirming(other.clone()).passes();
