@@ -99,7 +99,7 @@ impl Reader {
             new.extend(blocks.into_iter().map(|block| (block, source)));
         }
         // A block is published when the first full node serves it.
-        new.sort_by_key(|(block, _)| (block.id, block.tip_ms.unwrap_or(block.seen_ms)));
+        new.sort_by_key(|(block, _)| (block.id, block.seen_ms));
         new.dedup_by_key(|(block, _)| block.id);
         let first = self.stage.world.facts.issue_height;
         new.retain(|(block, _)| {
@@ -150,7 +150,7 @@ impl Reader {
         });
 
         let (parent_at, on_valid) = self.known.get(&seen.parent).copied().unwrap_or((0, true));
-        let at = self.stage.at_lab_time(seen.tip_ms.unwrap_or(seen.seen_ms));
+        let at = self.stage.at_lab_time(seen.seen_ms);
         self.known.insert(seen.id.hash, (at.max(parent_at), seen.valid));
         // Generated traffic has no taproot outputs, and every trader's transaction has.
         let swaps = parsed
