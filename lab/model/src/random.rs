@@ -177,6 +177,8 @@ impl Storm<'_> {
                 self.host(at, Host::Node(node), HostEvent::Start {});
             }
         }
+        // The record can't tell time zero from the history before it.
+        self.steps.iter_mut().for_each(|step| step.at = step.at.max(1));
         self.steps.sort_by_key(|step| step.at);
         self.heal();
         self.steps
@@ -374,7 +376,13 @@ impl Storm<'_> {
             Action::Chain(ChainEvent::MineInvalid { blocks }) => blocks,
             _ => 0,
         });
-        let blocks = invalid.max().unwrap_or(0) + 1;
+        let invalid = invalid.max().unwrap_or(0);
+        // A retarget can give each invalid block the work of four valid ones.
+        if invalid > 0 {
+            let (size, shape) = (BlockSize::Empty, BlockShape::CoinbaseOnly);
+            self.chain(at, ChainEvent::Mine { blocks: 3 * invalid, size, shape });
+        }
+        let blocks = invalid + 1;
         let mine = ChainEvent::Mine { blocks, size: BlockSize::Mean, shape: BlockShape::Plain };
         self.steps.push(Step { at: at + 1, action: Action::Chain(mine), event: Some(0) });
     }

@@ -7,13 +7,15 @@ use kestrel_chain::{BlockId, Chain};
 use super::roster::Roster;
 use crate::ProviderId;
 use crate::limits::{CLEAN_RECORD_BLOCKS, DECISIVE_LEAD, MAX_LAG};
-use crate::sync::tree::{Tree, lead};
+use crate::sync::tree::{Tree, distance, lead};
 
 pub(crate) struct Choice {
     /// The best undisputed header.
     pub target: Chain,
     /// Blocks that a dissent keeps the node off.
     pub disputed: Vec<BlockId>,
+    /// Signed tips that would be the best chain if those dissents were false.
+    contested: Vec<Chain>,
     /// Providers with a dissent that work has not settled. They stay current, however far back.
     pub dissenting: Vec<ProviderId>,
     /// Most of the roster dissents from a branch that leads by too much to ignore.
@@ -22,7 +24,14 @@ pub(crate) struct Choice {
 
 impl Choice {
     pub fn undisputed(target: Chain) -> Self {
-        Self { target, disputed: Vec::new(), dissenting: Vec::new(), conflict: false }
+        let (disputed, contested, dissenting) = Default::default();
+        Self { target, disputed, contested, dissenting, conflict: false }
+    }
+
+    /// How far `chain` is from the best chain, whichever side of a dispute is right.
+    pub fn lag(&self, chain: &Chain) -> u32 {
+        let bests = self.contested.iter();
+        bests.fold(distance(chain, &self.target), |most, best| most.max(distance(chain, best)))
     }
 }
 
@@ -53,6 +62,7 @@ pub(crate) fn choose(tree: &Tree, roster: &mut Roster, applied: &Chain, now: Dur
     let mut choice = Choice::undisputed(applied.clone());
     let mut candidates: Vec<&Chain> = Vec::new();
     let mut conflict_work = None;
+    let mut dissenting = Vec::new();
     for branch in tree.tips() {
         let dissents = dissents_from(branch, roster, now);
         let unsettled = dissents.iter().filter(|dissent| dissent.lead < DECISIVE_LEAD).count();
@@ -60,7 +70,7 @@ pub(crate) fn choose(tree: &Tree, roster: &mut Roster, applied: &Chain, now: Dur
         let mut end = branch.height();
         for Dissent { provider, block, lead } in dissents {
             if lead < DECISIVE_LEAD {
-                choice.dissenting.push(provider);
+                dissenting.push((provider, block));
             }
             if lead <= MAX_LAG || most_dissent && lead < DECISIVE_LEAD {
                 choice.disputed.push(block);
@@ -88,6 +98,16 @@ pub(crate) fn choose(tree: &Tree, roster: &mut Roster, applied: &Chain, now: Dur
     choice.conflict = conflict_work > Some(choice.target.work());
 
     let target = &choice.target;
+    let is_contested = |tip: &&Chain| {
+        tip.work() >= target.work() && choice.disputed.iter().any(|block| tip.contains(*block))
+    };
+    choice.contested = roster.credible_tips(now).filter(is_contested).cloned().collect();
+    // A dissent from a block above the target is no excuse for lacking the target itself.
+    let is_excused = |&(provider, block): &(ProviderId, BlockId)| {
+        let lags = |tip: &Chain| tip != target && target.contains(tip.id());
+        target.contains(block) || !roster[provider].tip.as_ref().is_some_and(lags)
+    };
+    choice.dissenting = dissenting.into_iter().filter(is_excused).map(|(id, _)| id).collect();
     for provider in roster.ids() {
         roster[provider].overruled.take_if(|block| {
             let branch_won = target.ancestor(block.height).is_some_and(|b| b.hash() != block.hash);

@@ -184,7 +184,7 @@ impl Roster {
             } else if alarm.reached(now, unproven_at) {
                 Standing::Unproven
             } else {
-                watch.pace(now, alarm, target, reference, choice.dissenting.contains(&provider))
+                watch.pace(now, alarm, choice, reference, choice.dissenting.contains(&provider))
             };
         }
         self.watches.iter().filter_map(|watch| self.lapses_at(watch)).for_each(|at| alarm.set(at));

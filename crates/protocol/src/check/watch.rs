@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
 
+use super::choice::Choice;
 use crate::limits::{
     CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, FRESH_FOR, HABITUALLY_LATE, LATE_AFTER, MAX_LAG, SILENCE,
 };
-use crate::sync::tree::distance;
 use crate::timing::Alarm;
 use crate::{Blame, Standing, Statement};
 
@@ -137,17 +137,18 @@ impl Watch {
         claimed.copied().filter(|block| self.tip.as_ref().is_some_and(|tip| !tip.contains(*block)))
     }
 
-    /// Whether it keeps up with `target`. `reference` is the highest block on it that another
+    /// Whether it keeps up with the target. `reference` is the highest block on it that another
     /// provider has signed and this node has applied.
     pub fn pace(
         &mut self,
         now: Duration,
         alarm: &mut Alarm,
-        target: &Chain,
+        choice: &Choice,
         reference: Option<&Chain>,
         dissenting: bool,
     ) -> Standing {
         let Some(tip) = &self.tip else { return Standing::Unproven };
+        let target = &choice.target;
         if dissenting {
             (self.far_since, self.lacking) = (None, None);
             return Standing::Current;
@@ -169,12 +170,19 @@ impl Watch {
         }
 
         // A provider beyond the target follows a branch that a dissent holds back.
-        if tip.contains(target.id()) || distance(tip, target) <= MAX_LAG {
+        if tip.contains(target.id()) || choice.lag(tip) <= MAX_LAG {
             self.far_since = None;
         } else {
             // Only its own later word shows that it had no dissent to make. Without any, it falls silent.
             let since = *self.far_since.get_or_insert(now);
-            if alarm.reached(now, since + FAR_GRACE) && self.heard >= Some(since + DISSENT_TAKES) {
+            // Its latest word may be of a block whose header is still on its way.
+            let is_understood = self.unresolved_since.is_none()
+                || self.standing == Standing::Behind
+                || alarm.reached(now, since + SILENCE);
+            if alarm.reached(now, since + FAR_GRACE)
+                && self.heard >= Some(since + DISSENT_TAKES)
+                && is_understood
+            {
                 return Standing::Behind;
             }
         }

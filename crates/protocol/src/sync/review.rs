@@ -172,11 +172,15 @@ impl Machine {
     fn has_asked_all(&mut self) -> bool {
         let Some(since) = self.showing.starting else { return true };
         let now = self.out.now;
-        // Providers that are busy with a reorganisation get longer, if they could outvote the rest.
-        let busy = self.dialler.declined();
+        // Providers that are plainly alive get longer to answer, if they could outvote the rest.
+        let alive = self.roster.iter().filter(|&(provider, watch)| {
+            let is_relayed = !watch.is_heard(now) && watch.news_at > since;
+            self.dialler.has_declined(provider) || is_relayed && watch.blamed.is_none()
+        });
+        let busy = alive.count();
         let outvoted = busy > 0 && busy >= self.roster.margin(&self.target, now);
         let deadline = since + if outvoted { FAR_GRACE } else { NONCE_DEADLINE };
-        (!self.awaits_nonces() || self.alarms.review.reached(now, deadline))
+        (!(outvoted || self.awaits_nonces()) || self.alarms.review.reached(now, deadline))
             && !self.roster.awaits_headers(now)
     }
 
@@ -255,8 +259,9 @@ impl Machine {
         self.notice_return();
         let wanted = self.roster.reached_by_most(&choice.target, now);
         let has_asked_all = self.has_asked_all();
+        let is_fresh = self.roster.current().any(|watch| watch.is_fresh(now));
         // A block stays once it is shown, so the first to answer must not get to choose it.
-        if let Some(wanted) = wanted.filter(|_| has_asked_all && !self.showing.deserted) {
+        if let Some(wanted) = wanted.filter(|_| has_asked_all && is_fresh) {
             self.show(wanted, choice);
         }
         let quiet = Duration::from_secs(u64::from(self.rules.params.spacing_s * QUIET_INTERVALS));
@@ -297,7 +302,7 @@ impl Machine {
             || !showing.confirmed
             || stalled
             || trailing && showing.starting.is_some()
-            || distance(shown, &choice.target) > MAX_LAG
+            || choice.lag(shown) > MAX_LAG
             || choice.disputed.iter().any(|block| shown.contains(*block))
         {
             waiting

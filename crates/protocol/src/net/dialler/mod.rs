@@ -92,9 +92,9 @@ impl Dialler {
         self.recalled |= 1 << provider;
     }
 
-    /// How many providers were reached, and have yet to be ready to sign.
-    pub fn declined(&self) -> usize {
-        self.not_ready.count_ones() as usize
+    /// Whether the provider was reached, and has yet to be ready to sign.
+    pub fn has_declined(&self, provider: ProviderId) -> bool {
+        self.not_ready >> provider & 1 == 1
     }
 
     pub fn on_nonce_declined(&mut self, provider: ProviderId) {
