@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use kestrel_scenario::{Hash, Host, HostEvent, Reply, Seen};
+use kestrel_scenario::{Hash, Host, HostEvent, Millis, Reply, Seen};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -129,10 +129,11 @@ impl Actor {
                 if self.client.is_some() {
                     self.ask_afresh().await;
                 }
-                self.count().await?;
+                // On many machines zero has just passed, but this is where the counts start.
+                self.count(0).await?;
             }
             Cue::Finish => {
-                self.count().await?;
+                self.count(self.stage.watch.now()).await?;
                 self.stop_client().await;
             }
             Cue::Nothing => {}
@@ -144,7 +145,7 @@ impl Actor {
     async fn act(&mut self, event: HostEvent, step: Option<usize>) -> Result<()> {
         use HostEvent::*;
         if matches!(event, Stop {} | Kill {} | PowerLoss {} | Pause {} | Sleep {}) {
-            self.count().await?;
+            self.count(self.stage.watch.now()).await?;
             // A poll left open would deliver, after the fault, an answer from before it.
             self.stop_client().await;
         }
@@ -231,7 +232,7 @@ impl Actor {
         self.wait_for(tally).await.map(Some)
     }
 
-    async fn count(&mut self) -> Result<()> {
+    async fn count(&mut self, at: Millis) -> Result<()> {
         let Some(Tally { mut counters, traffic, most_copies }) = self.tally().await? else {
             return Ok(());
         };
@@ -239,12 +240,12 @@ impl Actor {
             Host::Node(node) => {
                 let pid = self.process.as_ref().and_then(Process::id);
                 counters.memory_bytes = pid.and_then(usage::private_memory_bytes).unwrap_or(0);
-                self.stage.observe(Seen::Counters { node, counters });
+                self.stage.recorder.observe(at, Seen::Counters { node, counters });
             }
             Host::Provider(provider) => {
                 let block = Hash::default();
                 self.stage.observe(Seen::Copies { provider, block, copies: most_copies });
-                self.stage.recorder.provider_sent(self.stage.watch.now(), provider, traffic.sent);
+                self.stage.recorder.provider_sent(at, provider, traffic.sent);
             }
         }
         Ok(())
