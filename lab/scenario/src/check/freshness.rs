@@ -8,10 +8,10 @@ use super::{
 use crate::{Millis, Timeline, millis};
 
 /// How long news of a block may take to reach a node from an honest provider.
-const NEWS_MS: Millis = 20_000;
+pub(super) const NEWS_MS: Millis = 20_000;
 /// A node is unsynced after 45 s without word from a provider. The rest allows for a heartbeat
 /// that was on its way and for a slow reply.
-const SILENCE_MS: Millis = 55_000;
+pub(super) const SILENCE_MS: Millis = 55_000;
 /// A node is unsynced when no block has come for this many intervals.
 const QUIET_INTERVALS: u64 = 13;
 

@@ -43,6 +43,7 @@ impl<'a> Judge<'a> {
     pub fn advance(&mut self, to: Millis) {
         if to > self.meter.now {
             self.meter.advance(to);
+            self.roster.advance(to);
             if self.nodes_may_refuse() {
                 self.excused = to;
             }

@@ -3,10 +3,14 @@
 use std::collections::BTreeMap;
 
 use super::condition::{Condition, Power};
+use super::freshness::{NEWS_MS, SILENCE_MS};
 use crate::{HostEvent, Lie, Millis};
 
-/// The longest that nodes hold a proven lie against a provider.
-const BLAME_MS: Millis = 3_600_000;
+/// How long nodes hold a first proven lie against a provider. Each further one doubles the term.
+const FIRST_BLAME_MS: Millis = 60_000;
+const LONGEST_BLAME_MS: Millis = 3_600_000;
+/// The least time between two blames of one provider by one node.
+const PAROLE_MS: Millis = 15_000;
 
 /// Each time is when the statement last became true; `None` if it is false now.
 #[derive(Clone, Copy, Debug, Default)]
@@ -26,15 +30,20 @@ pub(super) struct Outlook {
 pub(super) struct Roster {
     /// Each provider, with the time of its last change.
     providers: Vec<(Condition, Millis)>,
-    /// When each last stopped telling a lie that proves it a liar.
-    repaired: BTreeMap<usize, Millis>,
+    /// For each that has told a lie which proves it a liar, the most blames that it can have earned.
+    blames: BTreeMap<usize, u64>,
+    /// When the longest term that those can carry runs out, until it has.
+    blamed_until: BTreeMap<usize, Millis>,
+    /// For each that has stopped backing invalid blocks to a side, how long its last word stands there.
+    backing_until: BTreeMap<(usize, u8), Millis>,
     sides: BTreeMap<u8, Outlook>,
 }
 
 impl Roster {
     pub fn new(count: usize) -> Self {
         let providers = vec![(Condition::new(Power::On), 0); count];
-        let mut roster = Roster { providers, repaired: BTreeMap::new(), sides: BTreeMap::new() };
+        let (blames, blamed_until, backing_until, sides) = Default::default();
+        let mut roster = Roster { providers, blames, blamed_until, backing_until, sides };
         roster.review(0, 0);
         roster
     }
@@ -44,14 +53,39 @@ impl Roster {
         let before = condition.clone();
         condition.apply(event);
         if *condition != before {
-            *changed = at;
+            let lasted = at.saturating_sub(std::mem::replace(changed, at));
             if before.lies().iter().any(is_provable) {
-                self.repaired.insert(provider as usize, at);
+                // One as the lie begins, one after each parole, and one for proof that comes late.
+                let blames = self.blames.entry(provider as usize).or_default();
+                *blames += 2 + lasted / PAROLE_MS;
+                let term = (FIRST_BLAME_MS << (*blames - 1).min(12)).min(LONGEST_BLAME_MS);
+                self.blamed_until.insert(provider as usize, at + term);
             }
-            let side = condition.side;
+            let (index, side) = (provider as usize, condition.side);
+            if backs_invalid_blocks(&before) {
+                let retracts = condition.is_sound() && side == before.side;
+                let stands = if retracts { NEWS_MS } else { SILENCE_MS };
+                self.backing_until.insert((index, before.side), at + stands);
+            }
+            // What it sent across a partition arrives when that heals.
+            if let Some(&until) = self.backing_until.get(&(index, before.side)) {
+                let there = self.backing_until.entry((index, side)).or_default();
+                *there = until.max(*there);
+            }
             self.review(before.side, at);
             self.review(side, at);
         }
+    }
+
+    /// Ends the blame that must have lapsed by now, and the backing that must have.
+    pub fn advance(&mut self, now: Millis) {
+        let forgiven = self.blamed_until.extract_if(.., |_, until| *until <= now);
+        let expired = self.backing_until.extract_if(.., |_, until| *until <= now);
+        let mut lapsed: Vec<_> = (forgiven.map(|(index, at)| (at, self.providers[index].0.side)))
+            .chain(expired.map(|((_, side), at)| (at, side)))
+            .collect();
+        lapsed.sort_unstable();
+        lapsed.into_iter().rev().for_each(|(at, side)| self.review(side, at));
     }
 
     pub fn outlook(&self, side: u8) -> Outlook {
@@ -83,14 +117,18 @@ impl Roster {
         let before = self.outlook(side);
         let deserted = heard().next().is_none();
         let unsettled = !deserted && heard().all(|(p, _)| p.tells_everyone(Lie::WrongLedgerHash));
-        let backers = heard().filter(|(p, _)| p.lies().contains(&Lie::InvalidBlocks)).count();
-        let has_say = |&(index, (provider, _)): &(usize, &(Condition, Millis))| {
-            let may_be_blamed =
-                self.repaired.get(&index).is_some_and(|since| at < since + BLAME_MS);
-            provider.side == side && provider.is_sound() && !may_be_blamed
-        };
-        let backed =
-            backers > 0 && backers >= self.providers.iter().enumerate().filter(has_say).count();
+        let (mut backers, mut voices) = (0, 0);
+        for (index, (provider, _)) in self.providers.iter().enumerate() {
+            let here = provider.side == side;
+            if (here && backs_invalid_blocks(provider))
+                || self.backing_until.contains_key(&(index, side))
+            {
+                backers += 1;
+            } else if here && provider.is_sound() && !self.blamed_until.contains_key(&index) {
+                voices += 1;
+            }
+        }
+        let backed = backers > 0 && backers >= voices;
         let outlook = Outlook {
             honest_since: earliest(Condition::is_sound),
             informed_since: earliest(tells_the_tip),
@@ -104,6 +142,12 @@ impl Roster {
         };
         self.sides.insert(side, outlook);
     }
+}
+
+fn backs_invalid_blocks(provider: &Condition) -> bool {
+    provider.power == Power::On
+        && !provider.tells_everyone(Lie::Silent)
+        && provider.lies().contains(&Lie::InvalidBlocks)
 }
 
 fn is_provable(lie: &Lie) -> bool {

@@ -1,5 +1,5 @@
 use kestrel_scenario::{
-    HostEvent::{Damage, Expect, FillDisk, Kill, Partition, PowerLoss, Start},
+    HostEvent::{Damage, Expect, FillDisk, Honest, Kill, Partition, PowerLoss, Start},
     Promise::*,
     *,
 };
@@ -165,6 +165,32 @@ fn an_invalid_block_is_shown_only_where_the_manual_admits_it() {
     shown(1, ('x', 106)).passes();
     shown(2, ('x', 101)).passes();
     assert_eq!(shown(2, ('x', 101)).report().invalid_blocks_shown, 1);
+}
+
+#[test]
+fn a_repaired_provider_counts_against_an_invalid_block_once_its_blame_must_have_lapsed() {
+    let shown = |lied_until, mined_at| {
+        let repaired = Stage::new().liars(3, Lie::Omit).at(lied_until).providers(3, Honest {});
+        let stage = repaired.liars(1, Lie::InvalidBlocks).at(mined_at);
+        stage.mine_with(TIP, ('x', 101), |block| block.valid = false).shows(('x', 101))
+    };
+    shown(5.0, 120.0).passes();
+    shown(5.0, 130.0).breaks(Conflict, "invalid block");
+    shown(20.0, 250.0).passes();
+    shown(20.0, 270.0).breaks(Conflict, "invalid block");
+}
+
+#[test]
+fn a_backers_last_word_stands_until_its_retraction_is_due_or_it_has_been_silent_too_long() {
+    let shown = |change, mined_at| {
+        let stage = Stage::new().liars(2, Lie::InvalidBlocks).at(5.0).providers(2, change);
+        let mined = stage.at(mined_at).mine_with(TIP, ('x', 101), |block| block.valid = false);
+        mined.shows(('x', 101))
+    };
+    shown(Honest {}, 24.0).passes();
+    shown(Honest {}, 26.0).breaks(Conflict, "invalid block");
+    shown(Kill {}, 59.0).passes();
+    shown(Kill {}, 61.0).breaks(Conflict, "invalid block");
 }
 
 fn with_snapshots(names: &[Name], stage: Stage) -> Stage {
