@@ -71,7 +71,7 @@ fn at(elapsed: Duration) -> Now {
 impl Bench {
     /// A node at `a0` that has not run yet. Every provider is at `a1`.
     pub fn new(providers: u8) -> Self {
-        let params = Params::simulated(63, 2016);
+        let params = Params::simulated(63, 10_000);
         let first = header(&params, BlockHash::all_zeros(), 0, "a0");
         let genesis = Chain::from_checkpoint(Checkpoint::genesis(first));
         let roster = (0..providers).map(|provider| key(provider).verifying_key()).collect();
@@ -270,6 +270,7 @@ impl Bench {
                 let blocks = want.iter().take_while(|block| block.id() != parent);
                 let mut headers: Vec<Header> = blocks.map(|block| *block.header()).collect();
                 headers.reverse();
+                headers.truncate(limits::MAX_HEADERS);
                 vec![Message::Headers { parent, headers }]
             }
             Message::GetBundle { block, .. } if tip.contains(block) => {

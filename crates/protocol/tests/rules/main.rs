@@ -31,6 +31,17 @@ fn thirteen_laggards_hold_a_node_back_for_a_bounded_time() {
 }
 
 #[test]
+fn a_burst_of_blocks_longer_than_two_batches_of_headers_is_followed_to_its_end() {
+    let blocks = 2 * kestrel_protocol::limits::MAX_HEADERS as u32 + 1;
+    let tip = format!("b{}", 1 + blocks);
+    let mut bench = Bench::synced(3);
+    bench.fork("b", "a1", blocks);
+    bench.reach(0..3, &tip);
+    bench.wait(60);
+    assert_eq!((bench.shows(), &bench.rollbacks[..]), (Ok(&*tip), &[][..]));
+}
+
+#[test]
 fn one_agreeing_provider_settles_a_ledger_hash_even_if_it_comes_last() {
     let mut bench = Bench::synced(14);
     bench.change(1..14, |script| (script.tip, script.wrong_ledger) = ("a2".into(), true));
