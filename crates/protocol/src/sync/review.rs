@@ -248,8 +248,9 @@ impl Machine {
             self.showing.on_wake(now);
             let unheard =
                 self.roster.iter().filter(|(_, it)| !it.is_fresh(now) && it.blamed.is_none());
-            unheard.for_each(|(provider, _)| self.dialler.ask_at_once(provider));
-            self.alarms.connections.ring();
+            for provider in unheard.map(|(provider, _)| provider).collect::<Vec<_>>() {
+                self.recall(provider);
+            }
         }
     }
 

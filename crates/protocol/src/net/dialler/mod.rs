@@ -13,7 +13,7 @@ use rand::Rng;
 
 use super::address::may_dial;
 use super::peer::{Errand, Kind, Peer};
-use crate::limits::{ASK_DIRECTLY, ASK_JITTER, BOOK_SIZE, RESCUE_AFTER};
+use crate::limits::{ASK_DIRECTLY, ASK_JITTER, BOOK_SIZE, RESCUE_AFTER, SLOW_DIAL};
 use crate::outbox::Outbox;
 use crate::timing::Backoff;
 use crate::{Machine, PeerId, ProviderId, Target};
@@ -86,12 +86,6 @@ impl Dialler {
         self.recalled &= !(1 << provider);
     }
 
-    /// Drops the back-off for a silent provider, and counts its answer as awaited.
-    pub fn ask_at_once(&mut self, provider: ProviderId) {
-        self.providers[usize::from(provider)] = Backoff::default();
-        self.recalled |= 1 << provider;
-    }
-
     /// Whether the provider was reached, and has yet to be ready to sign.
     pub fn has_declined(&self, provider: ProviderId) -> bool {
         self.not_ready >> provider & 1 == 1
@@ -149,6 +143,19 @@ impl Machine {
         if all_dead {
             dialler.book.clear();
         }
+    }
+
+    /// Asks a provider anew and awaits its answer. A slow visit may have been lost in the outage
+    /// that has just ended, so it makes way.
+    pub(crate) fn recall(&mut self, provider: ProviderId) {
+        let is_lost = |peer: &Peer| peer.nonce.is_some() && self.out.now >= peer.since + SLOW_DIAL;
+        let lost = self.dialled().filter(|(_, it)| it.provider() == Some(provider) && is_lost(it));
+        for id in lost.map(|(id, _)| id).collect::<Vec<_>>() {
+            self.close(id);
+        }
+        self.dialler.providers[usize::from(provider)] = Backoff::default();
+        self.dialler.recalled |= 1 << provider;
+        self.alarms.connections.ring();
     }
 
     pub(crate) fn tend_connections(&mut self) {
