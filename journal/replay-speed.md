@@ -38,7 +38,7 @@ that came and went.
 
 | Tried | Result |
 |---|---|
-| Keeping 200,000 or 1,000,000 changes in memory, up to a whole snapshot interval | Slower. Lookups saved less than fresh memory cost: 28% of the time went on the kernel's first touch of new pages. 120,000 was the best of 30,000 to 1,000,000 |
+| Keeping 200,000 or 1,000,000 changes in memory, up to a whole snapshot interval | Slower. Lookups saved less than fresh memory cost: 28% of the time went on the kernel's first touch of new pages. 120,000 was the best of 30,000 to 1,000,000, narrowly (shared) |
 | One cache line for each key of the in-memory index, fetched in batches (c4a1b46) | 4.53 against 4.65 on a quiet machine, and no gain on eight threads. Reverted |
 
 One wrong guess: that a long run in memory had lost, in an earlier trial, only because the views kept for undo wrote

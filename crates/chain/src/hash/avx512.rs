@@ -91,7 +91,7 @@ impl Lanes {
     }
 
     /// The bound makes `work` a plain `FnOnce`. Any other closure is called through a shim that is
-    /// not inlined, and runs 50 times slower.
+    /// not inlined, and runs over 20 times slower.
     #[inline(always)]
     fn vectorize<T>(self, work: impl FnOnce() -> T) -> T {
         self.0.vectorize(work)
