@@ -5,13 +5,14 @@
 
 mod audit;
 
-use std::collections::HashMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use bitcoin::hashes::Hash as _;
 use kestrel_market::api::{Book, Order, Quote, RowKind, Side, Traded};
+use kestrel_node::api::ErrorBody;
 use kestrel_scenario::{Delivery, Hash, Holdings, Millis, Move, Placed, Seen};
 use kestrel_wallet::api::{Activity, History, Options, Sell, State, Units};
 use rand::rngs::SmallRng;
@@ -34,7 +35,11 @@ const SPREAD_PERCENT: u64 = 10;
 #[derive(Default)]
 pub struct Market {
     moves: JoinSet<Option<Sent>>,
+    outcomes: Outcomes,
 }
+
+/// How often each kind of move ended in each way.
+type Outcomes = Arc<Mutex<BTreeMap<String, u32>>>;
 
 /// An order's first swap, on its way to the miners.
 struct Sent {
@@ -48,15 +53,16 @@ struct Sent {
 /// A reply, and when the call began unless it had to be made again.
 struct Answer<T> {
     called: Option<Millis>,
-    reply: Result<T, u16>,
+    reply: Result<T, ErrorBody>,
 }
 
 impl Market {
     /// Has a trader make its move, in the background.
     pub fn play(&mut self, desk: Arc<Desk>, step: usize, how: Move) {
+        let outcomes = self.outcomes.clone();
         self.moves.spawn(async move {
             let rng = SmallRng::seed_from_u64(desk.stage.seed << 32 ^ step as u64);
-            let played = Turn { desk: &desk, step, rng }.play(how).await;
+            let played = Turn { desk: &desk, step, how, rng, outcomes }.play().await;
             played
                 .inspect_err(|error| desk.stage.abort(format!("trader {}: {error:#}", desk.node)))
                 .ok()?
@@ -71,6 +77,9 @@ impl Market {
             return Ok(());
         };
         let sent = std::mem::take(&mut self.moves).join_all().await;
+        for (outcome, count) in self.outcomes.lock().expect("counting does not panic").iter() {
+            stage.note(format!("{count:5} {outcome}"));
+        }
         let histories = audit::audit(desks, chain).await?;
         let arrivals: HashMap<_, _> =
             chain.call(|client| client.arrivals()).await?.into_iter().rev().collect();
@@ -95,18 +104,20 @@ impl Market {
 struct Turn<'a> {
     desk: &'a Desk,
     step: usize,
+    how: Move,
     rng: SmallRng,
+    outcomes: Outcomes,
 }
 
 impl Turn<'_> {
-    async fn play(mut self, how: Move) -> Result<Option<Sent>> {
+    async fn play(mut self) -> Result<Option<Sent>> {
         let tokens = self.rng.random_range(LOT_TOKENS / 10..=LOT_TOKENS);
         let at = |percent: u64| {
             (tokens * LOT_PRICE_SATS / LOT_TOKENS * percent / 100 + tokens % 7).into()
         };
         let (margin, side) = (self.rng.random_range(0..=SPREAD_PERCENT), self.side());
         let (ask, bid, tokens) = (at(100 + margin), at(100 - margin), Units::from(tokens));
-        match how {
+        match self.how {
             Move::List => {
                 let sell = Sell { tokens, price: ask, ..Sell::default() };
                 self.post("/v1/wallet/sell", &sell, terms(Side::Sell, tokens, ask), false).await?;
@@ -142,6 +153,11 @@ impl Turn<'_> {
         Ok(None)
     }
 
+    fn count(&self, outcome: &str) {
+        let mut outcomes = self.outcomes.lock().expect("counting does not panic");
+        *outcomes.entry(format!("{:?}: {outcome}", self.how)).or_default() += 1;
+    }
+
     fn side(&mut self) -> Side {
         if self.rng.random() { Side::Buy } else { Side::Sell }
     }
@@ -150,7 +166,10 @@ impl Turn<'_> {
         let book: Book = self.desk.get("/v1/market/book?limit=1000").await?;
         let mut rows = if side == Side::Buy { book.asks } else { book.bids };
         rows.retain(|row| row.kind == kind && !row.own);
-        let Some(row) = rows.choose(&mut self.rng) else { return Ok(None) };
+        let Some(row) = rows.choose(&mut self.rng) else {
+            self.count("the book has no such row");
+            return Ok(None);
+        };
         let tokens = self.rng.random_range(row.least.0..=row.tokens.0);
         // The row's price and this part's are each rounded, by less than a unit.
         let slack = if side == Side::Buy { 2 } else { -2 };
@@ -207,7 +226,17 @@ impl Turn<'_> {
     ) -> Result<(Option<Millis>, Vec<Activity>)> {
         let (stage, node) = (&self.desk.stage, self.desk.node);
         let Answer { called, reply } = self.send(path, body).await?;
-        let Ok(first) = reply.map(&items) else {
+        let reply = reply.map(&items);
+        self.count(&match &reply {
+            Ok(items) => items.last().map_or(String::new(), |item| item.state.to_string()),
+            // The end of this message says why the last row was passed over.
+            Err(ErrorBody { code, message }) if code == "no_match" => message
+                .rsplit_once(": ")
+                .map_or(code.as_str(), |(_, cause)| cause.trim_end_matches(')'))
+                .into(),
+            Err(refusal) => refusal.code.clone(),
+        });
+        let Ok(first) = reply else {
             stage.observe(Seen::Swap { node, sent: stage.watch.now(), txid: None });
             return Ok((None, Vec::new()));
         };
@@ -247,14 +276,13 @@ impl Desk {
                     });
                 }
                 Ok(response) => {
-                    let refusal: kestrel_node::api::ErrorBody =
-                        serde_json::from_slice(&response.body)?;
+                    let refusal: ErrorBody = serde_json::from_slice(&response.body)?;
                     match refusal.code.as_str() {
                         "in_progress" | "stopping" => refusal.message,
                         "bad_request" | "key_reused" | "not_found" | "no_wallet" => {
                             bail!("{path}: {}", refusal.message)
                         }
-                        _ => return Ok(Answer { called, reply: Err(response.status) }),
+                        _ => return Ok(Answer { called, reply: Err(refusal) }),
                     }
                 }
                 Err(error) => error.to_string(),
