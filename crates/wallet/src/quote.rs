@@ -111,27 +111,6 @@ impl Wallet {
         least: Tokens,
         seconds: u32,
     ) -> Result<u64, Error> {
-        self.check_quote(ledger, time, terms, least, seconds)?;
-        self.check_unlocked()?;
-        // The payment must be an output that full nodes relay.
-        let relayed = (u128::from(terms.tokens.0) * u128::from(self.network.dust))
-            .div_ceil(terms.price.into());
-        let least = least.max(Tokens(relayed as u64));
-        let quoted = Some(Quoted { rate: terms, least, expires: time + u64::from(seconds) });
-        let id = self.open_activity(Some(terms.kind()), time, None);
-        self.record(Record::Agreed { id, negotiation: Negotiation { terms, quoted } });
-        self.restate();
-        Ok(id)
-    }
-
-    fn check_quote(
-        &mut self,
-        ledger: &dyn Ledger,
-        time: u64,
-        terms: Terms,
-        least: Tokens,
-        seconds: u32,
-    ) -> Result<(), Error> {
         let (dust, longest) = (self.network.dust, QUOTE_SECONDS.end());
         if terms.check()?.price < dust {
             return Err(Error::BadAmount(format!("a quote is for at least {dust} base units")));
@@ -152,7 +131,17 @@ impl Wallet {
         }
         let no_stake = "a quote is listed against confirmed tokens of its maker's, and this wallet \
             has none outside offers; buy a few first";
-        self.stake(None).map(drop).ok_or_else(|| Error::WrongState(no_stake.into()))
+        self.stake(None).ok_or_else(|| Error::WrongState(no_stake.into()))?;
+        self.check_unlocked()?;
+
+        // The payment must be an output that full nodes relay.
+        let relayed = (u128::from(terms.tokens.0) * u128::from(dust)).div_ceil(terms.price.into());
+        let least = least.max(Tokens(relayed as u64));
+        let quoted = Some(Quoted { rate: terms, least, expires: time + u64::from(seconds) });
+        let id = self.open_activity(Some(terms.kind()), time, None);
+        self.record(Record::Agreed { id, negotiation: Negotiation { terms, quoted } });
+        self.restate();
+        Ok(id)
     }
 
     /// Refuses unless the wallet is synced and could give its side of `terms`, fees aside.

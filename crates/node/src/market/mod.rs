@@ -4,6 +4,7 @@
 
 mod channel;
 mod exchange;
+mod line;
 mod routes;
 mod stall;
 mod taker;

@@ -2,22 +2,19 @@
 
 use axum::http::StatusCode;
 use bitcoin::Transaction;
-use kestrel_chain::BlockId;
 use kestrel_ledger::Tokens;
 use kestrel_market::api::{self, Traded};
 use kestrel_market::limits::MAX_FILLS;
-use kestrel_market::message::{Call, Refusal, Reply, Request, encode};
-use kestrel_market::{Fill, Firm, Host, Route, Source, Stall, Wish};
-use kestrel_protocol::{Callee, Service, is_public};
+use kestrel_market::message::{Reply, Request};
+use kestrel_market::{Fill, Source, Stall, Wish};
 use kestrel_wallet::api::Outcome;
 use kestrel_wallet::{Action, Error, Offer, Order, Side, Terms, Wallet};
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::Instant;
 
-use super::channel::Exchange;
+use super::line::Line;
 use super::{Market, lock};
 use crate::api::ApiError;
-use crate::limits::{MAKER_TIMEOUT, MAKER_WAITS, MAX_SKIPPED, NEXT_ROUTE_AFTER, ORDER_TIME};
+use crate::limits::{MAX_SKIPPED, ORDER_TIME};
 
 /// An order, with the key that makes it safe to repeat.
 #[derive(Clone)]
@@ -103,23 +100,19 @@ impl Market {
                 .transpose()?;
             Ok((ledger.block(), wish.ok_or(fills)))
         });
-        let (block, limit, wish) = match start.await?.0 {
-            (block, Ok(wish)) => (block, keyed.order.limit, wish),
-            (block, Err(fills)) => {
-                return Ok(Traded::new(
-                    block,
-                    keyed.order.limit.unwrap_or_default(),
-                    fills,
-                    Vec::new(),
-                ));
+        let ((block, wish), limit) = (start.await?.0, keyed.order.limit);
+        let wish = match wish {
+            Ok(wish) => wish,
+            Err(fills) => {
+                return Ok(Traded::new(block, limit.unwrap_or_default(), fills, Vec::new()));
             }
         };
         self.attend().await;
         let (limit, fills, skipped) = if keyed.order.dry_run {
-            let (limit, fills) = self.preview(wish).await?;
-            (keyed.order.limit.unwrap_or(limit.into()), fills, Vec::new())
+            let (tightest, fills) = self.preview(wish).await?;
+            (limit.unwrap_or(tightest.into()), fills, Vec::new())
         } else {
-            let (fills, skipped) = self.fill(wish, keyed, block).await?;
+            let (fills, skipped) = self.fill(wish, keyed).await?;
             (limit.unwrap_or_default(), fills, skipped)
         };
         if fills.is_empty() {
@@ -159,7 +152,6 @@ impl Market {
         &self,
         mut wish: Wish,
         mut keyed: Keyed,
-        block: BlockId,
     ) -> Result<(Vec<api::Fill>, Vec<String>), Error> {
         let (mut fills, mut skipped, deadline) =
             (Vec::new(), Vec::new(), Instant::now() + ORDER_TIME);
@@ -170,7 +162,7 @@ impl Market {
             let Some(fill) = next else { break };
             let made = match &fill.source {
                 Source::Standing(offer) => self.take(offer.clone(), keyed.clone()).await,
-                Source::Live(stall) => self.swap(stall, &fill, keyed.clone(), block).await,
+                Source::Live(stall) => self.swap(stall, &fill, keyed.clone()).await,
             };
             let stalled = matches!(made, Ok((_, Some(_))));
             let is_taken = made.is_ok() && fill.row.quote.is_none();
@@ -227,10 +219,17 @@ impl Market {
         stall: &Stall,
         fill: &Fill,
         keyed: Keyed,
-        block: BlockId,
     ) -> Result<(u64, Option<String>), Failure> {
-        let purse = &self.0.purse;
-        let firm = self.firm_share(stall, fill, block).await?;
+        let (handle, purse) = (&self.0.handle, &self.0.purse);
+        let mut line = Line::new(handle.clone(), stall);
+        let (quote, tokens) = (fill.row.quote.unwrap_or_default(), fill.terms.tokens);
+        let share =
+            |insists| Request::Share { quote, tokens, block: handle.view().block(), insists };
+        let firm = match line.call(share).await {
+            Some(Reply::Firm(firm)) => firm,
+            Some(Reply::Refused(refusal)) => return Err(Failure::Row(refusal.to_string())),
+            _ => return Err(Failure::Row("the maker can't be reached".into())),
+        };
         if firm.share.terms != fill.terms.mirrored() {
             return Err(Failure::Row("the maker named other terms than it listed".into()));
         }
@@ -246,7 +245,8 @@ impl Market {
             Ok((id, proposal.serialize()))
         });
         let (id, proposal) = propose.await?;
-        let outcome = match self.call(stall, &Request::Settle { firm, proposal }).await {
+        let settle = |_| Request::Settle { firm: firm.clone(), proposal: proposal.clone() };
+        let outcome = match line.call(settle).await {
             Some(Reply::Signed(raw)) => {
                 match bitcoin::consensus::deserialize::<Transaction>(&raw) {
                     Ok(signed) => purse
@@ -263,65 +263,5 @@ impl Market {
             self.cancel(id).await;
         }
         Ok((id, outcome.err()))
-    }
-
-    async fn firm_share(
-        &self,
-        stall: &Stall,
-        fill: &Fill,
-        mut block: BlockId,
-    ) -> Result<Box<Firm>, Failure> {
-        let (quote, tokens) = (fill.row.quote.unwrap_or_default(), fill.terms.tokens);
-        let mut waits = MAKER_WAITS.into_iter();
-        loop {
-            let wait = waits.next();
-            match (
-                self.call(stall, &Request::Share { quote, tokens, block, insists: wait.is_none() })
-                    .await,
-                wait,
-            ) {
-                (Some(Reply::Firm(firm)), _) => return Ok(firm),
-                (Some(Reply::Refused(Refusal::Wait)), Some(wait)) => sleep(wait).await,
-                (Some(Reply::Refused(refusal)), _) => {
-                    return Err(Failure::Row(refusal.to_string()));
-                }
-                _ => return Err(Failure::Row("the maker can't be reached".into())),
-            }
-            block = self.0.handle.view().block();
-        }
-    }
-
-    /// The maker's reply by the first route that brings one. A slow route does not hold up the next.
-    async fn call(&self, stall: &Stall, request: &Request) -> Option<Reply> {
-        let (mut routes, mut calls) = (stall.routes.iter(), JoinSet::new());
-        loop {
-            if let Some(&Route { host, slot }) = routes.next() {
-                let (exchange, sealed) = Exchange::begin(&stall.key, request)?;
-                let (market, body) = (self.clone(), encode(&Call::Forward(slot, sealed)).into());
-                calls.spawn(async move {
-                    exchange.end(&timeout(MAKER_TIMEOUT, market.ask(host, body)).await.ok()??)
-                });
-            }
-            match timeout(NEXT_ROUTE_AFTER, calls.join_next()).await {
-                Ok(Some(Ok(Some(reply)))) => return Some(reply),
-                Ok(None) => return None,
-                _ => {}
-            }
-        }
-    }
-
-    async fn ask(&self, host: Host, body: bytes::Bytes) -> Option<bytes::Bytes> {
-        let handle = &self.0.handle;
-        let callee = match host {
-            Host::Provider(id) => Callee::Provider(id),
-            // A stranger's sheet must not point this node at its own machine or network.
-            Host::Relay(address)
-                if handle.network().private_addresses || is_public(address.ip()) =>
-            {
-                Callee::Relay(address)
-            }
-            Host::Relay(_) => return None,
-        };
-        handle.ask(callee, Service::Market, body).await
     }
 }
