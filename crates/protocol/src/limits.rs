@@ -216,9 +216,9 @@ pub(crate) const HOLDS_GAP: Duration = ms(250);
 /// The newest blocks of the target, which move as slices. Older ones move whole.
 pub const FRESH_BLOCKS: u32 = 16;
 /// Bytes of slices asked of one peer at once, by a relay and by a leaf.
-pub(crate) const SLICE_WINDOW_BYTES: [usize; 2] = [48_000, 24_000];
+pub(crate) const SLICE_WINDOW_BYTES: [usize; 2] = [24_000, 16_000];
 /// The same for a peer whose last reply took this long.
-pub(crate) const BUSY_WINDOW_BYTES: usize = 16_000;
+pub(crate) const BUSY_WINDOW_BYTES: usize = 11_000;
 pub(crate) const BUSY_WAIT: Duration = ms(200);
 /// The same in slices, whatever their size.
 pub(crate) const SLICE_WINDOW: std::ops::RangeInclusive<usize> = 1..=16;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Chain};
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::requests::Item;
 use crate::limits::{
@@ -145,11 +145,13 @@ impl Machine {
             }
         }
         self.give_up_spreads(suppliers);
-        for place in 0..self.downloads.spreads.len() {
-            if !self.downloads.spreads[place].is_complete() {
-                self.request_spread(place, suppliers);
-            }
-        }
+        // None of a new branch can be shown without the rest. Taken in order, its last block would
+        // leave the providers only once the others had, and would then cross the swarm alone.
+        let spreads = self.downloads.spreads.iter().enumerate();
+        let mut open: Vec<usize> =
+            spreads.filter(|(_, spread)| !spread.is_complete()).map(|(place, _)| place).collect();
+        open.shuffle(&mut self.out.rng);
+        open.into_iter().for_each(|place| self.request_spread(place, suppliers));
     }
 
     /// A block that is no longer new to anyone must be fetched whole.
@@ -213,7 +215,7 @@ impl Machine {
             let bytes = match peer.kind {
                 // It has a queue. What is asked of it now can't go to whichever peer is free first.
                 _ if peer.download.last_wait > BUSY_WAIT => BUSY_WINDOW_BYTES,
-                Kind::Provider => 2 * window_bytes,
+                Kind::Provider => 3 * window_bytes,
                 _ => window_bytes,
             };
             let window = match peer.download.strikes {
