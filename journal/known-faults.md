@@ -23,3 +23,6 @@ each to the tests that would fail if Kestrel had it. `cargo test --workspace NAM
 
 No test outside the long scenarios fetched more than one batch of headers, and the scripted providers ignored the
 batch's limit. They keep to it now, and the node passed the new test unchanged.
+
+A test on one word size says nothing about another. The tests of `kestrel-chain`, `kestrel-ledger` and `kestrel-store`,
+with the published vectors, also passed once with `--target i686-unknown-linux-gnu`. `./test.sh` does not repeat that.

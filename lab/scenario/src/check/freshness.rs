@@ -45,9 +45,12 @@ pub(super) fn check_shown(
         return Err(format!("is still synced at block {height} after {} s", unchanged / 1000));
     }
 
-    // A provider that has just come back, or a node that has just moved, has to find its peers.
+    // A provider that has just come back, or a node that has just moved or got its voice back, has
+    // to find its peers.
     let settled = |since: Option<Millis>| {
-        since.map(|since| since.max(node.moved)).is_some_and(|s| s == 0 || s + SILENCE_MS <= at)
+        since
+            .map(|since| since.max(node.moved).max(node.unmuted))
+            .is_some_and(|s| s == 0 || s + SILENCE_MS <= at)
     };
     let since = if settled(outlook.honest_since) {
         at.saturating_sub(NEWS_MS).max(node.started)

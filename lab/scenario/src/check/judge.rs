@@ -13,7 +13,7 @@ use super::{
     tree::{BlockRef, Tree},
 };
 use crate::{
-    Counters, EventId, Hash, Host, HostEvent, Millis, Mode, Promise, Reply, State, Timeline,
+    Counters, EventId, Hash, Host, HostEvent, Lie, Millis, Mode, Promise, Reply, State, Timeline,
 };
 
 pub(super) struct Judge<'a> {
@@ -139,6 +139,9 @@ impl<'a> Judge<'a> {
             node.moved = now;
             let backed = self.roster.outlook(before.side).invalid_backed_until;
             node.left_backers = node.left_backers.max(backed.map(|until| until.min(now)));
+        }
+        if before.lies().iter().any(|lie| matches!(lie, Lie::Silent | Lie::Slow { .. })) {
+            node.unmuted = now;
         }
         if node.condition.power != before.power {
             (node.state, node.expected, node.signed_unready) = (None, None, None);

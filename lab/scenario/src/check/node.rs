@@ -22,6 +22,8 @@ pub(super) struct Node {
     pub changed: Millis,
     pub moved: Millis,
     pub started: Millis,
+    /// When a lie last stopped holding back its own calls.
+    pub unmuted: Millis,
     /// The last moment at which invalid blocks had their backing on a side that it has since left.
     pub left_backers: Option<Millis>,
 
@@ -58,6 +60,7 @@ impl Node {
             changed: 0,
             moved: 0,
             started: 0,
+            unmuted: 0,
             left_backers: None,
             state: None,
             shown: None,

@@ -74,6 +74,12 @@ impl Roster {
             }
             self.review(before.side, at);
             self.review(side, at);
+            if side != before.side {
+                // It may bring others' true statements about the blocks that there are so far.
+                self.sides.entry(side).and_modify(|outlook| {
+                    outlook.unsettled_since = outlook.unsettled_since.map(|_| at);
+                });
+            }
         }
     }
 

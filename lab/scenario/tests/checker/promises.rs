@@ -193,6 +193,27 @@ fn a_backers_last_word_stands_until_its_retraction_is_due_or_it_has_been_silent_
     shown(Kill {}, 61.0).breaks(Conflict, "invalid block");
 }
 
+#[test]
+fn a_provider_that_crosses_a_partition_may_vouch_only_for_blocks_from_before() {
+    let apart = Stage::new().liars(3, Lie::WrongLedgerHash).providers(1, Partition { side: 1 });
+    let joined = apart.at(5.0).mine(TIP, ('a', 101)).at(8.0).providers(1, HostEvent::Heal {});
+    joined.clone().shows(('a', 101)).passes();
+    let later = joined.at(10.0).mine(('a', 101), ('a', 102));
+    later.shows(('a', 102)).breaks(Conflict, "no provider signed");
+}
+
+#[test]
+fn only_a_node_that_muted_itself_gets_time_to_find_its_peers() {
+    let stale = |lie, at| {
+        let lying = Lying { lies: vec![lie], toward: 1.0, together: false, plot: 0 };
+        let behind = Stage::new().node(HostEvent::Lie(lying)).at(1.0).mine(TIP, ('a', 104));
+        behind.at(30.0).node(Honest {}).at(at).shows(TIP)
+    };
+    stale(Lie::Silent, 84.0).passes();
+    stale(Lie::Silent, 86.0).breaks(Freshness, "over 2 blocks");
+    stale(Lie::Omit, 31.0).breaks(Freshness, "over 2 blocks");
+}
+
 fn with_snapshots(names: &[Name], stage: Stage) -> Stage {
     let complete = |stage: Stage, &name| stage.see(Seen::Snapshot { node: 0, block: hash(name) });
     names.iter().fold(stage, complete).at(1.0).node(PowerLoss {})
