@@ -179,7 +179,10 @@ impl Machine {
         });
         let busy = alive.count();
         let outvoted = busy > 0 && busy >= self.roster.margin(&self.target, now);
-        let deadline = since + if outvoted { FAR_GRACE } else { NONCE_DEADLINE };
+        let deadline = match outvoted {
+            true => (since + FAR_GRACE).max(self.last_nonce_sent() + NONCE_DEADLINE),
+            false => since + NONCE_DEADLINE,
+        };
         (!(outvoted || self.awaits_nonces()) || self.alarms.review.reached(now, deadline))
             && !self.roster.awaits_headers(now)
     }

@@ -11,6 +11,12 @@ use crate::net::peer::{Errand, Kind};
 use crate::{Machine, PeerId, ProviderId, Target};
 
 impl Machine {
+    /// When the newest visit began that still owes an answer to its nonce. Zero if none does.
+    pub(crate) fn last_nonce_sent(&self) -> Duration {
+        let owing = self.dialled().filter(|(_, peer)| peer.nonce.is_some());
+        owing.map(|(_, peer)| peer.since).max().unwrap_or_default()
+    }
+
     pub(crate) fn awaits_nonces(&self) -> bool {
         self.dialler.starting
             || self.dialler.not_ready | self.dialler.recalled != 0
