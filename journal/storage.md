@@ -51,6 +51,22 @@ was the kernel supplying fresh pages for the files, so bytes written matter more
 Release snapshots are written 2 MB at a time so that Linux can map them in huge pages. `/proc/meminfo` showed such mappings, but the machine was too
 noisy to measure the gain. The node's own tables are not, because short-lived huge pages seemed to cost more than they saved.
 
+## The first long runs
+
+`lab history` at commit `cf25027`, three seeds, on a 32-core machine that ran these and the redb comparison side by side. Every ledger matched the reference's.
+
+| | 20,000 mean blocks | 3,000 full blocks | 10,000 mean blocks, 20,000,000 outputs |
+|---|---|---|---|
+| Check and apply, ms a block | 0.74 to 0.85 | 12.2 to 12.9 | 0.80 to 0.87 |
+| Peak private memory in catch-up, MB | 21 to 26 | 25 to 29 | 114 to 154 |
+| The same while following | 5.2 to 5.9 | 15.4 to 18.3 | 5.5 to 6.0 |
+| Peak disk, GB | 1.03 | 1.29 | 4.7 |
+| Restart, s | 0.09 to 0.11 | 1.13 to 1.28 | 0.13 to 0.16 |
+| Balance p99, ms | 0.04 to 0.05 | 0.17 to 0.21 | 0.05 to 0.06 |
+
+Two targets were missed with full blocks: the restart (see below) and memory. The memory fell, also at 20,000,000 outputs, when the harness was made to work
+as the node does, with one allocator arena and a thread for each task. Before, finished flushes had kept their blocks alive in a queue behind a long compaction.
+
 ## What went wrong
 
 - The first plan checked each page once. But the ledger hash covers only the outpoint of a spent entry, so an owner misread later would have moved the wrong
@@ -59,5 +75,7 @@ noisy to measure the gain. The node's own tables are not, because short-lived hu
   limits could not reach it, but the simulator's can.
 - With snapshots only at round heights, a restart after 99 full blocks took 1.1 to 1.3 s. Heavy traffic now gets snapshots in between.
 - Letting go of a merged-away table took up to 110 ms, on whichever thread held it last. That is a task now.
+- A start removed tables that a newer one had replaced, though a killed process might never have synced the newer one's name. A power cut then lost both.
+  Tests that only cut the power can't see this; one that kills first does.
 - A journal could be left with a gap: a killed process's unsynced record was read from the cache, built upon, and then lost in a power cut. Now nothing is
   appended to a record that was found in one copy only until all of them have been written again.
