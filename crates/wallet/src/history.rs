@@ -173,7 +173,12 @@ impl Wallet {
             return Some(amount);
         }
         let Some((_, spender)) = self.graph.mined_spender(outpoint) else {
-            return Some(Tokens::ZERO);
+            // Its tokens may have gone in a block that the search has yet to reach.
+            let unsearched =
+                self.position.tip().is_none_or(|tip| self.position.scanned < tip.height);
+            let may_have_held = is_marked(outpoint.txid, self.network.mark)
+                && self.own_key(outpoint).is_some_and(|key| !key.branch.is_coin());
+            return (!(unsearched && may_have_held)).then_some(Tokens::ZERO);
         };
         if let Some((_, amount)) =
             spender.moved.iter().flat_map(|moved| &moved.spent).find(|(from, _)| from == outpoint)

@@ -245,16 +245,23 @@ impl Wallet {
 
     /// Moves the base-coin balance's block up to where all of the `awaited` providers have been
     /// searched, or to `overdue` if some provider has reached that. Those that are behind keep their
-    /// place, and are searched later. Returns the leader's height if that is higher still.
+    /// place, and are searched later. The `blamed` move it nowhere. Returns the leader's height if that
+    /// is higher still.
     pub fn conclude(
         &mut self,
         providers: &[ProviderKey],
+        blamed: &[ProviderKey],
         awaited: &[ProviderKey],
         overdue: u32,
     ) -> Option<u32> {
         let cursor = |provider| self.position.cursor(provider);
-        let lead = providers.iter().map(cursor).max()?;
-        let agreed = awaited.iter().map(cursor).min().unwrap_or(lead);
+        let credible = |provider: &&ProviderKey| !blamed.contains(provider);
+        let lead = providers
+            .iter()
+            .filter(credible)
+            .map(|provider| self.position.cursor(provider))
+            .max()?;
+        let agreed = awaited.iter().filter(credible).map(cursor).min().unwrap_or(lead);
         let scanned = agreed.max(overdue).min(lead).max(self.position.scanned);
         let cursors = providers.iter().map(|provider| (*provider, cursor(provider)));
         self.position.cursors = cursors.filter(|&(_, cursor)| cursor != scanned).collect();

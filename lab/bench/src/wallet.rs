@@ -160,7 +160,7 @@ impl Trader {
         {
             self.wallet.read_filter(block, EMPTY_FILTER);
         }
-        self.wallet.conclude(&[provider], &[provider], 0);
+        self.wallet.conclude(&[provider], &[], &[provider], 0);
         self.save();
     }
 

@@ -180,7 +180,7 @@ fn search(wallet: &mut Wallet, ledger: &dyn Ledger, world: &World) -> Option<()>
             done = Some(step);
         }
     }
-    wallet.conclude(&[SEARCHED_WITH], &[SEARCHED_WITH], 0).map(drop)
+    wallet.conclude(&[SEARCHED_WITH], &[], &[SEARCHED_WITH], 0).map(drop)
 }
 
 fn history(node: u32, wallet: &Wallet) -> Option<Note> {

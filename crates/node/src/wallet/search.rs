@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use kestrel_chain::BlockId;
-use kestrel_protocol::{Callee, ProviderId};
+use kestrel_protocol::{Callee, ProviderId, Standing};
 use kestrel_wallet::filter::{FilterHash, Tag};
 use kestrel_wallet::limits::MAX_PROOF_PAGES;
 use kestrel_wallet::query::{Answer, Query};
@@ -18,8 +19,10 @@ use crate::limits::{
     DOWNLOAD_TURN, IDLE_SEARCH, LAGGARD_PAUSE, LAGGARD_TRIES, SEARCH_BACKOFF, SEARCH_GRACE,
 };
 
-/// A provider whose last search failed. Nobody waits for it, and it is tried ever less often.
+/// A provider whose last search failed. Until it is heard again, nobody waits for it and it is
+/// tried ever less often.
 struct Failing {
+    since: Instant,
     times: u32,
     until: Instant,
 }
@@ -38,12 +41,27 @@ pub(super) async fn run(purse: Purse) {
         let now = Instant::now();
         let providers = purse.providers();
         let keys: Vec<_> = providers.iter().map(|(_, key)| *key).collect();
+        let mut blamed = Vec::new();
+        let reports = purse.0.handle.report().await.map(|report| report.providers);
+        for (report, key) in reports.iter().flatten().zip(&keys) {
+            let heard_ago = report.heard_ms_ago.map(Duration::from_millis);
+            if report.standing == Standing::Blamed {
+                blamed.push(*key);
+            } else if failing
+                .get(key)
+                .zip(heard_ago)
+                .is_some_and(|(it, ago)| ago < it.since.elapsed())
+            {
+                // It may be the one honest provider, and the node may be synced through it alone.
+                failing.remove(key);
+            }
+        }
         let awaited: Vec<_> =
             keys.iter().filter(|key| !failing.contains_key(*key)).copied().collect();
         let overdue = lead.take_if(|(_, due)| *due <= now).map_or(0, |(height, _)| height);
         let scanned = purse.0.scanned.clone();
         let survey = purse.with(move |wallet, ledger| {
-            let reached = wallet.conclude(&keys, &awaited, overdue);
+            let reached = wallet.conclude(&keys, &blamed, &awaited, overdue);
             scanned.send_replace(wallet.scanned());
             let behind = keys.into_iter().filter(|key| wallet.is_unsearched(ledger, key));
             Ok((reached, behind.collect::<BTreeSet<_>>(), wallet.is_expecting()))
@@ -91,7 +109,7 @@ pub(super) async fn run(purse: Purse) {
                     if outcome.is_none() {
                         let pause = SEARCH_BACKOFF.start.saturating_mul(2u32.saturating_pow(times));
                         let until = Instant::now() + pause.min(SEARCH_BACKOFF.end);
-                        failing.insert(key, Failing { times: times + 1, until });
+                        failing.insert(key, Failing { since: Instant::now(), times: times + 1, until });
                     }
                 }
             }

@@ -255,9 +255,12 @@ fn a_deposit_that_a_provider_hides_is_found_when_an_honest_one_returns() {
     trader.wallet.follow(&world.shown());
     trader.search(&world, LIAR, false);
     // The figure keeps its old block while an honest provider may still answer.
-    trader.wallet.conclude(&[LIAR, HONEST], &[LIAR, HONEST], 0);
+    trader.wallet.conclude(&[LIAR, HONEST], &[], &[LIAR, HONEST], 0);
     assert_eq!(trader.balance(&world).coin, before);
-    trader.wallet.conclude(&[LIAR, HONEST], &[LIAR], 0);
+    // It does so for good if the node has caught the liar at something else.
+    trader.wallet.conclude(&[LIAR, HONEST], &[LIAR], &[LIAR], u32::MAX);
+    assert_eq!(trader.balance(&world).coin, before);
+    trader.wallet.conclude(&[LIAR, HONEST], &[], &[LIAR], 0);
     assert_eq!(trader.balance(&world).coin.total, before.total);
 
     trader.save();

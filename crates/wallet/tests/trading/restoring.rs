@@ -3,7 +3,7 @@
 use kestrel_wallet::api::{Activity, Kind, State, Units};
 use kestrel_wallet::{Action, Error, Network, Wallet, backup};
 
-use crate::trader::{Trader, market, send};
+use crate::trader::{HONEST, Trader, market, send};
 use crate::world::{MARK, World};
 
 /// A wallet that has bought, sold, cancelled and paid, and has one offer open.
@@ -164,4 +164,25 @@ fn tokens_that_arrive_on_a_far_key_during_a_restore_leave_with_their_block() {
     found.wallet.follow(&world.shown());
     world.reorganise(1, Vec::new());
     assert_eq!(found.audit(&mut world).0, 1_003);
+}
+
+#[test]
+fn a_history_that_is_still_being_searched_gives_no_wrong_amount() {
+    let (mut world, lost, _) = veteran();
+    let whole = lost.restored(&mut world, 0).items();
+    let mut found = lost.restored_unsynced(&world, 0);
+    found.wallet.follow(&world.shown());
+    let mut known = 0;
+    for height in 1..=world.base.tip().height() {
+        found.search_to(&world, HONEST, true, height);
+        found.wallet.conclude(&[HONEST], &[], &[HONEST], 0);
+        for item in
+            found.items().iter().filter(|item| item.tokens.is_some() && item.offer.is_none())
+        {
+            let Some(last) = whole.iter().find(|last| last.txid == item.txid) else { continue };
+            assert_eq!((item.kind, item.tokens), (last.kind, last.tokens), "at height {height}");
+            known += 1;
+        }
+    }
+    assert!(known > 0);
 }

@@ -135,10 +135,20 @@ impl Trader {
 
     /// Searches with one provider, which proves what `tells` lets it.
     pub fn search(&mut self, world: &World, provider: ProviderKey, tells: bool) {
+        self.search_to(world, provider, tells, u32::MAX);
+    }
+
+    pub fn search_to(&mut self, world: &World, provider: ProviderKey, tells: bool, height: u32) {
         let shown = world.shown();
         let indexed = |block: kestrel_chain::BlockId| &world.blocks[&block.hash].indexed;
-        while self.wallet.is_unsearched(&shown, &provider) {
+        while self
+            .wallet
+            .unsearched(&shown, &provider)
+            .first()
+            .is_some_and(|next| next.height <= height)
+        {
             let blocks = self.wallet.unsearched(&shown, &provider).into_iter();
+            let blocks = blocks.filter(|block| block.height <= height);
             let claims: Vec<_> =
                 blocks.map(|block| (block, filter::hash(indexed(block).filter()))).collect();
             let mut done = None;
@@ -163,7 +173,7 @@ impl Trader {
         self.observe(world, &world.shown());
         self.wallet.follow(&world.shown());
         self.search(world, HONEST, true);
-        self.wallet.conclude(&[HONEST], &[HONEST], 0);
+        self.wallet.conclude(&[HONEST], &[], &[HONEST], 0);
         self.flush(world);
     }
 
