@@ -38,5 +38,9 @@ swaps were instead given the layout of a taken offer, so that any node reads pri
 - With a tenth of the relays dropping calls, each call to a maker tried its routes from the start, at 1 s for each bad one.
   The slowest of 86 live swaps took 8.4 s to reach a miner. A taker now keeps to the route that answered.
 - A maker that was a moment out of sync refused a signed proposal, and the taker paid to cancel. It now asks again first.
+- On an overloaded machine, 583 of 586 takes were passed over as spent: six liars said no at once, and the honest providers
+  needed more than the 1 s that a no allowed them. A no now counts only when it outnumbers those still to answer.
+- The audit at first closed the books when the mempool was empty. Under load five traders still had a cancellation on its way,
+  and a history can't say which of such an item's fees are paid. It now mines until no trader has anything unconfirmed, or for 10 blocks.
 - Runs at 200 and 600 nodes broke promise 5, and the fault was the record's. A cancelled item names its cancellation, which is
   unmarked if it moves only coin, and the record lists only marked transactions. Just those entries are now left out.

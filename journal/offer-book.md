@@ -47,5 +47,8 @@ test left as it was:
    Recent listings now go to all.
 4. Ids beyond a peer's queue were dropped in silence. The test for 10,000 offers had passed by luck of timing.
 
+News at first went to every peer each 100 ms. With 500 traders that is some 30 announcements a second for each leaf, and the
+600 nodes of `market` kept 6 to 15 cores busy. Carriers now hear at most every 400 ms and leaves every second.
+
 A row that could not be reached was at first hidden for two blocks whatever happened. That also hid a maker who had merely
 restarted, so a new sheet now forgives two failures.

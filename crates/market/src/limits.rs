@@ -56,8 +56,10 @@ pub(crate) const LISTING_BURST: u32 = 2 * BOOK_SLOTS as u32;
 pub(crate) const LISTING_INTERVAL: Duration = ms(5);
 /// News goes out a little slower than peers take it, largest stake first.
 pub(crate) const NEWS_INTERVAL: Duration = ms(7);
-/// The least time between two announcements to a peer, and between two about one entry.
-pub(crate) const NEWS_GAP: Duration = ms(100);
+/// The least time between two announcements to a carrier, to a leaf, and about one entry. In a quiet
+/// market none of these delays anything.
+pub(crate) const NEWS_GAP: Duration = ms(400);
+pub(crate) const LEAF_NEWS_GAP: Duration = ms(1_000);
 pub(crate) const ENTRY_GAP: Duration = ms(1_000);
 /// How often a node with listings compares its book with one peer's.
 pub const COMPARE_INTERVAL: Duration = ms(20_000);

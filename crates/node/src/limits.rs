@@ -128,7 +128,7 @@ pub const SNAPSHOT_RETRY: Duration = Duration::from_secs(30);
 pub const AUDIT_BUNDLE_BYTES: u64 = 32 << 20;
 pub const AUDIT_POLL: Duration = Duration::from_secs(1);
 
-/// How long providers have to say whether coins are unspent, and to overrule one that says not.
+/// How long providers have to say whether coins are unspent, and to overrule most that say not.
 pub const UNSPENT_TIMEOUT: Duration = Duration::from_secs(3);
 pub const UNSPENT_DOUBT: Duration = Duration::from_secs(1);
 

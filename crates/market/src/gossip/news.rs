@@ -9,7 +9,7 @@ use kestrel_protocol::{Allowance, PeerId};
 
 use super::Gossip;
 use crate::Id;
-use crate::limits::{BOOK_SLOTS, ENTRY_GAP, HAVE_IDS, NEWS_GAP, NEWS_INTERVAL};
+use crate::limits::{BOOK_SLOTS, ENTRY_GAP, HAVE_IDS, LEAF_NEWS_GAP, NEWS_GAP, NEWS_INTERVAL};
 use crate::message::Note;
 
 #[derive(Default)]
@@ -18,6 +18,9 @@ pub(super) struct News {
     waiting: BTreeSet<(Reverse<u64>, OutPoint)>,
     pace: Allowance,
     next: Duration,
+    /// Told to carriers, and not yet to leaves. Those are many, and nobody waits behind them.
+    for_leaves: Vec<Id>,
+    next_for_leaves: Duration,
 }
 
 impl Gossip {
@@ -30,7 +33,7 @@ impl Gossip {
     }
 
     pub(super) fn announce(&mut self, now: Duration) -> Option<Duration> {
-        let News { waiting, pace, next } = &mut self.news;
+        let News { waiting, pace, next, for_leaves, next_for_leaves } = &mut self.news;
         let mut ids = Vec::new();
         if !waiting.is_empty() && *next <= now {
             *next = now + NEWS_GAP;
@@ -46,11 +49,23 @@ impl Gossip {
                 !goes
             });
         }
-        let listeners = self.links.iter().filter(|(_, link)| link.carries || link.watches);
-        for peer in listeners.map(|(peer, _)| *peer).collect::<Vec<_>>() {
-            self.tell_of(peer, &ids);
+        for_leaves.extend(&ids);
+        let mut batch = Vec::new();
+        if !for_leaves.is_empty() && *next_for_leaves <= now {
+            (batch, *next_for_leaves) = (std::mem::take(for_leaves), now + LEAF_NEWS_GAP);
+            batch.retain(|id| self.book.get(id).is_some());
         }
-        (!self.news.waiting.is_empty()).then_some(self.news.next)
+        let deadlines = [
+            (!waiting.is_empty()).then_some(*next),
+            (!for_leaves.is_empty()).then_some(*next_for_leaves),
+        ];
+        let listeners = self.links.iter().filter(|(_, link)| link.carries || link.watches);
+        for (peer, carries) in
+            listeners.map(|(peer, link)| (*peer, link.carries)).collect::<Vec<_>>()
+        {
+            self.tell_of(peer, if carries { &ids } else { &batch });
+        }
+        deadlines.into_iter().flatten().min()
     }
 
     /// Nobody compares books with a leaf, so it names its own listings again from time to time: here
