@@ -8,13 +8,12 @@ use anyhow::{Context, Result, anyhow};
 use bitcoin::bip32::{ChildNumber, Xpub};
 use bitcoin::hashes::Hash;
 use bitcoin::secp256k1::{Secp256k1, VerifyOnly};
-use bitcoin::{Block, OutPoint, ScriptBuf, Txid};
+use bitcoin::{Block, OutPoint, ScriptBuf};
 use kestrel_basechain::{Client, Order};
 use kestrel_chain::BlockId;
 use kestrel_scenario::{Books, Holdings, Item, Seen};
 use kestrel_wallet::api::{Activity, Balance, History, Info, Kind, State};
 use rayon::prelude::*;
-use serde_json::json;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
@@ -40,30 +39,16 @@ pub async fn audit(
     desks: Vec<Arc<Desk>>,
     chain: &BaseChain,
 ) -> Result<HashMap<u32, Vec<Activity>>> {
-    chain.stop_miners().await?;
-    for _ in 0..MOST_CLOSING_BLOCKS {
-        chain.call(|client| client.mine(&Order::default())).await?;
-        sleep(SETTLE).await;
-        if chain
-            .call(|client| client.call::<Vec<Txid>>("getrawmempool", json!([])))
-            .await?
-            .is_empty()
+    let stage = desks[0].stage.clone();
+    let (tip, statements) = settle(&desks, chain).await?;
+    for (node, statement) in &statements {
+        for Activity { id, state, rejected, .. } in statement.iter().flat_map(Statement::unsettled)
         {
-            break;
+            stage.note(format!(
+                "item {id} of trader {node} is still {state}; refused: {rejected:?}"
+            ));
         }
     }
-    let (tip, stage) = (chain.tip().await?, desks[0].stage.clone());
-    let mut asking = JoinSet::new();
-    for desk in desks {
-        asking.spawn(async move {
-            let statement = timeout(PATIENCE, desk.statement(tip)).await;
-            (
-                desk.node,
-                statement.unwrap_or_else(|_| Err(anyhow!("it never showed its balance at {tip}"))),
-            )
-        });
-    }
-    let statements = asking.join_all().await;
     let (client, first) = (chain.client(), stage.world.history.fan_out_height());
     let coin = spawn_blocking(move || taproot_coin(&client, tip, first)).await??;
     let tokens = chain.reference(move |validator| {
@@ -93,6 +78,40 @@ pub async fn audit(
     Ok(spawn_blocking(judge).await?)
 }
 
+/// Mines until no trader has a transaction on its way, and gives their statements at that block.
+async fn settle(
+    desks: &[Arc<Desk>],
+    chain: &BaseChain,
+) -> Result<(BlockId, Vec<(u32, Result<Statement>)>)> {
+    chain.stop_miners().await?;
+    let mut blocks = 0;
+    loop {
+        chain.call(|client| client.mine(&Order::default())).await?;
+        blocks += 1;
+        let (tip, mut asking) = (chain.tip().await?, JoinSet::new());
+        for desk in desks.iter().cloned() {
+            asking.spawn(async move {
+                let statement = timeout(PATIENCE, desk.statement(tip)).await;
+                (
+                    desk.node,
+                    statement
+                        .unwrap_or_else(|_| Err(anyhow!("it never showed its balance at {tip}"))),
+                )
+            });
+        }
+        let statements = asking.join_all().await;
+        let is_settled = |it: &Statement| it.unsettled().next().is_none();
+        let has_failed = statements.iter().any(|(_, statement)| statement.is_err());
+        if has_failed
+            || blocks == MOST_CLOSING_BLOCKS
+            || statements.iter().flat_map(|(_, it)| it).all(is_settled)
+        {
+            return Ok((tip, statements));
+        }
+        sleep(SETTLE).await;
+    }
+}
+
 impl Desk {
     async fn statement(&self, tip: BlockId) -> Result<Statement> {
         loop {
@@ -110,6 +129,14 @@ impl Desk {
 }
 
 impl Statement {
+    fn unsettled(&self) -> impl Iterator<Item = &Activity> {
+        self.items.iter().filter(|item| match item.state {
+            State::Pending | State::Reorged | State::Cancelling => true,
+            State::Signed => item.offer.as_ref().is_none_or(|offer| !offer.open),
+            _ => false,
+        })
+    }
+
     fn books(&self, actual: Holdings) -> Result<Books> {
         let Balance { tokens, coin, .. } = &self.balance;
         let shown = Holdings { tokens: tokens.total.0 as i64, coin: coin.total.0 as i64 };
