@@ -34,5 +34,4 @@ that growth, and a second round (a few commits before 3d1a18f) showed nothing le
 ## The choice
 
 One arena, and a trim half a second after the ledger's last job and then ever less often. A burst pays no page faults for
-memory that it reuses, and the trim runs on the thread that no reply waits for. It takes two calls into libc, which are
-the node's only unsafe code. Another allocator was not tried.
+memory that it reuses, and the trim runs on the thread that no reply waits for. It takes two unsafe calls into libc. Another allocator was not tried.

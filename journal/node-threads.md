@@ -3,7 +3,7 @@
 ## The problem
 
 Two needs pull against each other. A balance call must take under 2 ms while a full block is checked and applied, which
-takes ten times that. And 200 nodes must share one core, so every thread, queue and timer is paid for 200 times.
+takes about 10 ms. And 200 nodes must share one core, so every thread, queue and timer is paid for 200 times.
 
 ## What was built
 
@@ -21,13 +21,29 @@ A profile of `full-block` at 100 nodes (`perf record` on the whole run, build 16
 all samples. Among their symbols that were large enough to list, tokio had 6.2 points, the kernel 5.6, TLS records 2.7,
 curve arithmetic 2.5, the protocol 1.9 and the driver itself 1.1. No single function had over 1%.
 
-## The first balance call after a block
+## The slowest balance calls
 
-A separate API thread did not give the expected latency: with full blocks the p99 was 25 ms (24 to 27 in four runs on a
-busy machine), though the thread takes no lock. The first guess was the scheduler. The real cause was the store, which
-sorted a block's changes into a table the first time a view read them, on the reader's thread. A balance now uses a
-small index by owner. The benchmark counts a slow call once for each call that it delayed; without that, one stall for
-each block would have hidden below the 99th percentile.
+A separate API thread did not by itself give a p99 of 2 ms, though it takes no lock. The benchmark counts a slow call once
+for each call that it delayed, so one stall a block is enough to show. Figures are the p99 with full blocks, for three runs
+at 2,000,000 outputs on an otherwise idle 32-core machine.
+
+| | p99, ms |
+|---|---|
+| The store sorts a block into a table at its first read, on the reader's thread (63837d9 with 16b1f3a undone) | 5.3 to 6.2 |
+| A balance uses a small index by owner (63837d9) | 4.2 to 4.7 |
+| The benchmark's client runs on one thread; other changes to the store came in too (8a411dd) | 3.3 to 3.7 |
+| **The API thread asks Linux for turns of 0.3 ms** | 1.1 to 1.8 |
+
+The sort was taken for the whole cause, after runs on a busy machine gave 25 ms with it. That was a wrong guess: it was
+worth about 1 ms. The kernel's own accounts (`schedstat`, read round each call on the busy machine) then showed that of 987
+slow calls only 5 had used more than 1 ms of the API thread's CPU; most of the others had waited in a run queue. Short turns let a waking
+thread cut in, and they helped on the idle machine too.
+
+With mean blocks, the first two rows also had single stalls of 30 to 50 ms in most runs. They were gone by the third, and
+their cause was not isolated; the store had meanwhile moved the freeing of large tables to a task.
+
+Thin link-time optimisation with one code unit took the build from 85 s to 212 s, and changed CPU times by less than their
+spread, so it is off.
 
 ## The lease
 

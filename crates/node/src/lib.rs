@@ -8,7 +8,6 @@
 //!
 //! The services reach the rest only through a [`Handle`], and every answer comes from one immutable [`View`].
 
-mod allocator;
 pub mod api;
 mod blocking;
 mod clock;
@@ -27,6 +26,7 @@ pub mod page;
 mod platform;
 mod services;
 mod setup;
+mod tuning;
 mod view;
 pub mod wallet;
 

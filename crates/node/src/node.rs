@@ -44,7 +44,7 @@ impl Node {
         folder.adopt(&config.network)?;
         let disk = hooks.disk.unwrap_or_else(|| Arc::new(folder.disk().clone()));
         platform::allow_many_files();
-        crate::allocator::share_one_arena();
+        crate::tuning::share_one_arena();
         let bind_api = |address: SocketAddr| match net::bind("the API", address) {
             Err(_) if config.api_on_any_port => net::bind("the API", (address.ip(), 0).into()),
             bound => bound,
@@ -178,6 +178,7 @@ fn runtime(pool_name: &str, pool_threads: usize) -> Result<Runtime, Error> {
 }
 
 async fn run_services(handle: Handle, tasks: Vec<Task>) -> Result<(), Error> {
+    crate::tuning::prefer_short_turns();
     let mut running = JoinSet::from_iter(tasks);
     loop {
         tokio::select! {

@@ -219,7 +219,7 @@ impl Keeper {
                 Err(RecvTimeoutError::Timeout) => {
                     worker.rest();
                     self.handle.board().refresh(|block| worker.store().view_at(block));
-                    crate::allocator::trim();
+                    crate::tuning::trim();
                     None
                 }
                 Ok(Work::Stop) | Err(RecvTimeoutError::Disconnected) => break,

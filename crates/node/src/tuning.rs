@@ -1,0 +1,50 @@
+//! Hints to Linux's allocator and scheduler, which have no safe wrappers. Elsewhere they do nothing.
+//!
+//! A node's memory comes in bursts, at a catch-up or a reorganisation, and glibc keeps the high-water mark of
+//! each thread's arena for good. `journal/node-memory.md` and `journal/node-threads.md` have the measurements.
+#![allow(unsafe_code)]
+
+/// Only the main arena can be trimmed in full, so all threads of the process share it from here on.
+pub fn share_one_arena() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: the call takes no pointers, and sets one integer under the allocator's lock.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+    }
+}
+
+/// Returns free pages to the system. They cost a fault each when next used, so call it between bursts.
+pub fn trim() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: the call takes no pointers, touches only free chunks, and locks each arena while it does.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
+/// Asks for short turns on the CPU, which lets this thread cut in when it wakes behind a busy one. It gets no
+/// larger share, and needs no privilege. Kernels before 6.12 ignore the request.
+pub fn prefer_short_turns() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    {
+        const TURN_NS: u64 = 300_000;
+        let request = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: libc::SCHED_OTHER as u32,
+            // Threads that this one starts do heavy work, and get ordinary turns.
+            sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
+            sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
+            sched_priority: 0,
+            sched_runtime: TURN_NS,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        // SAFETY: the kernel only reads `request`, which is live and states its own size.
+        unsafe {
+            // An operator who chose another policy keeps it.
+            if libc::sched_getscheduler(0) == libc::SCHED_OTHER {
+                libc::syscall(libc::SYS_sched_setattr, 0, &raw const request, 0);
+            }
+        }
+    }
+}
