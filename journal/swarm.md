@@ -61,6 +61,13 @@ newcomer's high blocks beat an old node's last low gaps. Repeating every overdue
 a storm every request is overdue. With no turns round the queue p99 was 14.1 s; they stay, because without them one
 peer that lies about its wait takes a relay's whole uplink.
 
+## The reorganisation
+
+At 50,000 nodes p99 was 3.12 s against a target of 3, and the median had grown by a second since 2,000 nodes. Wider
+windows made it worse (2.64 s to 2.77 s, at 15,000 nodes). Nodes fetched the seven blocks in order, so the last left the
+providers only after the others had, and then crossed the swarm alone. Fetching them together gave 2.56 s, and halving
+the windows, which shortens the queue at each hop, 2.48 s.
+
 ## Peers that vanish
 
 There are no pings. With a third of the relays paused, the slowest node took 28.6 s over a block mined 40 s later:
@@ -71,4 +78,6 @@ its peers were gone and nothing had told it. Dropping a peer that has not announ
 
 - A node whose relays all vanish at once hears of it only through the next heartbeat or the rescue timer. The slowest
   node over the block during which a third vanished took 9.2 s.
+- A member that asks a provider for the same bundle again gets it again. With flooding relays, one provider sent 54
+  copies of a block, against 14 without them.
 - Leaves' uplinks, four fifths of the fleet's, carry nothing. Using them needs connections between leaves.
