@@ -32,8 +32,8 @@ pub(super) struct Roster {
     providers: Vec<(Condition, Millis)>,
     /// For each that has told a lie which proves it a liar, the most blames that it can have earned.
     blames: BTreeMap<usize, u64>,
-    /// When the longest term that those can carry runs out, until it has.
-    blamed_until: BTreeMap<usize, Millis>,
+    /// For each that nodes may still blame, or not yet have heard since its start, when that ends.
+    voiceless_until: BTreeMap<usize, Millis>,
     /// For each that has stopped backing invalid blocks to a side, how long its last word stands there.
     backing_until: BTreeMap<(usize, u8), Millis>,
     sides: BTreeMap<u8, Outlook>,
@@ -42,8 +42,8 @@ pub(super) struct Roster {
 impl Roster {
     pub fn new(count: usize) -> Self {
         let providers = vec![(Condition::new(Power::On), 0); count];
-        let (blames, blamed_until, backing_until, sides) = Default::default();
-        let mut roster = Roster { providers, blames, blamed_until, backing_until, sides };
+        let (blames, voiceless_until, backing_until, sides) = Default::default();
+        let mut roster = Roster { providers, blames, voiceless_until, backing_until, sides };
         roster.review(0, 0);
         roster
     }
@@ -59,7 +59,11 @@ impl Roster {
                 let blames = self.blames.entry(provider as usize).or_default();
                 *blames += 2 + lasted / PAROLE_MS;
                 let term = (FIRST_BLAME_MS << (*blames - 1).min(12)).min(LONGEST_BLAME_MS);
-                self.blamed_until.insert(provider as usize, at + term);
+                self.voiceless_until.insert(provider as usize, at + term);
+            }
+            if before.power == Power::Off && condition.power == Power::On {
+                let until = self.voiceless_until.entry(provider as usize).or_default();
+                *until = (at + NEWS_MS).max(*until);
             }
             let (index, side) = (provider as usize, condition.side);
             if backs_invalid_blocks(&before) {
@@ -83,13 +87,14 @@ impl Roster {
         }
     }
 
-    /// Ends the blame that must have lapsed by now, and the backing that must have.
+    /// Gives back the voices, and ends the backing, whose time is up.
     pub fn advance(&mut self, now: Millis) {
-        let forgiven = self.blamed_until.extract_if(.., |_, until| *until <= now);
+        let restored = self.voiceless_until.extract_if(.., |_, until| *until <= now);
         let expired = self.backing_until.extract_if(.., |_, until| *until <= now);
-        let mut lapsed: Vec<_> = (forgiven.map(|(index, at)| (at, self.providers[index].0.side)))
+        let mut lapsed: Vec<_> = (restored.map(|(index, at)| (at, self.providers[index].0.side)))
             .chain(expired.map(|((_, side), at)| (at, side)))
             .collect();
+        // Latest first: all have been removed, so the first review is the one that ends an excuse.
         lapsed.sort_unstable();
         lapsed.into_iter().rev().for_each(|(at, side)| self.review(side, at));
     }
@@ -130,7 +135,7 @@ impl Roster {
                 || self.backing_until.contains_key(&(index, side))
             {
                 backers += 1;
-            } else if here && provider.is_sound() && !self.blamed_until.contains_key(&index) {
+            } else if here && provider.is_sound() && !self.voiceless_until.contains_key(&index) {
                 voices += 1;
             }
         }

@@ -214,6 +214,17 @@ fn only_a_node_that_muted_itself_gets_time_to_find_its_peers() {
     stale(Lie::Omit, 31.0).breaks(Freshness, "over 2 blocks");
 }
 
+#[test]
+fn a_provider_that_starts_counts_against_an_invalid_block_once_its_word_is_due() {
+    let shown = |mined_at| {
+        let started = Stage::new().providers(3, Kill {}).at(1.0).providers(3, Start {});
+        let stage = started.liars(1, Lie::InvalidBlocks).at(mined_at);
+        stage.mine_with(TIP, ('x', 101), |block| block.valid = false).shows(('x', 101))
+    };
+    shown(20.0).passes();
+    shown(22.0).breaks(Conflict, "invalid block");
+}
+
 fn with_snapshots(names: &[Name], stage: Stage) -> Stage {
     let complete = |stage: Stage, &name| stage.see(Seen::Snapshot { node: 0, block: hash(name) });
     names.iter().fold(stage, complete).at(1.0).node(PowerLoss {})
