@@ -65,6 +65,9 @@ impl Files {
         let from =
             span.from.map_or("whole".to_owned(), |(block, _)| format!("{:08}", block.height));
         let name = format!("{:08}-{}-{from}{SNAPSHOT_SUFFIX}", span.height(), span.to.id.hash);
+        // A rival that was kept for a missing release would tie with this one at the next start.
+        let block = span.to.id.hash.to_string();
+        self.retire_if(|height, name| height == span.height() && !name.contains(&block));
         let draft = self.scratch_name();
         write_file(&*self.disk, &draft, SumKind::Fast, &span, &source)
             .and_then(|file| publish(&*self.disk, file, &draft, &name).during("save", &name))
@@ -79,13 +82,14 @@ impl Files {
         }
     }
 
-    /// Removes every durable table that leads to a block above `height`.
-    pub fn retire_above(&self, height: u32) {
+    /// Removes the durable tables that `unwanted` picks by their last block's height and their name.
+    pub fn retire_if(&self, unwanted: impl Fn(u32, &str) -> bool) {
         let leads_to =
             |name: &str| name.strip_suffix(SNAPSHOT_SUFFIX)?.split_once('-')?.0.parse().ok();
         let files = self.disk.list().unwrap_or_default();
-        let above = files.iter().filter(|file| leads_to(&file.name) > Some(height));
-        above.for_each(|file| self.retire(&file.name));
+        let names = files.iter().map(|file| file.name.as_str());
+        let picked = names.filter(|name| leads_to(name).is_some_and(|at| unwanted(at, name)));
+        picked.for_each(|name| self.retire(name));
     }
 
     /// Takes a damaged file out of use.

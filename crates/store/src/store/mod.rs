@@ -298,7 +298,7 @@ impl Store {
             .for_each(|name| self.files.retire(name));
         // Tables that were kept for a missing release would bring this branch back at the next start.
         if self.release.is_none() && self.files.pin.is_some() {
-            self.files.retire_above(tip.block().height);
+            self.files.retire_if(|height, _| height > tip.block().height);
         }
         self.durable = shared.max(usize::from(Arc::ptr_eq(&tip.layers()[0], self.anchor_layer())));
         self.overlay = Overlay::over(tip.layers());

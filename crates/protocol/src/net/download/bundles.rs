@@ -21,11 +21,24 @@ impl Machine {
         (!in_hand).then_some(block)
     }
 
+    /// The cursor passes each height once. Whatever became of that request, the block that the
+    /// ledger waits for must not be left with nobody asked.
+    fn reclaim(&mut self, height: u32, suppliers: &[PeerId]) {
+        let Some(block) = self.wanted_whole(height) else { return };
+        let mut requests = suppliers.iter().flat_map(|id| self.peers[id].download.requests());
+        if height < self.downloads.cursor && !requests.any(|request| request.block == block) {
+            self.downloads.again.insert(height);
+        }
+    }
+
     /// The next block to ask of this peer: one that another peer failed with, or a new one.
     fn next_bundle(&mut self, id: PeerId, fork: u32) -> Option<BlockId> {
         let peer = &self.peers[&id];
         let covers = |height: u32| peer.is_source() || peer.download.covers(height);
-        let is_asked = |height: u32| peer.download.requests().any(|r| r.block.height == height);
+        let is_asked = |height: u32| {
+            let mut requests = peer.download.requests();
+            requests.any(|r| r.block.height == height && self.target.contains(r.block))
+        };
         // In a storm every peer is slow, and asking them all would only double the load.
         let is_prompt = peer.download.strikes == 0 && !peer.download.requests().any(|r| r.overdue);
         let may_retry = is_prompt || !peer.download.is_busy();
@@ -58,6 +71,7 @@ impl Machine {
     }
 
     pub(super) fn request_bundles(&mut self, fork: u32, suppliers: &[PeerId]) {
+        self.reclaim(fork + 1, suppliers);
         let mut rooms: Vec<(PeerId, usize)> = suppliers
             .iter()
             .map(|id| {
