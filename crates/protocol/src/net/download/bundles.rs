@@ -26,7 +26,9 @@ impl Machine {
     fn reclaim(&mut self, height: u32, suppliers: &[PeerId]) {
         let Some(block) = self.wanted_whole(height) else { return };
         let mut requests = suppliers.iter().flat_map(|id| self.peers[id].download.requests());
-        if height < self.downloads.cursor && !requests.any(|request| request.block == block) {
+        let is_asked =
+            requests.any(|request| (request.block, request.item) == (block, Item::Bundle));
+        if height < self.downloads.cursor && !is_asked {
             self.downloads.again.insert(height);
         }
     }
@@ -36,7 +38,7 @@ impl Machine {
         let peer = &self.peers[&id];
         let covers = |height: u32| peer.is_source() || peer.download.covers(height);
         let is_asked = |height: u32| {
-            let mut requests = peer.download.requests();
+            let mut requests = peer.download.requests().filter(|r| r.item == Item::Bundle);
             requests.any(|r| r.block.height == height && self.target.contains(r.block))
         };
         // In a storm every peer is slow, and asking them all would only double the load.
