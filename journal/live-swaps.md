@@ -42,5 +42,6 @@ swaps were instead given the layout of a taken offer, so that any node reads pri
   needed more than the 1 s that a no allowed them. A no now counts only when it outnumbers those still to answer.
 - The audit at first closed the books when the mempool was empty. Under load five traders still had a cancellation on its way,
   and a history can't say which of such an item's fees are paid. It now mines until no trader has anything unconfirmed, or for 10 blocks.
+  An item still open then is named in the output, and fails the run only if the figures differ.
 - Runs at 200 and 600 nodes broke promise 5, and the fault was the record's. A cancelled item names its cancellation, which is
   unmarked if it moves only coin, and the record lists only marked transactions. Just those entries are now left out.

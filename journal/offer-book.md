@@ -29,9 +29,9 @@ nearly every relay, and the cycles keep it alive. So relays and providers always
 to a relay that does not trade is in `docs/performance.md`.
 
 Listings are announced by id and fetched once. Pushing them whole was not built: at 16 relay peers it is 16 copies of
-about 190 bytes (arithmetic), against 276 bytes measured for each offer.
+about 190 bytes (arithmetic), against 275 bytes measured for each offer.
 
-The book is checked by looking up every entry at each block, which takes 6 ms for 10,000. Following each block's changes
+The book is checked by looking up every entry at each block, which takes 5 to 10 ms for 10,000. Following each block's changes
 would be cheaper, but would have to be right across missed blocks, rollbacks and reloads.
 
 ## What failed
@@ -49,6 +49,7 @@ test left as it was:
 
 News at first went to every peer each 100 ms. With 500 traders that is some 30 announcements a second for each leaf, and the
 600 nodes of `market` kept 6 to 15 cores busy. Carriers now hear at most every 400 ms and leaves every second.
+The gain was not measured apart: the machine was saturated before and after.
 
 A row that could not be reached was at first hidden for two blocks whatever happened. That also hid a maker who had merely
 restarted, so a new sheet now forgives two failures.
