@@ -13,6 +13,8 @@ work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 git -C "$root" archive HEAD | tar -xm -C "$work"
 cd "$work"
+# A faulty node may never get ready, and a real run would wait that long for it.
+sed -i 's/^give_up_s = .*/give_up_s = 60/' scenarios/*.toml
 # Apart from the checkout's own, so that no faulty program is left where a sound one is expected.
 export CARGO_TARGET_DIR=$root/target/planted-faults
 

@@ -137,6 +137,7 @@ impl<'a> Judge<'a> {
         node.steady = false;
         if node.condition.side != before.side {
             node.moved = now;
+            self.roster.carry(before.side, node.condition.side, now);
             let backed = self.roster.outlook(before.side).invalid_backed_until;
             node.left_backers = node.left_backers.max(backed.map(|until| until.min(now)));
         }

@@ -32,7 +32,7 @@ pub(super) struct Roster {
     providers: Vec<(Condition, Millis)>,
     /// For each that has told a lie which proves it a liar, the most blames that it can have earned.
     blames: BTreeMap<usize, u64>,
-    /// For each that nodes may still blame, or not yet have heard since its start, when that ends.
+    /// For each that nodes may still blame, or not yet have heard since its return, when that ends.
     voiceless_until: BTreeMap<usize, Millis>,
     /// For each that has stopped backing invalid blocks to a side, how long its last word stands there.
     backing_until: BTreeMap<(usize, u8), Millis>,
@@ -61,7 +61,7 @@ impl Roster {
                 let term = (FIRST_BLAME_MS << (*blames - 1).min(12)).min(LONGEST_BLAME_MS);
                 self.voiceless_until.insert(provider as usize, at + term);
             }
-            if before.power == Power::Off && condition.power == Power::On {
+            if before.power != Power::On && condition.power == Power::On {
                 let until = self.voiceless_until.entry(provider as usize).or_default();
                 *until = (at + NEWS_MS).max(*until);
             }
@@ -97,6 +97,14 @@ impl Roster {
         // Latest first: all have been removed, so the first review is the one that ends an excuse.
         lapsed.sort_unstable();
         lapsed.into_iter().rev().for_each(|(at, side)| self.review(side, at));
+    }
+
+    /// A node that changes sides may pass on what the providers said on the side that it left.
+    pub fn carry(&mut self, from: u8, to: u8, at: Millis) {
+        let heard_until = self.outlook(from).deserted_since.unwrap_or(at);
+        let mut there = self.outlook(to);
+        there.deserted_since = there.deserted_since.map(|since| since.max(heard_until));
+        self.sides.insert(to, there);
     }
 
     pub fn outlook(&self, side: u8) -> Outlook {

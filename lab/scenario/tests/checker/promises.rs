@@ -225,6 +225,18 @@ fn a_provider_that_starts_counts_against_an_invalid_block_once_its_word_is_due()
     shown(22.0).breaks(Conflict, "invalid block");
 }
 
+#[test]
+fn a_node_that_changes_sides_brings_only_what_it_could_have_heard() {
+    let synced = |left_side, at| {
+        let go = |side| Action::Host(Host::Node(1), Partition { side });
+        let apart = Stage::of(2, Mode::Real).node(Partition { side: 1 }).step(go(left_side), None);
+        apart.at(40.0).step(go(1), None).at(at).shows(TIP)
+    };
+    synced(0, 94.0).passes();
+    synced(0, 96.0).breaks(Freshness, "no provider");
+    synced(2, 56.0).breaks(Freshness, "no provider");
+}
+
 fn with_snapshots(names: &[Name], stage: Stage) -> Stage {
     let complete = |stage: Stage, &name| stage.see(Seen::Snapshot { node: 0, block: hash(name) });
     names.iter().fold(stage, complete).at(1.0).node(PowerLoss {})
