@@ -17,7 +17,7 @@ sender's count. No thread can affect that order.
 
 | Option | Why not |
 |---|---|
-| One global queue | Serial, and 200 million events at about 4 µs each is a quarter of an hour for the cheapest scenario. Not built |
+| One global queue | Serial, and 200 million events at about 8 µs each is half an hour for the cheapest scenario. Not built |
 | Optimistic execution with rollback | Needs copies of machines. Not built |
 | A queue for each shard | The order of ties would depend on the number of shards. Not built |
 
@@ -28,13 +28,21 @@ block, which is 12 core-days for `release-storm`. So one real worker replays eac
 holds and where its ledger stands. True bytes are recognised by their address; any others go through the real checks.
 A test requires equal reports from both kinds of store. Headers and signature checks are shared in the same way.
 
-**What it costs.** About 100 KB a node, and 4 to 6 µs an event. The profile is flat and mostly cache misses, since a host
-is cold at the start of every window. A mean block is about 130 events a node. A random fault seed costs about 0.1 core-seconds.
+**What it costs.** 55 to 60 KB a node at 200,000, and 8 to 10 µs an event on a crowded machine. The profile is flat and mostly cache misses, since a host
+is cold at the start of every window. A mean block is about 110 events a node. A random fault seed costs about 0.05 core-seconds.
 
 ## What random faults found
 
-The first 200 seeds gave 21 failures, and the first 1,000 on the swarm 35. None was a wrong balance. Seeds are not listed,
-because the generator and the protocol have changed since.
+| Code | Seeds | Failed |
+|---|---|---|
+| The baseline | 0 to 199 | 21 |
+| The first swarm | 0 to 999 | 35 |
+| 23dabf1 | 0 to 99,999 | 31 |
+| 4f1aac0, with those 31 dealt with | 100,000 to 159,999 | 6 |
+| 44b5519 | 160,000 to 219,999 | 3 |
+| With the last fix below | 220,000 to 229,999 | 1 |
+
+No failure was a wrong balance, a lost swap or a panic.
 
 Counter-examples to the design, each of which let a node confirm an invalid block against a majority of honest providers:
 
@@ -46,6 +54,8 @@ Counter-examples to the design, each of which let a node confirm an invalid bloc
 | After an outage, the first provider to be heard decided alone | All are asked anew, as at a start |
 | At a start, the first answer chose the block, and a shown block stays | Nothing is shown until all have had their say |
 | A node started while the honest providers were deep in a reorganisation and declined to sign | They get 15 s, not 1.5 s, if they could change the majority |
+| A provider counted as behind by its old tip, while the header of the block that it had just signed was on its way | It waits for that header |
+| After an outage, dials that were lost in it still counted as visits, and answers came one by one, liars first | Those dials are made again, and a round of visits that could change the majority is waited for |
 
 Ways to stay unsynced for ever, or synced too far behind:
 
@@ -59,21 +69,53 @@ Ways to stay unsynced for ever, or synced too far behind:
 | A provider booted with its clock a day ahead, and nodes called the chain quiet | The node's own clock must agree |
 | A provider with its clock a day behind refused its full node's headers, and signed its old tip as current | The full node's word on time stands |
 | With its peers silently dead, a node learnt of new blocks only after 30 to 35 s | Heartbeats come every 10 s, not 20, and a provider is asked directly after 15 |
-| A store with no release snapshot kept old tables, and resumed on a fork that it had left | A rewind removes them |
+| A store with no release snapshot kept old tables, and resumed on a fork that it had left | A rewind removes them, and so does a rival snapshot at their height |
+| A false dissent held the target 2 back, and a laggard held the node 2 behind that | The node must be within 2 of both sides of a dispute |
+| A revalidation went back to a snapshot, and the node then named a block under it, of which the store had no view | It first goes back to that block |
+| A push that was never answered hid its height from the bundle cursor | Only requests for the bundle count, and the next block is never left with nobody asked |
 
 The shorter heartbeat was a real choice. The other way was to allow 55 s, not 20, in the check of promise 2 whenever a
 provider had failed quietly. That was written, passed 10,000 seeds, and was dropped uncommitted because it weakened the
 promise. The heartbeat took the bytes ratio from 1.12 to 1.20 (2,000 nodes, 63 s blocks), against a limit of 1.25.
 
-**Where the checker was changed.** It required a node to heed a repaired provider that the node still had blamed, and it
-forgot what a node had heard before a partition. No node can meet either, so both now count towards the exception to
-promise 3. The first version excused a repaired provider for a flat hour, which a review found too weak.
+**Where the test was wrong.** About half of the 31 were the checker asking for what no node can know: to heed a provider
+that it still had blamed or that had only just started, or to disregard a statement whose signer had since turned honest.
+Those now count towards the exception to promise 3. My first version excused a repaired provider for a flat hour, which a
+review found too weak, and it was replaced. The generator was wrong twice: its repair did not outmine an invalid branch
+that a retarget had made heavier, and a step at time zero read as history.
 
-**Left to trust.** A provider under blame has no say. If the honest ones are all serving a term for earlier lies, one liar
-with hash power can have an invalid block shown.
+**Still failing.**
 
-**A wrong guess.** I expected the store's recovery to give most failures. It gave one. Nearly all were in who counts as
+| Seed | What happens |
+|---|---|
+| 158131 | Partitions made two of four honest providers look habitually late to one node. Three liars were then most of its current providers, and it showed an invalid block. A provider that a node has seen be late, or has blamed, has no say |
+| 183731 | After a wake, a node knew a heavier branch that the providers it could hear did not follow. It stayed synced 3 blocks from their chain for about 15 s. Seen once, and not traced to its cause |
+| 126549, 205714, 221539 | The checker's fault, it seems: a node crossed a partition and carried back a statement that was still fresh |
+
+**A wrong guess.** I expected the store's recovery to give most failures. It gave two. Nearly all were in who counts as
 current, and in what happens when the set of heard providers changes.
 
-**Can the checkers fail?** `scripts/plant-faults.sh` plants one fault for each promise. The 300 seeds of the tests caught
-all five, first at seeds 0, 113, 106, 3 and 10.
+**Can the checkers fail?** With one fault planted in the product for each promise, the 300 seeds of the tests caught
+all five, first at seeds 0, 113, 106, 3 and 10. `scripts/planted-faults.sh` repeats that.
+
+## Against real runs, and at full size
+
+The figures are in `docs/performance.md`. At 200 nodes the model's bytes ratio is within 0.04 of the real one everywhere.
+Its waits are within 8% for `wake` and `liars`, and too short by a factor of 1.3 to 2.5 elsewhere. The real runs had a
+saturated machine, and the gap is widest where nodes do the most work, so I take most of it for the processor. That is a
+guess until the comparison is repeated on an idle machine. At 2,000 nodes the model's p99 is 0.59 s for `mean-block`, 1.86 for
+`full-block`, 0.95 for `liars`, 2.06 and 4.02 for the reorganisations, 4.99 for `wake` and 14.7 for `release-storm`.
+
+A hundred times the nodes adds 0.2 to 0.4 s to a block's wait. Two things did not carry over from small runs:
+
+- `reorg-storm` goes from 2.06 s to 3.12 s at 50,000, nearly all between the first data and the last, and alike for all nodes.
+- The small `release-storm` has a tenth of the history, and hid the cold start. With the whole day, the first 20,000
+  arrivals wait 202 s at the median. One that came in the second minute waited 256 s, so the queue is not draining in order
+  of arrival, which the fluid estimate of 149 s assumed.
+
+The whole hour of `release-storm` is billions of events, and had not finished when this was written.
+
+## A mistake
+
+The engine's own test let a host schedule an event for the same instant, from a digest that then stopped changing. It
+looped and took all of the machine's memory.

@@ -23,6 +23,8 @@ pub(crate) struct Replay {
     pub tip: Chain,
     /// Bundles from this height up to the tip are in the log.
     pub held_from: u32,
+    /// Where the last rewind ended. That may have been a snapshot, with no views under it.
+    pub rewound_to: u32,
     /// Checked bundles that wait for their turn.
     pub held: BTreeSet<BlockId>,
     /// After a rewind, the log has the bundles of this branch.
@@ -40,6 +42,7 @@ impl Replay {
         Self {
             tip,
             held_from,
+            rewound_to: 0,
             held: BTreeSet::new(),
             logged: None,
             queued: Vec::new(),
@@ -158,6 +161,7 @@ impl Replay {
         let (why, toward) = self.rewinding.take().unwrap_or_else(damage);
         self.logged = toward.ancestor(held_to.min(toward.height())).cloned();
         self.queued.clear();
+        self.rewound_to = tip.height();
         self.held_from = self.held_from.min(tip.height() + 1);
         let from = std::mem::replace(&mut self.tip, tip).id();
         let Rewind::Rollback(cause) = why else { return None };

@@ -215,7 +215,8 @@ impl Machine {
     /// Moves the shown block as near to `wanted` as the replay and the audit allow.
     fn show(&mut self, wanted: &Chain, choice: &Choice) {
         let applied = self.replay.tip.height();
-        let lowest = self.audit.lowest().max(applied.saturating_sub(SHOWN_DEPTH));
+        let viewable = applied.saturating_sub(SHOWN_DEPTH).max(self.replay.rewound_to);
+        let lowest = self.audit.lowest().max(viewable);
         let shown = &self.showing.block;
         let disputed = choice.disputed.iter().any(|block| shown.contains(*block));
         let may_stay = self.showing.confirmed && !disputed;
