@@ -160,7 +160,8 @@ impl Watch {
             && !target.ancestor(height).is_some_and(lacks)
         {
             self.lacking = None;
-            self.lateness = match now - since > LATE_AFTER {
+            // By when it signed, and not by when that arrived, which may be this node's own fault.
+            self.lateness = match self.heard > Some(since + LATE_AFTER) {
                 true => (self.lateness + 1).min(HABITUALLY_LATE + 1),
                 false => self.lateness.saturating_sub(1),
             };

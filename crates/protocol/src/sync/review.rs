@@ -293,6 +293,13 @@ impl Machine {
         let stale = self.out.unix > too_old
             && self.roster.current().all(|watch| watch.clock(now) > Some(too_old));
 
+        // The target may be a branch that nobody signs, beside the one that the providers follow.
+        let is_disputed =
+            |chain: &Chain| choice.disputed.iter().any(|block| chain.contains(*block));
+        let outrun = self.roster.current().filter_map(|watch| watch.tip.as_ref()).any(|tip| {
+            tip.work() > shown.work() && !is_disputed(tip) && distance(tip, shown) > MAX_LAG
+        });
+
         let reason = if showing.mismatch.is_some() {
             Reason::LedgerMismatch
         } else if choice.conflict {
@@ -308,7 +315,8 @@ impl Machine {
             || stalled
             || trailing && showing.starting.is_some()
             || choice.lag(shown) > MAX_LAG
-            || choice.disputed.iter().any(|block| shown.contains(*block))
+            || outrun
+            || is_disputed(shown)
         {
             waiting
         } else if stale || alarm.reached(now, quiet_at) {

@@ -185,6 +185,11 @@ impl Bench {
         self.settle();
     }
 
+    /// Names a block without signing it or serving its bundle.
+    pub fn announce(&mut self, through: ProviderId, name: &str) {
+        self.relay(through, Message::Tip { tip: self.blocks[name].id(), headers: Vec::new() });
+    }
+
     pub fn sign(&mut self, provider: ProviderId, nonce: Option<Nonce>) -> Statement {
         let script = &self.providers[usize::from(provider)];
         let block = self.blocks[&script.tip].id();

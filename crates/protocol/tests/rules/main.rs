@@ -106,6 +106,17 @@ fn the_most_work_wins_and_a_fork_is_no_lie() {
 }
 
 #[test]
+fn an_unsigned_heavier_branch_does_not_hide_that_the_providers_have_moved_on() {
+    let mut bench = Bench::synced(3);
+    bench.reach(0..3, "a5");
+    bench.announce(0, "a7");
+    assert_eq!(bench.shows(), Ok("a5"));
+    bench.fork("b", "a1", 5);
+    bench.reach(0..3, "b6");
+    assert!(bench.shows().is_err());
+}
+
+#[test]
 fn a_tie_goes_to_the_tip_that_most_providers_signed() {
     let mut bench = Bench::synced(5);
     bench.fork("b", "a1", 1);
