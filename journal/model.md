@@ -84,12 +84,12 @@ Those now count towards the exception to promise 3, and a statement that a node 
 review found too weak, and it was replaced. The generator was wrong twice: its repair did not outmine an invalid branch
 that a retarget had made heavier, and a step at time zero read as history.
 
-**Still failing.**
+**The last two** (fixed in 5780f00).
 
-| Seed | What happens |
-|---|---|
-| 158131 | Partitions made two of four honest providers look habitually late to one node. Three liars were then most of its current providers, and it showed an invalid block. A provider that a node has seen be late, or has blamed, has no say |
-| 183731 | After a wake, a node knew a heavier branch that the providers it could hear did not follow. It stayed synced 3 blocks from their chain for about 15 s. Seen once, and not traced to its cause |
+| Seed | What happened | Fix |
+|---|---|---|
+| 158131 | Partitions made two of four honest providers look habitually late to one node. Three liars were then most of its current providers, and it showed an invalid block | Lateness goes by when a statement was signed, not by when it arrived. A node that hears only later heartbeats can still misjudge |
+| 183731 | A node's target was a heavier branch that nobody signed, on top of its shown block. The providers had moved to another fork, and the node stayed synced 3 blocks from it | A node is also unsynced when a current provider's heavier, undisputed tip is more than 2 blocks away |
 
 **A wrong guess.** I expected the store's recovery to give most failures. It gave two. Nearly all were in who counts as
 current, and in what happens when the set of heard providers changes.
