@@ -170,8 +170,9 @@ impl Watch {
             self.lacking.get_or_insert((now, reference.height()));
         }
 
-        // A provider beyond the target follows a branch that a dissent holds back.
-        if tip.contains(target.id()) || choice.lag(tip) <= MAX_LAG {
+        // A provider beyond the target follows a branch that a dissent holds back. One on a fork of
+        // equal work has nothing to dissent from, and the next block will settle it.
+        if tip.contains(target.id()) || tip.work() == target.work() || choice.lag(tip) <= MAX_LAG {
             self.far_since = None;
         } else {
             // Only its own later word shows that it had no dissent to make. Without any, it falls silent.

@@ -126,6 +126,16 @@ fn a_tie_goes_to_the_tip_that_most_providers_signed() {
 }
 
 #[test]
+fn a_provider_on_a_deep_fork_of_equal_work_keeps_its_say() {
+    let mut bench = Bench::synced(3);
+    bench.fork("b", "a1", 4);
+    bench.reach(0..2, "a5");
+    bench.reach(2..3, "b5");
+    bench.wait(30);
+    assert_eq!((bench.shows(), bench.standing(2)), (Ok("a5"), Standing::Current));
+}
+
+#[test]
 fn one_dissent_holds_a_branch_back_until_it_leads_by_three() {
     let mut bench = Bench::synced(5);
     bench.change(0..1, |script| script.dissent = Some("a2"));
