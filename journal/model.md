@@ -84,12 +84,14 @@ Those now count towards the exception to promise 3, and a statement that a node 
 review found too weak, and it was replaced. The generator was wrong twice: its repair did not outmine an invalid branch
 that a retarget had made heavier, and a step at time zero read as history.
 
-**The last two** (fixed in 5780f00).
+**The last four.** The first two were fixed in 5780f00. On that commit 100,000 fresh seeds gave the other two.
 
 | Seed | What happened | Fix |
 |---|---|---|
 | 158131 | Partitions made two of four honest providers look habitually late to one node. Three liars were then most of its current providers, and it showed an invalid block | Lateness goes by when a statement was signed, not by when it arrived. A node that hears only later heartbeats can still misjudge |
 | 183731 | A node's target was a heavier branch that nobody signed, on top of its shown block. The providers had moved to another fork, and the node stayed synced 3 blocks from it | A node is also unsynced when a current provider's heavier, undisputed tip is more than 2 blocks away |
+| 411478 | Two honest providers of five were on a deep fork of equal work, so they had nothing to dissent from and counted as behind. Two liars were then the majority | A fork of equal work is not behind. 10,000 further seeds passed |
+| 489013 | A node restarted while two honest providers of seven were still replaying a deep reorganisation, and declined its nonces. Three liars were most of the rest, and it showed their invalid block | **None.** Counting a provider that declines would let 13 liars keep every node unsynced |
 
 **A wrong guess.** I expected the store's recovery to give most failures. It gave two. Nearly all were in who counts as
 current, and in what happens when the set of heard providers changes.
@@ -101,18 +103,17 @@ all five, first at seeds 0, 113, 106, 3 and 10. `scripts/planted-faults.sh` repe
 
 The figures are in `docs/performance.md`. At 200 nodes the model's bytes ratio is within 0.04 of the real one everywhere.
 Its waits are within 8% for `wake` and `liars`, and too short by a factor of 1.3 to 2.5 elsewhere. The real runs had a
-saturated machine, and the gap is widest where nodes do the most work, so I take most of it for the processor. That is a
-guess until the comparison is repeated on an idle machine. At 2,000 nodes the model's p99 is 0.59 s for `mean-block`, 1.86 for
-`full-block`, 0.95 for `liars`, 2.06 and 4.02 for the reorganisations, 4.99 for `wake` and 14.7 for `release-storm`.
+saturated machine, and the gap is widest where nodes do the most work, so I take most of it for the processor. That is still a
+guess: at 2,000 nodes the fleet itself saturates an idle machine, and no run has given each node a core.
 
 A hundred times the nodes adds 0.2 to 0.4 s to a block's wait. Two things did not carry over from small runs:
 
-- `reorg-storm` goes from 2.06 s to 3.12 s at 50,000, nearly all between the first data and the last, and alike for all nodes.
+- `reorg-storm` went from 2.06 s to 3.12 s at 50,000, nearly all between the first data and the last. [swarm.md](swarm.md) has the fix.
 - The small `release-storm` has a tenth of the history, and hid the cold start. With the whole day, the first 20,000
   arrivals wait 202 s at the median. One that came in the second minute waited 256 s, so the queue is not draining in order
   of arrival, which the fluid estimate of 149 s assumed.
 
-The whole hour of `release-storm` is billions of events, and had not finished when this was written.
+The whole hour of `release-storm` is billions of events, and was stopped after 400 of its 3,574 simulated seconds.
 
 ## A mistake
 
