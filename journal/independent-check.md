@@ -42,7 +42,8 @@ alone, and judged the record. The *probe* is a fixed walk through the rest on a 
 | 13ef6e2 | 55,126 | 161 | 259 | Held | Both of those below |
 | Shortly before 6fb463d | 79,889 | 254 | 435 | Held | The first |
 | 75eae1f, with the first run's seed | 64,151 | 165 | 296 | Held | None |
-| 5780f00, the last change to the code, with two new seeds | 124,195 | 341 | 567 | Held | None |
+| 5780f00, with two new seeds | 124,195 | 341 | 567 | Held | None |
+| 3c06693, with two more | 121,888 | 360 | 611 | Held | None |
 
 ## What it found
 
@@ -53,7 +54,7 @@ Two wrong answers, both in the wallet and both fixed in 54981df:
 - The base-coin total was wrong for 30 s while the node was synced through an honest provider. That one was still in the search's
   back-off, and providers that the node had blamed moved the total's block on.
 
-The probe passed 54 of its 55 points, at 5780f00 too. The other stands: `--key` compares the address as it was typed, so the same payment repeated with a cleaner paste gets `key_reused`.
+The probe passed 54 of its 55 points, at 3c06693 too. The other stands: `--key` compares the address as it was typed, so the same payment repeated with a cleaner paste gets `key_reused`.
 It pays once.
 
 Four alarms were the check's own. It derived too few keys, took a second taking of one offer for a new order, and held a node to a
@@ -72,6 +73,8 @@ Random seeds then showed the checker asking for what no node could know. It now 
 that has just started or woken, statements carried across a partition, and a node that muted itself. Each allowance has a test of its edge,
 and was checked by the simulator's author. One such seed was the product's fault, and got no allowance: after a partition, dials left
 over from before it kept a node from asking the honest providers again.
+
+At 3c06693 seeds 0 to 2,999 pass, but `kestrel lab faults --seed 489013` still fails: a node confirms a block on an invalid branch.
 
 ## Planted faults
 
