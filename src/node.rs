@@ -9,11 +9,16 @@ pub fn run(settings: Settings, context: &Context) -> anyhow::Result<()> {
     serve(Node::start(settings.node_config(context)?, Hooks::default())?)
 }
 
-/// Reads the settings file and starts the log.
+/// Reads the settings file, starts the log, and guards against bad sectors.
 pub fn prepare(settings: Settings, context: &Context) -> anyhow::Result<Settings> {
     let settings = settings.complete(context)?;
     let format = settings.log_format.or(context.json.then_some(log::LogFormat::Json));
     log::start(settings.log.as_deref(), format.unwrap_or_default())?;
+    match kestrel_store::restart_on_unreadable_page() {
+        Ok(true) => tracing::warn!("started again because a mapped file could not be read"),
+        Ok(false) => {}
+        Err(error) => tracing::warn!(%error, "a page that can't be read will end this process"),
+    }
     Ok(settings)
 }
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use crate::disk::{Disk, discard, publish};
-use crate::error::{During, Result};
+use crate::disk::{Disk, discard, is_unreadable, publish};
+use crate::error::{During, Error, Result};
 use crate::layer::{Layer, combine};
 use crate::release::Pin;
 use crate::table::{SumKind, Table, write_file};
@@ -41,7 +41,12 @@ impl Files {
     }
 
     pub fn open(&self, name: &str) -> Result<Table> {
-        Table::open(name, self.disk.map(name).during("read", name)?)
+        match self.disk.map(name) {
+            Err(error) if is_unreadable(&error) => {
+                Err(Error::damaged(name, "the device can't read all of it"))
+            }
+            bytes => Table::open(name, bytes.during("read", name)?),
+        }
     }
 
     fn open_just_written(&self, name: &str) -> Result<Table> {

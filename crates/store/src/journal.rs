@@ -10,7 +10,7 @@ use std::sync::Arc;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use crate::disk::{Appender, Disk, discard};
+use crate::disk::{Appender, Disk, FileInfo, discard, is_unreadable};
 use crate::error::{During, Error, Result};
 use crate::sums_match;
 
@@ -62,16 +62,27 @@ impl Journal {
     /// Opens the journal called `name` and returns its records, oldest first.
     /// A journal that does not exist is empty, and leaves no file until it is written.
     pub fn open(disk: Arc<dyn Disk>, name: &str) -> Result<(Journal, Vec<Vec<u8>>)> {
-        let mut files: Vec<(u32, String)> = Vec::new();
+        let mut files: Vec<(u32, FileInfo)> = Vec::new();
         for file in disk.list().during("list the folder of", name)? {
-            files.extend(segment_of(name, &file.name).map(|segment| (segment, file.name)));
+            files.extend(segment_of(name, &file.name).map(|segment| (segment, file)));
         }
-        files.sort();
+        files.sort_by_key(|(segment, _)| *segment);
 
         // A later segment wins, because it reuses the number of a batch whose write failed.
         let mut batches: BTreeMap<u64, (u32, usize, Batch)> = BTreeMap::new();
         for (segment, file) in &files {
-            for (number, batch) in read_batches(file, &disk.map(file).during("read", file)?)? {
+            // Only a whole twin shows that an unreadable copy held nothing more.
+            let has_twin = || {
+                files.iter().any(|(other, twin)| {
+                    (other == segment && twin.name != file.name && twin.bytes >= file.bytes)
+                        && disk.map(&twin.name).is_ok()
+                })
+            };
+            let bytes = match disk.map(&file.name) {
+                Err(error) if is_unreadable(&error) && has_twin() => continue,
+                bytes => bytes.during("read", &file.name)?,
+            };
+            for (number, batch) in read_batches(&file.name, &bytes)? {
                 let same = batches.get(&number).filter(|(earlier, ..)| earlier == segment);
                 let copies = same.map_or(0, |(_, copies, _)| *copies) + 1;
                 batches.insert(number, (*segment, copies, batch));

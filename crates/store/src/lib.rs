@@ -23,7 +23,10 @@ mod view;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-pub use disk::{Appender, Disk, FileInfo, Folder, MemoryDisk, make_public, map_file, replace_file};
+pub use disk::{
+    Appender, Disk, FileInfo, Folder, MemoryDisk, make_public, map_file, replace_file,
+    restart_on_unreadable_page,
+};
 pub use error::{Error, Result};
 pub use files::is_ledger_file;
 pub use journal::Journal;

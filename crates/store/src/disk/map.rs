@@ -1,12 +1,21 @@
-//! Mapping files: the crate's only unsafe code.
+//! Mapping files, and outliving a page that can't be read: the crate's only unsafe code.
 #![allow(unsafe_code)]
 
 use std::fs::File;
-use std::io;
+use std::io::{self, BufReader};
 use std::path::Path;
+use std::sync::LazyLock;
 
 use bytes::Bytes;
 use memmap2::Mmap;
+
+use super::unreadable;
+use crate::limits::PIECE_BYTES;
+
+/// Set in the environment of a process that has taken the place of one that met such a page.
+const AFTER_FAULT: &str = "KESTREL_AFTER_BUS_ERROR";
+
+static WARY: LazyLock<bool> = LazyLock::new(|| std::env::var_os(AFTER_FAULT).is_some());
 
 /// Maps a whole file read-only. Processes that map one file share its pages.
 pub fn map_file(path: &Path) -> io::Result<Bytes> {
@@ -14,8 +23,94 @@ pub fn map_file(path: &Path) -> io::Result<Bytes> {
     if file.metadata()?.len() == 0 {
         return Ok(Bytes::new());
     }
+    if *WARY {
+        let mut pages = BufReader::with_capacity(PIECE_BYTES, &file);
+        io::copy(&mut pages, &mut io::sink()).map_err(unreadable)?;
+    }
     // SAFETY: Kestrel only appends to files, so mapped bytes never change. If another program
     // overwrites them, they are still read only as plain integers, with bounds checks.
     let map = unsafe { Mmap::map(&file)? };
     Ok(Bytes::from_owner(map))
+}
+
+/// Makes the program start again in place, with the same process id and arguments, when it touches
+/// a mapped page that the device can't read or that was cut off its file. To the store that is a
+/// crash like any other. The new program reads each file through before mapping it, and so meets
+/// the page as an error.
+///
+/// Returns whether this program is such a restart. Only a program's `main` should call it.
+pub fn restart_on_unreadable_page() -> io::Result<bool> {
+    #[cfg(unix)]
+    restart::arm()?;
+    Ok(*WARY)
+}
+
+#[cfg(unix)]
+mod restart {
+    use std::env;
+    use std::ffi::{CString, OsString, c_char, c_int};
+    use std::os::unix::ffi::OsStringExt;
+    use std::sync::OnceLock;
+
+    use super::*;
+
+    /// Keeps a device that fails only now and then from making the program spin.
+    const REPEAT_PAUSE_S: u32 = 1;
+
+    /// The arguments of `execve`, made beforehand because a signal handler may not allocate.
+    struct Exec {
+        program: CString,
+        arguments: Strings,
+        environment: Strings,
+        pause_s: u32,
+    }
+
+    static EXEC: OnceLock<Exec> = OnceLock::new();
+
+    /// C strings that are never freed, and then a null.
+    struct Strings(Vec<*const c_char>);
+
+    // SAFETY: nothing changes or frees the strings.
+    unsafe impl Send for Strings {}
+    unsafe impl Sync for Strings {}
+
+    impl Strings {
+        fn new(strings: impl Iterator<Item = OsString>) -> io::Result<Strings> {
+            let leak = |it: OsString| Ok(CString::new(it.into_vec())?.into_raw().cast_const());
+            strings.map(leak).chain([Ok(std::ptr::null())]).collect::<Result<_, _>>().map(Strings)
+        }
+    }
+
+    pub fn arm() -> io::Result<()> {
+        let variables = env::vars_os().filter(|(name, _)| name != AFTER_FAULT);
+        let variables = variables.chain([(AFTER_FAULT.into(), "1".into())]);
+        let exec = Exec {
+            program: CString::new(env::current_exe()?.into_os_string().into_vec())?,
+            arguments: Strings::new(env::args_os())?,
+            environment: Strings::new(variables.map(|(k, v)| [k, v].join("=".as_ref())))?,
+            pause_s: if *WARY { REPEAT_PAUSE_S } else { 0 },
+        };
+        EXEC.get_or_init(|| exec);
+        // SAFETY: zeros are a valid `sigaction`, and the handler makes only calls that handlers may.
+        let failed = unsafe {
+            let mut action: libc::sigaction = std::mem::zeroed();
+            action.sa_sigaction = on_bus_error as *const () as usize;
+            // A signal that is blocked during `execve` would stay blocked in the new program.
+            action.sa_flags = libc::SA_NODEFER;
+            libc::sigaction(libc::SIGBUS, &action, std::ptr::null_mut()) != 0
+        };
+        if failed { Err(io::Error::last_os_error()) } else { Ok(()) }
+    }
+
+    extern "C" fn on_bus_error(_: c_int) {
+        // SAFETY: the strings and the lists end in nulls, and live for ever.
+        unsafe {
+            if let Some(Exec { program, arguments, environment, pause_s }) = EXEC.get() {
+                libc::sleep(*pause_s);
+                libc::execve(program.as_ptr(), arguments.0.as_ptr(), environment.0.as_ptr());
+            }
+            // The program's file has gone. The fault comes again on return, and ends the process.
+            libc::signal(libc::SIGBUS, libc::SIG_DFL);
+        }
+    }
 }

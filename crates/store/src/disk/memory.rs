@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Appender, Disk, FileInfo};
+use super::{Appender, Disk, FileInfo, unreadable};
 use crate::lock;
 
 /// The unit in which unsynced bytes go missing from the middle of a file.
@@ -48,6 +48,7 @@ struct NameChange {
 struct Contents {
     bytes: Arc<Vec<u8>>,
     synced: usize,
+    unreadable: bool,
 }
 
 impl MemoryDisk {
@@ -105,6 +106,11 @@ impl MemoryDisk {
         change(Arc::make_mut(&mut contents.bytes));
         contents.synced = contents.bytes.len();
         Ok(())
+    }
+
+    /// Makes every later read of a file fail, as a bad sector does.
+    pub fn make_unreadable(&self, name: &str) -> io::Result<()> {
+        lock(&self.0).contents(name).map(|contents| contents.unreadable = true)
     }
 
     /// Counts one change to the disk, and refuses it if the power is off.
@@ -208,7 +214,10 @@ impl Disk for MemoryDisk {
                 &self.0
             }
         }
-        Ok(Bytes::from_owner(Shared(lock(&self.0).contents(name)?.bytes.clone())))
+        match lock(&self.0).contents(name)? {
+            Contents { unreadable: true, .. } => Err(unreadable(io::Error::other("a bad sector"))),
+            Contents { bytes, .. } => Ok(Bytes::from_owner(Shared(bytes.clone()))),
+        }
     }
 
     fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

@@ -9,7 +9,7 @@ use std::io;
 use bytes::Bytes;
 
 pub use folder::{Folder, make_public};
-pub use map::map_file;
+pub use map::{map_file, restart_on_unreadable_page};
 pub use memory::MemoryDisk;
 
 /// One flat folder of files that only ever grow at their end.
@@ -24,6 +24,7 @@ pub trait Disk: Send + Sync {
     fn create(&self, name: &str) -> io::Result<Box<dyn Appender>>;
 
     /// The file's present contents, without a copy. They stay readable after a rename or removal.
+    /// `InvalidData` means that the device has failed to read some of them.
     fn map(&self, name: &str) -> io::Result<Bytes>;
 
     /// Fills `buffer` from `offset`, or fails with `UnexpectedEof`.
@@ -51,6 +52,15 @@ pub trait Appender: Send + Sync {
 pub struct FileInfo {
     pub name: String,
     pub bytes: u64,
+}
+
+fn unreadable(cause: io::Error) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, cause)
+}
+
+/// Whether [`Disk::map`] failed because of the file, and not for want of memory or permission.
+pub(crate) fn is_unreadable(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::InvalidData
 }
 
 /// Replaces a small file in one step: after a crash it has its old contents or its new ones.

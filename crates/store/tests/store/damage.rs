@@ -75,6 +75,18 @@ fn a_missing_cut_or_overwritten_file_costs_only_the_snapshots_that_need_it() {
 }
 
 #[test]
+fn an_unreadable_table_or_release_is_taken_out_of_use() {
+    let (world, disk, main) = node();
+    for name in names(&disk) {
+        let disk = disk.fork();
+        disk.make_unreadable(&name).unwrap();
+        drop(world.open(&disk));
+        assert!(!names(&disk).contains(&name), "{name}");
+        recover(&world, &disk, &main);
+    }
+}
+
+#[test]
 fn the_files_of_one_snapshot_cannot_disagree() {
     // Tables from a dead fork, from earlier days and from another network, under any name.
     let (mut world, disk, main) = node();

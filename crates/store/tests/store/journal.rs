@@ -148,3 +148,26 @@ fn a_record_that_a_killed_process_never_synced_leaves_no_gap_after_a_later_power
         assert_eq!(open(&disk).unwrap().1, records);
     }
 }
+
+#[test]
+fn an_unreadable_copy_is_mended_only_from_a_whole_twin() {
+    let disk = MemoryDisk::new();
+    assert!(update_until_failure(&disk, 9).is_none());
+    let (saved, files) = (open(&disk).unwrap().1, names(&disk));
+    for (index, name) in files.iter().enumerate() {
+        let (disk, twin) = (disk.fork(), &files[index ^ 1]);
+        disk.make_unreadable(name).unwrap();
+
+        let (cut, also_unreadable) = (disk.fork(), disk.fork());
+        cut.damage(twin, |bytes| bytes.truncate(bytes.len() - 1)).unwrap();
+        also_unreadable.make_unreadable(twin).unwrap();
+        for disk in [cut, also_unreadable] {
+            assert!(matches!(open(&disk), Err(Error::Disk { .. })));
+            assert_eq!(names(&disk), files);
+        }
+
+        assert_eq!(open(&disk).unwrap().1, saved);
+        assert!(!names(&disk).contains(name));
+        assert_eq!(open(&disk).unwrap().1, saved);
+    }
+}

@@ -1,6 +1,8 @@
 //! The operator's commands, run as an operator runs them, against a simulated full node.
 #![cfg(all(unix, feature = "lab"))]
 
+mod bad_pages;
+
 use std::fs;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
@@ -9,6 +11,7 @@ use std::time::SystemTime;
 
 use kestrel_basechain::{Config, Order, Process};
 use kestrel_chain::Params;
+use kestrel_ledger::Owner;
 use kestrel_network::{Network, Provider, Roster, generate_key, write_key};
 use kestrel_traffic::{History, Load, Phase, World};
 use serde_json::Value;
@@ -19,6 +22,8 @@ struct Site {
     base: Process,
     network: Network,
     listen: String,
+    /// Some who hold tokens.
+    owners: Vec<Owner>,
 }
 
 /// Killed when dropped, so that a failed test leaves nothing behind.
@@ -86,7 +91,9 @@ impl Site {
         network.write(&folder.path().join("network.toml")).unwrap();
         let config =
             Config { cookie_file: Some(folder.path().join("cookie")), ..Config::new(history) };
-        let site = Self { base: Process::start(config).unwrap(), folder, network, listen };
+        let scripts = world.watched();
+        let owners = scripts.iter().filter_map(|it| Owner::from_script(it.as_bytes())).collect();
+        let site = Self { base: Process::start(config).unwrap(), folder, network, listen, owners };
 
         let options = format!(
             "--rpc-url {} --rpc-cookie cookie --listen {}",

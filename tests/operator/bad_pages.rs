@@ -1,0 +1,132 @@
+//! A real process that meets a mapped page which the system can't supply.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+
+use kestrel_basechain::Order;
+use kestrel_ledger::Owner;
+use kestrel_traffic::Load;
+use serde_json::Value;
+
+use crate::{Running, Site};
+
+const NODE: &str = "node --data-dir t --network network.toml";
+const RESTARTED: &str = "started again because a mapped file could not be read";
+
+/// A provider, and a stopped node's folder with one snapshot in it.
+struct Victim {
+    site: Site,
+    table: PathBuf,
+    /// Asks for a balance that lies in the snapshot.
+    question: String,
+    /// The provider's answer.
+    truth: Value,
+    _provider: Running,
+}
+
+impl Victim {
+    fn new() -> Self {
+        let site = Site::new();
+        site.base.client().mine(&Order::extend(100, Load::new(5, 20))).unwrap();
+        let provider = site.start("provider run --data-dir p", "provider.log");
+        let _node = site.start(NODE, "first.log");
+        let table = eventually(|| {
+            let files = fs::read_dir(site.path("t")).ok()?.flatten().map(|file| file.path());
+            files.into_iter().find(|path| path.extension() == Some("table".as_ref()))
+        });
+        let owners = site.owners.iter().map(Owner::to_string);
+        let question = format!("balance {} --json", Vec::from_iter(owners).join(" "));
+        let truth = eventually(|| answer(&site, &question, "p"));
+        Self { site, table, question, truth, _provider: provider }
+    }
+
+    /// Requires this very process to give the right answer, after one restart and without the file.
+    fn expect_recovery(&self, node: &mut Running, is_bad: impl Fn(&fs::Metadata) -> bool) {
+        let reply = eventually(|| {
+            assert_eq!(node.0.try_wait().unwrap(), None, "the node has died");
+            answer(&self.site, &self.question, "t")
+        });
+        assert_eq!(reply, self.truth);
+        let log = fs::read_to_string(self.site.path("node.log")).unwrap();
+        assert_eq!(log.matches(RESTARTED).count(), 1, "{log}");
+        assert!(!self.table.symlink_metadata().is_ok_and(|file| is_bad(&file)));
+    }
+}
+
+fn answer(site: &Site, question: &str, folder: &str) -> Option<Value> {
+    let output = site.command(question).args(["--data-dir", folder]).output().unwrap();
+    let reply: Value = serde_json::from_slice(&output.stdout).ok()?;
+    let tip = site.base.client().tip().unwrap().hash.to_string();
+    (output.status.success() && reply["block"]["hash"] == tip).then(|| reply["balances"].clone())
+}
+
+fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
+    let attempts = (0..1_800).map(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        attempt()
+    });
+    attempts.flatten().next().expect("it never happened")
+}
+
+#[test]
+fn a_node_outlives_a_snapshot_that_is_cut_short_under_its_mapping() {
+    let victim = Victim::new();
+    let mut node = victim.site.start(NODE, "node.log");
+    eventually(|| answer(&victim.site, &victim.question, "t"));
+    File::options().write(true).open(&victim.table).unwrap().set_len(0).unwrap();
+    victim.expect_recovery(&mut node, |file| file.len() == 0);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+#[ignore = "needs the right to mount a FUSE file system"]
+fn a_node_outlives_a_snapshot_with_a_sector_that_the_device_cannot_read() {
+    let victim = Victim::new();
+    let (original, device) = (victim.site.path("original"), victim.site.path("device"));
+    fs::rename(&victim.table, &original).unwrap();
+    File::create(&device).unwrap();
+    let _mount = fuser::spawn_mount(device::Worn(original), &device, &Default::default()).unwrap();
+    std::os::unix::fs::symlink(&device, &victim.table).unwrap();
+    let mut node = victim.site.start(NODE, "node.log");
+    victim.expect_recovery(&mut node, fs::Metadata::is_symlink);
+}
+
+#[cfg(target_os = "linux")]
+mod device {
+    use std::time::Duration;
+
+    use fuser::*;
+
+    use super::{PathBuf, fs};
+
+    /// Enough of a table's end for it to open as if it were sound.
+    const READABLE_TAIL_BYTES: usize = 8_192;
+
+    /// A file system of one file, of which only the end can be read.
+    pub struct Worn(pub PathBuf);
+
+    impl Filesystem for Worn {
+        fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+            let real = FileAttr::try_from(&self.0.metadata().unwrap()).unwrap();
+            reply.attr(&Duration::ZERO, &FileAttr { ino, ..real });
+        }
+
+        fn read(
+            &self,
+            _: &Request,
+            _: INodeNo,
+            _: FileHandle,
+            offset: u64,
+            size: u32,
+            _: OpenFlags,
+            _: Option<LockOwner>,
+            reply: ReplyData,
+        ) {
+            let bytes = fs::read(&self.0).unwrap();
+            match bytes.get(offset as usize..).filter(|rest| rest.len() <= READABLE_TAIL_BYTES) {
+                Some(rest) => reply.data(&rest[..rest.len().min(size as usize)]),
+                None => reply.error(Errno::EIO),
+            }
+        }
+    }
+}
