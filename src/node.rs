@@ -6,7 +6,13 @@ use crate::cli::{Context, Settings, log};
 
 pub fn run(settings: Settings, context: &Context) -> anyhow::Result<()> {
     let settings = prepare(settings, context)?;
-    serve(Node::start(settings.node_config(context)?, Hooks::default())?)
+    let mut config = settings.node_config(context)?;
+    if settings.relay == Some(false) {
+        config.listen = None;
+    } else if config.listen.is_none() {
+        config.listen_as_usual();
+    }
+    serve(Node::start(config, Hooks::default())?)
 }
 
 /// Reads the settings file, starts the log, and guards against bad sectors.

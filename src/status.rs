@@ -65,11 +65,12 @@ fn wait(context: &Context, timeout: Duration) -> anyhow::Result<StatusReply> {
     Ok(status)
 }
 
-fn describe(StatusReply { condition, block, target, .. }: &StatusReply) -> String {
+fn describe(StatusReply { condition, block, target, relaying, .. }: &StatusReply) -> String {
     let label = if condition.state == State::Synced { "block" } else { "last verified block" };
     let behind = match target.height.saturating_sub(block.height) {
         0 => String::new(),
         blocks => format!(", {blocks} behind the best header"),
     };
-    format!("{condition}\n{label} {} ({}){behind}", block.height, block.hash)
+    let relaying = if *relaying { "\nrelaying to other nodes" } else { "" };
+    format!("{condition}\n{label} {} ({}){behind}{relaying}", block.height, block.hash)
 }

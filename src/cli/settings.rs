@@ -59,7 +59,11 @@ settings! {
         /// In the file only; the flag is the global --api
         #[arg(skip)]
         api: SocketAddr,
-        /// Accept other nodes here, and relay to them [default: nowhere; 0.0.0.0:7411 for a provider]
+        /// Relay blocks to other nodes, if they can reach this one. A provider always does [default: true]
+        #[arg(long, env = "KESTREL_RELAY", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
+        #[arg(value_parser = BoolishValueParser::new())]
+        relay: bool,
+        /// Accept other nodes here [default: port 7413, or any if that is taken; 0.0.0.0:7411 for a provider]
         #[arg(long, env = "KESTREL_LISTEN", value_name = "IP:PORT")]
         listen: SocketAddr,
         /// The port that your router forwards to --listen, if it is another one

@@ -4,10 +4,10 @@
 mod bad_pages;
 
 use std::fs;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use kestrel_basechain::{Config, Order, Process};
 use kestrel_chain::Params;
@@ -188,6 +188,32 @@ fn a_provider_serves_a_trader_takes_a_new_roster_and_stops_cleanly() {
             .any(|line| line["state"] == "synced" && line["height"] == status["block"]["height"]),
         "{log}"
     );
+}
+
+#[test]
+fn nodes_relay_by_default_on_whatever_port_is_free_unless_told_not_to() {
+    let site = Site::new();
+    let _provider = site.start("provider run --data-dir p", "provider.log");
+    // The first two want the same port.
+    let _nodes = [("a", ""), ("b", ""), ("c", "--relay false")].map(|(name, option)| {
+        let line = format!("node --data-dir {name} --network network.toml --json {option}");
+        let node = site.start(&line, &format!("{name}.log"));
+        site.json(&format!("status --data-dir {name} --wait --timeout 90"));
+        node
+    });
+    let relays = |name| site.json(&format!("status --data-dir {name}"))["relaying"] == true;
+    let listens = |name| {
+        let log = fs::read_to_string(site.path(&format!("{name}.log"))).unwrap();
+        let mut lines = log.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+        let started = lines.find(|line| line["message"] == "started").unwrap();
+        started["listen"].as_str().map(|address| address.parse::<SocketAddr>().unwrap().ip())
+    };
+    let deadline = Instant::now() + Duration::from_secs(90);
+    while !(relays("a") && relays("b")) {
+        assert!(Instant::now() < deadline, "no call back came");
+    }
+    assert!(listens("a").unwrap().is_loopback() && listens("b").unwrap().is_loopback());
+    assert_eq!((relays("c"), listens("c")), (false, None));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Where a provider accepts connections.
 
 use std::fmt;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::str::FromStr;
 
 use kestrel_protocol::is_public;
@@ -49,6 +49,14 @@ impl Endpoint {
         match self {
             Self::Ip(address) => !is_public(address.ip()),
             Self::Name(host, _) => host == "localhost",
+        }
+    }
+
+    /// Its IP address, if it is plain that this is on the dialler's own machine.
+    pub fn loopback(&self) -> Option<IpAddr> {
+        match self {
+            Self::Ip(address) => Some(address.ip().to_canonical()).filter(IpAddr::is_loopback),
+            Self::Name(host, _) => (host == "localhost").then_some(Ipv4Addr::LOCALHOST.into()),
         }
     }
 

@@ -1,13 +1,15 @@
 //! What a node is told when it starts.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use kestrel_network::{Endpoint, Network, SigningKey};
 
-/// The usual port for connections between nodes.
+/// A provider's usual port.
 pub const DEFAULT_PORT: u16 = 7411;
+/// A lite node's. It is another, so that a node cannot keep a provider beside it from starting.
+const LITE_PORT: u16 = 7413;
 
 /// 16 Mbit/s, which leaves a fifth of a 20 Mbit/s uplink free.
 const DEFAULT_UPLOAD_RATE: u64 = 2_000_000;
@@ -26,8 +28,10 @@ pub struct Config {
     pub api: Option<SocketAddr>,
     /// Whether the API takes any free port if its own is in use.
     pub api_on_any_port: bool,
-    /// Where to accept other nodes. With an address, the node relays.
+    /// Where to accept other nodes. The node relays once one has reached it there.
     pub listen: Option<SocketAddr>,
+    /// Whether the node makes do if it can't listen there: with IPv4, with any free port, or with none.
+    pub listen_if_able: bool,
     /// The port that others should dial, if a router maps another one to `listen`.
     pub public_port: Option<u16>,
     /// In bytes a second.
@@ -50,6 +54,20 @@ impl Config {
         self.bundle_bytes.is_none()
     }
 
+    /// Listens where a provider's call back would arrive. On a network whose providers are all on
+    /// this machine that is loopback, and nothing is open to the outside.
+    pub fn listen_as_usual(&mut self) {
+        let providers = self.network.roster.providers.iter();
+        let loopbacks: Option<Vec<_>> =
+            providers.flat_map(|provider| &provider.addresses).map(Endpoint::loopback).collect();
+        self.listen = Some(match loopbacks.as_deref() {
+            None => (Ipv6Addr::UNSPECIFIED, LITE_PORT).into(),
+            Some([ip, ..]) if ip.is_ipv6() => (Ipv6Addr::LOCALHOST, LITE_PORT).into(),
+            Some(_) => (Ipv4Addr::LOCALHOST, LITE_PORT).into(),
+        });
+        self.listen_if_able = true;
+    }
+
     /// A node that accepts no connections and serves no API.
     pub fn new(folder: impl Into<PathBuf>, network: impl Into<Arc<Network>>) -> Self {
         Self {
@@ -60,6 +78,7 @@ impl Config {
             api: None,
             api_on_any_port: false,
             listen: None,
+            listen_if_able: false,
             public_port: None,
             upload_rate: DEFAULT_UPLOAD_RATE,
             max_inbound: None,

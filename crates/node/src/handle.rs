@@ -1,6 +1,7 @@
 //! How services, the API and an embedding program reach a running node.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -33,6 +34,7 @@ pub(crate) struct Shared {
     pub reader: ArcSwapOption<Reader>,
     pub roster: watch::Sender<Arc<Roster>>,
     pub peers: watch::Sender<BTreeMap<PeerId, Peer>>,
+    pub relaying: AtomicBool,
     pub events: broadcast::Sender<Event>,
     pub storage: watch::Sender<Storage>,
     /// The pinned release snapshot, while the store holds it whole.
@@ -77,6 +79,7 @@ impl Handle {
             board: OnceLock::new(),
             reader: ArcSwapOption::empty(),
             peers: watch::Sender::default(),
+            relaying: AtomicBool::new(false),
             events: broadcast::Sender::new(EVENT_QUEUE),
             storage: watch::Sender::default(),
             release: watch::Sender::default(),
@@ -139,6 +142,11 @@ impl Handle {
     /// The lasting peers, as they come and go.
     pub fn peers(&self) -> watch::Receiver<BTreeMap<PeerId, Peer>> {
         self.0.peers.subscribe()
+    }
+
+    /// Whether it serves others, as a provider does and a lite node that they can reach.
+    pub fn is_relaying(&self) -> bool {
+        self.0.relaying.load(Ordering::Relaxed)
     }
 
     /// `Blamed`, `RolledBack` and `Doubt`, from now on. A slow listener is told what it missed.

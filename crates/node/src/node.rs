@@ -50,8 +50,10 @@ impl Node {
             bound => bound,
         };
         let api = config.api.map(bind_api).transpose()?;
-        let listener =
-            config.listen.map(|address| net::bind("other nodes", address)).transpose()?;
+        let listener = match config.listen {
+            Some(address) if config.listen_if_able => net::bind_if_able(address),
+            listen => listen.map(|address| net::bind("other nodes", address)).transpose()?,
+        };
         let (api_address, listen) =
             (api.as_ref().map(|it| it.address), listener.as_ref().map(|it| it.address));
 

@@ -130,6 +130,8 @@ pub enum Event {
     PeerDown {
         peer: PeerId,
     },
+    /// A [`Role::Listener`](crate::Role::Listener) has become a relay, or a leaf again.
+    Relaying(bool),
     Asked {
         peer: PeerId,
         call: u64,

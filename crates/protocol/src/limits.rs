@@ -174,6 +174,12 @@ pub(crate) const DIRECTORY_SIZE: usize = 65_536;
 pub(crate) const DIRECTORY_CHECKS: usize = 512;
 /// How often a provider checks each relay again.
 pub(crate) const RECHECK_AFTER: Duration = secs(1_800);
+/// Nodes that a provider calls back at once, and those of them at one public IP address.
+pub const CALL_BACKS: usize = 512;
+pub const CALL_BACKS_PER_ADDRESS: usize = 4;
+/// A relay with no caller for this long is a leaf again, and a leaf asks again to be called. Each
+/// provider that lists a relay calls it in this time.
+pub const PROOF_OF_REACH_LASTS: Duration = secs(2 * RECHECK_AFTER.as_secs());
 /// How soon a provider may invite the same relay again.
 pub(crate) const REINVITE_AFTER: Duration = secs(300);
 /// A provider replaces its oldest member this often, so that nobody can hold its places for good.

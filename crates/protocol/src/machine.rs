@@ -20,6 +20,7 @@ use crate::net::feeds::Feeds;
 use crate::net::gossip::Gossip;
 use crate::net::greeting::Host;
 use crate::net::peer::Peer;
+use crate::net::reach::Listener;
 use crate::net::stripes::Stripes;
 use crate::net::upload::Uploads;
 use crate::outbox::Outbox;
@@ -87,6 +88,7 @@ pub struct Machine {
     pub(crate) peers: BTreeMap<PeerId, Box<Peer>>,
     /// `None` on a leaf.
     pub(crate) host: Option<Host>,
+    pub(crate) listener: Option<Listener>,
     pub(crate) dialler: Dialler,
     pub(crate) directory: Directory,
     pub(crate) balancer: Balancer,
@@ -105,7 +107,9 @@ impl Machine {
     pub fn new(config: Config, resume: Resume, verifier: Arc<dyn Verifier>, now: Now) -> Self {
         assert!(config.rules.roster.len() <= MAX_PROVIDERS, "the roster is too long");
         let mut out = Outbox::new(now, config.seed, config.upload_rate);
-        let host = Host::new(&config);
+        let host =
+            matches!(config.role, Role::Provider { .. }).then(|| Host::new(Host::places(&config)));
+        let listener = Listener::new(&config, now.elapsed);
         let Config { rules, role, blame, .. } = config;
         let Resume { anchor, tip, ledger, held_from } = resume;
         Self {
@@ -120,11 +124,12 @@ impl Machine {
             replay: Replay::new(tip, held_from),
             signer: match role {
                 Role::Provider { id, key } => Some(Box::new(Signer::new(id, key, &out))),
-                Role::Leaf | Role::Relay { .. } => None,
+                Role::Leaf | Role::Listener { .. } => None,
             },
             met_newer_version: false,
             peers: BTreeMap::new(),
             host,
+            listener,
             dialler: Dialler::new(&mut out, rules.roster.len()),
             directory: Directory::default(),
             balancer: Balancer::default(),
@@ -286,6 +291,9 @@ impl Machine {
         self.roster.on_wake();
         self.showing.on_wake(self.out.now);
         self.reconnect(slept >= LONG_SLEEP);
+        if slept >= LONG_SLEEP {
+            self.doubt_reach();
+        }
         self.alarms = Alarms::default();
     }
 }

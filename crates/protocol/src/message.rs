@@ -11,7 +11,7 @@ use crate::limits::MAX_MESSAGE_BYTES;
 use crate::{NetworkId, Nonce, ProviderId, SliceSet, Statement};
 
 /// Peers with another version are refused, and a node that meets only newer ones says "upgrade".
-pub const VERSION: u16 = 2;
+pub const VERSION: u16 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -132,12 +132,22 @@ pub struct Hello {
     pub nonce: Option<Nonce>,
     /// Whether the sender asks to stay as a peer, or only visits.
     pub join: bool,
-    /// Where the sender accepts connections, if it relays.
-    pub port: Option<u16>,
+    pub reach: Reach,
     /// The sender has been turned away and has few peers, so it may be admitted over the usual cap.
     pub needy: bool,
     /// Who the sender says it is, with no proof. With `join`, a relay takes it as an invitation.
     pub provider: Option<ProviderId>,
+}
+
+/// Whether a dialler accepts connections, at the address that it dials from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reach {
+    #[default]
+    Closed,
+    /// It has been called on this port, and serves others.
+    Relays(u16),
+    /// It is a leaf that would relay, and asks a provider to call it on this port.
+    Listens(u16),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

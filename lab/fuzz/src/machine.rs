@@ -106,7 +106,7 @@ impl Node {
         };
         let role = match role % 3 {
             0 => Role::Leaf,
-            1 => Role::Relay { port: 1 },
+            1 => Role::Listener { port: 1 },
             _ => Role::Provider { id: 0, key: Box::new(KEYS[0].clone()) },
         };
         let config = Config {

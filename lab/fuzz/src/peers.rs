@@ -98,7 +98,7 @@ impl Honest {
             version: VERSION,
             nonce: Some([1; 16]),
             join: true,
-            port: Some(2),
+            reach: Reach::Relays(2),
             ..Hello::default()
         };
         let mut samples = vec![

@@ -174,8 +174,8 @@ impl Computer {
             rules: world.rules.clone(),
             role: match signer.clone() {
                 Some((id, key)) => Role::Provider { id, key: Box::new(key) },
-                None if place.reachable => Role::Relay { port: PORT },
-                None => Role::Leaf,
+                // As by default. Calls to a host that is not reachable are never answered.
+                None => Role::Listener { port: PORT },
             },
             upload_rate: upload_rate(&place.line),
             max_inbound: None,

@@ -107,6 +107,14 @@ impl Gossip {
         }
     }
 
+    /// Starts or stops carrying the book, as the node becomes a relay or a leaf.
+    pub fn carry(&mut self, carries: bool) {
+        if self.carries != carries {
+            self.end_round();
+            (self.carries, self.wants) = (carries, true);
+        }
+    }
+
     /// Starts or stops a leaf's following of others' listings.
     pub fn want(&mut self, wants: bool) {
         if self.carries || self.wants == wants {

@@ -86,6 +86,7 @@ async fn status(
         block: view.block().into(),
         target: view.target.into(),
         storage: handle.storage(),
+        relaying: handle.is_relaying(),
         network: handle.network().name.clone(),
         version: env!("CARGO_PKG_VERSION").to_owned(),
     }))

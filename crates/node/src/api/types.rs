@@ -86,6 +86,8 @@ pub struct StatusReply {
     pub target: Block,
     #[serde(flatten)]
     pub storage: Storage,
+    /// Whether it serves other nodes, as a lite node does once they have reached it.
+    pub relaying: bool,
     /// The network's name.
     pub network: String,
     /// The node's release.

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use kestrel_network::{Roster, SigningKey};
@@ -65,8 +66,9 @@ impl Session {
         let bound_port =
             listener.as_ref().and_then(|listener| listener.local_addr().ok()).map(|it| it.port());
         let role = role(config, &roster, bound_port);
-        let callers =
-            if matches!(role, Role::Provider { .. }) { PROVIDER_CALLERS } else { RELAY_CALLERS };
+        let is_provider = matches!(role, Role::Provider { .. });
+        handle.0.relaying.store(is_provider, Ordering::Relaxed);
+        let callers = if is_provider { PROVIDER_CALLERS } else { RELAY_CALLERS };
         let key = config.provider_key.clone().unwrap_or(SigningKey::from_bytes(&random()?));
         let callers = callers.max(2 * config.max_inbound.unwrap_or(0));
         let door = listener.map(|listener| Door { listener, key, callers });
@@ -189,6 +191,10 @@ impl Session {
                 shared.peers.send_modify(|peers| _ = peers.insert(peer, Peer { dialled, relays }));
             }
             Event::PeerDown { peer } => shared.peers.send_modify(|peers| _ = peers.remove(&peer)),
+            Event::Relaying(relaying) => {
+                tracing::info!(relaying, "a node relays for as long as others can reach it");
+                shared.relaying.store(relaying, Ordering::Relaxed);
+            }
             Event::Told { peer, service, body } => self.post(service, Mail::Note { peer, body }),
             Event::Asked { peer, call, service, body } => self.take_call(peer, call, service, body),
             Event::Answered { call, body } => {
@@ -257,5 +263,6 @@ fn role(config: &crate::Config, roster: &Roster, bound_port: Option<u16>) -> Rol
             ),
         }
     }
-    bound_port.map_or(Role::Leaf, |port| Role::Relay { port: config.public_port.unwrap_or(port) })
+    bound_port
+        .map_or(Role::Leaf, |port| Role::Listener { port: config.public_port.unwrap_or(port) })
 }

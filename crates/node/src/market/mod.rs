@@ -56,10 +56,9 @@ struct Standing {
 
 pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Market {
     let handle = setup.handle();
-    let carries = handle.config().listen.is_some();
     let market = Market(Arc::new(Shared {
-        gossip: Mutex::new(Gossip::new(Book::new(*purse.network(), BOOK_SLOTS), carries)),
-        standing: watch::Sender::new(Standing { is_loaded: carries, ..Standing::default() }),
+        gossip: Mutex::new(Gossip::new(Book::new(*purse.network(), BOOK_SLOTS), false)),
+        standing: watch::Sender::default(),
         handle,
         purse,
         stir: Notify::new(),
@@ -155,6 +154,7 @@ impl Market {
                 .collect();
             let shared = self.0.clone();
             let turn = self.read(move |gossip, ledger, now| {
+                gossip.carry(shared.handle.is_relaying());
                 gossip.want(now < *lock(&shared.wanted_until));
                 gossip.set_peers(&carriers);
                 for (peer, body) in notes {

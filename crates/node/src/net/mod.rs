@@ -6,7 +6,7 @@ pub mod tls;
 pub mod visit;
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use kestrel_network::{Endpoint, is_public};
 use socket2::{Domain, Type};
@@ -39,6 +39,17 @@ pub fn bind(whom: &'static str, address: SocketAddr) -> Result<Bound, Error> {
         Ok(Bound { address: socket.local_addr()?, socket })
     };
     bind().map_err(|cause| Error::Listen { whom, address, cause })
+}
+
+/// For other nodes: at `address`, or as near to it as the system allows.
+pub fn bind_if_able(address: SocketAddr) -> Option<Bound> {
+    let without_ipv6 =
+        (address.ip() == Ipv6Addr::UNSPECIFIED).then_some(Ipv4Addr::UNSPECIFIED.into());
+    let ips = [Some(address.ip()), without_ipv6].into_iter().flatten();
+    let choices = [address.port(), 0].map(|port| ips.clone().map(move |ip| (ip, port).into()));
+    choices.into_iter().flatten().find_map(|address| {
+        bind("other nodes", address).inspect_err(|error| tracing::info!("{error}")).ok()
+    })
 }
 
 impl Bound {

@@ -209,7 +209,7 @@ impl Search {
                 _ => return None,
             },
         };
-        if self.purse.0.handle.config().listen.is_some() {
+        if self.purse.0.handle.is_relaying() {
             hashes
                 .iter()
                 .zip(&filters)

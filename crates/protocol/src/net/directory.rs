@@ -2,19 +2,19 @@
 //! its own places from them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use rand::Rng;
 
-use super::address::may_dial;
+use super::address::{is_public, may_dial};
 use super::peer::{Errand, Kind, Peer};
 use crate::limits::{
-    DIRECTORY_CHECKS, DIRECTORY_SIZE, PROVIDER_REFERRALS, RECHECK_AFTER, REINVITE_AFTER,
-    ROTATE_AFTER,
+    CALL_BACKS, CALL_BACKS_PER_ADDRESS, DIRECTORY_CHECKS, DIRECTORY_SIZE, PROVIDER_REFERRALS,
+    RECHECK_AFTER, REINVITE_AFTER, ROTATE_AFTER,
 };
 use crate::outbox::Outbox;
-use crate::{Machine, Target};
+use crate::{Machine, PeerId, Target};
 
 const TICK: Duration = Duration::from_secs(1);
 
@@ -30,6 +30,8 @@ pub(crate) struct Directory {
     listings: Vec<Listing>,
     places: BTreeMap<SocketAddr, usize>,
     checking: BTreeSet<SocketAddr>,
+    /// Calls to leaves that would relay, oldest first.
+    call_backs: BTreeMap<PeerId, IpAddr>,
     /// Where the sweep of checks stands.
     cursor: usize,
     next_tick: Duration,
@@ -81,7 +83,30 @@ impl Directory {
 }
 
 impl Machine {
-    /// A visitor says that it relays. Most laptops that say so can't be reached, so it is checked.
+    /// A leaf asks to be called. Most never answer and the rest answer soon, so in a crowd the
+    /// oldest call makes way.
+    pub(crate) fn call_back(&mut self, address: SocketAddr) {
+        let (calls, ip) = (&self.directory.call_backs, address.ip());
+        let has_its_share = is_public(ip)
+            && calls.values().filter(|other| **other == ip).count() >= CALL_BACKS_PER_ADDRESS;
+        if self.signer.is_none() || has_its_share || !may_dial(address, &self.rules) {
+            return;
+        }
+        if let Some((&oldest, _)) = calls.first_key_value().filter(|_| calls.len() == CALL_BACKS) {
+            self.close(oldest);
+        }
+        let id = self.visit(Target::Relay(address), Errand::CallBack);
+        self.directory.call_backs.insert(id, ip);
+    }
+
+    pub(crate) fn on_call_back_ended(&mut self, id: PeerId, call: &Peer) {
+        self.directory.call_backs.remove(&id);
+        if let Some(address) = call.address.filter(|_| call.is_greeted()) {
+            self.directory.list(&mut self.out, address);
+        }
+    }
+
+    /// A visitor says that it relays. It may lie, or have moved, so it is checked.
     pub(crate) fn on_relay_seen(&mut self, address: SocketAddr) {
         if self.signer.is_some() && !self.directory.places.contains_key(&address) {
             self.check_relay(address, false);

@@ -12,35 +12,35 @@ use crate::limits::{
     OUTBOUND_RELAYS, PROVIDER_MEMBERS, RELAY_MEMBERS, UPLOAD_PER_PEER, VISIT_LINGER, VISITOR_IDLE,
 };
 use crate::{
-    Admission, Config, Event, Feed, Hello, Machine, Message, PeerId, Role, Target, VERSION, Welcome,
+    Admission, Config, Event, Feed, Hello, Machine, Message, PeerId, Reach, Role, Target, VERSION,
+    Welcome,
 };
 
 /// The part of a relay or a provider that takes others in.
 pub(crate) struct Host {
-    /// A relay's.
-    port: Option<u16>,
     pub max_members: usize,
     /// Its inbound members. A provider may have thousands of visitors beside them.
     members: Vec<PeerId>,
 }
 
 impl Host {
-    pub fn new(config: &Config) -> Option<Self> {
+    pub fn new(max_members: usize) -> Self {
+        Self { max_members, members: Vec::new() }
+    }
+
+    /// How many members a node admits.
+    pub fn places(config: &Config) -> usize {
         let by_uplink = (config.upload_rate / UPLOAD_PER_PEER) as usize;
-        let (port, usual) = match config.role {
-            Role::Leaf => return None,
-            Role::Relay { port } => {
-                (Some(port), by_uplink.clamp(*RELAY_MEMBERS.start(), *RELAY_MEMBERS.end()))
-            }
-            Role::Provider { .. } => (None, PROVIDER_MEMBERS),
-        };
-        Some(Self { port, max_members: config.max_inbound.unwrap_or(usual), members: Vec::new() })
+        config.max_inbound.unwrap_or(match config.role {
+            Role::Provider { .. } => PROVIDER_MEMBERS,
+            _ => by_uplink.clamp(*RELAY_MEMBERS.start(), *RELAY_MEMBERS.end()),
+        })
     }
 }
 
 impl Machine {
     pub(crate) fn hello(&mut self, target: Target, errand: Errand) -> Hello {
-        let join = !matches!(errand, Errand::Call | Errand::Check | Errand::Fetch);
+        let join = errand.joins();
         let asks_nonce = join && matches!(target, Target::Provider(_));
         Hello {
             version: VERSION,
@@ -48,7 +48,8 @@ impl Machine {
             roster_number: self.rules.roster_number,
             nonce: asks_nonce.then(|| self.out.rng.random()),
             join,
-            port: self.host.as_ref().and_then(|host| host.port).filter(|_| errand != Errand::Call),
+            // Said once the dial succeeds.
+            reach: Reach::Closed,
             needy: join && self.is_needy(),
             provider: self.signer.as_ref().map(|signer| signer.id),
         }
@@ -78,18 +79,19 @@ impl Machine {
             self.out.send(id, Message::WrongVersion { speaks: VERSION });
             return self.close(id);
         }
-        let Some(peer) = self.peers.get_mut(&id).filter(|_| hello.network == self.rules.network)
-        else {
+        if hello.network != self.rules.network {
             return self.close(id);
-        };
+        }
+        self.on_reached();
+        let Some(peer) = self.peers.get_mut(&id) else { return };
         peer.other_roster = hello.roster_number != self.rules.roster_number;
-        match (hello.provider, hello.port) {
+        match (hello.provider, hello.reach) {
             (Some(_), _) => peer.kind = Kind::Provider,
-            (None, Some(port)) => {
+            (None, Reach::Relays(port)) => {
                 peer.kind = Kind::Relay;
                 peer.address.iter_mut().for_each(|address| address.set_port(port));
             }
-            (None, None) => {}
+            (None, Reach::Closed | Reach::Listens(_)) => {}
         }
         let (kind, address) = (peer.kind, peer.address);
         let admission = match self.signer {
@@ -116,9 +118,10 @@ impl Machine {
             host.members.push(id);
             self.make_member(id);
         }
-        match (hello.provider, address) {
-            (Some(provider), _) if hello.join => self.on_invitation(provider),
-            (None, Some(address)) if kind == Kind::Relay => self.on_relay_seen(address),
+        match (hello.provider, hello.reach, address) {
+            (Some(provider), ..) if hello.join => self.on_invitation(provider),
+            (None, Reach::Relays(_), Some(address)) => self.on_relay_seen(address),
+            (None, Reach::Listens(port), Some(from)) => self.call_back((from.ip(), port).into()),
             _ => {}
         }
     }
@@ -206,7 +209,7 @@ impl Machine {
         peer.phase = Phase::Visitor;
         peer.last_message_at = self.out.now;
         peer.expires = self.out.now;
-        if errand == Errand::Check {
+        if matches!(errand, Errand::Check | Errand::CallBack) {
             return self.close(id);
         }
         self.alarms.connections.ring();

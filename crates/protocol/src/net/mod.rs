@@ -11,5 +11,6 @@ pub(crate) mod feeds;
 pub(crate) mod gossip;
 pub(crate) mod greeting;
 pub(crate) mod peer;
+pub(crate) mod reach;
 pub(crate) mod stripes;
 pub(crate) mod upload;

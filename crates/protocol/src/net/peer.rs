@@ -13,7 +13,8 @@ use crate::limits::{
 use crate::sync::headers::PeerHeaders;
 use crate::timing::Allowance;
 use crate::{
-    Event, Evidence, Feed, Hello, Machine, Message, Nonce, Output, PeerId, ProviderId, Target,
+    Event, Evidence, Feed, Hello, Machine, Message, Nonce, Output, PeerId, ProviderId, Reach,
+    Target,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +52,15 @@ pub(crate) enum Errand {
     Fetch,
     /// A provider checks that a relay can be reached.
     Check,
+    /// The same for a leaf that would relay.
+    CallBack,
+}
+
+impl Errand {
+    /// Whether the node asks to stay.
+    pub fn joins(self) -> bool {
+        matches!(self, Self::Join | Self::Listen | Self::Rescue)
+    }
 }
 
 pub(crate) struct Peer {
@@ -67,6 +77,8 @@ pub(crate) struct Peer {
     pub last_message_at: Duration,
     /// What to say once the dial succeeds.
     hello: Option<Box<Hello>>,
+    /// This node dialled it as a relay.
+    pub as_relay: bool,
     /// The nonce that it owes an answer to, and when that was sent.
     pub nonce: Option<(Nonce, Duration)>,
     /// It has a newer or an older roster, so a statement of its that fails is no fault.
@@ -98,6 +110,7 @@ impl Peer {
             expires: now + GREETING_TIMEOUT,
             last_message_at: now,
             hello: None,
+            as_relay: false,
             nonce: None,
             other_roster: false,
             asked_for_peers: false,
@@ -174,12 +187,15 @@ impl Machine {
     }
 
     pub(crate) fn on_connected(&mut self, id: PeerId) {
-        let Some(peer) = self.peers.get_mut(&id) else { return };
-        let Some(hello) = peer.hello.take() else {
+        // The node may have become a relay since it dialled.
+        let reach = self.peers.get(&id).and_then(|it| Some(self.reach(it.dialled?, it.errand)));
+        let Some((peer, reach)) = self.peers.get_mut(&id).zip(reach) else { return };
+        let Some(mut hello) = peer.hello.take() else {
             peer.phase = Phase::Member;
             return;
         };
         peer.phase = Phase::Greeting;
+        (hello.reach, peer.as_relay) = (reach, matches!(reach, Reach::Relays(_)));
         peer.nonce = hello.nonce.map(|nonce| (nonce, self.out.now));
         self.out.send(id, Message::Hello(hello));
         if peer.errand == Errand::Fetch {
@@ -194,7 +210,7 @@ impl Machine {
 
     pub(crate) fn on_accepted(&mut self, id: PeerId, from: SocketAddr) {
         let cap = if self.signer.is_some() { PROVIDER_CONNECTIONS } else { RELAY_CONNECTIONS };
-        if self.host.is_none() || self.peers.len() >= cap {
+        if self.host.is_none() && self.listener.is_none() || self.peers.len() >= cap {
             return self.out.queue.push_back(Output::Close { peer: id });
         }
         let from = SocketAddr::new(from.ip().to_canonical(), from.port());
@@ -280,6 +296,8 @@ impl Machine {
         }
         if peer.errand == Errand::Check {
             self.on_check_ended(&peer);
+        } else if peer.errand == Errand::CallBack {
+            self.on_call_back_ended(id, &peer);
         } else if peer.dialled.is_some() {
             self.alarms.review.ring();
             self.alarms.connections.ring();

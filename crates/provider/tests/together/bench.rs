@@ -117,11 +117,13 @@ impl Bench {
 
     /// A node that accepts others, at the port that it tells them.
     pub fn relay(&self, name: &str) -> Node {
+        // Locked first, since a provider may call back before `start` has returned.
+        let mut ports = self.ports.0.lock().unwrap();
         let node =
             Node::start(Config { listen: Some(ANY_PORT), ..self.config(name) }, self.hooks())
                 .unwrap();
         let address = node.listen_address().unwrap();
-        self.ports.0.lock().unwrap().insert(address, address);
+        ports.insert(address, address);
         node
     }
 

@@ -166,6 +166,7 @@ impl Machine {
             self.tend_directory();
         } else {
             self.drop_mute_peers();
+            self.tend_reach();
             self.tend_relays();
             self.reinforce();
             self.balance();

@@ -123,7 +123,7 @@ impl Machine {
     }
 
     /// Visits a few providers at random, preferring those that have signed the most work.
-    pub(super) fn call_on_providers(&mut self, count: usize, errand: Errand) {
+    pub(crate) fn call_on_providers(&mut self, count: usize, errand: Errand) {
         let engaged = |provider| {
             let mut open = self.dialled().filter(|(_, peer)| peer.provider() == Some(provider));
             open.any(|(_, peer)| peer.supplies() || peer.nonce.is_some())

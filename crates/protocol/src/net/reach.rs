@@ -1,0 +1,101 @@
+//! Whether a node that listens is a relay.
+//!
+//! Most laptops are behind a router that lets nobody in, and a node cannot see that from inside. So
+//! it is a leaf until somebody has called it, and asks each provider that it visits to do so.
+
+use std::time::Duration;
+
+use super::greeting::Host;
+use super::peer::{Errand, Kind};
+use crate::limits::PROOF_OF_REACH_LASTS;
+use crate::{Config, Event, Machine, PeerId, Reach, Role, Target};
+
+/// A lite node's listening socket.
+pub(crate) struct Listener {
+    port: u16,
+    max_members: usize,
+    /// When it will have gone too long without a caller.
+    lapses: Duration,
+}
+
+impl Listener {
+    pub fn new(config: &Config, now: Duration) -> Option<Self> {
+        let Role::Listener { port } = config.role else { return None };
+        Some(Self { port, max_members: Host::places(config), lapses: now + PROOF_OF_REACH_LASTS })
+    }
+}
+
+impl Machine {
+    /// What a `Hello` says of this node's port.
+    pub(crate) fn reach(&self, target: Target, errand: Errand) -> Reach {
+        let Some(&Listener { port, .. }) = self.listener.as_ref() else { return Reach::Closed };
+        match (&self.host, target) {
+            _ if errand == Errand::Call => Reach::Closed,
+            (Some(_), _) => Reach::Relays(port),
+            (None, Target::Provider(_)) if errand.joins() => Reach::Listens(port),
+            (None, _) => Reach::Closed,
+        }
+    }
+
+    /// A node of this network has called, which proves that others can.
+    pub(crate) fn on_reached(&mut self) {
+        let Some(listener) = &mut self.listener else { return };
+        listener.lapses = self.out.now + PROOF_OF_REACH_LASTS;
+        if self.host.is_none() {
+            self.host = Some(Host::new(listener.max_members));
+            self.on_role_changed();
+            for provider in self.roster.ids() {
+                if self.roster[provider].unresolved_since.is_none() {
+                    self.on_statement_resolved(provider);
+                }
+            }
+        }
+    }
+
+    /// Goes back to being a leaf, because the node may be on another line by now.
+    pub(crate) fn doubt_reach(&mut self) {
+        let Some(listener) = &mut self.listener else { return };
+        listener.lapses = self.out.now + PROOF_OF_REACH_LASTS;
+        if self.host.is_some() {
+            let callers = self.peers.iter().filter(|(_, peer)| peer.dialled.is_none());
+            for id in callers.map(|(id, _)| *id).collect::<Vec<_>>() {
+                self.close(id);
+            }
+            self.host = None;
+            self.on_role_changed();
+        }
+    }
+
+    fn on_role_changed(&mut self) {
+        self.out.event(Event::Relaying(self.host.is_some()));
+        self.alarms.connections.ring();
+        self.alarms.feeds.ring();
+    }
+
+    pub(crate) fn tend_reach(&mut self) {
+        let Some(&Listener { lapses, .. }) = self.listener.as_ref() else { return };
+        if self.alarms.connections.reached(self.out.now, lapses) {
+            if self.admitted(Kind::Leaf).chain(self.admitted(Kind::Relay)).next().is_some() {
+                self.on_reached();
+            } else {
+                self.doubt_reach();
+                self.call_on_providers(1, Errand::Join);
+            }
+            self.alarms.connections.set(self.out.now + PROOF_OF_REACH_LASTS);
+        }
+        self.rejoin();
+    }
+
+    /// A host gives a leaf's place or a relay's for as long as the connection lasts, so the node
+    /// dials again wherever it has the wrong one.
+    fn rejoin(&mut self) {
+        let relays = self.host.is_some();
+        let misplaced = self.peers.iter().filter(|(_, p)| p.is_member() && p.as_relay != relays);
+        let misplaced: Vec<(PeerId, Target, Errand)> =
+            misplaced.filter_map(|(id, peer)| Some((*id, peer.dialled?, peer.errand))).collect();
+        for (id, target, errand) in misplaced {
+            self.close(id);
+            self.visit(target, errand);
+        }
+    }
+}
