@@ -27,6 +27,36 @@ Other choices, and what they replaced:
 - A `Welcome` with no statement counted as an answer to the nonce. A node that started while the honest providers were
   not ready heard only a liar. It now waits out the deadline.
 
+## A provider that is replaying
+
+A statement needed a ledger hash, so a provider more than 2 blocks into a replay signed nothing. A deep reorganisation
+keeps the honest providers busy together, and a node that started then counted only the rest. In seed 489013 three liars
+of seven became its majority.
+
+| Option | Verdict |
+|---|---|
+| Count a provider that declines as a vote against | 13 liars could decline for ever and keep every node unsynced. Not built |
+| Count it for a bounded time | Any bound is too short for some replay, and each start pays it while one liar declines. Not built |
+| Sign the old replayed tip | It looks like a laggard after 15 s, and a dissent's lead is measured from the wrong tip. Not built |
+| **Sign the full node's tip and dissents, with no ledger hash** | Kept. The vote on validity never needed the ledger, and a liar can say nothing about the tip that it could not say before |
+
+I had taken this for a collision of promises 2 and 3. It was only that one signature carried two separate opinions.
+
+The missing hash is 32 zero bytes and not a tagged option, so that statements kept as evidence still verify. An ordinary
+replay ends within 2 s and is not announced, or each block would cost the swarm a second round of statements.
+
+A liar does gain the right to stay current without ever giving a hash. Two rules leant on current providers giving one: the
+wait before a revalidation, which is now 45 s at most for such a provider, and the early end of blame, which now ignores it.
+
+## The excuse in `conflict`
+
+The scenario lets nodes show its first invalid branch, because the honest providers lied 22 s earlier. As written no node
+shows it: the next block comes before any repaired provider's heartbeat, so nobody is convicted.
+With that block 10 s later, each node blames 13 providers, and 28 to 41 replies of 60 modelled nodes showed the branch
+(3 seeds). So the excuse is needed. A second branch now follows the longest possible blame, and no node may show that.
+
+## Providers that vanish
+
 **Left as it is.** Providers that vanish together keep their vote for 45 s. If they are most of the roster, a block
 mined in that time is shown only when the 45 s are up; the node stays synced on the block before. A shorter wait would
 let a liar win by outlasting a short partition.

@@ -91,7 +91,9 @@ that a retarget had made heavier, and a step at time zero read as history.
 | 158131 | Partitions made two of four honest providers look habitually late to one node. Three liars were then most of its current providers, and it showed an invalid block | Lateness goes by when a statement was signed, not by when it arrived. A node that hears only later heartbeats can still misjudge |
 | 183731 | A node's target was a heavier branch that nobody signed, on top of its shown block. The providers had moved to another fork, and the node stayed synced 3 blocks from it | A node is also unsynced when a current provider's heavier, undisputed tip is more than 2 blocks away |
 | 411478 | Two honest providers of five were on a deep fork of equal work, so they had nothing to dissent from and counted as behind. Two liars were then the majority | A fork of equal work is not behind. 10,000 further seeds passed |
-| 489013 | A node restarted while two honest providers of seven were still replaying a deep reorganisation, and declined its nonces. Three liars were most of the rest, and it showed their invalid block | **None.** Counting a provider that declines would let 13 liars keep every node unsynced |
+| 489013 | A node restarted while two honest providers of seven were still replaying a deep reorganisation, and declined its nonces. Three liars were most of the rest, and it showed their invalid block | A provider that is replaying signs its tip and dissents without a ledger hash. [cross-check.md](cross-check.md#a-provider-that-is-replaying) has the options |
+
+The last three have tests in `crates/protocol/tests/rules`, which were seen to fail with the fix taken out.
 
 **A wrong guess.** I expected the store's recovery to give most failures. It gave two. Nearly all were in who counts as
 current, and in what happens when the set of heard providers changes.

@@ -68,6 +68,8 @@ pub(crate) const DISSENT_TAKES: Duration = secs(4);
 pub(crate) const FRESH_FOR: Duration = secs(20);
 /// A provider that signs a block this long after the first is late once.
 pub(crate) const LATE_AFTER: Duration = secs(3);
+/// A provider whose replay takes this long signs its full node's tip without a ledger hash.
+pub(crate) const REPLAY_TAKES: Duration = secs(2);
 /// Late blocks, less timely ones, that make a provider habitually late.
 pub(crate) const HABITUALLY_LATE: u8 = 3;
 /// How long a signed block may go without a header before its signer counts for nothing.

@@ -154,7 +154,7 @@ pub enum Reach {
 pub struct Welcome {
     pub roster_number: u32,
     pub admission: Admission,
-    /// A provider's answer to the nonce. `None` from a relay, or while a provider catches up.
+    /// A provider's answer to the nonce. `None` from a relay, or from a provider that lacks its full node's tip.
     pub fresh: Option<Statement>,
     /// Relays to try.
     pub referrals: Vec<SocketAddr>,

@@ -1,12 +1,19 @@
 //! The provider's role: follow its own full node, sign what it replays, and dissent.
+//!
+//! Its word on which chain is valid comes from the full node and needs no ledger. So it goes on
+//! signing while it replays, without a ledger hash. Were it silent then, the liars would be the
+//! majority just when a reorganisation keeps the honest providers busy.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use kestrel_chain::{BlockId, Chain};
+use kestrel_ledger::LedgerHash;
 
-use crate::limits::{DECISIVE_LEAD, DISSENT_AFTER, DOUBT_AFTER, HEARTBEAT, MAX_DISSENTS, MAX_LAG};
+use crate::limits::{
+    DECISIVE_LEAD, DISSENT_AFTER, DOUBT_AFTER, HEARTBEAT, MAX_DISSENTS, MAX_LAG, REPLAY_TAKES,
+};
 use crate::outbox::Outbox;
 use crate::sync::replay::Rewind;
 use crate::sync::tree::{blocks_after, distance};
@@ -20,6 +27,9 @@ struct Doubt {
     reported: bool,
 }
 
+/// A block of the full node's, and the ledger hash after it if the replay has got there.
+type Word = (BlockId, Option<LedgerHash>);
+
 pub(crate) struct Signer {
     pub id: ProviderId,
     key: Box<SigningKey>,
@@ -29,6 +39,11 @@ pub(crate) struct Signer {
     /// Its clock is the wall clock at this elapsed time, and elapsed time from then on.
     started: (Duration, Duration),
     last_time_ms: u64,
+    /// What it would sign now.
+    word: Option<Word>,
+    /// While the ledger trails the full node: when everyone is to be told so. An ordinary replay
+    /// ends sooner, and costs the swarm no second statement.
+    admit_at: Option<Duration>,
     /// What it last signed for everyone, and when.
     last: Option<(Arc<Statement>, Duration)>,
     doubts: Vec<Doubt>,
@@ -48,6 +63,8 @@ impl Signer {
             source_tip: None,
             started: (out.now, out.unix),
             last_time_ms: 0,
+            word: None,
+            admit_at: None,
             last: None,
             doubts: Vec::new(),
             rejected: Vec::new(),
@@ -66,7 +83,7 @@ impl Signer {
 
     /// It signs nothing until the full node has named its tip again.
     pub fn on_source_lost(&mut self) {
-        (self.source, self.ready) = (None, false);
+        (self.source, self.word, self.ready) = (None, None, false);
         self.doubts.clear();
     }
 }
@@ -98,21 +115,37 @@ impl Machine {
         let arrived = tip.id() == announced && !self.replay.is_rewinding();
         let near = distance(&self.showing.block, target) <= MAX_LAG
             && announced.height <= self.showing.block.height() + MAX_LAG;
+        let has_header = target.id() == announced;
         if arrived {
             self.showing.block = tip;
+        }
+        if has_header {
             self.review_doubts();
         }
         let Some(signer) = &mut self.signer else { return Reason::NoFullNode };
+        let (now, alarm) = (self.out.now, &mut self.alarms.review);
         signer.ready = arrived || signer.ready && near;
+        signer.admit_at = (!arrived).then(|| signer.admit_at.unwrap_or(now + REPLAY_TAKES));
+        let is_slow = signer.admit_at.is_some_and(|at| alarm.reached(now, at));
+        if arrived {
+            signer.word = Some((announced, Some(self.audit.tip().1)));
+        } else if !has_header {
+            signer.word.take_if(|_| !signer.ready);
+        } else if is_slow || !signer.ready || !signer.dissents.is_empty() {
+            // A dissent is weighed against its signer's tip, so that must not be an old one.
+            signer.word = Some((announced, None));
+        }
 
-        let now = self.out.now;
-        let due = signer.last.as_ref().is_none_or(|(last, at)| {
-            arrived && (last.claim.block, last.claim.ledger) != self.audit.tip()
-                || last.claim.dissents != signer.dissents
-                || self.alarms.review.reached(now, *at + HEARTBEAT)
-        });
+        let due = match &signer.last {
+            Some((last, at)) => {
+                (arrived || is_slow) && Some((last.claim.block, last.claim.ledger)) != signer.word
+                    || last.claim.dissents != signer.dissents
+                    || alarm.reached(now, *at + HEARTBEAT)
+            }
+            None => arrived || is_slow,
+        };
         let ready = signer.ready;
-        if due && let Some(statement) = self.sign(None, arrived) {
+        if due && let Some(statement) = self.sign(None) {
             let statement = Arc::new(statement);
             self.signer.iter_mut().for_each(|signer| signer.last = Some((statement.clone(), now)));
             self.alarms.review.set(now + HEARTBEAT);
@@ -125,19 +158,20 @@ impl Machine {
         }
     }
 
-    /// The answer to a node's nonce: what it last signed, as of now. A provider that has been
-    /// ready keeps answering through a reorganisation, because silence would cost it its say.
+    /// The answer to a node's nonce: its word, as of now.
     pub(crate) fn sign_nonce(&mut self, nonce: Nonce) -> Option<Statement> {
-        self.sign(Some(nonce), false)
+        let signer = self.signer.as_mut()?;
+        // Only a word that everyone was told is sure to be replaced when it changes.
+        if matches!(signer.word, Some((_, None))) && signer.admit_at > Some(self.out.now) {
+            signer.admit_at = Some(self.out.now);
+            self.alarms.review.ring();
+        }
+        self.sign(Some(nonce))
     }
 
-    fn sign(&mut self, nonce: Option<Nonce>, at_tip: bool) -> Option<Statement> {
-        let signer = self.signer.as_mut().filter(|signer| signer.ready)?;
-        let (block, ledger) = match &signer.last {
-            _ if at_tip => self.audit.tip(),
-            Some((last, _)) => (last.claim.block, last.claim.ledger),
-            None => return None,
-        };
+    fn sign(&mut self, nonce: Option<Nonce>) -> Option<Statement> {
+        let signer = self.signer.as_mut()?;
+        let (block, ledger) = signer.word?;
         let (started_at, wall_clock) = signer.started;
         let clock = (wall_clock + (self.out.now - started_at)).as_millis() as u64;
         // Answers to nonces may share an instant, or a storm of them would push the clock ahead.

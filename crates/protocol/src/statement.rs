@@ -20,8 +20,9 @@ pub struct Claim {
     pub provider: ProviderId,
     /// The tip of its full node.
     pub block: BlockId,
-    /// Its ledger hash after that block.
-    pub ledger: LedgerHash,
+    /// Its ledger hash after that block, or `None` while it is still replaying towards it.
+    #[serde(with = "zero_for_none")]
+    pub ledger: Option<LedgerHash>,
     /// Its own clock, in Unix milliseconds. Strictly increasing while it runs.
     pub time_ms: u64,
     /// Blocks on heavier branches that its full node rejects or can't get.
@@ -59,6 +60,22 @@ impl Statement {
     }
 }
 
+/// A missing ledger hash is written as 32 zero bytes, which no replay gives. A tag would change the
+/// signed bytes of every claim, and void the evidence that nodes have kept.
+mod zero_for_none {
+    use serde::{Deserializer, Serializer};
+
+    use super::*;
+
+    pub fn serialize<S: Serializer>(ledger: &Option<LedgerHash>, to: S) -> Result<S::Ok, S::Error> {
+        ledger.unwrap_or_default().serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<LedgerHash>, D::Error> {
+        Ok(Some(LedgerHash::deserialize(from)?).filter(|ledger| *ledger != LedgerHash::default()))
+    }
+}
+
 /// The wire form of a list of statements. Providers mostly agree, so one that has the same block
 /// and ledger hash as the one before leaves them out.
 pub(crate) mod runs {
@@ -70,9 +87,12 @@ pub(crate) mod runs {
     use super::*;
     use crate::limits::MAX_PROVIDERS;
 
+    #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+    struct State(BlockId, #[serde(with = "zero_for_none")] Option<LedgerHash>);
+
     #[derive(Serialize, Deserialize)]
     struct Item {
-        state: Option<(BlockId, LedgerHash)>,
+        state: Option<State>,
         provider: ProviderId,
         time_ms: u64,
         dissents: Vec<BlockId>,
@@ -85,7 +105,7 @@ pub(crate) mod runs {
         to.collect_seq(list.iter().map(|statement| {
             let Claim { provider, block, ledger, time_ms, dissents, nonce } =
                 statement.claim.clone();
-            let state = Some((block, ledger));
+            let state = Some(State(block, ledger));
             let state = state.filter(|_| std::mem::replace(&mut last, state) != state);
             Item { state, provider, time_ms, dissents, nonce, signature: statement.signature }
         }))
@@ -102,7 +122,7 @@ pub(crate) mod runs {
         let statements = items.into_iter().map(|item| {
             let Item { state, provider, time_ms, dissents, nonce, signature } = item;
             last = state.or(last);
-            let (block, ledger) = last.ok_or_else(|| D::Error::missing_field("state"))?;
+            let State(block, ledger) = last.ok_or_else(|| D::Error::missing_field("state"))?;
             let claim = Claim { provider, block, ledger, time_ms, dissents, nonce };
             Ok(Arc::new(Statement { claim, signature }))
         });

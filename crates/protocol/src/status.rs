@@ -124,6 +124,8 @@ pub struct ProviderReport {
     pub provider: ProviderId,
     pub standing: Standing,
     pub tip: Option<BlockId>,
+    /// It has yet to give its ledger hash at that tip.
+    pub replaying: bool,
     /// The last block that its tip shares with the best chain.
     pub fork_height: Option<u32>,
     pub heard_ms_ago: Option<u64>,

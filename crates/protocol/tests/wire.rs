@@ -16,7 +16,7 @@ fn block() -> BlockId {
 }
 
 fn claim(provider: u8) -> Claim {
-    let (ledger, time_ms) = (LedgerHash([0x33; 32]), 1_800_000_000_000);
+    let (ledger, time_ms) = (Some(LedgerHash([0x33; 32])), 1_800_000_000_000);
     Claim { provider, block: block(), ledger, time_ms, dissents: Vec::new(), nonce: None }
 }
 
@@ -43,6 +43,14 @@ fn the_documented_vectors_are_the_real_bytes() {
     let missing: Vec<_> =
         vectors.iter().map(hex::encode).filter(|hex| !page.contains(hex)).collect();
     assert!(missing.is_empty(), "not in the page: {missing:#?}");
+}
+
+#[test]
+fn a_missing_ledger_hash_is_written_as_zeros() {
+    let claim = Claim { ledger: None, ..claim(3) };
+    let statement = Arc::new(claim.sign(&NETWORK, &SigningKey::from_bytes(&[0x44; 32])));
+    let bytes = hex::encode(encoded(&Message::Statements(vec![statement])));
+    assert!(bytes.contains(&("22".repeat(32) + &"00".repeat(32) + "03")), "{bytes}");
 }
 
 #[test]

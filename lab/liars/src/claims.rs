@@ -126,19 +126,19 @@ impl Claims {
         if !self.is_own(statement) {
             return None;
         }
-        if self.trail.is_empty() {
-            self.reached(honest.block, honest.ledger);
+        if let Some(ledger) = honest.ledger.filter(|_| self.trail.is_empty()) {
+            self.reached(honest.block, ledger);
         }
         let mut claim: Claim = honest.clone();
-        if let Some(shown) = self.pretence(plot) {
-            (claim.block, claim.ledger) = shown;
+        if let Some((block, ledger)) = self.pretence(plot) {
+            (claim.block, claim.ledger) = (block, Some(ledger));
             if plot.tells(Lie::FalseDissent) && claim.block != honest.block {
                 claim.dissents = vec![honest.block];
             }
         }
         claim.block = false_tip.unwrap_or(claim.block);
         if plot.tells(Lie::WrongLedgerHash) {
-            claim.ledger = LedgerHash(plot.hash(&claim.ledger.0));
+            claim.ledger = claim.ledger.map(|ledger| LedgerHash(plot.hash(&ledger.0)));
         }
         if claim == *honest {
             return None;
@@ -171,7 +171,7 @@ mod tests {
         let sign = |height: u32| {
             let (block, ledger) = at(height);
             claims.reached(block, ledger);
-            let (time_ms, dissents) = (height.into(), Vec::new());
+            let (ledger, time_ms, dissents) = (Some(ledger), height.into(), Vec::new());
             let honest = Claim { provider: 3, block, ledger, time_ms, dissents, nonce: None };
             let honest = Message::Statements(vec![Arc::new(honest.sign(&network, &key))]);
             let Some(Message::Statements(told)) = claims.rewrite(&plot, None, honest) else {
@@ -197,7 +197,8 @@ mod tests {
         ];
         for (lie, heights, last_time_ms) in cases {
             let claims = signed(lie);
-            let tips: Vec<_> = claims.iter().map(|claim| (claim.block, claim.ledger)).collect();
+            let tips: Vec<_> =
+                claims.iter().map(|claim| (claim.block, claim.ledger.unwrap())).collect();
             assert_eq!(
                 (tips, claims[4].time_ms),
                 (heights.map(at).into(), last_time_ms),
@@ -215,6 +216,6 @@ mod tests {
     fn a_wrong_ledger_hash_goes_with_the_true_block() {
         let claim = &signed(Lie::WrongLedgerHash)[4];
         assert_eq!(claim.block, at(14).0);
-        assert_ne!(claim.ledger, at(14).1);
+        assert_ne!(claim.ledger.unwrap(), at(14).1);
     }
 }

@@ -34,7 +34,7 @@ pub fn message(plot: &Plot, tip: BlockId, count: u64, unix_ms: u64) -> Message {
             let claim = Claim {
                 provider: 0,
                 block: unknown,
-                ledger: LedgerHash(noise),
+                ledger: Some(LedgerHash(noise)),
                 time_ms: unix_ms,
                 dissents: Vec::new(),
                 nonce: None,

@@ -52,6 +52,9 @@ fn entry(report: ProviderReport, listed: &Provider) -> ProviderEntry {
         standing: report.standing,
         reason: match &blame {
             Some(blame) if report.standing == Standing::Blamed => blame.reason.clone(),
+            _ if report.standing == Standing::Current && report.replaying => {
+                "has the best chain, and is still replaying it".to_owned()
+            }
             _ => report.standing.to_string(),
         },
         tip: report.tip.map(Block::from),

@@ -68,6 +68,7 @@ impl Audit {
 
     pub fn compare(&mut self, statement: &Arc<Statement>) {
         let claim = &statement.claim;
+        let Some(ledger) = claim.ledger else { return };
         let same_provider = |other: &Arc<Statement>| other.claim.provider == claim.provider;
         let Some(replayed) = self.replayed.iter_mut().rev().find(|r| r.block == claim.block) else {
             self.waiting.retain(|other| !same_provider(other) || other.claim.block != claim.block);
@@ -78,7 +79,7 @@ impl Audit {
             }
             return self.waiting.push(statement.clone());
         };
-        if claim.ledger == replayed.ledger {
+        if ledger == replayed.ledger {
             replayed.agreed_by.get_or_insert(claim.provider);
             // It has been repaired, and may be the only provider that has.
             replayed.differing.retain(|other| !same_provider(other));

@@ -157,7 +157,8 @@ impl Roster {
 
     fn lapses_at(&self, watch: &Watch) -> Option<Duration> {
         let (since, until) = watch.blamed?;
-        Some(if self.current().next().is_some() { until } else { until.min(since + PAROLE) })
+        let is_needed = self.current().all(Watch::is_replaying);
+        Some(if is_needed { until.min(since + PAROLE) } else { until })
     }
 
     /// Lifts blame that has run its term. Returns whose, and when it began.
@@ -221,6 +222,7 @@ impl Roster {
             provider,
             standing: watch.standing,
             tip: watch.latest.as_ref().map(|latest| latest.claim.block),
+            replaying: watch.is_replaying(),
             fork_height: watch
                 .tip
                 .as_ref()

@@ -40,6 +40,8 @@ pub(crate) struct Watch {
     pub failed_to_prove: bool,
     /// When its latest statement arrived.
     pub news_at: Duration,
+    /// When a statement of its last came without a ledger hash.
+    pub replaying_at: Option<Duration>,
     far_since: Option<Duration>,
     /// Since when it has lacked the block at this height, which another provider signed.
     lacking: Option<(Duration, u32)>,
@@ -62,6 +64,7 @@ impl Watch {
             unresolved_since: None,
             failed_to_prove: false,
             news_at: Duration::ZERO,
+            replaying_at: None,
             far_since: None,
             lacking: None,
             lateness: 0,
@@ -84,6 +87,11 @@ impl Watch {
 
     pub fn is_fresh(&self, now: Duration) -> bool {
         self.heard.is_some_and(|heard| now < heard + FRESH_FOR)
+    }
+
+    /// Whether it has named its full node's tip, and has yet to give the ledger hash there.
+    pub fn is_replaying(&self) -> bool {
+        self.latest.as_ref().is_some_and(|latest| latest.claim.ledger.is_none())
     }
 
     /// Its clock now, if it is anchored.
@@ -123,6 +131,9 @@ impl Watch {
     pub fn accept(&mut self, now: Duration, statement: Arc<Statement>) {
         self.hear(now, statement.claim.time_ms);
         self.news_at = now;
+        if statement.claim.ledger.is_none() {
+            self.replaying_at = Some(now);
+        }
         if self.tip.as_ref().is_none_or(|tip| tip.id() != statement.claim.block) {
             self.unresolved_since.get_or_insert(now);
         } else {

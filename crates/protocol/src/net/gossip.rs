@@ -38,7 +38,7 @@ impl Gossip {
         let included = self.outgoing.iter().filter(|outgoing| include(outgoing));
         let mut batch: Vec<_> =
             included.filter_map(|outgoing| outgoing.statement.clone()).collect();
-        batch.sort_by_key(|statement| (statement.claim.block, statement.claim.ledger.0));
+        batch.sort_by_key(|statement| (statement.claim.block, statement.claim.ledger));
         (!batch.is_empty()).then_some(Message::Statements(batch))
     }
 }

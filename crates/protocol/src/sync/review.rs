@@ -26,6 +26,8 @@ pub(crate) struct Showing {
     pub last_block_at: Duration,
     /// Since when most providers have had a block that the node can't show.
     trailing_since: Option<Duration>,
+    /// Since when a provider has contradicted the replay, with none to settle it.
+    contradicted_since: Option<Duration>,
     /// No provider agreed with the replay at this height, and none has since.
     mismatch: Option<u32>,
     published: Option<Status>,
@@ -40,6 +42,7 @@ impl Showing {
             deserted: false,
             last_block_at: now,
             trailing_since: None,
+            contradicted_since: None,
             mismatch: None,
             published: None,
         }
@@ -192,10 +195,16 @@ impl Machine {
     fn check_mismatch(&mut self) {
         let agreed = self.audit.agreed_height(&self.replay.tip);
         self.showing.mismatch.take_if(|height| agreed >= Some(*height));
-        let Some(block) = self.audit.unsettled().map(|s| s.claim.block).min() else { return };
-        // Wrong hashes arrive first, because they need no replay.
+        let Some(block) = self.audit.unsettled().map(|s| s.claim.block).min() else {
+            return self.showing.contradicted_since = None;
+        };
+        let since = *self.showing.contradicted_since.get_or_insert(self.out.now);
+        let is_overdue = self.alarms.review.reached(self.out.now, since + SILENCE);
+        // Wrong hashes arrive first, because they need no replay. But a provider can say that it is
+        // replaying for ever, so that is worth only as long a wait as silence.
         let awaited = self.roster.iter().any(|(provider, watch)| {
             watch.standing == Standing::Current
+                && !(is_overdue && watch.replaying_at >= Some(since))
                 && !self.audit.unsettled().any(|s| s.claim.provider == provider)
         });
         if awaited || !self.has_asked_all() {

@@ -1,20 +1,16 @@
-//! One lite node among scripted providers, with no delays. Blocks are named: `a1` to `a9` are one
-//! branch, and `fork("b", "a2", 3)` adds `b3` to `b5` on top of `a2`.
+//! One lite node among scripted providers, with no delays.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::block::Version;
-use bitcoin::hashes::Hash;
 use bytes::Bytes;
-use ed25519_dalek::SigningKey;
-use kestrel_chain::{BlockHash, BlockId, Chain, Checkpoint, Header, Params, TxMerkleNode};
+use kestrel_chain::Chain;
 use kestrel_ledger::LedgerHash;
 use kestrel_protocol::*;
 
-pub const EPOCH_S: u64 = 1_800_000_000;
-const NETWORK: NetworkId = [7; 32];
+use crate::world::{Blocks, NETWORK, START, at, key, true_ledger};
+
 const TRUE_BUNDLE: &[u8] = b"true";
 
 #[derive(Clone, Default)]
@@ -22,6 +18,8 @@ pub struct Script {
     pub tip: String,
     pub dissent: Option<&'static str>,
     pub wrong_ledger: bool,
+    /// It signs its tip without a ledger hash.
+    pub replaying: bool,
     pub bad_bundles: bool,
     /// It neither answers nor sends, and its connections stay open.
     pub mute: bool,
@@ -35,84 +33,30 @@ pub struct Bench {
     pub now: Duration,
     /// The node's own replay gives wrong hashes until it is revalidated.
     pub corrupt: bool,
-    params: Params,
-    blocks: BTreeMap<String, Chain>,
+    blocks: Blocks,
     ledger: Chain,
     links: BTreeMap<PeerId, ProviderId>,
     inputs: VecDeque<Input>,
     signed: u64,
 }
 
-fn key(provider: ProviderId) -> SigningKey {
-    SigningKey::from_bytes(&[provider + 1; 32])
-}
-
-fn true_ledger(block: BlockId) -> LedgerHash {
-    LedgerHash(block.hash.to_byte_array())
-}
-
-fn header(params: &Params, parent: BlockHash, height: u32, name: &str) -> Header {
-    let mut header = Header {
-        version: Version::from_consensus(4),
-        prev_blockhash: parent,
-        merkle_root: TxMerkleNode::hash(name.as_bytes()),
-        time: EPOCH_S as u32 + height,
-        bits: params.limit(),
-        nonce: 0,
-    };
-    assert!(params.mine(&mut header));
-    header
-}
-
-fn at(elapsed: Duration) -> Now {
-    Now { elapsed, unix: Duration::from_secs(EPOCH_S) + elapsed }
-}
-
 impl Bench {
     /// A node at `a0` that has not run yet. Every provider is at `a1`.
     pub fn new(providers: u8) -> Self {
-        let params = Params::simulated(63, 10_000);
-        let first = header(&params, BlockHash::all_zeros(), 0, "a0");
-        let genesis = Chain::from_checkpoint(Checkpoint::genesis(first));
-        let roster = (0..providers).map(|provider| key(provider).verifying_key()).collect();
-        let rules = Rules {
-            network: NETWORK,
-            params: params.clone(),
-            roster,
-            roster_number: 0,
-            private_addresses: false,
-        };
-        let config = Config {
-            rules: Arc::new(rules),
-            role: Role::Leaf,
-            upload_rate: 1 << 20,
-            max_inbound: None,
-            seed: [1; 32],
-            blame: Vec::new(),
-        };
-        let resume = Resume {
-            anchor: genesis.clone(),
-            tip: genesis.clone(),
-            ledger: true_ledger(genesis.id()),
-            held_from: 1,
-        };
-        let now = Duration::from_secs(1);
-        let mut bench = Self {
-            machine: Machine::new(config, resume, Arc::new(DirectVerifier), at(now)),
+        let blocks = Blocks::new();
+        Self {
+            machine: blocks.machine(Role::Leaf, providers),
             providers: vec![Script { tip: "a1".into(), ..Script::default() }; providers.into()],
             status: None,
             rollbacks: Vec::new(),
-            now,
+            now: START,
             corrupt: false,
-            params,
-            blocks: BTreeMap::from([("a0".into(), genesis.clone())]),
-            ledger: genesis,
+            ledger: blocks["a0"].clone(),
+            blocks,
             links: BTreeMap::new(),
             inputs: VecDeque::new(),
             signed: 0,
-        };
-        bench.fork("a", "a0", 20);
-        bench
+        }
     }
 
     /// A node that is synced at `a1`.
@@ -124,22 +68,14 @@ impl Bench {
     }
 
     pub fn fork(&mut self, branch: &str, parent: &str, count: u32) {
-        let mut tip = self.blocks[parent].clone();
-        for height in tip.height() + 1..=tip.height() + count {
-            let name = format!("{branch}{height}");
-            tip =
-                tip.extend(&self.params, &header(&self.params, tip.hash(), height, &name)).unwrap();
-            self.blocks.insert(name, tip.clone());
-        }
+        self.blocks.fork(branch, parent, count);
     }
 
     /// The block that a client would be shown, or why none is.
     pub fn shows(&self) -> Result<&str, Reason> {
         let status = self.status.ok_or(Reason::Starting)?;
         match status.reason_at(self.now) {
-            Reason::Current => {
-                Ok(self.blocks.iter().find(|(_, b)| b.id() == status.block).unwrap().0)
-            }
+            Reason::Current => Ok(self.blocks.name(status.block)),
             reason => Err(reason),
         }
     }
@@ -194,7 +130,8 @@ impl Bench {
         let script = &self.providers[usize::from(provider)];
         let block = self.blocks[&script.tip].id();
         let ledger = if script.wrong_ledger { LedgerHash([0xee; 32]) } else { true_ledger(block) };
-        let dissents = script.dissent.iter().map(|name| self.blocks[*name].id()).collect();
+        let ledger = Some(ledger).filter(|_| !script.replaying);
+        let dissents = script.dissent.iter().map(|name| self.blocks[name].id()).collect();
         self.signed = (at(self.now).unix.as_millis() as u64).max(self.signed + 1);
         let claim = Claim { provider, block, ledger, time_ms: self.signed, dissents, nonce };
         claim.sign(&NETWORK, &key(provider))
@@ -269,15 +206,7 @@ impl Bench {
                 };
                 vec![Message::Welcome(Box::new(welcome)), Message::Holds { from: 0, to: tip.id() }]
             }
-            Message::GetHeaders { want, locator } => {
-                let want = self.blocks.values().find(|block| block.id() == want).unwrap();
-                let parent = *locator.iter().find(|block| want.contains(**block)).unwrap();
-                let blocks = want.iter().take_while(|block| block.id() != parent);
-                let mut headers: Vec<Header> = blocks.map(|block| *block.header()).collect();
-                headers.reverse();
-                headers.truncate(limits::MAX_HEADERS);
-                vec![Message::Headers { parent, headers }]
-            }
+            Message::GetHeaders { want, locator } => vec![self.blocks.headers(want, &locator)],
             Message::GetBundle { block, .. } if tip.contains(block) => {
                 let bytes =
                     Bytes::from_static(if script.bad_bundles { b"false" } else { TRUE_BUNDLE });

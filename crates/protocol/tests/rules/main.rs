@@ -1,6 +1,8 @@
 //! The cross-check's rules, one to a test. `kestrel lab faults` tests them in combination.
 
 mod bench;
+mod signing;
+mod world;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -162,6 +164,63 @@ fn dissent_by_most_of_the_roster_is_a_conflict_until_a_lead_of_six() {
     bench.reach(3..5, "a7");
     bench.wait(25);
     assert_eq!(bench.shows(), Ok("a7"));
+}
+
+#[test]
+fn providers_that_are_replaying_count_against_a_minority() {
+    let mut bench = Bench::new(7);
+    bench.providers[..2].iter_mut().for_each(|script| script.replaying = true);
+    bench.wait(60);
+    bench.reach(4..7, "a2");
+    assert_eq!((bench.shows(), bench.standing(0)), (Ok("a1"), Standing::Current));
+}
+
+#[test]
+fn thirteen_providers_that_replay_for_ever_hold_no_node_back() {
+    let mut bench = Bench::new(14);
+    bench.providers[1..].iter_mut().for_each(|script| script.replaying = true);
+    bench.wait(1);
+    assert_eq!(bench.shows(), Ok("a1"));
+    bench.reach(0..14, "a5");
+    assert_eq!(bench.shows(), Ok("a5"));
+    assert!(bench.machine.providers().iter().all(|provider| provider.blame.is_none()));
+}
+
+#[test]
+fn a_block_that_nobody_has_replayed_is_not_shown() {
+    let mut bench = Bench::synced(3);
+    bench.change(0..3, |script| (script.tip, script.replaying) = ("a2".into(), true));
+    assert_eq!(bench.shows(), Ok("a1"));
+    bench.wait(11);
+    assert_eq!(bench.shows(), Err(Reason::AwaitingProviders));
+    bench.change(0..1, |script| script.replaying = false);
+    assert_eq!(bench.shows(), Ok("a2"));
+}
+
+#[test]
+fn a_provider_that_replays_for_ever_only_delays_a_revalidation() {
+    let mut bench = Bench::synced(2);
+    bench.corrupt = true;
+    bench.providers[1].replaying = true;
+    bench.reach(0..2, "a2");
+    bench.wait(44);
+    assert_eq!(bench.rollbacks, []);
+    bench.wait(2);
+    assert_eq!(
+        (bench.shows(), &bench.rollbacks[..]),
+        (Ok("a2"), &[RollbackCause::Revalidation][..])
+    );
+}
+
+#[test]
+fn a_provider_that_replays_for_ever_does_not_keep_a_repaired_one_blamed() {
+    let mut bench = Bench::synced(2);
+    bench.change(0..1, |script| (script.tip, script.bad_bundles) = ("a2".into(), true));
+    bench.change(1..2, |script| script.replaying = true);
+    assert_eq!(bench.standing(0), Standing::Blamed);
+    bench.change(0..1, |script| script.bad_bundles = false);
+    bench.wait(20);
+    assert_eq!(bench.standing(0), Standing::Current);
 }
 
 #[test]

@@ -161,5 +161,5 @@ fn a_provider_with_another_ledger_is_warned_and_the_evidence_outlives_a_restart(
         panic!("other evidence")
     };
     assert!(statement.is_signed(&bench.network.rules(&bench.network.roster)));
-    assert_ne!(statement.claim.ledger, replayed);
+    assert_ne!(statement.claim.ledger.unwrap(), replayed);
 }

@@ -1,0 +1,119 @@
+//! What every test shares: keys, a clock and named blocks. `a1` to `a20` are one branch, and
+//! `fork("b", "a2", 3)` adds `b3` to `b5` on top of `a2`.
+
+use std::collections::BTreeMap;
+use std::ops::Index;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bitcoin::block::Version;
+use bitcoin::hashes::Hash;
+use ed25519_dalek::SigningKey;
+use kestrel_chain::{BlockHash, BlockId, Chain, Checkpoint, Header, Params, TxMerkleNode};
+use kestrel_ledger::LedgerHash;
+use kestrel_protocol::*;
+
+const EPOCH_S: u64 = 1_800_000_000;
+pub const NETWORK: NetworkId = [7; 32];
+/// The elapsed time at which a machine starts.
+pub const START: Duration = Duration::from_secs(1);
+
+pub fn key(provider: ProviderId) -> SigningKey {
+    SigningKey::from_bytes(&[provider + 1; 32])
+}
+
+pub fn true_ledger(block: BlockId) -> LedgerHash {
+    LedgerHash(block.hash.to_byte_array())
+}
+
+pub fn at(elapsed: Duration) -> Now {
+    Now { elapsed, unix: Duration::from_secs(EPOCH_S) + elapsed }
+}
+
+fn header(params: &Params, parent: BlockHash, height: u32, name: &str) -> Header {
+    let mut header = Header {
+        version: Version::from_consensus(4),
+        prev_blockhash: parent,
+        merkle_root: TxMerkleNode::hash(name.as_bytes()),
+        time: EPOCH_S as u32 + height,
+        bits: params.limit(),
+        nonce: 0,
+    };
+    assert!(params.mine(&mut header));
+    header
+}
+
+pub struct Blocks {
+    params: Params,
+    named: BTreeMap<String, Chain>,
+}
+
+impl Index<&str> for Blocks {
+    type Output = Chain;
+    fn index(&self, name: &str) -> &Chain {
+        &self.named[name]
+    }
+}
+
+impl Blocks {
+    pub fn new() -> Self {
+        let params = Params::simulated(63, 10_000);
+        let first = header(&params, BlockHash::all_zeros(), 0, "a0");
+        let genesis = Chain::from_checkpoint(Checkpoint::genesis(first));
+        let mut blocks = Self { params, named: BTreeMap::from([("a0".into(), genesis)]) };
+        blocks.fork("a", "a0", 20);
+        blocks
+    }
+
+    pub fn fork(&mut self, branch: &str, parent: &str, count: u32) {
+        let mut tip = self[parent].clone();
+        for height in tip.height() + 1..=tip.height() + count {
+            let name = format!("{branch}{height}");
+            tip =
+                tip.extend(&self.params, &header(&self.params, tip.hash(), height, &name)).unwrap();
+            self.named.insert(name, tip.clone());
+        }
+    }
+
+    pub fn name(&self, block: BlockId) -> &str {
+        self.named.iter().find(|(_, named)| named.id() == block).unwrap().0
+    }
+
+    /// The answer to `GetHeaders`.
+    pub fn headers(&self, want: BlockId, locator: &[BlockId]) -> Message {
+        let want = &self[self.name(want)];
+        let parent = *locator.iter().find(|block| want.contains(**block)).unwrap();
+        let blocks = want.iter().take_while(|block| block.id() != parent);
+        let mut headers: Vec<Header> = blocks.map(|block| *block.header()).collect();
+        headers.reverse();
+        headers.truncate(limits::MAX_HEADERS);
+        Message::Headers { parent, headers }
+    }
+
+    /// A machine at `a0` that has not run yet.
+    pub fn machine(&self, role: Role, providers: u8) -> Machine {
+        let rules = Rules {
+            network: NETWORK,
+            params: self.params.clone(),
+            roster: (0..providers).map(|provider| key(provider).verifying_key()).collect(),
+            roster_number: 0,
+            private_addresses: false,
+        };
+        let config = Config {
+            rules: Arc::new(rules),
+            role,
+            upload_rate: 1 << 20,
+            max_inbound: None,
+            seed: [1; 32],
+            blame: Vec::new(),
+        };
+        let genesis = &self["a0"];
+        let resume = Resume {
+            anchor: genesis.clone(),
+            tip: genesis.clone(),
+            ledger: true_ledger(genesis.id()),
+            held_from: 1,
+        };
+        Machine::new(config, resume, Arc::new(DirectVerifier), at(START))
+    }
+}
