@@ -81,12 +81,18 @@ fn nodes_keep_the_promises_through_every_kind_of_fault() {
     assert!(!folder.path().join("out/work").exists());
 }
 
-#[test]
-fn traders_end_with_what_their_confirmed_swaps_say() {
+/// A folder with a scenario in which every node trades.
+fn market() -> TempDir {
     let folder = tempfile::tempdir().unwrap();
     let world = WORLD.replace("[world]", "[world]\ntraders = 8");
     fs::write(folder.path().join("test.toml"), world + include_str!("scenarios/market.toml"))
         .unwrap();
+    folder
+}
+
+#[test]
+fn traders_end_with_what_their_confirmed_swaps_say() {
+    let folder = market();
     let report =
         report(folder.path(), lab(folder.path(), "run test.toml --out out").output().unwrap());
     assert_eq!(report["traders_audited"], 8, "{report:#}");
@@ -142,6 +148,7 @@ struct Machines {
     /// Holding the first port keeps other copies of these tests out.
     claim: TcpListener,
     start_at: u64,
+    options: &'static str,
 }
 
 fn unix_s() -> u64 {
@@ -150,19 +157,23 @@ fn unix_s() -> u64 {
 
 impl Machines {
     fn new() -> Self {
-        let folder = scenario("[[step]]\nat_s = 1\ndo = 'mine'\nevent = 'main'");
+        Self::playing(scenario("[[step]]\nat_s = 1\ndo = 'mine'\nevent = 'main'"), 15, "--wait 20")
+    }
+
+    /// Time zero is `lead_s` from now, and every machine is given `options`.
+    fn playing(folder: TempDir, lead_s: u64, options: &'static str) -> Self {
         succeed(lab(folder.path(), "run test.toml --out out --prepare-only").spawn().unwrap());
         // Below the ports of runs on one machine.
         let mut ports = (8000..10_000).step_by(200);
         let claim = ports.find_map(|port| TcpListener::bind(("127.0.0.1", port)).ok()).unwrap();
-        Self { folder, claim, start_at: unix_s() + 15 }
+        Self { folder, claim, start_at: unix_s() + lead_s, options }
     }
 
     fn start(&self, index: usize, more: &str) -> Child {
         let (first, start_at) = (self.claim.local_addr().unwrap().port(), self.start_at);
         let hosts = [0, 60, 120].map(|offset| format!("127.0.0.1:{}", first + offset)).join(",");
         let place =
-            format!("--hosts {hosts} --index {index} --start-at {start_at} --wait 20{more}");
+            format!("--hosts {hosts} --index {index} --start-at {start_at} {}{more}", self.options);
         lab(self.folder.path(), &format!("run test.toml --out part{index} {place}"))
             .spawn()
             .unwrap()
@@ -185,6 +196,8 @@ fn machines_play_their_shares_and_only_all_their_records_make_a_report() {
 
     let partial = said(&machines.merge("part0 part2"));
     assert!(partial.contains("missing: [1]"), "{partial}");
+    let rest = machines.merge("part0 part2 --partial");
+    assert!(!rest.status.success() && said(&rest).contains("covers 4 of 8"), "{}", said(&rest));
     let doubled = said(&machines.merge(". part1"));
     assert!(doubled.contains("machine 1 is there twice"), "{doubled}");
     let report = report(machines.folder.path(), machines.merge("."));
@@ -207,6 +220,20 @@ fn a_machine_that_dies_can_rejoin_and_the_merge_must_be_told() {
     let report = report(machines.folder.path(), machines.merge(". --power-loss"));
     assert_eq!(report["waits"]["rejoin"]["count"], 4, "{report:#}");
     assert_eq!(report["waits"]["rejoin"]["never"], 0);
+}
+
+#[test]
+fn traders_on_a_machine_that_dies_are_held_to_what_they_acknowledged() {
+    let machines = Machines::playing(market(), 30, "--wait 40 --remote-traders");
+    let [server, steady, mut doomed] = [0, 1, 2].map(|index| machines.start(index, ""));
+    eventually("trading is under way", || unix_s() >= machines.start_at + 20);
+    doomed.kill().unwrap();
+    doomed.wait().unwrap();
+    [machines.start(2, " --rejoin"), server, steady].into_iter().for_each(succeed);
+
+    let report = report(machines.folder.path(), machines.merge(". --power-loss"));
+    assert_eq!(report["traders_audited"], 8, "{report:#}");
+    assert_eq!(report["waits"]["rejoin"]["count"], 4, "{report:#}");
 }
 
 #[test]

@@ -22,9 +22,16 @@ pub struct Args {
     /// These machines were cut off from the rest between these seconds, as in 4-7@30-75
     #[arg(long, value_name = "MACHINES@SECONDS")]
     partition: Vec<OutsidePartition>,
+    /// Check the other nodes although some machines left no record; the run still fails
+    #[arg(long)]
+    partial: bool,
 }
 
 pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
-    let outside = OutsideFaults { power_loss: args.power_loss, partitions: args.partition };
+    let outside = OutsideFaults {
+        power_loss: args.power_loss,
+        partitions: args.partition,
+        partial: args.partial,
+    };
     super::run::conclude(&play::merge(&args.scenario, &args.records, &outside, &args.out)?, context)
 }

@@ -74,6 +74,9 @@ struct SpreadArgs {
     /// Carry on from the data folders that a power loss left
     #[arg(long, requires = "hosts")]
     rejoin: bool,
+    /// Share the traders out like other nodes; machine 0 then calls their wallets over the network
+    #[arg(long, requires = "hosts")]
+    remote_traders: bool,
 }
 
 fn size(text: &str) -> Result<Size, &'static str> {
@@ -82,7 +85,7 @@ fn size(text: &str) -> Result<Size, &'static str> {
 
 pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let own = std::env::current_exe().context("cannot find this program's file")?;
-    let SpreadArgs { hosts, index, start_at, servers, wait, rejoin } = args.spread;
+    let SpreadArgs { hosts, index, start_at, servers, wait, rejoin, remote_traders } = args.spread;
     let spread = index.zip(start_at).map(|(index, start_at)| Spread {
         hosts: hosts.iter().map(|host| host.trim().to_owned()).collect(),
         servers,
@@ -90,6 +93,7 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         start_at: start_at.into(),
         wait_s: wait.map(f64::from),
         rejoin,
+        remote_traders,
     });
     let plan = Plan {
         scenario: args.play.scenario,

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use kestrel_scenario::{Action, Host, HostEvent, Seen, Start, Timeline};
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::chain::BaseChain;
@@ -15,12 +16,12 @@ use crate::clock::Stopwatch;
 use crate::fleet::Fleet;
 use crate::layout::Layout;
 use crate::member::Cue;
-use crate::product;
 use crate::record::Recorder;
 use crate::role::Role;
 use crate::stage::Stage;
 use crate::traders::Traders;
 use crate::world::{Prepared, Recipe};
+use crate::{product, tunnel};
 
 /// How long a host may take to get synced before time zero.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -48,6 +49,7 @@ pub struct Company {
     /// On machine 0.
     pub chain: Option<BaseChain>,
     pub traders: Traders,
+    _tunnels: JoinSet<()>,
 }
 
 /// Empties a folder that an earlier run made, and refuses to touch any other.
@@ -94,7 +96,8 @@ impl Company {
             false => None,
         };
         let fleet = Fleet::new(&stage, &timeline, roles);
-        Ok(Self { traders: Traders::default(), stage, timeline, fleet, chain })
+        let _tunnels = tunnel::open_all(&stage).await?;
+        Ok(Self { traders: Traders::default(), stage, timeline, fleet, chain, _tunnels })
     }
 
     /// Installs every host, and starts those that run at time zero.
@@ -128,7 +131,7 @@ impl Company {
         self.await_synced(&nodes).await?;
 
         if let Some(chain) = &self.chain {
-            self.traders = Traders::enrol(&self.stage, &self.timeline, &self.fleet, chain).await?;
+            self.traders = Traders::enrol(&self.stage, &self.timeline, chain).await?;
             self.await_synced(&nodes).await?;
             chain.witnessed().await?;
         }
@@ -149,11 +152,24 @@ impl Company {
         Ok(())
     }
 
+    /// Whether this machine has any part in a step.
+    pub fn plays(&self, action: &Action) -> bool {
+        match action {
+            Action::Chain(_) | Action::Host(_, HostEvent::Swap {} | HostEvent::Trade { .. }) => {
+                self.chain.is_some()
+            }
+            Action::Host(host, event) => {
+                self.fleet.members.contains_key(host) || side_after(event).is_some()
+            }
+        }
+    }
+
     /// Sets off this machine's part in the steps with these indices, all due now.
     pub fn perform(&mut self, steps: impl IntoIterator<Item = usize>) {
         let mut sides_changed = false;
         for step in steps {
             let (host, event) = match &self.timeline.steps[step].action {
+                action if !self.plays(action) => continue,
                 Action::Chain(_) => {
                     self.chain.iter().for_each(|chain| chain.release(step));
                     continue;
@@ -164,20 +180,20 @@ impl Company {
                 self.fleet.set_side(host, side);
                 sides_changed = true;
             }
-            let Some(member) = self.fleet.members.get(&host) else { continue };
-            match (host, &event) {
-                (_, HostEvent::Partition { .. } | HostEvent::Heal {}) => {
-                    self.stage.observe(Seen::Did { step });
-                }
-                (Host::Node(node), HostEvent::Swap {}) => {
+            match (host, &event, self.fleet.members.get(&host)) {
+                (Host::Node(node), HostEvent::Swap {}, _) => {
                     self.stage.observe(Seen::Did { step });
                     self.traders.swap(node);
                 }
-                (Host::Node(node), &HostEvent::Trade { how }) => {
+                (Host::Node(node), &HostEvent::Trade { how }, _) => {
                     self.stage.observe(Seen::Did { step });
                     self.traders.trade(node, step, how);
                 }
-                _ => drop(member.cue(Cue::Act { event, step: Some(step) })),
+                (.., None) => {}
+                (_, HostEvent::Partition { .. } | HostEvent::Heal {}, _) => {
+                    self.stage.observe(Seen::Did { step });
+                }
+                (.., Some(member)) => drop(member.cue(Cue::Act { event, step: Some(step) })),
             }
         }
         if sides_changed {
@@ -185,11 +201,17 @@ impl Company {
         }
     }
 
+    /// Audits the traders, unless that is done or none has been in the market.
+    pub async fn close_market(&mut self) -> Result<()> {
+        match &self.chain {
+            Some(chain) => self.traders.close_market(chain).await,
+            None => Ok(()),
+        }
+    }
+
     /// Takes the last readings and completes the record. The processes go on, unwatched.
     pub async fn finish(&mut self) -> Result<()> {
-        if let Some(chain) = &self.chain {
-            self.traders.close_market(chain).await?;
-        }
+        self.close_market().await?;
         if let Some(cause) = self.stage.failure.borrow().clone() {
             return Err(anyhow!(cause));
         }

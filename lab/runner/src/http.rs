@@ -1,15 +1,19 @@
-//! Just enough HTTP/1.1 to call a node's API on loopback.
+//! Just enough HTTP/1.1 to call a node's API, on loopback or through a tunnel.
 //!
 //! The runner keeps a call open to each of thousands of nodes, on the cores that they use too. A
 //! general client costs a task and several buffers for each; this costs a socket.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 const MAX_REPLY_BYTES: usize = 64 << 20;
+/// A machine that loses power closes nothing, so a silent call to another machine is probed this often.
+const PROBE: Duration = Duration::from_secs(1);
 
 pub struct Response {
     pub status: u16,
@@ -42,9 +46,9 @@ impl Connection {
     ) -> Result<Response> {
         let mut stream = match self.idle.take() {
             Some(stream) => stream,
-            None => TcpStream::connect(self.address).await?,
+            None => self.connect().await?,
         };
-        let mut request = format!("{method} {path} HTTP/1.1\r\nhost: {}\r\n", self.address);
+        let mut request = format!("{method} {path} HTTP/1.1\r\nhost: localhost\r\n");
         if let Some(token) = &self.token {
             request += &format!("authorization: Bearer {token}\r\n");
         }
@@ -66,6 +70,15 @@ impl Connection {
                 return Ok(response);
             }
         }
+    }
+
+    async fn connect(&self) -> Result<TcpStream> {
+        let stream = TcpStream::connect(self.address).await?;
+        if !self.address.ip().is_loopback() {
+            let probes = TcpKeepalive::new().with_time(PROBE).with_interval(PROBE);
+            SockRef::from(&stream).set_tcp_keepalive(&probes)?;
+        }
+        Ok(stream)
     }
 }
 

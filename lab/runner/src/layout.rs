@@ -32,15 +32,17 @@ pub struct Layout {
 pub struct Cast {
     pub providers: u32,
     pub nodes: u32,
-    /// The first this many nodes stay on machine 0, where they can reach the faucet and each other.
+    /// The first this many nodes have wallets, which machine 0 calls.
     pub traders: u32,
+    /// The first this many nodes stay on machine 0: all the traders, or none of them.
+    pub at_home: u32,
 }
 
 impl Layout {
     /// Everything on this machine, on ports that no other run has.
     pub fn local(cast: Cast) -> Result<Self> {
         let Cast { providers, nodes, .. } = cast;
-        let cast = Cast { traders: nodes, ..cast };
+        let cast = Cast { at_home: nodes, ..cast };
         let ports = offset(MAX_FULL_NODES + 2 * (providers + nodes));
         let blocks = ports.div_ceil(BLOCK_PORTS.into()) as usize;
         let mut claims = Vec::new();
@@ -67,8 +69,8 @@ impl Layout {
             "{servers} servers among {count} hosts: servers and lite nodes each need at least one"
         );
         let machines = hosts.iter().map(|host| resolve(host)).collect::<Result<Vec<_>>>()?;
-        let most = cast.nodes.div_ceil((count - servers) as u32).max(cast.traders);
-        let ports = offset(MAX_FULL_NODES + 2 * (cast.providers + most));
+        let most = cast.nodes.div_ceil((count - servers) as u32).max(cast.at_home);
+        let ports = offset(MAX_FULL_NODES + 2 * (cast.providers + most) + cast.traders.min(most));
         for machine in &machines {
             let last = u32::from(machine.port()) + ports;
             ensure!(last <= u16::MAX.into(), "{machine} has no room for {ports} ports");
@@ -103,6 +105,16 @@ impl Layout {
         on_loopback(self.address(self.machine_of(host), self.slot(host) + 1))
     }
 
+    /// Where machine 0 reaches the API of a trader on another machine. `None` for any other node.
+    pub fn tunnel_address(&self, node: u32) -> Option<SocketAddr> {
+        (self.cast.at_home..self.cast.traders).contains(&node).then(|| {
+            let machine = self.machine_of(Host::Node(node));
+            let nodes = self.nodes_of(machine);
+            let taken = MAX_FULL_NODES + 2 * (self.cast.providers + nodes.len() as u32);
+            self.address(machine, taken + node - nodes.start)
+        })
+    }
+
     pub fn full_node_address(&self, index: u32) -> SocketAddr {
         self.address(0, index)
     }
@@ -114,23 +126,23 @@ impl Layout {
     }
 
     fn nodes_of(&self, machine: usize) -> Range<u32> {
-        let Cast { nodes, traders, .. } = self.cast;
+        let Cast { nodes, at_home, .. } = self.cast;
         let Some(rank) = machine.checked_sub(self.servers) else {
-            return if machine == 0 { 0..traders } else { 0..0 };
+            return if machine == 0 { 0..at_home } else { 0..0 };
         };
-        let others = u64::from(nodes - traders);
-        let edge = |rank| traders + (rank as u64 * others).div_ceil(self.node_machines()) as u32;
+        let others = u64::from(nodes - at_home);
+        let edge = |rank| at_home + (rank as u64 * others).div_ceil(self.node_machines()) as u32;
         edge(rank)..edge(rank + 1)
     }
 
     fn machine_of(&self, host: Host) -> usize {
-        let Cast { nodes, traders, .. } = self.cast;
+        let Cast { nodes, at_home, .. } = self.cast;
         match host {
             Host::Provider(index) => index as usize % self.servers,
-            Host::Node(index) if index < traders => 0,
+            Host::Node(index) if index < at_home => 0,
             Host::Node(index) => {
-                let scaled = u64::from(index - traders) * self.node_machines();
-                self.servers + (scaled / u64::from(nodes - traders)) as usize
+                let scaled = u64::from(index - at_home) * self.node_machines();
+                self.servers + (scaled / u64::from(nodes - at_home)) as usize
             }
         }
     }
@@ -185,31 +197,38 @@ mod tests {
     fn addresses(layout: &Layout) -> Vec<SocketAddr> {
         let hosts =
             layout.my_nodes().map(Host::Node).chain(layout.my_providers().map(Host::Provider));
-        hosts.flat_map(|host| [layout.peer_address(host), layout.api_address(host)]).collect()
+        let tunnels = layout.my_nodes().filter_map(|node| layout.tunnel_address(node));
+        let own = hosts.flat_map(|host| [layout.peer_address(host), layout.api_address(host)]);
+        own.chain(tunnels).collect()
     }
 
     #[test]
     fn machines_share_out_every_host_once() {
         let hosts: Vec<_> = (1..=9).map(|i| format!("127.0.0.1:{}", i * 1000)).collect();
-        for nodes in [3, 700, 1003] {
+        for (nodes, at_home) in [(3, 2), (700, 2), (1003, 2), (3, 0), (1003, 0)] {
             let mut all = Vec::new();
             for me in 0..hosts.len() {
-                let layout =
-                    Layout::spread(&hosts, 2, me, Cast { providers: 14, nodes, traders: 2 })
-                        .unwrap();
+                let layout = Layout::spread(
+                    &hosts,
+                    2,
+                    me,
+                    Cast { providers: 14, nodes, traders: 2, at_home },
+                )
+                .unwrap();
                 let mine = addresses(&layout);
                 assert!(mine.iter().all(|address| usize::from(address.port()) / 1000 == me + 1));
                 all.extend(mine);
             }
-            assert_eq!(all.len() as u32, 2 * (14 + nodes));
+            assert_eq!(all.len() as u32, 2 * (14 + nodes) + 2 - at_home);
             assert_eq!(all.iter().collect::<BTreeSet<_>>().len(), all.len());
         }
     }
 
     #[test]
     fn two_runs_on_one_machine_share_no_port() {
-        let runs = [(); 2]
-            .map(|()| Layout::local(Cast { providers: 14, nodes: 200, traders: 0 }).unwrap());
+        let runs = [(); 2].map(|()| {
+            Layout::local(Cast { providers: 14, nodes: 200, traders: 0, at_home: 0 }).unwrap()
+        });
         let all: BTreeSet<_> = runs.iter().flat_map(addresses).collect();
         assert_eq!(all.len(), 2 * 2 * 214);
         assert!(all.iter().all(|address| address.port() % BLOCK_PORTS != 0));

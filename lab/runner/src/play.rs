@@ -60,15 +60,14 @@ pub struct Spread {
     pub wait_s: Option<f64>,
     /// Whether to carry on from the data folders that a power loss left.
     pub rejoin: bool,
+    /// Whether traders are shared out like other nodes, instead of staying on machine 0.
+    pub remote_traders: bool,
 }
 
 pub fn cast(timeline: &Timeline) -> Cast {
     let nodes = timeline.nodes.len() as u32;
-    Cast {
-        providers: timeline.providers.len() as u32,
-        nodes,
-        traders: timeline.world.traders.min(nodes),
-    }
+    let traders = timeline.world.traders.min(nodes);
+    Cast { providers: timeline.providers.len() as u32, nodes, traders, at_home: traders }
 }
 
 pub fn head(timeline: &Timeline, layout: &Layout, start_at: Option<u64>) -> Result<Head> {
@@ -132,7 +131,11 @@ impl Plan {
     async fn play(&self, timeline: Arc<Timeline>) -> Result<PathBuf> {
         let began = Instant::now();
         let layout = match &self.spread {
-            Some(s) => Layout::spread(&s.hosts, s.servers, s.index, cast(&timeline))?,
+            Some(s) => {
+                let cast = cast(&timeline);
+                let at_home = if s.remote_traders { 0 } else { cast.at_home };
+                Layout::spread(&s.hosts, s.servers, s.index, Cast { at_home, ..cast })?
+            }
             None => Layout::local(cast(&timeline))?,
         };
         let start_at = self.spread.as_ref().map(|spread| spread.start_at);
@@ -161,14 +164,11 @@ impl Plan {
         stage.note(format!("the world is ready after {:.1?}", began.elapsed()));
 
         let (mut company, first_step) = match rejoin {
-            Some(rejoin) => come_back(stage.clone(), timeline, rejoin).await?,
+            // The power may fail again while the hosts start.
+            Some(rejoin) => recording(&stage, come_back(stage.clone(), timeline, rejoin)).await?,
             None => (self.reach_time_zero(stage.clone(), timeline, began).await?, 0),
         };
-        tokio::select! {
-            result = self.follow_timeline(&mut company, first_step) => result?,
-            error = keep_record(&stage) => return Err(error),
-            error = stage.failed() => return Err(error),
-        }
+        recording(&stage, self.follow_timeline(&mut company, first_step)).await?;
         company.finish().await?;
         company.leave().await;
         Ok(path)
@@ -197,6 +197,11 @@ impl Plan {
                 result = settled => result?,
                 () = stage.watch.sleep_until(0) => stage.note("not all were synced by time zero".into()),
             }
+            let enrolled = company.traders.count() == cast(&company.timeline).traders;
+            ensure!(
+                enrolled || company.chain.is_none(),
+                "the traders were not funded by time zero"
+            );
             stage.watch.sleep_until(0).await;
             let following =
                 running_at(&company.timeline, &stage.recorder.with(|r| r.head.clone()), 0);
@@ -212,7 +217,10 @@ impl Plan {
 
     async fn follow_timeline(&self, company: &mut Company, mut next: usize) -> Result<()> {
         let (stage, timeline) = (company.stage.clone(), company.timeline.clone());
-        while let Some(step) = timeline.steps.get(next) {
+        // Waking for the steps of a thousand other machines would take time from the nodes.
+        while let Some(step) =
+            timeline.steps[next..].iter().find(|step| company.plays(&step.action))
+        {
             stage.watch.sleep_until(step.at).await;
             let now = stage.watch.now().max(step.at);
             let due = next + timeline.steps[next..].partition_point(|step| step.at <= now);
@@ -221,6 +229,10 @@ impl Plan {
         }
         stage.watch.sleep_until(timeline.end()).await;
         if let Some(spread) = &self.spread {
+            // Traders on other machines answer only until the wait is over.
+            if spread.remote_traders {
+                company.close_market().await?;
+            }
             let end = spread.wait_s.map_or(timeline.give_up(), |s| timeline.end() + millis(s));
             stage.watch.sleep_until(end).await;
             return Ok(());
@@ -239,6 +251,15 @@ impl Plan {
             sleep(TICK).await;
         }
         Ok(())
+    }
+}
+
+/// Keeps the record while `work` runs, and gives up if the run is aborted.
+async fn recording<T>(stage: &Stage, work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        result = work => result,
+        error = keep_record(stage) => Err(error),
+        error = stage.failed() => Err(error),
     }
 }
 

@@ -35,6 +35,11 @@ pub fn provider_key(seed: u64, index: u32) -> SigningKey {
     SigningKey::from_bytes(&blake3::derive_key("kestrel lab provider key", material.as_bytes()))
 }
 
+/// The API token of a trader that another machine calls. Like the keys above, it is no secret.
+pub fn api_token(seed: u64, node: u32) -> String {
+    hex::encode(blake3::derive_key("kestrel lab API token", format!("{seed} {node}").as_bytes()))
+}
+
 pub fn roster(seed: u64, addresses: impl IntoIterator<Item = SocketAddr>) -> Roster {
     let provider = |(index, address): (u32, SocketAddr)| Provider {
         name: Host::Provider(index).to_string(),

@@ -116,13 +116,17 @@ impl Recorder {
     pub fn create(path: &Path, head: Head) -> Result<Self> {
         let file =
             File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
-        Ok(Self(Arc::new(Mutex::new(Writer {
+        let began = head.rejoined.as_ref().map_or(0, |rejoin| rejoin.at);
+        let recorder = Self(Arc::new(Mutex::new(Writer {
             pending: [MAGIC, &encode(&head)].concat(),
             record: Record::new(head),
             file: GzEncoder::new(file, Compression::default()),
             figures: HashMap::new(),
             last_reply: 0,
-        }))))
+        })));
+        // From here on, a power cut leaves a record that can be read.
+        recorder.flush(began)?;
+        Ok(recorder)
     }
 
     pub fn observe(&self, at: Millis, mut seen: Seen) {

@@ -4,24 +4,27 @@
 //! one thing: whether that node, at that moment, signs.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use bitcoin::ScriptBuf;
 use kestrel_basechain::Order;
-use kestrel_scenario::{Action, Hash, Host, HostEvent, Move, Reply, Seen, SwapEntry, Timeline};
+use kestrel_scenario::{Action, Host, HostEvent, Move, Seen, Timeline};
 use kestrel_traffic::Payment;
+use kestrel_wallet::api::Activity;
+use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::sync::{Mutex, watch};
+use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::chain::BaseChain;
-use crate::client::BlockTag;
-use crate::fleet::Fleet;
+use crate::historian::{item_receipt, keys_receipt};
 use crate::http::{Connection, Response};
 use crate::market::Market;
+use crate::product;
 use crate::stage::Stage;
 
 /// What one swap trades, in the smallest units.
@@ -51,6 +54,7 @@ pub struct Traders {
 pub struct Desk {
     pub stage: Arc<Stage>,
     pub node: u32,
+    api: SocketAddr,
     token: String,
     /// The offers that it is to take.
     wanted: Mutex<VecDeque<String>>,
@@ -58,12 +62,7 @@ pub struct Desk {
 
 impl Traders {
     /// Creates and funds the wallets, and opens an offer for every swap of the timeline.
-    pub async fn enrol(
-        stage: &Arc<Stage>,
-        timeline: &Timeline,
-        fleet: &Fleet,
-        chain: &BaseChain,
-    ) -> Result<Self> {
+    pub async fn enrol(stage: &Arc<Stage>, timeline: &Timeline, chain: &BaseChain) -> Result<Self> {
         let count = crate::play::cast(timeline).traders;
         let mut traders = Self::default();
         if count == 0 {
@@ -115,11 +114,14 @@ impl Traders {
                 }
             }
         }
-        for (&node, desk) in &traders.desks {
-            let latest = fleet.members[&Host::Node(node)].latest.clone();
-            traders.historians.spawn(desk.clone().keep_history(latest));
+        for desk in traders.desks.values() {
+            traders.historians.spawn(desk.clone().keep_history());
         }
         Ok(traders)
+    }
+
+    pub fn count(&self) -> u32 {
+        self.desks.len() as u32
     }
 
     pub fn desk(&self, node: u32) -> Option<Arc<Desk>> {
@@ -157,13 +159,20 @@ impl Traders {
 
 impl Desk {
     pub fn at(stage: &Arc<Stage>, node: u32) -> Result<Arc<Self>> {
-        let token = kestrel_node::folder::read_token(&stage.folder(Host::Node(node)));
+        let host = Host::Node(node);
+        let (api, token) = match stage.layout.tunnel_address(node) {
+            Some(tunnel) => (tunnel, Some(product::api_token(stage.seed, node))),
+            None => (
+                stage.layout.api_address(host),
+                kestrel_node::folder::read_token(&stage.folder(host)),
+            ),
+        };
         let token = token.with_context(|| format!("trader {node} must run at time zero"))?;
-        Ok(Arc::new(Self { stage: stage.clone(), node, token, wanted: Mutex::default() }))
+        Ok(Arc::new(Self { stage: stage.clone(), node, api, token, wanted: Mutex::default() }))
     }
 
     pub fn page_link(&self) -> String {
-        kestrel_node::page::link(self.stage.layout.api_address(Host::Node(self.node)), &self.token)
+        kestrel_node::page::link(self.api, &self.token)
     }
 
     /// Calls one of the wallet's routes.
@@ -178,8 +187,7 @@ impl Desk {
         key: Option<&str>,
         body: &str,
     ) -> Result<Response> {
-        let api = self.stage.layout.api_address(Host::Node(self.node));
-        let mut connection = Connection::new(api, Some(self.token.clone()));
+        let mut connection = Connection::new(self.api, Some(self.token.clone()));
         timeout(CALL_TIMEOUT, connection.call_once(method, path, key, body)).await?
     }
 
@@ -212,6 +220,8 @@ impl Desk {
     /// Returns the scripts at which the wallet takes tokens and base coin.
     pub async fn new_wallet(&self) -> Result<[ScriptBuf; 2]> {
         self.call_until("", Some(json!({ "passphrase": "" })), |_| true).await?;
+        let info = self.call_until("", None, |_| true).await?;
+        self.acknowledge([keys_receipt(&serde_json::from_value(info)?)]);
         let addresses = self.call_until("/receive", Some(json!({})), |_| true).await?;
         let script = |name: &str| {
             anyhow::Ok(ScriptBuf::from_hex(addresses[name].as_str().context("no script")?)?)
@@ -221,6 +231,11 @@ impl Desk {
 
     /// Returns what the faucet should pay it: one coin for each swap, so that none waits for change.
     async fn create_wallet(&self, buys: usize, sells: usize) -> Result<Vec<Payment>> {
+        // A node on another machine starts in its own time.
+        let is_synced = async || matches!(self.request("/v1/status", None).await, Ok(Some(it)) if it["state"] == "synced");
+        while !is_synced().await {
+            sleep(POLL).await;
+        }
         let [tokens, coin] = self.new_wallet().await?;
         let tokens = Payment { script: tokens, sats: 0, tokens: 4 * LOT_TOKENS };
         let coin = Payment { script: coin, sats: COIN_SATS, tokens: 0 };
@@ -244,6 +259,7 @@ impl Desk {
         for id in ids {
             let open = |sale: &Value| sale["offer"]["open"] == true;
             let sale = self.call_until(&format!("/history/{id}"), None, open).await?;
+            self.acknowledge([item_receipt(&Activity::deserialize(&sale)?)]);
             offers.push(sale["offer"]["text"].as_str().context("the offer has no text")?.into());
         }
         Ok(offers)
@@ -258,45 +274,10 @@ impl Desk {
         let txid =
             purchase.as_ref().map(|it| serde_json::from_value(it["txid"].clone())).transpose()?;
         self.stage.observe(Seen::Swap { node: self.node, sent, txid });
-        if purchase.is_none() {
-            wanted.push_front(offer);
+        match &purchase {
+            Some(item) => self.acknowledge([item_receipt(&Activity::deserialize(item)?)]),
+            None => wanted.push_front(offer),
         }
         Ok(purchase)
-    }
-
-    /// Records the trader's swaps after each confirmed reply of its node.
-    async fn keep_history(self: Arc<Self>, mut latest: watch::Receiver<Option<Reply>>) {
-        while latest.changed().await.is_ok() {
-            if latest.borrow_and_update().as_ref().is_some_and(|reply| reply.confirmed)
-                && let Ok(Some(history)) = self.call("/history", None).await
-            {
-                match self.read_history(&history) {
-                    Ok(seen) => self.stage.observe(seen),
-                    Err(error) => self.stage.abort(format!("trader {}: {error:#}", self.node)),
-                }
-            }
-        }
-    }
-
-    fn read_history(&self, history: &Value) -> Result<Seen> {
-        let block: BlockTag = serde_json::from_value(history["block"].clone())?;
-        let mut swaps = Vec::new();
-        for item in history["items"].as_array().context("its history lists nothing")? {
-            if (item["kind"] == "buy" || item["kind"] == "sell") && item["txid"].is_string() {
-                let depth = item["depth"].as_u64();
-                ensure!(
-                    depth.is_none_or(|depth| depth <= block.height.into()),
-                    "a swap is too deep"
-                );
-                let height = depth.map(|depth| block.height - depth as u32);
-                let txid: Hash = serde_json::from_value(item["txid"].clone())?;
-                // A cancelled item names its cancellation. One that moves only coin is unmarked,
-                // and the record's blocks list no unmarked transaction.
-                if item["state"] != "cancelled" || txid.0[0] == self.stage.world.history.mark {
-                    swaps.push(SwapEntry { txid, height });
-                }
-            }
-        }
-        Ok(Seen::History { node: self.node, block: block.hash, swaps })
     }
 }

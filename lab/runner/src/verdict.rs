@@ -21,6 +21,8 @@ pub struct OutsideFaults {
     /// Whether a record may end early, which then counts as a power loss at that moment.
     pub power_loss: bool,
     pub partitions: Vec<OutsidePartition>,
+    /// Whether to check the nodes that have a record when others have none. Such a run never passes.
+    pub partial: bool,
 }
 
 /// `FIRST-LAST@FROM-TO`: these machines were cut off from the rest between those seconds.
@@ -82,7 +84,7 @@ pub fn judge(
     outside: &OutsideFaults,
 ) -> Result<Summary> {
     records.sort_by_key(|r| (r.head.machine, r.head.rejoined.as_ref().map(|rejoin| rejoin.at)));
-    check_whole(&records, outside)?;
+    check_whole(timeline, &records, outside)?;
     check_blocks_come_first(timeline, &records[0])?;
     let faults = add_outside_steps(timeline, &records, outside);
     let ends = records.iter().filter(|record| record.complete).map(|record| record.alive_until);
@@ -98,13 +100,14 @@ pub fn order(observation: &Observation) -> (Millis, bool) {
 fn replay<'a>(timeline: &'a Timeline, records: &[Record], more: &[Observation]) -> Checker<'a> {
     let mut all: Vec<_> = records.iter().flat_map(|r| &r.observations).chain(more).collect();
     all.sort_by_key(|observation| order(observation));
-    let (mut checker, mut truth) = (Checker::new(timeline), Table::new(records));
+    let covered = records.iter().flat_map(|record| record.head.nodes.clone());
+    let (mut checker, mut truth) = (Checker::for_nodes(timeline, covered), Table::new(records));
     all.into_iter().for_each(|observation| checker.observe(observation, &mut truth));
     checker
 }
 
 /// A missing or foreign record must never make a run look better than it was.
-fn check_whole(records: &[Record], outside: &OutsideFaults) -> Result<()> {
+fn check_whole(timeline: &Timeline, records: &[Record], outside: &OutsideFaults) -> Result<()> {
     let run = &records.first().context("there are no records")?.head.run;
     if let Some(other) = records.iter().find(|record| record.head.run != *run) {
         bail!("the record of machine {} is from another run", other.head.machine);
@@ -115,7 +118,13 @@ fn check_whole(records: &[Record], outside: &OutsideFaults) -> Result<()> {
     let first = records.iter().filter(|record| record.head.rejoined.is_none());
     let mut missing: Vec<_> = (0..run.machines).collect();
     first.for_each(|record| missing.retain(|&machine| machine != record.head.machine));
-    ensure!(missing.is_empty(), "the records of these machines are missing: {missing:?}");
+    let providers =
+        records.iter().filter(|r| r.head.rejoined.is_none()).map(|r| r.head.providers.len());
+    let only_nodes_are_missing = providers.sum::<usize>() == timeline.providers.len();
+    ensure!(
+        missing.is_empty() || (outside.partial && only_nodes_are_missing),
+        "the records of these machines are missing: {missing:?}"
+    );
     let short: Vec<_> = records.iter().filter(|r| !r.complete).map(|r| r.head.machine).collect();
     ensure!(
         short.is_empty() || outside.power_loss,

@@ -29,4 +29,4 @@ pub use timeline::{
     Event, EventId, Limits, Line, Millis, Mode, NodeSpec, Options, Run, Size, Start, Step,
     Timeline, World, millis,
 };
-pub use trading::{Books, Delivery, Holdings, Item, Move, Placed};
+pub use trading::{Books, Delivery, Holdings, Item, Move, Placed, Receipt};

@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{Books, Delivery, Host, Millis, Placed};
+use crate::{Books, Delivery, Host, Millis, Placed, Receipt};
 
 /// A block hash or txid, in hash order. Its text is reversed, as the base chain prints it.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -97,6 +97,10 @@ pub enum Seen {
     Audited { node: u32, books: Result<Books, String> },
     /// A reply from before time zero. It has no time of its own, so only its content is judged.
     EarlyReply { node: u32, reply: Reply },
+    /// A wallet's reply said that these are saved.
+    Acknowledged { node: u32, receipts: Vec<Receipt> },
+    /// A wallet listed its keys and every item, in calls that began at `sent`.
+    Holds { node: u32, sent: Millis, receipts: Vec<Receipt> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -36,6 +36,20 @@ pub struct Placed {
     pub repeated: Vec<u64>,
 }
 
+/// Something that a wallet has said is saved. The digest covers what can never change about it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Receipt {
+    Keys {
+        digest: u64,
+    },
+    /// An order, an offer or a quote, as an item of the history.
+    Item {
+        id: u64,
+        digest: u64,
+    },
+}
+
 /// Tokens and base coin, or a change in them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holdings {

@@ -3,8 +3,10 @@
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::watch;
+
+use crate::tunnel::forward;
 
 pub struct Switchboard {
     /// What the provider takes for its full node.
@@ -39,11 +41,4 @@ impl Switchboard {
     pub fn set_lying(&self, lying: bool) {
         self.lying.send_if_modified(|old| std::mem::replace(old, lying) != lying);
     }
-}
-
-async fn forward(mut caller: TcpStream, target: SocketAddr) -> io::Result<()> {
-    let mut callee = TcpStream::connect(target).await?;
-    caller.set_nodelay(true)?;
-    callee.set_nodelay(true)?;
-    tokio::io::copy_bidirectional(&mut caller, &mut callee).await.map(drop)
 }

@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{PATIENCE, RETRY};
 use crate::chain::BaseChain;
+use crate::historian::WHOLE_HISTORY;
 use crate::traders::Desk;
 
 /// A search for a wallet's keys ends after this many that were never paid, as a restore's does.
@@ -119,8 +120,11 @@ impl Desk {
                 self.persist::<Balance>("GET", "/v1/wallet/balance", None, "").await?.reply;
             if let Some(balance) = balance.ok().filter(|it| (it.block, it.coin.block) == (tip, tip))
             {
-                let history: History = self.get("/v1/wallet/history?limit=10000").await?;
-                let Info { descriptors, .. } = self.get("/v1/wallet").await?;
+                let sent = self.stage.watch.now();
+                let history: History = self.get(WHOLE_HISTORY).await?;
+                let info: Info = self.get("/v1/wallet").await?;
+                self.record_holdings(sent, &info, &history);
+                let descriptors = info.descriptors;
                 return Ok(Statement { balance, items: history.items, descriptors });
             }
             sleep(RETRY).await;

@@ -24,6 +24,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::chain::BaseChain;
+use crate::historian::item_receipt;
 use crate::traders::{Desk, LOT_PRICE_SATS, LOT_TOKENS};
 
 /// How long a node may be away before its trader gives up, and how often it tries meanwhile.
@@ -240,6 +241,7 @@ impl Turn<'_> {
             stage.observe(Seen::Swap { node, sent: stage.watch.now(), txid: None });
             return Ok((None, Vec::new()));
         };
+        self.desk.acknowledge(first.iter().map(item_receipt));
         let repeated = self.send(path, body).await?.reply.map(&items).unwrap_or_default();
         let ids = |items: &[Activity]| items.iter().map(|item| item.id).collect();
         let order = Placed { terms, is_quote, items: ids(&first), repeated: ids(&repeated) };

@@ -10,6 +10,7 @@ mod history;
 mod judge;
 mod meter;
 mod node;
+mod receipts;
 mod recovery;
 mod roster;
 mod tree;
@@ -86,6 +87,12 @@ impl<'a> Checker<'a> {
             }),
             Seen::Ordered { node, order } => self.on(*node, |judge, who, node| {
                 judge.rule(Promise::Trading, who, node.orders.place(order));
+            }),
+            Seen::Acknowledged { node, receipts } => {
+                self.on(*node, |_, _, node| node.receipts.note(observation.at, receipts));
+            }
+            Seen::Holds { node, sent, receipts } => self.on(*node, |judge, who, node| {
+                judge.rule(Promise::Trading, who, node.receipts.check(*sent, receipts));
             }),
             Seen::Audited { node, books } => self.on(*node, |judge, who, node| {
                 let (summary, items) =

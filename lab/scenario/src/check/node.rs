@@ -4,6 +4,7 @@ use super::{
     books::Orders,
     condition::{Condition, Power},
     history::Swaps,
+    receipts::Receipts,
     recovery::Snapshots,
     tree::BlockRef,
 };
@@ -45,6 +46,7 @@ pub(super) struct Node {
     pub snapshots: Snapshots,
     pub swaps: Swaps,
     pub orders: Orders,
+    pub receipts: Receipts,
 
     /// Its counters at time zero, and the latest.
     pub first_counters: Counters,
@@ -73,6 +75,7 @@ impl Node {
             snapshots: Snapshots::default(),
             swaps: Swaps::default(),
             orders: Orders::default(),
+            receipts: Receipts::default(),
             first_counters: Counters::default(),
             counters: Counters::default(),
             steady: following,
