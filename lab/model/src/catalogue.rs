@@ -16,8 +16,10 @@ const PAGES: usize = 1_024;
 
 /// One block, and the results of running the product's own code on it once.
 pub struct Mined {
+    pub id: BlockId,
     pub chain: Chain,
     pub bundle: Bundle,
+    pub plain_len: usize,
     pub wire: Bytes,
     /// Bytes on the wire of this bundle and of all before it.
     pub wire_total: u64,
@@ -41,10 +43,6 @@ pub struct Cut {
 }
 
 impl Mined {
-    pub fn id(&self) -> BlockId {
-        self.chain.id()
-    }
-
     /// The block's filter and proofs, for wallets.
     pub fn indexed(&self, mark: u8) -> &Indexed {
         self.indexed.get_or_init(|| Indexed::new(&self.raw, mark).expect("it was bundled before"))
@@ -97,7 +95,7 @@ impl Catalogue {
     }
 
     pub fn get(&self, block: BlockId) -> Option<&Mined> {
-        self.at(block.height).find(|mined| mined.chain.hash() == block.hash)
+        self.at(block.height).find(|mined| mined.id == block)
     }
 
     /// The published child of `parent` that has this header.

@@ -85,6 +85,7 @@ impl Computer {
             sockets: Sockets::new(&world.place(id).line),
             storage,
             clock_offset_s: 0,
+            slowdown: 1,
             blame: Vec::new(),
             full_node: None,
             lenient: false,
@@ -105,7 +106,8 @@ impl Computer {
         let Some(process) = self.process.as_mut().filter(|_| !is_asleep) else {
             return sockets.refuse(packet, is_asleep || !self.has_power, context);
         };
-        let turn = process.cpu.receive(sockets.arrival(context.now, &packet), &packet);
+        let whole_at = sockets.arrival(context.now, &packet);
+        let turn = process.cpu.receive(whole_at, &packet, self.hardware.slowdown);
         if turn > context.now {
             sockets.later(turn, Work::Packet(packet), context);
         } else {
@@ -136,6 +138,7 @@ impl Computer {
             HostEvent::Resume {} | HostEvent::Wake {} => self.thaw(context),
             HostEvent::Clock { offset_s } => host.clock_offset_s = offset_s,
             HostEvent::Line(line) => host.sockets.set_line(&line),
+            HostEvent::SlowCpu { times } => host.slowdown = times.get().into(),
             HostEvent::FillDisk {} => host.storage.set_full(true),
             HostEvent::FreeDisk {} => host.storage.set_full(false),
             HostEvent::Damage { how, files } if self.process.is_none() => {

@@ -17,6 +17,8 @@ const JOB_NS: Nanos = 30_000;
 const CHECK_BYTE_NS: Nanos = 5;
 /// Rules, ledger hash and log, for each uncompressed byte.
 const APPLY_BYTE_NS: Nanos = 3;
+/// Indexing displaced transactions, for each uncompressed byte.
+const POOL_BYTE_NS: Nanos = 8;
 const REWIND_NS: Nanos = 2_000_000;
 /// A provider's call to its full node, and for each byte of a block, hex decoding and bundling.
 const RPC_NS: Nanos = 500_000;
@@ -35,11 +37,12 @@ pub struct Cpu {
     machine: Nanos,
     ledger: Nanos,
     checks: [Nanos; CHECK_THREADS],
+    pool_ready: Nanos,
 }
 
 impl Cpu {
     /// When the machine's thread turns to a packet that is whole at `at`.
-    pub fn receive(&mut self, at: Nanos, packet: &Packet) -> Nanos {
+    pub fn receive(&mut self, at: Nanos, packet: &Packet, slowdown: u64) -> Nanos {
         let signatures = match packet {
             // A key exchange and a signature.
             Packet::Open { .. } | Packet::Opened { .. } => 3,
@@ -51,20 +54,24 @@ impl Cpu {
             _ => 0,
         };
         let start = at.max(self.machine);
-        self.machine =
-            start + MESSAGE_NS + MESSAGE_BYTE_NS * packet.bytes() + SIGNATURE_NS * signatures;
+        let work = MESSAGE_NS + MESSAGE_BYTE_NS * packet.bytes() + SIGNATURE_NS * signatures;
+        self.machine = start + work * slowdown;
         start
     }
 
     /// When a job that is given at `now` ends, if it takes `slowdown` times as long as usual.
     pub fn run(&mut self, now: Nanos, job: &Job, slowdown: u64, catalogue: &Catalogue) -> Nanos {
         let checked = |bytes: usize| CHECK_BYTE_NS * bytes as Nanos;
+        let plain_bytes = |block| catalogue.get(block).map_or(0, |mined| mined.plain_len as Nanos);
         let work = match job {
             Job::CheckBundle { parts, .. } => checked(parts.iter().map(Bytes::len).sum()),
             Job::CheckOutline { bytes, .. } | Job::CheckSlice { bytes, .. } => checked(bytes.len()),
-            Job::Apply { block } => {
-                let bytes = catalogue.get(block.id()).map_or(0, |mined| mined.bundle.plain_len());
-                APPLY_BYTE_NS * bytes as Nanos
+            Job::Apply { block } => APPLY_BYTE_NS * plain_bytes(block.id()),
+            // No later job starts until the pool is ready.
+            Job::Pool { blocks } => {
+                let work = POOL_BYTE_NS * blocks.iter().copied().map(plain_bytes).sum::<Nanos>();
+                self.pool_ready = now.max(self.pool_ready) + work * slowdown;
+                return self.pool_ready;
             }
             Job::Rewind { .. } | Job::Revalidate { .. } => REWIND_NS,
             _ => 0,
@@ -73,7 +80,7 @@ impl Cpu {
             Some(idlest) if !job.is_ledger_job() => idlest,
             _ => &mut self.ledger,
         };
-        *thread = now.max(*thread) + (JOB_NS + work) * slowdown;
+        *thread = now.max(*thread).max(self.pool_ready) + (JOB_NS + work) * slowdown;
         *thread
     }
 }

@@ -67,6 +67,8 @@ impl Oracle {
         let parent = chain.parent().and_then(|parent| self.catalogue.get(parent.id()));
         let (view, wire) = (self.worker.store().view(), bundle.wire());
         self.catalogue.add(Mined {
+            id: chain.id(),
+            plain_len: bundle.plain_len(),
             wire_total: parent.map_or(0, |parent| parent.wire_total) + wire.len() as u64,
             invalid_from: parent.and_then(|it| it.invalid_from).or(forged.then(|| chain.id())),
             ledger: view.ledger_hash(),

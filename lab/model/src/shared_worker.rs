@@ -54,11 +54,11 @@ impl SharedPool {
     /// The thin slice that a node with this pool sends, and what another with the same makes of it.
     fn thin(&self, mined: &Mined, index: u8, mark: u8) -> Option<(Bytes, Verdict)> {
         let known =
-            self.thin.read().unwrap_or_else(PoisonError::into_inner).get(&mined.id()).cloned();
+            self.thin.read().unwrap_or_else(PoisonError::into_inner).get(&mined.id).cloned();
         let slices = known.unwrap_or_else(|| {
             let mut thin = self.thin.write().unwrap_or_else(PoisonError::into_inner);
             let places = || (0..mined.bundle.slices()).map(|_| OnceLock::new()).collect();
-            thin.entry(mined.id()).or_insert_with(places).clone()
+            thin.entry(mined.id).or_insert_with(places).clone()
         });
         let made = slices.get(usize::from(index))?.get_or_init(|| {
             let bytes = mined.bundle.thin_slice(index.into(), &self.pool).unwrap_or_default();

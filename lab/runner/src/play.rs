@@ -89,7 +89,9 @@ fn digest(timeline: &Timeline) -> Result<[u8; 32]> {
 }
 
 fn load(scenario: &Path, nodes: Option<u32>, seed: u64, size: Option<Size>) -> Result<Timeline> {
-    Ok(Timeline::load(scenario, Options { mode: Mode::Real, nodes, seed, size })?)
+    let timeline = Timeline::load(scenario, Options { mode: Mode::Real, nodes, seed, size })?;
+    anyhow::ensure!(!timeline.slows_processors(), "only `lab model` plays `slow-cpu` steps");
+    Ok(timeline)
 }
 
 /// Runs `work` until it ends or the user interrupts it.

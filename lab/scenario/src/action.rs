@@ -1,6 +1,6 @@
 //! Everything that a scenario can make happen.
 
-use std::fmt;
+use std::{fmt, num::NonZeroU16};
 
 use serde::{Deserialize, Serialize};
 
@@ -138,6 +138,10 @@ pub enum HostEvent {
     },
     /// Changes the host's line.
     Line(Line),
+    /// Makes all of the host's work take this many times as long. Only the model plays it.
+    SlowCpu {
+        times: NonZeroU16,
+    },
     /// Makes every write that needs more space fail.
     FillDisk {},
     FreeDisk {},

@@ -1,6 +1,6 @@
 //! Turns a scenario, a node count and a seed into a timeline.
 
-use std::ops::Range;
+use std::{num::NonZeroU16, ops::Range};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -238,6 +238,7 @@ fn opposite(action: &Action) -> Option<Action> {
         Sleep {} => Wake {},
         Partition { .. } => Heal {},
         Clock { .. } => Clock { offset_s: 0 },
+        SlowCpu { .. } => SlowCpu { times: NonZeroU16::MIN },
         FillDisk {} => FreeDisk {},
         Lie(_) => Honest {},
         _ => return None,

@@ -77,6 +77,13 @@ impl Timeline {
             .any(|step| matches!(step.action, Action::Host(_, crate::HostEvent::Trade { .. })))
     }
 
+    /// Whether any step slows a processor.
+    pub fn slows_processors(&self) -> bool {
+        self.steps
+            .iter()
+            .any(|step| matches!(step.action, Action::Host(_, crate::HostEvent::SlowCpu { .. })))
+    }
+
     /// The moment at which nodes that are still not ready count as never ready.
     pub fn give_up(&self) -> Millis {
         self.end() + millis(self.run.give_up_s)

@@ -1,7 +1,7 @@
 //! What a process shows to those who use it and measure it.
 
 use kestrel_protocol::{Input, Now, State};
-use kestrel_scenario::{self as scenario, Host, Reply, Seen};
+use kestrel_scenario::{self as scenario, Hash, Host, Reply, Seen};
 use kestrel_worker::wallet::Shown;
 
 use super::{Hardware, Process, Work};
@@ -90,6 +90,9 @@ impl Process {
                 context.note(Note::Seen(Seen::Counters { node, counters: self.counters }));
             }
             Host::Provider(provider) => {
+                // Its own count, which real runs report, goes on for as long as a block is sliced.
+                let copies = self.machine.stats().most_copies_percent as f64 / 100.0;
+                context.note(Note::Seen(Seen::Copies { provider, block: Hash::default(), copies }));
                 for (&block, &bytes) in &self.sent {
                     let copy =
                         context.world.commons.catalogue.get(block).map_or(1, |it| it.wire.len());

@@ -46,6 +46,8 @@ pub struct Hardware {
     pub sockets: Sockets,
     pub storage: Storage,
     pub clock_offset_s: i64,
+    /// How many times as long as usual its processor takes.
+    pub slowdown: u64,
     pub blame: Vec<Blame>,
     /// A provider's full node.
     pub full_node: Option<Chain>,
@@ -197,7 +199,7 @@ impl Process {
             self.marks.on_done(done, context.now);
             if let Done::Applied { block, .. } = done {
                 let mined = context.world.commons.catalogue.get(*block);
-                self.counters.bundle_bytes += mined.map_or(0, |it| it.bundle.plain_len() as u64);
+                self.counters.bundle_bytes += mined.map_or(0, |it| it.plain_len as u64);
             }
         }
         let now = host.now(self.started, context.now);

@@ -52,13 +52,17 @@ impl Process {
             Output::Close { peer } if is_source(peer) => self.source = None,
             Output::Close { peer } => host.sockets.close(peer, context),
             Output::Job(job @ (Job::Forget { .. } | Job::Pool { .. })) => {
+                if matches!(job, Job::Pool { .. }) {
+                    self.cpu.run(context.now, &job, host.slowdown, &world.commons.catalogue);
+                }
                 self.jobs.run(job, world);
             }
             Output::Job(job) => {
-                let slowdown = match world.erratic {
+                let luck = match world.erratic {
                     true => 1 << host.rng.random_range(0..MAX_SLOWDOWN_BITS),
                     false => 1,
                 };
+                let slowdown = host.slowdown * luck;
                 let ends = self.cpu.run(context.now, &job, slowdown, &world.commons.catalogue);
                 host.sockets.later(ends, Work::Job(job), context);
             }
