@@ -55,7 +55,25 @@ fn host(text: &str) -> Result<Host, &'static str> {
     }
 }
 
+/// Starts this program again with glibc's allocator set for a large heap that many threads share:
+/// huge pages, whole arenas at a time, and long lists of free chunks in each thread. glibc reads
+/// these only at a start. If that fails, or the user has settings of their own, the run goes on.
+fn tune_allocator() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    {
+        use std::os::unix::process::CommandExt;
+        const NAME: &str = "GLIBC_TUNABLES";
+        const TUNABLES: &str =
+            "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864:glibc.malloc.tcache_count=2000";
+        if let (None, Ok(program)) = (std::env::var_os(NAME), std::env::current_exe()) {
+            let mut again = std::process::Command::new(program);
+            let _error = again.args(std::env::args_os().skip(1)).env(NAME, TUNABLES).exec();
+        }
+    }
+}
+
 pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
+    tune_allocator();
     let PlayArgs { scenario, out, nodes, seed, size } = args.play;
     let timeline = Timeline::load(&scenario, Options { mode: Mode::Model, nodes, seed, size })?;
     let unwritable = || format!("cannot write to {}", out.display());

@@ -297,6 +297,11 @@ impl engine::Host for Computer {
         }
     }
 
+    fn warm(&self) {
+        self.process().into_iter().for_each(engine::prefetch);
+        self.hardware.sockets.warm();
+    }
+
     fn alarm(&self) -> Nanos {
         self.process().filter(|_| self.frozen.is_none()).map_or(NEVER, Process::alarm)
     }

@@ -2,13 +2,11 @@
 //!
 //! Packets are never lost on a working path, and windows never limit a sender.
 
-use std::collections::BTreeMap;
-
 use kestrel_protocol::{Input, Message, PeerId};
 use kestrel_scenario::Line;
 
 use crate::computer::{Context, Event};
-use crate::engine::{HostId, Nanos};
+use crate::engine::{HostId, Nanos, prefetch};
 use crate::line::{Pipe, on_the_wire, sealed};
 use crate::process::Work;
 use crate::world::{SECOND, address_of};
@@ -19,6 +17,8 @@ const HANDSHAKE_BYTES: u64 = 700;
 const FRAME_BYTES: u64 = 4;
 /// How long keep-alives take to find that the other end has gone without a word.
 const DEAD_AFTER: Nanos = 30 * SECOND;
+/// As many as a relay usually has.
+const WARMED_LINKS: usize = 48;
 
 /// One end of a connection. `run` tells a host's processes apart.
 #[derive(Clone, Copy, Debug)]
@@ -71,13 +71,38 @@ enum Link {
     Broken,
 }
 
+/// In order of id. One short array is quicker to fetch than a tree.
+#[derive(Default)]
+struct Links(Vec<(PeerId, Link)>);
+
+impl Links {
+    fn find(&self, peer: PeerId) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&peer, |(peer, _)| *peer)
+    }
+
+    fn get(&self, peer: PeerId) -> Option<&Link> {
+        self.find(peer).ok().map(|place| &self.0[place].1)
+    }
+
+    fn insert(&mut self, peer: PeerId, link: Link) {
+        match self.find(peer) {
+            Ok(place) => self.0[place].1 = link,
+            Err(place) => self.0.insert(place, (peer, link)),
+        }
+    }
+
+    fn remove(&mut self, peer: PeerId) -> Option<Link> {
+        self.find(peer).ok().map(|place| self.0.remove(place).1)
+    }
+}
+
 /// A host's line, and the connections of the process that it runs.
 pub struct Sockets {
     uplink: Pipe,
     downlink: Pipe,
     run: u32,
     accepted: u64,
-    links: BTreeMap<PeerId, Link>,
+    links: Links,
 }
 
 fn bits_per_s(mbit: f64) -> u64 {
@@ -91,8 +116,12 @@ impl Sockets {
             downlink: Pipe::new(bits_per_s(line.down_mbit)),
             run: 0,
             accepted: 0,
-            links: BTreeMap::new(),
+            links: Links::default(),
         }
+    }
+
+    pub fn warm(&self) {
+        prefetch(&self.links.0[..self.links.0.len().min(WARMED_LINKS)]);
     }
 
     pub fn set_line(&mut self, line: &Line) {
@@ -146,7 +175,7 @@ impl Sockets {
     }
 
     pub fn send(&mut self, peer: PeerId, message: Message, confirm: bool, context: &mut Context) {
-        let left = match self.links.get(&peer) {
+        let left = match self.links.get(peer) {
             Some(&Link::Open { other, delay }) if reaches(other.host, context) => {
                 let bytes = sealed(FRAME_BYTES + message.wire_len() as u64) as u32;
                 self.transmit(
@@ -170,16 +199,16 @@ impl Sockets {
     }
 
     pub fn close(&mut self, peer: PeerId, context: &mut Context) {
-        if let Some(link) = self.links.remove(&peer) {
+        if let Some(link) = self.links.remove(peer) {
             self.reset(link, false, context);
         }
     }
 
     /// Ends every connection, and returns their ids. If `silently`, the other ends must find out.
     pub fn close_all(&mut self, silently: bool, context: &mut Context) -> Vec<PeerId> {
-        let links = std::mem::take(&mut self.links);
-        links.values().for_each(|&link| self.reset(link, silently, context));
-        links.into_keys().collect()
+        let Links(links) = std::mem::take(&mut self.links);
+        links.iter().for_each(|&(_, link)| self.reset(link, silently, context));
+        links.into_iter().map(|(peer, _)| peer).collect()
     }
 
     fn reset(&mut self, link: Link, silently: bool, context: &mut Context) {
@@ -200,7 +229,7 @@ impl Sockets {
 
     /// What a packet means to the process.
     pub fn receive(&mut self, packet: Packet, context: &mut Context) -> Option<Input> {
-        let link = |to: End| self.links.get(&to.peer).filter(|_| to.run == self.run);
+        let link = |to: End| self.links.get(to.peer).filter(|_| to.run == self.run);
         match packet {
             Packet::Open { from } => {
                 let peer = PeerId::accepted(self.accepted);
@@ -224,7 +253,7 @@ impl Sockets {
                 .then_some(Input::Received { peer: to.peer, message }),
             Packet::Reset { to } => {
                 link(to)?;
-                self.links.remove(&to.peer);
+                self.links.remove(to.peer);
                 Some(Input::Closed { peer: to.peer })
             }
         }

@@ -38,8 +38,12 @@ event = "reorg"
 "#;
 
 fn report(stores: Stores, threads: usize) -> Report {
+    report_of(SCENARIO, stores, threads)
+}
+
+fn report_of(scenario: &str, stores: Stores, threads: usize) -> Report {
     let options = Options { mode: Mode::Model, nodes: Some(150), seed: 3, size: None };
-    let timeline = Timeline::parse("test", SCENARIO, options).unwrap();
+    let timeline = Timeline::parse("test", scenario, options).unwrap();
     let settings = Settings { stores, ..Settings::new(&timeline) };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
     let report = pool.install(|| play(&timeline, &settings)).unwrap().report;
@@ -52,6 +56,15 @@ fn the_result_depends_on_neither_threads_nor_shared_stores() {
     let expected = format!("{:?}", report(Stores::Shared, 1));
     assert_eq!(format!("{:?}", report(Stores::Shared, 3)), expected);
     assert_eq!(format!("{:?}", report(Stores::Own, 2)), expected);
+}
+
+#[test]
+fn slow_processors_lengthen_waits_until_the_step_is_undone() {
+    let slowed = "[[step]]\nat_s = 0.5\ndo = 'slow-cpu'\nnodes = 'all'\ntimes = 500\nfor_s = 10";
+    let usual = report(Stores::Shared, 1);
+    let slow = report_of(&format!("{SCENARIO}{slowed}"), Stores::Shared, 1);
+    let ratio = |event: &str| slow.waits[event].p50_s / usual.waits[event].p50_s;
+    assert!(ratio("main") > 1.5 && ratio("reorg") < 1.5, "{slow}\n{usual}");
 }
 
 #[test]

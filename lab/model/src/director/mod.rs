@@ -247,7 +247,13 @@ impl<'a> Director<'a> {
                 }
                 None => format!("{} s into the warm-up", now / SECOND),
             };
-            eprintln!("{elapsed_s:5} s  {stage}, after {events:.1} million events");
+            let nodes = self.world.keys.len() as HostId..self.world.places.len() as HostId;
+            let running = nodes.filter_map(|id| self.engine.host(id).process());
+            let ready = running.clone().filter(|process| process.is_synced()).count();
+            eprintln!(
+                "{elapsed_s:5} s  {stage}, {ready} of {} running nodes ready, after {events:.1} million events",
+                running.count()
+            );
         }
     }
 }
