@@ -30,6 +30,17 @@ heavy block replaces ten light ones, passed a node that stayed on the ten. Lag n
 2,000,000 entries takes about 450 MB. The reference keeps one ledger and each block's changes, and walks to whichever
 block is asked for. It built that ledger in 8.7 s and then took 4.6 ms for each whole mean block, on a shared machine.
 
+## A lie that only the bundle check can catch
+
+The first liars hid a transaction and signed an arbitrary hash. That hash alone stops a node, so no run showed that the
+completeness proof was doing anything: to plant a wrong balance, the comparison of hashes had to be broken as well.
+A `cover-up` signs the hash that a fooled node would get, and the planted fault is now the one missing check.
+
+The liar needs a second ledger for that. A second store was not needed, nor possible where the model shares one among all
+nodes. A transaction that is void in the true ledger is void in the false one too, so the entries that true blocks spent
+are all that the false replay can ask for. What is hidden goes by the txid alone. One victim for each block would have
+needed the whole bundle before any slice could be forged.
+
 ## Is the reference a real second opinion?
 
 It was written from `docs/protocol.md` by an author who did not read `crates/chain` or `crates/ledger`, and it parses

@@ -10,6 +10,7 @@ use kestrel_ledger::LedgerHash;
 use kestrel_protocol::{Claim, Message, NetworkId, ProviderId, Statement};
 use kestrel_scenario::Lie;
 
+use crate::cover_up::Books;
 use crate::plot::Plot;
 
 /// A stale liar can trail by at most this many blocks.
@@ -24,11 +25,13 @@ pub struct Claims {
     first_seen: BTreeMap<ProviderId, Arc<Statement>>,
     /// The last forgery, because one statement goes to many peers.
     forged: Option<Arc<Statement>>,
+    pub books: Books,
 }
 
 impl Claims {
     pub fn new(network: NetworkId, signer: Option<(ProviderId, SigningKey)>) -> Self {
-        Self { network, signer, trail: VecDeque::new(), first_seen: BTreeMap::new(), forged: None }
+        let (trail, first_seen, forged, books) = Default::default();
+        Self { network, signer, trail, first_seen, forged, books }
     }
 
     /// The machine's ledger has moved to `block`.
@@ -47,6 +50,7 @@ impl Claims {
     pub fn start_over(&mut self) {
         self.trail.drain(..self.trail.len().saturating_sub(1));
         self.first_seen.clear();
+        self.books = Books::default();
     }
 
     /// The tip that the liar admits to, if that is not its real one.
@@ -136,6 +140,7 @@ impl Claims {
                 claim.dissents = vec![honest.block];
             }
         }
+        claim.ledger = self.books.hash_at(claim.block).or(claim.ledger);
         claim.block = false_tip.unwrap_or(claim.block);
         if plot.tells(Lie::WrongLedgerHash) {
             claim.ledger = claim.ledger.map(|ledger| LedgerHash(plot.hash(&ledger.0)));

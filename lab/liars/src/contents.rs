@@ -11,6 +11,7 @@ use kestrel_chain::{
 use kestrel_protocol::{Form, Job, Message};
 use kestrel_scenario::Lie;
 
+use crate::cover_up::hides;
 use crate::plot::Plot;
 
 /// Blocks whose outlines are kept, and forged pieces kept for the next peer that asks.
@@ -148,9 +149,10 @@ fn without_count(list: &[u8]) -> &[u8] {
 
 /// Which of the plot's lies about contents is told of this block.
 fn lie_about(plot: &Plot, block: BlockId) -> Option<Lie> {
-    use Lie::{Corrupt, Invent, Omit, Reorder, Truncate};
-    let told =
-        [Omit, Invent, Reorder, Truncate, Corrupt].into_iter().filter(|&lie| plot.tells(lie));
+    use Lie::{Corrupt, CoverUp, Invent, Omit, Reorder, Truncate};
+    let told = [Omit, CoverUp, Invent, Reorder, Truncate, Corrupt]
+        .into_iter()
+        .filter(|&lie| plot.tells(lie));
     let count = told.clone().count();
     told.clone().nth(plot.pick(block.hash.as_ref(), count.max(1)))
 }
@@ -167,6 +169,10 @@ fn edit(plot: &Plot, lie: Lie, mark: u8, leaves: Vec<Leaf<'_>>, first: usize) ->
     match (lie, victim.map(|at| (at, leaves[at]))) {
         // The list still hashes to the header's root. Only the mark gives it away.
         (Lie::Omit, Some((at, leaf))) => edited[at] = Leaf::Bare(leaf.txid()),
+        (Lie::CoverUp, _) => {
+            let hidden = edited.iter_mut().filter(|leaf| hides(plot, leaf));
+            hidden.for_each(|leaf| *leaf = Leaf::Bare(leaf.txid()));
+        }
         (Lie::Invent, Some((_, Leaf::Full(model)))) => {
             invented = variant(model, mark)?;
             // It takes another's place, so that the count stays the one that the outline proves.
@@ -243,14 +249,15 @@ mod tests {
         let block = block(Load::new(100, 200));
         let (header, bundle) = (block.header(), block.bundle(MARK).unwrap());
         let outline = Outline::verify(header, &bundle.outline()).unwrap();
-        for lie in [Lie::Omit, Lie::Invent, Lie::Reorder, Lie::Truncate, Lie::Corrupt] {
+        use Lie::{Corrupt, CoverUp, Invent, Omit, Reorder, Truncate};
+        for lie in [Omit, CoverUp, Invent, Reorder, Truncate, Corrupt] {
             let (whole, slice) = told(lie, 7, &block);
             let whole = Bundle::verify(header, MARK, whole).unwrap_err();
             let slice = Slice::verify(header, &outline, MARK, 1, slice.unwrap()).unwrap_err();
             for error in [whole, slice] {
                 let as_aimed = match lie {
-                    Lie::Omit => matches!(error, BundleError::Hidden { .. }),
-                    Lie::Invent | Lie::Reorder => error == BundleError::WrongRoot,
+                    Omit | CoverUp => matches!(error, BundleError::Hidden { .. }),
+                    Invent | Reorder => error == BundleError::WrongRoot,
                     _ => error.is_lie(),
                 };
                 assert!(as_aimed, "{lie:?} gave {error:?}");

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
+use kestrel_chain::BlockId;
 use kestrel_protocol::{
     Command, Done, Event, Input, Machine, Message, NetworkId, Now, Output, PeerId, Piece,
     ProviderId, Service, Tap, Target,
@@ -13,6 +14,7 @@ use kestrel_scenario::{Lie, Lying};
 
 use crate::claims::Claims;
 use crate::contents::Contents;
+use crate::cover_up::Replayed;
 use crate::flood;
 use crate::headers::FalseBranch;
 use crate::plot::Plot;
@@ -40,12 +42,16 @@ impl Switch {
     }
 }
 
+type Records = Box<dyn Fn(BlockId) -> Option<Arc<Replayed>> + Send>;
+
 /// Honest until its [`Switch`] says otherwise.
 pub struct Liar {
     switch: Switch,
     plot: Option<Plot>,
     /// A provider's own full node, which is never lied to.
     source: Option<PeerId>,
+    mark: u8,
+    records: Option<Records>,
     post: Post,
     claims: Claims,
     contents: Contents,
@@ -61,6 +67,8 @@ impl Liar {
             switch: Switch::default(),
             plot: None,
             source: None,
+            mark,
+            records: None,
             post: Post::default(),
             claims: Claims::new(network, signer),
             contents: Contents::new(mark),
@@ -68,6 +76,11 @@ impl Liar {
             flooded: 0,
             flood_at: Duration::ZERO,
         }
+    }
+
+    /// Lets it look up each block that its machine applies. A cover-up needs that for its hashes.
+    pub fn consult(&mut self, records: impl Fn(BlockId) -> Option<Arc<Replayed>> + Send + 'static) {
+        self.records = Some(Box::new(records));
     }
 
     pub fn switch(&self) -> Switch {
@@ -94,8 +107,18 @@ impl Liar {
 
     fn watch(&mut self, done: &Done) {
         match done {
-            Done::Applied { block, ledger, .. } => self.claims.reached(*block, *ledger),
-            Done::Rewound { tip, ledger, .. } => self.claims.reached(tip.id(), *ledger),
+            Done::Applied { block, ledger, .. } => {
+                self.claims.reached(*block, *ledger);
+                if let (Some(plot), Some(records)) = (&self.plot, &self.records)
+                    && plot.tells(Lie::CoverUp)
+                {
+                    self.claims.books.enter(plot, self.mark, records(*block).as_deref());
+                }
+            }
+            Done::Rewound { tip, ledger, .. } => {
+                self.claims.reached(tip.id(), *ledger);
+                self.claims.books.rewind(tip);
+            }
             Done::Read { block, piece: Piece::Bundle, bytes: Some(wire) } => {
                 if let Some(plot) = &self.plot {
                     self.contents.prepare(plot, *block, wire);

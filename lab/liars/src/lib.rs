@@ -8,6 +8,7 @@
 
 mod claims;
 mod contents;
+mod cover_up;
 mod flood;
 mod headers;
 mod liar;
@@ -15,4 +16,5 @@ mod plot;
 mod post;
 mod wallets;
 
+pub use cover_up::Replayed;
 pub use liar::{Liar, Switch};

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Bundle, Chain, Header, Outline};
 use kestrel_ledger::LedgerHash;
+use kestrel_liars::Replayed;
 use kestrel_scenario::Figures;
 use kestrel_wallet::filter::Indexed;
 
@@ -31,6 +32,8 @@ pub struct Mined {
     pub invalid_from: Option<BlockId>,
     /// `None` for the history before the run.
     pub published: Option<Nanos>,
+    /// For liars, who meet only published blocks.
+    pub replayed: Option<Arc<Replayed>>,
     pub cut: OnceLock<Cut>,
     pub indexed: OnceLock<Indexed>,
 }

@@ -188,7 +188,9 @@ impl Computer {
         let now = host.now(context.now, context.now);
         let machine = Machine::new(config, resume, world.verifier.clone(), now);
         let liar = self.lying.as_ref().map(|lying| {
-            let liar = Liar::new(world.rules.network, world.commons.mark, signer);
+            let mut liar = Liar::new(world.rules.network, world.commons.mark, signer);
+            let catalogue = world.commons.catalogue.clone();
+            liar.consult(move |block| catalogue.get(block)?.replayed.clone());
             liar.switch().set(lying.as_deref().cloned());
             Box::new(liar)
         });

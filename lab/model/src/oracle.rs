@@ -7,6 +7,7 @@ use bitcoin::hashes::Hash as _;
 use bytes::Bytes;
 use kestrel_chain::{BlockHash, Bundle, Chain};
 use kestrel_ledger::Owner;
+use kestrel_liars::Replayed;
 use kestrel_protocol::{Done, Job, PeerId};
 use kestrel_scenario::{Figures, Hash};
 use kestrel_store::LedgerView;
@@ -73,6 +74,9 @@ impl Oracle {
             invalid_from: parent.and_then(|it| it.invalid_from).or(forged.then(|| chain.id())),
             ledger: view.ledger_hash(),
             figures: self.watched.figures(view)?,
+            replayed: published
+                .and_then(|_| Replayed::read(&self.worker.reader(), chain.id()))
+                .map(Arc::new),
             raw: bytes,
             cut: OnceLock::new(),
             indexed: OnceLock::new(),

@@ -177,6 +177,7 @@ impl Storm<'_> {
                 self.host(at, Host::Node(node), HostEvent::Start {});
             }
         }
+        self.cover_up();
         // The record can't tell time zero from the history before it.
         self.steps.iter_mut().for_each(|step| step.at = step.at.max(1));
         self.steps.sort_by_key(|step| step.at);
@@ -330,6 +331,18 @@ impl Storm<'_> {
         let count = self.pick(&[1, 1, 1, 2, 3]);
         let lies = all.choose_multiple(&mut self.rng, count).copied().collect();
         self.tell(at, lies, 0.75);
+    }
+
+    /// It draws from a stream of its own, so the seeds that it spares keep their scenarios.
+    fn cover_up(&mut self) {
+        let mut own = ChaCha8Rng::seed_from_u64(self.timeline.seed);
+        own.set_stream(1);
+        let shared = std::mem::replace(&mut self.rng, own);
+        if self.rng.random_bool(0.2) {
+            let at = self.moment();
+            self.tell(at, vec![Lie::CoverUp], 1.0);
+        }
+        self.rng = shared;
     }
 
     fn tell(&mut self, at: Millis, lies: Vec<Lie>, providers_share: f64) {

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 pub enum Lie {
     /// Hides a token transaction of each block that has one.
     Omit,
+    /// Hides a quarter of the token transactions, and signs the hash of a ledger without them.
+    CoverUp,
     /// Adds a token transaction that the block does not hold.
     Invent,
     /// Swaps two transactions of each block.

@@ -7,11 +7,11 @@ mod prepare;
 mod switchboard;
 
 use std::io::Write;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use anyhow::{Context, Result};
 use kestrel_basechain::Credentials;
-use kestrel_liars::{Liar, Switch};
+use kestrel_liars::{Liar, Replayed, Switch};
 use kestrel_network::Network;
 use kestrel_node::{Config, Handle, Hooks, Node};
 use kestrel_provider::{Login, Rpc};
@@ -64,7 +64,10 @@ pub fn run() -> Result<()> {
     let signer = (launch.provider.as_ref()).map(|provider| {
         (provider.index as u8, product::provider_key(provider.seed, provider.index))
     });
-    let liar = Liar::new(network.id(), network.mark, signer.clone());
+    let mut liar = Liar::new(network.id(), network.mark, signer.clone());
+    let running = Arc::new(OnceLock::<Handle>::new());
+    let consulted = running.clone();
+    liar.consult(move |block| Replayed::read(&*consulted.get()?.reader()?, block).map(Arc::new));
     // A node may write a snapshot while it starts, but only after it has resumed.
     let early = Arc::new(Mutex::new(Some(Vec::new())));
     let held = early.clone();
@@ -115,6 +118,7 @@ pub fn run() -> Result<()> {
             Ok(())
         })?,
     };
+    running.get_or_init(|| node.handle().clone());
     if let Some(resumed) = node.handle().storage().resumed {
         let block = product::hash(resumed.block.hash);
         tell(&Notice::Resumed { block, ledger_hash: Some(resumed.ledger_hash.0) });

@@ -171,13 +171,19 @@ fn backs_invalid_blocks(provider: &Condition) -> bool {
 
 fn is_provable(lie: &Lie) -> bool {
     use Lie::*;
-    matches!(lie, Omit | Invent | Reorder | Truncate | Corrupt | WrongLedgerHash | LowWorkHeaders)
+    matches!(
+        lie,
+        Omit | CoverUp | Invent | Reorder | Truncate | Corrupt | WrongLedgerHash | LowWorkHeaders
+    )
 }
 
 fn tells_the_tip(provider: &Condition) -> bool {
     use Lie::*;
     let about_contents = |lie: &Lie| {
-        matches!(lie, Omit | Invent | Reorder | Truncate | Corrupt | WrongLedgerHash | DropSwaps)
+        matches!(
+            lie,
+            Omit | CoverUp | Invent | Reorder | Truncate | Corrupt | WrongLedgerHash | DropSwaps
+        )
     };
     !provider.disk_full && provider.lies().iter().all(about_contents)
 }
