@@ -1,20 +1,18 @@
 //! Raw blocks, as a full node gives them.
 
-use bitcoin::Txid;
 use bitcoin::block::Header;
 use bitcoin::consensus::deserialize;
-use bitcoin::hashes::Hash;
 
 use crate::list::List;
-use crate::{BundleError, Leaf, MAX_LEAVES, Reader, is_marked, tx};
+use crate::{BundleError, MAX_LEAVES, Reader, tx};
 
 const WITNESS_FLAG: u8 = 1;
 /// Litecoin sets this on a block's last transaction when an MWEB extension block follows it. The
 /// header's Merkle root covers nothing in the extension.
 const MWEB_FLAG: u8 = 8;
 
-/// A block's header, and the leaves of its bundle.
-pub(crate) fn read(raw: &[u8], mark: u8) -> Result<(Header, List), BundleError> {
+/// A block's header, and all of its transactions.
+pub(crate) fn read(raw: &[u8]) -> Result<(Header, List), BundleError> {
     use BundleError::{Malformed, TooLarge};
     let mut reader = Reader::new(raw);
     let header =
@@ -33,16 +31,7 @@ pub(crate) fn read(raw: &[u8], mark: u8) -> Result<(Header, List), BundleError> 
         return Err(Malformed);
     }
     all.hash();
-    let mut list = List::with_capacity(count, 0);
-    for (position, tx) in all.full().enumerate() {
-        let txid = Txid::from_byte_array(tx.id);
-        list.push(if position == 0 || is_marked(txid, mark) {
-            Leaf::Full(tx)
-        } else {
-            Leaf::Bare(txid)
-        });
-    }
-    Ok((header, list))
+    Ok((header, all))
 }
 
 /// Appends one transaction to `list` without its witnesses, and returns its flags.

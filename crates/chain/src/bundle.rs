@@ -1,6 +1,7 @@
 //! A block's token data, proven complete against its header.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bitcoin::BlockHash;
@@ -11,9 +12,10 @@ use bytes::Bytes;
 use crate::hash::Hash;
 use crate::list::List;
 use crate::outline::{self, Outline};
+use crate::run::{self, Pooled, Run};
 use crate::slice::{self, Slice};
-use crate::{BundleError, Leaf, MAX_LEAVES, Pool, Reader, SLICE_DEPTH, SLICE_LEAVES, Tx};
-use crate::{block, merkle, run, write_varint};
+use crate::{BundleError, Leaf, Pool, Reader, Tx, block, is_marked, merkle, write_varint};
+use crate::{MAX_BLOCK_BYTES, MAX_LEAVES, SLICE_DEPTH, SLICE_LEAVES};
 
 /// Every transaction of a block in order: the coinbase and the marked ones in full, the others as
 /// txids. A value of this type has been verified against its header. Clones are cheap.
@@ -22,41 +24,42 @@ pub struct Bundle(Arc<Inner>);
 
 struct Inner {
     header: Header,
-    list: List,
-    slice_roots: Vec<Hash>,
-    /// As received, or else encoded when first needed.
-    wire: OnceLock<Wire>,
+    /// One for each slice.
+    runs: Vec<Arc<Run>>,
+    /// The bytes that the runs came in, if they came together.
+    wire: Option<Bytes>,
     outline: OnceLock<Bytes>,
     branches: OnceLock<Vec<Vec<Hash>>>,
 }
 
-struct Wire {
-    bytes: Bytes,
-    /// Run `i` lies between bounds `i` and `i + 1`.
-    bounds: Vec<usize>,
+/// An iterator whose length was counted beforehand.
+struct Counted<I> {
+    items: I,
+    left: usize,
 }
 
-impl Wire {
-    fn build(count: usize, mut write_run: impl FnMut(&mut Vec<u8>, usize)) -> Self {
-        let mut bytes = Vec::new();
-        write_varint(&mut bytes, count as u64);
-        let mut bounds = vec![bytes.len()];
-        for index in 0..count.div_ceil(SLICE_LEAVES) {
-            write_run(&mut bytes, index);
-            bounds.push(bytes.len());
-        }
-        bytes.shrink_to_fit();
-        Self { bytes: bytes.into(), bounds }
+impl<I: Iterator> Iterator for Counted<I> {
+    type Item = I::Item;
+
+    #[inline]
+    fn next(&mut self) -> Option<I::Item> {
+        self.left = self.left.checked_sub(1)?;
+        self.items.next()
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.left, Some(self.left))
     }
 }
 
+impl<I: Iterator> ExactSizeIterator for Counted<I> {}
+
 /// The wire form of any list of leaves, true or not.
 pub fn encode_leaves(leaves: &[Leaf<'_>]) -> Bytes {
-    let count = leaves.len();
-    Wire::build(count, |out, index| {
-        run::write(out, leaves[slice::range(index, count)].iter().copied(), None)
-    })
-    .bytes
+    let mut out = Vec::new();
+    write_varint(&mut out, leaves.len() as u64);
+    leaves.chunks(SLICE_LEAVES).for_each(|run| run::write(&mut out, run.iter().copied(), None));
+    out.into()
 }
 
 /// Reads the count of leaves that starts a bundle or an outline.
@@ -68,11 +71,27 @@ pub(crate) fn read_count(reader: &mut Reader<'_>) -> Result<usize, BundleError> 
     }
 }
 
+/// Collects runs, and stops once they are more than a block can hold.
+fn within_size(
+    runs: impl Iterator<Item = Result<Arc<Run>, BundleError>>,
+) -> Result<Vec<Arc<Run>>, BundleError> {
+    let mut bytes = 0;
+    let mut counted = |run: Arc<Run>| {
+        bytes += run.list.leaf_bytes();
+        if bytes > MAX_BLOCK_BYTES { Err(BundleError::TooLarge) } else { Ok(run) }
+    };
+    runs.map(|run| run.and_then(&mut counted)).collect()
+}
+
 impl Bundle {
     /// Builds and checks the bundle of a raw block.
     pub fn from_block(raw: &[u8], mark: u8) -> Result<Self, BundleError> {
-        let (header, list) = block::read(raw, mark)?;
-        Self::check(&header, mark, list, None)
+        let (header, all) = block::read(raw)?;
+        let leaf = |(position, tx): (usize, _)| match Tx::txid(&tx) {
+            txid if position == 0 || is_marked(txid, mark) => Leaf::Full(tx),
+            txid => Leaf::Bare(txid),
+        };
+        Self::from_leaves(&header, mark, &all.full().enumerate().map(leaf).collect::<Vec<_>>())
     }
 
     /// Checks a list of leaves against a header.
@@ -81,67 +100,66 @@ impl Bundle {
         mark: u8,
         leaves: &[Leaf<'_>],
     ) -> Result<Self, BundleError> {
-        let mut list = List::with_capacity(leaves.len(), 0);
-        leaves.iter().for_each(|&leaf| list.push(leaf));
-        Self::check(header, mark, list, None)
+        Self::check(header, mark, leaves.len(), None, |positions| {
+            let mut list = List::with_capacity(positions.len(), 0);
+            leaves[positions].iter().for_each(|&leaf| list.push(leaf));
+            list.bytes.shrink_to_fit();
+            Ok((list, None))
+        })
     }
 
     /// Checks a peer's bytes against a header.
     pub fn verify(header: &Header, mark: u8, wire: Bytes) -> Result<Self, BundleError> {
         let mut reader = Reader::new(&wire);
         let count = read_count(&mut reader)?;
-        let mut list = List::for_wire(count, wire.len());
-        let mut bounds = vec![wire.len() - reader.rest().len()];
-        for index in 0..count.div_ceil(SLICE_LEAVES) {
-            run::read(&mut reader, slice::range(index, count).len(), None, &mut list)?;
-            bounds.push(wire.len() - reader.rest().len());
-        }
-        if !reader.is_empty() {
-            return Err(BundleError::Malformed);
-        }
-        list.hash();
-        Self::check(header, mark, list, Some(Wire { bytes: wire, bounds }))
+        Self::check(header, mark, count, Some(wire.clone()), |positions| {
+            let from = reader.rest();
+            let mut list = run::read(&mut reader, positions.len(), Pooled::Nothing)?;
+            if positions.end == count && !reader.is_empty() {
+                return Err(BundleError::Malformed);
+            }
+            list.hash();
+            Ok((list, Some(wire.slice_ref(&from[..from.len() - reader.rest().len()]))))
+        })
     }
 
+    /// `read` gives each slice's leaves, and their wire form if it has one. A slice is checked
+    /// before the next is read, while it is still in the cache.
     fn check(
         header: &Header,
         mark: u8,
-        list: List,
-        wire: Option<Wire>,
+        count: usize,
+        wire: Option<Bytes>,
+        mut read: impl FnMut(Range<usize>) -> Result<(List, Option<Bytes>), BundleError>,
     ) -> Result<Self, BundleError> {
-        list.check_size()?;
-        list.check_marks(0, mark)?;
-        let slice_roots = merkle::climb(list.ids(), merkle::depth(list.len()).min(SLICE_DEPTH))?;
-        let root = merkle::climb(&slice_roots, merkle::depth(slice_roots.len()))?;
+        let runs = within_size((0..count.div_ceil(SLICE_LEAVES)).map(|index| {
+            let (list, wire) = read(slice::range(index, count))?;
+            list.check_size()?;
+            let root = list.check(index, count, mark)?;
+            Ok(Arc::new(Run::new(list, root, wire)))
+        }))?;
+        let bundle = Self::new(*header, runs, wire);
+        let root = merkle::climb(&bundle.slice_roots(), merkle::depth(bundle.slices()))?;
         if root != [header.merkle_root.to_byte_array()] {
             return Err(BundleError::WrongRoot);
         }
-        Ok(Self::new(*header, list, slice_roots, wire))
+        Ok(bundle)
     }
 
-    fn new(header: Header, list: List, slice_roots: Vec<Hash>, wire: Option<Wire>) -> Self {
-        let wire = wire.map_or_else(OnceLock::new, OnceLock::from);
+    fn new(header: Header, runs: Vec<Arc<Run>>, wire: Option<Bytes>) -> Self {
         let (outline, branches) = Default::default();
-        Self(Arc::new(Inner { header, list, slice_roots, wire, outline, branches }))
+        Self(Arc::new(Inner { header, runs, wire, outline, branches }))
     }
 
-    /// Joins all of a block's slices, in order, without hashing them again.
+    /// Joins all of a block's slices, in order, without copying or hashing them again.
     pub fn from_slices(outline: &Outline, slices: Vec<Slice>) -> Result<Self, BundleError> {
         let fits =
             |(index, slice): (usize, &Slice)| slice.index() == index && slice.belongs_to(outline);
         if slices.len() != outline.slices() || !slices.iter().enumerate().all(fits) {
             return Err(BundleError::WrongSlices);
         }
-        let bytes = slices.iter().map(|slice| slice.list().bytes.len()).sum::<usize>();
-        let mut list =
-            List::with_capacity(outline.transactions(), bytes.min(crate::MAX_BLOCK_BYTES));
-        for slice in &slices {
-            slice.leaves().for_each(|leaf| list.push(leaf));
-            list.check_size()?;
-        }
-        let wire = Wire::build(list.len(), |out, index| out.extend_from_slice(slices[index].run()));
-        let slice_roots = slices.iter().map(Slice::root).collect();
-        Ok(Self::new(*outline.header(), list, slice_roots, Some(wire)))
+        let runs = within_size(slices.into_iter().map(|slice| Ok(slice.into_run())))?;
+        Ok(Self::new(*outline.header(), runs, None))
     }
 
     pub fn header(&self) -> &Header {
@@ -154,40 +172,41 @@ impl Bundle {
 
     /// What [`Bundle::verify`] takes.
     pub fn wire(&self) -> Bytes {
-        self.encoded().bytes.clone()
+        let join = || {
+            let mut count = Vec::new();
+            write_varint(&mut count, self.transactions() as u64);
+            let runs = self.0.runs.iter().map(|run| run.wire());
+            Vec::from_iter([&count[..]].into_iter().chain(runs)).concat().into()
+        };
+        self.0.wire.clone().unwrap_or_else(join)
     }
 
-    fn encoded(&self) -> &Wire {
-        self.0.wire.get_or_init(|| {
-            Wire::build(self.transactions(), |out, index| self.write_run(out, index, None))
-        })
-    }
-
-    fn write_run(&self, out: &mut Vec<u8>, index: usize, pool: Option<&Pool>) {
-        run::write(out, self.0.list.leaves(slice::range(index, self.transactions())), pool);
+    fn lists(&self) -> impl Iterator<Item = &List> {
+        self.0.runs.iter().map(|run| &run.list)
     }
 
     /// Uncompressed bytes: the leaves, and one bit for each that says whether it is in full.
     pub fn plain_len(&self) -> usize {
-        self.0.list.leaf_bytes() + self.transactions().div_ceil(8)
+        self.lists().map(List::leaf_bytes).sum::<usize>() + self.transactions().div_ceil(8)
     }
 
     /// The number of the block's transactions, marked or not.
     pub fn transactions(&self) -> usize {
-        self.0.list.len()
+        self.lists().map(List::len).sum()
     }
 
     /// The marked transactions after the coinbase, in order.
     pub fn marked(&self) -> impl ExactSizeIterator<Item = Tx<'_>> {
-        self.0.list.full().skip(1)
+        let left = self.lists().map(|list| list.full().len()).sum();
+        Counted { items: self.lists().flat_map(List::full), left }.skip(1)
     }
 
     pub fn leaves(&self) -> impl ExactSizeIterator<Item = Leaf<'_>> {
-        self.0.list.leaves(0..self.transactions())
+        Counted { items: self.lists().flat_map(List::leaves), left: self.transactions() }
     }
 
     pub fn coinbase(&self) -> Tx<'_> {
-        self.0.list.full().next().expect("a verified bundle has a coinbase")
+        self.lists().flat_map(List::full).next().expect("a verified bundle has a coinbase")
     }
 
     /// The Merkle branch of the transaction at `position`, lowest sibling first.
@@ -195,20 +214,24 @@ impl Bundle {
         let count = self.transactions();
         (position < count).then(|| {
             let index = position / SLICE_LEAVES;
-            let ids = &self.0.list.ids()[slice::range(index, count)];
+            let ids = self.0.runs[index].list.ids();
             let lower =
                 merkle::branch(ids, position % SLICE_LEAVES, merkle::depth(count).min(SLICE_DEPTH));
             [&lower, self.slice_branch(index)].concat()
         })
     }
 
+    fn slice_roots(&self) -> Vec<Hash> {
+        self.0.runs.iter().map(|run| run.root).collect()
+    }
+
     fn slice_branch(&self, index: usize) -> &[Hash] {
-        &self.0.branches.get_or_init(|| merkle::all_branches(&self.0.slice_roots))[index]
+        &self.0.branches.get_or_init(|| merkle::all_branches(&self.slice_roots()))[index]
     }
 
     /// The number of slices.
     pub fn slices(&self) -> usize {
-        self.0.slice_roots.len()
+        self.0.runs.len()
     }
 
     /// What [`Outline::verify`] takes.
@@ -218,24 +241,19 @@ impl Bundle {
 
     /// What [`Slice::verify`] takes. None past the last slice.
     pub fn slice(&self, index: usize) -> Option<Bytes> {
-        self.cut(index, |out| {
-            let Wire { bytes, bounds } = self.encoded();
-            out.extend_from_slice(&bytes[bounds[index]..bounds[index + 1]]);
-        })
+        self.cut(index, |out, run| out.extend_from_slice(run.wire()))
     }
 
-    /// What [`Slice::verify_thin`] takes. None past the last slice.
+    /// What [`ThinSlice::verify`](crate::ThinSlice::verify) takes. None past the last slice.
     pub fn thin_slice(&self, index: usize, pool: &Pool) -> Option<Bytes> {
-        self.cut(index, |out| self.write_run(out, index, Some(pool)))
+        self.cut(index, |out, run| run::write(out, run.list.leaves(), Some(pool)))
     }
 
-    fn cut(&self, index: usize, write_run: impl FnOnce(&mut Vec<u8>)) -> Option<Bytes> {
-        (index < self.slices()).then(|| {
-            let mut out = Vec::new();
-            merkle::write_branch(&mut out, self.slice_branch(index), index, self.slices());
-            write_run(&mut out);
-            out.into()
-        })
+    fn cut(&self, index: usize, write_run: impl FnOnce(&mut Vec<u8>, &Run)) -> Option<Bytes> {
+        let (run, mut out) = (self.0.runs.get(index)?, Vec::new());
+        merkle::write_branch(&mut out, self.slice_branch(index), index, self.slices());
+        write_run(&mut out, run);
+        Some(out.into())
     }
 }
 

@@ -16,7 +16,9 @@ mod pool;
 mod pow;
 mod reader;
 mod run;
+mod sheet;
 mod slice;
+mod thin;
 mod tx;
 
 pub use bitcoin::block::Header;
@@ -33,5 +35,7 @@ pub use outline::Outline;
 pub use params::{Params, ParamsError, Pow, Retarget, VersionFloor};
 pub use pool::Pool;
 pub use reader::{Reader, write_varint};
+pub use sheet::Sheet;
 pub use slice::Slice;
+pub use thin::ThinSlice;
 pub use tx::{Input, Tx};

@@ -1,12 +1,14 @@
-//! A list of leaves in memory: all of a block's, or one slice's.
-
-use std::ops::Range;
+//! A list of leaves in memory: a raw block's, or one slice's.
 
 use bitcoin::Txid;
 use bitcoin::hashes::Hash as _;
 
 use crate::hash::{self, Hash};
-use crate::{BundleError, MAX_BLOCK_BYTES, Tx};
+use crate::pool::Found;
+use crate::{BundleError, MAX_BLOCK_BYTES, SLICE_DEPTH, SLICE_LEAVES, Tx, merkle};
+
+/// Room for a token transaction, which takes about 250 bytes.
+const USUAL_TX_BYTES: usize = 272;
 
 /// Whether a transaction with this id must be listed in full.
 #[inline]
@@ -28,6 +30,10 @@ impl Leaf<'_> {
             Self::Full(tx) => tx.txid(),
         }
     }
+
+    pub(crate) fn id(&self) -> Hash {
+        self.txid().to_byte_array()
+    }
 }
 
 /// Where a full leaf is.
@@ -48,18 +54,19 @@ pub(crate) struct List {
     pub(crate) bytes: Vec<u8>,
     ids: Vec<Hash>,
     full: Vec<Full>,
+    /// The bytes of full leaves that were left in a pool. With any, the list can only be checked.
+    absent_bytes: usize,
 }
 
 impl List {
-    pub(crate) fn with_capacity(leaves: usize, bytes: usize) -> Self {
-        Self { bytes: Vec::with_capacity(bytes), ids: Vec::with_capacity(leaves), full: Vec::new() }
-    }
-
-    /// Room for what `wire_bytes` of runs usually decode to.
-    pub(crate) fn for_wire(leaves: usize, wire_bytes: usize) -> Self {
-        // Bare leaves take 32 bytes here and none there. A usual transaction takes 180 and 250.
-        let bytes = 2 * wire_bytes.saturating_sub(32 * leaves);
-        Self::with_capacity(leaves, bytes.min(MAX_BLOCK_BYTES))
+    /// With room for so many `leaves`, and for the bytes of so many `transactions`.
+    pub(crate) fn with_capacity(leaves: usize, transactions: usize) -> Self {
+        Self {
+            bytes: Vec::with_capacity(transactions * USUAL_TX_BYTES),
+            ids: Vec::with_capacity(leaves),
+            full: Vec::with_capacity(transactions),
+            absent_bytes: 0,
+        }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -68,7 +75,7 @@ impl List {
 
     /// The bytes of all leaves, uncompressed.
     pub(crate) fn leaf_bytes(&self) -> usize {
-        self.bytes.len() + 32 * (self.ids.len() - self.full.len())
+        self.bytes.len() + self.absent_bytes + 32 * (self.ids.len() - self.full.len())
     }
 
     pub(crate) fn check_size(&self) -> Result<(), BundleError> {
@@ -80,7 +87,20 @@ impl List {
             self.bytes.extend_from_slice(tx.bytes);
             self.note_full(tx.outputs_at, true);
         }
-        self.ids.push(leaf.txid().to_byte_array());
+        self.ids.push(leaf.id());
+    }
+
+    /// Adds a transaction of a pool, with its bytes if told to `copy`. None if the pool lacks them.
+    #[inline]
+    pub(crate) fn push_pooled(&mut self, found: &Found<'_>, copy: bool) -> Option<()> {
+        match found.line.len() {
+            0 => return None,
+            _ if copy => found.sheet.copy(&found.line, &mut self.bytes)?,
+            len => self.absent_bytes += len.min(MAX_BLOCK_BYTES),
+        }
+        self.note_full(found.line.outputs_at.get(), true);
+        self.ids.push(found.line.id);
+        Some(())
     }
 
     /// Makes a leaf of the well-formed transaction that was just appended to `bytes`.
@@ -104,6 +124,18 @@ impl List {
             .map(|full| (full.index as usize, &self.bytes[full.start as usize..full.end as usize]));
         hash::many(messages, |index, id| self.ids[index] = id);
         self.full.iter_mut().for_each(|full| full.hashed = true);
+    }
+
+    /// The places of the leaves that wait for [`Self::hash`].
+    pub(crate) fn unhashed(&self) -> impl Iterator<Item = usize> {
+        self.full.iter().filter(|full| !full.hashed).map(|full| full.index as usize)
+    }
+
+    /// In place of [`Self::hash`]: takes the txids that it found for the same leaves before.
+    pub(crate) fn name(&mut self, ids: &[Hash]) {
+        for (full, id) in self.full.iter_mut().filter(|full| !full.hashed).zip(ids) {
+            (self.ids[full.index as usize], full.hashed) = (*id, true);
+        }
     }
 
     /// The txid of a leaf that a later one spends, which can't wait for the batch.
@@ -131,24 +163,32 @@ impl List {
         self.full.iter().map(|full| self.tx(full))
     }
 
-    pub(crate) fn leaves(
-        &self,
-        range: Range<usize>,
-    ) -> impl ExactSizeIterator<Item = Leaf<'_>> + Clone {
-        let skipped = self.full.partition_point(|full| (full.index as usize) < range.start);
-        let mut full = self.full[skipped..].iter().peekable();
-        range.map(move |index| match full.next_if(|full| full.index as usize == index) {
+    pub(crate) fn leaves(&self) -> impl ExactSizeIterator<Item = Leaf<'_>> + Clone {
+        let mut full = self.full.iter().peekable();
+        (0..self.len()).map(move |index| match full.next_if(|full| full.index as usize == index) {
             Some(full) => Leaf::Full(self.tx(full)),
             None => Leaf::Bare(Txid::from_byte_array(self.ids[index])),
         })
     }
 
+    /// Checks the list as slice `index` of a block of so many `transactions`, and returns the root
+    /// of its subtree.
+    pub(crate) fn check(
+        &self,
+        index: usize,
+        transactions: usize,
+        mark: u8,
+    ) -> Result<Hash, BundleError> {
+        self.check_marks(index * SLICE_LEAVES, mark)?;
+        Ok(merkle::climb(&self.ids, merkle::depth(transactions).min(SLICE_DEPTH))?[0])
+    }
+
     /// Checks that exactly the coinbase and the marked leaves are in full. `first` is the place of
     /// the list's first leaf in its block.
-    pub(crate) fn check_marks(&self, first: usize, mark: u8) -> Result<(), BundleError> {
-        for (position, leaf) in (first as u32..).zip(self.leaves(0..self.len())) {
+    fn check_marks(&self, first: usize, mark: u8) -> Result<(), BundleError> {
+        for (position, leaf) in (first as u32..).zip(self.leaves()) {
             match (position, leaf) {
-                (0, Leaf::Full(tx)) if tx.is_coinbase() => {}
+                (0, Leaf::Full(tx)) if !tx.bytes.is_empty() && tx.is_coinbase() => {}
                 (0, _) => return Err(BundleError::NoCoinbase),
                 (_, Leaf::Bare(txid)) if is_marked(txid, mark) => {
                     return Err(BundleError::Hidden { position });

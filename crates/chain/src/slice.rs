@@ -10,29 +10,68 @@ use bytes::Bytes;
 
 use crate::hash::Hash;
 use crate::list::List;
-use crate::merkle::{self, WireBranch};
-use crate::{BundleError, Leaf, Outline, Pool, Reader, SLICE_DEPTH, SLICE_LEAVES, run};
+use crate::merkle::WireBranch;
+use crate::run::{self, Pooled, Run};
+use crate::{BundleError, Leaf, Outline, Pool, Reader, SLICE_LEAVES, ThinSlice};
 
 /// The positions in slice `index` of a block with `count` transactions.
 pub(crate) fn range(index: usize, count: usize) -> Range<usize> {
     index * SLICE_LEAVES..count.min((index + 1) * SLICE_LEAVES)
 }
 
+/// Where a slice claims to lie in a block's tree, and the branch that is to prove it.
+#[derive(Clone)]
+pub(crate) struct Place {
+    block_root: TxMerkleNode,
+    transactions: usize,
+    index: usize,
+    branch: Bytes,
+}
+
+impl Place {
+    /// Takes the branch off a slice's bytes, and also returns the run that follows it.
+    pub(crate) fn read(
+        header: &Header,
+        outline: &Outline,
+        index: usize,
+        wire: &Bytes,
+    ) -> Result<(Self, Bytes), BundleError> {
+        let block_root = header.merkle_root;
+        if outline.header().merkle_root != block_root || index >= outline.slices() {
+            return Err(BundleError::WrongSlices);
+        }
+        let mut reader = Reader::new(wire);
+        WireBranch::read(&mut reader, index, outline.slices())?;
+        let mut branch = wire.clone();
+        let run = branch.split_off(wire.len() - reader.rest().len());
+        Ok((Self { block_root, transactions: outline.transactions(), index, branch }, run))
+    }
+
+    pub(crate) fn leaves(&self) -> Range<usize> {
+        range(self.index, self.transactions)
+    }
+
+    /// Checks that these are the leaves here, and returns the root of their subtree.
+    pub(crate) fn check(&self, list: &List, mark: u8) -> Result<Hash, BundleError> {
+        let root = list.check(self.index, self.transactions, mark)?;
+        let slices = self.transactions.div_ceil(SLICE_LEAVES);
+        let branch = WireBranch::read(&mut Reader::new(&self.branch), self.index, slices)?;
+        branch.check(root, self.block_root).map(|()| root)
+    }
+}
+
 /// An aligned subtree of up to [`SLICE_LEAVES`] leaves, verified against a header. Clones are cheap.
 #[derive(Clone)]
-pub struct Slice(Arc<Inner>);
-
-struct Inner {
-    block_root: TxMerkleNode,
-    index: usize,
-    root: Hash,
-    list: List,
-    /// The branch, then the run.
-    wire: Bytes,
-    run_at: usize,
+pub struct Slice {
+    place: Place,
+    run: Arc<Run>,
 }
 
 impl Slice {
+    pub(crate) fn new(place: Place, run: Run) -> Self {
+        Self { place, run: Arc::new(run) }
+    }
+
     /// Checks a peer's bytes against a header and its outline.
     pub fn verify(
         header: &Header,
@@ -41,10 +80,14 @@ impl Slice {
         index: usize,
         wire: Bytes,
     ) -> Result<Self, BundleError> {
-        Self::check(header, outline, mark, index, wire, None).map(|inner| Self(Arc::new(inner)))
+        let (place, run) = Place::read(header, outline, index, &wire)?;
+        let mut list = run::read_all(&run, place.leaves().len(), Pooled::Nothing)?;
+        list.hash();
+        let root = place.check(&list, mark)?;
+        Ok(Self::new(place, Run::new(list, root, Some(run))))
     }
 
-    /// Rebuilds and verifies a thin slice. After a [`BundleError::Miss`], ask for the full one.
+    /// [`ThinSlice::verify`] and [`ThinSlice::fill`] in one.
     pub fn verify_thin(
         header: &Header,
         outline: &Outline,
@@ -53,98 +96,47 @@ impl Slice {
         wire: Bytes,
         pool: &Pool,
     ) -> Result<Self, BundleError> {
-        // A short id may name another transaction here than at an honest sender, and then any check
-        // of the contents can fail. A liar gains nothing: the full slice convicts it.
-        let mut inner = Self::check(header, outline, mark, index, wire, Some(pool)).map_err(
-            |error| match error {
-                BundleError::Malformed | BundleError::WrongSlices => error,
-                _ => BundleError::Miss,
-            },
-        )?;
-        inner.wire = inner.encode(None);
-        Ok(Self(Arc::new(inner)))
-    }
-
-    fn check(
-        header: &Header,
-        outline: &Outline,
-        mark: u8,
-        index: usize,
-        wire: Bytes,
-        pool: Option<&Pool>,
-    ) -> Result<Inner, BundleError> {
-        let block_root = header.merkle_root;
-        if outline.header().merkle_root != block_root || index >= outline.slices() {
-            return Err(BundleError::WrongSlices);
-        }
-        let positions = range(index, outline.transactions());
-        let mut reader = Reader::new(&wire);
-        let branch = WireBranch::read(&mut reader, index, outline.slices())?;
-        let run_at = wire.len() - reader.rest().len();
-        let mut list = List::for_wire(positions.len(), wire.len());
-        run::read(&mut reader, positions.len(), pool, &mut list)?;
-        if !reader.is_empty() {
-            return Err(BundleError::Malformed);
-        }
-        list.hash();
-        list.check_marks(positions.start, mark)?;
-        let root =
-            merkle::climb(list.ids(), merkle::depth(outline.transactions()).min(SLICE_DEPTH))?[0];
-        branch.check(root, block_root)?;
-        Ok(Inner { block_root, index, root, list, wire, run_at })
+        let thin = ThinSlice::verify(header, outline, mark, index, wire, pool)?;
+        thin.fill(pool).ok_or(BundleError::Miss)
     }
 
     pub fn index(&self) -> usize {
-        self.0.index
+        self.place.index
     }
 
     /// The bytes of its leaves, uncompressed. A valid block's slices stay within
     /// [`MAX_BLOCK_BYTES`](crate::MAX_BLOCK_BYTES) together, so stop collecting them past that.
     pub fn plain_len(&self) -> usize {
-        self.0.list.leaf_bytes()
+        self.run.list.leaf_bytes()
     }
 
     pub fn leaves(&self) -> impl ExactSizeIterator<Item = Leaf<'_>> {
-        self.0.list.leaves(0..self.0.list.len())
+        self.run.list.leaves()
     }
 
     /// What [`Slice::verify`] takes, also if this slice came thin.
     pub fn wire(&self) -> Bytes {
-        self.0.wire.clone()
+        [&self.place.branch[..], self.run.wire()].concat().into()
     }
 
-    /// What [`Slice::verify_thin`] takes.
+    /// What [`ThinSlice::verify`] takes.
     pub fn thin(&self, pool: &Pool) -> Bytes {
-        self.0.encode(Some(pool))
+        let mut out = self.place.branch.to_vec();
+        run::write(&mut out, self.run.list.leaves(), Some(pool));
+        out.into()
     }
 
     pub(crate) fn belongs_to(&self, outline: &Outline) -> bool {
-        self.0.block_root == outline.header().merkle_root
+        self.place.block_root == outline.header().merkle_root
     }
 
-    pub(crate) fn root(&self) -> Hash {
-        self.0.root
-    }
-
-    pub(crate) fn list(&self) -> &List {
-        &self.0.list
-    }
-
-    pub(crate) fn run(&self) -> &[u8] {
-        &self.0.wire[self.0.run_at..]
-    }
-}
-
-impl Inner {
-    fn encode(&self, pool: Option<&Pool>) -> Bytes {
-        let mut out = self.wire[..self.run_at].to_vec();
-        run::write(&mut out, self.list.leaves(0..self.list.len()), pool);
-        out.into()
+    pub(crate) fn into_run(self) -> Arc<Run> {
+        self.run
     }
 }
 
 impl fmt::Debug for Slice {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Slice({} of the tree {})", self.0.index, self.0.block_root)
+        write!(f, "Slice({} of the tree {})", self.place.index, self.place.block_root)
     }
 }

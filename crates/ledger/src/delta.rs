@@ -37,6 +37,8 @@ pub struct LedgerHash(pub [u8; 32]);
 
 const DOMAIN: &[u8; 8] = b"KSTLEDG1";
 const OUTPOINT_BYTES: usize = 36;
+/// Hashed at a time. BLAKE3 fills its vector lanes only from whole multiples of 16 KiB.
+const HASHED_BYTES: usize = 32 << 10;
 
 fn write_outpoint(out: &mut Vec<u8>, outpoint: &OutPoint) {
     out.extend_from_slice(outpoint.txid.as_byte_array());
@@ -47,9 +49,14 @@ impl LedgerHash {
     /// The hash after `block`, whose changes are `delta`.
     pub fn next(&self, block: BlockId, delta: &Delta) -> Self {
         let Delta { spent, created, .. } = delta;
-        // One buffer, because BLAKE3 uses its vector lanes only on long inputs.
-        let rows = spent.len() * OUTPOINT_BYTES + created.len() * (OUTPOINT_BYTES + Entry::BYTES);
-        let mut bytes = Vec::with_capacity(128 + rows);
+        let mut hasher = blake3::Hasher::new();
+        let mut bytes = Vec::with_capacity(HASHED_BYTES + OUTPOINT_BYTES + Entry::BYTES);
+        let mut hash_if_full = |bytes: &mut Vec<u8>| {
+            if bytes.len() >= HASHED_BYTES {
+                hasher.update(&bytes[..HASHED_BYTES]);
+                bytes.drain(..HASHED_BYTES);
+            }
+        };
         bytes.extend_from_slice(DOMAIN);
         bytes.extend_from_slice(&self.0);
         bytes.extend_from_slice(&block.height.to_le_bytes());
@@ -58,12 +65,14 @@ impl LedgerHash {
         bytes.extend_from_slice(&(created.len() as u32).to_le_bytes());
         for (outpoint, _) in spent {
             write_outpoint(&mut bytes, outpoint);
+            hash_if_full(&mut bytes);
         }
         for (outpoint, entry) in created {
             write_outpoint(&mut bytes, outpoint);
             bytes.extend_from_slice(&entry.to_bytes());
+            hash_if_full(&mut bytes);
         }
-        Self(blake3::hash(&bytes).into())
+        Self(hasher.update(&bytes).finalize().into())
     }
 }
 

@@ -39,9 +39,10 @@ pub const CALLER_FRAME_BYTES: usize = 4 * MAX_MESSAGE_BYTES;
 pub const INLINE_JOB_BYTES: usize = 24 << 10;
 /// Threads that do the lookups of waiting blocks, on a machine with more than that to spare.
 pub const LOOKUP_THREADS: usize = 2;
-/// Free memory goes back to the system this long after the ledger's last job, and then ever less often.
-pub const TRIM_AFTER: Duration = Duration::from_millis(500);
-pub const TRIM_INTERVAL: Duration = Duration::from_secs(30);
+/// The ledger rests this long after its last job or the last piece of a block, and then ever less often.
+/// Until then a relay's peers, and other nodes on its machine, may still be waiting for that block.
+pub const REST_AFTER: Duration = Duration::from_secs(2);
+pub const REST_INTERVAL: Duration = Duration::from_secs(30);
 /// A spare thread ends after this long without work.
 pub const IDLE_THREAD: Duration = Duration::from_secs(5);
 /// Threads for the services' blocking work.

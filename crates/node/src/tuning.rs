@@ -5,11 +5,18 @@
 #![allow(unsafe_code)]
 
 /// Only the main arena can be trimmed in full, so all threads of the process share it from here on.
+///
+/// It also keeps what is freed until [`trim`], so that each block of a burst reuses the pages of the last.
 pub fn share_one_arena() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    // SAFETY: the call takes no pointers, and sets one integer under the allocator's lock.
+    // SAFETY: each call takes no pointers, and sets one integer under the allocator's lock.
     unsafe {
+        /// More than any buffer for a block takes.
+        const MAPPED_BYTES: i32 = 4 << 20;
+        const KEPT_BYTES: i32 = 16 << 20;
         libc::mallopt(libc::M_ARENA_MAX, 1);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, MAPPED_BYTES);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, KEPT_BYTES);
     }
 }
 

@@ -104,6 +104,8 @@ impl Board {
             if accept(&view) {
                 return view;
             }
+            // A long poll would otherwise keep blocks in memory that the store has written out.
+            drop(view);
             let _ = changes.changed().await;
         }
     }

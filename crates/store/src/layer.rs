@@ -7,6 +7,9 @@ use kestrel_ledger::{Delta, Owner};
 use crate::error::Result;
 use crate::table::{Source, Span, Table, build_in_memory};
 
+/// Tags compared at once.
+const SCANNED_TAGS: usize = 64;
+
 #[expect(
     clippy::large_enum_variant,
     reason = "always behind an `Arc`, and tables are the hot path"
@@ -17,14 +20,18 @@ pub enum Layer {
         span: Span,
         delta: Arc<Delta>,
         sorted: OnceLock<Box<Table>>,
-        by_owner: OnceLock<Box<[u64]>>,
+        /// A [`tag`] for each spent entry and then each created one, so that a balance need not wait
+        /// for the table, which takes milliseconds to build.
+        owners: Box<[u16]>,
     },
     Table(Table),
 }
 
 impl Layer {
     pub fn of_block(span: Span, delta: Arc<Delta>) -> Arc<Layer> {
-        Arc::new(Layer::Block { span, delta, sorted: OnceLock::new(), by_owner: OnceLock::new() })
+        let entries = delta.spent.iter().chain(&delta.created);
+        let owners = entries.map(|(_, entry)| tag(&entry.owner)).collect();
+        Arc::new(Layer::Block { span, delta, sorted: OnceLock::new(), owners })
     }
 
     pub fn of_table(table: Table) -> Arc<Layer> {
@@ -57,23 +64,19 @@ impl Layer {
         }
     }
 
-    /// What this layer adds to an owner's balance. The first call on a block must not wait for its table to be
-    /// built, which takes milliseconds, so a block gets a small index of its own.
+    /// What this layer adds to an owner's balance.
     pub fn balance_change(&self, owner: &Owner) -> Result<i64> {
-        let Layer::Block { delta, by_owner, .. } = self else {
+        let Layer::Block { delta, owners, .. } = self else {
             return self.table().balance_change(owner);
         };
-        let rows = by_owner.get_or_init(|| {
-            let entries = delta.spent.iter().chain(&delta.created);
-            let mut rows: Box<[u64]> =
-                (0..).zip(entries).map(|(row, (_, entry))| tag(&entry.owner) | row).collect();
-            rows.sort_unstable();
-            rows
-        });
-        let (tag, row_of) = (tag(owner), |packed: u64| packed as u32 as usize);
-        let tagged = rows[rows.partition_point(|packed| *packed < tag)..]
-            .iter()
-            .take_while(|packed| *packed >> 32 == tag >> 32);
+        let tag = tag(owner);
+        // Without an early exit, a whole chunk is compared in a few vector instructions.
+        let has_tag = |tags: &[u16]| tags.iter().fold(false, |any, other| any | (*other == tag));
+        let chunks = owners.chunks(SCANNED_TAGS).zip((0..).step_by(SCANNED_TAGS));
+        let tagged = chunks
+            .filter(|(tags, _)| has_tag(tags))
+            .flat_map(|(tags, first)| tags.iter().zip(first..))
+            .filter_map(|(other, row)| (*other == tag).then_some(row));
         let change = |sum: i64, row: usize| {
             let (entry, sign) = match row.checked_sub(delta.spent.len()) {
                 None => (&delta.spent[row].1, -1),
@@ -82,7 +85,7 @@ impl Layer {
             let amount = if entry.owner == *owner { entry.amount.0.cast_signed() } else { 0 };
             sum.wrapping_add(amount.wrapping_mul(sign))
         };
-        Ok(tagged.map(|packed| row_of(*packed)).fold(0, change))
+        Ok(tagged.fold(0, change))
     }
 
     /// The table, if it is mapped from a file.
@@ -108,10 +111,11 @@ impl Layer {
     }
 }
 
-/// Four bytes of an owner's program, above the room for a row number. Owners that share them cost only a longer scan.
-fn tag(owner: &Owner) -> u64 {
-    let [_, _, a, b, c, d, ..] = *owner.as_bytes();
-    u64::from_be_bytes([a, b, c, d, 0, 0, 0, 0])
+/// Two bytes of an owner's program. Owners that share them cost only a longer scan.
+#[inline]
+fn tag(owner: &Owner) -> u16 {
+    let [_, _, low, high, ..] = *owner.as_bytes();
+    u16::from_le_bytes([low, high])
 }
 
 /// Consecutive layers, oldest first, as the makings of one table. There must be at least one.

@@ -28,7 +28,7 @@ pub use disk::{
     restart_on_unreadable_page,
 };
 pub use error::{Error, Result};
-pub use files::is_ledger_file;
+pub use files::{Scratch, is_ledger_file};
 pub use journal::Journal;
 pub use limits::{LOG_BYTES, Limits, PIECE_BYTES, RELEASE_DEPTH_BLOCKS};
 pub use log::BundleLog;

@@ -8,6 +8,8 @@ pub(crate) const UNMERGED_SNAPSHOTS: usize = 2;
 pub(crate) const MERGE_RATIO: u64 = 2;
 /// This many scratch tables become a snapshot without waiting for a round height.
 pub(crate) const SCRATCH_TABLES: usize = 12;
+/// So do scratch tables of this size together, once the store rests: about 12 full blocks.
+pub(crate) const SCRATCH_BYTES: u64 = 14 << 20;
 /// Freeing a table larger than this takes milliseconds, so it is left to a task.
 pub(crate) const LARGE_TABLE_BYTES: u64 = 8 << 20;
 /// With more scratch tables than this, the background has fallen behind and a commit merges them itself.
@@ -74,6 +76,12 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// A reorganisation's seven full blocks fit in memory, so nothing is sorted or written until
+    /// [`Store::rest`](crate::Store::rest).
+    pub fn lean() -> Limits {
+        Limits { burst_changes: 80_000, ..Limits::default() }
+    }
+
     /// For a machine that can spare about 50 MB during a catch-up. Fewer and larger tables make
     /// lookups shorter, and are rewritten less often.
     pub fn roomy() -> Limits {

@@ -21,33 +21,59 @@ pub struct Overlay {
 /// Consecutive blocks. An outpoint's last change is found in one step, however many they are.
 #[derive(Default)]
 struct Run {
-    deltas: Vec<Arc<Delta>>,
+    deltas: Deltas,
     places: HashTable<Place>,
     changes: usize,
 }
 
-#[derive(Clone, Copy)]
-struct Place {
-    key: u64,
-    block: u32,
-    /// Counts through the block's spent entries and then its created ones.
-    position: u32,
-}
+/// Each with the number of its first change. Numbers count through a block's spent entries, then
+/// its created ones, and on into the next block.
+#[derive(Default)]
+struct Deltas(Vec<(u32, Arc<Delta>)>);
 
-impl Place {
+impl Deltas {
+    fn end(&self) -> u32 {
+        let end = |(first, last): &(u32, Arc<Delta>)| {
+            first + (last.spent.len() + last.created.len()) as u32
+        };
+        self.0.last().map_or(0, end)
+    }
+
     /// The change, and whether it is a creation.
     #[inline]
-    fn read(self, deltas: &[Arc<Delta>]) -> (&(OutPoint, Entry), bool) {
-        let (delta, position) = (&deltas[self.block as usize], self.position as usize);
+    fn read(&self, number: u32) -> (&(OutPoint, Entry), bool) {
+        let (first, delta) = &self.0[self.0.partition_point(|(first, _)| *first <= number) - 1];
+        let position = (number - first) as usize;
         match position.checked_sub(delta.spent.len()) {
             Some(position) => (&delta.created[position], true),
             None => (&delta.spent[position], false),
         }
     }
+}
+
+/// It is small because the index of a whole branch should stay in the cache.
+#[derive(Clone, Copy)]
+struct Place {
+    /// Half of the outpoint's key.
+    key: u32,
+    number: u32,
+}
+
+impl Place {
+    #[inline]
+    fn key(entry_key: u64) -> u32 {
+        (entry_key >> 32) as u32
+    }
+
+    /// The table takes its bucket from the low bits, and a tag from the high ones.
+    #[inline]
+    fn hash(key: u32) -> u64 {
+        u64::from(key) << 32 | u64::from(key)
+    }
 
     #[inline]
-    fn is_of(self, key: u64, outpoint: &OutPoint, deltas: &[Arc<Delta>]) -> bool {
-        self.key == key && self.read(deltas).0.0 == *outpoint
+    fn is_of(self, key: u32, outpoint: &OutPoint, deltas: &Deltas) -> bool {
+        self.key == key && deltas.read(self.number).0.0 == *outpoint
     }
 }
 
@@ -62,11 +88,11 @@ impl Overlay {
     }
 
     pub fn blocks(&self) -> usize {
-        self.runs().map(|run| run.deltas.len()).sum()
+        self.runs().map(|run| run.deltas.0.len()).sum()
     }
 
     pub fn open_blocks(&self) -> usize {
-        self.open.deltas.len()
+        self.open.deltas.0.len()
     }
 
     pub fn open_changes(&self) -> usize {
@@ -76,16 +102,22 @@ impl Overlay {
     pub fn push(&mut self, layer: &Layer) {
         let Some(delta) = layer.delta() else { return };
         let Run { deltas, places, changes } = &mut self.open;
-        let block = deltas.len() as u32;
-        deltas.push(delta.clone());
+        let first = deltas.end();
+        deltas.0.push((first, delta.clone()));
         *changes += layer.unsorted_changes();
-        places.reserve(delta.spent.len() + delta.created.len(), |place| place.key);
-        for ((outpoint, _), position) in delta.spent.iter().chain(&delta.created).zip(0..) {
-            let key = entry_key(outpoint);
-            let slot =
-                places.entry(key, |place| place.is_of(key, outpoint, deltas), |place| place.key);
-            slot.insert(Place { key, block, position });
+        let rehash = |place: &Place| Place::hash(place.key);
+        // A spend often takes the place of a creation, so only those are sure to need room.
+        places.reserve(delta.created.len(), rehash);
+        for ((outpoint, _), number) in delta.spent.iter().chain(&delta.created).zip(first..) {
+            let key = Place::key(entry_key(outpoint));
+            let is_same = |place: &Place| place.is_of(key, outpoint, deltas);
+            places.entry(Place::hash(key), is_same, rehash).insert(Place { key, number });
         }
+    }
+
+    /// Forgets the open run, whose blocks must be pushed again.
+    pub fn reopen(&mut self) {
+        self.open = Run::default();
     }
 
     /// Ends the open run, which `flush` will turn into a table.
@@ -107,9 +139,10 @@ impl Overlay {
     pub fn search(&self, batch: &mut Batch) {
         for run in self.runs().rev().filter(|run| run.changes > 0) {
             batch.settle(|key, outpoint| {
-                let place =
-                    run.places.find(key, |place| place.is_of(key, outpoint, &run.deltas))?;
-                let ((_, entry), created) = place.read(&run.deltas);
+                let key = Place::key(key);
+                let is_same = |place: &Place| place.is_of(key, outpoint, &run.deltas);
+                let place = run.places.find(Place::hash(key), is_same)?;
+                let ((_, entry), created) = run.deltas.read(place.number);
                 Some(created.then_some(*entry))
             });
         }

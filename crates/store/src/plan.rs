@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crate::layer::Layer;
-use crate::limits::{MERGE_RATIO, SCRATCH_TABLES, UNMERGED_SNAPSHOTS};
+use crate::limits::{MERGE_RATIO, SCRATCH_BYTES, SCRATCH_TABLES, UNMERGED_SNAPSHOTS};
 
 /// The tables that should become one durable table next. The first `durable` of them are durable
 /// already, and the ledger can be undone in memory down to `undo_height`.
@@ -16,6 +16,7 @@ pub fn plan(
     durable: usize,
     undo_height: u32,
     snapshot_blocks: u32,
+    resting: bool,
 ) -> Option<Range<usize>> {
     let is_round =
         |at: &usize| *at == 0 || tables[*at].span().height().is_multiple_of(snapshot_blocks);
@@ -25,7 +26,8 @@ pub fn plan(
         return Some(round.next().map_or(0, |last| last + 1)..durable + count);
     }
     // Heavy blocks get snapshots in between, so that a restart has few of them to replay.
-    if tables.len() - durable >= SCRATCH_TABLES {
+    let scratch_bytes = || tables[durable..].iter().map(|it| it.table().bytes()).sum::<u64>();
+    if tables.len() - durable >= SCRATCH_TABLES || resting && scratch_bytes() >= SCRATCH_BYTES {
         return Some(durable..tables.len());
     }
     // An undo into the middle of a merged table would cost that table, and perhaps every snapshot.

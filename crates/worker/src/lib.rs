@@ -4,11 +4,13 @@
 //! pieces of blocks, on any thread. Neither has a thread or a clock of its own, so the node and the
 //! simulator run the same code.
 
+mod held;
 pub mod limits;
 mod observer;
 mod pieces;
 mod prepared;
 mod reader;
+mod sheets;
 mod shelf;
 pub mod wallet;
 mod worker;

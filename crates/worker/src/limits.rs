@@ -9,8 +9,12 @@ pub const WAITING_BLOCKS: usize = 4_096;
 pub const SERVING_BYTES: usize = 6 << 20;
 pub const SERVING_BLOCKS: usize = 8;
 
-/// Displaced transactions kept to rebuild thin slices: about 8 full blocks.
+/// Displaced transactions kept to rebuild thin slices: about 6 full blocks.
 pub const POOL_BYTES: usize = 8 << 20;
+/// The newest blocks whose leaves lie ready for the pool, in mapped files.
+pub const SHEET_BLOCKS: usize = 8;
+/// Applied blocks that came thin and may wait to be encoded for the log.
+pub const UNLOGGED_BLOCKS: usize = 8;
 
 /// Logged headers read at a time during the replay at a start.
 pub const REPLAY_BLOCKS: usize = 2_048;

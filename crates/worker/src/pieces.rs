@@ -1,45 +1,45 @@
-//! Checks pieces of blocks, holds them until they are applied, and cuts them for serving.
+//! Checks pieces of blocks, holds them until they are logged, and cuts them for serving.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Bundle, BundleError, Chain, MAX_WIRE_BYTES, Outline, Pool, Slice};
+use kestrel_chain::{BlockId, Bundle, BundleError, Chain, Outline};
+use kestrel_chain::{MAX_BLOCK_BYTES, MAX_WIRE_BYTES, Pool, Slice, ThinSlice};
 use kestrel_protocol::{Form, Piece, Verdict};
-use kestrel_store::BundleLog;
+use kestrel_store::{BundleLog, Scratch};
 
+use crate::held::{Held, HeldSlice};
 use crate::limits::{POOL_BYTES, SERVING_BLOCKS, SERVING_BYTES, WAITING_BLOCKS, WAITING_BYTES};
 use crate::lock;
 use crate::prepared::Prepared;
+use crate::sheets::Sheets;
 use crate::shelf::Shelf;
-
-/// What has been checked of a block that is not applied yet.
-#[derive(Default)]
-struct Waiting {
-    whole: Option<Arc<Prepared>>,
-    outline: Option<Outline>,
-    /// One place for each slice that the outline proves.
-    slices: Vec<Option<Slice>>,
-}
 
 /// No lock is held while bytes are hashed or read, so checks run in parallel.
 pub struct Pieces {
     mark: u8,
     log: BundleLog,
-    waiting: Mutex<Shelf<Waiting>>,
+    waiting: Mutex<Shelf<Held>>,
     /// Cutting a logged bundle into slices needs its tree, which is too costly to build each time.
     serving: Mutex<Shelf<Bundle>>,
     pool: Mutex<Arc<Pool>>,
+    sheets: Sheets,
+    /// A good piece has come since [`Pieces::were_arriving`].
+    arriving: AtomicBool,
 }
 
 impl Pieces {
-    pub fn new(mark: u8, log: BundleLog) -> Self {
+    pub fn new(mark: u8, log: BundleLog, scratch: Scratch) -> Self {
         Self {
             mark,
             log,
             waiting: Mutex::new(Shelf::new(WAITING_BLOCKS, WAITING_BYTES)),
             serving: Mutex::new(Shelf::new(SERVING_BLOCKS, SERVING_BYTES)),
             pool: Mutex::new(Arc::new(Pool::new(0))),
+            sheets: Sheets::new(scratch),
+            arriving: AtomicBool::new(false),
         }
     }
 
@@ -79,9 +79,13 @@ impl Pieces {
             return Verdict::Bad;
         }
         let checked = match form {
-            Form::Plain => Slice::verify(header, &outline, self.mark, index, bytes),
+            Form::Plain => {
+                Slice::verify(header, &outline, self.mark, index, bytes).map(HeldSlice::Plain)
+            }
             Form::Thin => {
-                Slice::verify_thin(header, &outline, self.mark, index, bytes, &self.pool())
+                let pool = self.pool();
+                let thin = ThinSlice::verify(header, &outline, self.mark, index, bytes, &pool);
+                thin.map(|thin| HeldSlice::Thin(Arc::new(thin), pool))
             }
         };
         let slice = match checked {
@@ -96,31 +100,55 @@ impl Pieces {
         };
         if place.replace(slice).is_none() {
             shelf.grow(block.id(), bytes);
+            self.arriving.store(true, Relaxed);
         }
         verdict(Ok(outline.slices()))
     }
 
     /// Runs `add` on what waits for `block`, and counts `bytes` if it says that they are new.
-    fn hold(&self, block: BlockId, bytes: usize, add: impl FnOnce(&mut Waiting) -> bool) {
+    fn hold(&self, block: BlockId, bytes: usize, add: impl FnOnce(&mut Held) -> bool) {
         let mut shelf = lock(&self.waiting);
         if shelf.get(block).is_none() {
-            shelf.put(block, Waiting::default(), 0);
+            shelf.put(block, Held::default(), 0);
         }
         if shelf.get(block).is_some_and(add) {
             shelf.grow(block, bytes);
+            self.arriving.store(true, Relaxed);
         }
+    }
+
+    /// Whether any good piece has come since the last call.
+    pub fn were_arriving(&self) -> bool {
+        self.arriving.swap(false, Relaxed)
     }
 
     pub fn forget(&self, block: BlockId) {
-        lock(&self.waiting).remove(block);
+        let mut shelf = lock(&self.waiting);
+        if shelf.get(block).is_some_and(|held| !held.applied) {
+            shelf.remove(block);
+        }
     }
 
     pub fn fill_pool(&self, blocks: &[BlockId]) {
-        let mut pool = Pool::new(POOL_BYTES);
-        for bundle in blocks.iter().filter_map(|&block| self.bundle(block)) {
-            pool.add_bundle(&bundle);
-        }
+        let sheet = |&block: &BlockId| {
+            let lay = || Some(self.sheets.lay(block, &self.bundle(block)?));
+            self.sheets.get(block).or_else(|| Some(lay()?.unwrap_or_else(|in_memory| in_memory)))
+        };
+        let seed = blocks.last().and_then(|last| last.hash[..].first_chunk().copied());
+        let sheets = blocks.iter().filter_map(sheet).collect();
+        let pool = Pool::of(sheets, POOL_BYTES, seed.map_or(0, u64::from_le_bytes));
         *lock(&self.pool) = Arc::new(pool);
+    }
+
+    /// Lays out the sheets of the `newest` blocks, and frees what only a burst needed.
+    pub fn rest(&self, newest: &[BlockId]) {
+        self.sheets.keep_only(newest);
+        for &block in newest.iter().filter(|&&block| self.sheets.get(block).is_none()) {
+            if self.bundle(block).is_some_and(|bundle| self.sheets.lay(block, &bundle).is_err()) {
+                break;
+            }
+        }
+        lock(&self.serving).retain(|_| false);
     }
 
     fn pool(&self) -> Arc<Pool> {
@@ -129,7 +157,7 @@ impl Pieces {
 
     /// The block's bundle, ready to apply, wherever it is.
     pub fn prepared(&self, block: BlockId) -> Option<Arc<Prepared>> {
-        self.assembled(block).or_else(|| self.logged(block).map(Prepared::new))
+        self.whole(block).or_else(|| self.bundle(block).map(Prepared::new))
     }
 
     /// The whole bundles that wait at these heights, on any branch.
@@ -138,24 +166,38 @@ impl Pieces {
     }
 
     pub fn bundle(&self, block: BlockId) -> Option<Bundle> {
-        self.assembled(block).map(|whole| whole.bundle.clone()).or_else(|| self.logged(block))
+        self.held(block).or_else(|| self.logged(block))
     }
 
-    /// The waiting bundle, joined from its slices if they are all here.
-    fn assembled(&self, block: BlockId) -> Option<Arc<Prepared>> {
-        let (outline, slices) = {
+    fn held(&self, block: BlockId) -> Option<Bundle> {
+        self.whole(block).map(|whole| whole.bundle.clone()).or_else(|| self.joined(block))
+    }
+
+    fn whole(&self, block: BlockId) -> Option<Arc<Prepared>> {
+        lock(&self.waiting).get(block)?.whole.clone()
+    }
+
+    /// The waiting bundle, if its slices are all here. It is not kept, since thin ones take a fifth
+    /// of its memory.
+    fn joined(&self, block: BlockId) -> Option<Bundle> {
+        let (outline, slices): (_, Vec<_>) = {
             let mut shelf = lock(&self.waiting);
             let held = shelf.get(block)?;
-            if let Some(whole) = &held.whole {
-                return Some(whole.clone());
-            }
             (held.outline.clone()?, held.slices.iter().cloned().collect::<Option<_>>()?)
         };
-        let prepared = Prepared::new(Bundle::from_slices(&outline, slices).ok()?);
-        if let Some(held) = lock(&self.waiting).get(block) {
-            held.whole = Some(prepared.clone());
+        // A few bytes of short ids could otherwise ask for far more memory than any block takes.
+        if slices.iter().map(HeldSlice::plain_len).sum::<usize>() > MAX_BLOCK_BYTES {
+            return None;
         }
-        Some(prepared)
+        let Some(slices) = slices.iter().map(HeldSlice::full).collect() else {
+            tracing::warn!(%block, "the displaced transactions are damaged");
+            // With no pool, the block is fetched again in full.
+            self.sheets.keep_only(&[]);
+            self.fill_pool(&[]);
+            lock(&self.waiting).remove(block);
+            return None;
+        };
+        Bundle::from_slices(&outline, slices).ok()
     }
 
     /// Checked against its header again, so that no damage on disk can reach the ledger.
@@ -166,18 +208,41 @@ impl Pieces {
         Bundle::verify(&self.log.header(block)?, self.mark, self.log.read(block)?).ok()
     }
 
-    /// Moves an applied block from memory to the log.
+    /// Keeps an applied block as it is, if it came thin. Then it must be given to [`Pieces::log_kept`].
+    pub fn keep_if_thin(&self, block: BlockId) -> bool {
+        let mut shelf = lock(&self.waiting);
+        shelf.get(block).filter(|held| held.is_thin()).map(|held| held.applied = true).is_some()
+    }
+
+    pub fn log_kept(&self, block: &Chain) {
+        if let Some(bundle) = self.bundle(block.id()) {
+            self.log(block, &bundle);
+            let _laid_when_needed = self.sheets.lay(block.id(), &bundle);
+        }
+        lock(&self.waiting).remove(block.id());
+    }
+
+    /// Moves an applied block from memory to the log. The newest stays at hand, for peers that are
+    /// still fetching it and for its sheet.
     pub fn retire(&self, block: &Chain, bundle: &Bundle) {
+        self.log(block, bundle);
+        let mut serving = lock(&self.serving);
+        block.parent().inspect(|parent| serving.remove(parent.id()));
+        serving.put(block.id(), bundle.clone(), bundle.plain_len());
+        drop(serving);
+        lock(&self.waiting).remove(block.id());
+    }
+
+    fn log(&self, block: &Chain, bundle: &Bundle) {
         if let Err(error) = self.log.append(block, &bundle.wire()) {
             // The ledger needs no log to go on. Without one, a restart fetches these blocks again.
             tracing::warn!(block = %block.id(), %error, "can't log a bundle");
         }
-        self.forget(block.id());
     }
 
     pub fn read(&self, block: BlockId, piece: Piece) -> Option<Bytes> {
         match piece {
-            Piece::Bundle => self.log.read(block).or_else(|| Some(self.bundle(block)?.wire())),
+            Piece::Bundle => self.log.read(block).or_else(|| Some(self.held(block)?.wire())),
             Piece::Outline => {
                 let held = lock(&self.waiting).get(block).and_then(|held| held.outline.clone());
                 held.map(|outline| outline.wire()).or_else(|| Some(self.serving(block)?.outline()))
@@ -189,8 +254,7 @@ impl Pieces {
     fn read_slice(&self, block: BlockId, index: usize, form: Form) -> Option<Bytes> {
         let held = lock(&self.waiting).get(block).and_then(|held| held.slices.get(index)?.clone());
         match (held, form) {
-            (Some(slice), Form::Plain) => Some(slice.wire()),
-            (Some(slice), Form::Thin) => Some(slice.thin(&self.pool())),
+            (Some(slice), _) => slice.read(form, &self.pool()),
             (None, Form::Plain) => self.serving(block)?.slice(index),
             (None, Form::Thin) => self.serving(block)?.thin_slice(index, &self.pool()),
         }

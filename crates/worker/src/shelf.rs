@@ -57,6 +57,11 @@ impl<T> Shelf<T> {
         }
     }
 
+    pub fn retain(&mut self, mut keep: impl FnMut(BlockId) -> bool) {
+        self.items.retain(|&block, _| keep(block));
+        self.bytes = self.items.values().map(|item| item.bytes).sum();
+    }
+
     pub fn remove(&mut self, block: BlockId) {
         if let Some(item) = self.items.remove(&block) {
             self.bytes -= item.bytes;

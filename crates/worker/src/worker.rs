@@ -7,7 +7,7 @@ use kestrel_chain::Chain;
 use kestrel_protocol::{Done, Job, Resume, Stall};
 use kestrel_store::{BundleLog, Result, Store, Task};
 
-use crate::limits::{GLANCE_BLOCKS, REPLAY_BLOCKS};
+use crate::limits::{GLANCE_BLOCKS, REPLAY_BLOCKS, SHEET_BLOCKS, UNLOGGED_BLOCKS};
 use crate::pieces::Pieces;
 use crate::{Glance, Observer, Reader};
 
@@ -16,6 +16,9 @@ pub struct Worker {
     store: Store,
     log: BundleLog,
     reader: Reader,
+    /// The tip and the blocks just under it that came thin, oldest first. Encoding them for the log
+    /// costs as much as applying them, so it waits. A crash meanwhile costs only fetching them again.
+    unlogged: Vec<Chain>,
 }
 
 impl Worker {
@@ -26,8 +29,8 @@ impl Worker {
         mark: u8,
         observer: &mut dyn Observer,
     ) -> Result<(Self, Resume)> {
-        let reader = Reader::new(Pieces::new(mark, log.clone()), &store);
-        let mut worker = Self { store, log, reader };
+        let reader = Reader::new(Pieces::new(mark, log.clone(), store.scratch()), &store);
+        let mut worker = Self { store, log, reader, unlogged: Vec::new() };
         worker.replay_log(observer);
         let resume = worker.resume();
         Ok((worker, resume))
@@ -38,10 +41,14 @@ impl Worker {
         let tip = self.store.chain().clone();
         Resume {
             anchor: Chain::from_checkpoint(self.store.anchor()),
-            held_from: self.log.held_from(tip.height()),
+            held_from: self.held_from(),
             ledger: self.store.ledger_hash(),
             tip,
         }
+    }
+
+    fn held_from(&self) -> u32 {
+        self.log.held_from(self.store.chain().height().saturating_sub(self.unlogged.len() as u32))
     }
 
     pub fn reader(&self) -> Reader {
@@ -60,6 +67,7 @@ impl Worker {
             Job::Revalidate { toward } => self.go_back(Store::revalidate, &toward, observer),
             other => return self.reader.run(other),
         };
+        self.reader.pieces.were_arriving();
         self.reader.follow(&self.store);
         Some(done)
     }
@@ -79,10 +87,24 @@ impl Worker {
         waiting.into_iter().filter_map(|block| block.glance(self.store.view()))
     }
 
-    /// See [`Store::rest`].
+    /// Whether no piece of a block has come since the last ledger job, or since this was last asked.
+    pub fn is_quiet(&self) -> bool {
+        !self.reader.pieces.were_arriving()
+    }
+
+    /// Does the work that no trader waits for, and gives up the memory of a burst. Call it when no
+    /// block has come for a while, then ask for tasks.
     pub fn rest(&mut self) {
         self.store.rest();
         self.reader.follow(&self.store);
+        self.complete_log();
+        let newest = self.store.recent().rev().take(SHEET_BLOCKS).map(|view| view.block());
+        self.reader.pieces.rest(&newest.collect::<Vec<_>>());
+    }
+
+    /// Logs every applied block. Call it before a stop.
+    pub fn complete_log(&mut self) {
+        self.unlogged.drain(..).for_each(|block| self.reader.pieces.log_kept(&block));
     }
 
     /// Falls back to a sound snapshot if a read has found damage. Call it when one fails, and give
@@ -138,9 +160,14 @@ impl Worker {
             Ok(ledger) => ledger,
             Err(error) => return self.fail(error, block, observer),
         };
-        self.reader.pieces.retire(block, &prepared.bundle);
+        if self.unlogged.len() < UNLOGGED_BLOCKS && self.reader.pieces.keep_if_thin(block.id()) {
+            self.unlogged.push(block.clone());
+        } else {
+            self.complete_log();
+            self.reader.pieces.retire(block, &prepared.bundle);
+        }
         observer.applied(self.store.view(), &prepared.bundle, &delta);
-        Done::Applied { block: block.id(), ledger, held_from: self.log.held_from(block.height()) }
+        Done::Applied { block: block.id(), ledger, held_from: self.held_from() }
     }
 
     /// A fault is either damage, which the store can fall back from, or one to wait out.
@@ -170,7 +197,8 @@ impl Worker {
         self.rewound(toward, observer)
     }
 
-    fn rewound(&self, branch: &Chain, observer: &mut dyn Observer) -> Done {
+    fn rewound(&mut self, branch: &Chain, observer: &mut dyn Observer) -> Done {
+        self.complete_log();
         observer.rewound(self.store.view());
         let tip = self.store.chain().clone();
         let held_to = self.log.held_to(branch, tip.height());

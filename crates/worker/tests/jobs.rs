@@ -8,6 +8,7 @@ use kestrel_ledger::{Delta, LedgerHash};
 use kestrel_protocol::{Done, Form, Job, PeerId, Piece, Resume, Stall, Verdict};
 use kestrel_store::{BundleLog, Disk, LedgerView, Limits, MemoryDisk, Options, Store};
 use kestrel_traffic::{Block, History, Load, Phase, Recipe, World};
+use kestrel_worker::limits::UNLOGGED_BLOCKS;
 use kestrel_worker::{Observer, Worker};
 
 const MARK: u8 = 0x4b;
@@ -228,6 +229,102 @@ fn a_thin_slice_is_rebuilt_only_from_the_displaced_block() {
     receiver.worker.run(pool, &mut ());
     assert_eq!(receiver.check(&rival, piece, thin), GOOD);
     assert_eq!(receiver.read(&rival, plain(1)), Some(full));
+}
+
+/// A rig that has replaced one block by `count`, which came thin, and a rig that got them whole.
+fn after_thin_branch(count: usize, rested: bool) -> (Rig, Rig, Vec<Block>) {
+    let (mut sender, mut receiver) = (Rig::new(), Rig::new());
+    let displaced = sender.next(THREE_SLICES);
+    let fork = sender.blocks[12].id();
+    let mut branch = vec![sender.build(fork, THREE_SLICES, Some((displaced.clone(), 80)))];
+    while branch.len() < count {
+        branch.push(sender.build(branch[branch.len() - 1].id(), THREE_SLICES, None));
+    }
+    for rig in [&mut sender, &mut receiver] {
+        rig.take(&displaced);
+        if rested {
+            rig.worker.rest();
+            // A sheet that was laid out beforehand needs no log.
+            rig.flip_last_byte("bundles");
+        }
+        rig.worker.run(Job::Pool { blocks: vec![displaced.id()] }, &mut ());
+        rig.go_back(Job::Rewind { toward: branch[0].chain.clone() });
+    }
+    for block in &branch {
+        let ledger = sender.take(block);
+        let thin = (0..3).map(|index| Piece::Slice(index, Form::Thin));
+        for piece in [Piece::Outline].into_iter().chain(thin) {
+            assert_eq!(receiver.check(block, piece, sender.read(block, piece).unwrap()), GOOD);
+        }
+        assert_eq!(receiver.apply(block), Ok(ledger));
+    }
+    (receiver, sender, branch)
+}
+
+#[test]
+fn a_block_that_came_thin_is_served_in_every_form_before_and_after_it_is_logged() {
+    for rested in [false, true] {
+        let (mut rig, mut whole, branch) = after_thin_branch(2, rested);
+        let block = &branch[0];
+        rig.worker.run(Job::Forget { block: block.id() }, &mut ());
+        for _ in 0..2 {
+            let thin = Piece::Slice(1, Form::Thin);
+            for piece in [Piece::Bundle, Piece::Outline, plain(2), thin] {
+                assert_eq!(rig.read(block, piece).unwrap(), whole.read(block, piece).unwrap());
+            }
+            let bytes = [thin, plain(1)].map(|piece| rig.read(block, piece).unwrap().len());
+            assert!(bytes[0] < bytes[1] * 2 / 3, "{bytes:?}");
+            assert_eq!(rig.worker.resume().held_from, 2);
+            rig.worker.rest();
+        }
+    }
+}
+
+#[test]
+fn blocks_that_came_thin_reach_the_log_at_a_rest_a_stop_a_rewind_or_a_plain_block() {
+    let causes: [fn(&mut Rig, &mut Rig, &[Block]); 4] = [
+        |rig, _, _| rig.worker.rest(),
+        |rig, _, _| rig.worker.complete_log(),
+        |rig, _, branch| _ = rig.go_back(Job::Rewind { toward: branch[0].chain.clone() }),
+        |rig, whole, branch| _ = rig.take(&whole.build(branch[1].id(), SMALL, None)),
+    ];
+    for cause in causes {
+        let (mut rig, mut whole, branch) = after_thin_branch(2, false);
+        cause(&mut rig, &mut whole, &branch);
+        assert!(rig.restart().tip.contains(branch[1].id()));
+    }
+}
+
+#[test]
+fn a_crash_loses_few_unlogged_blocks_and_nothing_but_them() {
+    let (mut rig, mut whole, branch) = after_thin_branch(UNLOGGED_BLOCKS + 3, false);
+    rig.restart();
+    assert_eq!(rig.worker.store().chain().id(), branch[UNLOGGED_BLOCKS].id());
+    branch[UNLOGGED_BLOCKS + 1..].iter().for_each(|block| _ = rig.take(block));
+    assert_eq!(rig.worker.store().ledger_hash(), whole.restart().ledger);
+}
+
+#[test]
+fn a_full_disk_leaves_the_pool_in_memory() {
+    let mut rig = Rig::new();
+    let displaced = rig.next(THREE_SLICES);
+    rig.take(&displaced);
+    rig.disk.set_capacity(Some(rig.disk.used_bytes()));
+    rig.worker.rest();
+    rig.worker.run(Job::Pool { blocks: vec![displaced.id()] }, &mut ());
+    assert!(rig.read(&displaced, Piece::Slice(1, Form::Thin)).unwrap().len() < 5 * 128 + 100);
+}
+
+#[test]
+fn the_worker_is_quiet_only_while_no_good_piece_comes() {
+    let mut rig = Rig::new();
+    let block = rig.next(THREE_SLICES);
+    assert!(rig.worker.is_quiet());
+    rig.check(&block, Piece::Outline, vec![1; 100].into());
+    assert!(rig.worker.is_quiet());
+    rig.check(&block, Piece::Outline, block.bundle(MARK).unwrap().outline());
+    assert!(!rig.worker.is_quiet());
+    assert!(rig.worker.is_quiet());
 }
 
 #[test]

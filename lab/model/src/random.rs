@@ -38,6 +38,7 @@ impl Trial {
                 snapshot_blocks: rng.random_range(3..=12),
                 overlay_changes: rng.random_range(10..200),
                 undo_changes: rng.random_range(10..200),
+                burst_changes: (seed % 3) as usize * 150,
                 ..Default::default()
             },
             log_bytes: 1 << rng.random_range(13..22),

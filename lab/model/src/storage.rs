@@ -178,6 +178,9 @@ pub fn open_worker(
     Worker::open(store, BundleLog::open(disk, log_bytes)?, mark, &mut ())
 }
 
+/// With erratic jobs, a worker rests after one block in this many.
+const REST_ODDS: u8 = 3;
+
 /// A running process's worker.
 pub enum Jobs {
     Own(Box<OwnWorker>),
@@ -204,7 +207,17 @@ pub enum NoFigures {
 impl Jobs {
     pub fn run(&mut self, job: Job, world: &World) -> Option<Done> {
         match self {
-            Jobs::Own(own) => own.worker.run(job, &mut own.wallet),
+            Jobs::Own(own) => {
+                let done = own.worker.run(job, &mut own.wallet);
+                // A real node rests when it is idle, which may be after any block.
+                if let Some(Done::Applied { block, .. }) = &done
+                    && world.erratic
+                    && block.hash[0] % REST_ODDS == 0
+                {
+                    own.worker.rest();
+                }
+                done
+            }
             Jobs::Shared(worker) => worker.run(job, &world.commons),
         }
     }

@@ -5,14 +5,48 @@ mod format;
 mod pack;
 mod unpack;
 
-use bitcoin::Txid;
-use bitcoin::hashes::Hash;
+use std::sync::OnceLock;
 
+use bitcoin::Txid;
+use bitcoin::hashes::Hash as _;
+use bytes::Bytes;
+
+use crate::hash::Hash;
 use crate::list::List;
 use crate::pool::ShortId;
 use crate::{BundleError, Leaf, Pool, Reader};
 use pack::Packer;
 use unpack::Unpacker;
+
+/// The leaves of one slice, checked. A slice and the bundle that it joins share them.
+pub(crate) struct Run {
+    pub(crate) list: List,
+    pub(crate) root: Hash,
+    /// As received, or else encoded when first needed.
+    wire: OnceLock<Bytes>,
+}
+
+impl Run {
+    pub(crate) fn new(list: List, root: Hash, wire: Option<Bytes>) -> Self {
+        Self { list, root, wire: wire.map_or_else(OnceLock::new, OnceLock::from) }
+    }
+
+    pub(crate) fn wire(&self) -> &[u8] {
+        self.wire.get_or_init(|| {
+            let mut out = Vec::with_capacity(self.list.leaf_bytes());
+            write(&mut out, self.list.leaves(), None);
+            out.into_boxed_slice().into()
+        })
+    }
+}
+
+/// Whether a run is thin, and if so what to take from the pool for its short ids.
+#[derive(Clone, Copy)]
+pub(crate) enum Pooled<'a> {
+    Nothing,
+    Ids(&'a Pool),
+    Whole(&'a Pool),
+}
 
 /// One bit for each leaf of a run, lowest first.
 type Bits = u128;
@@ -49,32 +83,56 @@ pub(crate) fn write<'a>(
             (None, Leaf::Bare(txid)) => out.extend_from_slice(txid.as_byte_array()),
             (None, Leaf::Full(tx)) => packer.pack(out, tx),
         }
-        packer.note_leaf(leaf.txid().to_byte_array());
+        packer.note_leaf(leaf.id());
     }
 }
 
-/// Appends a run of `count` leaves to `list`, which is thin if there is a pool.
+/// Whether `pool` can shorten no leaf that the thin run in `bytes`, of this `list`, spells out.
+pub(crate) fn is_thinnest(bytes: &[u8], list: &List, pool: &Pool) -> bool {
+    let short = read_bits(&mut Reader::new(bytes), list.len()).unwrap_or(0);
+    list.leaves().zip(0..).all(|(leaf, at)| short >> at & 1 == 1 || pool.short_id(leaf).is_none())
+}
+
+/// Reads a run of `count` leaves that is all of `bytes`.
+pub(crate) fn read_all(bytes: &[u8], count: usize, pooled: Pooled) -> Result<List, BundleError> {
+    let mut reader = Reader::new(bytes);
+    let list = read(&mut reader, count, pooled)?;
+    if reader.is_empty() { Ok(list) } else { Err(BundleError::Malformed) }
+}
+
+/// Reads a run of `count` leaves. The list is still to be hashed.
 pub(crate) fn read(
     reader: &mut Reader<'_>,
     count: usize,
-    pool: Option<&Pool>,
-    list: &mut List,
-) -> Result<(), BundleError> {
+    pooled: Pooled,
+) -> Result<List, BundleError> {
     use BundleError::{Malformed, Miss};
+    let (pool, copy) = match pooled {
+        Pooled::Nothing => (None, false),
+        Pooled::Ids(pool) => (Some(pool), false),
+        Pooled::Whole(pool) => (Some(pool), true),
+    };
     let short = if pool.is_some() { read_bits(reader, count).ok_or(Malformed)? } else { 0 };
     let full = read_bits(reader, count).ok_or(Malformed)?;
-    let mut unpacker = Unpacker::new(list, full.count_ones() as usize);
+    let mut list = List::with_capacity(count, full.count_ones() as usize);
+    let mut unpacker = Unpacker::new((full & !short).count_ones() as usize);
+    let mut last = None;
     for at in 0..count {
         let is_full = full >> at & 1 == 1;
         if let Some(pool) = pool.filter(|_| short >> at & 1 == 1) {
             let short: &ShortId = reader.array().ok_or(Malformed)?;
-            list.push(pool.get(short, is_full).ok_or(Miss)?);
+            let found = last.insert(pool.get(short, last).ok_or(Miss)?);
+            if is_full {
+                list.push_pooled(found, copy).ok_or(Miss)?;
+            } else {
+                list.push(Leaf::Bare(Txid::from_byte_array(found.line.id)));
+            }
         } else if is_full {
-            unpacker.unpack(reader, list).ok_or(Malformed)?;
+            unpacker.unpack(reader, &mut list).ok_or(Malformed)?;
         } else {
             list.push(Leaf::Bare(Txid::from_byte_array(*reader.array().ok_or(Malformed)?)));
         }
         list.check_size()?;
     }
-    Ok(())
+    Ok(list)
 }

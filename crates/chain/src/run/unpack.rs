@@ -12,8 +12,6 @@ const MIN_OUTPUT_BYTES: usize = 9;
 /// The state of one run.
 pub(super) struct Unpacker {
     recent: Recent,
-    /// The place in the list of the run's first leaf.
-    first_leaf: usize,
     /// Where each literal txid lies in the list's bytes.
     txids: Vec<usize>,
     /// The same for each templated script, with its length before it.
@@ -64,11 +62,11 @@ fn back(reader: &mut Reader<'_>, count: usize) -> Option<usize> {
 }
 
 impl Unpacker {
-    /// For a run with so many `transactions` that is to be added to `list`.
-    pub(super) fn new(list: &List, transactions: usize) -> Self {
+    /// For a run with so many `transactions`.
+    pub(super) fn new(transactions: usize) -> Self {
         let (txids, scripts) =
             (Vec::with_capacity(4 * transactions), Vec::with_capacity(4 * transactions));
-        Self { recent: Recent::default(), first_leaf: list.len(), txids, scripts }
+        Self { recent: Recent::default(), txids, scripts }
     }
 
     /// Adds one transaction to `list`.
@@ -113,9 +111,7 @@ impl Unpacker {
             input::TXID_OF_INPUT => {
                 *list.bytes[self.txids[back(reader, self.txids.len())?]..].first_chunk()?
             }
-            input::TXID_OF_LEAF => {
-                list.id_now(self.first_leaf + back(reader, list.len() - self.first_leaf)?)
-            }
+            input::TXID_OF_LEAF => list.id_now(back(reader, list.len())?),
             _ => return None,
         };
         let vout = match tag >> input::VOUT_SHIFT {

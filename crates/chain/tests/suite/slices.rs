@@ -3,7 +3,8 @@ use bitcoin::{OutPoint, Txid};
 use bytes::Bytes;
 use kestrel_chain::BundleError::{EqualSiblings, Hidden, Miss, NoCoinbase, WrongSlices};
 use kestrel_chain::{
-    Bundle, BundleError, Leaf, Outline, Pool, Slice, Tx, encode_leaves, write_varint,
+    Bundle, BundleError, Leaf, Outline, Pool, Sheet, Slice, ThinSlice, Tx, encode_leaves,
+    write_varint,
 };
 
 use crate::blocks::*;
@@ -179,6 +180,49 @@ fn equal_short_ids_cost_bytes_or_a_miss_and_never_blame() {
     assert!(through_thin(&a, 0, &pool(&[&a, &b]), &pool(&[&b, &a])).is_ok());
     assert!(through_thin(&a, 0, &pool(&[&b]), &pool(&[&b])).is_ok());
     assert_eq!(through_thin(&a, 0, &pool(&[&a]), &pool(&[&b])).map(drop), Err(Miss));
+}
+
+fn verify_thin(bundle: &Bundle, wire: Bytes, pool: &Pool) -> Result<ThinSlice, BundleError> {
+    ThinSlice::verify(bundle.header(), &outline(bundle), MARK, 0, wire, pool)
+}
+
+#[test]
+fn a_thin_slice_is_passed_on_as_thin_as_the_pool_allows() {
+    let truth = bundle(&block(100));
+    let pool_of = |count| Pool::of(vec![Sheet::of(&bundle(&block(count)))], POOL_BYTES, 7);
+    let pool = pool_of(80);
+    let thinnest = truth.thin_slice(0, &pool).unwrap();
+    for sender in [pool_of(1), pool_of(79), pool_of(80)] {
+        let thin = verify_thin(&truth, truth.thin_slice(0, &sender).unwrap(), &pool).unwrap();
+        assert_eq!(thin.pass_on(&pool), Some(thinnest.clone()));
+        assert_eq!(thin.plain_len(), thin.fill(&pool).unwrap().plain_len());
+    }
+}
+
+#[test]
+fn a_damaged_sheet_gives_the_true_leaves_or_none() {
+    let truth = bundle(&block(8));
+    let sheet = Sheet::of(&truth);
+    let sound = Pool::of(vec![sheet.clone()], POOL_BYTES, 7);
+    let wire = truth.thin_slice(0, &sound).unwrap();
+    let checked_before = verify_thin(&truth, wire.clone(), &sound).unwrap();
+    let mut refused = [0; 2];
+    for (at, bit) in (0..).flat_map(|at| [(at, 1), (at, 0x80)]) {
+        let flip = |bytes: &[u8]| {
+            let mut bytes = bytes.to_vec();
+            bytes.get_mut(at).map(|byte| *byte ^= bit).map(|()| bytes.into()).ok_or(())
+        };
+        let Ok(damaged) = sheet.moved(flip) else { break };
+        let pool = Pool::of(vec![damaged], POOL_BYTES, 7);
+        let checked_after = verify_thin(&truth, wire.clone(), &pool);
+        assert!(checked_after.as_ref().err().is_none_or(|error| !error.is_lie()));
+        let filled = [checked_before.fill(&pool), checked_after.ok().and_then(|it| it.fill(&pool))];
+        for (slice, refused) in filled.iter().zip(&mut refused) {
+            *refused += usize::from(slice.is_none());
+            assert!(slice.as_ref().is_none_or(|slice| slice.leaves().eq(truth.leaves())), "{at}");
+        }
+    }
+    assert!(refused.iter().all(|&count| count >= 2 * (truth.plain_len() - 100)), "{refused:?}");
 }
 
 #[test]

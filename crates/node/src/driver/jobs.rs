@@ -14,7 +14,7 @@ use kestrel_worker::{Observer, Reader, Worker};
 use tokio::sync::mpsc;
 
 use crate::api::{Block, Resumed};
-use crate::limits::{INLINE_JOB_BYTES, LOOKUP_THREADS, TRIM_AFTER, TRIM_INTERVAL};
+use crate::limits::{INLINE_JOB_BYTES, LOOKUP_THREADS, REST_AFTER, REST_INTERVAL};
 use crate::{Error, Handle};
 
 /// Work for the ledger's thread that is not one of the machine's jobs. It returns `Done::Rewound` if it moved
@@ -55,7 +55,7 @@ impl Ledger {
         mut observers: Observers,
     ) -> Result<Self, Error> {
         let (config, network) = (handle.config(), handle.network());
-        let limits = if config.threads == 0 { Limits::default() } else { Limits::roomy() };
+        let limits = if config.threads == 0 { Limits::lean() } else { Limits::roomy() };
         let options = Options { limits, ..store_options(network) };
         if let (Some(pin), Some(shipped)) = (options.pin, &config.snapshot)
             && !config.is_archive()
@@ -189,7 +189,7 @@ struct Keeper {
 impl Keeper {
     fn run(mut self, queue: sync_mpsc::Receiver<Work>) -> Observers {
         let mut upkeep: Vec<JoinHandle<()>> = Vec::new();
-        let (pool, mut patience) = (lookup_pool(self.handle.config().threads), TRIM_AFTER);
+        let (pool, mut patience) = (lookup_pool(self.handle.config().threads), REST_AFTER);
         loop {
             // The store has at most one merge and a few flushes out at a time.
             upkeep.retain(|thread| !thread.is_finished());
@@ -208,14 +208,16 @@ impl Keeper {
             }
             let (worker, observers) = (&mut self.worker, &mut self.observers);
             let work = queue.recv_timeout(patience);
-            patience = if work.is_ok() { TRIM_AFTER } else { (patience * 2).min(TRIM_INTERVAL) };
+            let is_idle = work.is_err() && worker.is_quiet();
+            patience = if is_idle { (patience * 2).min(REST_INTERVAL) } else { REST_AFTER };
             self.reporter.send(match work {
                 Ok(Work::Job(job)) => {
                     timed(&self.handle, phase(&job), || worker.run(job, observers))
                 }
                 Ok(Work::Errand(errand)) => errand(worker, observers),
                 Ok(Work::Upkeep) => None,
-                // While there is nothing to do, give back the memory that the last work took.
+                Err(RecvTimeoutError::Timeout) if !is_idle => None,
+                // Do what was put off, and give back the memory that the last work took.
                 Err(RecvTimeoutError::Timeout) => {
                     worker.rest();
                     self.handle.board().refresh(|block| worker.store().view_at(block));
@@ -225,6 +227,7 @@ impl Keeper {
                 Ok(Work::Stop) | Err(RecvTimeoutError::Disconnected) => break,
             });
         }
+        self.worker.complete_log();
         upkeep.into_iter().for_each(|thread| drop(thread.join()));
         self.observers
     }

@@ -10,7 +10,7 @@ use kestrel_ledger::{Delta, Genesis, LedgerHash, Tokens};
 
 use crate::disk::Disk;
 use crate::error::{Error, Result};
-use crate::files::Files;
+use crate::files::{Files, Scratch};
 use crate::layer::{Layer, merge_in_memory};
 use crate::limits::Limits;
 use crate::lookahead::Lookahead;
@@ -59,6 +59,8 @@ pub struct Store {
     running: Option<Arc<Work>>,
     /// Large tables that have been merged away, until their last reader is done.
     retired: Vec<Arc<Layer>>,
+    /// The tables of a branch that was left. Freeing them waits, because traders wait for the new one.
+    abandoned: Vec<Arc<Layer>>,
     /// Commits to wait before a failed task is tried again.
     retry_in: u64,
     /// A block has come since the last [`Store::rest`].
@@ -89,6 +91,7 @@ impl Store {
             overlay: Overlay::default(),
             running: None,
             retired: Vec::new(),
+            abandoned: Vec::new(),
             retry_in: 0,
             in_burst: false,
         };
@@ -109,6 +112,11 @@ impl Store {
     /// Every view that [`Store::view_at`] can give, oldest first.
     pub fn recent(&self) -> impl DoubleEndedIterator<Item = &LedgerView> {
         self.recent.iter()
+    }
+
+    /// A place beside the store for other bytes that should not take private memory.
+    pub fn scratch(&self) -> Scratch {
+        Scratch(self.files.clone())
     }
 
     pub fn params(&self) -> &Params {
@@ -302,5 +310,10 @@ impl Store {
         }
         self.durable = shared.max(usize::from(Arc::ptr_eq(&tip.layers()[0], self.anchor_layer())));
         self.overlay = Overlay::over(tip.layers());
+        if self.limits.burst_changes > 0 {
+            let left = |layer: &&Arc<Layer>| !tip.layers().iter().any(|it| Arc::ptr_eq(it, layer));
+            let tables = old.layers().iter().filter(|layer| layer.on_disk().is_some());
+            self.abandoned = tables.filter(left).cloned().collect();
+        }
     }
 }

@@ -28,7 +28,8 @@ impl Store {
             return None;
         }
         let undo_height = self.recent[0].block().height;
-        let run = plan(self.tables(), self.durable, undo_height, self.limits.snapshot_blocks)?;
+        let (snapshot_blocks, resting) = (self.limits.snapshot_blocks, !self.in_burst);
+        let run = plan(self.tables(), self.durable, undo_height, snapshot_blocks, resting)?;
         let work = Work::new(&self.files, &self.layers()[run], Target::Snapshot);
         Some(Task(Chore::Merge(self.running.insert(work).clone())))
     }
@@ -43,12 +44,36 @@ impl Store {
 
     /// Gives up the memory of a burst. Call it when no block has come for a while, then ask for tasks.
     pub fn rest(&mut self) {
+        self.abandoned.clear();
         if std::mem::take(&mut self.in_burst) && self.limits.burst_changes > 0 {
             if self.overlay.open_changes() >= self.limits.overlay_changes {
-                self.close_run();
+                self.split_run();
+                self.finish_flushes(0);
             }
             self.economise();
         }
+    }
+
+    /// Ends runs where they would have ended without a burst, among the blocks that can be undone.
+    /// One table for them all would serve none of the views in between.
+    fn split_run(&mut self) {
+        let blocks = self.open_run().to_vec();
+        self.overlay.reopen();
+        let mut start = 0;
+        for (block, end) in blocks.iter().zip(1..) {
+            self.overlay.push(block);
+            if self.overlay.open_changes() >= self.limits.overlay_changes
+                && blocks.len() - end <= self.limits.undo_blocks
+            {
+                let flush = Work::new(&self.files, &blocks[start..end], Target::ScratchOrMemory);
+                self.overlay.close(flush);
+                start = end;
+            }
+        }
+    }
+
+    fn open_run(&self) -> &[Arc<Layer>] {
+        &self.layers()[self.layers().len() - self.overlay.open_blocks()..]
     }
 
     /// A limit on changes in memory, raised during a burst.
@@ -63,8 +88,8 @@ impl Store {
 
     /// Queues the overlay's newest blocks to become a scratch table.
     pub(super) fn close_run(&mut self) {
-        let blocks = &self.layers()[self.layers().len() - self.overlay.open_blocks()..];
-        let flush = Work::new(&self.files, blocks, Target::ScratchOrMemory);
+        self.abandoned.clear();
+        let flush = Work::new(&self.files, self.open_run(), Target::ScratchOrMemory);
         self.overlay.close(flush);
         self.finish_flushes(self.limits.queued_flushes);
     }

@@ -166,3 +166,24 @@ fn heavy_blocks_get_snapshots_in_between_and_the_round_ones_still_stay() {
     assert!(store.chain().height() > 480);
     world.check(store.view()).unwrap();
 }
+
+#[test]
+fn a_burst_writes_nothing_until_the_store_rests_and_then_each_block_once() {
+    let operations = |burst_changes| {
+        let limits = Limits { overlay_changes: 1, undo_changes: 0, burst_changes, ..SMALL };
+        let (mut world, disk) =
+            (World::new(11, Limits { snapshot_blocks: 100, ..limits }), MemoryDisk::new());
+        world.load = 1_000;
+        let main = world.grow(&world.genesis(), 4);
+        let mut store = world.open(&disk);
+        let start = disk.operations();
+        world.follow(&mut store, &main);
+        let before_rest = disk.operations() - start;
+        store.rest();
+        store.recent().for_each(|view| world.check(view).unwrap());
+        (before_rest, disk.operations() - start)
+    };
+    let (steady, _) = operations(0);
+    assert!(steady > 0);
+    assert_eq!(operations(10_000), (0, steady));
+}
