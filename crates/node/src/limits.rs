@@ -9,6 +9,13 @@ pub const PULSE: Duration = Duration::from_secs(1);
 /// A view confirms nothing this long after the driver last ran. A longer gap counts as sleep.
 pub const LEASE: Duration = Duration::from_secs(3);
 
+/// A turn of the driver attends to this many sockets and other causes, before it runs the machine and sends.
+pub const CAUSES_PER_TURN: usize = 64;
+/// What it takes from one socket, and from the services, before the next has its turn.
+pub const FRAMES_PER_TURN: usize = 32;
+pub const BYTES_PER_TURN: usize = 128 << 10;
+pub const MAIL_PER_TURN: usize = 32;
+
 /// For a name look-up, and for TCP and TLS together at one address.
 pub const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// For a caller's TLS handshake.

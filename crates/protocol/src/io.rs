@@ -79,7 +79,8 @@ pub enum Output {
         peer: PeerId,
         target: Target,
     },
-    /// The machine paces bulk data itself, so the driver sends at once and in order.
+    /// The machine paces bulk data itself, so the driver sends at once and in order. Nothing is sent
+    /// to a peer that is still being dialled.
     Send {
         peer: PeerId,
         message: Message,

@@ -4,10 +4,10 @@
 //! machine, and a peer that sends faster than the machine works is held back by TCP.
 
 use std::cell::{Cell, RefCell};
+use std::task::Waker;
 use std::time::Duration;
 
 use kestrel_protocol::{Input, Machine, NoTap, Now, Output, ProviderReport, Stats, Tap};
-use tokio::sync::Notify;
 
 use crate::limits::LEASE;
 use crate::{Clock, Handle};
@@ -18,7 +18,7 @@ pub struct Engine {
     /// The latest time that the machine may have been told.
     now: Cell<Now>,
     woke: Cell<bool>,
-    stirred: Notify,
+    stir: Waker,
 }
 
 pub fn now(clock: &dyn Clock) -> Now {
@@ -26,21 +26,15 @@ pub fn now(clock: &dyn Clock) -> Now {
 }
 
 impl Engine {
-    pub fn new(handle: Handle, machine: Machine, tap: Box<dyn Tap>, now: Now) -> Self {
+    pub fn new(handle: Handle, machine: Machine, tap: Box<dyn Tap>, now: Now, stir: Waker) -> Self {
         let machine = RefCell::new((machine, tap));
-        Self {
-            handle,
-            machine,
-            now: Cell::new(now),
-            woke: Cell::new(false),
-            stirred: Notify::new(),
-        }
+        Self { handle, machine, now: Cell::new(now), woke: Cell::new(false), stir }
     }
 
     /// Gives an input from outside the session's loop, and has that loop collect the outputs.
     pub fn input(&self, input: Input) {
         self.handle(input);
-        self.stirred.notify_one();
+        self.stir.wake_by_ref();
     }
 
     /// Gives an input. The caller collects the outputs.
@@ -90,10 +84,6 @@ impl Engine {
     /// Whether the process has slept since this was last asked.
     pub fn take_woke(&self) -> bool {
         self.woke.take()
-    }
-
-    pub async fn stirred(&self) {
-        self.stirred.notified().await;
     }
 
     pub fn report(&self) -> (Vec<ProviderReport>, Stats) {

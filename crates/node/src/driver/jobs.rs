@@ -2,6 +2,7 @@
 
 use std::sync::mpsc::RecvTimeoutError;
 use std::sync::{Arc, mpsc as sync_mpsc};
+use std::task::{Context, Poll};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
@@ -161,8 +162,10 @@ impl Jobs {
         let _ = self.ledger.send(Work::Errand(errand));
     }
 
-    pub async fn done(&mut self) -> Result<Done, Error> {
-        self.results.recv().await.flatten().ok_or(Error::Crashed("ledger or check"))
+    pub fn poll_done(&mut self, cx: &mut Context) -> Poll<Result<Done, Error>> {
+        self.results
+            .poll_recv(cx)
+            .map(|done| done.flatten().ok_or(Error::Crashed("ledger or check")))
     }
 
     pub fn view_at(&self, block: BlockId) -> Option<LedgerView> {

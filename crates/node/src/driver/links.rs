@@ -1,96 +1,166 @@
-//! The machine's connections, each a task on its thread.
+//! The machine's connections. A task makes each one, and the driver's turns carry it from then on.
 
-use std::cell::RefCell;
-use std::collections::HashMap;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use kestrel_network::Roster;
 use kestrel_protocol::{Input, Message, PeerId, Target};
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, mpsc};
-use tokio::task::spawn_local;
-use tokio::time::timeout;
+use tokio::task::{AbortHandle, spawn_local};
+use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::Driver;
+use super::bells::Bells;
 use super::engine::Engine;
+use super::socket::{Socket, Stream};
+use super::{Cause, Driver};
 use crate::SourceLink;
-use crate::limits::{CALLER_FRAME_BYTES, HANDSHAKE_TIMEOUT};
-use crate::net::link::{self, News, Outbox};
-use crate::net::places::Places;
+use crate::limits::{CALLER_FRAME_BYTES, HANDSHAKE_TIMEOUT, PULSE};
+use crate::net::link::Inbox;
+use crate::net::places::{Place, Places};
 use crate::net::{self, Route};
 
 enum Link {
-    Socket(Rc<Outbox>),
+    Dialling(AbortHandle),
+    Socket(Box<Socket>),
     Source(mpsc::Sender<Message>),
 }
 
 pub struct Links {
     driver: Rc<Driver>,
     engine: Rc<Engine>,
+    bells: Rc<Bells<Cause>>,
     /// The roster that the machine's provider ids refer to.
     roster: Arc<Roster>,
-    /// The connections that the machine knows of. Nothing more is heard from one that it has closed.
-    open: RefCell<HashMap<PeerId, Link>>,
-    caller_frames: Semaphore,
+    /// A socket that the machine has closed stays until it has finished, but nothing more is heard from it.
+    all: RefCell<BTreeMap<PeerId, Link>>,
+    /// Sockets that have been given something to send in this turn.
+    unflushed: RefCell<Vec<PeerId>>,
+    next_stall_check: Cell<Instant>,
+    caller_frames: Arc<Semaphore>,
 }
 
 impl Links {
-    pub fn new(driver: Rc<Driver>, engine: Rc<Engine>, roster: Arc<Roster>) -> Rc<Self> {
-        let caller_frames = Semaphore::new(CALLER_FRAME_BYTES);
-        Rc::new(Self { driver, engine, roster, open: RefCell::default(), caller_frames })
+    pub fn new(
+        driver: Rc<Driver>,
+        engine: Rc<Engine>,
+        bells: Rc<Bells<Cause>>,
+        roster: Arc<Roster>,
+    ) -> Rc<Self> {
+        Rc::new(Self {
+            driver,
+            engine,
+            bells,
+            roster,
+            all: RefCell::default(),
+            unflushed: RefCell::default(),
+            next_stall_check: Cell::new(Instant::now()),
+            caller_frames: Arc::new(Semaphore::new(CALLER_FRAME_BYTES)),
+        })
     }
 
+    /// It leaves at the next [`Links::flush`].
     pub fn send(&self, peer: PeerId, message: Message, confirm: bool) {
         let metrics = &self.driver.handle.0.metrics;
-        let queued = match self.open.borrow().get(&peer) {
-            None => return,
-            Some(Link::Socket(outbox)) => outbox.push(&message, confirm).is_some_and(|bytes| {
-                metrics.messages_sent.inc();
-                metrics.bytes_sent.inc_by(bytes as u64);
-                true
-            }),
+        let queued = match self.all.borrow_mut().get_mut(&peer) {
+            Some(Link::Socket(socket)) if socket.is_open() => {
+                if socket.outbox.is_empty() {
+                    self.unflushed.borrow_mut().push(peer);
+                }
+                socket.outbox.push(&message, confirm).is_some_and(|bytes| {
+                    metrics.messages_sent.inc();
+                    metrics.bytes_sent.inc_by(bytes as u64);
+                    true
+                })
+            }
             Some(Link::Source(source)) => {
                 if confirm {
                     self.engine.input(Input::Flushed { peer });
                 }
                 source.try_send(message).is_ok()
             }
+            _ => return,
         };
         if !queued {
             self.lose(peer, &io::Error::other("it does not read what it is sent"));
         }
     }
 
-    /// Returns whether the connection was open.
-    pub fn close(&self, peer: PeerId) -> bool {
-        let link = self.open.borrow_mut().remove(&peer);
-        if let Some(Link::Socket(outbox)) = &link {
-            outbox.close();
+    pub fn close(&self, peer: PeerId) {
+        let mut all = self.all.borrow_mut();
+        if let Some(Link::Socket(socket)) = all.get_mut(&peer) {
+            socket.outbox.close();
+            self.unflushed.borrow_mut().push(peer);
+        } else if let Some(Link::Dialling(task)) = all.remove(&peer) {
+            task.abort();
         }
-        link.is_some()
     }
 
+    /// Gives the machine what a socket has brought, and goes on with a write that had to wait.
+    pub fn attend(&self, peer: PeerId) {
+        let metrics = &self.driver.handle.0.metrics;
+        self.with_socket(peer, |socket| {
+            socket.receive(|message, bytes| {
+                metrics.messages_received.inc();
+                metrics.bytes_received.inc_by(bytes as u64);
+                self.engine.handle(Input::Received { peer, message });
+            })?;
+            socket.send(|| self.engine.handle(Input::Flushed { peer }))
+        });
+    }
+
+    pub fn flush(&self) {
+        for peer in self.unflushed.borrow_mut().drain(..) {
+            self.with_socket(peer, |socket| {
+                socket.send(|| self.engine.input(Input::Flushed { peer }))
+            });
+        }
+    }
+
+    /// One look at every socket in each pulse takes the place of a timer for each frame.
+    pub fn drop_stalled(&self, now: Instant) {
+        if now < self.next_stall_check.get() {
+            return;
+        }
+        self.next_stall_check.set(now + PULSE);
+        let stalled = |(&peer, link): (&PeerId, &mut Link)| match link {
+            Link::Socket(socket) => socket.has_stalled(now).then_some(peer),
+            _ => None,
+        };
+        let stalled: Vec<_> = self.all.borrow_mut().iter_mut().filter_map(stalled).collect();
+        stalled.into_iter().for_each(|peer| self.lose(peer, &io::ErrorKind::TimedOut.into()));
+    }
+
+    fn with_socket(&self, peer: PeerId, work: impl FnOnce(&mut Socket) -> io::Result<()>) {
+        let result = match self.all.borrow_mut().get_mut(&peer) {
+            Some(Link::Socket(socket)) => work(socket),
+            _ => return,
+        };
+        result.unwrap_or_else(|error| self.lose(peer, &error));
+    }
+
+    /// Ends a connection at once, and tells the machine unless that had closed it.
     fn lose(&self, peer: PeerId, cause: &io::Error) {
-        if self.close(peer) {
+        let link = self.all.borrow_mut().remove(&peer);
+        if link.is_some_and(|link| !matches!(link, Link::Socket(socket) if !socket.is_open())) {
             tracing::debug!(peer = peer.0, %cause, "connection ended");
             self.engine.input(Input::Closed { peer });
         }
     }
 
-    fn hear(&self, peer: PeerId, input: Input) {
-        if self.open.borrow().contains_key(&peer) {
+    fn hear_source(&self, peer: PeerId, input: Input) {
+        if self.all.borrow().contains_key(&peer) {
             self.engine.input(input);
         }
     }
 
-    fn add_socket(&self, peer: PeerId) -> Rc<Outbox> {
-        let outbox = Rc::new(Outbox::default());
-        self.open.borrow_mut().insert(peer, Link::Socket(outbox.clone()));
-        outbox
+    fn add_socket(&self, peer: PeerId, stream: Stream, inbox: Inbox, place: Option<Place>) {
+        let socket = Socket::new(stream, inbox, self.bells.add(Cause::Socket(peer)), place);
+        self.all.borrow_mut().insert(peer, Link::Socket(Box::new(socket)));
     }
 
     pub fn dial(self: &Rc<Self>, peer: PeerId, target: Target) {
@@ -112,17 +182,12 @@ impl Links {
                 }
             }
         };
-        let (links, outbox) = (self.clone(), self.add_socket(peer));
-        spawn_local(async move {
-            // Boxed, so that an open connection does not keep the room that its handshake needed.
-            let dialled = tokio::select! {
-                dialled = Box::pin(net::dial(&*links.driver.transport, &route)) => dialled,
-                () = outbox.closed() => return,
-            };
-            match dialled {
+        let links = self.clone();
+        let task = spawn_local(async move {
+            match net::dial(&*links.driver.transport, &route).await {
                 Ok(stream) => {
-                    links.hear(peer, Input::Connected { peer });
-                    links.carry(peer, stream, &outbox, None).await;
+                    links.add_socket(peer, stream.into(), Inbox::default(), None);
+                    links.engine.input(Input::Connected { peer });
                 }
                 Err(error) => {
                     links.driver.handle.0.metrics.failed_dials.inc();
@@ -131,21 +196,22 @@ impl Links {
                 }
             }
         });
+        self.all.borrow_mut().insert(peer, Link::Dialling(task.abort_handle()));
     }
 
     fn dial_source(self: &Rc<Self>, peer: PeerId) {
         let (SourceLink { mut incoming, outgoing }, far) = SourceLink::pair();
-        self.open.borrow_mut().insert(peer, Link::Source(outgoing));
+        self.all.borrow_mut().insert(peer, Link::Source(outgoing));
         let (links, source) = (self.clone(), self.driver.source.clone());
         spawn_local(async move {
             if let Some(source) = source
                 && source.send(far).await.is_ok()
                 && let Some(message) = incoming.recv().await
             {
-                links.hear(peer, Input::Connected { peer });
-                links.hear(peer, Input::Received { peer, message });
+                links.hear_source(peer, Input::Connected { peer });
+                links.hear_source(peer, Input::Received { peer, message });
                 while let Some(message) = incoming.recv().await {
-                    links.hear(peer, Input::Received { peer, message });
+                    links.hear_source(peer, Input::Received { peer, message });
                 }
             }
             links.lose(peer, &io::Error::other("the full node is not ready"));
@@ -161,36 +227,13 @@ impl Links {
             self.driver.handle.0.metrics.callers.inc();
             let Some(place) = places.take(from.ip()) else { continue };
             let Ok(stream) = self.driver.transport.accepted(socket) else { continue };
-            let (links, handshake) =
-                (self.clone(), Box::pin(timeout(HANDSHAKE_TIMEOUT, tls.accept(stream))));
+            let (links, handshake) = (self.clone(), timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)));
             spawn_local(async move {
-                let _place = place;
                 let Ok(Ok(stream)) = handshake.await else { return };
-                let outbox = links.add_socket(peer);
-                links.hear(peer, Input::Accepted { peer, from });
-                links.carry(peer, stream, &outbox, Some(&links.caller_frames)).await;
+                let inbox = Inbox::with_budget(links.caller_frames.clone());
+                links.add_socket(peer, stream.into(), inbox, Some(place));
+                links.engine.input(Input::Accepted { peer, from });
             });
-        }
-    }
-
-    async fn carry(
-        &self,
-        peer: PeerId,
-        stream: impl AsyncRead + AsyncWrite,
-        outbox: &Outbox,
-        budget: Option<&Semaphore>,
-    ) {
-        let metrics = &self.driver.handle.0.metrics;
-        let tell = |news| match news {
-            News::Received { message, bytes } => {
-                metrics.messages_received.inc();
-                metrics.bytes_received.inc_by(bytes as u64);
-                self.hear(peer, Input::Received { peer, message });
-            }
-            News::Flushed => self.hear(peer, Input::Flushed { peer }),
-        };
-        if let Err(error) = link::run(stream, outbox, budget, tell).await {
-            self.lose(peer, &error);
         }
     }
 }

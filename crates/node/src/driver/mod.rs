@@ -1,19 +1,22 @@
 //! Gives the protocol's machine its inputs and carries out its outputs, on the network thread.
 
+mod bells;
 mod engine;
 mod jobs;
 mod links;
 mod readiness;
 mod session;
+mod socket;
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use kestrel_protocol::{Service, Tap};
+use kestrel_protocol::{PeerId, Service, Tap};
 use kestrel_store::Disk;
 use tokio::sync::mpsc;
 use tokio::task::LocalSet;
+use tokio::task::coop::unconstrained;
 
 pub use jobs::{Errand, Ledger, Observers, store_options};
 use session::{End, Session};
@@ -21,6 +24,17 @@ use session::{End, Session};
 use crate::handle::Request;
 use crate::net::Bound;
 use crate::{Error, Handle, Mail, SourceLink, Transport};
+
+/// What a turn of the driver can have to attend to.
+#[derive(Clone, Copy)]
+enum Cause {
+    Socket(PeerId),
+    /// The machine has had an input from outside a turn, and may have outputs.
+    Input,
+    Alarm,
+    /// Another thread has a job's result or a request, or is stopping the node.
+    Mail,
+}
 
 /// What outlives a [reload](Handle::reload).
 pub struct Driver {
@@ -49,10 +63,10 @@ impl Driver {
             .map(Rc::new);
         let driver = Rc::new(self);
         loop {
-            // Dropping the set ends every connection of the session.
             let tasks = LocalSet::new();
             let mut session = Session::new(driver.clone(), listener.clone(), ledger, tap)?;
-            let end = tasks.run_until(session.run(&mut requests)).await;
+            // A turn bounds its own work. Under the runtime's budget, a busy one could read and then not write.
+            let end = tasks.run_until(unconstrained(session.run(&mut requests))).await;
             driver.handle.board().withdraw();
             driver.handle.0.peers.send_replace(BTreeMap::new());
             drop(tasks);

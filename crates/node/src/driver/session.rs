@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use kestrel_network::{Roster, SigningKey};
@@ -17,13 +18,14 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep_until};
 
-use super::Driver;
+use super::bells::Bells;
 use super::engine::{self, Engine};
 use super::jobs::{Jobs, Ledger, Observers};
 use super::links::Links;
 use super::readiness::Readiness;
+use super::{Cause, Driver};
 use crate::handle::Request;
-use crate::limits::{PROVIDER_CALLERS, PULSE, RELAY_CALLERS};
+use crate::limits::{CAUSES_PER_TURN, MAIL_PER_TURN, PROVIDER_CALLERS, PULSE, RELAY_CALLERS};
 use crate::net::tls;
 use crate::platform::random;
 use crate::services::blame;
@@ -44,6 +46,7 @@ struct Door {
 pub struct Session {
     driver: Rc<Driver>,
     roster: Arc<Roster>,
+    bells: Rc<Bells<Cause>>,
     engine: Rc<Engine>,
     links: Rc<Links>,
     jobs: Jobs,
@@ -84,12 +87,14 @@ impl Session {
         let (jobs, resume) = Jobs::start(handle.clone(), ledger)?;
         let now = engine::now(handle.clock());
         let machine = Machine::new(config, resume, Arc::new(DirectVerifier), now);
-        let engine = Rc::new(Engine::new(handle, machine, tap, now));
-        let links = Links::new(driver.clone(), engine.clone(), roster.clone());
+        let bells = Rc::new(Bells::new());
+        let engine = Rc::new(Engine::new(handle, machine, tap, now, bells.add(Cause::Input)));
+        let links = Links::new(driver.clone(), engine.clone(), bells.clone(), roster.clone());
         let readiness = Readiness::new(now.elapsed);
         Ok(Self {
             driver,
             roster,
+            bells,
             engine,
             links,
             jobs,
@@ -107,38 +112,81 @@ impl Session {
         let (handle, engine) = (self.driver.handle.clone(), self.engine.clone());
         let mut stopping = pin!(handle.stopping());
         let mut alarm = pin!(sleep_until(Instant::now()));
+        let [alarm_bell, mail_bell] =
+            [Cause::Alarm, Cause::Mail].map(|cause| self.bells.add(cause));
+        alarm_bell.wake_by_ref();
+        mail_bell.wake_by_ref();
         loop {
-            engine.keep_time();
-            while let Some(output) = engine.poll() {
-                self.carry_out(output);
-            }
-            if engine.take_woke() {
-                self.readiness.woke(engine.elapsed(), &handle.0.metrics);
-            }
-            handle.board().renew(engine.elapsed(), handle.clock());
-
-            // An alarm that rings early costs one idle turn, which is less than moving it at every turn.
-            let due =
-                Instant::now() + engine.deadline().saturating_sub(engine.elapsed()).min(PULSE);
-            if alarm.is_elapsed() || due < alarm.deadline() {
-                alarm.as_mut().reset(due);
-            }
-            tokio::select! {
-                () = engine.stirred() => {}
-                () = &mut alarm => {}
-                done = self.jobs.done() => engine.handle(Input::Done(done?)),
-                Some(request) = requests.recv() => {
-                    if let Some(end) = self.serve(request) {
-                        return Ok(end);
+            let mut alarm_rang = false;
+            for _ in 0..CAUSES_PER_TURN {
+                match self.bells.next() {
+                    None => break,
+                    Some(Cause::Socket(peer)) => self.links.attend(peer),
+                    Some(Cause::Input) => {}
+                    Some(Cause::Alarm) => alarm_rang = true,
+                    Some(Cause::Mail) => {
+                        let cx = &mut Context::from_waker(&mail_bell);
+                        if stopping.as_mut().poll(cx).is_ready() {
+                            return Ok(End::Stop);
+                        }
+                        if let Some(end) = self.read_mail(requests, cx)? {
+                            return Ok(end);
+                        }
                     }
                 }
-                () = &mut stopping => return Ok(End::Stop),
             }
+            self.finish_turn();
+
+            // An alarm that rings early costs one idle turn, which is less than moving it at every turn.
+            let now = Instant::now();
+            let due = now + engine.deadline().saturating_sub(engine.elapsed()).min(PULSE);
+            if alarm_rang || due < alarm.deadline() {
+                alarm.as_mut().reset(due);
+                if alarm.as_mut().poll(&mut Context::from_waker(&alarm_bell)).is_ready() {
+                    alarm_bell.wake_by_ref();
+                }
+            }
+            self.links.drop_stalled(now);
+            self.bells.rung().await;
         }
     }
 
-    /// Waits for the jobs and snapshots under way.
+    fn read_mail(
+        &mut self,
+        requests: &mut mpsc::Receiver<Request>,
+        cx: &mut Context,
+    ) -> Result<Option<End>, Error> {
+        // The machine bounds the jobs that it has out, and starts none until the turn's end.
+        while let Poll::Ready(done) = self.jobs.poll_done(cx) {
+            self.engine.handle(Input::Done(done?));
+        }
+        for _ in 0..MAIL_PER_TURN {
+            let Poll::Ready(Some(request)) = requests.poll_recv(cx) else { return Ok(None) };
+            if let Some(end) = self.serve(request) {
+                return Ok(Some(end));
+            }
+        }
+        cx.waker().wake_by_ref();
+        Ok(None)
+    }
+
+    /// Carries out all that this turn's inputs have led to.
+    fn finish_turn(&mut self) {
+        self.engine.keep_time();
+        while let Some(output) = self.engine.poll() {
+            self.carry_out(output);
+        }
+        let (handle, elapsed) = (&self.driver.handle, self.engine.elapsed());
+        if self.engine.take_woke() {
+            self.readiness.woke(elapsed, &handle.0.metrics);
+        }
+        handle.board().renew(elapsed, handle.clock());
+        self.links.flush();
+    }
+
+    /// Ends every connection, and waits for the jobs and snapshots under way.
     pub fn close(self) -> Result<(Observers, Box<dyn Tap>), Error> {
+        drop(self.links);
         Ok((self.jobs.finish()?, self.engine.take_tap()))
     }
 
@@ -146,7 +194,7 @@ impl Session {
         match output {
             Output::Dial { peer, target } => self.links.dial(peer, target),
             Output::Send { peer, message, confirm } => self.links.send(peer, message, confirm),
-            Output::Close { peer } => drop(self.links.close(peer)),
+            Output::Close { peer } => self.links.close(peer),
             Output::Job(job) => {
                 if let Some(done) = self.jobs.submit(job) {
                     self.engine.handle(Input::Done(done));

@@ -1,35 +1,121 @@
 //! One connection: frames in, and a queue of frames out. A frame is a 4-byte big-endian length and a message.
+//!
+//! Neither half has a task or a timer. The owner polls them, and asks now and then whether one has stalled.
 
-use std::cell::{Cell, RefCell};
 use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 
+use futures_util::future::MaybeDone;
 use kestrel_protocol::Message;
 use kestrel_protocol::limits::MAX_MESSAGE_BYTES;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{Notify, Semaphore};
-use tokio::time::timeout;
+use tokio::io::{AsyncBufRead, AsyncWrite};
+use tokio::sync::{AcquireError, OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
 use crate::limits::{LINGER, OUTBOX_BYTES, SMALL_FRAME_BYTES, STALL_TIMEOUT};
 
 const LENGTH_BYTES: usize = 4;
 
-/// What a connection tells its owner.
-pub enum News {
-    Received {
-        message: Message,
-        bytes: usize,
-    },
-    /// The socket has taken a message that was queued with `confirm`.
-    Flushed,
+/// A share of the memory for large frames, or a place in the queue for one.
+type Room =
+    MaybeDone<Pin<Box<dyn Future<Output = Result<OwnedSemaphorePermit, AcquireError>> + Send>>>;
+
+/// Cuts a stream into messages.
+#[derive(Default)]
+pub struct Inbox {
+    /// Large frames take their memory from here, if given.
+    budget: Option<Arc<Semaphore>>,
+    unfinished: Unfinished,
+}
+
+/// A frame of which only a part has come.
+#[derive(Default)]
+struct Unfinished {
+    bytes: Vec<u8>,
+    room: Option<Room>,
+    noticed_at: Option<Instant>,
+}
+
+impl Inbox {
+    pub fn with_budget(budget: Arc<Semaphore>) -> Self {
+        Self { budget: Some(budget), ..Self::default() }
+    }
+
+    /// The next message, and the length of its frame. The end of the stream is an error.
+    pub fn poll_frame(
+        &mut self,
+        stream: &mut (impl AsyncBufRead + Unpin),
+        cx: &mut Context,
+    ) -> Poll<io::Result<(Message, usize)>> {
+        let mut stream = Pin::new(stream);
+        loop {
+            let Unfinished { bytes, room, .. } = &mut self.unfinished;
+            let wanted = match frame_len(bytes)? {
+                Some(len) if len == bytes.len() => {
+                    return Poll::Ready(decode(&std::mem::take(&mut self.unfinished).bytes));
+                }
+                Some(len) => len,
+                None => LENGTH_BYTES,
+            };
+            let body_len = wanted - LENGTH_BYTES;
+            if let Some(budget) = self.budget.as_ref().filter(|_| body_len > SMALL_FRAME_BYTES) {
+                let queue = || Box::pin(budget.clone().acquire_many_owned(body_len as u32)) as _;
+                ready!(Pin::new(room.get_or_insert_with(|| MaybeDone::Future(queue()))).poll(cx));
+            }
+            let chunk = ready!(stream.as_mut().poll_fill_buf(cx))?;
+            if chunk.is_empty() {
+                return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
+            }
+            // Most frames lie in one TLS record, and are read where they are.
+            if bytes.is_empty()
+                && let Some(frame) = frame_len(chunk)?.and_then(|len| chunk.get(..len))
+            {
+                let (decoded, len) = (decode(frame), frame.len());
+                stream.consume(len);
+                return Poll::Ready(decoded);
+            }
+            // Beyond a small frame, memory is spent only on bytes that have come.
+            bytes.reserve(wanted.min(SMALL_FRAME_BYTES).saturating_sub(bytes.len()));
+            let taken = chunk.len().min(wanted - bytes.len());
+            bytes.extend_from_slice(&chunk[..taken]);
+            stream.as_mut().consume(taken);
+        }
+    }
+
+    /// Whether one frame has been unfinished for too long. The time counts from the first call that saw it.
+    pub fn has_stalled(&mut self, now: Instant) -> bool {
+        let Unfinished { bytes, noticed_at, .. } = &mut self.unfinished;
+        !bytes.is_empty() && now >= *noticed_at.get_or_insert(now) + STALL_TIMEOUT
+    }
+}
+
+/// The length of the frame that `bytes` begin, if they are enough to tell.
+fn frame_len(bytes: &[u8]) -> io::Result<Option<usize>> {
+    match bytes.first_chunk().map(|length| u32::from_be_bytes(*length) as usize) {
+        Some(size) if size > MAX_MESSAGE_BYTES => Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            format!("a frame of {size} bytes is too long"),
+        )),
+        size => Ok(size.map(|size| LENGTH_BYTES + size)),
+    }
+}
+
+fn decode(frame: &[u8]) -> io::Result<(Message, usize)> {
+    match Message::decode(&frame[LENGTH_BYTES..]) {
+        Ok(message) => Ok((message, frame.len())),
+        Err(error) => Err(io::Error::new(io::ErrorKind::InvalidData, error)),
+    }
 }
 
 /// Frames that wait for the socket. All that gather during one turn of the driver leave in one write.
 #[derive(Default)]
 pub struct Outbox {
-    queued: RefCell<Batch>,
-    closing: Cell<bool>,
-    filled: Notify,
-    closed: Notify,
+    queued: Batch,
+    sending: Batch,
+    closed_at: Option<Instant>,
+    ended: bool,
 }
 
 #[derive(Default)]
@@ -37,12 +123,15 @@ struct Batch {
     bytes: Vec<u8>,
     /// How many of the frames want confirmation.
     confirms: usize,
+    taken: usize,
+    /// When the socket was first seen to take no more.
+    noticed_at: Option<Instant>,
 }
 
 impl Outbox {
     /// Returns the frame's length, or `None` if the peer has stopped reading and should be dropped.
-    pub fn push(&self, message: &Message, confirm: bool) -> Option<usize> {
-        let Batch { bytes, confirms } = &mut *self.queued.borrow_mut();
+    pub fn push(&mut self, message: &Message, confirm: bool) -> Option<usize> {
+        let Batch { bytes, confirms, .. } = &mut self.queued;
         let start = bytes.len();
         if start > OUTBOX_BYTES {
             return None;
@@ -52,112 +141,71 @@ impl Outbox {
         bytes.extend_from_slice(&u32::try_from(length).ok()?.to_be_bytes());
         message.encode(bytes);
         *confirms += usize::from(confirm);
-        self.filled.notify_one();
         Some(bytes.len() - start)
     }
 
-    pub fn close(&self) {
-        self.closing.set(true);
-        self.filled.notify_one();
-        self.closed.notify_one();
+    /// Ends the stream after what is queued.
+    pub fn close(&mut self) {
+        self.closed_at.get_or_insert_with(Instant::now);
     }
 
-    /// Resolves once [`Outbox::close`] has been called.
-    pub async fn closed(&self) {
-        while !self.closing.get() {
-            self.closed.notified().await;
-        }
+    pub fn is_closed(&self) -> bool {
+        self.closed_at.is_some()
     }
-}
 
-/// Carries frames both ways until either side closes. Large frames take their memory from `budget`, if given.
-pub async fn run(
-    stream: impl AsyncRead + AsyncWrite,
-    outbox: &Outbox,
-    budget: Option<&Semaphore>,
-    tell: impl Fn(News),
-) -> io::Result<()> {
-    let (reader, writer) = tokio::io::split(stream);
-    let linger = async {
-        outbox.closed().await;
-        tokio::time::sleep(LINGER).await;
-    };
-    tokio::select! {
-        biased;
-        Err(error) = write(writer, outbox, &tell) => Err(error),
-        // Reading goes on after a close: unread bytes would reset the connection, and could lose the last reply.
-        Err(error) = read(reader, budget, &tell) => Err(error),
-        () = linger => Ok(()),
+    /// Whether no frame has been queued since the last batch set out.
+    pub fn is_empty(&self) -> bool {
+        self.queued.bytes.is_empty()
     }
-}
 
-async fn read(
-    mut reader: impl AsyncRead + Unpin,
-    budget: Option<&Semaphore>,
-    tell: &impl Fn(News),
-) -> io::Result<()> {
-    loop {
-        let length = reader.read_u32().await?;
-        let size = length as usize;
-        if size > MAX_MESSAGE_BYTES {
-            return Err(io::Error::new(
-                io::ErrorKind::InvalidData,
-                format!("a frame of {size} bytes is too long"),
-            ));
-        }
-        let body = async {
-            let _room = match budget {
-                Some(budget) if size > SMALL_FRAME_BYTES => budget.acquire_many(length).await.ok(),
-                _ => None,
-            };
-            // Beyond a small frame, memory is spent only on bytes that have come.
-            let mut body = Vec::with_capacity(size.min(SMALL_FRAME_BYTES));
-            while body.len() < size {
-                let missing = size - body.len();
-                if (&mut reader).take(missing as u64).read_buf(&mut body).await? == 0 {
-                    return Err(io::Error::from(io::ErrorKind::UnexpectedEof));
+    /// Ready once the stream has taken everything. It calls `flushed` for each frame that wanted confirmation.
+    pub fn poll_send(
+        &mut self,
+        stream: &mut (impl AsyncWrite + Unpin),
+        cx: &mut Context,
+        mut flushed: impl FnMut(),
+    ) -> Poll<io::Result<()>> {
+        let mut stream = Pin::new(stream);
+        loop {
+            // Taking the buffers leaves an idle connection with none.
+            if self.sending.bytes.is_empty() {
+                if self.is_empty() {
+                    break;
+                }
+                self.sending = std::mem::take(&mut self.queued);
+            }
+            let batch = &mut self.sending;
+            while batch.taken < batch.bytes.len() {
+                match ready!(stream.as_mut().poll_write(cx, &batch.bytes[batch.taken..]))? {
+                    0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                    taken => (batch.taken, batch.noticed_at) = (batch.taken + taken, None),
                 }
             }
-            Message::decode(&body)
-                .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
-        };
-        let message = timeout(STALL_TIMEOUT, body).await??;
-        tell(News::Received { message, bytes: LENGTH_BYTES + size });
-        // Frames that TLS has already buffered need no system call, so nothing else would make a flood yield.
-        tokio::task::coop::consume_budget().await;
-    }
-}
-
-async fn write(
-    mut writer: impl AsyncWrite + Unpin,
-    outbox: &Outbox,
-    tell: &impl Fn(News),
-) -> io::Result<()> {
-    loop {
-        // Taking the buffer leaves an idle connection with none.
-        let Batch { bytes, confirms } = outbox.queued.take();
-        if !bytes.is_empty() {
-            let mut rest = &bytes[..];
-            while !rest.is_empty() {
-                match timeout(STALL_TIMEOUT, writer.write(rest)).await?? {
-                    0 => return Err(io::ErrorKind::WriteZero.into()),
-                    taken => rest = &rest[taken..],
-                }
-            }
-            timeout(STALL_TIMEOUT, writer.flush()).await??;
-            (0..confirms).for_each(|_| tell(News::Flushed));
-        } else if outbox.closing.get() {
-            return writer.shutdown().await;
-        } else {
-            outbox.filled.notified().await;
+            ready!(stream.as_mut().poll_flush(cx))?;
+            (0..std::mem::take(batch).confirms).for_each(|_| flushed());
         }
+        if self.is_closed() && !self.ended {
+            ready!(stream.poll_shutdown(cx))?;
+            self.ended = true;
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Whether the socket has taken nothing for too long, or the time to finish after a close is over.
+    pub fn has_stalled(&mut self, now: Instant) -> bool {
+        let Batch { bytes, noticed_at, .. } = &mut self.sending;
+        !bytes.is_empty() && now >= *noticed_at.get_or_insert(now) + STALL_TIMEOUT
+            || self.closed_at.is_some_and(|at| now >= at + LINGER)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::future::poll_fn;
+    use std::task::Waker;
+
     use kestrel_protocol::Service;
-    use tokio::io::duplex;
+    use tokio::io::{AsyncWriteExt, BufReader, duplex};
 
     use super::*;
 
@@ -165,52 +213,98 @@ mod tests {
         Message::Tell { service: Service::Market, body: vec![7; bytes].into() }
     }
 
-    #[tokio::test]
-    async fn queued_frames_arrive_in_order_even_after_a_close() {
-        let (near, far) = duplex(1_000);
-        let sent = [note(0), note(SMALL_FRAME_BYTES * 3), Message::GetPeers];
-        let (sender, receiver) = (Outbox::default(), Outbox::default());
-        for (index, message) in sent.iter().enumerate() {
-            sender.push(message, index > 0).unwrap();
-        }
-        sender.close();
-
-        let (flushed, received) = (Cell::new(0), RefCell::new(Vec::new()));
-        let budget = Semaphore::new(MAX_MESSAGE_BYTES);
-        let keep = |news| {
-            if let News::Received { message, .. } = news {
-                received.borrow_mut().push(message);
-            }
-        };
-        let _ = tokio::join!(
-            run(near, &sender, None, |_| flushed.set(flushed.get() + 1)),
-            run(far, &receiver, Some(&budget), keep)
-        );
-        assert_eq!(received.into_inner(), sent);
-        assert_eq!(flushed.get(), 2);
-        assert_eq!(budget.available_permits(), MAX_MESSAGE_BYTES);
+    fn idle() -> Context<'static> {
+        Context::from_waker(Waker::noop())
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn bad_frames_end_the_connection() {
-        let cases: [(&[u8], _); 3] = [
-            (&[0xff; 4], io::ErrorKind::InvalidData),
-            (&[0, 0, 0, 1, 0x7f], io::ErrorKind::InvalidData),
-            (&[0, 0, 0, 9, 1], io::ErrorKind::TimedOut),
-        ];
-        for (bytes, kind) in cases {
-            let (near, mut far) = duplex(64);
-            far.write_all(bytes).await.unwrap();
-            let error = run(near, &Outbox::default(), None, |_| panic!("nothing is whole"))
-                .await
-                .unwrap_err();
-            assert_eq!(error.kind(), kind, "{bytes:?}");
+    fn frame(message: &Message) -> Vec<u8> {
+        let mut outbox = Outbox::default();
+        outbox.push(message, false).unwrap();
+        outbox.queued.bytes
+    }
+
+    #[tokio::test]
+    async fn queued_frames_arrive_in_order_even_after_a_close() {
+        // Pipes that split the length, that split only large frames, and that split nothing.
+        for pipe_bytes in [3, 1_000, 1 << 20] {
+            let (mut near, far) = duplex(pipe_bytes);
+            let sent = [note(0), note(SMALL_FRAME_BYTES * 3), Message::GetPeers];
+            let mut outbox = Outbox::default();
+            for (index, message) in sent.iter().enumerate() {
+                outbox.push(message, index > 0).unwrap();
+            }
+            outbox.close();
+
+            let (mut flushed, mut received) = (0, Vec::new());
+            let budget = Arc::new(Semaphore::new(MAX_MESSAGE_BYTES));
+            let (mut inbox, mut far) = (Inbox::with_budget(budget.clone()), BufReader::new(far));
+            let receive = async {
+                loop {
+                    match poll_fn(|cx| inbox.poll_frame(&mut far, cx)).await {
+                        Ok((message, _)) => received.push(message),
+                        Err(error) => return error.kind(),
+                    }
+                }
+            };
+            let send = poll_fn(|cx| outbox.poll_send(&mut near, cx, || flushed += 1));
+            let (all_sent, end) = tokio::join!(send, receive);
+            all_sent.unwrap();
+            assert_eq!((&received[..], end), (&sent[..], io::ErrorKind::UnexpectedEof));
+            assert_eq!(flushed, 2);
+            assert_eq!(budget.available_permits(), MAX_MESSAGE_BYTES);
         }
     }
 
     #[test]
+    fn bad_frames_end_the_connection() {
+        for mut bytes in [&[0xff; 4][..], &[0, 0, 0, 1, 0x7f], &[0; 4]] {
+            let polled = Inbox::default().poll_frame(&mut bytes, &mut idle());
+            let kind = polled.map(|frame| frame.unwrap_err().kind());
+            assert_eq!(kind, Poll::Ready(io::ErrorKind::InvalidData));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_frame_that_trickles_in_stalls_and_an_idle_connection_does_not() {
+        let (near, mut far) = duplex(64);
+        let (mut inbox, mut near, start) = (Inbox::default(), BufReader::new(near), Instant::now());
+        assert!(!inbox.has_stalled(start) && !inbox.has_stalled(start + STALL_TIMEOUT));
+        for (bytes, after, stalled) in [(&[0, 0, 0, 9, 1][..], 0, false), (&[1], 1, true)] {
+            far.write_all(bytes).await.unwrap();
+            assert!(inbox.poll_frame(&mut near, &mut idle()).is_pending());
+            assert_eq!(inbox.has_stalled(start + STALL_TIMEOUT * (2 + after)), stalled);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_large_frame_waits_for_room() {
+        let budget = Arc::new(Semaphore::new(MAX_MESSAGE_BYTES));
+        let taken = budget.acquire_many(MAX_MESSAGE_BYTES as u32).await.unwrap();
+        let bytes = frame(&note(SMALL_FRAME_BYTES * 2));
+        let (mut inbox, mut stream) = (Inbox::with_budget(budget.clone()), BufReader::new(&*bytes));
+        assert!(inbox.poll_frame(&mut stream, &mut idle()).is_pending());
+        assert_eq!(inbox.unfinished.bytes.len(), LENGTH_BYTES);
+        drop(taken);
+        assert_eq!(poll_fn(|cx| inbox.poll_frame(&mut stream, cx)).await.unwrap().1, bytes.len());
+    }
+
+    #[tokio::test]
+    async fn a_peer_that_takes_nothing_stalls_and_a_closed_one_lingers_briefly() {
+        let ((mut near, _far), mut outbox) = (duplex(64), Outbox::default());
+        outbox.push(&note(1_000), false).unwrap();
+        assert!(outbox.poll_send(&mut near, &mut idle(), || ()).is_pending());
+        let start = Instant::now();
+        assert!(!outbox.has_stalled(start) && !outbox.has_stalled(start + STALL_TIMEOUT / 2));
+        assert!(outbox.has_stalled(start + STALL_TIMEOUT));
+
+        let mut outbox = Outbox::default();
+        outbox.close();
+        assert!(!outbox.has_stalled(start) && outbox.has_stalled(Instant::now() + LINGER));
+    }
+
+    #[test]
     fn a_peer_that_does_not_read_cannot_grow_the_queue() {
-        let outbox = Outbox::default();
+        let mut outbox = Outbox::default();
         let taken: usize =
             std::iter::from_fn(|| outbox.push(&note(1 << 20), false)).take(100).sum();
         assert!(taken < OUTBOX_BYTES + (2 << 20));

@@ -1,13 +1,13 @@
 //! The shortest whole exchange with a provider, for checking that it can be reached.
 
-use std::cell::Cell;
+use std::future::poll_fn;
 use std::io;
 
 use kestrel_network::{Network, Provider};
 use kestrel_protocol::{Hello, Message, VERSION, Welcome};
 use tokio::time::timeout;
 
-use super::link::{self, News, Outbox};
+use super::link::{Inbox, Outbox};
 use super::{Route, dial};
 use crate::Tcp;
 use crate::limits::DIAL_TIMEOUT;
@@ -17,21 +17,18 @@ pub async fn visit(network: &Network, provider: &Provider) -> io::Result<Welcome
     let pin = Some(provider.key.0.to_bytes());
     let route =
         Route { endpoints: provider.addresses.clone(), pin, private: network.private_addresses };
-    let stream = dial(&Tcp, &route).await?;
+    let mut stream = dial(&Tcp, &route).await?;
 
     let nonce = crate::platform::random().map_err(io::Error::other)?;
     let hello =
         Hello { version: VERSION, network: network.id(), nonce: Some(nonce), ..Hello::default() };
-    let (outbox, reply) = (Outbox::default(), Cell::new(None));
+    let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
     outbox.push(&Message::Hello(Box::new(hello)), false);
-    let keep_first = |news| {
-        if let News::Received { message, .. } = news {
-            reply.set(reply.take().or(Some(message)));
-            outbox.close();
-        }
+    let exchange = async {
+        poll_fn(|cx| outbox.poll_send(&mut stream, cx, || ())).await.ok()?;
+        poll_fn(|cx| inbox.poll_frame(&mut stream, cx)).await.ok()
     };
-    let _ = timeout(DIAL_TIMEOUT, link::run(stream, &outbox, None, keep_first)).await;
-    match reply.take() {
+    match timeout(DIAL_TIMEOUT, exchange).await.ok().flatten().map(|(message, _)| message) {
         Some(Message::Welcome(welcome)) => Ok(*welcome),
         Some(Message::WrongVersion { speaks }) => {
             Err(io::Error::other(format!("it speaks protocol version {speaks}")))
