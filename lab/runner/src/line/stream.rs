@@ -1,14 +1,15 @@
 //! One TCP connection on a shaped line.
 
 use std::io;
+use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::net::tcp::OwnedReadHalf;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::Line;
@@ -20,7 +21,7 @@ const TURN_BYTES: usize = 16 * 1024;
 pub struct ShapedStream {
     line: Line,
     id: FlowId,
-    tcp: Arc<TcpStream>,
+    tcp: OwnedReadHalf,
     dialed: Option<SocketAddr>,
     /// Bytes that were read before their turn on the downlink.
     held: Bytes,
@@ -29,22 +30,9 @@ pub struct ShapedStream {
 
 impl ShapedStream {
     pub(super) fn new(line: Line, tcp: TcpStream, dialed: Option<SocketAddr>) -> Self {
-        let tcp = Arc::new(tcp);
-        let id = line.wire().attach(tcp.clone(), dialed);
+        let (tcp, sender) = tcp.into_split();
+        let id = line.wire().attach(sender, dialed);
         Self { line, id, tcp, dialed, held: Bytes::new(), turn: None }
-    }
-
-    fn poll_receive(&self, cx: &mut Context, buf: &mut [u8]) -> Poll<io::Result<usize>> {
-        loop {
-            ready!(self.tcp.poll_read_ready(cx))?;
-            if let Some(address) = self.dialed {
-                ready!(self.line.wire().poll_route(self.id, address, cx));
-            }
-            match self.tcp.try_read(buf) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                result => return Poll::Ready(result),
-            }
-        }
     }
 }
 
@@ -55,19 +43,24 @@ impl AsyncRead for ShapedStream {
         buf: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         if self.held.is_empty() {
+            if let Some(address) = self.dialed {
+                ready!(self.line.wire().poll_route(self.id, address, cx));
+            }
             // A whole turn is read even into a small buffer, so that it costs one system call.
-            let mut turn = [0; TURN_BYTES];
-            let len = ready!(self.poll_receive(cx, &mut turn))?;
+            let mut room = [MaybeUninit::uninit(); TURN_BYTES];
+            let mut turn = ReadBuf::uninit(&mut room);
+            ready!(Pin::new(&mut self.tcp).poll_read(cx, &mut turn))?;
+            let (turn, len) = (turn.filled(), turn.filled().len());
             let until = {
                 let mut wire = self.line.wire();
                 wire.traffic.received += len as u64;
                 wire.downlink.book(len, Instant::now())
             };
             if len == 0 || until.is_none() && len <= buf.remaining() {
-                buf.put_slice(&turn[..len]);
+                buf.put_slice(turn);
                 return Poll::Ready(Ok(()));
             }
-            self.held = Bytes::copy_from_slice(&turn[..len]);
+            self.held = Bytes::copy_from_slice(turn);
             self.turn = until.map(|until| Box::pin(sleep_until(until)));
         }
         if let Some(turn) = &mut self.turn {

@@ -1,15 +1,16 @@
 //! The state that a line's sockets share, and the way of a written chunk to its real socket:
 //! through the uplink, through the delay, and then out as fast as the far end takes it.
 
-use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::io;
 use std::net::{Shutdown, SocketAddr};
-use std::sync::Arc;
+use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
 
 use bytes::{Buf, Bytes};
 use socket2::SockRef;
-use tokio::net::TcpStream;
+use tokio::io::AsyncWrite;
+use tokio::net::tcp::OwnedWriteHalf;
 use tokio::time::Instant;
 
 use super::downlink::Downlink;
@@ -22,9 +23,11 @@ const CHUNK_BYTES: usize = 16 * 1024 + 256;
 const QUEUE_BYTES: usize = 32 * 1024;
 /// A fast line queues this much time instead, so that a late timer doesn't leave it idle.
 const QUEUE_MS: u64 = 5;
+/// Chunks that are due together go to the socket in one call, up to this many.
+const CHUNKS_PER_WRITE: usize = 8;
 
 struct Socket {
-    tcp: Arc<TcpStream>,
+    tcp: OwnedWriteHalf,
     dialed: Option<SocketAddr>,
     /// Chunks that have served their delay. An empty one is the end of the stream.
     due: VecDeque<Bytes>,
@@ -42,7 +45,7 @@ pub struct Wire {
     pub downlink: Downlink,
     uplink: Uplink,
     flight: VecDeque<(Instant, FlowId, Bytes)>,
-    sockets: HashMap<FlowId, Socket>,
+    sockets: BTreeMap<FlowId, Socket>,
     /// Sockets with chunks in `due`.
     delivering: BTreeSet<FlowId>,
     /// Sockets whose writer waits for a departure.
@@ -50,6 +53,8 @@ pub struct Wire {
     unreachable: HashSet<SocketAddr>,
     waiting_for_route: HashMap<FlowId, Waker>,
     pump: Option<Waker>,
+    /// When the pump runs next, unless it is woken.
+    pump_at: Option<Instant>,
     next_id: FlowId,
 }
 
@@ -62,12 +67,13 @@ impl Wire {
             downlink: Downlink::new(speed.down_bytes_per_s, now),
             uplink: Uplink::new(speed.up_bytes_per_s, now),
             flight: VecDeque::new(),
-            sockets: HashMap::new(),
+            sockets: BTreeMap::new(),
             delivering: BTreeSet::new(),
             full: BTreeSet::new(),
             unreachable: HashSet::new(),
             waiting_for_route: HashMap::new(),
             pump: None,
+            pump_at: None,
             next_id: 0,
         }
     }
@@ -88,7 +94,7 @@ impl Wire {
 
     pub fn break_connections(&mut self) {
         for socket in self.sockets.values() {
-            let _ = SockRef::from(&*socket.tcp).shutdown(Shutdown::Both);
+            let _ = SockRef::from(socket.tcp.as_ref()).shutdown(Shutdown::Both);
         }
     }
 
@@ -106,7 +112,7 @@ impl Wire {
         self.next_id
     }
 
-    pub fn attach(&mut self, tcp: Arc<TcpStream>, dialed: Option<SocketAddr>) -> FlowId {
+    pub fn attach(&mut self, tcp: OwnedWriteHalf, dialed: Option<SocketAddr>) -> FlowId {
         let id = self.new_id();
         let socket = Socket {
             tcp,
@@ -142,7 +148,7 @@ impl Wire {
             if full {
                 self.full.insert(id);
             }
-            self.wake_pump();
+            self.hasten_pump();
             return Poll::Pending;
         }
         let len = parts.iter().map(|part| part.len()).sum::<usize>().min(CHUNK_BYTES);
@@ -153,7 +159,7 @@ impl Wire {
         if len > 0 {
             socket.undelivered += 1;
             self.uplink.push(id, chunk);
-            self.wake_pump();
+            self.hasten_pump();
         }
         Poll::Ready(Ok(len))
     }
@@ -165,7 +171,7 @@ impl Wire {
             socket.ended = true;
             socket.undelivered += 1;
             self.uplink.push(id, Vec::new());
-            self.wake_pump();
+            self.hasten_pump();
         }
     }
 
@@ -205,6 +211,11 @@ impl Wire {
             }
             false
         });
+        self.pump_at = self.next_event();
+        self.pump_at
+    }
+
+    fn next_event(&self) -> Option<Instant> {
         // A departure needs a timer of its own only if a writer waits for the room.
         let departure = self
             .uplink
@@ -229,6 +240,13 @@ impl Wire {
         QUEUE_BYTES.max((self.speed.up_bytes_per_s / 1000 * QUEUE_MS) as usize)
     }
 
+    /// Most writes queue behind a chunk that the pump already waits for, and need not wake it.
+    fn hasten_pump(&mut self) {
+        if self.pump_at.is_none_or(|at| self.next_event().is_some_and(|next| next < at)) {
+            self.wake_pump();
+        }
+    }
+
     fn wake_pump(&mut self) {
         self.pump.take().into_iter().for_each(Waker::wake);
     }
@@ -237,28 +255,36 @@ impl Wire {
 impl Socket {
     /// Ready once `due` is empty. A failure is kept for the next write, as a kernel keeps it.
     fn poll_deliver(&mut self, cx: &mut Context) -> Poll<()> {
-        while let Some(chunk) = self.due.front_mut() {
-            if self.broken.is_none() {
-                self.broken = ready!(poll_send(&self.tcp, chunk, cx)).err().map(|e| e.kind());
-            }
-            self.due.pop_front();
-            self.undelivered -= 1;
+        while !self.due.is_empty() && self.broken.is_none() {
+            self.broken = ready!(self.poll_send(cx)).err().map(|error| error.kind());
         }
+        self.undelivered -= self.due.drain(..).count();
         Poll::Ready(())
     }
-}
 
-fn poll_send(tcp: &TcpStream, chunk: &mut Bytes, cx: &mut Context) -> Poll<io::Result<()>> {
-    if chunk.is_empty() {
-        return Poll::Ready(SockRef::from(tcp).shutdown(Shutdown::Write));
-    }
-    while !chunk.is_empty() {
-        ready!(tcp.poll_write_ready(cx))?;
-        match tcp.try_write(chunk) {
-            Ok(len) => chunk.advance(len),
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-            Err(error) => return Poll::Ready(Err(error)),
+    /// Gives the real socket the front of `due`.
+    fn poll_send(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        let tcp = Pin::new(&mut self.tcp);
+        let chunks: [_; CHUNKS_PER_WRITE] =
+            std::array::from_fn(|at| io::IoSlice::new(self.due.get(at).map_or(&[], |it| it)));
+        let mut sent = match &chunks[..self.due.len().min(CHUNKS_PER_WRITE)] {
+            [end] if end.is_empty() => ready!(tcp.poll_shutdown(cx)).map(|()| 0),
+            [chunk] => ready!(tcp.poll_write(cx, chunk)),
+            chunks => ready!(tcp.poll_write_vectored(cx, chunks)),
+        }?;
+        // The end of the stream takes a call of its own, so it must stay when the bytes before it go.
+        while let Some(chunk) = self.due.front_mut() {
+            let taken = sent.min(chunk.len());
+            chunk.advance(taken);
+            sent -= taken;
+            if chunk.is_empty() {
+                self.due.pop_front();
+                self.undelivered -= 1;
+            }
+            if sent == 0 {
+                break;
+            }
         }
+        Poll::Ready(Ok(()))
     }
-    Poll::Ready(Ok(()))
 }
