@@ -74,7 +74,7 @@ impl Network {
             network: self.id(),
             params: self.chain.clone(),
             roster: roster.providers.iter().map(|provider| provider.key.0).collect(),
-            roster_number: self.roster.number,
+            roster_number: roster.number,
             private_addresses: self.private_addresses,
         }
     }

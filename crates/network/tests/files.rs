@@ -88,6 +88,13 @@ fn the_id_follows_the_rules_but_not_the_roster_or_the_release() {
 }
 
 #[test]
+fn the_rules_take_their_number_from_the_roster_that_gives_their_keys() {
+    let later = Roster { number: 9, providers: vec![provider(3)] };
+    let rules = network().rules(&later);
+    assert_eq!((rules.roster_number, rules.roster), (9, vec![key(3).verifying_key()]));
+}
+
+#[test]
 fn a_key_file_is_never_replaced_and_damage_is_noticed() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("provider.key");
