@@ -104,6 +104,12 @@ impl Network {
     }
 }
 
+/// An address without what a paste adds, and in lower case unless its case matters.
+pub(crate) fn tidy_address(text: &str) -> String {
+    let text = unpaste(text);
+    Some(text.to_ascii_lowercase()).filter(|lower| segwit::decode(lower).is_ok()).unwrap_or(text)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

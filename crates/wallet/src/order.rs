@@ -12,6 +12,7 @@ use crate::error::coin;
 use crate::graph::Made;
 use crate::keys::Branch;
 use crate::limits::{FEE_RATE_KVB, MAX_COIN, MAX_INPUTS, MAX_KEY_BYTES};
+use crate::network::tidy_address;
 use crate::record::Record;
 use crate::{Destination, Error, Ledger, Offer, Wallet};
 
@@ -35,6 +36,16 @@ pub enum Action {
     Reattach,
     Cancel(u64),
     Bump(u64),
+}
+
+impl Action {
+    /// The same however its address was pasted.
+    fn tidied(&self) -> Self {
+        match self {
+            Self::Send { to, amount } => Self::Send { to: tidy_address(to), amount: *amount },
+            other => other.clone(),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -84,9 +95,11 @@ impl Wallet {
         time: u64,
         order: &Order,
     ) -> Result<Outcome, Error> {
-        let request = (&order.action, order.fee_rate);
+        let (typed, request) =
+            ((&order.action, order.fee_rate), (order.action.tidied(), order.fee_rate));
         let key = order.key.as_deref().filter(|_| !order.dry_run);
-        if let Some(id) = self.recall(key, &request)? {
+        // Release 0.1.0 saved keys with the address as it was typed.
+        if let Some(id) = self.recall(key, &request).or_else(|_| self.recall(key, &typed))? {
             return self.activity(id).map(Outcome::Placed);
         }
         let rate = order.fee_rate.map(fee_rate).transpose()?;

@@ -210,6 +210,17 @@ fn a_key_makes_a_repeated_order_pay_once_even_after_a_restart() {
 }
 
 #[test]
+fn a_repeat_may_paste_its_address_in_another_way() {
+    let (mut world, mut payer, mut payee) = market();
+    let addresses = payee.wallet.receive(false);
+    for to in [addresses.token_address, addresses.coin_address] {
+        let order = |text: &str| Order { key: Some(to.clone()), ..send(text, 900).into() };
+        let first = payer.place(&mut world, order(&format!("\"{}\"\r\n", to.to_uppercase())));
+        assert_eq!(payer.order(&mut world, order(&to)), Ok(first));
+    }
+}
+
+#[test]
 fn a_plain_spend_is_noticed_and_its_tokens_are_recovered() {
     let (mut world, mut owner, mut payee) = market();
     let cheat = Cheat::new(&owner);
