@@ -1,9 +1,10 @@
 //! The one gate before any signature. It takes nothing on trust from whoever built the
 //! transaction, this wallet included: it runs the real token rules and counts what comes back.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bitcoin::absolute::LockTime;
+use bitcoin::key::Keypair;
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::transaction::Version;
 use bitcoin::{
@@ -176,12 +177,8 @@ impl Wallet {
             view.entry(&from).is_none() || delta.spent.iter().any(|(spent, _)| *spent == from)
         };
         require(inputs.all(moves), "it would spend a token output as plain coin")?;
-        let own = |entries: &[(OutPoint, Entry)]| -> BTreeMap<OutPoint, Tokens> {
-            let own =
-                entries.iter().filter(|(_, entry)| self.keys.owner(entry.owner.script()).is_some());
-            own.map(|(outpoint, entry)| (*outpoint, entry.amount)).collect()
-        };
-        Ok(Moved::of(tx, tx.compute_txid(), &own(&delta.spent), &own(&delta.created)))
+        let (spent, created) = (self.keys.amounts(&delta.spent), self.keys.amounts(&delta.created));
+        Ok(Moved::of(tx, tx.compute_txid(), &spent, &created))
     }
 
     /// Signs the wallet's inputs over the whole transaction, and keeps the others' witnesses.
@@ -199,23 +196,25 @@ impl Wallet {
         let mut hasher = SighashCache::new(&psbt.unsigned_tx);
         for (index, (input, prevout)) in signed.input.iter_mut().zip(prevouts).enumerate() {
             input.witness = match self.keys.owner(&prevout.script_pubkey) {
-                Some(key) => {
-                    let all = Prevouts::All(prevouts);
-                    let digest = hasher.taproot_key_spend_signature_hash(
-                        index,
-                        &all,
-                        TapSighashType::Default,
-                    );
-                    let digest = digest.map_err(Error::unsafe_because)?.into();
-                    Witness::from_slice(&[SECP
-                        .sign_schnorr_no_aux_rand(&digest, &signer.keypair(key))
-                        .serialize()])
-                }
+                Some(key) => sign_input(&mut hasher, index, prevouts, &signer.keypair(key))?,
                 None => psbt.inputs[index].final_script_witness.clone().unwrap_or_default(),
             };
         }
         Ok(signed)
     }
+}
+
+/// A taproot key-path signature over the whole transaction.
+pub(crate) fn sign_input(
+    hasher: &mut SighashCache<&Transaction>,
+    index: usize,
+    prevouts: &[TxOut],
+    keypair: &Keypair,
+) -> Result<Witness, Error> {
+    let all = Prevouts::All(prevouts);
+    let digest = hasher.taproot_key_spend_signature_hash(index, &all, TapSighashType::Default);
+    let digest = digest.map_err(Error::unsafe_because)?.into();
+    Ok(Witness::from_slice(&[SECP.sign_schnorr_no_aux_rand(&digest, keypair).serialize()]))
 }
 
 /// Whether an input's witness is a good taproot key-path signature.

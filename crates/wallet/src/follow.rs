@@ -1,11 +1,11 @@
 //! Following the chain: reading blocks as the node applies them, and settling on the chain that it
 //! shows. The two are apart because a node also applies blocks that it never comes to show.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bitcoin::{BlockHash, OutPoint, Script, Transaction};
 use kestrel_chain::{BlockId, Bundle, Header, Tx};
-use kestrel_ledger::{Delta, Entry, Owner, Payload, SpendProof, Tokens, View};
+use kestrel_ledger::{Delta, Entry, Owner, SpendProof, Tokens, View};
 
 use crate::Wallet;
 use crate::graph::Moved;
@@ -54,11 +54,7 @@ impl Wallet {
                 relevant.push((tx.txid(), transaction));
             }
         }
-        let own = |entries: &[(OutPoint, Entry)]| -> BTreeMap<OutPoint, Tokens> {
-            let all = entries.iter().chain(&delta.transient);
-            let own = all.filter(|(_, entry)| self.keys.owner(entry.owner.script()).is_some());
-            own.map(|(outpoint, entry)| (*outpoint, entry.amount)).collect()
-        };
+        let own = |entries: &[_]| self.keys.amounts(entries.iter().chain(&delta.transient));
         let (spent, created) = (own(&delta.spent), own(&delta.created));
         for (txid, transaction) in relevant {
             let moved = Moved::of(&transaction, txid, &spent, &created);
@@ -234,26 +230,4 @@ impl Wallet {
         }
         Some((touched, covered))
     }
-}
-
-impl Moved {
-    /// Picks one transaction's part out of the wallet's entries that a block removed and made.
-    pub(crate) fn of(
-        transaction: &Transaction,
-        txid: bitcoin::Txid,
-        spent: &BTreeMap<OutPoint, Tokens>,
-        created: &BTreeMap<OutPoint, Tokens>,
-    ) -> Self {
-        let inputs = transaction.input.iter().map(|input| input.previous_output);
-        let outputs = created.range(OutPoint::new(txid, 0)..=OutPoint::new(txid, u32::MAX));
-        Self {
-            spent: inputs.filter_map(|from| Some((from, *spent.get(&from)?))).collect(),
-            created: outputs.map(|(to, amount)| (to.vout, *amount)).collect(),
-            is_recovery: is_recovery(transaction),
-        }
-    }
-}
-
-pub(crate) fn is_recovery(transaction: &Transaction) -> bool {
-    matches!(Payload::from_transaction(transaction), Ok(Payload::Recovery { .. }))
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Transaction, TxOut, Txid};
 use kestrel_chain::BlockId;
-use kestrel_ledger::Tokens;
+use kestrel_ledger::{Payload, Tokens};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{KeyId, Keychain};
@@ -31,10 +31,30 @@ pub(crate) struct Moved {
 }
 
 impl Moved {
+    /// Picks one transaction's part out of the wallet's entries that a block removed and made.
+    pub fn of(
+        transaction: &Transaction,
+        txid: Txid,
+        spent: &BTreeMap<OutPoint, Tokens>,
+        created: &BTreeMap<OutPoint, Tokens>,
+    ) -> Self {
+        let inputs = transaction.input.iter().map(|input| input.previous_output);
+        let outputs = created.range(OutPoint::new(txid, 0)..=OutPoint::new(txid, u32::MAX));
+        Self {
+            spent: inputs.filter_map(|from| Some((from, *spent.get(&from)?))).collect(),
+            created: outputs.map(|(to, amount)| (to.vout, *amount)).collect(),
+            is_recovery: is_recovery(transaction),
+        }
+    }
+
     pub fn net(&self) -> i128 {
         let created = self.created.iter().map(|(_, amount)| i128::from(amount.0));
         created.chain(self.spent.iter().map(|(_, amount)| -i128::from(amount.0))).sum()
     }
+}
+
+pub(crate) fn is_recovery(transaction: &Transaction) -> bool {
+    matches!(Payload::from_transaction(transaction), Ok(Payload::Recovery { .. }))
 }
 
 pub(crate) struct Known {

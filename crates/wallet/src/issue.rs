@@ -1,14 +1,13 @@
 //! A token's genesis transaction. No node can run before it is mined, so it is made from a bare
 //! seed, which a wallet restores afterwards.
 
-use bitcoin::absolute::LockTime;
-use bitcoin::key::TweakedPublicKey;
-use bitcoin::sighash::{Prevouts, SighashCache, TapSighashType};
-use bitcoin::transaction::Version;
-use bitcoin::{Amount, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Witness};
+use bitcoin::sighash::SighashCache;
+use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, Witness};
 use kestrel_ledger::{Payload, Tokens, find_nonce};
 
-use crate::keys::{Branch, KeyId, SECP};
+use crate::check::sign_input;
+use crate::draft::{Fee, input, output, transaction};
+use crate::keys::{Branch, KeyId, script};
 use crate::limits::FALLBACK_FEE_KVB;
 use crate::order::fee_rate;
 use crate::{Error, Network, Seed, Signer};
@@ -47,25 +46,16 @@ impl Issuer {
         per_vbyte: Option<f64>,
     ) -> Result<Transaction, Error> {
         let rate = per_vbyte.map_or(Ok(FALLBACK_FEE_KVB), fee_rate)?;
-        let pay = |script_pubkey, sats| TxOut { value: Amount::from_sat(sats), script_pubkey };
-        let input = |&(previous_output, _): &(OutPoint, Amount)| TxIn {
-            previous_output,
-            sequence: Sequence::ENABLE_RBF_NO_LOCKTIME,
-            witness: Witness::from_slice(&[[0; SIGNATURE_BYTES]]),
-            ..TxIn::default()
-        };
+        let witness = Witness::from_slice(&[[0; SIGNATURE_BYTES]]);
+        let sized = |(from, _): &(_, _)| TxIn { witness: witness.clone(), ..input(*from) };
         let dust = self.network.dust;
-        let mut tx = Transaction {
-            version: Version::TWO,
-            lock_time: LockTime::ZERO,
-            input: deposits.iter().map(input).collect(),
-            output: vec![
-                pay(self.script(SUPPLY), dust),
-                pay(self.script(CHANGE), dust),
-                pay(Payload::Issue { amounts: vec![(0, supply)] }.script(0), 0),
-            ],
-        };
-        let needed = 2 * dust + (tx.vsize() as u64 * rate).div_ceil(1000);
+        let outputs = vec![
+            output(dust, self.script(SUPPLY)),
+            output(dust, self.script(CHANGE)),
+            output(0, Payload::Issue { amounts: vec![(0, supply)] }.script(0)),
+        ];
+        let mut tx = transaction(deposits.iter().map(sized).collect(), outputs);
+        let needed = 2 * dust + Fee { rate, replaced: None }.of(tx.vsize() as u64);
         let held: u64 = deposits.iter().map(|(_, value)| value.to_sat()).sum();
         let spare = held.checked_sub(needed).ok_or_else(|| {
             let address = self.funding_address();
@@ -77,25 +67,16 @@ impl Issuer {
         find_nonce(&mut tx, self.network.mark)
             .map_err(|cause| Error::BadRequest(cause.to_string()))?;
 
-        let spent: Vec<_> =
-            deposits.iter().map(|(_, value)| pay(self.funding_script(), value.to_sat())).collect();
-        let (keypair, mut cache) = (self.signer.keypair(FUNDING), SighashCache::new(&mut tx));
-        for index in 0..spent.len() {
-            let hash = cache
-                .taproot_key_spend_signature_hash(
-                    index,
-                    &Prevouts::All(&spent),
-                    TapSighashType::Default,
-                )
-                .expect("each input has its spent output");
-            let signature = SECP.sign_schnorr_no_aux_rand(&hash.into(), &keypair).serialize();
-            *cache.witness_mut(index).expect("it is an input") = Witness::from_slice(&[signature]);
+        let spent = deposits.iter().map(|(_, value)| output(value.to_sat(), self.funding_script()));
+        let (spent, keypair) = (spent.collect::<Vec<_>>(), self.signer.keypair(FUNDING));
+        let (mut signed, mut hasher) = (tx.clone(), SighashCache::new(&tx));
+        for (index, input) in signed.input.iter_mut().enumerate() {
+            input.witness = sign_input(&mut hasher, index, &spent, &keypair)?;
         }
-        Ok(tx)
+        Ok(signed)
     }
 
     fn script(&self, key: KeyId) -> ScriptBuf {
-        let (tweaked, _) = self.signer.keypair(key).x_only_public_key();
-        ScriptBuf::new_p2tr_tweaked(TweakedPublicKey::dangerous_assume_tweaked(tweaked))
+        script(&self.signer.keypair(key).x_only_public_key().0.serialize())
     }
 }

@@ -7,7 +7,8 @@ use bitcoin::NetworkKind;
 use bitcoin::bip32::{ChildNumber, DerivationPath, Xpriv, Xpub};
 use bitcoin::key::{Keypair, TapTweak};
 use bitcoin::secp256k1::{All, Secp256k1};
-use bitcoin::{Script, ScriptBuf, Transaction, WitnessProgram, WitnessVersion};
+use bitcoin::{OutPoint, Script, ScriptBuf, Transaction, WitnessProgram, WitnessVersion};
+use kestrel_ledger::{Entry, Tokens};
 use serde::{Deserialize, Serialize};
 
 use crate::Seed;
@@ -112,6 +113,15 @@ impl Keychain {
     pub fn owner(&self, script: &Script) -> Option<KeyId> {
         let key: &OutputKey = script.as_bytes().strip_prefix(&[0x51, 32])?.try_into().ok()?;
         self.owners.get(key).copied()
+    }
+
+    /// The amounts of those entries that are the wallet's.
+    pub fn amounts<'a>(
+        &self,
+        entries: impl IntoIterator<Item = &'a (OutPoint, Entry)>,
+    ) -> BTreeMap<OutPoint, Tokens> {
+        let own = entries.into_iter().filter(|(_, it)| self.owner(it.owner.script()).is_some());
+        own.map(|(outpoint, entry)| (*outpoint, entry.amount)).collect()
     }
 
     pub fn script(&self, key: KeyId) -> ScriptBuf {

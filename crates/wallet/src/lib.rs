@@ -6,7 +6,9 @@
 //! anyone. Only then does [`Wallet::poll_send`] release a transaction.
 
 mod activity;
+mod amount;
 pub mod api;
+pub mod backup;
 mod balance;
 mod check;
 mod draft;
@@ -18,11 +20,13 @@ mod graph;
 mod history;
 mod issue;
 mod keys;
+mod legs;
 pub mod limits;
 mod network;
 mod offer;
 mod order;
 mod outbox;
+mod plan;
 pub mod query;
 mod quote;
 mod record;
@@ -33,8 +37,8 @@ mod swap;
 mod voucher;
 mod wallet;
 
+pub use amount::Asset;
 pub use error::Error;
-pub use export::Asset;
 pub use follow::Ledger;
 pub use issue::Issuer;
 pub use keys::Signer;
@@ -43,7 +47,6 @@ pub use offer::Offer;
 pub use order::{Action, Order};
 pub use outbox::Parcel;
 pub use quote::{Quote, Side, Terms};
-pub use record::backup;
 pub use scan::{ProviderKey, Step};
 pub use seed::{Seed, Vault};
 pub use swap::Share;

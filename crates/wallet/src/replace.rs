@@ -11,7 +11,8 @@ use crate::draft::{Draft, Fee, input, value_of};
 use crate::graph::{Known, Made};
 use crate::keys::Branch;
 use crate::limits::FEE_RATE_KVB;
-use crate::order::{Item, Plan};
+use crate::order::Item;
+use crate::plan::Plan;
 use crate::{Error, Ledger, Wallet};
 
 impl Wallet {

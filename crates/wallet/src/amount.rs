@@ -1,0 +1,136 @@
+//! Amounts as people write them.
+
+use crate::Error;
+use crate::api::Units;
+
+/// How people count one of the two things that a wallet holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Asset {
+    pub name: &'static str,
+    decimals: u8,
+}
+
+impl Asset {
+    pub const TOKEN: Self = Self { name: "KST", decimals: 0 };
+    pub const COIN: Self = Self { name: "coin", decimals: 8 };
+}
+
+impl Units {
+    /// The amount in whole tokens or coins, with no needless zeros.
+    pub fn decimal(self, asset: Asset) -> String {
+        let places = usize::from(asset.decimals);
+        let digits = format!("{:0>1$}", self.0.unsigned_abs(), places + 1);
+        let (whole, fraction) = digits.split_at(digits.len() - places);
+        let sign = if self.0 < 0 { "-" } else { "" };
+        match fraction.trim_end_matches('0') {
+            "" => format!("{sign}{whole}"),
+            fraction => format!("{sign}{whole}.{fraction}"),
+        }
+    }
+
+    /// The same, with the asset's name.
+    pub fn named(self, asset: Asset) -> String {
+        format!("{} {}", self.decimal(asset), asset.name)
+    }
+
+    /// Reads whole tokens or coins as people type them: `1234.5`, `1,234.5`, `1.234,5`, `1 234,5`,
+    /// with or without the asset's name after. It never guesses what `1,234` means, and never rounds.
+    pub fn parse(text: &str, asset: Asset) -> Result<Self, Error> {
+        let Asset { name: unit, decimals } = asset;
+        let bad = |cause: &str| Error::BadAmount(format!("{:.40?} {cause}", text.trim()));
+        let lower =
+            kestrel_ledger::unpaste(text).to_lowercase().replace(['_', '\'', '\u{2019}'], "");
+        let number = lower.strip_suffix(&unit.to_lowercase()).unwrap_or(&lower);
+        let number = number.strip_prefix('+').unwrap_or(number);
+        if !number.chars().all(|c| matches!(c, '0'..='9' | '.' | ','))
+            || !number.contains(|c: char| c.is_ascii_digit())
+        {
+            return Err(bad(&format!("is not an amount of {unit}")));
+        }
+        // The last mark is the decimal one, unless it is repeated.
+        let last = number.rfind(['.', ',']).map(|at| (at, number.as_bytes()[at] as char));
+        let point = last.filter(|&(_, mark)| number.matches(mark).count() == 1);
+        let (whole, fraction) =
+            point.map_or((number, ""), |(at, _)| (&number[..at], &number[at + 1..]));
+        let groups: Vec<&str> = whole.split(['.', ',']).collect();
+        let could_lead = (1..=3).contains(&groups[0].len()) && !groups[0].starts_with('0');
+        let grouped = could_lead && groups[1..].iter().all(|group| group.len() == 3);
+        if groups.len() > 1 && (!grouped || (whole.contains('.') && whole.contains(','))) {
+            return Err(bad("has its separators in odd places; write it like 1234.5"));
+        }
+        if point.is_some() && groups.len() == 1 && could_lead && fraction.len() == 3 {
+            let small =
+                if decimals >= 3 { format!(" or {whole}.{fraction}0") } else { String::new() };
+            return Err(bad(&format!("can be read two ways; write {whole}{fraction}{small}")));
+        }
+        let (fraction, places) = (fraction.trim_end_matches('0'), usize::from(decimals));
+        if fraction.len() > places {
+            return Err(bad(&format!("is too fine: {unit} has {decimals} decimal places")));
+        }
+        let units = format!("0{}{fraction:0<places$}", groups.concat()).parse::<u64>();
+        units.map(Self::from).map_err(|_| bad("is more than there can be"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn kst(decimals: u8) -> Asset {
+        Asset { decimals, ..Asset::TOKEN }
+    }
+
+    #[test]
+    fn amounts_are_read_as_people_type_them() {
+        let forms = [
+            "1234.5",
+            "1,234.5",
+            "1.234,50",
+            "1 234,5",
+            "1'234.5",
+            "+1_234.500 kst",
+            "\"1234.5KST\"\r\n",
+            "1\u{a0}234.5",
+        ];
+        for text in forms {
+            assert_eq!(Units::parse(text, kst(2)), Ok(Units(123_450)), "{text}");
+        }
+        for (text, units) in
+            [(".5", 500), ("0,125", 125), ("7.", 7_000), ("1,000,000", 1_000_000_000)]
+        {
+            assert_eq!(Units::parse(text, kst(3)), Ok(Units(units)), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_doubtful_amount_is_refused_with_its_cause() {
+        let cases = [
+            ("1,234", "two ways"),
+            ("1.234", "two ways"),
+            ("1.2345", "too fine"),
+            ("1,23,4", "odd places"),
+            ("1.2.3", "odd places"),
+            ("-5", "not an amount"),
+            ("1e3", "not an amount"),
+            ("5 BTC", "not an amount"),
+            (".", "not an amount"),
+            ("99999999999999999999", "more than there can be"),
+        ];
+        for (text, cause) in cases {
+            assert!(Units::parse(text, kst(3)).unwrap_err().to_string().contains(cause), "{text}");
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn what_is_shown_is_read_back_or_refused(units: u64, decimals in 0..=18u8) {
+            let shown = Units::from(units >> (units % 64)).decimal(kst(decimals));
+            match Units::parse(&shown, kst(decimals)) {
+                Ok(read) => prop_assert_eq!(read, Units::from(units >> (units % 64))),
+                Err(error) => prop_assert!(error.to_string().contains("two ways")),
+            }
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! The transaction that each new order needs, with its coins chosen.
+
+use bitcoin::ScriptBuf;
+use kestrel_ledger::{Payload, RECOVERY_BLOCKS, Tokens};
+
+use crate::activity::Role;
+use crate::api::{Kind, Units};
+use crate::check::Net;
+use crate::draft::{Draft, Fee, Funded, INPUT_VBYTES, output};
+use crate::error::coin;
+use crate::keys::Branch;
+use crate::limits::{MAX_COIN, MAX_INPUTS};
+use crate::order::{Item, amount};
+use crate::{Action, Destination, Error, Ledger, Offer, Wallet};
+
+pub(crate) struct Plan {
+    pub item: Item,
+    pub role: Role,
+    pub funded: Funded,
+    /// The least that the wallet may change by, before the fee.
+    pub least: Net,
+    /// For a split: the tokens and price of the offer on its first output.
+    pub offer: Option<(Tokens, u64)>,
+}
+
+impl Plan {
+    fn new(kind: Kind, to: Option<String>, funded: Funded, tokens: i128, coin: i128) -> Self {
+        let (item, least) = (Item::New { kind, to }, Net { tokens, coin });
+        Self { item, role: Role::Deal, funded, least, offer: None }
+    }
+}
+
+impl Wallet {
+    pub(crate) fn plan(
+        &self,
+        ledger: &dyn Ledger,
+        action: &Action,
+        rate: Option<u64>,
+    ) -> Result<Plan, Error> {
+        let fee = Fee { rate: rate.unwrap_or(self.fee_estimate()), replaced: None };
+        match action {
+            Action::Send { to, amount } => match self.network.destination(to)? {
+                Destination::Tokens(owner) => self.plan_tokens(owner, *amount, fee),
+                Destination::Coin(script) => self.plan_coin(script, to, *amount, fee),
+            },
+            Action::Sell { tokens, price } => {
+                self.plan_sell(amount(*tokens, u64::MAX)?, amount(*price, MAX_COIN)?, fee)
+            }
+            Action::Take(offer) => self.plan_take(ledger, offer, fee),
+            Action::Reattach => self.plan_reattach(ledger, fee),
+            Action::Cancel(id) => self.plan_cancel(*id, rate),
+            Action::Bump(id) => self.plan_bump(ledger, *id, rate),
+        }
+    }
+
+    fn plan_tokens(
+        &self,
+        to: kestrel_ledger::Owner,
+        units: Option<Units>,
+        fee: Fee,
+    ) -> Result<Plan, Error> {
+        let funds = self.funds();
+        let all = funds.tokens.iter().map(|output| output.tokens).sum::<u64>().max(1);
+        let tokens = units.map_or(Ok(all), |units| amount(units, u64::MAX))?;
+        let carrier = self.network.dust_for(to.script()).max(self.network.dust);
+        let mut draft = Draft::default();
+        draft.pay_tokens(output(carrier, to.script().into()), tokens);
+        self.fund_tokens(&mut draft, funds.tokens, tokens)?;
+        let funded = self.fund(draft, funds.coin, fee)?;
+        Ok(Plan::new(
+            Kind::Send,
+            Some(to.to_string()),
+            funded,
+            -i128::from(tokens),
+            -i128::from(carrier),
+        ))
+    }
+
+    fn plan_coin(
+        &self,
+        script: ScriptBuf,
+        to: &str,
+        units: Option<Units>,
+        fee: Fee,
+    ) -> Result<Plan, Error> {
+        let (mut coins, least) = (self.funds().coin, self.network.dust_for(&script));
+        let mut draft = Draft { outputs: vec![output(0, script)], ..Draft::default() };
+        let (value, funded) = if let Some(units) = units {
+            let value = amount(units, MAX_COIN)?;
+            if value < least {
+                return Err(Error::BadAmount(format!(
+                    "full nodes relay no payment of under {}",
+                    coin(least)
+                )));
+            }
+            draft.outputs[0].value = bitcoin::Amount::from_sat(value);
+            (value, self.fund(draft, coins, fee)?)
+        } else {
+            coins.retain(|coin| coin.value > fee.of(INPUT_VBYTES));
+            if coins.len() > MAX_INPUTS {
+                return Err(Error::TooManyInputs);
+            }
+            self.spend(&mut draft, &coins);
+            let (spendable, cost) =
+                (coins.iter().map(|coin| coin.value).sum::<u64>(), fee.of(draft.vbytes()));
+            let value = spendable.checked_sub(cost).filter(|&value| value >= least);
+            let value = value.ok_or(Error::InsufficientCoin { needed: cost + least, spendable })?;
+            draft.outputs[0].value = bitcoin::Amount::from_sat(value);
+            (
+                value,
+                Funded {
+                    psbt: draft.finish(None, self.network.mark)?,
+                    fee: cost,
+                    rate: fee.rate,
+                    change: false,
+                },
+            )
+        };
+        Ok(Plan::new(Kind::Send, Some(kestrel_ledger::unpaste(to)), funded, 0, -i128::from(value)))
+    }
+
+    fn plan_sell(&self, tokens: u64, price: u64, fee: Fee) -> Result<Plan, Error> {
+        let funds = self.funds();
+        let mut draft = Draft::default();
+        draft.pay_tokens(self.carrier(Branch::Offer), tokens);
+        self.fund_tokens(&mut draft, funds.tokens, tokens)?;
+        let plan = Plan::new(Kind::Sell, None, self.fund(draft, funds.coin, fee)?, 0, 0);
+        Ok(Plan { role: Role::Split, offer: Some((Tokens(tokens), price)), ..plan })
+    }
+
+    fn plan_take(&self, ledger: &dyn Ledger, offer: &Offer, fee: Fee) -> Result<Plan, Error> {
+        if self.own_key(&offer.outpoint).is_some() {
+            return Err(Error::BadOffer("it is this wallet's own; cancel it instead"));
+        }
+        offer.verify(&self.network, ledger)?;
+        if self.graph.mined_spender(&offer.outpoint).is_some() {
+            return Err(Error::BadOffer("its output has been spent"));
+        }
+        let (mut spent, prevout) = offer.input();
+        spent.witness = offer.witness();
+        let mut draft = Draft {
+            inputs: vec![(spent, prevout)],
+            outputs: vec![offer.payout()],
+            ..Draft::default()
+        };
+        draft.pay_tokens(self.carrier(Branch::TokenChange), offer.tokens.0);
+        let funded = self.fund(draft, self.funds().coin, fee)?;
+        Ok(Plan::new(Kind::Buy, None, funded, offer.tokens.0.into(), -i128::from(offer.price)))
+    }
+
+    fn plan_reattach(&self, ledger: &dyn Ledger, fee: Fee) -> Result<Plan, Error> {
+        let recovering: Vec<_> = self
+            .graph
+            .pending()
+            .iter()
+            .filter(|(_, known)| !self.graph.is_replaced(known))
+            .filter_map(|(_, known)| match Payload::from_transaction(&known.tx) {
+                Ok(Payload::Recovery { input, proof, .. }) => Some((input, proof.spender)),
+                _ => None,
+            })
+            .collect();
+        let detached = self.entries.iter().filter_map(|(outpoint, entry)| {
+            let (txid, spender) = self.graph.mined_spender(outpoint)?;
+            let proof = self.proofs.get(&(spender.block?, txid))?;
+            let input = spender.spends().position(|from| from == *outpoint)? as u32;
+            let begun =
+                recovering.iter().any(|(at, spender)| (*at, spender) == (input, &proof.spender));
+            let wait = (proof.height + RECOVERY_BLOCKS).saturating_sub(ledger.block().height + 1);
+            (!begun).then_some((wait, entry, input, proof))
+        });
+        let next =
+            detached.min_by_key(|(wait, entry, ..)| (*wait, std::cmp::Reverse(entry.amount)));
+        let (wait, entry, input, proof) =
+            next.ok_or_else(|| Error::WrongState("no detached tokens wait for a recovery".into()))?;
+        if wait > 0 {
+            return Err(Error::WrongState(format!(
+                "the detached tokens can be recovered in {wait} blocks"
+            )));
+        }
+        let draft = Draft {
+            outputs: vec![output(self.network.dust, entry.owner.script().into())],
+            recovery: Some(Payload::Recovery { vout: 0, input, proof: proof.clone() }),
+            ..Draft::default()
+        };
+        Ok(Plan::new(Kind::Reattach, None, self.fund(draft, self.funds().coin, fee)?, 0, 0))
+    }
+}
