@@ -3,7 +3,7 @@
 use std::net::Ipv4Addr;
 
 use anyhow::{Context as _, bail, ensure};
-use kestrel_network::{PublicKey, SigningKey, generate_key, read_key, write_key, write_whole};
+use kestrel_network::{PublicKey, SigningKey, generate_key, read_key, write_key, write_private};
 use kestrel_node::folder::{LockedFolder, is_in_use};
 use kestrel_node::{DEFAULT_PORT, Hooks, stored_roster};
 use kestrel_provider::{BaseNode, Grade, Login, Rpc};
@@ -86,7 +86,7 @@ fn init(mut settings: Settings, context: &Context) -> anyhow::Result<()> {
     if std::fs::read_to_string(&settings_file).ok().and_then(|old| old.parse().ok())
         != Some(text.parse::<toml::Table>()?)
     {
-        write_whole(&settings_file, &text, true)?;
+        write_private(&settings_file, &text, true)?;
     }
 
     let (key_file, settings_file) =

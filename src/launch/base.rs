@@ -1,6 +1,6 @@
 //! The base chains that a token can live on, and what a launch reads from one.
 
-use anyhow::{Context as _, bail, ensure};
+use anyhow::{Context as _, bail};
 use bitcoin::consensus::deserialize;
 use bitcoin::{Amount, Block, OutPoint, Work};
 use kestrel_chain::{BlockHash, BlockId, Checkpoint, Params};
@@ -89,12 +89,7 @@ impl BaseChain {
             ),
             _ => {}
         }
-        ensure!(
-            !info.initialblockdownload || info.blocks >= info.headers,
-            "the full node is still in its first download, at block {} of {}",
-            info.blocks,
-            info.headers
-        );
+        info.check_downloaded()?;
         let mut point = checkpoint(base, params, info.blocks.saturating_sub(CHECKED_HEADERS))?;
         let after = base.headers_after(&[point.id], info.blocks, CHECKED_HEADERS as usize)?;
         for header in after.into_iter().flat_map(|(_, headers)| headers) {

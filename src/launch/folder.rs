@@ -6,7 +6,7 @@ use anyhow::{Context as _, ensure};
 use bitcoin::ScriptBuf;
 use kestrel_chain::Params;
 use kestrel_ledger::Tokens;
-use kestrel_network::{PublicKey, generate_key, read_key, read_toml, write_key, write_whole};
+use kestrel_network::{PublicKey, generate_key, read_key, read_toml, write_key, write_private};
 use kestrel_wallet::Seed;
 use serde::{Deserialize, Serialize};
 
@@ -72,7 +72,7 @@ impl Folder {
 
     pub fn save_terms(&self, issue: &Terms) -> anyhow::Result<()> {
         let text = toml::to_string(&Versioned { version: VERSION, issue })?;
-        Ok(write_whole(&self.0.join(TERMS_FILE), &text, false)?)
+        Ok(write_private(&self.0.join(TERMS_FILE), &text, false)?)
     }
 
     pub fn seed(&self) -> anyhow::Result<Seed> {
@@ -89,7 +89,7 @@ impl Folder {
         if !self.words_file().try_exists()? {
             let mut entropy = [0; 16];
             getrandom::fill(&mut entropy)?;
-            write_whole(&self.words_file(), &Seed::from_entropy(entropy).words(), false)?;
+            write_private(&self.words_file(), &Seed::from_entropy(entropy).words(), false)?;
         }
         Ok(())
     }

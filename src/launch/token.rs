@@ -1,15 +1,14 @@
 //! `kestrel token issue`: takes a token's genesis one step further each time it is run.
 
 use anyhow::{Context as _, ensure};
-use bitcoin::consensus::encode::serialize_hex;
-use bitcoin::{Amount, OutPoint, ScriptBuf, Txid};
+use bitcoin::consensus::serialize;
+use bitcoin::{Amount, ScriptBuf, Txid};
 use kestrel_chain::BlockId;
 use kestrel_ledger::{Address, Tokens};
 use kestrel_provider::BaseNode;
 use kestrel_wallet::api::Units;
 use kestrel_wallet::{Asset, Issuer};
 use serde::Serialize;
-use serde_json::{Value, json};
 
 use super::Common;
 use super::base::{BaseChain, Progress, progress};
@@ -21,8 +20,6 @@ const USUAL_MARK: u8 = b'K';
 const REORG_MARGIN_BLOCKS: u32 = 6;
 /// The fee aims for a place within this many blocks.
 const FEE_TARGET_BLOCKS: u32 = 6;
-/// Satoshis per virtual byte in one coin per thousand.
-const RATE_UNIT: f64 = 1e5;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -139,32 +136,19 @@ fn advance(
     if deposits.is_empty() {
         return Ok(Stage::Unfunded { address: issuer.funding_address(), script, words_file });
     }
-    if fee_rate.is_none() && any_spent(base, &deposits)? {
-        return Ok(Stage::Pending);
-    }
+    let outpoints: Vec<_> = deposits.iter().map(|(deposit, _)| *deposit).collect();
+    let rate = match fee_rate {
+        Some(rate) => Some(rate),
+        // A transaction in the mempool spends one of them.
+        None if base.unspent(&outpoints)?.contains(&None) => return Ok(Stage::Pending),
+        None => base.estimate_fee(FEE_TARGET_BLOCKS)?.map(|kvb| (kvb as f64 / 1000.0).max(1.0)),
+    };
     // Every attempt spends the first deposit, so only one can ever be mined.
-    let tx = issuer.issue(
-        &deposits,
-        terms.supply,
-        fee_rate.map_or_else(|| estimate(base), |rate| Ok(Some(rate)))?,
-    )?;
+    let tx = issuer.issue(&deposits, terms.supply, rate)?;
     let fee = deposits.iter().map(|(_, value)| *value).sum::<Amount>()
         - tx.output.iter().map(|output| output.value).sum();
-    let txid = base.rpc().call("sendrawtransaction", json!([serialize_hex(&tx)]))?;
+    let txid = base.send_transactions(&[serialize(&tx)])?.remove(0)?;
     Ok(Stage::Sent { txid, fee: fee.to_sat().to_string() })
-}
-
-/// Whether a transaction in the mempool spends one of them.
-fn any_spent(base: &BaseNode, deposits: &[(OutPoint, Amount)]) -> anyhow::Result<bool> {
-    let calls = deposits.iter().map(|(deposit, _)| json!([deposit.txid, deposit.vout, true]));
-    let outputs: Result<Vec<Value>, _> = base.rpc().batch("gettxout", calls)?.into_iter().collect();
-    Ok(outputs?.iter().any(Value::is_null))
-}
-
-/// None from a full node that has seen too few blocks to tell.
-fn estimate(base: &BaseNode) -> anyhow::Result<Option<f64>> {
-    let reply: Value = base.rpc().call("estimatesmartfee", json!([FEE_TARGET_BLOCKS]))?;
-    Ok(reply["feerate"].as_f64().map(|per_kvb| (per_kvb * RATE_UNIT).max(1.0)))
 }
 
 fn describe(stage: &Stage) -> String {

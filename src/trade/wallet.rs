@@ -114,7 +114,7 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         }
         Command::Backup { file: Some(file), .. } => {
             let Backup { backup } = client.get("/v1/wallet/backup", &[])?;
-            kestrel_network::write_whole(&file, &backup, false)
+            kestrel_network::write_private(&file, &backup, false)
                 .context("the backup was not written")?;
             let note = match backup::vault(&backup)?.is_encrypted() {
                 true => "Restoring it takes the wallet's passphrase.",

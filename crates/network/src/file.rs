@@ -89,7 +89,7 @@ fn parse<T: DeserializeOwned>(text: &str, path: &Path, kind: &'static str) -> Re
 }
 
 /// Writes a file that only its owner can read. Its name appears once all its bytes are on disk.
-pub fn write_whole(path: &Path, text: &str, replace: bool) -> Result<(), FileError> {
+pub fn write_private(path: &Path, text: &str, replace: bool) -> Result<(), FileError> {
     write_through(&tempfile::Builder::new(), path, text, replace)
 }
 

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
-use crate::file::{FileError, read_versioned, versioned, write_whole};
+use crate::file::{FileError, read_versioned, versioned, write_private};
 
 /// A public key. Its text is 64 hex digits.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -85,7 +85,7 @@ pub fn generate_key() -> std::io::Result<SigningKey> {
 /// Saves a key. It never replaces a file.
 pub fn write_key(path: &Path, key: &SigningKey) -> Result<(), FileError> {
     let file = KeyFile { public: key.into(), secret: key.to_bytes() };
-    write_whole(
+    write_private(
         path,
         &versioned("A secret Kestrel key. Keep a copy, and show it to nobody.", &file),
         false,

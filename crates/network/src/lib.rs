@@ -10,7 +10,7 @@ mod signed;
 pub use ed25519_dalek::SigningKey;
 
 pub use endpoint::{Endpoint, EndpointError};
-pub use file::{FileError, read_toml, write_public, write_whole};
+pub use file::{FileError, read_toml, write_private, write_public};
 pub use kestrel_protocol::is_public;
 pub use key::{KeyError, PublicKey, generate_key, read_key, write_key};
 pub use network::{Network, NetworkError, Release};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bitcoin::consensus::encode::deserialize_hex;
-use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
+use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut, Txid};
 use kestrel_chain::{BlockHash, BlockId, Header};
 use kestrel_network::Network;
 use serde::Deserialize;
@@ -32,6 +32,15 @@ pub struct ChainInfo {
 impl ChainInfo {
     pub fn tip(&self) -> BlockId {
         BlockId { height: self.blocks, hash: self.bestblockhash }
+    }
+
+    pub fn check_downloaded(&self) -> Result<(), Unready> {
+        let Self { blocks, headers, .. } = *self;
+        // A test chain that has lain idle for a day has the flag set too, with nothing left to download.
+        match self.initialblockdownload && headers > blocks {
+            true => Err(Unready::Downloading { blocks, headers }),
+            false => Ok(()),
+        }
     }
 }
 
@@ -102,18 +111,36 @@ impl BaseNode {
         replies.into_iter().map(|reply| Ok(reply?.map(output))).collect()
     }
 
+    /// Offers raw transactions to the mempool in order, and gives its verdict on each.
+    pub fn send_transactions(
+        &self,
+        raw: &[Vec<u8>],
+    ) -> Result<Vec<Result<Txid, RpcError>>, RpcError> {
+        self.rpc.batch("sendrawtransaction", raw.iter().map(|raw| json!([const_hex::encode(raw)])))
+    }
+
+    /// Base units for 1,000 virtual bytes, to be mined within `blocks`. A full node that has seen
+    /// few blocks has no estimate.
+    pub fn estimate_fee(&self, blocks: u32) -> Result<Option<u64>, RpcError> {
+        #[derive(Deserialize)]
+        struct Estimate {
+            /// In whole coins.
+            feerate: Option<f64>,
+        }
+        let Estimate { feerate } = self.rpc.call("estimatesmartfee", json!([blocks]))?;
+        Ok(feerate.map(|coins| (coins * 1e8).round() as u64))
+    }
+
     /// Succeeds if the full node is up, has caught up, and follows this network's base chain.
     pub fn ready(&self, network: &Network) -> Result<ChainInfo, Unready> {
         let (info, genesis) = (self.chain_info()?, network.genesis.block);
-        let downloading = Unready::Downloading { blocks: info.blocks, headers: info.headers };
-        match self.hashes([genesis.height])?.pop().flatten() {
-            None if info.initialblockdownload && info.headers > info.blocks => Err(downloading),
-            found if found != Some(genesis.hash) => {
-                Err(Unready::OtherChain { chain: info.chain, genesis })
-            }
-            // A test chain that has lain idle for a day has the flag set too, with nothing left to download.
-            _ if info.initialblockdownload && info.headers > info.blocks => Err(downloading),
-            _ => Ok(info),
+        let found = self.hashes([genesis.height])?.pop().flatten();
+        if found.is_none_or(|found| found == genesis.hash) {
+            info.check_downloaded()?;
+        }
+        match found == Some(genesis.hash) {
+            true => Ok(info),
+            false => Err(Unready::OtherChain { chain: info.chain, genesis }),
         }
     }
 

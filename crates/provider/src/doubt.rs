@@ -5,12 +5,12 @@
 use bitcoin::hashes::Hash;
 use bytes::Bytes;
 use kestrel_chain::{BlockHash, BlockId, Bundle, Chain};
-use kestrel_node::{Handle, Mail, Mailbox, Setup};
+use kestrel_node::{Handle, Mail, Mailbox, Setup, blocking};
 use kestrel_protocol::{Callee, Event, ProviderId, Service};
 use tokio::task::JoinSet;
 
 use crate::limits::{MAX_DOUBTED_BLOCKS, SERVED_BLOCK_DEPTH};
-use crate::{BaseNode, RpcError, Submitted, blocking};
+use crate::{BaseNode, RpcError, Submitted};
 
 pub fn attach(setup: &mut Setup, base: BaseNode) {
     let mailbox = setup.mailbox(Service::Blocks);

@@ -1,6 +1,7 @@
 //! A provider: a node that takes its blocks from a full node, and signs what it replays.
 
 mod base;
+mod cache;
 mod check;
 mod doubt;
 mod limits;
@@ -10,7 +11,7 @@ mod source;
 mod wallets;
 
 use kestrel_network::SigningKey;
-use kestrel_node::{Config, Error, Hooks, Node, blocking, finished};
+use kestrel_node::{Config, Error, Hooks, Node};
 
 pub use base::{BaseNode, Submitted, Unready};
 pub use check::{Finding, Grade, check};

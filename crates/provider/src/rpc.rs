@@ -17,6 +17,7 @@ use crate::limits::{CALL_TIMEOUT, CONNECT_TIMEOUT, MAX_REPLY_BYTES};
 const RPC_INVALID_ADDRESS_OR_KEY: i64 = -5;
 const RPC_INVALID_PARAMETER: i64 = -8;
 const RPC_DESERIALIZATION_ERROR: i64 = -22;
+const RPC_VERIFY_ALREADY_IN_CHAIN: i64 = -27;
 const RPC_IN_WARMUP: i64 = -28;
 
 /// How to log in to the full node.
@@ -75,6 +76,10 @@ impl RpcError {
     /// The full node could not read the block or transaction that it was given.
     pub fn is_undecodable(&self) -> bool {
         matches!(self, Self::Refused { code: RPC_DESERIALIZATION_ERROR, .. })
+    }
+
+    pub fn is_already_mined(&self) -> bool {
+        matches!(self, Self::Refused { code: RPC_VERIFY_ALREADY_IN_CHAIN, .. })
     }
 
     pub(crate) fn malformed(method: &'static str, cause: impl fmt::Display) -> Self {

@@ -6,14 +6,14 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Once};
 
 use kestrel_chain::{BlockId, Bundle};
-use kestrel_node::{Handle, Setup, SourceLink};
+use kestrel_node::{Handle, Setup, SourceLink, blocking, finished};
 use kestrel_protocol::Message;
 use kestrel_protocol::limits::MAX_HEADERS;
 use tokio::sync::mpsc::Sender;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::limits::{BLOCK_POLL, PARALLEL_FETCHES};
-use crate::{BaseNode, RpcError, Unready, blocking, finished};
+use crate::{BaseNode, RpcError, Unready};
 
 pub fn attach(setup: &mut Setup, base: BaseNode) {
     let (handle, mut dials) = (setup.handle(), setup.source());

@@ -1,7 +1,6 @@
 //! Answers wallets: relays their transactions, and serves filters, proofs and a fee rate.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Instant;
 
 use bitcoin::{OutPoint, TxOut};
@@ -13,18 +12,14 @@ use kestrel_wallet::limits::{
     MAX_PARCEL_TRANSACTIONS, MAX_QUERY_BLOCKS, MAX_QUERY_OUTPUTS, REPLY_BYTES,
 };
 use kestrel_wallet::query::{self, Answer, Query};
-use serde::Deserialize;
-use serde_json::json;
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::Semaphore;
 
+use crate::cache::Cache;
 use crate::limits::{
     CACHED_BLOCKS, CACHED_FILTERS, FEE_LIFETIME, FEE_TARGET_BLOCKS, INDEXING_BUDGET,
     PARALLEL_INDEXING, PARALLEL_SUBMISSIONS, WAITING_WALLET_CALLS,
 };
 use crate::{BaseNode, RpcError};
-
-/// From Bitcoin Core's `src/rpc/protocol.h`.
-const RPC_VERIFY_ALREADY_IN_CHAIN: i64 = -27;
 
 pub fn attach(setup: &mut Setup, base: BaseNode) {
     let mut mailbox = setup.mailbox(Service::Wallet);
@@ -109,14 +104,9 @@ impl Desk {
             return None;
         }
         let (_turn, base) = (self.submitting.acquire().await, self.base.clone());
-        let verdicts = blocking(move || {
-            let calls = transactions.iter().map(|raw| json!([const_hex::encode(raw)]));
-            base.rpc().batch::<String>("sendrawtransaction", calls)
-        });
-        match verdicts.await.ok()?.pop()? {
-            Ok(_) | Err(RpcError::Refused { code: RPC_VERIFY_ALREADY_IN_CHAIN, .. }) => {
-                Some(Answer::Accepted)
-            }
+        match blocking(move || base.send_transactions(&transactions)).await.ok()?.pop()? {
+            Ok(_) => Some(Answer::Accepted),
+            Err(error) if error.is_already_mined() => Some(Answer::Accepted),
             Err(RpcError::Refused { message, .. }) => Some(Answer::Rejected(message)),
             Err(_) => None,
         }
@@ -157,61 +147,13 @@ impl Desk {
         self.blocks.get(hash, make).await
     }
 
-    /// In base units for 1,000 virtual bytes. A full node that has seen few blocks has none.
     async fn fee_rate(&self) -> Option<u64> {
-        #[derive(Deserialize)]
-        struct Estimate {
-            /// In whole coins.
-            feerate: Option<f64>,
-        }
         let mut last = self.fee_rate.lock().await;
         if last.is_none_or(|(at, _)| at.elapsed() > FEE_LIFETIME) {
             let base = self.base.clone();
-            let estimate = blocking(move || {
-                base.rpc().call::<Estimate>("estimatesmartfee", json!([FEE_TARGET_BLOCKS]))
-            });
-            let coins = estimate.await.ok().and_then(|estimate| estimate.feerate);
-            *last = Some((Instant::now(), coins.map(|coins| (coins * 1e8).round() as u64)));
+            let rate = blocking(move || base.estimate_fee(FEE_TARGET_BLOCKS)).await;
+            *last = Some((Instant::now(), rate.ok().flatten()));
         }
         last.and_then(|(_, rate)| rate)
-    }
-}
-
-/// What was made from the last few blocks asked for. Wallets that ask at once share the making.
-struct Cache<T> {
-    capacity: usize,
-    slots: Mutex<Slots<T>>,
-}
-
-struct Slots<T> {
-    cells: BTreeMap<BlockHash, Arc<OnceCell<Option<T>>>>,
-    /// The blocks that were made, oldest first. Hashes of no block never push one out.
-    made: VecDeque<BlockHash>,
-}
-
-impl<T: Clone> Cache<T> {
-    fn new(capacity: usize) -> Self {
-        Self {
-            capacity,
-            slots: Mutex::new(Slots { cells: BTreeMap::new(), made: VecDeque::new() }),
-        }
-    }
-
-    async fn get(&self, block: BlockHash, make: impl Future<Output = Option<T>>) -> Option<T> {
-        let slots = || self.slots.lock().expect("nothing panics under this lock");
-        let cell = slots().cells.entry(block).or_default().clone();
-        let fill = async || {
-            let value = make.await;
-            let Slots { cells, made } = &mut *slots();
-            let gone = if value.is_some() {
-                made.push_back(block);
-                (made.len() > self.capacity).then(|| made.pop_front()).flatten()
-            } else {
-                Some(block)
-            };
-            gone.and_then(|block| cells.remove(&block));
-            value
-        };
-        cell.get_or_init(fill).await.clone()
     }
 }
