@@ -28,7 +28,7 @@ mod services;
 mod setup;
 mod tuning;
 mod view;
-pub mod wallet;
+mod wallet;
 
 pub use blocking::{blocking, finished};
 pub use clock::{Clock, SystemClock};

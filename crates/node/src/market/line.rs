@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use kestrel_market::message::{Call, Refusal, Reply, Request, encode};
 use kestrel_market::{Host, Route, Stall};
-use kestrel_protocol::{Callee, Service, is_public};
+use kestrel_protocol::{Callee, Service};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -57,11 +57,10 @@ impl Line {
 }
 
 async fn ask(handle: Handle, host: Host, body: Bytes) -> Option<Bytes> {
-    // A stranger's sheet must not point this node at its own machine or network.
-    let is_allowed = |ip| handle.network().private_addresses || is_public(ip);
+    // The machine refuses an address that points at this node's own machine or network.
     let callee = match host {
         Host::Provider(id) => Callee::Provider(id),
-        Host::Relay(address) => is_allowed(address.ip()).then_some(Callee::Relay(address))?,
+        Host::Relay(address) => Callee::Relay(address),
     };
     timeout(MAKER_TIMEOUT, handle.ask(callee, Service::Market, body)).await.ok()?
 }

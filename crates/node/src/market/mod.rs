@@ -3,6 +3,7 @@
 //! On a node that does not trade, and on a relay while the book is empty, its tasks stay parked.
 
 mod channel;
+mod counter;
 mod exchange;
 mod line;
 mod routes;
@@ -40,7 +41,7 @@ struct Shared {
     /// The elapsed time until which a trader wants others' listings.
     wanted_until: Mutex<Duration>,
     /// Made with the first live quote.
-    counter: OnceLock<stall::Counter>,
+    counter: OnceLock<counter::Counter>,
     /// The idempotency keys of the orders under way.
     ordering: Mutex<BTreeSet<String>>,
     trades: Mutex<trades::Cache>,

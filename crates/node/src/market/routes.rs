@@ -49,7 +49,7 @@ struct Page {
 
 /// The offers and live quotes that this node knows of, best first.
 ///
-/// A node that accepts no connections fetches the book at the first call, and follows it until none
+/// A node that does not relay fetches the book at the first call, and follows it until none
 /// has come for 15 minutes.
 #[utoipa::path(get, path = "/v1/market/book", tag = "market", params(Page), security(("token" = [])),
     responses((status = OK, body = Book), Refusal))]

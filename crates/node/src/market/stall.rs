@@ -1,31 +1,23 @@
-//! The maker's side: keeps the wallet's offers and quotes listed, and answers takers.
+//! Keeps the wallet's offers and quotes listed, and cancels its swaps that have stalled.
 //!
 //! The wallet's file is the only record. What is listed is worked out from it again after every
 //! change, and so after a crash too.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
 use std::time::Duration;
 
 use kestrel_chain::OutPoint;
 use kestrel_market::limits::{MAX_ROUTES, SHEET_BLOCKS};
-use kestrel_market::message::{Call, Reply, Slot, encode};
-use kestrel_market::{Host, Listing, Maker, Route, Sheet, Stall, Step};
+use kestrel_market::message::{Call, Slot, encode};
+use kestrel_market::{Host, Listing, Route, Sheet, Stall};
 use kestrel_protocol::{Callee, PeerId, Service, Target};
 use kestrel_wallet::{Action, Error, Quote};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::channel::Key;
-use super::{Market, lock};
+use super::Market;
 use crate::limits::{LODGE_TIMEOUT, STALLED_BLOCKS, STALLED_TIME};
 use crate::platform::random;
-
-/// What a maker needs to answer takers.
-pub(super) struct Counter {
-    key: Key,
-    maker: Mutex<Maker>,
-}
 
 #[derive(Default)]
 struct Keeper {
@@ -174,16 +166,6 @@ impl Keeper {
 }
 
 impl Market {
-    fn counter(&self) -> Option<&Counter> {
-        if self.0.counter.get().is_none() {
-            let _ = self
-                .0
-                .counter
-                .set(Counter { key: Key::new()?, maker: Maker::new(random().ok()?).into() });
-        }
-        self.0.counter.get()
-    }
-
     pub(super) async fn cancel(&self, id: u64) {
         let time = self.0.purse.time();
         let cancel = self
@@ -196,28 +178,5 @@ impl Market {
                 tracing::warn!(id, %error, "cannot yet cancel a live swap that has stalled")
             }
         }
-    }
-
-    /// A reply to a taker's request. It holds a signature only once the wallet has saved the swap.
-    pub(super) async fn answer(&self, sealed: Vec<u8>) -> Option<Vec<u8>> {
-        let (counter, purse) = (self.0.counter.get()?, &self.0.purse);
-        lock(&counter.maker).admit(self.now().elapsed).then_some(())?;
-        let (exchange, request) = counter.key.open(&sealed)?;
-        let market = self.clone();
-        let step = purse.with(move |wallet, ledger| {
-            let counter = market.0.counter.get().expect("set above");
-            Ok(lock(&counter.maker).answer(wallet, ledger, market.now(), request))
-        });
-        let reply: Reply = match step.await.ok()? {
-            Step::Reply(reply) => reply,
-            Step::Settle(settlement) => {
-                let (exist, now) = (purse.are_unspent(settlement.inputs.clone()).await, self.now());
-                purse
-                    .serve(move |wallet, ledger| Ok(settlement.settle(wallet, ledger, now, exist)))
-                    .await
-                    .ok()?
-            }
-        };
-        exchange.answer(&reply)
     }
 }

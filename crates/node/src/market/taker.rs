@@ -18,7 +18,7 @@ use crate::limits::{MAX_SKIPPED, ORDER_TIME};
 
 /// An order, with the key that makes it safe to repeat.
 #[derive(Clone)]
-struct Keyed {
+struct KeyedOrder {
     side: Side,
     order: api::Order,
     key: Option<String>,
@@ -45,7 +45,7 @@ impl From<Error> for Failure {
     }
 }
 
-impl Keyed {
+impl KeyedOrder {
     /// Each fill is saved with a key of its own, in the same write as its signature.
     fn key_of(&self, fill: usize) -> Option<String> {
         let key = self.key.as_ref()?;
@@ -89,7 +89,7 @@ impl Market {
         order: api::Order,
         key: Option<String>,
     ) -> Result<Traded, ApiError> {
-        let keyed = Keyed { side, key: key.filter(|_| !order.dry_run), order, made: 0 };
+        let keyed = KeyedOrder { side, key: key.filter(|_| !order.dry_run), order, made: 0 };
         let _claim = keyed.key.clone().map(|key| self.claim(key)).transpose()?;
         let request = keyed.clone();
         let start = self.0.purse.reply(move |wallet, ledger| {
@@ -151,7 +151,7 @@ impl Market {
     async fn fill(
         &self,
         mut wish: Wish,
-        mut keyed: Keyed,
+        mut keyed: KeyedOrder,
     ) -> Result<(Vec<api::Fill>, Vec<String>), Error> {
         let (mut fills, mut skipped, deadline) =
             (Vec::new(), Vec::new(), Instant::now() + ORDER_TIME);
@@ -194,7 +194,11 @@ impl Market {
     }
 
     /// Another buyer may have got there first, which the ledger won't show until the next block.
-    async fn take(&self, offer: Offer, keyed: Keyed) -> Result<(u64, Option<String>), Failure> {
+    async fn take(
+        &self,
+        offer: Offer,
+        keyed: KeyedOrder,
+    ) -> Result<(u64, Option<String>), Failure> {
         if !self.0.purse.are_unspent(vec![(offer.outpoint, offer.prevout())]).await {
             return Err(Failure::Row("providers say that it is taken or withdrawn".into()));
         }
@@ -218,7 +222,7 @@ impl Market {
         &self,
         stall: &Stall,
         fill: &Fill,
-        keyed: Keyed,
+        keyed: KeyedOrder,
     ) -> Result<(u64, Option<String>), Failure> {
         let (handle, purse) = (&self.0.handle, &self.0.purse);
         let mut line = Line::new(handle.clone(), stall);

@@ -8,7 +8,7 @@ use kestrel_store::{Disk, replace_file};
 use serde::{Deserialize, Serialize};
 use tokio::sync::broadcast::error::RecvError;
 
-use crate::{Report, Setup};
+use crate::{Report, Setup, blocking};
 
 const FILE: &str = "blame.json";
 const VERSION: u32 = 1;
@@ -52,9 +52,7 @@ pub fn attach(setup: &mut Setup) {
                 let (Some(report), disk) = (handle.report().await, Arc::clone(&disk)) else {
                     return;
                 };
-                if let Ok(Err(error)) =
-                    tokio::task::spawn_blocking(move || save(&*disk, report)).await
-                {
+                if let Err(error) = blocking(move || save(&*disk, report)).await {
                     tracing::warn!(%error, "cannot save the evidence against a provider");
                 }
             }

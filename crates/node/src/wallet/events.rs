@@ -13,7 +13,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Purse;
-use super::routes::{Refusal, bad_request};
+use super::http::{Refusal, bad_request};
 use crate::api::ApiError;
 use crate::limits::IDLE_SEARCH;
 

@@ -12,7 +12,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Purse;
-use super::routes::{Body, Refusal, Reply, bad_request};
+use super::http::{Body, Refusal, Reply, bad_request};
 use crate::limits::{BACKUP_BYTES, PULSE};
 
 pub(super) fn routes() -> OpenApiRouter<Purse> {
@@ -28,10 +28,7 @@ pub(super) fn routes() -> OpenApiRouter<Purse> {
 }
 
 fn random<const N: usize>() -> Result<[u8; N], Error> {
-    let mut bytes = [0; N];
-    getrandom::fill(&mut bytes)
-        .map_err(|error| Error::Storage(format!("no randomness: {error}")))?;
-    Ok(bytes)
+    crate::platform::random().map_err(|error| Error::Storage(error.to_string()))
 }
 
 fn from_seed(

@@ -3,9 +3,11 @@
 //! Until a node has a wallet, this costs it one atomic read for each block and a few parked tasks.
 
 mod events;
+mod http;
 mod keys;
 mod relay;
 mod routes;
+mod schedule;
 mod search;
 mod submit;
 mod unspent;
@@ -26,8 +28,7 @@ use tokio::sync::{Notify, mpsc, watch};
 
 use crate::limits::UNREAD_BLOCKS;
 use crate::{Handle, Setup};
-pub use routes::{Body, Refusal, idempotency_key};
-pub(crate) use routes::{Keyed, Reply, bad_request};
+pub(crate) use http::{Body, Keyed, Refusal, Reply, bad_request, idempotency_key};
 
 /// The way to a node's wallet, for routes and other services. Clones are cheap.
 #[derive(Clone)]
@@ -98,7 +99,7 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
         setup.spawn(relay::serve(purse.clone(), mailbox));
     }
     setup.spawn(purse.clone().follow());
-    setup.spawn(search::run(purse.clone()));
+    setup.spawn(schedule::run(purse.clone()));
     setup.spawn(submit::run(purse.clone(), outgoing));
     Ok(purse)
 }

@@ -1,0 +1,100 @@
+//! What the wallet's and the market's routes share: bodies, idempotency keys and refusals.
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{FromRequest, Request};
+use axum::http::{HeaderMap, StatusCode};
+use kestrel_wallet::{Error, Ledger, Wallet};
+use serde::de::DeserializeOwned;
+use utoipa::{IntoParams, IntoResponses};
+
+use super::Purse;
+use crate::api::{ApiError, ErrorBody};
+
+pub(crate) type Reply<T> = Result<Json<T>, ApiError>;
+
+impl From<Error> for ApiError {
+    fn from(error: Error) -> Self {
+        use Error::*;
+        let status = match error {
+            BadRequest(_) | BadSeed(_) | BadAddress(_) | BadAmount(_) | BadOffer(_) => {
+                StatusCode::BAD_REQUEST
+            }
+            Locked | WrongPassphrase => StatusCode::FORBIDDEN,
+            NoWallet | NotFound(_) => StatusCode::NOT_FOUND,
+            WalletExists | WrongState(_) | KeyReused => StatusCode::CONFLICT,
+            EventsExpired => StatusCode::GONE,
+            OfferUnknown
+            | InsufficientTokens { .. }
+            | InsufficientCoin { .. }
+            | TooManyInputs
+            | Unsafe(_)
+            | BadFile(_) => StatusCode::UNPROCESSABLE_ENTITY,
+            Unsynced | Rescanning(_) => StatusCode::SERVICE_UNAVAILABLE,
+            Storage(_) => StatusCode::INSUFFICIENT_STORAGE,
+        };
+        Self::new(status, error.code(), error)
+    }
+}
+
+/// The replies with which any of the wallet's routes may refuse.
+#[derive(IntoResponses)]
+pub enum Refusal {
+    /// The call is wrong, or can't be done as things stand. Nothing has changed.
+    #[response(status = "4XX")]
+    Client(ErrorBody),
+    /// The node is not synced, the wallet is rescanning, or its disk has failed.
+    #[response(status = "5XX")]
+    Server(ErrorBody),
+}
+
+/// A JSON body, whose faults are refused like all others. An empty one counts as `{}`.
+pub struct Body<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, ApiError> {
+        let bytes = Bytes::from_request(request, state).await.map_err(bad_request)?;
+        let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).trim_ascii();
+        serde_json::from_slice(if json.is_empty() { b"{}" } else { json })
+            .map(Self)
+            .map_err(bad_request)
+    }
+}
+
+pub(crate) fn bad_request(cause: impl ToString) -> ApiError {
+    Error::BadRequest(cause.to_string()).into()
+}
+
+/// Describes the header that [`idempotency_key`] reads.
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+pub(crate) struct Keyed {
+    /// Repeating an order with its key gives the same item and does nothing more, also after a restart.
+    #[param(rename = "Idempotency-Key")]
+    _key: Option<String>,
+}
+
+pub fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, ApiError> {
+    let key = headers.get("idempotency-key").map(|key| key.to_str().map(str::to_owned));
+    key.transpose().map_err(|_| bad_request("an idempotency key is ASCII text"))
+}
+
+impl Purse {
+    /// Serves a call, and adds the node's own reason to a refusal for not being synced.
+    pub(crate) async fn reply<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Wallet, &dyn Ledger) -> Result<T, Error> + Send + 'static,
+    ) -> Reply<T> {
+        self.serve(work).await.map(Json).map_err(|error| {
+            let view = self.0.handle.view();
+            let explain = error == Error::Unsynced && !view.is_synced();
+            let mut refusal = ApiError::from(error);
+            if explain {
+                refusal.body.message += &format!(": {}", view.reason);
+            }
+            refusal
+        })
+    }
+}
