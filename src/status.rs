@@ -3,11 +3,10 @@
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
-use indicatif::{ProgressBar, ProgressStyle};
 use kestrel_node::api::StatusReply;
 use kestrel_protocol::State;
 
-use crate::cli::Context;
+use crate::cli::{BLOCKS_BAR, Context, progress_bar};
 
 /// How often the progress bar moves. A change of state ends a poll at once.
 const POLL_S: &str = "0.25";
@@ -51,10 +50,7 @@ fn wait(context: &Context, timeout: Duration) -> anyhow::Result<StatusReply> {
         }
     };
     let first = status.block.height;
-    let style =
-        ProgressStyle::with_template("{spinner} {msg}\n{wide_bar} {pos}/{len} blocks, {eta} left")?;
-    let bar =
-        ProgressBar::new(0).with_style(style).with_finish(indicatif::ProgressFinish::AndClear);
+    let bar = progress_bar(0, BLOCKS_BAR);
     while status.condition.state != State::Synced && started.elapsed() < timeout {
         bar.set_message(status.condition.reason.clone());
         bar.set_length(status.target.height.saturating_sub(first).into());

@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context as _;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
 pub use client::{ApiError, Client};
@@ -69,6 +70,15 @@ impl Context {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     }
+}
+
+/// For [`progress_bar`]: a message, over a count of blocks.
+pub const BLOCKS_BAR: &str = "{spinner} {msg}\n{wide_bar} {pos}/{len} blocks, {eta} left";
+
+/// Drawn only on a terminal, and cleared when dropped.
+pub fn progress_bar(length: u64, template: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("the template is valid");
+    ProgressBar::new(length).with_style(style).with_finish(ProgressFinish::AndClear)
 }
 
 /// Lines up rows of text in columns.

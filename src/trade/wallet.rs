@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context as _;
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use kestrel_node::api::StatusReply;
 use kestrel_wallet::api::{Backup, Create, Created, Info, Rescan, Restore, Reveal, Unlock};
 use kestrel_wallet::backup;
@@ -13,7 +12,7 @@ use serde_json::json;
 
 use super::secret::{self, Protection};
 use super::text;
-use crate::cli::{Client, Context};
+use crate::cli::{BLOCKS_BAR, Client, Context, progress_bar};
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -138,10 +137,7 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
 
 impl Waiting {
     fn search(&self, client: &Client, mut info: Info) -> anyhow::Result<Info> {
-        let style = ProgressStyle::with_template(
-            "{spinner} {msg}\n{wide_bar} {pos}/{len} blocks, {eta} left",
-        )?;
-        let bar = ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear);
+        let bar = progress_bar(0, BLOCKS_BAR);
         while let Some(from) = info.rescanning_from.filter(|_| !self.no_wait) {
             let StatusReply { condition, target, .. } = client.get("/v1/status", &[])?;
             bar.set_message(format!(

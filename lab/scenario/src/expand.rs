@@ -17,7 +17,8 @@ use crate::{
 /// Keeps a slip of the finger from filling the memory.
 const MAX_NODES: u32 = 10_000_000;
 const MAX_STEPS: usize = 20_000_000;
-const MAX_PROVIDERS: u32 = 255;
+/// The longest roster.
+const MAX_PROVIDERS: u32 = 64;
 
 pub(crate) fn expand(
     name: &str,
@@ -33,7 +34,7 @@ pub(crate) fn expand(
 
     let (providers, span) = or_default(&scenario.providers);
     let sane = (1..=MAX_PROVIDERS).contains(&providers.count);
-    Mistake::unless(sane, &span, "the number of providers must be from 1 to 255")?;
+    Mistake::unless(sane, &span, "the number of providers must be from 1 to 64")?;
     check_line(&providers.line, &span)?;
 
     let (mut world, span) = or_default(&scenario.world);

@@ -39,6 +39,7 @@ impl From<Error> for ApiError {
 
 /// The replies with which any of the wallet's routes may refuse.
 #[derive(IntoResponses)]
+#[expect(dead_code, reason = "it only describes them for OpenAPI")]
 pub enum Refusal {
     /// The call is wrong, or can't be done as things stand. Nothing has changed.
     #[response(status = "4XX")]

@@ -103,11 +103,6 @@ impl Process {
     pub fn client(&self) -> Client {
         Client::new(self.address, &self.shared.credentials)
     }
-
-    /// Looks at the node. All its calls wait meanwhile.
-    pub fn with_node<T>(&self, look: impl FnOnce(&FullNode) -> T) -> T {
-        look(&self.shared.lock().node)
-    }
 }
 
 impl Drop for Process {

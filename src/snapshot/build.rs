@@ -1,0 +1,123 @@
+//! Builds a release snapshot from a copy of a node's files.
+
+use std::io::ErrorKind;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context as _, bail, ensure};
+use kestrel_chain::Chain;
+use kestrel_network::Network;
+use kestrel_protocol::{Done, Job};
+use kestrel_store::{
+    BundleLog, Disk, Folder, LedgerView, Limits, RELEASE_DEPTH_BLOCKS, Release, Store,
+    is_ledger_file,
+};
+use kestrel_worker::Worker;
+
+use crate::cli::{Context, Settings};
+
+/// A running node merges its files now and then, which can spoil a copy that is under way.
+const CLONE_TRIES: usize = 10;
+
+pub fn build(
+    out: &Path,
+    height: Option<u32>,
+    pin_in: Option<&Path>,
+    context: &Context,
+) -> anyhow::Result<Release> {
+    let network = Settings::default().read_network(context)?;
+    let to_pin = pin_in.map(|path| anyhow::Ok((path, Network::read(path)?))).transpose()?;
+    if let Some((path, other)) = &to_pin {
+        ensure!(
+            other.id() == network.id(),
+            "{} is not the network of the data folder",
+            path.display()
+        );
+    }
+    let name = out.file_name().and_then(|name| name.to_str()).filter(|_| !out.is_dir());
+    let name = name.with_context(|| format!("{} is not a name for a file", out.display()))?;
+
+    let source = context.folder()?;
+    let clone = tempfile::Builder::new().prefix("build-").tempdir_in(&source);
+    let clone = clone.with_context(|| format!("cannot write in {}", source.display()))?;
+    let disk = Arc::new(clone_ledger(&Folder::open(source)?, clone.path())?);
+    let store = Store::open(disk.clone(), kestrel_node::store_options(&network))?;
+    let (mut worker, _) = Worker::open(store, BundleLog::open(disk, None)?, network.mark, &mut ())?;
+
+    let tip = worker.store().chain().height();
+    let (genesis, every) = (network.genesis.block.height, Limits::default().snapshot_blocks);
+    let height =
+        height.unwrap_or((tip.saturating_sub(RELEASE_DEPTH_BLOCKS) / every * every).max(genesis));
+    ensure!(height >= genesis, "the ledger begins at block {genesis}");
+    ensure!(
+        tip.checked_sub(height).is_some_and(|depth| depth >= RELEASE_DEPTH_BLOCKS),
+        "block {height} is too shallow: a release needs {RELEASE_DEPTH_BLOCKS} blocks on top, and this node is at {tip}"
+    );
+    let view = go_back(&mut worker, &network, height)?;
+    let folder = Folder::open(std::path::absolute(out)?.parent().unwrap_or(Path::new("/")))?;
+    let release = Release::build(&view, &folder, name)?;
+    kestrel_store::make_public(out)
+        .with_context(|| format!("cannot make {} readable", out.display()))?;
+    if let Some((path, mut network)) = to_pin {
+        let (hash, bytes, block) = (release.pin().0, release.bytes(), release.block());
+        network.release = Some(kestrel_network::Release { hash, bytes, block });
+        network.write(path)?;
+    }
+    Ok(release)
+}
+
+/// The ledger's files never change, so hard links are a copy that the node can go on beside.
+fn clone_ledger(source: &Folder, target: &Path) -> anyhow::Result<Folder> {
+    let names = || {
+        anyhow::Ok(Vec::from_iter(
+            source.list()?.into_iter().map(|file| file.name).filter(|name| is_ledger_file(name)),
+        ))
+    };
+    for attempt in 0..CLONE_TRIES {
+        let (clone, before) = (Folder::open(target.join(attempt.to_string()))?, names()?);
+        let copied = before.iter().try_for_each(|name| {
+            let (from, to) = (source.path().join(name), clone.path().join(name));
+            std::fs::hard_link(&from, &to).or_else(|_| std::fs::copy(from, to).map(drop))
+        });
+        match copied {
+            Ok(()) if names()? == before => return Ok(clone),
+            Err(error) if error.kind() != ErrorKind::NotFound => {
+                return Err(error).context("cannot copy the ledger");
+            }
+            _ => {}
+        }
+    }
+    bail!("the node's files keep changing; try again once it has caught up")
+}
+
+/// The ledger at `height`: the newest snapshot below it, and logged blocks from there.
+fn go_back(worker: &mut Worker, network: &Network, height: u32) -> anyhow::Result<LedgerView> {
+    let (tip, snapshots) = (worker.store().view().clone(), worker.store().snapshots());
+    let header = |height| {
+        tip.header(height)?.with_context(|| format!("the header of block {height} is missing"))
+    };
+    let mut point = network.checkpoint;
+    while point.id.height < height {
+        let headers =
+            tip.headers(point.id.height + 1, (height - point.id.height).min(10_000) as usize)?;
+        ensure!(!headers.is_empty(), "the headers after block {} are missing", point.id);
+        point = headers
+            .iter()
+            .try_fold(point, |point, header| point.next_trusted(&network.chain, header))?;
+    }
+    worker.run(Job::Rewind { toward: Chain::from_checkpoint(point) }, &mut ());
+    while worker.store().chain().height() < height {
+        let parent = worker.store().chain().trimmed(0);
+        let block = parent.extend_trusted(&network.chain, &header(parent.height() + 1)?)?;
+        if !matches!(worker.run(Job::Apply { block }, &mut ()), Some(Done::Applied { .. })) {
+            break;
+        }
+        std::iter::from_fn(|| worker.next_task()).try_for_each(|task| task.run())?;
+    }
+    let held: Vec<u32> = snapshots.iter().map(|block| block.height).collect();
+    ensure!(
+        worker.store().chain().id() == point.id,
+        "this node no longer holds the blocks that lead to {height}; it has snapshots at {held:?}, and an archive can build any height"
+    );
+    Ok(worker.store().view().clone())
+}

@@ -1,0 +1,88 @@
+//! `kestrel snapshot build|verify`: makes and checks the snapshot that ships with a release.
+
+mod build;
+mod verify;
+
+use std::path::PathBuf;
+
+use anyhow::Context as _;
+use kestrel_chain::BlockId;
+use kestrel_store::Pin;
+use serde::Serialize;
+
+use crate::cli::{Context, Settings};
+use build::build;
+use verify::{reproduce_from_genesis, verify};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Write the ledger and the headers at one block, from a node's data folder, and print the pin
+    Build {
+        /// The file to write. Nodes look for release.snapshot beside the network file
+        #[arg(long, short, value_name = "FILE", default_value = "release.snapshot")]
+        out: PathBuf,
+        /// The block's height [default: the highest multiple of 100 that is deep enough]
+        #[arg(long)]
+        height: Option<u32>,
+        /// Also put the pin into this network file
+        #[arg(long, value_name = "FILE")]
+        pin_in: Option<PathBuf>,
+    },
+    /// Check every byte of a snapshot against its pin
+    Verify {
+        file: PathBuf,
+        /// The network file [default: the data folder's]
+        #[arg(long, env = "KESTREL_NETWORK", value_name = "FILE")]
+        network: Option<PathBuf>,
+        /// The pin to expect [default: the network file's]
+        #[arg(long, value_name = "HEX")]
+        pin: Option<Pin>,
+        /// Also replay every block from the genesis, and require the same bytes. It can be interrupted and run again
+        #[arg(long)]
+        reproduce: bool,
+    },
+}
+
+#[derive(Serialize)]
+struct Facts {
+    pin: Pin,
+    bytes: u64,
+    block: BlockId,
+    ledger_hash: kestrel_ledger::LedgerHash,
+    reproduced: bool,
+}
+
+pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
+    let (release, reproduced, verdict) = match command {
+        Command::Build { out, height, pin_in } => (
+            build(&out, height, pin_in.as_deref(), context)?,
+            false,
+            format!("Wrote {}", out.display()),
+        ),
+        Command::Verify { file, network, pin, reproduce } => {
+            let network = || {
+                Settings { network: network.clone(), ..Settings::default() }
+                    .complete(context)?
+                    .read_network(context)
+            };
+            let pinned = || {
+                network()?
+                    .release
+                    .map(|release| Pin(release.hash))
+                    .context("the network file pins no snapshot; give a pin with --pin")
+            };
+            let release = verify(&file, pin.map_or_else(pinned, Ok)?)?;
+            if reproduce {
+                reproduce_from_genesis(&release, &network()?, context)?;
+            }
+            let also =
+                if reproduce { ", and a replay from the genesis gives the same bytes" } else { "" };
+            (release, reproduce, format!("{} matches its pin{also}", file.display()))
+        }
+    };
+    let (pin, bytes, block, ledger_hash) =
+        (release.pin(), release.bytes(), release.block(), release.ledger_hash());
+    context.show(&Facts { pin, bytes, block, ledger_hash, reproduced }, |_| {
+        format!("{verdict}.\npin          {pin}\nbytes        {bytes}\nblock        {block}\nledger hash  {ledger_hash}")
+    })
+}

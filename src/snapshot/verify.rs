@@ -1,0 +1,62 @@
+//! Checks a release snapshot against its pin, and against a replay from the genesis.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context as _, ensure};
+use kestrel_network::Network;
+use kestrel_node::{Audit, Hooks};
+use kestrel_store::{Pin, Release, map_file};
+
+use crate::cli::{BLOCKS_BAR, Context, progress_bar};
+
+const REDRAW: Duration = Duration::from_millis(100);
+
+pub fn verify(file: &Path, pin: Pin) -> anyhow::Result<Release> {
+    ensure!(!file.is_dir(), "{} is a folder, not a snapshot", file.display());
+    let bytes = map_file(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let release = Release::from_bytes(&file.display().to_string(), bytes, Some(pin))?;
+    let bar = progress_bar(release.bytes(), "checking {wide_bar} {bytes}/{total_bytes}");
+    let result = release.verify(|done| bar.set_position(done));
+    bar.finish_and_clear();
+    Ok(result.map(|()| release)?)
+}
+
+pub fn reproduce_from_genesis(
+    release: &Release,
+    network: &Network,
+    context: &Context,
+) -> anyhow::Result<()> {
+    ensure!(
+        release.network() == network.genesis.ledger_hash(),
+        "the snapshot is of another network than {:?}",
+        network.name
+    );
+    let folder = context.folder()?.join(format!("reproduce-{}", release.block().hash));
+    let first = network.genesis.block.height;
+    let blocks = release.block().height.saturating_sub(first);
+    eprintln!(
+        "Replaying {blocks} blocks in {}. This needs a provider that keeps an archive.",
+        folder.display()
+    );
+    let audit = Audit::start(&folder, network, release.block(), Hooks::default())?;
+    let bar = progress_bar(blocks.into(), BLOCKS_BAR);
+    let found = loop {
+        if let Some(outcome) = audit.outcome() {
+            break outcome;
+        }
+        bar.set_position((audit.height() - first).into());
+        bar.set_message(audit.view().reason.to_string());
+        std::thread::sleep(REDRAW);
+    };
+    bar.finish_and_clear();
+    drop(audit);
+    std::fs::remove_dir_all(&folder)
+        .with_context(|| format!("cannot remove {}", folder.display()))?;
+    let found = found?;
+    ensure!(
+        found == release.pin(),
+        "the snapshot is false: a replay from the genesis gives the pin {found}"
+    );
+    Ok(())
+}
