@@ -1,6 +1,6 @@
 //! `kestrel inspect`, run as a user would.
 
-use std::process::Command;
+mod programs;
 
 use bitcoin::consensus::serialize;
 use bitcoin::constants::genesis_block;
@@ -10,19 +10,9 @@ use serde_json::Value;
 
 /// The JSON that the command prints for a file with these bytes, or its complaint.
 fn inspect(args: &str, bytes: &[u8]) -> Result<Value, String> {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, bytes).unwrap();
-    let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
-    let output = command
-        .args(["--json", "inspect"])
-        .args(args.split(' '))
-        .arg(file.path())
-        .output()
-        .unwrap();
-    match output.status.success() {
-        true => Ok(serde_json::from_slice(&output.stdout).unwrap()),
-        false => Err(String::from_utf8(output.stderr).unwrap()),
-    }
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("input"), bytes).unwrap();
+    programs::kestrel(folder.path(), &format!("inspect {args} input"))
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! `kestrel snapshot`, run as a maintainer would.
 #![cfg(feature = "lab")]
 
+mod programs;
+
 use std::path::Path;
-use std::process::Command;
 use std::sync::Arc;
 
 use kestrel_chain::Params;
@@ -58,17 +59,7 @@ fn node(folder: &Path, blocks: usize, limits: Limits, log_bytes: Option<u64>) ->
 
 /// The JSON that the command prints, or its error.
 fn snapshot(root: &Path, args: &str) -> Result<Value, String> {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
-    let output = command
-        .current_dir(root)
-        .args(["--json", "snapshot"])
-        .args(args.split(' '))
-        .output()
-        .unwrap();
-    match output.status.success() {
-        true => Ok(serde_json::from_slice(&output.stdout).unwrap()),
-        false => Err(String::from_utf8(output.stderr).unwrap()),
-    }
+    programs::kestrel(root, &format!("snapshot {args}"))
 }
 
 #[test]

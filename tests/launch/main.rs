@@ -4,6 +4,7 @@
 
 mod base;
 mod issue;
+#[path = "../programs/mod.rs"]
 mod programs;
 mod replies;
 mod trading;

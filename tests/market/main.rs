@@ -5,4 +5,6 @@
 #[path = "../../crates/provider/tests/together/bench.rs"]
 mod bench;
 mod floor;
+#[path = "../programs/mod.rs"]
+mod programs;
 mod trading;

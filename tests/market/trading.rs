@@ -1,5 +1,5 @@
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use kestrel_wallet::api::{Activity, State};
 
 use crate::bench::{LOAD, eventually};
 use crate::floor::{COIN, Floor, TOKENS};
+use crate::programs::Running;
 
 #[test]
 fn a_buyer_finds_the_offers_of_a_seller_who_is_offline() {
@@ -140,14 +141,6 @@ fn a_taker_that_crashes_after_signing_cancels_once_it_is_back() {
         [maker.holdings(), taker.holdings()],
         [(TOKENS, COIN), (TOKENS, COIN - taker.fees())]
     );
-}
-
-struct Running(Child);
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
 }
 
 #[test]

@@ -2,12 +2,14 @@
 #![cfg(all(unix, feature = "lab"))]
 
 mod bad_pages;
+#[path = "../programs/mod.rs"]
+mod programs;
 
 use std::fs;
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Output, Stdio};
-use std::time::{Duration, Instant, SystemTime};
+use std::process::{Command, Output, Stdio};
+use std::time::SystemTime;
 
 use kestrel_basechain::{Config, Order, Process};
 use kestrel_chain::Params;
@@ -17,6 +19,8 @@ use kestrel_traffic::{History, Load, Phase, World};
 use serde_json::Value;
 use tempfile::TempDir;
 
+use programs::{Running, eventually, free_address};
+
 struct Site {
     folder: TempDir,
     base: Process,
@@ -24,15 +28,6 @@ struct Site {
     listen: String,
     /// Some who hold tokens.
     owners: Vec<Owner>,
-}
-
-/// Killed when dropped, so that a failed test leaves nothing behind.
-struct Running(Child);
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
 }
 
 impl Running {
@@ -44,8 +39,8 @@ impl Running {
 }
 
 fn kestrel(root: &Path, line: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
-    command.env_clear().current_dir(root).args(line.split_whitespace());
+    let mut command = programs::command(root, line);
+    command.env_clear();
     command
 }
 
@@ -68,7 +63,7 @@ impl Site {
         };
         let made =
             json(kestrel(folder.path(), "provider init --data-dir p --json").output().unwrap());
-        let listen = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let listen = free_address().to_string();
         let key = made["key"].as_str().unwrap().parse().unwrap();
         let maintainer = generate_key().unwrap();
         write_key(&folder.path().join("maintainer.key"), &maintainer).unwrap();
@@ -208,10 +203,7 @@ fn nodes_relay_by_default_on_whatever_port_is_free_unless_told_not_to() {
         let started = lines.find(|line| line["message"] == "started").unwrap();
         started["listen"].as_str().map(|address| address.parse::<SocketAddr>().unwrap().ip())
     };
-    let deadline = Instant::now() + Duration::from_secs(90);
-    while !(relays("a") && relays("b")) {
-        assert!(Instant::now() < deadline, "no call back came");
-    }
+    eventually(|| (relays("a") && relays("b")).then_some(()).ok_or("no call back came"));
     assert!(listens("a").unwrap().is_loopback() && listens("b").unwrap().is_loopback());
     assert_eq!((relays("c"), listens("c")), (false, None));
 }

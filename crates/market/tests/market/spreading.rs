@@ -47,6 +47,22 @@ fn a_listing_reaches_each_relay_and_watcher_once_and_no_other_leaf() {
 }
 
 #[test]
+fn a_leaf_holds_the_book_for_as_long_as_it_is_a_relay() {
+    let (mut stock, mut swarm) = (Stock::new(), Swarm::new(4, 1, 2));
+    swarm.publish(0, stock.listing(1, 10, 1_000), &stock);
+    swarm.run(&stock, 2.0);
+    assert_eq!(swarm.listings(), [1, 1, 1, 1, 0]);
+
+    swarm.promote();
+    swarm.run(&stock, 2.0);
+    assert_eq!(swarm.listings(), [1; 5]);
+
+    swarm.nodes[4].gossip.carry(false);
+    swarm.nodes[4].gossip.want(false);
+    assert!(swarm.nodes[4].gossip.is_idle());
+}
+
+#[test]
 fn books_converge_although_notes_are_lost_and_relays_withhold() {
     let (mut stock, mut swarm) = (Stock::new(), Swarm::new(12, 4, 3));
     let mut count = 0;

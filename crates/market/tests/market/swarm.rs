@@ -61,6 +61,19 @@ impl Swarm {
         }
     }
 
+    /// Makes the first leaf a relay. Like a real one, it then dials its peers again.
+    pub fn promote(&mut self) {
+        let leaf = self.relays;
+        self.relays += 1;
+        self.nodes[leaf].gossip.carry(true);
+        for PeerId(peer) in std::mem::take(&mut self.nodes[leaf].peers).into_keys() {
+            let host = &mut self.nodes[peer as usize];
+            host.peers.remove(&PeerId(leaf as u64));
+            host.gossip.set_peers(&host.peers);
+            self.connect(leaf, peer as usize);
+        }
+    }
+
     pub fn publish(&mut self, node: usize, listing: Listing, ledger: &dyn Ledger) {
         self.nodes[node].gossip.publish(listing, ledger, self.now);
     }

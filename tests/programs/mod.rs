@@ -1,4 +1,5 @@
 //! Running programs as a user does.
+#![allow(dead_code, reason = "each test program uses a part")]
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::Path;
@@ -50,6 +51,6 @@ pub fn kestrel(folder: &Path, line: &str) -> Result<Value, String> {
     if output.status.success() {
         Ok(serde_json::from_slice(&output.stdout).unwrap())
     } else {
-        Err(format!("{line}: {}", String::from_utf8_lossy(&output.stderr)))
+        Err(String::from_utf8_lossy(&output.stderr).into_owned())
     }
 }
