@@ -72,7 +72,7 @@ settings! {
         /// Cap on upload, in Mbit/s [default: 16; 80 for a provider]
         #[arg(long, env = "KESTREL_UPLOAD_MBIT", value_name = "N")]
         upload_mbit: f64,
-        /// Cap on admitted inbound peers [default: what the upload cap can feed]
+        /// Cap on admitted inbound peers [default: what the upload cap can feed; 16 for a provider]
         #[arg(long, env = "KESTREL_MAX_PEERS", value_name = "N")]
         max_peers: usize,
         /// Disk space for recent blocks, in MB [default: 268; 10000 for a provider]
