@@ -25,7 +25,7 @@ pub use io::*;
 pub use job::*;
 pub use machine::Machine;
 pub use message::*;
-pub use net::address::is_public;
+pub use net::address::{is_public, subscriber};
 pub use slice_set::SliceSet;
 pub use statement::*;
 pub use status::*;

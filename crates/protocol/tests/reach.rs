@@ -189,3 +189,15 @@ fn a_provider_calls_back_within_limits_and_never_to_a_system_port_or_a_private_a
     let newest = (1..=CALL_BACKS).map(|host| Target::Relay(address(host, PORT)));
     assert!(open.map(|(_, target)| *target).eq(newest));
 }
+
+#[test]
+fn one_ipv6_subscriber_gets_one_share_of_places_and_calls() {
+    let mut provider = Rig::provider();
+    let mut is_admitted = |host| {
+        let from = ([0x2001, 0xdb8, 0, 0, 0, 0, 0, host], 1).into();
+        let welcome = provider.call(from, hello(true, Reach::Listens(PORT)));
+        welcome.unwrap().admission != Admission::Visitor
+    };
+    assert_eq!((1..=10).filter(|host| is_admitted(*host)).count(), 2);
+    assert_eq!(provider.dials.len(), CALL_BACKS_PER_ADDRESS);
+}

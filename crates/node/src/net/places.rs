@@ -2,10 +2,10 @@
 
 use std::cell::RefCell;
 use std::collections::HashMap;
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
 use std::rc::Rc;
 
-use kestrel_network::is_public;
+use kestrel_protocol::subscriber;
 use tokio::sync::Notify;
 
 use crate::limits::HOSTS_TO_FILL;
@@ -37,11 +37,7 @@ impl Places {
 
     /// `None` if this host has its share.
     pub fn take(self: &Rc<Self>, ip: IpAddr) -> Option<Place> {
-        let host = is_public(ip).then(|| match ip {
-            IpAddr::V4(_) => ip,
-            // One subscriber has a whole /64.
-            IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
-        });
+        let host = subscriber(ip);
         let (total, by_host) = &mut *self.taken.borrow_mut();
         let held = by_host.entry(host).or_default();
         if host.is_some() && *held >= self.most.div_ceil(HOSTS_TO_FILL) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::Rng;
 
-use super::address::{is_public, may_dial};
+use super::address::{may_dial, subscriber};
 use super::peer::{Errand, Kind, Peer};
 use crate::limits::{
     CALL_BACKS, CALL_BACKS_PER_ADDRESS, DIRECTORY_CHECKS, DIRECTORY_SIZE, PROVIDER_REFERRALS,
@@ -30,8 +30,8 @@ pub(crate) struct Directory {
     listings: Vec<Listing>,
     places: BTreeMap<SocketAddr, usize>,
     checking: BTreeSet<SocketAddr>,
-    /// Calls to leaves that would relay, oldest first.
-    call_backs: BTreeMap<PeerId, IpAddr>,
+    /// Calls to leaves that would relay, oldest first, each with its subscriber.
+    call_backs: BTreeMap<PeerId, Option<IpAddr>>,
     /// Where the sweep of checks stands.
     cursor: usize,
     next_tick: Duration,
@@ -86,8 +86,8 @@ impl Machine {
     /// A leaf asks to be called. Most never answer and the rest answer soon, so in a crowd the
     /// oldest call makes way.
     pub(crate) fn call_back(&mut self, address: SocketAddr) {
-        let (calls, ip) = (&self.directory.call_backs, address.ip());
-        let has_its_share = is_public(ip)
+        let (calls, ip) = (&self.directory.call_backs, subscriber(address.ip()));
+        let has_its_share = ip.is_some()
             && calls.values().filter(|other| **other == ip).count() >= CALL_BACKS_PER_ADDRESS;
         if self.signer.is_none() || has_its_share || !may_dial(address, &self.rules) {
             return;

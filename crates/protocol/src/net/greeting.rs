@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
-use super::address::is_public;
+use super::address::subscriber;
 use super::peer::{Errand, Kind, Peer, Phase};
 use crate::limits::{
     FRESH_BLOCKS, KEPT_PROVIDERS, MAX_REFERRALS, MEMBERS_PER_ADDRESS, NEEDED_BELOW,
@@ -126,16 +126,16 @@ impl Machine {
         }
     }
 
-    /// Whether one public address has its share of the places already.
+    /// Whether one subscriber has its share of the places already.
     fn is_crowded_by(&self, address: Option<SocketAddr>) -> bool {
-        let Some(ip) = address.map(|address| address.ip()).filter(|ip| is_public(*ip)) else {
+        let Some(ip) = address.and_then(|address| subscriber(address.ip())) else {
             return false;
         };
         let members = [Kind::Leaf, Kind::Relay, Kind::Provider].map(|kind| self.admitted(kind));
         let same = members
             .into_iter()
             .flatten()
-            .filter(|(_, peer)| peer.address.is_some_and(|a| a.ip() == ip));
+            .filter(|(_, peer)| peer.address.is_some_and(|a| subscriber(a.ip()) == Some(ip)));
         same.count() >= MEMBERS_PER_ADDRESS
     }
 
