@@ -14,9 +14,15 @@ use crate::{BlockId, Checkpoint, HeaderError, Params};
 #[derive(Clone)]
 pub struct Chain(Arc<Link>);
 
+/// All that a walk reads is together, and far from the reference count, which other threads write.
+#[repr(C)]
 struct Link {
     point: Checkpoint,
+    /// A copy of the checkpoint's.
+    id: BlockId,
     root_height: u32,
+    /// The height of `skip`, or of this block if it has none.
+    skip_height: u32,
     parent: Option<Chain>,
     /// A farther ancestor, spaced so that any height is O(log n) steps away.
     skip: Option<Chain>,
@@ -37,7 +43,15 @@ impl Drop for Link {
 
 impl Chain {
     pub fn from_checkpoint(point: Checkpoint) -> Self {
-        Self(Arc::new(Link { root_height: point.id.height, point, parent: None, skip: None }))
+        let (id, height) = (point.id, point.id.height);
+        Self(Arc::new(Link {
+            point,
+            id,
+            root_height: height,
+            skip_height: height,
+            parent: None,
+            skip: None,
+        }))
     }
 
     /// This chain and one more header. See [`Checkpoint::next`].
@@ -56,12 +70,14 @@ impl Chain {
             let far = near.0.skip.as_ref()?;
             (self.height() - near.height() == near.height() - far.height()).then_some(far)
         });
-        let skip = Some(merged.unwrap_or(self).clone());
+        let skip = merged.unwrap_or(self).clone();
         Self(Arc::new(Link {
             point,
+            id: point.id,
             root_height: self.root_height(),
+            skip_height: skip.height(),
             parent: Some(self.clone()),
-            skip,
+            skip: Some(skip),
         }))
     }
 
@@ -70,15 +86,15 @@ impl Chain {
     }
 
     pub fn id(&self) -> BlockId {
-        self.0.point.id
+        self.0.id
     }
 
     pub fn height(&self) -> u32 {
-        self.0.point.id.height
+        self.0.id.height
     }
 
     pub fn hash(&self) -> BlockHash {
-        self.0.point.id.hash
+        self.0.id.hash
     }
 
     pub fn header(&self) -> &Header {
@@ -121,7 +137,7 @@ impl Chain {
         }
         let mut at = self;
         while at.height() > height {
-            at = at.0.skip.as_ref().filter(|skip| skip.height() >= height).or(at.parent())?;
+            at = if at.0.skip_height >= height { &at.0.skip } else { &at.0.parent }.as_ref()?;
         }
         Some(at)
     }

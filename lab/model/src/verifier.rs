@@ -1,6 +1,7 @@
 //! Shares the results of header and signature checks among nodes.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kestrel_chain::{Chain, Header, HeaderError};
@@ -8,11 +9,15 @@ use kestrel_protocol::{NetworkId, Rules, Statement, Verifier};
 
 use crate::catalogue::Catalogue;
 
-type Checked = Option<(NetworkId, Statement, bool)>;
+/// Results kept for each provider. Slow nodes may still be hearing its older statements.
+const KEPT_RESULTS: usize = 8;
+
+/// Newest first. A network's id covers its roster.
+type Checked = VecDeque<(NetworkId, Statement, bool)>;
 
 thread_local! {
-    /// Recent results, placed by one byte of the signature. A network's id covers its roster.
-    static SIGNATURES: RefCell<Vec<Checked>> = RefCell::new(vec![None; 256]);
+    /// Recent results, by provider.
+    static SIGNATURES: RefCell<Vec<Checked>> = RefCell::new(vec![Checked::new(); 256]);
 }
 
 /// Gives the very results that `DirectVerifier` would, and checks for real what it has not met.
@@ -36,16 +41,14 @@ impl Verifier for SharedVerifier {
             return self.catalogue.is_some() || statement.is_signed(rules);
         }
         SIGNATURES.with_borrow_mut(|results| {
-            match &mut results[usize::from(statement.signature[0][0])] {
-                Some((network, known, signed))
-                    if *network == rules.network && known == statement =>
-                {
-                    *signed
-                }
-                place => {
-                    place.insert((rules.network, statement.clone(), statement.is_signed(rules))).2
-                }
-            }
+            let results = &mut results[usize::from(statement.claim.provider)];
+            let known = results.iter().find(|it| it.1 == *statement && it.0 == rules.network);
+            known.map(|&(.., signed)| signed).unwrap_or_else(|| {
+                let signed = statement.is_signed(rules);
+                results.truncate(KEPT_RESULTS - 1);
+                results.push_front((rules.network, statement.clone(), signed));
+                signed
+            })
         })
     }
 }
