@@ -4,6 +4,7 @@
 
 use kestrel_protocol::{Input, Message, PeerId};
 use kestrel_scenario::Line;
+use litemap::LiteMap;
 
 use crate::computer::{Context, Event};
 use crate::engine::{HostId, Nanos, prefetch};
@@ -71,38 +72,14 @@ enum Link {
     Broken,
 }
 
-/// In order of id. One short array is quicker to fetch than a tree.
-#[derive(Default)]
-struct Links(Vec<(PeerId, Link)>);
-
-impl Links {
-    fn find(&self, peer: PeerId) -> Result<usize, usize> {
-        self.0.binary_search_by_key(&peer, |(peer, _)| *peer)
-    }
-
-    fn get(&self, peer: PeerId) -> Option<&Link> {
-        self.find(peer).ok().map(|place| &self.0[place].1)
-    }
-
-    fn insert(&mut self, peer: PeerId, link: Link) {
-        match self.find(peer) {
-            Ok(place) => self.0[place].1 = link,
-            Err(place) => self.0.insert(place, (peer, link)),
-        }
-    }
-
-    fn remove(&mut self, peer: PeerId) -> Option<Link> {
-        self.find(peer).ok().map(|place| self.0.remove(place).1)
-    }
-}
-
 /// A host's line, and the connections of the process that it runs.
 pub struct Sockets {
     uplink: Pipe,
     downlink: Pipe,
     run: u32,
     accepted: u64,
-    links: Links,
+    /// One sorted array, which is quicker to fetch than a tree.
+    links: LiteMap<PeerId, Link>,
 }
 
 fn bits_per_s(mbit: f64) -> u64 {
@@ -116,12 +93,12 @@ impl Sockets {
             downlink: Pipe::new(bits_per_s(line.down_mbit)),
             run: 0,
             accepted: 0,
-            links: Links::default(),
+            links: LiteMap::new(),
         }
     }
 
     pub fn warm(&self) {
-        prefetch(&self.links.0[..self.links.0.len().min(WARMED_LINKS)]);
+        prefetch(&self.links.as_slice()[..self.links.len().min(WARMED_LINKS)]);
     }
 
     pub fn set_line(&mut self, line: &Line) {
@@ -175,7 +152,7 @@ impl Sockets {
     }
 
     pub fn send(&mut self, peer: PeerId, message: Message, confirm: bool, context: &mut Context) {
-        let left = match self.links.get(peer) {
+        let left = match self.links.get(&peer) {
             Some(&Link::Open { other, delay }) if reaches(other.host, context) => {
                 let bytes = sealed(FRAME_BYTES + message.wire_len() as u64) as u32;
                 self.transmit(
@@ -199,16 +176,16 @@ impl Sockets {
     }
 
     pub fn close(&mut self, peer: PeerId, context: &mut Context) {
-        if let Some(link) = self.links.remove(peer) {
+        if let Some(link) = self.links.remove(&peer) {
             self.reset(link, false, context);
         }
     }
 
     /// Ends every connection, and returns their ids. If `silently`, the other ends must find out.
     pub fn close_all(&mut self, silently: bool, context: &mut Context) -> Vec<PeerId> {
-        let Links(links) = std::mem::take(&mut self.links);
-        links.iter().for_each(|&(_, link)| self.reset(link, silently, context));
-        links.into_iter().map(|(peer, _)| peer).collect()
+        let links = std::mem::take(&mut self.links);
+        links.values().for_each(|&link| self.reset(link, silently, context));
+        links.keys().copied().collect()
     }
 
     fn reset(&mut self, link: Link, silently: bool, context: &mut Context) {
@@ -229,7 +206,7 @@ impl Sockets {
 
     /// What a packet means to the process.
     pub fn receive(&mut self, packet: Packet, context: &mut Context) -> Option<Input> {
-        let link = |to: End| self.links.get(to.peer).filter(|_| to.run == self.run);
+        let link = |to: End| self.links.get(&to.peer).filter(|_| to.run == self.run);
         match packet {
             Packet::Open { from } => {
                 let peer = PeerId::accepted(self.accepted);
@@ -253,7 +230,7 @@ impl Sockets {
                 .then_some(Input::Received { peer: to.peer, message }),
             Packet::Reset { to } => {
                 link(to)?;
-                self.links.remove(to.peer);
+                self.links.remove(&to.peer);
                 Some(Input::Closed { peer: to.peer })
             }
         }
@@ -261,5 +238,5 @@ impl Sockets {
 }
 
 fn reaches(to: HostId, context: &Context) -> bool {
-    context.world.place(to).side == context.world.place(context.id).side
+    context.world.on_one_side(context.id, to)
 }

@@ -1,5 +1,6 @@
 //! What every simulated host can see: the network's constants, and who is where.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,8 +38,6 @@ const GATHER: u32 = 0x0e8b_2f51;
 pub struct Place {
     pub line: Line,
     pub reachable: bool,
-    /// Only hosts on one side reach each other.
-    pub side: u8,
 }
 
 pub struct World {
@@ -53,6 +52,8 @@ pub struct World {
     pub coin: kestrel_wallet::Network,
     /// The providers', then the nodes'.
     pub places: Vec<Place>,
+    /// The hosts that a partition has moved, and their sides. All others are on side 0.
+    sides: BTreeMap<HostId, u8>,
     /// Whether jobs take uneven times, so that they overtake each other.
     pub erratic: bool,
     /// The host whose inputs and outputs are printed.
@@ -63,13 +64,9 @@ impl World {
     pub fn new(timeline: &Timeline, settings: &Settings, past: &Past) -> anyhow::Result<Self> {
         let key = |index| SigningKey::from_bytes(&draw(timeline.seed, "key", index, 0));
         let keys: Vec<_> = (0..timeline.providers.len() as HostId).map(key).collect();
-        let providers =
-            timeline.providers.iter().map(|&line| Place { line, reachable: true, side: 0 });
-        let nodes = timeline.nodes.iter().map(|it| Place {
-            line: it.line,
-            reachable: it.reachable,
-            side: 0,
-        });
+        let providers = timeline.providers.iter().map(|&line| Place { line, reachable: true });
+        let nodes =
+            timeline.nodes.iter().map(|it| Place { line: it.line, reachable: it.reachable });
         let catalogue = past.oracle.catalogue.clone();
         let shares_chains = settings.stores == Stores::Shared;
         let network = draw(timeline.seed, "network", keys.len() as HostId, 0);
@@ -104,6 +101,7 @@ impl World {
             store: past.options.clone(),
             watched: past.oracle.watched.clone(),
             places: providers.chain(nodes).collect(),
+            sides: BTreeMap::new(),
             erratic: settings.erratic,
             traced: None,
         };
@@ -124,6 +122,18 @@ impl World {
 
     pub fn place(&self, id: HostId) -> &Place {
         &self.places[id as usize]
+    }
+
+    pub fn move_to_side(&mut self, id: HostId, side: u8) {
+        match side {
+            0 => self.sides.remove(&id),
+            _ => self.sides.insert(id, side),
+        };
+    }
+
+    /// Only hosts on one side reach each other.
+    pub fn on_one_side(&self, a: HostId, b: HostId) -> bool {
+        self.sides.get(&a) == self.sides.get(&b)
     }
 
     /// The host that accepts connections at `address`.

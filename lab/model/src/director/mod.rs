@@ -24,7 +24,7 @@ use crate::past::{Past, kind};
 use crate::phases::Stopwatch;
 use crate::process::Process;
 use crate::trader::Need;
-use crate::world::{MS, Place, SECOND, World, one_way};
+use crate::world::{MS, SECOND, World, one_way};
 use crate::{Outcome, Settings};
 
 /// Hosts whose state is listed when a promise is broken.
@@ -138,18 +138,20 @@ impl<'a> Director<'a> {
             }
             Action::Host(host, event) => {
                 let id = self.world.id(*host);
-                let place = *self.world.place(id);
-                let moved = match *event {
-                    HostEvent::Partition { side } => Some(Place { side, ..place }),
-                    HostEvent::Heal {} => Some(Place { side: 0, ..place }),
-                    HostEvent::Line(line) => Some(Place { line, ..place }),
-                    _ => None,
-                };
+                let moves = matches!(
+                    event,
+                    HostEvent::Partition { .. } | HostEvent::Heal {} | HostEvent::Line(_)
+                );
                 // Other steps are posted a little ahead, so that they don't cut windows short.
-                if moved.is_some() || at > self.engine.now() + SECOND {
+                if moves || at > self.engine.now() + SECOND {
                     self.run_until(at)?;
                 }
-                self.world.places[id as usize] = moved.unwrap_or(place);
+                match *event {
+                    HostEvent::Partition { side } => self.world.move_to_side(id, side),
+                    HostEvent::Heal {} => self.world.move_to_side(id, 0),
+                    HostEvent::Line(line) => self.world.places[id as usize].line = line,
+                    _ => {}
+                }
                 let strike = Event::Strike { step: Some(index), event: Box::new(event.clone()) };
                 self.engine.inject(id, at, strike);
             }
