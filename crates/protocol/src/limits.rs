@@ -162,6 +162,8 @@ pub(crate) const ASK_JITTER: Duration = secs(2);
 pub(crate) const ASK_FOR_HEADER: Duration = secs(1);
 /// A relay that makes no progress for up to this long turns to a provider. A leaf waits twice that.
 pub(crate) const RESCUE_AFTER: Duration = secs(4);
+/// It then also visits this many of the relays that the provider names.
+pub(crate) const RESCUE_RELAYS: usize = 2;
 /// Hosts that a node visits for history, beside its own peers, and how often it looks for more.
 pub(crate) const EXTRA_SUPPLIERS: usize = 5;
 pub(crate) const REINFORCE_EVERY: Duration = secs(4);
@@ -223,6 +225,8 @@ pub(crate) const HOLDS_GAP: Duration = ms(250);
 
 /// The newest blocks of the target, which move as slices. Older ones move whole.
 pub const FRESH_BLOCKS: u32 = 16;
+/// A node that lacks more blocks than this is catching up on history.
+pub(crate) const FAR_BEHIND_BLOCKS: u32 = 2 * FRESH_BLOCKS;
 /// Bytes of slices asked of one peer at once, by a relay and by a leaf.
 pub(crate) const SLICE_WINDOW_BYTES: [usize; 2] = [24_000, 16_000];
 /// The same for a peer whose last reply took this long.
@@ -269,11 +273,14 @@ pub(crate) const SLICE_BURST: u32 = 2_048;
 pub(crate) const SLICE_INTERVAL: Duration = ms(5);
 /// Visitors that may wait for bundles at once.
 pub(crate) const FETCHING_VISITORS: usize = 32;
+/// A provider that knows this many relays rations each block for this long after it got it.
+pub(crate) const RATION_FROM_RELAYS: usize = 2 * PROVIDER_MEMBERS;
+pub(crate) const NEW_FOR: Duration = secs(30);
+/// Visitors that get a rationed block, beside the members.
+pub(crate) const GUESTS_PER_BLOCK: u8 = 3;
 /// Replies shorter than this skip the upload queue.
 pub(crate) const SMALL_REPLY_BYTES: usize = 4_000;
 /// Slices stay ready to send for this long after the last request.
 pub(crate) const SLICE_CACHE_TIME: Duration = secs(5);
-/// In the queue for history, a relay counts as having waited this much longer, since it serves others.
-pub(crate) const RELAY_HEAD_START: Duration = secs(10);
 /// One in this many bundles goes to the next peer in turn, not to the one that has waited longest.
 pub(crate) const ROUND_ROBIN_TURNS: u32 = 8;

@@ -19,6 +19,7 @@ use crate::net::download::Downloads;
 use crate::net::feeds::Feeds;
 use crate::net::gossip::Gossip;
 use crate::net::greeting::Host;
+use crate::net::payback::Payback;
 use crate::net::peer::Peer;
 use crate::net::reach::Listener;
 use crate::net::stripes::Stripes;
@@ -41,6 +42,7 @@ pub(crate) struct Alarms {
     pub review: Alarm,
     pub replay: Alarm,
     pub headers: Alarm,
+    pub deliveries: Alarm,
     pub download: Alarm,
     pub announce: Alarm,
     pub gossip: Alarm,
@@ -54,10 +56,11 @@ pub(crate) struct Alarms {
 type Part = (fn(&mut Alarms) -> &mut Alarm, fn(&mut Machine));
 
 /// In order of precedence. The status comes first, so that nothing is done under a stale one.
-const PARTS: [Part; 10] = [
+const PARTS: [Part; 11] = [
     (|alarms| &mut alarms.review, Machine::review),
     (|alarms| &mut alarms.replay, Machine::advance_ledger),
     (|alarms| &mut alarms.headers, Machine::request_headers),
+    (|alarms| &mut alarms.deliveries, Machine::check_deliveries),
     (|alarms| &mut alarms.download, Machine::download),
     (|alarms| &mut alarms.gossip, Machine::pass_statements_on),
     (|alarms| &mut alarms.announce, Machine::announce),
@@ -97,6 +100,7 @@ pub struct Machine {
     pub(crate) announcer: Announcer,
     pub(crate) downloads: Downloads,
     pub(crate) uploads: Uploads,
+    pub(crate) payback: Payback,
     pub(crate) stripes: Stripes,
     pub(crate) calls: Calls,
 }
@@ -138,6 +142,7 @@ impl Machine {
             announcer: Announcer::default(),
             downloads: Downloads::default(),
             uploads: Uploads::default(),
+            payback: Payback::default(),
             stripes: Stripes::default(),
             calls: Calls::default(),
             rules,

@@ -10,6 +10,7 @@ pub struct SliceSet([u64; 4]);
 
 impl SliceSet {
     pub const EMPTY: Self = Self([0; 4]);
+    pub const ALL: Self = Self([u64::MAX; 4]);
 
     /// Slices `0..count`.
     pub fn first(count: usize) -> Self {

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use kestrel_chain::Chain;
+use kestrel_chain::{BlockId, Chain};
 
 use super::peer::Kind;
 use crate::limits::{HAVE_GAP, HOLDS_GAP, PUSHED_SLICES};
-use crate::{Machine, Message, PeerId};
+use crate::{Machine, Message, PeerId, SliceSet};
 
 #[derive(Default)]
 pub(crate) struct Announcer {
@@ -52,6 +52,7 @@ impl Machine {
     pub(crate) fn on_ledger_moved(&mut self) {
         self.alarms.replay.ring();
         self.alarms.download.ring();
+        self.offer_history();
         self.announcer.holds_behind = self.host.is_some();
         self.refresh_holds();
     }
@@ -66,10 +67,10 @@ impl Machine {
         }
     }
 
-    fn holds(&self) -> Message {
+    fn holds(&self, to: BlockId) -> Message {
         // What a provider's log lacks, its full node has.
         let from = if self.signer.is_some() { 0 } else { self.replay.held_from };
-        Message::Holds { from, to: self.replay.tip.id() }
+        Message::Holds { from, to }
     }
 
     /// The first words to a new member or a visitor that wants blocks.
@@ -85,13 +86,14 @@ impl Machine {
             self.out.send(id, Message::Have { block: spread.block.id(), slices: spread.have });
         }
         peer.told = self.announcer.version;
-        self.out.send(id, self.holds());
+        let to = self.ration_offer(id);
+        self.out.send(id, self.holds(to));
     }
 
     pub(crate) fn announce(&mut self) {
         self.refresh_holds();
         let (now, version) = (self.out.now, self.announcer.version);
-        let holds = self.holds();
+        let holds = self.holds(self.replay.tip.id());
         for (class, kind) in [Kind::Relay, Kind::Leaf].into_iter().enumerate() {
             let (told, at) = self.announcer.told[class];
             if told == version || !self.alarms.announce.reached(now, at + HAVE_GAP[class]) {
@@ -101,6 +103,7 @@ impl Machine {
             for (&id, peer) in self.peers.iter_mut().filter(|(_, p)| p.kind == kind && p.follows())
             {
                 let told = std::mem::replace(&mut peer.told, version);
+                let supplier = self.downloads.supplier(id);
                 for spread in self.downloads.spreads.iter().filter(|spread| spread.version > told) {
                     // A leaf has asked for all of a small block already, and needs to know only
                     // where to turn if a stripe fails. `Holds` tells it that.
@@ -109,7 +112,8 @@ impl Machine {
                         && spread.block == self.target
                         && self.replay.tip.height() + 1 >= self.target.height()
                         && spread.all.is_some_and(|all| all.len() <= usize::from(PUSHED_SLICES));
-                    if !is_pushed && !(spread.have - peer.download.offers(spread)).is_empty() {
+                    let theirs = supplier.map_or(SliceSet::EMPTY, |it| it.offers(spread));
+                    if !is_pushed && !(spread.have - theirs).is_empty() {
                         self.out.send(
                             id,
                             Message::Have { block: spread.block.id(), slices: spread.have },

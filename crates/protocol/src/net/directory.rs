@@ -39,6 +39,10 @@ pub(crate) struct Directory {
 }
 
 impl Directory {
+    pub fn len(&self) -> usize {
+        self.listings.len()
+    }
+
     pub fn refer(
         &mut self,
         out: &mut Outbox,

@@ -9,7 +9,8 @@ use super::address::subscriber;
 use super::peer::{Errand, Kind, Peer, Phase};
 use crate::limits::{
     FRESH_BLOCKS, KEPT_PROVIDERS, MAX_REFERRALS, MEMBERS_PER_ADDRESS, NEEDED_BELOW,
-    OUTBOUND_RELAYS, PROVIDER_MEMBERS, RELAY_MEMBERS, UPLOAD_PER_PEER, VISIT_LINGER, VISITOR_IDLE,
+    OUTBOUND_RELAYS, PROVIDER_MEMBERS, RELAY_MEMBERS, RESCUE_RELAYS, UPLOAD_PER_PEER, VISIT_LINGER,
+    VISITOR_IDLE,
 };
 use crate::{
     Admission, Config, Event, Feed, Hello, Machine, Message, PeerId, Reach, Role, Target, VERSION,
@@ -85,6 +86,7 @@ impl Machine {
         self.on_reached();
         let Some(peer) = self.peers.get_mut(&id) else { return };
         peer.other_roster = hello.roster_number != self.rules.roster_number;
+        peer.ration.wants_new = hello.join;
         match (hello.provider, hello.reach) {
             (Some(_), _) => peer.kind = Kind::Provider,
             (None, Reach::Relays(port)) => {
@@ -218,12 +220,14 @@ impl Machine {
         if admitted && self.wants_to_stay(id, welcome.admission) {
             self.make_member(id);
         } else if errand == Errand::Rescue {
-            self.keep_to_history(id);
+            self.enlist_visited(id);
             // A provider must hear of a branch before it can dissent from it.
             self.out.send(id, self.tip_message(&self.showing.block));
             self.out.send(id, Message::Subscribe(Feed::Nothing));
+            // It may have no more copies to give.
+            self.fetch_from(&welcome.referrals[..welcome.referrals.len().min(RESCUE_RELAYS)]);
         } else if errand == Errand::Fetch {
-            self.keep_to_history(id);
+            self.enlist_visited(id);
         } else if errand == Errand::Call {
             self.peers.entry(id).and_modify(|peer| peer.expires += VISIT_LINGER);
         }
@@ -236,10 +240,11 @@ impl Machine {
         }
     }
 
-    /// A node that is far behind leaves the newest blocks to the swarm, which has them by then.
-    fn keep_to_history(&mut self, id: PeerId) {
+    /// A host that is only visited supplies blocks too. A node that is far behind leaves the newest blocks to the swarm, which has them by then.
+    fn enlist_visited(&mut self, id: PeerId) {
         let ceiling = self.is_far_behind().then(|| self.target.height() - FRESH_BLOCKS);
-        self.peers.entry(id).and_modify(|peer| peer.download.ceiling = ceiling);
+        self.enlist(id);
+        self.downloads.supplier_mut(id).into_iter().for_each(|supplier| supplier.ceiling = ceiling);
     }
 
     fn wants_to_stay(&self, id: PeerId, admission: Admission) -> bool {
@@ -266,10 +271,12 @@ impl Machine {
         peer.phase = Phase::Member;
         let relays = peer.kind == Kind::Relay;
         self.out.event(Event::PeerUp { peer: id, dialled: peer.dialled, relays });
+        let is_rescue = peer.errand == Errand::Rescue;
         if peer.supplies() {
             self.alarms.feeds.ring();
+            self.enlist(id);
         }
-        if self.host.is_some() || peer.errand == Errand::Rescue {
+        if self.host.is_some() || is_rescue {
             self.introduce(id);
         }
         self.on_members_changed();

@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::balance::PeerLoad;
-use super::download::PeerDownload;
+
 use super::feeds::PeerFeed;
+use super::ration::PeerRation;
 use super::upload::PeerUpload;
 use crate::limits::{
     GREETING_TIMEOUT, PROVIDER_CONNECTIONS, RELAY_CONNECTIONS, VISIT_LINGER, VISITOR_IDLE,
@@ -94,8 +95,9 @@ pub(crate) struct Peer {
     pub load: PeerLoad,
     pub feed: PeerFeed,
     pub headers: PeerHeaders,
-    pub download: PeerDownload,
+
     pub upload: PeerUpload,
+    pub ration: PeerRation,
 }
 
 impl Peer {
@@ -121,8 +123,9 @@ impl Peer {
             load: PeerLoad::default(),
             feed: PeerFeed::default(),
             headers: PeerHeaders::default(),
-            download: PeerDownload::default(),
+
             upload: PeerUpload::default(),
+            ration: PeerRation::default(),
         })
     }
 
@@ -161,10 +164,7 @@ impl Peer {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.open_calls > 0
-            || self.headers.is_busy()
-            || self.download.is_busy()
-            || self.upload.is_busy()
+        self.open_calls > 0 || self.headers.is_busy() || self.upload.is_busy()
     }
 }
 
@@ -192,7 +192,7 @@ impl Machine {
         let Some((peer, reach)) = self.peers.get_mut(&id).zip(reach) else { return };
         let Some(mut hello) = peer.hello.take() else {
             peer.phase = Phase::Member;
-            return;
+            return self.enlist(id);
         };
         peer.phase = Phase::Greeting;
         (hello.reach, peer.as_relay) = (reach, matches!(reach, Reach::Relays(_)));
@@ -241,7 +241,8 @@ impl Machine {
             if !self.alarms.connections.reached(now, expires) {
                 continue;
             }
-            if visitor && (peer.is_busy() || self.calls.is_calling(id)) {
+            let owes = self.downloads.supplier(id).is_some_and(|supplier| supplier.is_busy());
+            if visitor && (peer.is_busy() || owes || self.calls.is_calling(id)) {
                 self.alarms.connections.set(now + VISIT_LINGER);
             } else {
                 over.push(id);
@@ -309,8 +310,9 @@ impl Machine {
         }
         if peer.supplies() {
             self.alarms.feeds.ring();
-            self.forget_downloads(&peer);
         }
+        self.forget_downloads(id);
+        self.payback.forget(id);
         if self.calls.is_calling(id) {
             self.alarms.calls.ring();
         }

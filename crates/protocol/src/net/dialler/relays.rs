@@ -44,8 +44,9 @@ impl Machine {
         let (now, alarm) = (self.out.now, &mut self.alarms.connections);
         let due = self.dialler.shown.take_if(|(_, at)| alarm.reached(now, *at + MUTE_AFTER));
         let Some((height, at)) = due else { return };
-        let mute = self.peers.iter().filter(|(_, peer)| {
-            let has_block = peer.download.holds.is_some_and(|(_, to)| to.height >= height);
+        let mute = self.peers.iter().filter(|(id, peer)| {
+            let holds = self.downloads.supplier(**id).and_then(|supplier| supplier.holds);
+            let has_block = holds.is_some_and(|(_, to)| to.height >= height);
             peer.is_member() && peer.supplies() && !has_block && peer.last_message_at < at
         });
         for id in mute.map(|(id, _)| *id).collect::<Vec<_>>() {

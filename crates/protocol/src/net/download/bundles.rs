@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Chain};
 
-use super::requests::Item;
 use super::slices::Spread;
+use super::supplier::Item;
 use crate::limits::{
     AHEAD_BLOCKS, AHEAD_BYTES, BUNDLE_WINDOW, BUNDLE_WINDOW_BYTES, FRESH_BLOCKS, MAX_BUNDLE_BYTES,
 };
@@ -23,85 +23,90 @@ impl Machine {
 
     /// The cursor passes each height once. Whatever became of that request, the block that the
     /// ledger waits for must not be left with nobody asked.
-    fn reclaim(&mut self, height: u32, suppliers: &[PeerId]) {
+    fn reclaim(&mut self, height: u32) {
         let Some(block) = self.wanted_whole(height) else { return };
-        let mut requests = suppliers.iter().flat_map(|id| self.peers[id].download.requests());
         let is_asked =
-            requests.any(|request| (request.block, request.item) == (block, Item::Bundle));
+            self.downloads.requests().any(|r| (r.block, r.item) == (block, Item::Bundle));
         if height < self.downloads.cursor && !is_asked {
             self.downloads.again.insert(height);
         }
     }
 
-    /// The next block to ask of this peer: one that another peer failed with, or a new one.
-    fn next_bundle(&mut self, id: PeerId, fork: u32) -> Option<BlockId> {
-        let peer = &self.peers[&id];
-        let covers = |height: u32| peer.is_source() || peer.download.covers(height);
-        let is_asked = |height: u32| {
-            let mut requests = peer.download.requests().filter(|r| r.item == Item::Bundle);
-            requests.any(|r| r.block.height == height && self.target.contains(r.block))
-        };
-        // In a storm every peer is slow, and asking them all would only double the load.
-        let is_prompt = peer.download.strikes == 0 && !peer.download.requests().any(|r| r.overdue);
-        let may_retry = is_prompt || !peer.download.is_busy();
-        while let Some(height) =
-            self.downloads.again.iter().copied().find(|&h| may_retry && covers(h) && !is_asked(h))
-        {
-            self.downloads.again.remove(&height);
-            if let Some(block) = self.wanted_whole(height) {
-                if is_prompt {
-                    self.withdraw(|request| request.block == block && request.overdue);
-                }
-                return Some(block);
-            }
-        }
-        let ahead = (AHEAD_BYTES / self.downloads.bundle_bytes).min(AHEAD_BLOCKS) as u32;
-        let last = self.target.height().min(fork.saturating_add(ahead));
-        self.downloads.cursor = self.downloads.cursor.max(fork + 1);
+    /// Moves the cursor to the lowest block up to `last` that nobody has been asked for.
+    fn next_unasked(&mut self, last: u32) -> Option<BlockId> {
         while self.downloads.cursor <= last {
-            let height = self.downloads.cursor;
-            let wanted = self.wanted_whole(height).filter(|_| !is_asked(height));
-            if wanted.is_some() && !covers(height) {
-                return None;
-            }
-            self.downloads.cursor += 1;
+            let wanted = self.wanted_whole(self.downloads.cursor);
             if wanted.is_some() {
                 return wanted;
+            }
+            self.downloads.cursor += 1;
+        }
+        None
+    }
+
+    /// The next block to ask of this supplier: one that another failed with, or a new one.
+    fn next_bundle(&mut self, place: usize, last: u32) -> Option<BlockId> {
+        let supplier = &self.downloads.suppliers[place];
+        // In a storm every peer is slow, and asking them all would only double the load.
+        let is_prompt = supplier.strikes == 0 && !supplier.requests().any(|r| r.overdue);
+        if is_prompt || !supplier.is_busy() {
+            let may_take = |height: &u32| supplier.covers(*height) && !supplier.owes(*height);
+            while let Some(height) = self.downloads.again.iter().copied().find(may_take) {
+                self.downloads.again.remove(&height);
+                if let Some(block) = self.wanted_whole(height) {
+                    if is_prompt {
+                        self.withdraw(|request| request.block == block && request.overdue);
+                    }
+                    return Some(block);
+                }
+            }
+        }
+        while self.downloads.suppliers[place].covers(self.downloads.cursor) {
+            let block = self.next_unasked(last)?;
+            let supplier = &self.downloads.suppliers[place];
+            if !supplier.covers(block.height) {
+                break;
+            }
+            self.downloads.cursor += 1;
+            if !supplier.owes(block.height) {
+                return Some(block);
             }
         }
         None
     }
 
-    pub(super) fn request_bundles(&mut self, fork: u32, suppliers: &[PeerId]) {
-        self.reclaim(fork + 1, suppliers);
-        let mut rooms: Vec<(PeerId, usize)> = suppliers
-            .iter()
-            .map(|id| {
-                let peer = &self.peers[id];
-                let bytes = BUNDLE_WINDOW_BYTES * if peer.kind == Kind::Relay { 1 } else { 3 };
-                let window = match peer.download.strikes {
-                    0 => (bytes / self.downloads.bundle_bytes)
-                        .clamp(*BUNDLE_WINDOW.start(), *BUNDLE_WINDOW.end()),
-                    _ => 1,
-                };
-                let asked = peer.download.requests().filter(|r| r.item == Item::Bundle).count();
-                (*id, window.saturating_sub(asked))
-            })
-            .collect();
+    /// How many more bundles may be asked of this supplier.
+    fn room(&self, place: usize) -> usize {
+        let supplier = &self.downloads.suppliers[place];
+        let is_laptop = matches!(supplier.kind, Kind::Relay | Kind::Leaf);
+        let bytes = BUNDLE_WINDOW_BYTES * if is_laptop { 1 } else { 3 };
+        let window = match supplier.strikes {
+            0 => (bytes / self.downloads.bundle_bytes)
+                .clamp(*BUNDLE_WINDOW.start(), *BUNDLE_WINDOW.end()),
+            _ => 1,
+        };
+        window.saturating_sub(supplier.requests().filter(|r| r.item == Item::Bundle).count())
+    }
+
+    pub(super) fn request_bundles(&mut self, fork: u32, order: &[usize]) {
         let waited = self.out.now - *self.downloads.behind_since.get_or_insert(self.out.now);
         let waited_ms = u32::try_from(waited.as_millis()).unwrap_or(u32::MAX);
+        let ahead = (AHEAD_BYTES / self.downloads.bundle_bytes).min(AHEAD_BLOCKS) as u32;
+        let last = self.target.height().min(fork.saturating_add(ahead));
+        self.downloads.cursor = self.downloads.cursor.max(fork + 1);
+        self.reclaim(fork + 1);
+        if self.next_unasked(last).is_none() && self.downloads.again.is_empty() {
+            return;
+        }
+        let mut open: Vec<usize> = order.iter().copied().filter(|it| self.room(*it) > 0).collect();
         // One at a time in turn, so that the blocks needed first come in parallel.
-        while !rooms.is_empty() {
-            rooms.retain_mut(|(id, room)| {
-                let Some(block) = (*room > 0).then(|| self.next_bundle(*id, fork)).flatten() else {
-                    return false;
-                };
-                *room -= 1;
-                self.peers
-                    .entry(*id)
-                    .and_modify(|peer| peer.download.ask(self.out.now, block, Item::Bundle));
-                self.note_request(*id, Message::GetBundle { block, waited_ms });
-                true
+        while !open.is_empty() {
+            open.retain(|&place| {
+                let Some(block) = self.next_bundle(place, last) else { return false };
+                self.downloads.suppliers[place].ask(self.out.now, block, Item::Bundle);
+                self.send_request(place, Message::GetBundle { block, waited_ms });
+                self.next_unasked(last);
+                self.room(place) > 0
             });
         }
     }
@@ -114,30 +119,28 @@ impl Machine {
         parts: u8,
         bytes: Bytes,
     ) {
-        let Some(download) = self.peers.get_mut(&id).map(|peer| &mut peer.download) else { return };
+        let Some(supplier) = self.downloads.supplier_mut(id) else { return self.expel(id) };
         if part == 0 {
-            download.parts.clear();
+            supplier.parts.clear();
         }
         // The rest of a bundle that was cancelled, and has been asked for again since.
-        if usize::from(part) != download.parts.len() {
-            return if download.excuse_stray() {
-            } else {
-                self.expel(id)
-            };
+        if usize::from(part) != supplier.parts.len() {
+            return self.on_stray(id);
         }
-        let total = bytes.len() + download.parts.iter().map(Bytes::len).sum::<usize>();
+        let total = bytes.len() + supplier.parts.iter().map(Bytes::len).sum::<usize>();
         if part >= parts || total > MAX_BUNDLE_BYTES {
             return self.convict(id, Evidence::BadContents { block });
         }
         if !self.take_delivery(id, block, Item::Bundle, part + 1 == parts) {
             return;
         }
-        let Some(download) = self.peers.get_mut(&id).map(|peer| &mut peer.download) else { return };
-        download.parts.push(bytes);
+        let Some(supplier) = self.downloads.supplier_mut(id) else { return };
+        supplier.parts.push(bytes);
         if part + 1 < parts {
             return;
         }
-        let parts = std::mem::take(&mut download.parts);
+        let parts = std::mem::take(&mut supplier.parts);
+        self.payback.on_fetched(total);
         self.downloads.bundle_bytes = (self.downloads.bundle_bytes * 3 + total).div_ceil(4);
         if let Some(chain) = self.tree.find(block) {
             *self.downloads.checking.entry(block).or_default() += 1;
@@ -162,7 +165,7 @@ impl Machine {
         else {
             return;
         };
-        let spread = Spread::complete(chain.clone(), slices, self.announce_soon());
+        let spread = Spread::complete(chain.clone(), slices, self.announce_soon(), self.out.now);
         self.add_spread(spread);
     }
 }

@@ -5,27 +5,27 @@
 //! peer that keeps doing so is replaced.
 
 mod bundles;
-mod requests;
+mod patience;
 mod slices;
+mod supplier;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
 
-pub(crate) use self::requests::PeerDownload;
-use self::requests::{Item, Request};
 pub(crate) use self::slices::Spread;
-use super::peer::Peer;
-use crate::limits::{
-    DELIVERY_TIMEOUT, FRESH_BLOCKS, HEDGE_AFTER, LONGEST_HEDGE, MAX_STRIKES, POOL_BLOCKS, POOL_TIME,
-};
+use self::supplier::{Item, Request, Supplier};
+use super::peer::Kind;
+use crate::limits::{FAR_BEHIND_BLOCKS, FRESH_BLOCKS, MAX_STRIKES, POOL_BLOCKS, POOL_TIME};
 use crate::sync::tree::blocks_after;
 use crate::{Evidence, Job, Machine, Message, PeerId, Piece, Verdict};
 
 pub(crate) struct Downloads {
     /// The newest blocks that move as slices, lowest first. Complete ones stay, to be announced.
     pub spreads: Vec<Spread>,
+    /// Kept apart from the peers, which a relay has many more of, since every delivery visits them.
+    pub suppliers: Vec<Supplier>,
     /// The lowest height that has not been asked for as a bundle.
     cursor: u32,
     /// Heights under the cursor to ask for again.
@@ -48,6 +48,7 @@ impl Default for Downloads {
     fn default() -> Self {
         Self {
             spreads: Vec::new(),
+            suppliers: Vec::new(),
             cursor: 0,
             again: BTreeSet::new(),
             checking: BTreeMap::new(),
@@ -66,19 +67,28 @@ impl Downloads {
         self.spreads.iter_mut().find(|spread| spread.block.id() == block)
     }
 
-    /// How long a peer may be silent before its requests go to others too.
-    fn patience(&self) -> Duration {
-        (self.wait * 2).clamp(HEDGE_AFTER, LONGEST_HEDGE)
+    pub fn supplier(&self, id: PeerId) -> Option<&Supplier> {
+        self.suppliers.iter().find(|supplier| supplier.id == id)
     }
 
-    fn ask_again(&mut self, request: &Request) {
-        if request.item == Item::Bundle {
-            self.again.insert(request.block.height);
-        }
+    pub fn supplier_mut(&mut self, id: PeerId) -> Option<&mut Supplier> {
+        self.suppliers.iter_mut().find(|supplier| supplier.id == id)
+    }
+
+    fn requests(&self) -> impl Iterator<Item = &Request> {
+        self.suppliers.iter().flat_map(Supplier::requests)
     }
 }
 
 impl Machine {
+    /// Blocks may be asked of this peer from now on. A provider asks only its own full node.
+    pub(crate) fn enlist(&mut self, id: PeerId) {
+        let Some(peer) = self.peers.get(&id) else { return };
+        if peer.is_source() == self.signer.is_some() && self.downloads.supplier(id).is_none() {
+            self.downloads.suppliers.push(Supplier::new(id, peer.kind));
+        }
+    }
+
     /// The target or the ledger has changed. Unless the target only `grew`, everything is
     /// looked at anew.
     pub(crate) fn retarget_downloads(&mut self, grew: bool) {
@@ -87,10 +97,10 @@ impl Machine {
             self.alarms.connections.ring();
         }
         let (target, tree) = (&self.target, &self.tree);
-        for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.supplies()) {
-            peer.download.measure_reach(target, tree);
+        for supplier in &mut self.downloads.suppliers {
+            supplier.measure_reach(target, tree);
             if !grew {
-                peer.download.cancel(&mut self.out, id, |request| !target.contains(request.block));
+                supplier.cancel(&mut self.out, |request| !target.contains(request.block));
             }
         }
         self.downloads.spreads.retain(|spread| {
@@ -127,14 +137,17 @@ impl Machine {
         }
     }
 
-    pub(crate) fn forget_downloads(&mut self, peer: &Peer) {
-        peer.download.requests().for_each(|request| self.downloads.ask_again(request));
-        self.alarms.download.ring();
+    pub(crate) fn forget_downloads(&mut self, id: PeerId) {
+        let Downloads { suppliers, again, .. } = &mut self.downloads;
+        for gone in suppliers.extract_if(.., |supplier| supplier.id == id) {
+            again.extend(gone.requests().filter_map(Request::bundle_height));
+            self.alarms.download.ring();
+        }
     }
 
     /// Whether the ledger lacks history, and not just the newest few blocks.
     pub(crate) fn is_far_behind(&self) -> bool {
-        self.target.height() > self.replay.tip.height() + 2 * FRESH_BLOCKS
+        self.target.height() > self.replay.tip.height() + FAR_BEHIND_BLOCKS
     }
 
     /// Since when the node has waited in vain for a block, or for any provider to sign it.
@@ -145,45 +158,61 @@ impl Machine {
     }
 
     pub(crate) fn on_holds(&mut self, id: PeerId, from: u32, to: BlockId) {
-        let Some(peer) = self.peers.get_mut(&id).filter(|peer| peer.supplies()) else { return };
-        peer.download.holds = Some((from, to));
-        peer.download.measure_reach(&self.target, &self.tree);
+        // A leaf becomes a supplier by offering history.
+        if self.peers.get(&id).is_some_and(|peer| peer.is_member()) {
+            self.enlist(id);
+        }
+        let Some(supplier) = self.downloads.supplier_mut(id) else { return };
+        supplier.holds = Some((from, to));
+        supplier.measure_reach(&self.target, &self.tree);
+        self.offer_history();
         if self.replay.tip != self.target {
             self.alarms.download.ring();
         }
     }
 
     pub(crate) fn on_not_held(&mut self, id: PeerId, block: BlockId) {
-        let Some(peer) = self.peers.get_mut(&id) else { return };
-        let refused = peer.download.refuse(block);
+        let Some(supplier) = self.downloads.supplier_mut(id) else { return };
+        let refused = supplier.refuse(block);
         if refused.is_empty() {
             return;
         }
-        refused.iter().for_each(|request| self.downloads.ask_again(request));
+        let is_useless = supplier.kind == Kind::Source || supplier.strikes >= MAX_STRIKES;
+        self.downloads.again.extend(refused.iter().filter_map(Request::bundle_height));
         self.alarms.download.ring();
-        if peer.is_source() || peer.download.strikes >= MAX_STRIKES {
+        if is_useless {
             self.close(id);
         }
     }
 
-    /// Books a reply against its request. A reply that was never asked for expels its sender.
+    /// Books a reply against its request.
     fn take_delivery(&mut self, id: PeerId, block: BlockId, item: Item, is_last: bool) -> bool {
-        let Some(peer) = self.peers.get_mut(&id) else { return false };
-        if let Some(wait) = peer.download.deliver(self.out.now, block, item, is_last) {
-            self.downloads.wait = (self.downloads.wait * 7 + wait) / 8;
-            self.alarms.download.ring();
-            return true;
-        }
-        if !peer.download.excuse_stray() {
+        let supplier = self.downloads.supplier_mut(id);
+        let Some(wait) = supplier.and_then(|it| it.deliver(self.out.now, block, item, is_last))
+        else {
+            self.on_stray(id);
+            return false;
+        };
+        self.downloads.wait = (self.downloads.wait * 7 + wait) / 8;
+        self.alarms.download.ring();
+        true
+    }
+
+    /// A reply that was never asked for expels its sender.
+    fn on_stray(&mut self, id: PeerId) {
+        if !self.downloads.supplier_mut(id).is_some_and(Supplier::excuse_stray) {
             self.expel(id);
         }
-        false
     }
 
     /// Withdraws requests that another peer has filled or taken over.
     fn withdraw(&mut self, filled: impl Fn(&Request) -> bool) {
-        for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.download.is_busy()) {
-            peer.download.cancel(&mut self.out, id, &filled);
+        for supplier in self.downloads.suppliers.iter_mut().filter(|it| it.requests().any(&filled))
+        {
+            supplier.cancel(&mut self.out, &filled);
+            if supplier.strikes > 1 {
+                self.alarms.deliveries.ring();
+            }
         }
     }
 
@@ -222,35 +251,11 @@ impl Machine {
     }
 
     pub(crate) fn download(&mut self) {
-        let (now, patience) = (self.out.now, self.downloads.patience());
-        let alarm = &mut self.alarms.download;
+        let (now, alarm) = (self.out.now, &mut self.alarms.download);
         if self.downloads.pool_until.take_if(|until| alarm.reached(now, *until)).is_some() {
             self.downloads.pooled = None;
             self.out.job(Job::Pool { blocks: Vec::new() });
         }
-
-        // A provider takes blocks from its own full node alone.
-        let is_provider = self.signer.is_some();
-        let (mut suppliers, mut useless) = (Vec::new(), Vec::new());
-        for (&id, peer) in &mut self.peers {
-            if !peer.supplies() || peer.is_source() != is_provider {
-                continue;
-            }
-            let download = &mut peer.download;
-            if !is_provider {
-                download.mark_overdue(now, alarm, patience, |request| {
-                    self.downloads.ask_again(request)
-                });
-            }
-            let timed_out =
-                download.silent_since().is_some_and(|at| alarm.reached(now, at + DELIVERY_TIMEOUT));
-            match timed_out || download.strikes >= MAX_STRIKES {
-                true => useless.push(id),
-                false => suppliers.push((download.strikes, id)),
-            }
-        }
-        // Slowness is no lie, so a provider is not blamed for it.
-        useless.into_iter().for_each(|id| self.expel(id));
 
         let fork =
             self.replay.fork_height(&self.target).filter(|fork| *fork < self.target.height());
@@ -265,16 +270,17 @@ impl Machine {
         };
 
         // Nobody is always asked first, and peers that have failed are asked last.
-        let turn = self.stats.blocks_applied as usize % suppliers.len().max(1);
-        suppliers.rotate_left(turn);
-        suppliers.sort_by_key(|(strikes, _)| *strikes);
-        let suppliers: Vec<PeerId> = suppliers.into_iter().map(|(_, id)| id).collect();
-        self.request_slices(fork, &suppliers);
-        self.request_bundles(fork, &suppliers);
+        let suppliers = &self.downloads.suppliers;
+        let mut order: Vec<usize> = (0..suppliers.len()).collect();
+        order.rotate_left(self.stats.blocks_applied as usize % suppliers.len().max(1));
+        order.sort_by_key(|place| suppliers[*place].strikes);
+        self.request_slices(fork, &order);
+        self.request_bundles(fork, &order);
     }
 
-    fn note_request(&mut self, id: PeerId, message: Message) {
-        self.alarms.download.set(self.out.now + self.downloads.patience());
-        self.out.send(id, message);
+    fn send_request(&mut self, place: usize, message: Message) {
+        let supplier = &self.downloads.suppliers[place];
+        self.alarms.deliveries.set(self.out.now + supplier.patience(self.downloads.patience()));
+        self.out.send(supplier.id, message);
     }
 }

@@ -1,10 +1,12 @@
 //! New blocks: slices from whichever peers announce them.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Chain};
 use rand::seq::{IteratorRandom, SliceRandom};
 
-use super::requests::Item;
+use super::supplier::{Item, Supplier};
 use crate::limits::{
     BUSY_WAIT, BUSY_WINDOW_BYTES, FRESH_BLOCKS, MAX_BUNDLE_BYTES, PARKED_SLICES, PUSHED_SLICES,
     SLICE_WINDOW, SLICE_WINDOW_BYTES, STRIPES,
@@ -28,6 +30,10 @@ pub(crate) struct Spread {
     pub version: u64,
     /// Slices sent to others, a whole bundle counting as all.
     pub sent: u64,
+    /// When this node began to fetch it, or got it whole.
+    pub since: Duration,
+    /// Visitors that a provider has offered it to.
+    pub guests: u8,
     /// Received, and parked or being checked.
     unchecked: SliceSet,
     /// Outlines being checked.
@@ -40,28 +46,33 @@ pub(crate) struct Spread {
     received: (usize, usize),
     /// Stripes that peers have been asked to push.
     stripes: u8,
+    /// Some of those were asked for before anyone had offered the block.
+    has_early: bool,
 }
 
 impl Spread {
-    fn new(block: Chain) -> Self {
+    fn new(block: Chain, now: Duration) -> Self {
         Self {
             block,
             all: None,
             have: SliceSet::EMPTY,
             version: 0,
             sent: 0,
+            since: now,
+            guests: 0,
             unchecked: SliceSet::EMPTY,
             outlines: 0,
             parked: Vec::new(),
             plain_only: SliceSet::EMPTY,
             received: (0, 0),
             stripes: 0,
+            has_early: false,
         }
     }
 
-    pub(super) fn complete(block: Chain, slices: u16, version: u64) -> Self {
+    pub(super) fn complete(block: Chain, slices: u16, version: u64, now: Duration) -> Self {
         let all = SliceSet::first(slices.into());
-        Self { all: Some(all), have: all, version, ..Self::new(block) }
+        Self { all: Some(all), have: all, version, ..Self::new(block, now) }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -85,82 +96,83 @@ impl Machine {
     /// A leaf asks each relay that announces a block to push one stripe of its first slices.
     /// Headers run ahead of data, so this saves a round trip.
     pub(crate) fn ask_for_stripe(&mut self, id: PeerId, block: BlockId) {
-        let is_next = |chain: &&Chain| chain.header().prev_blockhash == self.replay.tip.hash();
-        let Some(chain) = self.tree.find(block).filter(is_next).cloned() else { return };
-        let from_relay = self.peers.get(&id).is_some_and(|peer| {
-            peer.is_member() && peer.kind == Kind::Relay && peer.download.strikes == 0
-        });
         // Only leaves ask, because relays that waited for each other would wait in circles. A
         // provider's members have the block first, and nobody to wait for.
-        if !from_relay
-            || self.host.is_some()
-            || self.replay.has(block)
-            || self.outbound(Kind::Provider) > 0
-        {
+        if self.host.is_some() || self.replay.has(block) || self.outbound(Kind::Provider) > 0 {
             return;
         }
+        let is_next = |chain: &&Chain| chain.header().prev_blockhash == self.replay.tip.hash();
+        let Some(chain) = self.tree.find(block).filter(is_next).cloned() else { return };
+        let is_fit = |it: &Supplier| it.id == id && it.kind == Kind::Relay && it.strikes == 0;
+        let place = self.downloads.suppliers.iter().position(is_fit);
+        let Some(place) = place.filter(|_| self.peers[&id].is_member()) else { return };
         if self.downloads.spread(block).is_none() {
-            self.add_spread(Spread::new(chain));
+            self.add_spread(Spread::new(chain, self.out.now));
         }
-        let Some(spread) =
-            self.downloads.spread(block).filter(|s| s.stripes < STRIPES && s.received.0 == 0)
+        let is_idle = !self.downloads.suppliers[place].is_busy();
+        let is_untouched =
+            |spread: &&mut Spread| spread.stripes < STRIPES && spread.received.0 == 0;
+        let Some(spread) = self.downloads.spread(block).filter(is_untouched).filter(|_| is_idle)
         else {
             return;
         };
         let slices: SliceSet = (spread.stripes..PUSHED_SLICES).step_by(STRIPES.into()).collect();
         let outline = usize::from(spread.stripes) < OUTLINE_COPIES;
-        let Some(peer) = self.peers.get_mut(&id).filter(|peer| !peer.download.is_busy()) else {
-            return;
-        };
-        spread.stripes += 1;
+        (spread.stripes, spread.has_early) = (spread.stripes + 1, true);
         let items = slices.iter().map(|index| Item::Slice(index, Form::Plain));
-        items
-            .chain(outline.then_some(Item::Outline))
-            .for_each(|item| peer.download.ask_early(self.out.now, block, item));
-        self.note_request(id, Message::Push { block, slices, outline });
+        for item in items.chain(outline.then_some(Item::Outline)) {
+            self.downloads.suppliers[place].ask_early(self.out.now, block, item);
+        }
+        self.out.send(id, Message::Push { block, slices, outline });
     }
 
     pub(crate) fn on_have(&mut self, id: PeerId, block: BlockId, slices: SliceSet) {
-        let Some(peer) = self.peers.get_mut(&id).filter(|peer| peer.supplies()) else { return };
-        peer.download.note_have(block, slices, &self.replay.tip);
+        let Some(supplier) = self.downloads.supplier_mut(id) else { return };
+        supplier.note_have(block, slices, &self.replay.tip);
         if !self.replay.has(block) {
             self.alarms.download.ring();
         }
     }
 
-    pub(super) fn request_slices(&mut self, fork: u32, suppliers: &[PeerId]) {
+    /// `order` gives the places of the suppliers, in the order in which to ask them.
+    pub(super) fn request_slices(&mut self, fork: u32, order: &[usize]) {
+        let missing = self.target.height() - fork;
+        let spreads = self.downloads.spreads.iter();
         // A node that is far behind has no room for new blocks yet.
-        if self.target.height() - fork <= FRESH_BLOCKS {
+        if missing <= FRESH_BLOCKS
+            && spreads.filter(|it| it.block.height() > fork).count() < missing as usize
+        {
             let announced = blocks_after(&self.target, fork, FRESH_BLOCKS as usize)
                 .into_iter()
                 .filter(|block| {
                     !self.downloads.spreads.iter().any(|spread| spread.block == **block)
                         && !self.replay.has(block.id())
-                        && suppliers
-                            .iter()
-                            .any(|id| self.peers[id].download.has_announced(block.id()))
+                        && self.downloads.suppliers.iter().any(|it| it.has_announced(block.id()))
                 });
             for block in announced.cloned().collect::<Vec<_>>() {
-                self.add_spread(Spread::new(block));
+                self.add_spread(Spread::new(block, self.out.now));
             }
         }
-        self.give_up_spreads(suppliers);
+        self.give_up_spreads();
         // None of a new branch can be shown without the rest. Taken in order, its last block would
         // leave the providers only once the others had, and would then cross the swarm alone.
         let spreads = self.downloads.spreads.iter().enumerate();
         let mut open: Vec<usize> =
             spreads.filter(|(_, spread)| !spread.is_complete()).map(|(place, _)| place).collect();
         open.shuffle(&mut self.out.rng);
-        open.into_iter().for_each(|place| self.request_spread(place, suppliers));
+        for spread in open {
+            self.start_clocks(spread);
+            order.iter().for_each(|&supplier| self.request_from(spread, supplier));
+        }
     }
 
     /// A block that is no longer new to anyone must be fetched whole.
-    fn give_up_spreads(&mut self, suppliers: &[PeerId]) {
-        let downloads = || suppliers.iter().map(|id| &self.peers[id].download);
+    fn give_up_spreads(&mut self) {
+        let suppliers = || self.downloads.suppliers.iter();
         let hopeless = self.downloads.spreads.extract_if(.., |spread| {
             !spread.is_complete()
-                && downloads().any(|peer| peer.serves_only_whole(spread.block.height()))
-                && downloads().all(|peer| (peer.offers(spread) - spread.have).is_empty())
+                && suppliers().any(|it| it.serves_only_whole(spread.block.height()))
+                && suppliers().all(|it| (it.offers(spread) - spread.have).is_empty())
         });
         for block in hopeless.map(|spread| spread.block.id()).collect::<Vec<_>>() {
             // A request left open would pass for one of the bundle, and its reply be thrown away.
@@ -169,83 +181,80 @@ impl Machine {
         }
     }
 
-    fn request_spread(&mut self, place: usize, suppliers: &[PeerId]) {
-        let spread = &self.downloads.spreads[place];
-        let (block, slice_bytes, known) =
-            (spread.block.id(), spread.slice_bytes(), spread.all.is_some());
-        if suppliers.iter().any(|id| !self.peers[id].download.offers(spread).is_empty()) {
-            for id in suppliers {
-                if self
-                    .peers
-                    .get_mut(id)
-                    .is_some_and(|peer| peer.download.start_clock(self.out.now, block))
-                {
-                    self.alarms.download.ring();
-                }
-            }
+    /// Once anyone offers the block, the stripes that were asked for early are owed.
+    fn start_clocks(&mut self, place: usize) {
+        let patience = self.downloads.patience();
+        let (spread, suppliers) =
+            (&mut self.downloads.spreads[place], &mut self.downloads.suppliers);
+        if spread.has_early && suppliers.iter().any(|it| !it.offers(spread).is_empty()) {
+            spread.has_early = false;
+            suppliers.iter_mut().for_each(|it| it.start_clock(self.out.now, spread.block.id()));
+            self.alarms.deliveries.set(self.out.now + patience);
         }
-        let (mut coming, mut outlines) =
-            (spread.have | spread.unchecked, spread.outlines * OUTLINE_COPIES);
-        for request in suppliers.iter().flat_map(|id| self.peers[id].download.requests()) {
-            match request.item {
-                _ if request.block != block || request.overdue => {}
-                Item::Slice(index, _) => coming.insert(index),
-                Item::Outline => outlines += 1,
-                Item::Bundle => {}
-            }
-        }
+    }
 
-        let window_bytes = SLICE_WINDOW_BYTES[usize::from(self.host.is_none())];
-        for &id in suppliers {
-            let spread = &self.downloads.spreads[place];
-            let Some(peer) = self.peers.get_mut(&id) else { continue };
-            let offered = peer.download.offers(spread);
-            if offered.is_empty() {
-                continue;
-            }
-            let (mut open, mut asked, mut asked_outline) = (0, SliceSet::EMPTY, false);
-            for request in peer.download.requests() {
-                open += usize::from(matches!(request.item, Item::Slice(..)));
+    /// How many more slices of this size may be asked of a supplier.
+    fn slice_room(&self, supplier: &Supplier, slice_bytes: usize) -> usize {
+        let usual = SLICE_WINDOW_BYTES[usize::from(self.host.is_none())];
+        let bytes = match supplier.kind {
+            // It has a queue. What is asked of it now can't go to whichever peer is free first.
+            _ if supplier.last_wait > BUSY_WAIT => BUSY_WINDOW_BYTES,
+            Kind::Provider => 3 * usual,
+            _ => usual,
+        };
+        let window = match supplier.strikes {
+            0 => (bytes / slice_bytes).clamp(*SLICE_WINDOW.start(), *SLICE_WINDOW.end()),
+            _ => 1,
+        };
+        let open = supplier.requests().filter(|request| matches!(request.item, Item::Slice(..)));
+        window.saturating_sub(open.count())
+    }
+
+    /// Asks the supplier at `from` for what it has room for of the spread at `place`.
+    fn request_from(&mut self, place: usize, from: usize) {
+        let (spread, supplier) = (&self.downloads.spreads[place], &self.downloads.suppliers[from]);
+        let (block, is_outlined) = (spread.block.id(), spread.all.is_some());
+        let mut room = self.slice_room(supplier, spread.slice_bytes());
+        if room == 0 && is_outlined {
+            return;
+        }
+        let mut coming = spread.have | spread.unchecked;
+        let offered = supplier.offers(spread);
+        if offered.is_empty() || is_outlined && (offered - coming).is_empty() {
+            return;
+        }
+        // An overdue request counts only against the peer that owes it.
+        let mut outlines = spread.outlines * OUTLINE_COPIES;
+        for other in &self.downloads.suppliers {
+            let is_same = other.id == supplier.id;
+            for request in other.requests().filter(|r| r.block == block && (is_same || !r.overdue))
+            {
                 match request.item {
-                    Item::Slice(index, _) if request.block == block => asked.insert(index),
-                    Item::Outline if request.block == block => asked_outline = true,
-                    _ => {}
+                    Item::Slice(index, _) => coming.insert(index),
+                    Item::Outline => outlines += if is_same { OUTLINE_COPIES } else { 1 },
+                    Item::Bundle => {}
                 }
             }
-            let bytes = match peer.kind {
-                // It has a queue. What is asked of it now can't go to whichever peer is free first.
-                _ if peer.download.last_wait > BUSY_WAIT => BUSY_WINDOW_BYTES,
-                Kind::Provider => 3 * window_bytes,
-                _ => window_bytes,
-            };
-            let window = match peer.download.strikes {
-                0 => (bytes / slice_bytes).clamp(*SLICE_WINDOW.start(), *SLICE_WINDOW.end()),
-                _ => 1,
-            };
-            let parking =
-                if known { usize::MAX } else { PARKED_SLICES.saturating_sub(coming.len()) };
-            // A random choice makes neighbours hold different slices, which they can then swap.
-            let wanted = (offered - coming - asked).iter();
-            let picked =
-                wanted.choose_multiple(&mut self.out.rng, window.saturating_sub(open).min(parking));
-            let picked: SliceSet = picked.into_iter().collect();
-            let mut outline = !known && !asked_outline && outlines < OUTLINE_COPIES;
-
-            let thin = match self.downloads.pool_until {
-                Some(_) => picked - spread.plain_only,
-                None => SliceSet::EMPTY,
-            };
-            let form_of = |index| if thin.contains(index) { Form::Thin } else { Form::Plain };
-            let items = picked.iter().map(|index| Item::Slice(index, form_of(index)));
-            let items = items.chain(outline.then_some(Item::Outline));
-            items.for_each(|item| peer.download.ask(self.out.now, block, item));
-            coming = coming | picked;
-            outlines += usize::from(outline);
-            for (slices, form) in [(thin, Form::Thin), (picked - thin, Form::Plain)] {
-                if !slices.is_empty() || outline && form == Form::Plain {
-                    let outline = std::mem::take(&mut outline);
-                    self.note_request(id, Message::GetSlices { block, slices, outline, form });
+        }
+        if !is_outlined {
+            room = room.min(PARKED_SLICES.saturating_sub(coming.len()));
+        }
+        // A random choice makes neighbours hold different slices, which they can then swap.
+        let picked = (offered - coming).iter().choose_multiple(&mut self.out.rng, room);
+        let picked: SliceSet = picked.into_iter().collect();
+        let thin = match self.downloads.pool_until {
+            Some(_) => picked - spread.plain_only,
+            None => SliceSet::EMPTY,
+        };
+        let mut outline = !is_outlined && outlines < OUTLINE_COPIES;
+        for (slices, form) in [(thin, Form::Thin), (picked - thin, Form::Plain)] {
+            if !slices.is_empty() || outline && form == Form::Plain {
+                let outline = std::mem::take(&mut outline);
+                let items = slices.iter().map(|index| Item::Slice(index, form));
+                for item in items.chain(outline.then_some(Item::Outline)) {
+                    self.downloads.suppliers[from].ask(self.out.now, block, item);
                 }
+                self.send_request(from, Message::GetSlices { block, slices, outline, form });
             }
         }
     }
@@ -340,7 +349,7 @@ impl Machine {
             }
             Verdict::Unusable if form == Form::Thin => spread.plain_only.insert(index),
             // The worker has dropped the outline, and the slices with it.
-            Verdict::Unusable => *spread = Spread::new(spread.block.clone()),
+            Verdict::Unusable => *spread = Spread::new(spread.block.clone(), self.out.now),
             Verdict::Bad => {}
         }
     }

@@ -7,6 +7,7 @@ use kestrel_chain::{BlockId, Chain};
 
 use super::Spread;
 use crate::limits::{FRESH_BLOCKS, MAX_BUNDLE_BYTES, PART_BYTES, STRIKE_GAP};
+use crate::net::peer::Kind;
 use crate::outbox::Outbox;
 use crate::sync::tree::Tree;
 use crate::timing::Alarm;
@@ -35,8 +36,15 @@ pub(super) struct Request {
     pub early: bool,
 }
 
-#[derive(Default)]
-pub(crate) struct PeerDownload {
+impl Request {
+    pub fn bundle_height(&self) -> Option<u32> {
+        (self.item == Item::Bundle).then_some(self.block.height)
+    }
+}
+
+pub(crate) struct Supplier {
+    pub id: PeerId,
+    pub kind: Kind,
     pub holds: Option<(u32, BlockId)>,
     /// The height up to which its history is on the target's branch.
     reach: u32,
@@ -56,13 +64,37 @@ pub(crate) struct PeerDownload {
     struck_at: Option<Duration>,
 }
 
-impl PeerDownload {
+impl Supplier {
+    pub(super) fn new(id: PeerId, kind: Kind) -> Self {
+        Self {
+            id,
+            kind,
+            holds: None,
+            reach: 0,
+            whole_to: 0,
+            haves: Vec::new(),
+            requests: Vec::new(),
+            parts: Vec::new(),
+            delivered_at: Duration::ZERO,
+            last_wait: Duration::ZERO,
+            ceiling: None,
+            strays: 0,
+            strikes: 0,
+            struck_at: None,
+        }
+    }
+
     pub fn is_busy(&self) -> bool {
         !self.requests.is_empty()
     }
 
     pub(super) fn requests(&self) -> impl Iterator<Item = &Request> {
         self.requests.iter()
+    }
+
+    /// Whether it has been asked for a whole bundle at this height.
+    pub(super) fn owes(&self, height: u32) -> bool {
+        self.requests.iter().any(|request| request.bundle_height() == Some(height))
     }
 
     pub(super) fn measure_reach(&mut self, target: &Chain, tree: &Tree) {
@@ -75,10 +107,15 @@ impl PeerDownload {
         };
     }
 
+    /// A leaf offers only history, and a full node only whole blocks.
+    pub(super) fn has_slices(&self) -> bool {
+        matches!(self.kind, Kind::Relay | Kind::Provider)
+    }
+
     /// Whether it holds the target's block at this height.
     pub(super) fn covers(&self, height: u32) -> bool {
-        self.holds.is_some_and(|(from, _)| (from..=self.reach).contains(&height))
-            && self.ceiling.is_none_or(|ceiling| height <= ceiling)
+        let is_held = self.holds.is_some_and(|(from, _)| (from..=self.reach).contains(&height));
+        self.kind == Kind::Source || is_held && self.ceiling.is_none_or(|ceiling| height <= ceiling)
     }
 
     pub(super) fn serves_only_whole(&self, height: u32) -> bool {
@@ -86,7 +123,7 @@ impl PeerDownload {
     }
 
     pub(super) fn has_announced(&self, block: BlockId) -> bool {
-        self.have(block).is_some() && !self.serves_only_whole(block.height)
+        self.has_slices() && self.have(block).is_some() && !self.serves_only_whole(block.height)
     }
 
     fn have(&self, block: BlockId) -> Option<SliceSet> {
@@ -103,7 +140,7 @@ impl PeerDownload {
 
     /// The slices of this block that it can serve.
     pub fn offers(&self, spread: &Spread) -> SliceSet {
-        if self.serves_only_whole(spread.block.height()) {
+        if !self.has_slices() || self.serves_only_whole(spread.block.height()) {
             return SliceSet::EMPTY;
         }
         let announced = self.have(spread.block.id()).unwrap_or_default();
@@ -124,16 +161,12 @@ impl PeerDownload {
     }
 
     /// The block has reached this part of the swarm, so what was asked early is owed from now.
-    /// Returns whether anything was.
-    pub(super) fn start_clock(&mut self, now: Duration, block: BlockId) -> bool {
-        let mut any = false;
+    pub(super) fn start_clock(&mut self, now: Duration, block: BlockId) {
         for request in
             self.requests.iter_mut().filter(|request| request.early && request.block == block)
         {
             (request.early, request.at) = (false, now);
-            any = true;
         }
-        any
     }
 
     /// Since when it has owed something and sent nothing.
@@ -144,6 +177,11 @@ impl PeerDownload {
             .map(|oldest| oldest.at.max(self.delivered_at))
     }
 
+    /// A peer that has failed twice gets another chance, but nothing waits for it.
+    pub(super) fn patience(&self, usual: Duration) -> Duration {
+        if self.strikes < 2 { usual } else { Duration::ZERO }
+    }
+
     pub(super) fn mark_overdue(
         &mut self,
         now: Duration,
@@ -151,8 +189,7 @@ impl PeerDownload {
         patience: Duration,
         mut on_overdue: impl FnMut(&Request),
     ) {
-        // A peer that has failed twice gets another chance, but nothing waits for it.
-        let patience = if self.strikes < 2 { patience } else { Duration::ZERO };
+        let patience = self.patience(patience);
         for request in self.requests.iter_mut().filter(|request| !request.overdue && !request.early)
         {
             let silent = request.at.max(self.delivered_at) + patience;
@@ -183,12 +220,7 @@ impl PeerDownload {
         self.strays.checked_sub(1).map(|left| self.strays = left).is_some()
     }
 
-    pub(super) fn cancel(
-        &mut self,
-        out: &mut Outbox,
-        id: PeerId,
-        unneeded: impl Fn(&Request) -> bool,
-    ) {
+    pub(super) fn cancel(&mut self, out: &mut Outbox, unneeded: impl Fn(&Request) -> bool) {
         let in_transit = self.requests.iter().find(|request| request.item == Item::Bundle);
         if in_transit.is_some_and(&unneeded) {
             self.parts.clear();
@@ -200,9 +232,9 @@ impl PeerDownload {
                 Item::Outline => (None, 1),
             };
             self.strays = (self.strays + replies).min(MAX_STRAYS);
-            slice
-                .into_iter()
-                .for_each(|slice| out.send(id, Message::Cancel { block: request.block, slice }));
+            slice.into_iter().for_each(|slice| {
+                out.send(self.id, Message::Cancel { block: request.block, slice })
+            });
             // Honest relays serve history to others first, so that alone gets nobody replaced.
             let counts = request.item != Item::Bundle || self.strikes == 0;
             if request.overdue
@@ -220,7 +252,10 @@ impl PeerDownload {
         if !refused.is_empty() {
             self.strays = (self.strays + refused.len() as u16).min(MAX_STRAYS);
             self.haves.retain(|(other, _)| *other != block);
-            if self.covers(block.height) && refused.iter().all(|r| r.item != Item::Bundle) {
+            if self.kind == Kind::Leaf {
+                // It has given back all that it will.
+                self.ceiling = Some(0);
+            } else if self.covers(block.height) && refused.iter().all(|r| r.item != Item::Bundle) {
                 self.whole_to = self.whole_to.max(block.height);
             } else {
                 self.strikes = self.strikes.saturating_add(1);

@@ -2,16 +2,18 @@
 //!
 //! The queues are here and not in the sockets, so a new block never waits behind history.
 
+mod history;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_chain::BlockId;
 
+use self::history::{History, PeerHistory};
 use super::peer::{Kind, Peer};
 use crate::limits::{
-    CONFIRM_BYTES, FETCHING_VISITORS, FRESH_BLOCKS, MAX_MESSAGE_BYTES, PART_BYTES,
-    QUEUED_ANSWER_BYTES, QUEUED_BUNDLES, QUEUED_SLICES, RELAY_HEAD_START, ROUND_ROBIN_TURNS,
+    CONFIRM_BYTES, FRESH_BLOCKS, MAX_MESSAGE_BYTES, QUEUED_ANSWER_BYTES, QUEUED_SLICES,
     SLICE_BURST, SLICE_CACHE_TIME, SLICE_INTERVAL, SMALL_REPLY_BYTES,
 };
 use crate::timing::Allowance;
@@ -21,11 +23,7 @@ use crate::{Form, Job, Machine, Message, PeerId, Piece, SliceSet};
 pub(crate) struct PeerUpload {
     queued_slices: usize,
     slice_allowance: Allowance,
-    bundles: VecDeque<BlockId>,
-    /// Its place in the queue for history: the higher, the earlier it began to wait.
-    rank: i64,
-    /// The rest of the bundle that it is being sent.
-    parts: VecDeque<Message>,
+    history: PeerHistory,
     reply_bytes: usize,
     unconfirmed_bytes: usize,
     confirmations: u32,
@@ -33,11 +31,7 @@ pub(crate) struct PeerUpload {
 
 impl PeerUpload {
     pub fn is_busy(&self) -> bool {
-        self.queued_slices > 0 || self.reply_bytes > 0 || self.wants_history()
-    }
-
-    fn wants_history(&self) -> bool {
-        !self.bundles.is_empty() || !self.parts.is_empty()
+        self.queued_slices > 0 || self.reply_bytes > 0 || self.history.is_busy()
     }
 
     /// A peer that reads slowly must not hold up the others.
@@ -55,23 +49,19 @@ pub(crate) struct Uploads {
     cache_until: Duration,
     replies: VecDeque<(PeerId, Message, usize)>,
     reply_bytes: usize,
-    /// Peers that want history, least recently served first.
-    waiting: Vec<PeerId>,
-    reading: Option<(PeerId, BlockId)>,
-    /// That bundle is being read from a provider's full node.
-    reading_source: bool,
+    history: History,
     /// Replies and history take turns.
     history_next: bool,
-    bundles_read: u32,
 }
 
 impl Machine {
     pub(crate) fn forget_uploads(&mut self, id: PeerId, peer: &Peer) {
-        if peer.is_source() && self.uploads.reading_source {
+        if peer.is_source() && self.uploads.history.reading_source {
             self.on_bundle_read(None);
         }
         let uploads = &mut self.uploads;
         if peer.upload.is_busy() {
+            uploads.history.forget(id);
             uploads.fresh.iter_mut().for_each(|queue| queue.retain(|(to, ..)| *to != id));
             uploads.replies.retain(|(to, ..)| *to != id);
             uploads.reply_bytes -= peer.upload.reply_bytes;
@@ -138,11 +128,16 @@ impl Machine {
             Some(spread) => spread.all.is_some() && (slices - spread.have).is_empty(),
             None => applied.contains(block) && block.height + 2 * FRESH_BLOCKS > applied.height(),
         };
-        if !held || self.host.is_none() || peer.kind == Kind::Provider {
+        let kind = peer.kind;
+        if !held
+            || self.host.is_none()
+            || kind == Kind::Provider
+            || !self.take_ration(id, block, slices, form)
+        {
             return self.out.send(id, Message::NotHeld { block });
         }
-        peer.upload.queued_slices += count;
-        let queue = &mut self.uploads.fresh[usize::from(peer.kind != Kind::Relay)];
+        self.peers.entry(id).and_modify(|peer| peer.upload.queued_slices += count);
+        let queue = &mut self.uploads.fresh[usize::from(kind != Kind::Relay)];
         let slices = slices.iter().map(|index| Piece::Slice(index, form));
         for piece in outline.then_some(Piece::Outline).into_iter().chain(slices) {
             queue.push_back((id, block, piece));
@@ -155,38 +150,9 @@ impl Machine {
         self.alarms.upload.ring();
     }
 
-    pub(crate) fn on_get_bundle(&mut self, id: PeerId, block: BlockId, waited_ms: u32) {
-        let waiting = &mut self.uploads.waiting;
-        let visitors =
-            waiting.iter().filter(|id| self.peers.get(id).is_some_and(|p| !p.is_member()));
-        let crowded = waiting.len() >= FETCHING_VISITORS && visitors.count() >= FETCHING_VISITORS;
-        let Some(peer) = self.peers.get_mut(&id) else { return };
-        if peer.upload.bundles.len() == QUEUED_BUNDLES || self.host.is_none() {
-            return self.expel(id);
-        }
-        if !waiting.contains(&id) {
-            if crowded && !peer.is_member() || peer.kind == Kind::Provider {
-                return self.send_reply(id, Message::NotHeld { block });
-            }
-            waiting.push(id);
-        }
-        let head_start = if peer.kind == Kind::Relay { RELAY_HEAD_START } else { Duration::ZERO };
-        peer.upload.rank =
-            i64::from(waited_ms) + head_start.as_millis() as i64 - self.out.now.as_millis() as i64;
-        // The lowest block first: the peer can apply nothing above it.
-        let bundles = &mut peer.upload.bundles;
-        bundles.insert(bundles.partition_point(|other| other.height <= block.height), block);
-        self.alarms.upload.ring();
-    }
-
     pub(crate) fn on_cancel(&mut self, id: PeerId, block: BlockId, slice: Option<u8>) {
+        let Some(index) = slice else { return self.cancel_bundle(id, block) };
         let Some(upload) = self.peers.get_mut(&id).map(|peer| &mut peer.upload) else { return };
-        let Some(index) = slice else {
-            upload.bundles.retain(|other| *other != block);
-            return upload
-                .parts
-                .retain(|part| !matches!(part, Message::Bundle { block: b, .. } if *b == block));
-        };
         self.stripes.cancel(id, block, index);
         let cancelled = |piece: Piece| matches!(piece, Piece::Slice(other, _) if other == index);
         for queue in &mut self.uploads.fresh {
@@ -205,46 +171,7 @@ impl Machine {
             };
             return;
         }
-        match self.signer.as_ref().and_then(|signer| signer.source).filter(|_| bytes.is_none()) {
-            Some(source) if self.peers.get(&source).is_some_and(|peer| peer.is_member()) => {
-                self.uploads.reading_source = true;
-                self.out.send(source, Message::GetBundle { block, waited_ms: 0 });
-            }
-            _ => self.on_bundle_read(bytes),
-        }
-    }
-
-    /// Takes the full node's reply, if it is to a read that the log could not answer.
-    pub(crate) fn is_read_from_source(&mut self, block: BlockId, bytes: Option<&Bytes>) -> bool {
-        let awaited =
-            self.uploads.reading_source && self.uploads.reading.is_some_and(|(_, b)| b == block);
-        if awaited {
-            self.on_bundle_read(bytes.cloned());
-        }
-        awaited
-    }
-
-    fn on_bundle_read(&mut self, bytes: Option<Bytes>) {
-        self.uploads.reading_source = false;
-        self.alarms.upload.ring();
-        let Some((id, block)) = self.uploads.reading.take() else { return };
-        let Some(upload) = self.peers.get_mut(&id).map(|peer| &mut peer.upload) else { return };
-        let Some(place) = upload.bundles.iter().position(|other| *other == block) else { return };
-        upload.bundles.remove(place);
-        let Some(bytes) = bytes else { return self.send_reply(id, Message::NotHeld { block }) };
-        let parts = bytes.len().div_ceil(PART_BYTES) as u8;
-        for (part, chunk) in (0..parts).zip(bytes.chunks(PART_BYTES)) {
-            upload.parts.push_back(Message::Bundle {
-                block,
-                part,
-                parts,
-                bytes: bytes.slice_ref(chunk),
-            });
-        }
-        match self.downloads.spread(block).and_then(|spread| spread.all) {
-            Some(all) => self.count_copies(block, all.len(), bytes.len()),
-            None => self.stats.history_bytes_sent += bytes.len() as u64,
-        }
+        self.on_read_from_log(block, bytes);
     }
 
     fn count_copies(&mut self, block: BlockId, slices: usize, bytes: usize) {
@@ -326,45 +253,6 @@ impl Machine {
         self.uploads.reply_bytes -= bytes;
         self.peers.entry(to).and_modify(|peer| peer.upload.reply_bytes -= bytes);
         self.transmit(to, message, bytes);
-        true
-    }
-
-    /// The peer that has a part ready to send. If there is none, it reads the next bundle.
-    ///
-    /// That goes to the peer that has waited longest, so a storm drains in order of arrival. A wait
-    /// is only a claim, so some turns go round the queue whatever is claimed.
-    fn prepare_history(&mut self) -> Option<PeerId> {
-        let peers = &self.peers;
-        self.uploads
-            .waiting
-            .retain(|id| peers.get(id).is_some_and(|peer| peer.upload.wants_history()));
-        let waiting = self.uploads.waiting.iter().map(|id| (*id, &peers[id]));
-        let open = waiting.filter(|(_, peer)| peer.upload.is_open());
-        if let Some((id, _)) = open.clone().find(|(_, peer)| !peer.upload.parts.is_empty()) {
-            return Some(id);
-        }
-        if self.uploads.reading.is_some() {
-            return None;
-        }
-        let mut next = open
-            .filter_map(|(id, peer)| Some((id, peer.upload.rank, *peer.upload.bundles.front()?)));
-        let (id, _, block) = match self.uploads.bundles_read % ROUND_ROBIN_TURNS {
-            0 => next.next(),
-            _ => next.max_by_key(|(_, rank, _)| *rank),
-        }?;
-        self.uploads.bundles_read = self.uploads.bundles_read.wrapping_add(1);
-        self.uploads.waiting.retain(|other| *other != id);
-        self.uploads.waiting.push(id);
-        self.uploads.reading = Some((id, block));
-        self.out.job(Job::Read { block, piece: Piece::Bundle });
-        None
-    }
-
-    fn send_part(&mut self, to: Option<PeerId>) -> bool {
-        let part = to.and_then(|id| Some((id, self.peers.get_mut(&id)?.upload.parts.pop_front()?)));
-        let Some((id, part)) = part else { return false };
-        let bytes = part.wire_len();
-        self.transmit(id, part, bytes);
         true
     }
 }

@@ -1,0 +1,38 @@
+//! Notices suppliers that sit on requests: those go to others too, and a useless peer is replaced.
+
+use std::time::Duration;
+
+use super::Downloads;
+use crate::Machine;
+use crate::limits::{DELIVERY_TIMEOUT, HEDGE_AFTER, LONGEST_HEDGE, MAX_STRIKES};
+
+impl Downloads {
+    /// How long a peer may be silent before its requests go to others too.
+    pub(super) fn patience(&self) -> Duration {
+        (self.wait * 2).clamp(HEDGE_AFTER, LONGEST_HEDGE)
+    }
+}
+
+impl Machine {
+    pub(crate) fn check_deliveries(&mut self) {
+        let (now, patience) = (self.out.now, self.downloads.patience());
+        let (alarm, again) = (&mut self.alarms.deliveries, &mut self.downloads.again);
+        let mut useless = Vec::new();
+        for supplier in &mut self.downloads.suppliers {
+            // A provider has only its full node to ask.
+            if self.signer.is_none() {
+                supplier.mark_overdue(now, alarm, patience, |request| {
+                    again.extend(request.bundle_height());
+                    self.alarms.download.ring();
+                });
+            }
+            let timed_out =
+                supplier.silent_since().is_some_and(|at| alarm.reached(now, at + DELIVERY_TIMEOUT));
+            if timed_out || supplier.strikes >= MAX_STRIKES {
+                useless.push(supplier.id);
+            }
+        }
+        // Slowness is no lie, so a provider is not blamed for it.
+        useless.into_iter().for_each(|id| self.expel(id));
+    }
+}

@@ -1,0 +1,59 @@
+//! A leaf gives history back to those of its own relays that are far behind.
+//!
+//! In a storm, a fifth of all that relays send would go to other relays, and a relay is of no use
+//! until it has the blocks. Leaves have four times their uplink and nothing else to do with it.
+//! A leaf gives no more than it has fetched, so a relay that only pretends can't drain it.
+
+use super::peer::Kind;
+use crate::limits::FAR_BEHIND_BLOCKS;
+use crate::{Machine, Message, PeerId};
+
+#[derive(Default)]
+pub(crate) struct Payback {
+    /// Bytes of history fetched since the start, less those given back.
+    owed_bytes: usize,
+    /// The relays that have been offered history, and up to which height.
+    offers: Vec<(PeerId, u32)>,
+}
+
+impl Payback {
+    pub fn on_fetched(&mut self, bytes: usize) {
+        self.owed_bytes = self.owed_bytes.saturating_add(bytes);
+    }
+
+    pub fn on_given(&mut self, bytes: usize) {
+        self.owed_bytes = self.owed_bytes.saturating_sub(bytes);
+    }
+
+    pub fn is_offered_to(&self, id: PeerId) -> bool {
+        self.owed_bytes > 0 && self.offers.iter().any(|(other, _)| *other == id)
+    }
+
+    pub fn forget(&mut self, id: PeerId) {
+        self.offers.retain(|(other, _)| *other != id);
+    }
+}
+
+impl Machine {
+    /// Tells each relay that is far behind this leaf, and has not been told lately, what it holds.
+    pub(crate) fn offer_history(&mut self) {
+        // A node that does not even listen has been told to serve nobody.
+        if self.host.is_some() || self.listener.is_none() || self.payback.owed_bytes == 0 {
+            return;
+        }
+        let (from, to) = (self.replay.held_from, self.replay.tip.id());
+        let is_far_below = |height: u32| to.height > height.saturating_add(FAR_BEHIND_BLOCKS);
+        for supplier in self.downloads.suppliers.iter().filter(|it| it.kind == Kind::Relay) {
+            let id = supplier.id;
+            let is_told = |(other, height): &(PeerId, u32)| *other == id && !is_far_below(*height);
+            if supplier.holds.is_some_and(|(_, theirs)| is_far_below(theirs.height))
+                && !self.payback.offers.iter().any(is_told)
+                && self.peers[&id].is_member()
+            {
+                self.payback.forget(id);
+                self.payback.offers.push((id, to.height));
+                self.out.send(id, Message::Holds { from, to });
+            }
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! Serves whole bundles, one at a time, to the peer that has waited longest.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use kestrel_chain::BlockId;
+
+use crate::limits::{FETCHING_VISITORS, PART_BYTES, QUEUED_BUNDLES, ROUND_ROBIN_TURNS};
+use crate::net::peer::Kind;
+use crate::{Form, Job, Machine, Message, PeerId, Piece, SliceSet};
+
+#[derive(Default)]
+pub(crate) struct PeerHistory {
+    /// What it has asked for, lowest first: it can apply nothing above that.
+    bundles: VecDeque<BlockId>,
+    /// The rest of the bundle that it is being sent.
+    parts: VecDeque<Message>,
+}
+
+impl PeerHistory {
+    pub fn is_busy(&self) -> bool {
+        !self.bundles.is_empty() || !self.parts.is_empty()
+    }
+}
+
+struct Waiter {
+    id: PeerId,
+    /// When it says that it began to wait, in this node's elapsed milliseconds.
+    since_ms: i64,
+    is_visitor: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct History {
+    /// Peers with open requests, least recently served first.
+    waiting: Vec<Waiter>,
+    /// Peers that have parts ready to send.
+    sending: Vec<PeerId>,
+    reading: Option<(PeerId, BlockId)>,
+    /// That bundle is being read from a provider's full node.
+    pub reading_source: bool,
+    turns: u32,
+}
+
+impl History {
+    pub fn forget(&mut self, id: PeerId) {
+        self.waiting.retain(|waiter| waiter.id != id);
+    }
+}
+
+impl Machine {
+    pub(crate) fn on_get_bundle(&mut self, id: PeerId, block: BlockId, waited_ms: u32) {
+        let is_served = self.host.is_some() || self.payback.is_offered_to(id);
+        let Some(peer) = self.peers.get(&id) else { return };
+        if peer.upload.history.bundles.len() == QUEUED_BUNDLES || peer.kind == Kind::Source {
+            return self.expel(id);
+        }
+        let (is_visitor, waiting) = (!peer.is_member(), &self.uploads.history.waiting);
+        let place = waiting.iter().position(|waiter| waiter.id == id);
+        let is_crowded = is_visitor
+            && place.is_none()
+            && waiting.iter().filter(|waiter| waiter.is_visitor).count() >= FETCHING_VISITORS;
+        if !is_served
+            || is_crowded
+            || peer.kind == Kind::Provider
+            || !self.take_ration(id, block, SliceSet::ALL, Form::Plain)
+        {
+            return self.send_reply(id, Message::NotHeld { block });
+        }
+        let since_ms = self.out.now.as_millis() as i64 - i64::from(waited_ms);
+        let waiting = &mut self.uploads.history.waiting;
+        match place {
+            Some(place) => waiting[place].since_ms = since_ms,
+            None => waiting.push(Waiter { id, since_ms, is_visitor }),
+        }
+        self.peers.entry(id).and_modify(|peer| {
+            let bundles = &mut peer.upload.history.bundles;
+            bundles.insert(bundles.partition_point(|other| other.height <= block.height), block);
+        });
+        self.alarms.upload.ring();
+    }
+
+    pub(super) fn cancel_bundle(&mut self, id: PeerId, block: BlockId) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let PeerHistory { bundles, parts } = &mut peer.upload.history;
+        bundles.retain(|other| *other != block);
+        parts.retain(|part| !matches!(part, Message::Bundle { block: b, .. } if *b == block));
+        if bundles.is_empty() {
+            self.uploads.history.forget(id);
+        }
+    }
+
+    /// What a provider's log lacks, its full node has.
+    pub(super) fn on_read_from_log(&mut self, block: BlockId, bytes: Option<Bytes>) {
+        match self.signer.as_ref().and_then(|signer| signer.source).filter(|_| bytes.is_none()) {
+            Some(source) if self.peers.get(&source).is_some_and(|peer| peer.is_member()) => {
+                self.uploads.history.reading_source = true;
+                self.out.send(source, Message::GetBundle { block, waited_ms: 0 });
+            }
+            _ => self.on_bundle_read(bytes),
+        }
+    }
+
+    /// Takes the full node's reply, if it is to a read that the log could not answer.
+    pub(crate) fn is_read_from_source(&mut self, block: BlockId, bytes: Option<&Bytes>) -> bool {
+        let history = &self.uploads.history;
+        let awaited = history.reading_source && history.reading.is_some_and(|(_, b)| b == block);
+        if awaited {
+            self.on_bundle_read(bytes.cloned());
+        }
+        awaited
+    }
+
+    pub(super) fn on_bundle_read(&mut self, bytes: Option<Bytes>) {
+        let history = &mut self.uploads.history;
+        history.reading_source = false;
+        self.alarms.upload.ring();
+        let Some((id, block)) = history.reading.take() else { return };
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let asked = &mut peer.upload.history;
+        let Some(place) = asked.bundles.iter().position(|other| *other == block) else { return };
+        asked.bundles.remove(place);
+        if asked.bundles.is_empty() {
+            history.forget(id);
+        }
+        let Some(bytes) = bytes else { return self.send_reply(id, Message::NotHeld { block }) };
+        let parts = bytes.len().div_ceil(PART_BYTES) as u8;
+        for (part, chunk) in (0..parts).zip(bytes.chunks(PART_BYTES)) {
+            let bytes = bytes.slice_ref(chunk);
+            asked.parts.push_back(Message::Bundle { block, part, parts, bytes });
+        }
+        history.sending.push(id);
+        self.payback.on_given(bytes.len());
+        match self.downloads.spread(block).and_then(|spread| spread.all) {
+            Some(all) => self.count_copies(block, all.len(), bytes.len()),
+            None => self.stats.history_bytes_sent += bytes.len() as u64,
+        }
+    }
+
+    /// The peer that has a part ready to send. If there is none, it reads the next bundle.
+    ///
+    /// That goes to the peer that has waited longest, so a storm drains in order of arrival. A wait
+    /// is only a claim, so some turns go round the queue whatever is claimed.
+    pub(super) fn prepare_history(&mut self) -> Option<PeerId> {
+        let (peers, history) = (&self.peers, &mut self.uploads.history);
+        let open = |id: &PeerId| peers.get(id).filter(|peer| peer.upload.is_open());
+        let has_parts =
+            |id: &PeerId| peers.get(id).is_some_and(|p| !p.upload.history.parts.is_empty());
+        history.sending.retain(has_parts);
+        let ready = history.sending.iter().copied().find(|id| open(id).is_some());
+        if ready.is_some() || history.reading.is_some() {
+            return ready;
+        }
+        let mut next: Option<(usize, BlockId)> = None;
+        for (place, waiter) in history.waiting.iter().enumerate() {
+            let is_better = next.is_none_or(|(best, _)| {
+                history.turns % ROUND_ROBIN_TURNS != 0
+                    && waiter.since_ms < history.waiting[best].since_ms
+            });
+            if is_better && let Some(peer) = open(&waiter.id) {
+                next = peer.upload.history.bundles.front().map(|block| (place, *block)).or(next);
+            }
+        }
+        let (place, block) = next?;
+        history.turns = history.turns.wrapping_add(1);
+        history.reading = Some((history.waiting[place].id, block));
+        history.waiting[place..].rotate_left(1);
+        self.out.job(Job::Read { block, piece: Piece::Bundle });
+        None
+    }
+
+    pub(super) fn send_part(&mut self, to: Option<PeerId>) -> bool {
+        let next = |id| Some((id, self.peers.get_mut(&id)?.upload.history.parts.pop_front()?));
+        let Some((id, part)) = to.and_then(next) else { return false };
+        let bytes = part.wire_len();
+        self.transmit(id, part, bytes);
+        true
+    }
+}
