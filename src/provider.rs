@@ -13,8 +13,8 @@ use serde::Serialize;
 use crate::cli::{Context, ProviderSettings, Settings, table};
 
 const KEY_FILE: &str = "provider.key";
-/// Four fifths of a 100 Mbit/s line.
-const UPLOAD_MBIT: f64 = 80.0;
+/// Just under a 100 Mbit/s uplink.
+const UPLOAD_MBIT: f64 = 95.0;
 /// About ten weeks of ordinary blocks, for traders who have been away.
 const HISTORY_MB: u64 = 10_000;
 

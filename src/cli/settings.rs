@@ -69,7 +69,7 @@ settings! {
         /// The port that your router forwards to --listen, if it is another one
         #[arg(long, env = "KESTREL_PUBLIC_PORT", value_name = "PORT")]
         public_port: u16,
-        /// Cap on upload, in Mbit/s [default: 16; 80 for a provider]
+        /// Cap on upload, in Mbit/s [default: 19; 95 for a provider]
         #[arg(long, env = "KESTREL_UPLOAD_MBIT", value_name = "N")]
         upload_mbit: f64,
         /// Cap on admitted inbound peers [default: what the upload cap can feed; 16 for a provider]

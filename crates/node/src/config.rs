@@ -11,8 +11,8 @@ pub const DEFAULT_PORT: u16 = 7411;
 /// A lite node's. It is another, so that a node cannot keep a provider beside it from starting.
 const LITE_PORT: u16 = 7413;
 
-/// 16 Mbit/s, which leaves a fifth of a 20 Mbit/s uplink free.
-const DEFAULT_UPLOAD_RATE: u64 = 2_000_000;
+/// 19 Mbit/s: just under a 20 Mbit/s uplink, so that queues stay in the node and not in the modem.
+const DEFAULT_UPLOAD_RATE: u64 = 2_375_000;
 const MOST_THREADS: usize = 8;
 
 #[derive(Clone, Debug)]

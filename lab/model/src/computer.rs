@@ -3,7 +3,7 @@
 use kestrel_chain::BlockId;
 use kestrel_liars::Liar;
 use kestrel_protocol::{Config, Input, Machine, Role};
-use kestrel_scenario::{Host, HostEvent, Lie, Line, Lying, Seen};
+use kestrel_scenario::{Host, HostEvent, Lie, Lying, Seen};
 use kestrel_wallet::Offer;
 use rand::{SeedableRng, rngs::SmallRng};
 
@@ -19,9 +19,6 @@ use crate::world::{PORT, SECOND, World};
 
 /// A node takes a longer gap in its own running for sleep.
 const NOTICED_PAUSE: Nanos = 3 * SECOND;
-
-/// The share of its uplink that a host lets its machine use. The rest is for TCP and IP headers.
-const UPLOAD_SHARE: f64 = 0.95;
 
 pub type Context<'a> = engine::Context<'a, Computer>;
 
@@ -180,7 +177,7 @@ impl Computer {
                 // As by default. Calls to a host that is not reachable are never answered.
                 None => Role::Listener { port: PORT },
             },
-            upload_rate: upload_rate(&place.line),
+            upload_rate: place.line.upload_cap(),
             max_inbound: None,
             seed: world.draw("machine", context.id, host.sockets.run()),
             blame: host.blame.clone(),
@@ -251,10 +248,6 @@ impl Computer {
             process.announce_tip(host, context);
         }
     }
-}
-
-fn upload_rate(line: &Line) -> u64 {
-    (line.up_mbit * 1e6 / 8.0 * UPLOAD_SHARE) as u64
 }
 
 impl engine::Host for Computer {

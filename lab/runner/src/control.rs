@@ -17,9 +17,11 @@ pub struct Launch {
     pub network_file: PathBuf,
     pub release_snapshot: Option<PathBuf>,
     pub api: SocketAddr,
-    /// Where it accepts peers, if it does.
-    pub listen: Option<SocketAddr>,
-    /// The upload cap that its owner would set: the line's speed at the start.
+    /// Where others look for it.
+    pub listen: SocketAddr,
+    /// If not, it listens where nobody will call, as a laptop behind a router does.
+    pub is_reachable: bool,
+    /// The upload cap for its line at the start.
     pub upload_bytes_per_s: u64,
     /// Threads for checking large blocks, if not the product's default.
     pub threads: Option<usize>,

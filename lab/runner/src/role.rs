@@ -45,7 +45,7 @@ impl Role {
     }
 
     fn new(stage: &Stage, timeline: &Timeline, full_nodes: FullNodes, host: Host) -> Self {
-        let (line, listens, start, provider) = match host {
+        let (line, is_reachable, start, provider) = match host {
             Host::Node(index) => {
                 let spec = timeline.nodes[index as usize];
                 (spec.line, spec.reachable, spec.start, None)
@@ -66,8 +66,9 @@ impl Role {
             network_file: stage.network_file(),
             release_snapshot: (start != Start::Empty).then(|| stage.world.release_snapshot()),
             api: stage.layout.api_address(host),
-            listen: listens.then(|| Layout::listen_address(stage.layout.peer_address(host))),
-            upload_bytes_per_s: speed.up_bytes_per_s,
+            listen: Layout::listen_address(stage.layout.peer_address(host)),
+            is_reachable,
+            upload_bytes_per_s: line.upload_cap(),
             // Where nodes outnumber the cores, more threads would only add switches.
             threads: (provider.is_none() && stage.layout.my_nodes().len() > cores()).then_some(0),
             provider,

@@ -210,6 +210,12 @@ pub struct Line {
 impl Line {
     pub const LAPTOP: Line = Line { down_mbit: 100.0, up_mbit: 20.0, round_trip_ms: 80 };
     pub const PROVIDER: Line = Line { up_mbit: 100.0, ..Line::LAPTOP };
+
+    /// The upload cap of a host on this line, in bytes a second. On the standard lines it is the
+    /// product's default.
+    pub fn upload_cap(&self) -> u64 {
+        (self.up_mbit * 1e6 / 8.0 * 0.95) as u64
+    }
 }
 
 impl Default for Line {

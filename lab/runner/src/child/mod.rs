@@ -7,6 +7,7 @@ mod prepare;
 mod switchboard;
 
 use std::io::Write;
+use std::net::Ipv4Addr;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use anyhow::{Context, Result};
@@ -100,7 +101,12 @@ pub fn run() -> Result<()> {
     let config = Config {
         snapshot: launch.release_snapshot,
         api: Some(launch.api),
-        listen: launch.listen,
+        listen: Some(if launch.is_reachable {
+            launch.listen
+        } else {
+            (Ipv4Addr::LOCALHOST, 0).into()
+        }),
+        public_port: Some(launch.listen.port()),
         upload_rate: launch.upload_bytes_per_s,
         threads: launch.threads.unwrap_or(defaults.threads),
         ..defaults
