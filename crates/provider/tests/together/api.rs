@@ -9,6 +9,18 @@ use serde_json::Value;
 use crate::bench::*;
 
 #[test]
+fn the_usual_address_is_open_to_the_outside_only_if_a_provider_is_there() {
+    let bench = Bench::new(2);
+    for (provider, listen) in [("localhost:1", "127.0.0.1:7413"), ("p.example.org:1", "[::]:7413")] {
+        let mut network = bench.network.clone();
+        network.roster.providers[1].addresses = vec![provider.parse().unwrap()];
+        let mut config = Config::new("unused", network);
+        config.listen_as_usual();
+        assert_eq!(config.listen, listen.parse().ok());
+    }
+}
+
+#[test]
 fn a_long_poll_ends_at_the_next_block_or_when_its_time_is_up() {
     let bench = Bench::new(1);
     let (_provider, node) = (bench.provider(0), bench.node("trader"));
