@@ -86,8 +86,7 @@ impl Site {
         network.write(&folder.path().join("network.toml")).unwrap();
         let config =
             Config { cookie_file: Some(folder.path().join("cookie")), ..Config::new(history) };
-        let scripts = world.watched();
-        let owners = scripts.iter().filter_map(|it| Owner::from_script(it.as_bytes())).collect();
+        let owners = world.watched();
         let site = Self { base: Process::start(config).unwrap(), folder, network, listen, owners };
 
         let options = format!(

@@ -122,7 +122,7 @@ impl Workload {
         let ledger_hash =
             LedgerHash(reference.ledger_hash(tip).context("the reference lost its tip")?);
         let ledger = reference.ledger_at(tip)?;
-        let owners = watched.iter().filter_map(|script| Owner::from_script(script.as_bytes()));
+        let owners = watched.into_iter();
         let balances =
             owners.map(|owner| (owner, Tokens(ledger.balance(owner.script())))).collect();
         Ok(Self { folder, options, blocks, plain, transactions, ledger_hash, balances })

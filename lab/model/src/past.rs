@@ -8,7 +8,6 @@ use bitcoin::hashes::Hash;
 use bytes::Bytes;
 use kestrel_basechain::{FullNode, script};
 use kestrel_chain::{Bundle, Chain};
-use kestrel_ledger::Owner;
 use kestrel_reference::Validator;
 use kestrel_scenario::{Start, Timeline};
 use kestrel_store::{Disk, Limits, MemoryDisk, Options, Pin, Release};
@@ -59,9 +58,7 @@ impl Past {
             limits: settings.limits,
             ..Options::new(history.params, genesis.clone(), blocks[0].0.checkpoint())
         };
-        let watched = full_node.world().watched();
-        let watched =
-            Watched::new(watched.iter().filter_map(|it| Owner::from_script(it.as_bytes())));
+        let watched = Watched::new(full_node.world().watched().into_iter());
         let kinds: BTreeSet<_> =
             (0..timeline.nodes.len() as u32).map(|node| kind(node, timeline, settings)).collect();
         let release_at = Some(&anchor).filter(|_| kinds.iter().any(|&(_, own)| own));

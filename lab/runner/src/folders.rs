@@ -99,7 +99,7 @@ fn ledger_files(folder: &Path) -> io::Result<Vec<PathBuf>> {
     let mut files = Vec::new();
     for entry in fs::read_dir(folder).into_iter().flatten() {
         let entry = entry?;
-        if entry.file_name().to_str().is_some_and(crate::product::is_ledger_file) {
+        if entry.file_name().to_str().is_some_and(kestrel_store::is_ledger_file) {
             files.push(entry.path());
         }
     }

@@ -15,11 +15,6 @@ use crate::stage::Stage;
 
 const SNAPSHOT_SUFFIX: &str = ".table";
 
-/// Snapshots, the release snapshot and the bundle log.
-pub fn is_ledger_file(name: &str) -> bool {
-    name.ends_with(SNAPSHOT_SUFFIX) || name.starts_with("release-") || name.starts_with("bundles-")
-}
-
 /// The block of a snapshot file, which is called `HEIGHT-HASH-FROM.table`.
 pub fn snapshot_block(name: &str) -> Option<Hash> {
     name.strip_suffix(SNAPSHOT_SUFFIX)?.split('-').nth(1)?.parse().ok()

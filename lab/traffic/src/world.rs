@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bitcoin::block::Version;
 use bitcoin::hashes::Hash;
-use bitcoin::{BlockHash, OutPoint, ScriptBuf, Transaction};
+use bitcoin::{BlockHash, OutPoint, Transaction};
 use kestrel_chain::{Chain, Checkpoint, Header, HeaderError, merkle_root};
 use kestrel_ledger::Genesis;
 use rand::{Rng, SeedableRng};
@@ -127,10 +127,11 @@ impl World {
         &self.genesis
     }
 
-    /// Scripts worth asking a node about, the busiest first. Its balance moves in nearly every
+    /// Owners worth asking a node about, the busiest first. Its balance moves in nearly every
     /// mean block, and it owns about 2% of all outputs.
-    pub fn watched(&self) -> Vec<ScriptBuf> {
-        self.owners.watched().map(|owner| self.owners.script(owner)).collect()
+    pub fn watched(&self) -> Vec<kestrel_ledger::Owner> {
+        let scripts = self.owners.watched().map(|owner| self.owners.script(owner));
+        scripts.filter_map(|it| kestrel_ledger::Owner::from_script(it.as_bytes())).collect()
     }
 
     /// One of the [`FAUCETS`], as it was at the genesis. Take each only once for a chain.

@@ -101,10 +101,7 @@ fn standard_loads_give_standard_bundles() {
 fn watched_owners_run_from_busy_to_quiet() {
     let (world, blocks) = play(&history(6, 30_000, 0, Load::EMPTY));
     let ledger = ledger_after(&world, &blocks);
-    let count = |script: &bitcoin::ScriptBuf| {
-        let owner = Owner::from_script(script.as_bytes()).unwrap();
-        ledger.entries.values().filter(|entry| entry.owner == owner).count()
-    };
+    let count = |owner: &Owner| ledger.entries.values().filter(|it| it.owner == *owner).count();
     let counts: Vec<_> = world.watched().iter().map(count).collect();
     assert!((450..700).contains(&counts[0]) && *counts.last().unwrap() < 10, "{counts:?}");
 }

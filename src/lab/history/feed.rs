@@ -37,11 +37,7 @@ impl Feed {
             world.blocks().find(|block| block.id() == genesis.block).context("no genesis block")?;
         let validator =
             Validator::new(mark, &first.raw(), genesis.block.height, genesis.txid.to_byte_array())?;
-        let watched = world
-            .watched()
-            .iter()
-            .filter_map(|script| Owner::from_script(script.as_bytes()))
-            .collect();
+        let watched = world.watched();
 
         let (made, to_encode) = sync_channel(QUEUED_BLOCKS);
         let (encoded, blocks) = sync_channel(QUEUED_BLOCKS);

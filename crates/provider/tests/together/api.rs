@@ -11,7 +11,8 @@ use crate::bench::*;
 #[test]
 fn the_usual_address_is_open_to_the_outside_only_if_a_provider_is_there() {
     let bench = Bench::new(2);
-    for (provider, listen) in [("localhost:1", "127.0.0.1:7413"), ("p.example.org:1", "[::]:7413")] {
+    for (provider, listen) in [("localhost:1", "127.0.0.1:7413"), ("p.example.org:1", "[::]:7413")]
+    {
         let mut network = bench.network.clone();
         network.roster.providers[1].addresses = vec![provider.parse().unwrap()];
         let mut config = Config::new("unused", network);

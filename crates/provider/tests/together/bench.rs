@@ -84,11 +84,7 @@ impl Bench {
             genesis: world.genesis().clone(),
             checkpoint: world.blocks().nth(1).unwrap().chain.checkpoint(),
         };
-        let owners = world
-            .watched()
-            .iter()
-            .map(|script| Owner::from_script(script.as_bytes()).unwrap())
-            .collect();
+        let owners = world.watched();
         let base = Process::start(kestrel_basechain::Config::new(history.clone())).unwrap();
         Self {
             history,

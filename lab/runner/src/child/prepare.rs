@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use kestrel_ledger::{Address, Owner, apply};
+use kestrel_ledger::{Owner, apply};
 use kestrel_network::{Network, Release as Pinned};
 use kestrel_store::{BundleLog, Folder, LOG_BYTES, Options, Release, Store};
 use kestrel_traffic::{Block, World};
@@ -61,8 +61,7 @@ pub fn prepare() -> Result<()> {
     let (recipe, out): (Recipe, PathBuf) = hear()?;
     let history = &recipe.history;
     let mut world = World::new(history);
-    let owners = world.watched().into_iter().filter_map(|s| Owner::from_script(s.as_bytes()));
-    let watched = owners.map(|owner| Address(owner).to_string()).collect();
+    let watched = world.watched().iter().map(Owner::to_string).collect();
     let checkpoint =
         world.blocks().nth(1).context("the history has no genesis")?.chain.checkpoint();
     let genesis = world.genesis().clone();

@@ -52,8 +52,7 @@ impl Pair {
                 world.blocks().nth(1).context("no genesis")?.chain.checkpoint(),
             )
         };
-        let busiest = Owner::from_script(world.watched()[0].as_bytes())
-            .context("the busiest key holds no tokens")?;
+        let busiest = world.watched()[0];
         let base = kestrel_basechain::Process::start(Config::new(history))?;
 
         let folder = TempDir::new()?;
