@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use kestrel_runner::{OutsideFaults, OutsidePartition, play};
+use kestrel_runner::{OutsideFaults, OutsidePartition, merge};
 
 use crate::cli::Context;
 
@@ -33,5 +33,5 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         partitions: args.partition,
         partial: args.partial,
     };
-    super::run::conclude(&play::merge(&args.scenario, &args.records, &outside, &args.out)?, context)
+    super::run::conclude(&merge(&args.scenario, &args.records, &outside, &args.out)?, context)
 }

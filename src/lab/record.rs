@@ -10,7 +10,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let observations = kestrel_runner::play::observations(&args.file)?;
+    let observations = kestrel_runner::observations(&args.file)?;
     let mut out = BufWriter::new(std::io::stdout().lock());
     let printed = observations.iter().try_for_each(|observation| {
         serde_json::to_writer(&mut out, observation)?;

@@ -20,6 +20,7 @@ mod layout;
 mod line;
 mod market;
 mod member;
+mod merge;
 pub mod play;
 mod process;
 mod product;
@@ -34,4 +35,5 @@ mod verdict;
 mod witness;
 mod world;
 
+pub use merge::{merge, observations};
 pub use verdict::{OutsideFaults, OutsidePartition};

@@ -1,4 +1,4 @@
-//! `kestrel lab run` and `kestrel lab merge`.
+//! `kestrel lab run`: one machine's way through a timeline.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -6,18 +6,17 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use kestrel_scenario::{
-    Action, Host, HostEvent, Millis, Mode, Observation, Options, Report, Seen, Size, Start,
-    Timeline, millis,
+    Action, Host, HostEvent, Millis, Mode, Options, Report, Seen, Size, Start, Timeline, millis,
 };
-use serde_json::json;
 use tokio::time::{Instant, interval, sleep};
 
 use crate::clock::unix_ms;
 use crate::company::{Company, Venue, fresh_folder, side_after};
 use crate::layout::{Cast, Layout};
 use crate::member::Cue;
+use crate::merge::merge;
 use crate::record::{self, Head, Record, Recorder, Rejoin, RunId};
 use crate::role::Role;
 use crate::stage::Stage;
@@ -84,11 +83,16 @@ pub fn head(timeline: &Timeline, layout: &Layout, start_at: Option<u64>) -> Resu
     Ok(Head { run, machine, nodes: layout.my_nodes(), providers, rejoined: None })
 }
 
-fn digest(timeline: &Timeline) -> Result<[u8; 32]> {
+pub(crate) fn digest(timeline: &Timeline) -> Result<[u8; 32]> {
     Ok(blake3::hash(&postcard::to_stdvec(timeline)?).into())
 }
 
-fn load(scenario: &Path, nodes: Option<u32>, seed: u64, size: Option<Size>) -> Result<Timeline> {
+pub(crate) fn load(
+    scenario: &Path,
+    nodes: Option<u32>,
+    seed: u64,
+    size: Option<Size>,
+) -> Result<Timeline> {
     let timeline = Timeline::load(scenario, Options { mode: Mode::Real, nodes, seed, size })?;
     anyhow::ensure!(!timeline.slows_processors(), "only `lab model` plays `slow-cpu` steps");
     Ok(timeline)
@@ -328,67 +332,6 @@ async fn come_back(
     company.fleet.enforce_sides();
     company.fleet.start(rejoin.hosts).await;
     Ok((company, past))
-}
-
-/// Checks the records found at or under `paths`, and writes the report into `out`.
-pub fn merge(
-    scenario: &Path,
-    paths: &[PathBuf],
-    outside: &OutsideFaults,
-    out: &Path,
-) -> Result<Report> {
-    let mut records = Vec::new();
-    for path in paths {
-        ensure!(path.exists(), "there is no {}", path.display());
-        find_records(path, &mut records)?;
-    }
-    let run = records.first().context("no record was found there")?.head.run.clone();
-    let mut timeline = load(scenario, Some(run.nodes), run.seed, Some(run.size))?;
-    ensure!(digest(&timeline)? == run.digest, "these records are not of {}", scenario.display());
-    let machines = machine_figures(&records);
-    let summary = verdict::judge(&mut timeline, records, outside)?;
-    let report = Report::new(&timeline, &summary);
-    fs::create_dir_all(out)
-        .and_then(|()| report.write(out))
-        .and_then(|()| fs::write(out.join("machines.json"), format!("{machines:#}\n")))
-        .with_context(|| format!("cannot write to {}", out.display()))?;
-    Ok(report)
-}
-
-/// What one record holds, in order of time.
-pub fn observations(record: &Path) -> Result<Vec<Observation>> {
-    let mut observations = Record::read(record)?.observations;
-    observations.sort_by_key(verdict::order);
-    Ok(observations)
-}
-
-fn find_records(path: &Path, records: &mut Vec<Record>) -> Result<()> {
-    if path.is_dir() {
-        for entry in fs::read_dir(path)? {
-            find_records(&entry?.path(), records)?;
-        }
-    } else if path.extension().is_some_and(|extension| extension == record::EXTENSION) {
-        records.push(Record::read(path)?);
-    }
-    Ok(())
-}
-
-/// What the report leaves out: how loaded the machines were, and what the providers sent.
-fn machine_figures(records: &[Record]) -> serde_json::Value {
-    let mut by_second = std::collections::BTreeMap::<u64, Vec<f64>>::new();
-    for observation in records.iter().flat_map(|record| &record.observations) {
-        if let Seen::HostCpu { busy } = observation.seen {
-            by_second.entry(observation.at / 1000).or_default().push(busy);
-        }
-    }
-    let cpu = by_second.into_iter().map(|(second, mut busy)| {
-        busy.sort_by(f64::total_cmp);
-        json!({ "second": second, "median": busy[busy.len() / 2], "busiest": busy.last() })
-    });
-    let sent = records.iter().flat_map(|record| &record.provider_sent);
-    let sent =
-        sent.map(|(at, provider, bytes)| json!({ "ms": at, "provider": provider, "bytes": bytes }));
-    json!({ "cpu": cpu.collect::<Vec<_>>(), "provider_sent": sent.collect::<Vec<_>>() })
 }
 
 fn remove_empty_files(folder: &Path) {
