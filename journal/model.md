@@ -28,8 +28,40 @@ block, which is 12 core-days for `release-storm`. So one real worker replays eac
 holds and where its ledger stands. True bytes are recognised by their address; any others go through the real checks.
 A test requires equal reports from both kinds of store. Headers and signature checks are shared in the same way.
 
-**What it costs.** 55 to 60 KB a node at 200,000, and 8 to 10 µs an event on a crowded machine. The profile is flat and mostly cache misses, since a host
-is cold at the start of every window. A mean block is about 110 events a node. A random fault seed costs about 0.05 core-seconds.
+**What it costs.** A mean block is about 110 events a node, a start 300, and a bundle of history 8 or 9. A random fault seed
+costs about 0.05 core-seconds.
+
+## Making it fast enough for the whole release storm
+
+The hour is 3 billion events. At 9.5 µs each, its first 20,000 arrivals took over 8 minutes. `perf` showed a flat profile of
+cache and TLB misses, since a host is cold at the start of every window. The checker, the record and the barriers were not
+in it. Each pair below ran side by side or in turn on a crowded machine, and gave the same report.
+
+| Change | Run | CPU seconds, before and after | |
+|---|---|---|---|
+| glibc with huge pages alone | 5,000 nodes | 44.2, 43.7 | Threads' arenas grow in steps too small for a huge page |
+| The same with whole arenas and long free lists | The same | 44.2, 37.4 | Kept |
+| mimalloc with huge pages | The same | 44.2, 36.6 | Not kept. At 12 threads it was 3 to 7% ahead of the tuned glibc, but the program has one allocator, and a node's memory is tuned for glibc |
+| Letters kept by shard, not in a heap for each host; the next host prefetched; its connections in one array | 10,000 nodes | 74.1, 67.3 | Kept |
+
+The profile named the rest, which were not timed alone:
+
+| Share | What | Fix |
+|---|---|---|
+| 40% of a storm | After each bundle the machine looked at every peer and request, and a relay at everyone in its queue | In the product, so real nodes gain too |
+| 10% of a block | The table of checked signatures was placed by one byte, and current statements evicted each other | A short list for each provider |
+| 13% of a storm | Walks down the shared header chain | Each step now reads one place, away from the reference count. Still the largest item |
+
+I expected threads to fight over the reference counts of shared bundles and statements. At 16 threads that was about 2%.
+What does hurt is a machine with more runnable threads than cores: one run took 21 s and 61 s for about the same CPU time.
+
+## Slow processors
+
+Real machines with 62 nodes to a core had providers send 190 copies of a block, and the model never did. Multiplying all
+costs by 60, 200 and 600 stretched `reorg-storm-full` to 5, 24 and 135 s at 2,000 nodes, and the copies stayed at 7.8. Two
+things were missing. The pool of displaced transactions cost nothing, though every check waits for it. And the model
+counted a block's copies for 30 s, where real runs count them for as long as it is sliced. With both, `slow-laptops` at 1,000
+nodes gave 67 copies, and 116 at 600 times. The pool was charged at 8 ns a byte then, and at 3 since it was rewritten.
 
 ## What random faults found
 

@@ -17,10 +17,12 @@ const PAGES: usize = 1_024;
 
 /// One block, and the results of running the product's own code on it once.
 pub struct Mined {
-    pub id: BlockId,
     pub chain: Chain,
     pub bundle: Bundle,
+    /// Copies of what every job asks of those two, which saves fetching them.
+    pub id: BlockId,
     pub plain_len: usize,
+    pub slices: usize,
     pub wire: Bytes,
     /// Bytes on the wire of this bundle and of all before it.
     pub wire_total: u64,
@@ -99,6 +101,16 @@ impl Catalogue {
 
     pub fn get(&self, block: BlockId) -> Option<&Mined> {
         self.at(block.height).find(|mined| mined.id == block)
+    }
+
+    /// As [`Chain::contains`], for a published `tip`. It walks only at a height that has rivals.
+    pub fn is_on(&self, block: BlockId, tip: &Chain) -> bool {
+        let mut rivals = self.at(block.height);
+        match (rivals.next(), rivals.next()) {
+            (Some(only), None) => only.id == block && block.height <= tip.height(),
+            (Some(_), Some(_)) => tip.contains(block),
+            (None, _) => false,
+        }
     }
 
     /// The published child of `parent` that has this header.

@@ -17,8 +17,8 @@ const JOB_NS: Nanos = 30_000;
 const CHECK_BYTE_NS: Nanos = 5;
 /// Rules, ledger hash and log, for each uncompressed byte.
 const APPLY_BYTE_NS: Nanos = 3;
-/// Indexing displaced transactions, for each uncompressed byte.
-const POOL_BYTE_NS: Nanos = 8;
+/// Indexing displaced transactions, for each uncompressed byte, if the node has not rested since.
+const POOL_BYTE_NS: Nanos = 3;
 const REWIND_NS: Nanos = 2_000_000;
 /// A provider's call to its full node, and for each byte of a block, hex decoding and bundling.
 const RPC_NS: Nanos = 500_000;

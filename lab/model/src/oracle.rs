@@ -70,6 +70,7 @@ impl Oracle {
         self.catalogue.add(Mined {
             id: chain.id(),
             plain_len: bundle.plain_len(),
+            slices: bundle.slices(),
             wire_total: parent.map_or(0, |parent| parent.wire_total) + wire.len() as u64,
             invalid_from: parent.and_then(|it| it.invalid_from).or(forged.then(|| chain.id())),
             ledger: view.ledger_hash(),

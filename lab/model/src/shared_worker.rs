@@ -57,7 +57,7 @@ impl SharedPool {
             self.thin.read().unwrap_or_else(PoisonError::into_inner).get(&mined.id).cloned();
         let slices = known.unwrap_or_else(|| {
             let mut thin = self.thin.write().unwrap_or_else(PoisonError::into_inner);
-            let places = || (0..mined.bundle.slices()).map(|_| OnceLock::new()).collect();
+            let places = || (0..mined.slices).map(|_| OnceLock::new()).collect();
             thin.entry(mined.id).or_insert_with(places).clone()
         });
         let made = slices.get(usize::from(index))?.get_or_init(|| {
@@ -96,9 +96,9 @@ impl Saved {
         self.abandoned.clear();
     }
 
-    fn has_logged(&self, block: BlockId) -> bool {
-        block.height >= self.logged_from
-            && std::iter::once(&self.tip).chain(&self.abandoned).any(|tip| tip.contains(block))
+    fn has_logged(&self, block: BlockId, commons: &Commons) -> bool {
+        let mut tips = std::iter::once(&self.tip).chain(&self.abandoned);
+        block.height >= self.logged_from && tips.any(|tip| commons.catalogue.is_on(block, tip))
     }
 }
 
@@ -185,7 +185,7 @@ impl SharedWorker {
             Piece::Slice(..) if !self.waiting.get(&block).is_some_and(|held| held.outline) => {
                 Verdict::Unusable
             }
-            Piece::Slice(index, _) if usize::from(index) >= mined.bundle.slices() => Verdict::Bad,
+            Piece::Slice(index, _) if usize::from(index) >= mined.slices => Verdict::Bad,
             Piece::Slice(index, Form::Plain) => {
                 let (cut, index) = (mined.cut(), usize::from(index));
                 match cut.slices.get(index) {
@@ -208,7 +208,7 @@ impl SharedWorker {
                 Piece::Outline => held.outline = true,
                 Piece::Slice(index, _) => {
                     held.slices.insert(index);
-                    held.whole |= held.slices.len() == mined.bundle.slices();
+                    held.whole |= held.slices.len() == mined.slices;
                 }
             }
         }
@@ -221,7 +221,7 @@ impl SharedWorker {
 
     fn holds(&self, block: BlockId, commons: &Commons) -> bool {
         self.waiting.get(&block).is_some_and(|held| held.whole)
-            || commons.catalogue.get(block).is_some() && self.saved.has_logged(block)
+            || self.saved.has_logged(block, commons)
     }
 
     fn read(&mut self, block: BlockId, piece: Piece, commons: &Commons) -> Option<Bytes> {
@@ -277,8 +277,9 @@ impl SharedWorker {
         let left = std::mem::replace(&mut saved.tip, tip.clone());
         saved.abandoned.retain(|old| !left.contains(old.id()));
         saved.abandoned.push(left);
-        let is_held =
-            |&height: &u32| toward.ancestor(height).is_some_and(|it| saved.has_logged(it.id()));
+        let is_held = |&height: &u32| {
+            toward.ancestor(height).is_some_and(|it| saved.has_logged(it.id(), commons))
+        };
         let held_to = (tip.height() + 1..).take_while(is_held).last().unwrap_or(tip.height());
         Done::Rewound { ledger: commons.mined(tip.id()).ledger, tip, held_to }
     }
@@ -294,5 +295,5 @@ fn is_same(parts: &[Bytes], whole: &[u8]) -> bool {
 }
 
 fn verdict<T>(mined: &Mined, result: Result<T, BundleError>) -> Verdict {
-    kestrel_worker::verdict(result.map(|_| mined.bundle.slices()))
+    kestrel_worker::verdict(result.map(|_| mined.slices))
 }

@@ -217,4 +217,39 @@ mod tests {
         assert_eq!(history(7, 2_000), alone);
         assert_eq!(history(32, 25), alone);
     }
+
+    /// Passes a count down to zero, with waits from none to many windows.
+    struct Relay;
+
+    impl Host for Relay {
+        /// The count, and when it is due.
+        type Event = (u64, Nanos);
+        type World = ();
+        type Note = u64;
+
+        fn on_event(&mut self, (count, due): (u64, Nanos), context: &mut Context<'_, Self>) {
+            assert_eq!(context.now, due);
+            context.note(count);
+            let Some(left) = count.checked_sub(1) else { return };
+            let at = context.now + count * 37 % (12 * LOOK_AHEAD);
+            match count % 2 {
+                0 => context.schedule(at, (left, at)),
+                _ => context.send(count as HostId % 5, at + LOOK_AHEAD, (left, at + LOOK_AHEAD)),
+            }
+        }
+
+        fn on_alarm(&mut self, _: &mut Context<'_, Self>) {}
+
+        fn alarm(&self) -> Nanos {
+            NEVER
+        }
+    }
+
+    #[test]
+    fn near_and_far_events_each_come_once_and_on_time() {
+        let mut engine = Engine::with_shards((0..5).map(|_| Relay), LOOK_AHEAD, 3);
+        engine.inject(0, 1_000, (2_000, 1_000));
+        let counts = engine.run_until(NEVER, &()).into_iter().map(|(.., count)| count);
+        assert!(counts.eq((0..=2_000).rev()));
+    }
 }
