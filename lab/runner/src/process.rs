@@ -52,6 +52,7 @@ impl Process {
         // Ctrl-C then reaches the runner alone, which ends its children in order.
         #[cfg(unix)]
         command.process_group(0);
+        fix_addresses_of_children();
         let mut child =
             command.spawn().with_context(|| format!("cannot start {}", binary.display()))?;
         let input = child.stdin.take().context("the child has no input")?;
@@ -109,6 +110,19 @@ impl Process {
     #[cfg(not(unix))]
     pub fn set_paused(&self, _paused: bool) -> Result<()> {
         anyhow::bail!("pausing a process needs a Unix system")
+    }
+}
+
+/// Has this thread's children load their code at one address, and not each at a random one.
+///
+/// A core predicts branches by address. With dozens of nodes to a core, each would otherwise start every turn
+/// with no predictions at all. Containers may refuse this, which costs only time.
+fn fix_addresses_of_children() {
+    #[cfg(target_os = "linux")]
+    {
+        use nix::sys::personality::{self, Persona};
+        let _ =
+            personality::get().and_then(|now| personality::set(now | Persona::ADDR_NO_RANDOMIZE));
     }
 }
 
