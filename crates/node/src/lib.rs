@@ -46,3 +46,12 @@ pub use services::release::audit::Audit;
 pub use services::roster::stored_roster;
 pub use setup::{Call, Mail, Mailbox, Setup, SourceLink};
 pub use view::View;
+
+/// What reads a stranger's bytes or a file, for the fuzzer. It is no part of the API.
+#[doc(hidden)]
+pub mod parsers {
+    pub use crate::market::channel;
+    pub use crate::net::{link::Inbox, tls};
+    pub use crate::services::blame::load as load_blame;
+    pub use crate::services::roster::book::{Book, Notices};
+}

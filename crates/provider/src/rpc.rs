@@ -141,6 +141,12 @@ impl Rpc {
         Ok(Self { agent: Arc::new(Mutex::new(config.build().into())), url: full, login })
     }
 
+    /// Sends its calls through `agent`, as the fuzzer does to answer them.
+    #[doc(hidden)]
+    pub fn through(self, agent: Agent) -> Self {
+        Self { agent: Arc::new(Mutex::new(agent)), ..self }
+    }
+
     pub fn call<T: DeserializeOwned>(
         &self,
         method: &'static str,

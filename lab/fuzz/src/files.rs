@@ -16,11 +16,11 @@ use crate::Target;
 use crate::fixture::{FIXTURE, MARK};
 use crate::traders::TRADERS;
 
-fn key() -> SigningKey {
+pub fn key() -> SigningKey {
     SigningKey::from_bytes(&[1; 32])
 }
 
-fn network() -> Network {
+pub fn network() -> Network {
     let addresses =
         ["one.example:7411", "[2001:db8::1]:7411"].map(|text| text.parse().unwrap()).into();
     let provider = Provider { name: "one".into(), key: (&key()).into(), addresses };
@@ -94,7 +94,7 @@ pub const NOTICE: Target = Target {
     },
 };
 
-fn whereabouts() -> Whereabouts {
+pub fn whereabouts() -> Whereabouts {
     Whereabouts {
         key: (&key()).into(),
         number: 1,

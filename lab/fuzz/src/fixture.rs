@@ -9,6 +9,7 @@ use kestrel_protocol::{Job, PeerId, Resume};
 use kestrel_store::{BundleLog, Limits, MemoryDisk, Options, Store};
 use kestrel_traffic::{History, Load, Phase, Recipe, World};
 use kestrel_worker::Worker;
+use tokio::runtime::{Builder, Runtime};
 
 pub const MARK: u8 = 0x4b;
 pub const END_TIME: u32 = 1_800_000_000;
@@ -134,4 +135,13 @@ pub fn feed(worker: &mut Worker, known: &Known) {
     while let Some(task) = worker.next_task() {
         let _ = task.run();
     }
+}
+
+/// Runs on this thread, with a clock that jumps over every wait.
+pub fn block_on<T>(work: impl Future<Output = T>) -> T {
+    thread_local! {
+        static RUNTIME: Runtime =
+            Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+    }
+    RUNTIME.with(|runtime| runtime.block_on(work))
 }

@@ -3,15 +3,19 @@
 //! `fuzz/` runs them under libFuzzer. This crate's tests run each on a few hundred random changes
 //! to its seeds. A target panics if the product does, or if the product gives a wrong answer.
 
+mod api;
 mod blocks;
 mod files;
 mod fixture;
+mod kept;
 mod machine;
 mod market;
 mod peers;
+mod rpc;
 mod storage;
 mod traders;
 mod trading;
+mod transport;
 
 pub struct Target {
     pub name: &'static str,
@@ -36,6 +40,14 @@ pub const TARGETS: &[Target] = &[
     trading::WALLET_QUERY,
     trading::BOOK,
     trading::LIVE_SWAP,
+    transport::TLS,
+    transport::TLS_IDENTITY,
+    transport::FRAMES,
+    transport::NOISE,
+    api::HTTP,
+    rpc::RPC,
+    kept::BLAME_FILE,
+    kept::NOTICES,
 ];
 
 /// # Panics

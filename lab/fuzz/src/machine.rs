@@ -35,7 +35,7 @@ pub const MESSAGE: Target = Target {
 /// A byte for the node's role, then steps: a byte for what happens, and a string of bytes.
 pub const MACHINE: Target = Target {
     name: "machine",
-    run: |data| drop(play(data)),
+    run: |data| drop(play(data, Vec::new())),
     seeds: || {
         (0..3).flat_map(|role| (0..=4).map(move |noisy_at| scenario(role, noisy_at))).collect()
     },
@@ -56,9 +56,28 @@ mod step {
     pub const WAKE: u8 = 0xf0;
 }
 
-fn play(data: &[u8]) -> Node {
+/// Runs a node that starts with this blame until its providers have earned more.
+pub fn live_with(blame: Vec<Blame>) {
+    let mut node = play(&scenario(0, usize::MAX), blame);
+    node.elapsed += limits::LONGEST_BLAME;
+    node.give(Input::Woke);
+    let parent = node.worker.store().chain().clone();
+    let headers =
+        vec![kestrel_chain::Header { prev_blockhash: parent.hash(), time: 0, ..*parent.header() }];
+    let tip = kestrel_chain::BlockId { height: parent.height() + 1, hash: headers[0].block_hash() };
+    node.wait(Duration::ZERO);
+    for (peer, _) in node.peers.clone() {
+        node.give(Input::Received {
+            peer,
+            message: Message::Tip { tip, headers: headers.clone() },
+        });
+    }
+    assert!(node.machine.providers().iter().all(|report| report.standing == Standing::Blamed));
+}
+
+fn play(data: &[u8], blame: Vec<Blame>) -> Node {
     let mut reader = Reader::new(data);
-    let mut node = Node::new(reader.byte().unwrap_or(0));
+    let mut node = Node::new(reader.byte().unwrap_or(0), blame);
     for (step, bytes) in std::iter::from_fn(|| reader.byte().zip(reader.script())).take(MAX_STEPS) {
         node.step(step, bytes);
     }
@@ -95,7 +114,7 @@ struct Node {
 }
 
 impl Node {
-    fn new(role: u8) -> Self {
+    fn new(role: u8, blame: Vec<Blame>) -> Self {
         let roster = KEYS.iter().map(SigningKey::verifying_key).collect();
         let rules = Rules {
             network: [0; 32],
@@ -115,7 +134,7 @@ impl Node {
             upload_rate: 1 << 20,
             max_inbound: None,
             seed: [0; 32],
-            blame: Vec::new(),
+            blame,
         };
         let (worker, resume) = FIXTURE.open(FIXTURE.folder()).unwrap();
         let machine = Machine::new(config, resume, Arc::new(Gullible), now(Duration::ZERO));
@@ -234,7 +253,7 @@ impl Node {
     }
 }
 
-fn now(elapsed: Duration) -> Now {
+pub fn now(elapsed: Duration) -> Now {
     Now { elapsed, unix: Duration::from_secs(END_TIME.into()) + elapsed }
 }
 
@@ -244,7 +263,7 @@ fn encode(message: &Message) -> Vec<u8> {
     bytes
 }
 
-fn samples(tip: &'static Known) -> Vec<Vec<u8>> {
+pub fn samples(tip: &'static Known) -> Vec<Vec<u8>> {
     Honest { tip, now: now(Duration::ZERO) }.samples().iter().map(encode).collect()
 }
 
@@ -276,7 +295,8 @@ mod tests {
     #[test]
     fn the_seeds_take_a_node_of_each_role_through_a_reorganisation() {
         let reached = |role| {
-            play(&scenario(role, usize::MAX)).worker.store().chain() == &FIXTURE.fork[1].chain
+            play(&scenario(role, usize::MAX), Vec::new()).worker.store().chain()
+                == &FIXTURE.fork[1].chain
         };
         assert_eq!([0, 1, 2].map(reached), [true; 3]);
     }

@@ -15,6 +15,11 @@ fn read<T: Serialize + DeserializeOwned + PartialEq + Debug>(data: &[u8]) -> Opt
     decode(data).inspect(|message| assert_eq!(decode(&encode(message)).as_ref(), Some(message)))
 }
 
+pub fn request() -> Request {
+    let block = FIXTURE.below_tip(0).chain.id();
+    Request::Share { quote: 1, tokens: Tokens(5), block, insists: true }
+}
+
 pub const MARKET: Target = Target {
     name: "market",
     run: |data| {
@@ -36,12 +41,7 @@ pub const MARKET: Target = Target {
             encode(&Note::Have { height: 7, ids: vec![Id([1; 12])], more: false }),
             encode(&Note::Listings(vec![spent])),
             encode(&Call::Forward(Slot::of(&[1; 32]), vec![2; 80])),
-            encode(&Request::Share {
-                quote: 1,
-                tokens: Tokens(5),
-                block: block.chain.id(),
-                insists: true,
-            }),
+            encode(&request()),
         ]
     },
 };

@@ -16,7 +16,7 @@ pub struct Honest {
 }
 
 impl Honest {
-    fn statement(&self, provider: ProviderId, nonce: Option<Nonce>) -> Statement {
+    pub fn statement(&self, provider: ProviderId, nonce: Option<Nonce>) -> Statement {
         let (block, ledger, time_ms) =
             (self.tip.chain.id(), Some(self.tip.hash), self.now.unix.as_millis() as u64);
         let claim = Claim { provider, block, ledger, time_ms, dissents: Vec::new(), nonce };

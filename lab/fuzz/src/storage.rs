@@ -32,6 +32,9 @@ pub const RELEASE: Target = Target {
             return;
         };
         let (disk, sound) = (MemoryDisk::new(), release.verify(drop).is_ok());
+        if let Ok(asked) = postcard::from_bytes(data) {
+            let _ = release.piece(asked);
+        }
         let mut download = Download::start(Arc::new(disk.clone()), release.pin()).unwrap();
         let _ = download.accept(Piece::Footer, Bytes::copy_from_slice(data));
         while let Some(&piece) = download.advance().unwrap().first() {

@@ -38,7 +38,7 @@ pub(crate) async fn serve(socket: Bound, sections: Sections, handle: Handle, tok
     let _ = axum::serve(listener, router(sections, handle, &token).into_make_service()).await;
 }
 
-fn router(sections: Sections, handle: Handle, token: &str) -> Router {
+pub(crate) fn router(sections: Sections, handle: Handle, token: &str) -> Router {
     let check_token = middleware::from_fn_with_state(guard::Token::new(token), guard::token);
     let private =
         sections.private.into_iter().map(|routes| routes.route_layer(check_token.clone()));

@@ -2,7 +2,7 @@
 //!
 //! On a node that does not trade, and on a relay while the book is empty, its tasks stay parked.
 
-mod channel;
+pub mod channel;
 mod counter;
 mod exchange;
 mod line;

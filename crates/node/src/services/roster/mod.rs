@@ -3,7 +3,7 @@
 //! A `Service::Roster` call is the BLAKE3 hash of the caller's notices. The answer is the callee's notices, or
 //! empty if they are the same. A note holds notices that its sender has just learnt, or that the receiver lacks.
 
-mod book;
+pub mod book;
 mod publish;
 
 use std::collections::BTreeSet;

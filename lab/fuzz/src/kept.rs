@@ -1,0 +1,71 @@
+//! The small files that a node keeps about its providers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_network::{PublicKey, Roster, Signed};
+use kestrel_node::parsers::{Book, Notices, load_blame};
+use kestrel_protocol::{Blame, Evidence};
+use kestrel_store::{MemoryDisk, replace_file};
+use serde_json::json;
+
+use crate::files::{key, network, whereabouts};
+use crate::fixture::{END_TIME, FIXTURE};
+use crate::peers::Honest;
+use crate::{Target, machine};
+
+fn blame_in(file: &[u8]) -> Vec<Blame> {
+    let disk = MemoryDisk::new();
+    replace_file(&disk, "blame.json", file).unwrap();
+    load_blame(&disk, &network().roster)
+}
+
+/// A node starts with the file, follows honest providers, and then catches them lying.
+pub const BLAME_FILE: Target = Target {
+    name: "blame_file",
+    run: |data| {
+        let blame = blame_in(data);
+        if !blame.is_empty() {
+            machine::live_with(blame);
+        }
+    },
+    seeds: || {
+        let (tip, now) = (FIXTURE.below_tip(0), machine::now(Duration::ZERO));
+        let statement = Box::new(Honest { tip, now }.statement(0, None));
+        let evidence = [
+            Evidence::BadContents { block: tip.chain.id() },
+            Evidence::BadHeader { parent: tip.chain.id(), cause: "too little work".into() },
+            Evidence::WrongLedger { statement, replayed: tip.hash, agreed_by: 1 },
+        ];
+        let file = |evidence| {
+            let blame = Blame { provider: 0, evidence, count: 2, until_unix: END_TIME as u64 + 1 };
+            let file = json!({ "version": 1, "keys": [PublicKey::from(&key())], "blame": [blame] });
+            assert_eq!(blame_in(file.to_string().as_bytes()), [blame]);
+            file.to_string().into()
+        };
+        evidence.map(file).into()
+    },
+};
+
+/// The bytes as the stored roster and addresses, and as a peer's. Only what was signed is taken.
+pub const NOTICES: Target = Target {
+    name: "notices",
+    run: |data| {
+        let Some(notices) = Notices::decode(data) else { return };
+        let mut told = Book::new(Arc::new(network()), Notices::default());
+        let _ = told.merge(notices.clone(), Duration::ZERO);
+        for book in [told, Book::new(Arc::new(network()), notices)] {
+            let (held, signed) = (book.notices(), signed());
+            assert!(held.roster.is_none() || held.roster == signed.roster);
+            assert!(held.moves.is_empty() || held.moves == signed.moves);
+            assert_eq!(book.roster().providers, network().roster.providers);
+        }
+    },
+    seeds: || vec![signed().encode()],
+};
+
+fn signed() -> Notices {
+    let (id, roster) = (network().id(), Roster { number: 2, ..network().roster });
+    let moves = vec![Signed::new(whereabouts(), &id, &key()).unwrap()];
+    Notices { roster: Some(Signed::new(roster, &id, &key()).unwrap()), moves }
+}
