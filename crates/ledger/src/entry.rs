@@ -73,8 +73,8 @@ impl Owner {
     /// Reads the fixed form.
     #[inline]
     pub fn from_bytes(fixed: &[u8; Self::BYTES]) -> Option<Self> {
-        let script = fixed.get(..2 + usize::from(fixed[1]))?;
-        Self::from_script(script).filter(|owner| owner.0 == *fixed)
+        let has_length = fixed[1] == 32 || fixed[1] == 20 && fixed[22..] == [0; 12];
+        (has_length && matches!(fixed[0], 0x00 | 0x51..=0x60)).then_some(Self(*fixed))
     }
 
     /// The fixed form.

@@ -116,8 +116,12 @@ impl<'a> Builder<'a> {
     #[inline]
     fn slot(&mut self, outpoint: OutPoint) -> u32 {
         let Self { moves: Moves { outpoints, .. }, slots, hasher, .. } = self;
-        let hash =
-            |outpoint: &OutPoint| hasher.hash_one((outpoint.txid.as_byte_array(), outpoint.vout));
+        let hash = |outpoint: &OutPoint| {
+            // As numbers, the txid is hashed in line.
+            let half =
+                |at: usize| u128::from_le_bytes(outpoint.txid.as_byte_array().as_chunks().0[at]);
+            hasher.hash_one((half(0), half(1), outpoint.vout))
+        };
         let entry = slots.entry(
             hash(&outpoint),
             |&slot| outpoints[slot as usize] == outpoint,

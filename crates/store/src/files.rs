@@ -74,7 +74,7 @@ impl Files {
     /// Moves layers out of memory, without waiting for the disk. The file has no name afterwards,
     /// so it goes when the last view of it does.
     pub fn write_scratch(&self, layers: &[Arc<Layer>]) -> Result<Table> {
-        let (span, source) = combine(layers);
+        let (span, source) = combine(layers)?;
         let name = self.scratch_name();
         let table = write_file(&*self.disk, &name, SumKind::Fast, &span, &source)
             .and_then(|_| self.open_just_written(&name));
@@ -84,7 +84,7 @@ impl Files {
 
     /// Writes layers as one durable table. A crash leaves all of it or nothing.
     pub fn write_snapshot(&self, layers: &[Arc<Layer>]) -> Result<Table> {
-        let (span, source) = combine(layers);
+        let (span, source) = combine(layers)?;
         let from =
             span.from.map_or("whole".to_owned(), |(block, _)| format!("{:08}", block.height));
         let name = format!("{:08}-{}-{from}{SNAPSHOT_SUFFIX}", span.height(), span.to.id.hash);

@@ -60,6 +60,8 @@ pub struct Limits {
     /// While blocks keep coming, this replaces `overlay_changes` and `undo_changes` if it is larger.
     /// [`Store::rest`](crate::Store::rest) ends that.
     pub burst_changes: usize,
+    /// A block with this many changes is worth a mapped file of its own, until it is sorted.
+    pub mapped_changes: usize,
 }
 
 impl Default for Limits {
@@ -71,20 +73,21 @@ impl Default for Limits {
             queued_flushes: 1,
             undo_changes: 10_000,
             burst_changes: 0,
+            mapped_changes: usize::MAX,
         }
     }
 }
 
 impl Limits {
-    /// A reorganisation's seven full blocks fit in memory, so nothing is sorted or written until
+    /// A reorganisation's seven full blocks fit in one run, so nothing is sorted until
     /// [`Store::rest`](crate::Store::rest).
     pub fn lean() -> Limits {
-        Limits { burst_changes: 80_000, ..Limits::default() }
+        Limits { burst_changes: 80_000, mapped_changes: 2_000, ..Limits::default() }
     }
 
     /// For a machine that can spare about 50 MB during a catch-up. Fewer and larger tables make
     /// lookups shorter, and are rewritten less often.
     pub fn roomy() -> Limits {
-        Limits { burst_changes: 120_000, queued_flushes: 2, ..Limits::default() }
+        Limits { burst_changes: 120_000, queued_flushes: 2, ..Limits::lean() }
     }
 }

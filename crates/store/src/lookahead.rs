@@ -24,8 +24,11 @@ impl LedgerView {
     /// Searches this view's tables, for a later [`Store::read_ahead`](crate::Store::read_ahead).
     pub fn look_ahead(&self, outpoints: &[OutPoint]) -> Result<Lookahead> {
         // The lowest layer is always a table.
-        let tables =
-            self.layers().split(|layer| layer.delta().is_some()).next().expect("there is a layer");
+        let tables = self
+            .layers()
+            .split(|layer| layer.changes().is_some())
+            .next()
+            .expect("there is a layer");
         let mut found = vec![None; outpoints.len()];
         search(&Overlay::default(), tables, outpoints, &mut found)?;
         Ok(Lookahead { at: tables[tables.len() - 1].span().end(), found })
@@ -55,7 +58,7 @@ pub(crate) fn search(
 ) -> Result<()> {
     outpoints.chunks(BATCH).zip(found.chunks_mut(BATCH)).try_for_each(|(outpoints, found)| {
         let mut batch = Batch::new(outpoints, found);
-        overlay.search(&mut batch);
-        tables.iter().rev().try_for_each(|layer| batch.search(layer.table()))
+        overlay.search(&mut batch)?;
+        tables.iter().rev().try_for_each(|layer| batch.search(layer.sorted()?))
     })
 }

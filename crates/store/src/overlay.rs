@@ -5,11 +5,14 @@ use std::sync::Arc;
 
 use hashbrown::HashTable;
 use kestrel_chain::OutPoint;
-use kestrel_ledger::{Delta, Entry};
 
+use crate::error::Result;
 use crate::layer::Layer;
-use crate::table::{Batch, entry_key};
+use crate::table::{Batch, Changes, Record, Row};
 use crate::task::Work;
+
+/// A full index makes room for this many times what it holds, so that a burst seldom rebuilds it.
+const GROWTH: usize = 3;
 
 #[derive(Default)]
 pub struct Overlay {
@@ -21,33 +24,30 @@ pub struct Overlay {
 /// Consecutive blocks. An outpoint's last change is found in one step, however many they are.
 #[derive(Default)]
 struct Run {
-    deltas: Deltas,
+    blocks: Blocks,
     places: HashTable<Place>,
-    changes: usize,
 }
 
-/// Each with the number of its first change. Numbers count through a block's spent entries, then
-/// its created ones, and on into the next block.
+/// Each with the number of its first row. Numbers run on from one block into the next.
 #[derive(Default)]
-struct Deltas(Vec<(u32, Arc<Delta>)>);
+struct Blocks(Vec<(u32, Arc<Layer>)>);
 
-impl Deltas {
+impl Blocks {
     fn end(&self) -> u32 {
-        let end = |(first, last): &(u32, Arc<Delta>)| {
-            first + (last.spent.len() + last.created.len()) as u32
-        };
-        self.0.last().map_or(0, end)
+        self.0.last().map_or(0, |(first, last)| first + last.unsorted_changes() as u32)
     }
 
-    /// The change, and whether it is a creation.
+    /// The block with this row, and the row's position there.
     #[inline]
-    fn read(&self, number: u32) -> (&(OutPoint, Entry), bool) {
-        let (first, delta) = &self.0[self.0.partition_point(|(first, _)| *first <= number) - 1];
-        let position = (number - first) as usize;
-        match position.checked_sub(delta.spent.len()) {
-            Some(position) => (&delta.created[position], true),
-            None => (&delta.spent[position], false),
-        }
+    fn locate(&self, number: u32) -> (&Changes, usize) {
+        let (first, block) = &self.0[self.0.partition_point(|(first, _)| *first <= number) - 1];
+        (block.changes().expect("only blocks are pushed"), (number - first) as usize)
+    }
+
+    #[inline]
+    fn row(&self, number: u32) -> &Row {
+        let (changes, at) = self.locate(number);
+        &changes.unchecked()[at]
     }
 }
 
@@ -72,8 +72,8 @@ impl Place {
     }
 
     #[inline]
-    fn is_of(self, key: u32, outpoint: &OutPoint, deltas: &Deltas) -> bool {
-        self.key == key && deltas.read(self.number).0.0 == *outpoint
+    fn is_of(self, key: u32, outpoint: &OutPoint, blocks: &Blocks) -> bool {
+        self.key == key && blocks.row(self.number).outpoint() == *outpoint
     }
 }
 
@@ -81,36 +81,36 @@ impl Overlay {
     /// An index of the blocks on top of `stack`.
     pub fn over(stack: &[Arc<Layer>]) -> Overlay {
         let tables =
-            stack.iter().rposition(|layer| layer.delta().is_none()).map_or(0, |last| last + 1);
+            stack.iter().rposition(|layer| layer.changes().is_none()).map_or(0, |last| last + 1);
         let mut overlay = Overlay::default();
         stack[tables..].iter().for_each(|layer| overlay.push(layer));
         overlay
     }
 
     pub fn blocks(&self) -> usize {
-        self.runs().map(|run| run.deltas.0.len()).sum()
+        self.runs().map(|run| run.blocks.0.len()).sum()
     }
 
     pub fn open_blocks(&self) -> usize {
-        self.open.deltas.0.len()
+        self.open.blocks.0.len()
     }
 
     pub fn open_changes(&self) -> usize {
-        self.open.changes
+        self.open.blocks.end() as usize
     }
 
-    pub fn push(&mut self, layer: &Layer) {
-        let Some(delta) = layer.delta() else { return };
-        let Run { deltas, places, changes } = &mut self.open;
-        let first = deltas.end();
-        deltas.0.push((first, delta.clone()));
-        *changes += layer.unsorted_changes();
+    pub fn push(&mut self, layer: &Arc<Layer>) {
+        let Some(changes) = layer.changes() else { return };
+        let Run { blocks, places } = &mut self.open;
+        let first = blocks.end();
+        blocks.0.push((first, layer.clone()));
         let rehash = |place: &Place| Place::hash(place.key);
-        // A spend often takes the place of a creation, so only those are sure to need room.
-        places.reserve(delta.created.len(), rehash);
-        for ((outpoint, _), number) in delta.spent.iter().chain(&delta.created).zip(first..) {
-            let key = Place::key(entry_key(outpoint));
-            let is_same = |place: &Place| place.is_of(key, outpoint, deltas);
+        if places.capacity() < places.len() + changes.len() {
+            places.reserve(changes.len().max(GROWTH * places.len()), rehash);
+        }
+        for (row, number) in changes.unchecked().iter().zip(first..) {
+            let key = Place::key(row.key());
+            let is_same = |place: &Place| place.is_of(key, &row.outpoint(), blocks);
             places.entry(Place::hash(key), is_same, rehash).insert(Place { key, number });
         }
     }
@@ -136,16 +136,21 @@ impl Overlay {
     }
 
     /// Settles the outpoints that these blocks mention.
-    pub fn search(&self, batch: &mut Batch) {
-        for run in self.runs().rev().filter(|run| run.changes > 0) {
-            batch.settle(|key, outpoint| {
+    pub fn search(&self, batch: &mut Batch) -> Result<()> {
+        let mut runs = self.runs().rev().filter(|run| !run.places.is_empty());
+        runs.try_for_each(|Run { blocks, places }| {
+            let guess = |key| {
                 let key = Place::key(key);
-                let is_same = |place: &Place| place.is_of(key, outpoint, &run.deltas);
-                let place = run.places.find(Place::hash(key), is_same)?;
-                let ((_, entry), created) = run.deltas.read(place.number);
-                Some(created.then_some(*entry))
-            });
-        }
+                Some(blocks.row(places.find(Place::hash(key), |place| place.key == key)?.number))
+            };
+            batch.settle(guess, |key, outpoint| {
+                let key = Place::key(key);
+                let is_same = |place: &Place| place.is_of(key, outpoint, blocks);
+                let Some(place) = places.find(Place::hash(key), is_same) else { return Ok(None) };
+                let (changes, at) = blocks.locate(place.number);
+                changes.entry(at).map(|(entry, created)| Some(created.then_some(entry)))
+            })
+        })
     }
 
     fn runs(&self) -> impl DoubleEndedIterator<Item = &Run> {

@@ -26,7 +26,7 @@ pub fn plan(
         return Some(round.next().map_or(0, |last| last + 1)..durable + count);
     }
     // Heavy blocks get snapshots in between, so that a restart has few of them to replay.
-    let scratch_bytes = || tables[durable..].iter().map(|it| it.table().bytes()).sum::<u64>();
+    let scratch_bytes = || tables[durable..].iter().map(|it| it.bytes()).sum::<u64>();
     if tables.len() - durable >= SCRATCH_TABLES || resting && scratch_bytes() >= SCRATCH_BYTES {
         return Some(durable..tables.len());
     }
@@ -56,10 +56,10 @@ fn outgrown(tables: &[Arc<Layer>]) -> Option<usize> {
     for (at, layer) in tables.iter().enumerate().rev() {
         // Changes to a whole ledger mostly cancel, so merging into one sooner frees space.
         let ratio = if layer.span().from.is_none() { 1 } else { MERGE_RATIO };
-        if above >= layer.table().bytes() * ratio {
+        if above >= layer.bytes() * ratio {
             oldest = Some(at);
         }
-        above += layer.table().bytes();
+        above += layer.bytes();
     }
     oldest
 }

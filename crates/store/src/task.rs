@@ -69,6 +69,11 @@ impl Work {
         result
     }
 
+    /// Whether it has neither succeeded nor failed yet.
+    pub fn is_due(&self) -> bool {
+        self.output.get().is_none()
+    }
+
     pub fn output(&self) -> Option<&Arc<Layer>> {
         self.output.get()?.as_ref()
     }

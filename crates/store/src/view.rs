@@ -58,7 +58,7 @@ impl LedgerView {
 
     pub fn entry(&self, outpoint: &OutPoint) -> Result<Option<Entry>> {
         for layer in self.layers().iter().rev() {
-            if let Some(last_change) = layer.table().entry(outpoint, Check::Always)? {
+            if let Some(last_change) = layer.sorted()?.entry(outpoint, Check::Always)? {
                 return Ok(last_change);
             }
         }
@@ -83,7 +83,7 @@ impl LedgerView {
     ) -> Result<Vec<(OutPoint, Entry)>> {
         let place = |outpoint: &OutPoint| (entry_key(outpoint), *outpoint);
         let start = Posting::at(owner, after.map_or(0, entry_key));
-        let tables = self.tables();
+        let tables = self.tables()?;
         let mut postings = Merge::new(&tables, Some(&start))?;
         let mut entries = Vec::new();
         while entries.len() < limit
@@ -103,7 +103,7 @@ impl LedgerView {
 
     /// Visits the whole ledger, in an order that is the same on every node.
     pub fn for_each_entry(&self, mut visit: impl FnMut(OutPoint, Entry)) -> Result<()> {
-        let mut rows = Merge::<Row>::new(&self.tables(), None)?;
+        let mut rows = Merge::<Row>::new(&self.tables()?, None)?;
         while let Some((row, table)) = rows.next()? {
             visit(row.outpoint(), table.decode(&row)?);
         }
@@ -148,8 +148,8 @@ impl LedgerView {
         self.layers().iter().filter_map(|layer| layer.on_disk()).try_for_each(Table::scrub)
     }
 
-    fn tables(&self) -> Vec<&Table> {
-        self.layers().iter().map(|layer| layer.table()).collect()
+    fn tables(&self) -> Result<Vec<&Table>> {
+        self.layers().iter().map(|layer| layer.sorted()).collect()
     }
 }
 

@@ -1,7 +1,6 @@
 //! The jobs that move the ledger.
 
 use std::fmt::Display;
-use std::sync::Arc;
 
 use kestrel_chain::Chain;
 use kestrel_protocol::{Done, Job, Resume, Stall};
@@ -152,11 +151,14 @@ impl Worker {
             return stalled(Stall::Missing);
         };
         let delta = match prepared.apply(&self.store, block.height()) {
-            Ok(Ok(delta)) => Arc::new(delta),
+            Ok(Ok(delta)) => delta,
             Ok(Err(error)) => return self.fail(error, block, observer),
             Err(error) => return self.fail(error, block, observer),
         };
-        let ledger = match self.store.commit(block, delta.clone()) {
+        // The moves are large, and their memory serves the commit.
+        let bundle = prepared.bundle.clone();
+        drop(prepared);
+        let ledger = match self.store.commit(block, &delta) {
             Ok(ledger) => ledger,
             Err(error) => return self.fail(error, block, observer),
         };
@@ -164,9 +166,9 @@ impl Worker {
             self.unlogged.push(block.clone());
         } else {
             self.complete_log();
-            self.reader.pieces.retire(block, &prepared.bundle);
+            self.reader.pieces.retire(block, &bundle);
         }
-        observer.applied(self.store.view(), &prepared.bundle, &delta);
+        observer.applied(self.store.view(), &bundle, &delta);
         Done::Applied { block: block.id(), ledger, held_from: self.held_from() }
     }
 

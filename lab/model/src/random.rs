@@ -39,6 +39,7 @@ impl Trial {
                 overlay_changes: rng.random_range(10..200),
                 undo_changes: rng.random_range(10..200),
                 burst_changes: (seed % 3) as usize * 150,
+                mapped_changes: (seed % 5) as usize * 10,
                 ..Default::default()
             },
             log_bytes: 1 << rng.random_range(13..22),

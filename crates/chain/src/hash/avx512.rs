@@ -15,6 +15,8 @@ use super::{Hash, one};
 const LANES: usize = 16;
 /// Fewer messages than this are faster one by one.
 const MIN_LANES: usize = 5;
+/// The same for pairs of Merkle nodes, which the other way hashes two or four at a time.
+const MIN_PAIRS: usize = 8;
 /// A message of more blocks than this would keep the other lanes waiting.
 const MAX_BLOCKS: usize = 16;
 
@@ -103,22 +105,25 @@ impl Lanes {
         mut done: impl FnMut(usize, Hash),
     ) {
         // Messages of one length go together, and only what is left over is mixed.
-        let mut waiting: [Vec<(usize, &[u8])>; MAX_BLOCKS] = Default::default();
+        let (mut waiting, mut counts) = ([[(0, &[][..]); LANES]; MAX_BLOCKS], [0; MAX_BLOCKS]);
         for (number, message) in messages {
-            let Some(batch) = waiting.get_mut(blocks(message) - 1) else {
+            let length = blocks(message) - 1;
+            let Some(batch) = waiting.get_mut(length) else {
                 done(number, one(message));
                 continue;
             };
-            batch.push((number, message));
-            if batch.len() == LANES {
+            batch[counts[length]] = (number, message);
+            counts[length] = (counts[length] + 1) % LANES;
+            if counts[length] == 0 {
                 batch
                     .iter()
                     .zip(self.batch(batch))
                     .for_each(|(&(number, _), hash)| done(number, hash));
-                batch.clear();
             }
         }
-        for batch in waiting.concat().chunks(LANES) {
+        let mut left = Vec::with_capacity(counts.iter().sum());
+        waiting.iter().zip(counts).for_each(|(batch, count)| left.extend(&batch[..count]));
+        for batch in left.chunks(LANES) {
             if batch.len() < MIN_LANES {
                 batch.iter().for_each(|&(number, message)| done(number, one(message)));
             } else {
@@ -155,7 +160,7 @@ impl Lanes {
 
     /// Appends the hashes of the first pairs, and returns those too few to be worth a batch.
     pub(super) fn pairs<'a>(self, mut pairs: &'a [Block], parents: &mut Vec<Hash>) -> &'a [Block] {
-        while pairs.len() >= 2 * MIN_LANES {
+        while pairs.len() >= MIN_PAIRS {
             let (batch, rest) = pairs.split_at(pairs.len().min(LANES));
             let hashes = self.vectorize(
                 #[inline(always)]

@@ -87,7 +87,7 @@ impl Release {
     /// Writes the snapshot of `view` as the file `name`. The bytes depend on the block alone.
     /// Whether the block is deep enough to publish is the caller's to judge.
     pub fn build(view: &LedgerView, disk: &dyn Disk, name: &str) -> Result<Release> {
-        let (span, source) = combine(view.layers());
+        let (span, source) = combine(view.layers())?;
         let draft = format!("{name}.draft");
         write_file(disk, &draft, SumKind::Secure, &span, &source)
             .and_then(|file| publish(disk, file, &draft, name).during("save", name))

@@ -2,6 +2,7 @@
 
 mod upkeep;
 
+use std::borrow::Borrow;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -17,7 +18,7 @@ use crate::lookahead::Lookahead;
 use crate::overlay::Overlay;
 use crate::release::{Pin, Release};
 use crate::resume::{Resumed, chain_at, resume};
-use crate::table::Span;
+use crate::table::{Changes, Span};
 use crate::task::Work;
 use crate::view::{LedgerView, Reader};
 
@@ -63,8 +64,8 @@ pub struct Store {
     abandoned: Vec<Arc<Layer>>,
     /// Commits to wait before a failed task is tried again.
     retry_in: u64,
-    /// A block has come since the last [`Store::rest`].
-    in_burst: bool,
+    /// The blocks that have come since the last [`Store::rest`].
+    burst_blocks: usize,
 }
 
 impl Store {
@@ -75,10 +76,8 @@ impl Store {
         let ledger = genesis.ledger_hash();
         let span =
             Span { network: ledger, from: None, to: genesis_point, ledger, marks: Vec::new() };
-        let first = Layer::of_block(
-            span,
-            Arc::new(Delta { created: genesis.entries().collect(), ..Delta::default() }),
-        );
+        let created = Delta { created: genesis.entries().collect(), ..Delta::default() };
+        let first = Layer::of_block(span, Changes::new(&created, |_| None));
         let mut store = Store {
             files: Arc::new(Files::new(disk, pin)),
             params,
@@ -93,7 +92,7 @@ impl Store {
             retired: Vec::new(),
             abandoned: Vec::new(),
             retry_in: 0,
-            in_burst: false,
+            burst_blocks: 0,
         };
         store.resume(&BTreeSet::new())?;
         Ok(store)
@@ -164,20 +163,21 @@ impl Store {
     }
 
     /// Adds a child of the tip, and returns the new ledger hash. An error leaves the tip where it was.
-    pub fn commit(&mut self, block: &Chain, delta: impl Into<Arc<Delta>>) -> Result<LedgerHash> {
+    pub fn commit(&mut self, block: &Chain, delta: impl Borrow<Delta>) -> Result<LedgerHash> {
         if block.header().prev_blockhash != self.chain().hash()
             || block.height() != self.chain().height() + 1
         {
             return Err(Error::NotNext { height: block.height() });
         }
-        self.in_burst = true;
+        self.burst_blocks += 1;
         self.collect();
         self.retry_in = self.retry_in.saturating_sub(1);
         self.make_room()?;
 
-        let delta = delta.into();
-        let ledger = self.ledger_hash().next(block.id(), &delta);
-        let layer = Layer::of_block(self.view().top().next(block.checkpoint(), ledger), delta);
+        let delta = delta.borrow();
+        let ledger = self.ledger_hash().next(block.id(), delta);
+        let span = self.view().top().next(block.checkpoint(), ledger);
+        let layer = Layer::of_block(span, self.place(delta));
         self.overlay.push(&layer);
         let layers = self.layers().iter().cloned().chain([layer]).collect();
         self.recent.push_back(LedgerView::new(block.clone(), self.supply, layers));

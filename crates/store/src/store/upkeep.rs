@@ -3,11 +3,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use kestrel_ledger::Delta;
+
 use super::Store;
 use crate::error::{Error, Result};
 use crate::layer::{Layer, locate};
 use crate::limits::{LARGE_TABLE_BYTES, MAX_SCRATCH_TABLES, MAX_UNSAVED_BYTES, RETRY_BLOCKS};
 use crate::plan::{plan, plan_relief};
+use crate::table::Changes;
 use crate::task::{Chore, Target, Task, Work};
 use crate::view::LedgerView;
 
@@ -16,8 +19,7 @@ impl Store {
     /// task has run; the result is picked up without being handed back.
     pub fn next_task(&mut self) -> Option<Task> {
         self.collect();
-        if let Some(flush) =
-            self.overlay.flushes().find(|work| is_unclaimed(work) && work.output().is_none())
+        if let Some(flush) = self.overlay.flushes().find(|work| is_unclaimed(work) && work.is_due())
         {
             return Some(Task(Chore::Merge(flush.clone())));
         }
@@ -28,7 +30,7 @@ impl Store {
             return None;
         }
         let undo_height = self.recent[0].block().height;
-        let (snapshot_blocks, resting) = (self.limits.snapshot_blocks, !self.in_burst);
+        let (snapshot_blocks, resting) = (self.limits.snapshot_blocks, self.burst_blocks == 0);
         let run = plan(self.tables(), self.durable, undo_height, snapshot_blocks, resting)?;
         let work = Work::new(&self.files, &self.layers()[run], Target::Snapshot);
         Some(Task(Chore::Merge(self.running.insert(work).clone())))
@@ -45,7 +47,7 @@ impl Store {
     /// Gives up the memory of a burst. Call it when no block has come for a while, then ask for tasks.
     pub fn rest(&mut self) {
         self.abandoned.clear();
-        if std::mem::take(&mut self.in_burst) && self.limits.burst_changes > 0 {
+        if std::mem::take(&mut self.burst_blocks) > 0 && self.limits.burst_changes > 0 {
             if self.overlay.open_changes() >= self.limits.overlay_changes {
                 self.split_run();
                 self.finish_flushes(0);
@@ -76,9 +78,19 @@ impl Store {
         &self.layers()[self.layers().len() - self.overlay.open_blocks()..]
     }
 
+    /// The changes of the next block. In a short burst, such as a reorganisation, a large block that
+    /// memory has no room for goes to a mapped file as it is. Sorting it would take ten times as long.
+    pub(super) fn place(&self, delta: &Delta) -> Changes {
+        let count = delta.spent.len() + delta.created.len();
+        let is_mapped = count >= self.limits.mapped_changes
+            && self.burst_blocks <= self.limits.undo_blocks
+            && self.overlay.open_changes() + count >= self.limits.overlay_changes;
+        Changes::new(delta, |rows| is_mapped.then(|| self.scratch().hold(rows).ok())?)
+    }
+
     /// A limit on changes in memory, raised during a burst.
     pub(super) fn allowance(&self, changes: usize) -> usize {
-        if self.in_burst { changes.max(self.limits.burst_changes) } else { changes }
+        if self.burst_blocks > 0 { changes.max(self.limits.burst_changes) } else { changes }
     }
 
     /// The tip's layers below the overlay.
@@ -97,7 +109,10 @@ impl Store {
     /// Sees all but the newest `spared` flushes done, here if no task has got to them.
     pub(super) fn finish_flushes(&mut self, spared: usize) {
         for work in self.overlay.flushes().rev().skip(spared) {
-            work.run().expect("blocks in memory can always be merged there");
+            // Only a block with damaged rows can't be merged in memory, and `repair` goes back from it.
+            if let Err(error) = work.run() {
+                tracing::warn!(%error, "could not sort the newest blocks");
+            }
         }
         self.collect();
     }
@@ -107,7 +122,7 @@ impl Store {
         let scratch = self.durable..self.tables().len();
         let in_memory =
             self.layers()[scratch.clone()].iter().filter(|layer| layer.on_disk().is_none());
-        if in_memory.map(|layer| layer.table().bytes()).sum::<u64>() > MAX_UNSAVED_BYTES {
+        if in_memory.map(|layer| layer.bytes()).sum::<u64>() > MAX_UNSAVED_BYTES {
             let inputs = self.layers()[scratch].to_vec();
             self.merge_now(&inputs, Target::Scratch).map_err(|_| Error::OutOfSpace)?;
         }
@@ -152,7 +167,7 @@ impl Store {
             None => std::slice::from_ref(output),
         };
         // Otherwise a reply could be the last to let go of one, and would wait for it to be freed.
-        let large = |layer: &&Arc<Layer>| layer.table().bytes() > LARGE_TABLE_BYTES;
+        let large = |layer: &&Arc<Layer>| layer.bytes() > LARGE_TABLE_BYTES;
         self.retired.extend(obsolete.iter().filter(large).cloned());
         let durable = &self.layers()[..self.durable];
         let in_use = |name: &str| durable.iter().any(|layer| layer.file_name() == Some(name));

@@ -26,12 +26,26 @@ impl<'a> Batch<'a> {
         Batch { outpoints, found, open: outpoints.iter().map(entry_key).zip(0..).collect() }
     }
 
-    /// Settles each outpoint for which `last_change` gives an entry or its absence.
+    /// Settles the outpoints that some blocks mention. `guess` gives the row that a key probably has
+    /// there, and None only if it has none. `last_change` then gives the entry or its absence.
     #[inline]
-    pub fn settle(&mut self, mut last_change: impl FnMut(u64, &OutPoint) -> Option<Option<Entry>>) {
-        self.open.retain(|&(key, at)| {
-            last_change(key, &self.outpoints[at]).map(|entry| self.found[at] = entry).is_none()
-        });
+    pub fn settle<'r>(
+        &mut self,
+        guess: impl Fn(u64) -> Option<&'r Row>,
+        last_change: impl Fn(u64, &OutPoint) -> Result<Option<Option<Entry>>>,
+    ) -> Result<()> {
+        let guesses = self.open.iter().enumerate();
+        let likely: Vec<_> =
+            guesses.filter_map(|(at, &(key, _))| Some((at, guess(key)?))).collect();
+        black_box(likely.iter().fold(0, |sum, (_, row)| sum ^ row.touch()));
+        for &(place, _) in likely.iter().rev() {
+            let (key, at) = self.open[place];
+            if let Some(entry) = last_change(key, &self.outpoints[at])? {
+                self.found[at] = entry;
+                self.open.swap_remove(place);
+            }
+        }
+        Ok(())
     }
 
     /// Settles the outpoints that `table` mentions. Tables must come newest first.

@@ -1,5 +1,6 @@
 //! An immutable, sorted account of what a run of blocks changed. `docs/storage.md` has the format.
 
+mod changes;
 mod lookup;
 mod merge;
 mod pages;
@@ -14,6 +15,7 @@ use kestrel_ledger::{Entry, LedgerHash, Owner};
 use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 
+pub use changes::Changes;
 pub use lookup::{BATCH, Batch};
 pub use merge::Merge;
 pub use pages::{Check, Footer, Pages, SumKind};

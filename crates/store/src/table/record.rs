@@ -31,10 +31,10 @@ pub trait Record: FromBytes + IntoBytes + Immutable + Unaligned + Copy + 'static
     /// The weight is this many bytes at the record's end.
     const WEIGHT_BYTES: usize;
 
-    /// The record of an entry's creation (weight 1) or spending (weight -1).
-    fn new(outpoint: &OutPoint, entry: &Entry, weight: i8) -> Self;
+    /// What a row's creation or spending means for this section.
+    fn of(row: &Row) -> Self;
     /// That record's key.
-    fn key_of(outpoint: &OutPoint, entry: &Entry) -> u64;
+    fn key_of(row: &Row) -> u64;
 
     /// Evenly spread. Records are sorted by it, and then by their fact.
     fn key(&self) -> u64;
@@ -92,6 +92,20 @@ pub struct Row {
 
 impl Row {
     #[inline]
+    pub fn new(outpoint: &OutPoint, entry: &Entry, weight: i8) -> Row {
+        let (txid, vout) = (outpoint.txid.to_byte_array(), outpoint.vout.into());
+        let entry = entry.to_bytes();
+        Row { txid, vout, entry, entry_sum: Row::sum(&entry).into(), weight }
+    }
+
+    /// The first two fields of the entry's fixed form, unchecked.
+    #[inline]
+    fn amount_and_owner(&self) -> (i64, &[u8; Owner::BYTES]) {
+        let (amount, rest) = self.entry.split_first_chunk().expect("an entry has an amount");
+        (i64::from_le_bytes(*amount), rest.first_chunk().expect("an entry has an owner"))
+    }
+
+    #[inline]
     fn sum(entry: &[u8; Entry::BYTES]) -> u32 {
         twox_hash::XxHash3_64::oneshot(entry) as u32
     }
@@ -118,15 +132,13 @@ impl Record for Row {
     const WEIGHT_BYTES: usize = 1;
 
     #[inline]
-    fn new(outpoint: &OutPoint, entry: &Entry, weight: i8) -> Row {
-        let (txid, vout) = (outpoint.txid.to_byte_array(), outpoint.vout.into());
-        let entry = entry.to_bytes();
-        Row { txid, vout, entry, entry_sum: Row::sum(&entry).into(), weight }
+    fn of(row: &Row) -> Row {
+        *row
     }
 
     #[inline]
-    fn key_of(outpoint: &OutPoint, _: &Entry) -> u64 {
-        entry_key(outpoint)
+    fn key_of(row: &Row) -> u64 {
+        row.key()
     }
 
     #[inline]
@@ -156,14 +168,14 @@ impl Record for Balance {
     const WEIGHT_BYTES: usize = 8;
 
     #[inline]
-    fn new(_: &OutPoint, entry: &Entry, weight: i8) -> Balance {
-        let change = entry.amount.0.cast_signed().wrapping_mul(weight.into());
-        Balance { owner: *entry.owner.as_bytes(), change: change.into() }
+    fn of(row: &Row) -> Balance {
+        let (amount, owner) = row.amount_and_owner();
+        Balance { owner: *owner, change: amount.wrapping_mul(row.weight.into()).into() }
     }
 
     #[inline]
-    fn key_of(_: &OutPoint, entry: &Entry) -> u64 {
-        owner_key(entry.owner.as_bytes())
+    fn key_of(row: &Row) -> u64 {
+        owner_key(row.amount_and_owner().1)
     }
 
     #[inline]
@@ -205,13 +217,14 @@ impl Record for Posting {
     const WEIGHT_BYTES: usize = 1;
 
     #[inline]
-    fn new(outpoint: &OutPoint, entry: &Entry, weight: i8) -> Posting {
-        Posting { weight, ..Posting::at(&entry.owner, entry_key(outpoint)) }
+    fn of(row: &Row) -> Posting {
+        let (owner_key, entry_key) = (Posting::key_of(row).into(), row.key().into());
+        Posting { owner_key, entry_key, weight: row.weight }
     }
 
     #[inline]
-    fn key_of(_: &OutPoint, entry: &Entry) -> u64 {
-        owner_key(entry.owner.as_bytes())
+    fn key_of(row: &Row) -> u64 {
+        Balance::key_of(row)
     }
 
     #[inline]

@@ -4,8 +4,7 @@ use std::hint::black_box;
 use std::ops::Range;
 
 use bytes::Bytes;
-use kestrel_chain::{Header, OutPoint};
-use kestrel_ledger::{Delta, Entry, Owner};
+use kestrel_chain::Header;
 use zerocopy::IntoBytes;
 
 use super::record::{Balance, Bucket, Indexed, SECTIONS, Section};
@@ -18,20 +17,8 @@ use crate::limits::{HUGE_PAGE_BYTES, PIECE_BYTES};
 
 /// Consecutive runs of blocks, oldest first.
 pub enum Source<'a> {
-    Blocks(Vec<(&'a Header, &'a Delta)>),
+    Blocks(Vec<(&'a Header, &'a [Row])>),
     Tables(Vec<&'a Table>),
-}
-
-type Change<'a> = (&'a (OutPoint, Entry), i8);
-
-fn changes<'a>(blocks: &[(&Header, &'a Delta)]) -> impl Iterator<Item = Change<'a>> {
-    blocks.iter().flat_map(|(_, delta)| {
-        delta
-            .spent
-            .iter()
-            .map(|change| (change, -1))
-            .chain(delta.created.iter().map(|change| (change, 1)))
-    })
 }
 
 /// Writes the file `name`, and returns it still open and not yet synced.
@@ -126,7 +113,7 @@ impl<'a> Writer<'a> {
     fn write_records<R: Record>(&mut self, source: &Source) -> Result<Vec<u64>> {
         let mut keys = Vec::new();
         self.write_section(R::SECTION, |writer| match source {
-            Source::Blocks(blocks) => sum_in_order(changes(blocks), |key, total: &R| {
+            Source::Blocks(blocks) => sum_in_order(blocks, |key, total: &R| {
                 keys.push(key);
                 writer.write(total.as_bytes())
             }),
@@ -253,27 +240,23 @@ impl Written {
 }
 
 /// Visits, in order, the total of each fact that does not cancel.
-fn sum_in_order<'a, R: Record>(
-    changes: impl Iterator<Item = Change<'a>>,
+fn sum_in_order<R: Record>(
+    blocks: &[(&Header, &[Row])],
     mut visit: impl FnMut(u64, &R) -> Result<()>,
 ) -> Result<()> {
     // Only keys and references are sorted, which is quick and takes a fraction of the memory.
-    let mut order = Vec::new();
-    changes
-        .for_each(|(change, weight)| order.push((R::key_of(&change.0, &change.1), change, weight)));
-    let order = sorted_by_even_key(order, |&(key, ..)| key);
-    let record = |&(_, (outpoint, entry), weight): &(u64, &(OutPoint, Entry), i8)| {
-        R::new(outpoint, entry, weight)
-    };
+    let mut order = Vec::with_capacity(blocks.iter().map(|(_, rows)| rows.len()).sum());
+    for (_, rows) in blocks {
+        order.extend(rows.iter().map(|row| (R::key_of(row), row)));
+    }
+    let order = sorted_by_even_key(order, |&(key, _)| key);
+    let record = |&(_, row): &(u64, &Row)| R::of(row);
     let (mut tied, mut done, mut fetched) = (Vec::new(), 0, 0);
     for run in order.chunk_by(|a, b| a.0 == b.0) {
         if done >= fetched {
             // The changes lie all over memory. Reading a batch at once overlaps the cache misses.
             fetched = order.len().min(done + BATCH);
-            let touch = |sum, (_, (outpoint, entry), _): &(_, &(OutPoint, Entry), _)| {
-                sum ^ outpoint.vout ^ u32::from(entry.owner.as_bytes()[Owner::BYTES - 1])
-            };
-            black_box(order[done..fetched].iter().fold(0, touch));
+            black_box(order[done..fetched].iter().fold(0, |sum, (_, row)| sum ^ row.touch()));
         }
         done += run.len();
         if let [only] = run {

@@ -1,10 +1,12 @@
 //! Damaged, missing, stale and foreign files, and a full disk, cost time and nothing else.
 
-use std::io::Write;
-use std::sync::Arc;
+use std::io::{self, Write};
+use std::sync::{Arc, Mutex};
 
+use bytes::Bytes;
 use kestrel_chain::Chain;
-use kestrel_store::{Disk, Error, Folder, MemoryDisk, Store, replace_file};
+use kestrel_store::{Appender, Disk, Error, FileInfo, Folder, Limits, MemoryDisk};
+use kestrel_store::{Store, replace_file};
 
 use crate::world::{SMALL, World, heights, names};
 
@@ -162,4 +164,69 @@ fn revalidation_finds_damage_that_no_read_has_touched() {
     let mut store = world.open(&disk);
     store.revalidate(&main).unwrap();
     assert_eq!(store.chain().height(), RELEASE_HEIGHT);
+}
+
+/// Maps every scratch file with one bit flipped, while it is told where.
+struct Misreading(MemoryDisk, Mutex<Option<usize>>);
+
+impl Disk for Misreading {
+    fn list(&self) -> io::Result<Vec<FileInfo>> {
+        self.0.list()
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn Appender>> {
+        self.0.create(name)
+    }
+
+    fn map(&self, name: &str) -> io::Result<Bytes> {
+        let mut bytes = self.0.map(name)?.to_vec();
+        self.1.lock().unwrap().inspect(|at| bytes[*at] ^= 1 << (at % 8));
+        Ok(bytes.into())
+    }
+
+    fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_at(name, offset, buffer)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.0.sync_names()
+    }
+}
+
+#[test]
+fn a_misread_row_of_a_mapped_block_is_never_served_or_saved() {
+    let limits = Limits { overlay_changes: 1, burst_changes: 999, mapped_changes: 1, ..SMALL };
+    let mut world = World::new(2, limits);
+    world.load = 60;
+    let main = world.grow(&world.genesis(), 7);
+    let delta = &world.block(main.id()).delta;
+    let bytes = 87 * (delta.spent.len() + delta.created.len());
+    for (at, is_asked) in (0..87).chain(bytes - 87..bytes).flat_map(|at| [(at, true), (at, false)])
+    {
+        let disk = Arc::new(Misreading(MemoryDisk::new(), Mutex::default()));
+        let mut store = Store::open(disk.clone(), world.options.clone()).unwrap();
+        world.follow(&mut store, main.parent().unwrap());
+        store.rest();
+        *disk.1.lock().unwrap() = Some(at);
+        world.step(&mut store, &main).unwrap();
+        *disk.1.lock().unwrap() = None;
+        if !is_asked {
+            store.rest();
+            store.run_tasks().unwrap();
+        } else {
+            assert!(matches!(world.check(store.view()), Err(Error::Damaged { .. })), "{at}");
+        }
+        assert!(store.repair().unwrap(), "{at}");
+        assert_eq!(store.chain().height(), 5);
+        world.follow(&mut store, &main);
+        world.check(store.view()).unwrap();
+    }
 }

@@ -55,6 +55,7 @@ fn limits() -> impl Strategy<Value = Limits> {
         0..4usize,
         0..100usize,
         0..200usize,
+        0..30usize,
     )
         .prop_map(
             |(
@@ -64,6 +65,7 @@ fn limits() -> impl Strategy<Value = Limits> {
                 queued_flushes,
                 undo_changes,
                 burst_changes,
+                mapped_changes,
             )| {
                 Limits {
                     snapshot_blocks,
@@ -72,6 +74,7 @@ fn limits() -> impl Strategy<Value = Limits> {
                     queued_flushes,
                     undo_changes,
                     burst_changes,
+                    mapped_changes,
                 }
             },
         )

@@ -23,6 +23,7 @@ pub const SMALL: Limits = Limits {
     queued_flushes: 1,
     undo_changes: 40,
     burst_changes: 0,
+    mapped_changes: usize::MAX,
 };
 
 pub fn owner(number: u8) -> Owner {
