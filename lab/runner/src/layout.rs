@@ -69,6 +69,15 @@ impl Layout {
             "{servers} servers among {count} hosts: servers and lite nodes each need at least one"
         );
         let machines = hosts.iter().map(|host| resolve(host)).collect::<Result<Vec<_>>>()?;
+        // Debian gives a machine's own name a loopback address, where no other would reach it.
+        if machines.iter().any(|machine| !machine.ip().is_loopback())
+            && let Some(at) = machines.iter().position(|machine| machine.ip().is_loopback())
+        {
+            let host = &hosts[at];
+            anyhow::bail!(
+                "the host {host:?} is on loopback here, but others are not; give its address"
+            );
+        }
         let most = cast.nodes.div_ceil((count - servers) as u32).max(cast.at_home);
         let ports = offset(MAX_FULL_NODES + 2 * (cast.providers + most) + cast.traders.min(most));
         for machine in &machines {
@@ -222,6 +231,15 @@ mod tests {
             assert_eq!(all.len() as u32, 2 * (14 + nodes) + 2 - at_home);
             assert_eq!(all.iter().collect::<BTreeSet<_>>().len(), all.len());
         }
+    }
+
+    #[test]
+    fn a_host_on_loopback_is_refused_among_hosts_elsewhere() {
+        let cast = Cast { providers: 1, nodes: 1, traders: 0, at_home: 0 };
+        let spread = |hosts: [&str; 2]| Layout::spread(&hosts.map(String::from), 1, 0, cast).err();
+        let error = spread(["127.0.1.1", "192.0.2.1"]).unwrap().to_string();
+        assert!(error.contains("127.0.1.1") && error.contains("loopback"), "{error}");
+        assert!(spread(["192.0.2.2", "192.0.2.1"]).is_none());
     }
 
     #[test]
