@@ -38,5 +38,5 @@ drops calls to the other four fifths.
 | `full-block` | 1.79 | 1.82 |
 | `liars` | 0.85 | 0.86 |
 
-In real runs, relays earn their part in the same way, but leaves open no port. So those runs leave out the providers'
-unanswered calls.
+In real runs, relays earn their part in the same way. A leaf there names a port on which nothing listens, so a provider's
+call is refused at once, where a real router would more often leave it unanswered.

@@ -52,7 +52,7 @@ fn node(folder: &Path, blocks: usize, limits: Limits, log_bytes: Option<u64>) ->
         worker
             .run(Job::CheckBundle { from: PeerId(0), block: block.chain.clone(), parts }, &mut ());
         worker.run(Job::Apply { block: block.chain }, &mut ());
-        std::iter::from_fn(|| worker.next_task()).for_each(|task| task.run().unwrap());
+        worker.run_tasks().unwrap();
     }
     network
 }

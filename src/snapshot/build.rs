@@ -112,7 +112,7 @@ fn go_back(worker: &mut Worker, network: &Network, height: u32) -> anyhow::Resul
         if !matches!(worker.run(Job::Apply { block }, &mut ()), Some(Done::Applied { .. })) {
             break;
         }
-        std::iter::from_fn(|| worker.next_task()).try_for_each(|task| task.run())?;
+        worker.run_tasks()?;
     }
     let held: Vec<u32> = snapshots.iter().map(|block| block.height).collect();
     ensure!(

@@ -10,8 +10,6 @@ pub const MAX_LEAVES: usize = 1 << MAX_DEPTH;
 pub(crate) const SLICE_DEPTH: usize = 7;
 /// Leaves in every slice but a block's last.
 pub const SLICE_LEAVES: usize = 1 << SLICE_DEPTH;
-/// Slices in the largest block.
-pub const MAX_SLICES: usize = MAX_LEAVES / SLICE_LEAVES;
 /// No bundle, outline or slice is longer than this on the wire. At worst, a transaction's compact
 /// form is a ninth longer than the transaction.
 pub const MAX_WIRE_BYTES: usize = 1_150_000;

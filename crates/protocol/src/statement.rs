@@ -23,7 +23,8 @@ pub struct Claim {
     /// Its ledger hash after that block, or `None` while it is still replaying towards it.
     #[serde(with = "zero_for_none")]
     pub ledger: Option<LedgerHash>,
-    /// Its own clock, in Unix milliseconds. Strictly increasing while it runs.
+    /// Its own clock, in Unix milliseconds. It never goes back while it runs, and only answers to
+    /// nonces share an instant.
     pub time_ms: u64,
     /// Blocks on heavier branches that its full node rejects or can't get.
     pub dissents: Vec<BlockId>,

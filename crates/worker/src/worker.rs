@@ -78,6 +78,11 @@ impl Worker {
         task
     }
 
+    /// Runs every task that is due, on this thread.
+    pub fn run_tasks(&mut self) -> Result<()> {
+        std::iter::from_fn(|| self.next_task()).try_for_each(Task::run)
+    }
+
     /// Lookups that spare threads can do for checked blocks a little ahead. Ask after each ledger job.
     pub fn glances(&self) -> impl Iterator<Item = Glance> {
         // The very next block would only wait for its own.

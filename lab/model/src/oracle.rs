@@ -102,9 +102,7 @@ pub fn advance(worker: &mut Worker, block: &Chain, wire: Bytes) -> Result<()> {
             Some(Done::Applied { .. }) => {}
             other => bail!("a sound worker can't apply block {height}: {other:?}"),
         }
-        while let Some(task) = worker.next_task() {
-            task.run()?;
-        }
+        worker.run_tasks()?;
     }
     Ok(())
 }

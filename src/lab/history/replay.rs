@@ -145,7 +145,7 @@ pub fn run() -> anyhow::Result<()> {
             .try_for_each(|thread| thread.join().expect("it does not panic"))?;
         anyhow::Ok((stretches?, caller.join().expect("it does not panic")?))
     })?;
-    std::iter::from_fn(|| worker.next_task()).try_for_each(Task::run)?;
+    worker.run_tasks()?;
 
     calls.sort();
     let call_ms = |percent: usize| {

@@ -270,10 +270,10 @@ impl Machine {
 
     pub(super) fn on_outline_checked(&mut self, block: BlockId, verdict: Verdict) {
         let Some(spread) = self.downloads.spread(block) else {
-            return if self.replay.held.contains(&block) {
-            } else {
-                self.out.job(Job::Forget { block })
-            };
+            if !self.replay.held.contains(&block) {
+                self.out.job(Job::Forget { block });
+            }
+            return;
         };
         spread.outlines = spread.outlines.saturating_sub(1);
         let Verdict::Good { slices } = verdict else { return };
