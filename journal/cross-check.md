@@ -48,6 +48,26 @@ replay ends within 2 s and is not announced, or each block would cost the swarm 
 A liar does gain the right to stay current without ever giving a hash. Two rules leant on current providers giving one: the
 wait before a revalidation, which is now 45 s at most for such a provider, and the early end of blame, which now ignores it.
 
+## Providers that come back
+
+With 489013 fixed, 30,000 fresh seeds passed. But most seeds with an invalid block have so many liars that promise 3 excuses
+it. `lab faults --contested` keeps the backers just under half, and failed 11 of its first 12,000 seeds:
+
+| Seeds | What happened | The rule now |
+|---|---|---|
+| 701, 1520, 2225, 6201, 7260 | Honest providers were back from a partition, but the node had no anchor for their clocks, and its next try was up to 30 s away. Their statements came by relay and counted for nothing | A roll call: absent providers that could outvote a block are asked before it is shown |
+| 4092 | A sleep closed the node's open visits, which then read as missed deadlines | The same |
+| 8015 | The node was cut off between the honest providers' statements and their headers, and called them unproven | They are absent, and the node must hear someone again |
+| 5852, 9278, 11582, 11953 | A provider had been far from the target for another reason. Its 15 s were used up when an invalid burst came, and it was behind before it could dissent | The time runs from when the target's branch outweighed its tip |
+
+Options for the first, neither built. Asking a provider as soon as relays bring its word misses one that came back a
+moment ago, as in 2225, and lets a relay with old statements make nodes dial. A shorter back-off narrows the gap and loads
+a returning provider all the time. The roll call costs nothing while most of the roster is in reach. Otherwise it adds
+1.8 s to a block, and a dial from each node to each absent provider.
+
+For the last, restarting the 15 s whenever a provider moves would be simpler. Laggards that keep their distance would then
+unsync every node at every block.
+
 ## The excuse in `conflict`
 
 The scenario lets nodes show its first invalid branch, because the honest providers lied 22 s earlier. As written no node

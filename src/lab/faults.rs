@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use anyhow::{Context as _, ensure};
-use kestrel_model::Trial;
+use kestrel_model::{Mix, Trial};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -18,6 +18,9 @@ pub struct Args {
     /// How many seeds. With one, the scenario and each host's last state are printed too
     #[arg(long, default_value_t = 1, value_name = "N")]
     count: u64,
+    /// Aim at promise 3: just under half of the providers back invalid blocks throughout
+    #[arg(long)]
+    contested: bool,
     #[command(flatten)]
     engine: EngineArgs,
 }
@@ -54,13 +57,16 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         format!("{failed} of {seeds} seeds failed, with {replies_checked} replies checked in {seconds:.1} s")
     })?;
     match totals.failures.first() {
-        Some((seed, _)) => anyhow::bail!("repeat the first with: kestrel lab faults --seed {seed}"),
+        Some((seed, _)) => {
+            let mix = if args.contested { " --contested" } else { "" };
+            anyhow::bail!("repeat the first with: kestrel lab faults{mix} --seed {seed}")
+        }
         None => Ok(()),
     }
 }
 
 fn try_seed(seed: u64, args: &Args) -> Totals {
-    let mut trial = Trial::new(seed);
+    let mut trial = Trial::new(if args.contested { Mix::Contested } else { Mix::Broad }, seed);
     trial.settings.trace = args.engine.trace;
     let (mut failures, outcome) = trial.run();
     if args.count == 1 {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use kestrel_chain::Chain;
 
 use crate::check::audit::Audit;
+use crate::check::roll_call::RollCall;
 use crate::check::roster::Roster;
 use crate::limits::{LONG_SLEEP, MAX_PROVIDERS, MESSAGE_BURST, MESSAGE_INTERVAL};
 use crate::net::announce::Announcer;
@@ -83,6 +84,7 @@ pub struct Machine {
     pub(crate) target: Chain,
     pub(crate) replay: Replay,
     pub(crate) roster: Roster,
+    pub(crate) roll_call: RollCall,
     pub(crate) audit: Audit,
     pub(crate) showing: Showing,
     pub(crate) signer: Option<Box<Signer>>,
@@ -123,6 +125,7 @@ impl Machine {
             tree: Tree::new(anchor, tip.clone()),
             target: tip.clone(),
             roster: Roster::new(&out, rules.roster.len(), blame),
+            roll_call: RollCall::default(),
             audit: Audit::new(tip.id(), ledger),
             showing: Showing::new(tip.clone(), now.elapsed),
             replay: Replay::new(tip, held_from),
@@ -294,6 +297,7 @@ impl Machine {
 
     fn on_wake(&mut self, slept: Duration) {
         self.roster.on_wake();
+        self.roll_call = RollCall::default();
         self.showing.on_wake(self.out.now);
         self.reconnect(slept >= LONG_SLEEP);
         if slept >= LONG_SLEEP {

@@ -145,6 +145,7 @@ impl Claims {
         if plot.tells(Lie::WrongLedgerHash) {
             claim.ledger = claim.ledger.map(|ledger| LedgerHash(plot.hash(&ledger.0)));
         }
+        claim.ledger.take_if(|_| plot.tells(Lie::NoLedgerHash));
         if claim == *honest {
             return None;
         }

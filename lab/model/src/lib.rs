@@ -29,7 +29,7 @@ use kestrel_scenario::{Action, Host, HostEvent, Report, Timeline};
 use kestrel_store::{LOG_BYTES, Limits};
 
 pub use phases::Breakdown;
-pub use random::Trial;
+pub use random::{Mix, Trial};
 
 /// Up to this many nodes get stores of their own, if the scenario strikes disks.
 const OWN_STORE_NODES: usize = 2_000;

@@ -1,6 +1,6 @@
 //! The model as a whole, and through it the product under faults.
 
-use kestrel_model::{Settings, Stores, Trial, play};
+use kestrel_model::{Mix, Settings, Stores, Trial, play};
 use kestrel_scenario::{Mode, Options, Promise, Report, Timeline};
 use rayon::prelude::*;
 
@@ -70,7 +70,7 @@ fn slow_processors_lengthen_waits_until_the_step_is_undone() {
 #[test]
 fn a_seed_repeats_its_run() {
     let run = |seed| {
-        let outcome = Trial::new(seed).run().1.unwrap();
+        let outcome = Trial::new(Mix::Broad, seed).run().1.unwrap();
         (outcome.events, outcome.hosts)
     };
     assert_eq!(run(1), run(1));
@@ -80,7 +80,7 @@ fn a_seed_repeats_its_run() {
 #[test]
 fn every_promise_holds_under_random_faults_and_every_node_recovers() {
     let runs: Vec<_> =
-        (0..SEEDS).into_par_iter().map(|seed| (seed, Trial::new(seed).run())).collect();
+        (0..SEEDS).into_par_iter().map(|seed| (seed, Trial::new(Mix::Broad, seed).run())).collect();
     let failures = runs.iter().flat_map(|(seed, (failures, _))| {
         failures.iter().map(move |failure| format!("kestrel lab faults --seed {seed}: {failure}\n"))
     });
@@ -94,4 +94,14 @@ fn every_promise_holds_under_random_faults_and_every_node_recovers() {
             reports.filter_map(|it| it.promises.get(&promise)).map(|it| it.checks).sum();
         assert!(checks > SEEDS, "{promise} was checked only {checks} times");
     }
+}
+
+#[test]
+fn a_minority_gets_no_invalid_block_shown_under_random_faults() {
+    let failures = (0..SEEDS).into_par_iter().flat_map_iter(|seed| {
+        let failures = Trial::new(Mix::Contested, seed).run().0.into_iter();
+        failures.map(move |it| format!("kestrel lab faults --contested --seed {seed}: {it}\n"))
+    });
+    let failures: String = failures.collect();
+    assert!(failures.is_empty(), "{failures}");
 }

@@ -20,6 +20,8 @@ pub enum Lie {
     Corrupt,
     /// Signs a ledger hash that no replay gives.
     WrongLedgerHash,
+    /// Signs its true tip, and never a ledger hash, as if it were always replaying.
+    NoLedgerHash,
     /// Stays this many blocks behind its full node.
     Stale { blocks: u32 },
     /// Keeps signing fresh heartbeats for the tip that it had when the lie began.

@@ -2,5 +2,7 @@
 
 pub(crate) mod audit;
 pub(crate) mod choice;
+pub(crate) mod growth;
+pub(crate) mod roll_call;
 pub(crate) mod roster;
 pub(crate) mod watch;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain};
 
 use super::choice::Choice;
+use super::growth::Growth;
 use super::watch::Watch;
 use crate::limits::{FIRST_BLAME, LONGEST_BLAME, PAROLE, SILENCE, UNPROVEN_AFTER};
 use crate::outbox::Outbox;
@@ -15,6 +16,7 @@ use crate::{Blame, Event, Evidence, ProviderId, ProviderReport, Standing};
 
 pub(crate) struct Roster {
     watches: Vec<Watch>,
+    pub growth: Growth,
     /// When a long run of headers last moved on. Until it ends, an unknown block is no one's fault.
     headers_came_at: Duration,
 }
@@ -41,7 +43,7 @@ impl Roster {
             watch.blamed = (!left.is_zero()).then(|| (out.now, out.now + left.min(LONGEST_BLAME)));
             watch.blame = Some(Box::new(blame));
         }
-        Self { watches, headers_came_at: Duration::ZERO }
+        Self { watches, growth: Growth::default(), headers_came_at: Duration::ZERO }
     }
 
     pub fn len(&self) -> usize {
@@ -71,6 +73,30 @@ impl Roster {
         let any = self.watches.iter().any(|watch| watch.standing == Standing::Current);
         let counted = if any { Standing::Current } else { Standing::Late };
         self.watches.iter().filter(move |watch| watch.standing == counted)
+    }
+
+    /// When the newest statement of a current provider was signed.
+    pub fn last_heard(&self) -> Option<Duration> {
+        self.current().filter_map(|watch| watch.heard).max()
+    }
+
+    /// The providers that have lost their say only because nothing came from them.
+    pub fn absent(&self) -> Vec<ProviderId> {
+        let is_absent =
+            |watch: &Watch| watch.standing == Standing::Silent || self.may_be_cut_off_from(watch);
+        self.iter().filter(|(_, watch)| is_absent(watch)).map(|(provider, _)| provider).collect()
+    }
+
+    /// Whether its header is missing, and no other provider has been heard since that was due.
+    fn may_be_cut_off_from(&self, watch: &Watch) -> bool {
+        watch.standing == Standing::Unproven
+            && watch.unresolved_since.map(|since| since + UNPROVEN_AFTER) > self.last_heard()
+    }
+
+    /// False while an absence may be this node's own, and nobody has been heard since `asked_at`.
+    pub fn rules_out_own_outage(&self, asked_at: Duration) -> bool {
+        !self.watches.iter().any(|watch| self.may_be_cut_off_from(watch))
+            || self.last_heard() >= Some(asked_at)
     }
 
     pub fn on_wake(&mut self) {
@@ -177,7 +203,7 @@ impl Roster {
         let reference = signed.min(reached(applied)).and_then(|height| target.ancestor(height));
         for provider in self.ids() {
             let unproven_at = self.unproven_at(&self[provider]);
-            let watch = &mut self[provider];
+            let watch = &mut self.watches[usize::from(provider)];
             watch.standing = if watch.blamed.is_some() {
                 Standing::Blamed
             } else if watch.heard.is_none_or(|heard| alarm.reached(now, heard + SILENCE)) {
@@ -185,7 +211,8 @@ impl Roster {
             } else if alarm.reached(now, unproven_at) {
                 Standing::Unproven
             } else {
-                watch.pace(now, alarm, choice, reference, choice.dissenting.contains(&provider))
+                let dissenting = choice.dissenting.contains(&provider);
+                watch.pace(now, alarm, choice, &self.growth, reference, dissenting)
             };
         }
         self.watches.iter().filter_map(|watch| self.lapses_at(watch)).for_each(|at| alarm.set(at));

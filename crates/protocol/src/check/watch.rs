@@ -6,6 +6,7 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain};
 
 use super::choice::Choice;
+use super::growth::Growth;
 use crate::limits::{
     CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, FRESH_FOR, HABITUALLY_LATE, LATE_AFTER, MAX_LAG, SILENCE,
 };
@@ -155,6 +156,7 @@ impl Watch {
         now: Duration,
         alarm: &mut Alarm,
         choice: &Choice,
+        growth: &Growth,
         reference: Option<&Chain>,
         dissenting: bool,
     ) -> Standing {
@@ -188,6 +190,8 @@ impl Watch {
         } else {
             // Only its own later word shows that it had no dissent to make. Without any, it falls silent.
             let since = *self.far_since.get_or_insert(now);
+            // It may have been far for another reason, and only now have something to dissent from.
+            let since = since.max(growth.outweighed(tip).unwrap_or_default());
             // Its latest word may be of a block whose header is still on its way.
             let is_understood = self.unresolved_since.is_none()
                 || self.standing == Standing::Behind

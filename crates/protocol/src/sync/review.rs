@@ -92,6 +92,7 @@ impl Machine {
 
     fn retarget(&mut self, target: Chain) {
         let previous = std::mem::replace(&mut self.target, target);
+        self.roster.growth.on_retarget(self.out.now, &previous, &self.target);
         if self.target.work() > previous.work() {
             self.showing.last_block_at = self.out.now;
         }
@@ -275,12 +276,14 @@ impl Machine {
         let has_asked_all = self.has_asked_all();
         let is_fresh = self.roster.current().any(|watch| watch.is_fresh(now));
         // A block stays once it is shown, so the first to answer must not get to choose it.
-        if let Some(wanted) = wanted.filter(|_| has_asked_all && is_fresh) {
-            self.show(wanted, choice);
+        if let Some(wanted) = wanted.filter(|_| has_asked_all && is_fresh)
+            && let Some(cleared) = self.clear_with_absentees(wanted)
+        {
+            self.show(&cleared, choice);
         }
         let quiet = Duration::from_secs(u64::from(self.rules.params.spacing_s * QUIET_INTERVALS));
         let quiet_at = self.showing.last_block_at + quiet;
-        let last_heard = self.roster.current().filter_map(|watch| watch.heard).max();
+        let last_heard = self.roster.last_heard();
         let valid_until = last_heard.map_or(now, |heard| heard + SILENCE).min(quiet_at);
 
         let (showing, alarm) = (&mut self.showing, &mut self.alarms.review);

@@ -224,6 +224,76 @@ fn a_provider_that_replays_for_ever_does_not_keep_a_repaired_one_blamed() {
 }
 
 #[test]
+fn silent_providers_that_could_outvote_a_block_are_asked_before_it_is_shown() {
+    for (are_back, shown) in [(true, "a1"), (false, "a2")] {
+        let mut bench = Bench::synced(5);
+        bench.change(0..3, |script| script.mute = true);
+        bench.wait(100);
+        assert_eq!(bench.standing(0), Standing::Silent);
+        bench.providers[..3].iter_mut().for_each(|script| script.mute = !are_back);
+        bench.reach(3..5, "a2");
+        bench.wait(2);
+        assert_eq!(bench.shows(), Ok(shown));
+    }
+}
+
+#[test]
+fn a_silent_minority_delays_no_block() {
+    let mut bench = Bench::synced(5);
+    bench.change(0..2, |script| script.mute = true);
+    bench.wait(100);
+    bench.reach(2..5, "a2");
+    assert_eq!(bench.shows(), Ok("a2"));
+}
+
+#[test]
+fn headers_lost_in_the_nodes_own_outage_cost_no_provider_its_say() {
+    let mut bench = Bench::synced(3);
+    bench.fork("b", "a1", 1);
+    bench.reach(2..3, "b2");
+    bench.change(0..3, |script| script.mute = true);
+    for provider in 0..2 {
+        bench.providers[usize::from(provider)].tip = "a2".into();
+        let last_word = Arc::new(bench.sign(provider, None));
+        bench.relay(provider, Message::Statements(vec![last_word]));
+    }
+    bench.wait(9);
+    assert_eq!((bench.shows(), bench.standing(0)), (Ok("a1"), Standing::Unproven));
+    bench.change(2..3, |script| script.mute = false);
+    assert_eq!(bench.shows(), Ok("b2"));
+}
+
+#[test]
+fn a_provider_that_was_far_before_gets_time_to_dissent_from_new_blocks() {
+    let mut bench = Bench::synced(3);
+    bench.change(0..2, |script| script.mute = true);
+    bench.reach(2..3, "a5");
+    bench.wait(14);
+    bench.reach(2..3, "a9");
+    bench.change(0..2, |script| (script.tip, script.mute) = ("a5".into(), false));
+    bench.wait(14);
+    assert_eq!(
+        (bench.shows(), bench.standing(0)),
+        (Err(Reason::AwaitingProviders), Standing::Current)
+    );
+    bench.wait(2);
+    assert_eq!((bench.shows(), bench.standing(0)), (Ok("a9"), Standing::Behind));
+}
+
+#[test]
+fn providers_that_keep_their_distance_stay_behind_as_the_chain_grows() {
+    let mut bench = Bench::synced(3);
+    bench.reach(0..1, "a4");
+    for height in 2..9 {
+        bench.wait(20);
+        let tip = format!("a{}", height + 3);
+        bench.reach(0..1, &tip);
+        bench.reach(1..3, &format!("a{height}"));
+        assert_eq!(bench.shows(), Ok(&*tip));
+    }
+}
+
+#[test]
 fn a_start_waits_for_a_mute_provider_only_until_the_deadline() {
     let mut bench = Bench::new(3);
     bench.providers[2].mute = true;

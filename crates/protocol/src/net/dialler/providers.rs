@@ -51,6 +51,11 @@ impl Machine {
         self.visit(Target::Provider(provider), errand);
     }
 
+    /// A visit that is still open may have been lost in an outage, so this one goes beside it.
+    pub(crate) fn ask_anew(&mut self, provider: ProviderId) {
+        self.visit(Target::Provider(provider), Errand::Listen);
+    }
+
     /// When relays will have failed to pass on this provider's heartbeat, or its block's header.
     fn visit_due(&self, provider: ProviderId) -> Duration {
         let watch = &self.roster[provider];

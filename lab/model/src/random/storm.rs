@@ -1,141 +1,25 @@
-//! Scenarios made from a seed: a storm of faults, then repair, after which every node must be ready.
-//!
-//! The world is tiny and the store's limits are shrunk, so that a run of a few minutes crosses
-//! snapshots, retargets and the log's cap, and still costs only milliseconds.
-
-use std::fmt;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+//! The steps of a random scenario.
 
 use kestrel_scenario::{
-    Action, BlockShape, BlockSize, ChainEvent, Damage, Event, Files, Host, HostEvent, Lie, Limits,
-    Line, Lying, Millis, Mode, NodeSpec, Run, Size, Start, Step, Timeline, World,
+    Action, BlockShape, BlockSize, ChainEvent, Damage, Files, Host, HostEvent, Lie, Lying, Millis,
+    Start, Step, Timeline,
 };
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Outcome, Settings, Stores, play};
+use super::{HISTORY_BLOCKS, Mix};
 
-/// The event whose waits begin when all faults have ended.
-const HEALED: &str = "healed";
-
-/// Deeper than the store can undo in memory.
-const HISTORY_BLOCKS: u32 = 20;
-
-/// A scenario and the settings to play it with.
-pub struct Trial {
-    pub timeline: Timeline,
-    pub settings: Settings,
+pub fn plan(timeline: &Timeline, mix: Mix, mut rng: ChaCha8Rng) -> Vec<Step> {
+    let calm = rng.random_range(20_000..150_000);
+    let mut storm = Storm { timeline, rng, calm, steps: Vec::new() };
+    match mix {
+        Mix::Broad => storm.broad(),
+        Mix::Contested => storm.contested(),
+    }
+    storm.finish(mix)
 }
 
-impl Trial {
-    pub fn new(seed: u64) -> Self {
-        let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let mut timeline = fleet(seed, &mut rng);
-        let settings = Settings {
-            stores: Stores::Own,
-            limits: kestrel_store::Limits {
-                snapshot_blocks: rng.random_range(3..=12),
-                overlay_changes: rng.random_range(10..200),
-                undo_changes: rng.random_range(10..200),
-                burst_changes: (seed % 3) as usize * 150,
-                mapped_changes: (seed % 5) as usize * 10,
-                ..Default::default()
-            },
-            log_bytes: 1 << rng.random_range(13..22),
-            erratic: rng.random_bool(0.5),
-            ..Settings::new(&timeline)
-        };
-        let calm = rng.random_range(20_000..150_000);
-        timeline.steps = Storm { timeline: &timeline, rng, calm, steps: Vec::new() }.plan();
-        Self { timeline, settings }
-    }
-
-    /// Plays it. A panic counts as a failure, and has no outcome.
-    pub fn run(&self) -> (Vec<String>, Option<Outcome>) {
-        match catch_unwind(AssertUnwindSafe(|| play(&self.timeline, &self.settings))) {
-            Ok(Ok(outcome)) => {
-                let mut failures = outcome.report.violations.clone();
-                match outcome.report.waits.get(HEALED) {
-                    Some(waits) if waits.never == 0 && waits.count > 0 => {}
-                    _ => failures.push("some node was never ready after the faults ended".into()),
-                }
-                (failures, Some(outcome))
-            }
-            Ok(Err(error)) => (vec![format!("{error:#}")], None),
-            Err(panic) => {
-                let text = panic.downcast_ref::<String>().map(String::as_str);
-                let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
-                (vec![format!("panicked: {text}")], None)
-            }
-        }
-    }
-}
-
-impl fmt::Display for Trial {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Timeline { world, providers, nodes, steps, .. } = &self.timeline;
-        writeln!(f, "{world:?}\n{:?}\n{} providers", self.settings, providers.len())?;
-        for (index, NodeSpec { reachable, start, .. }) in nodes.iter().enumerate() {
-            writeln!(f, "node {index}: {start:?}{}", if *reachable { ", reachable" } else { "" })?;
-        }
-        steps
-            .iter()
-            .try_for_each(|step| writeln!(f, "{:8.3} s  {:?}", step.at as f64 / 1e3, step.action))
-    }
-}
-
-fn fleet(seed: u64, rng: &mut ChaCha8Rng) -> Timeline {
-    let providers = *[1, 2, 3, 3, 4, 5, 7].choose(rng).expect("it is not empty");
-    let reachable = rng.random_range(0.0..1.0);
-    let node = |rng: &mut ChaCha8Rng| NodeSpec {
-        line: line(rng),
-        reachable: rng.random_bool(reachable),
-        start: match rng.random_range(0..8) {
-            0 => Start::Away { blocks: HISTORY_BLOCKS / 2 },
-            1 => Start::Release,
-            2 => Start::Empty,
-            _ => Start::Following,
-        },
-    };
-    let mut nodes: Vec<_> = (0..rng.random_range(2..=10)).map(|_| node(rng)).collect();
-    let traders = if rng.random_bool(0.25) { 2 } else { 0 };
-    nodes.iter_mut().take(traders as usize).for_each(|trader| trader.start = Start::Following);
-    Timeline {
-        name: format!("random-{seed}"),
-        mode: Mode::Model,
-        size: Size::Small,
-        seed,
-        run: Run { linger_s: 0.0, ..Run::default() },
-        world: World {
-            block_interval_s: rng.random_range(15..=63),
-            retarget_blocks: rng.random_range(8..40),
-            other_transactions: rng.random_range(0..4),
-            mean_transfers: rng.random_range(1..3),
-            // Enough for a second slice.
-            full_transfers: 130,
-            live_outputs: 20,
-            snapshot_age_blocks: HISTORY_BLOCKS,
-            traders,
-            ..World::default()
-        },
-        providers: (0..providers).map(|_| line(rng)).collect(),
-        nodes,
-        steps: Vec::new(),
-        events: vec![Event { name: HEALED.into(), limits: Limits::default() }],
-        limits: Limits::default(),
-    }
-}
-
-fn line(rng: &mut ChaCha8Rng) -> Line {
-    Line {
-        down_mbit: rng.random_range(2.0..100.0),
-        up_mbit: rng.random_range(1.0..40.0),
-        round_trip_ms: rng.random_range(10..300),
-    }
-}
-
-/// Plans the steps. Each seed leaves some kinds of fault out, so that the rest strike harder.
 struct Storm<'a> {
     timeline: &'a Timeline,
     rng: ChaCha8Rng,
@@ -145,9 +29,8 @@ struct Storm<'a> {
 }
 
 impl Storm<'_> {
-    fn plan(mut self) -> Vec<Step> {
-        let faults: [fn(&mut Self, Millis); 9] = [
-            Self::grow,
+    fn broad(&mut self) {
+        self.rage(&[
             Self::fork,
             Self::mine_invalid,
             Self::crash,
@@ -156,14 +39,38 @@ impl Storm<'_> {
             Self::disturb,
             Self::lie,
             Self::lie,
-        ];
-        let (kept, some) = faults.split_at(1);
-        let mut kinds = kept.to_vec();
-        kinds.extend(some.iter().filter(|_| self.rng.random_bool(0.6)));
+        ]);
+    }
+
+    /// No other provider lies, so the honest ones keep their majority and promise 3 its force.
+    fn contested(&mut self) {
+        let backers = (self.timeline.providers.len() - 1) / 2;
+        for host in self.providers().take(backers) {
+            let lies = vec![Lie::InvalidBlocks];
+            self.host(
+                0,
+                host,
+                HostEvent::Lie(Lying { lies, toward: 1.0, together: true, plot: 0 }),
+            );
+        }
+        self.rage(&[Self::fork, Self::crash, Self::freeze, Self::partition, Self::disturb]);
+        for _ in 0..self.rng.random_range(1..6) {
+            let (at, blocks) = (self.moment(), self.pick(&[1, 1, 2, 3, 4, 5]));
+            self.chain(at, ChainEvent::MineInvalid { blocks });
+        }
+    }
+
+    /// Blocks and faults. Each seed leaves some kinds of fault out, so that the rest strike harder.
+    fn rage(&mut self, faults: &[fn(&mut Self, Millis)]) {
+        let mut kinds: Vec<fn(&mut Self, Millis)> = vec![Self::grow];
+        kinds.extend(faults.iter().filter(|_| self.rng.random_bool(0.6)));
         for _ in 0..self.rng.random_range(4..30) {
             let at = self.moment();
-            self.pick(&kinds)(&mut self, at);
+            self.pick(&kinds)(self, at);
         }
+    }
+
+    fn finish(mut self, mix: Mix) -> Vec<Step> {
         for trader in 0..self.timeline.world.traders {
             for _ in 0..self.rng.random_range(1..=2) {
                 self.swap(trader);
@@ -179,7 +86,13 @@ impl Storm<'_> {
                 self.host(at, Host::Node(node), HostEvent::Start {});
             }
         }
-        self.cover_up();
+        self.aside(1, 0.2, |storm, at| storm.tell(at, vec![Lie::CoverUp], 1.0));
+        match mix {
+            Mix::Broad => {
+                self.aside(2, 0.2, |storm, at| storm.tell(at, vec![Lie::NoLedgerHash], 1.0))
+            }
+            Mix::Contested => self.aside(2, 0.4, |storm, at| storm.lie_among(at, 0.0)),
+        }
         // The record can't tell time zero from the history before it.
         self.steps.iter_mut().for_each(|step| step.at = step.at.max(1));
         self.steps.sort_by_key(|step| step.at);
@@ -322,6 +235,10 @@ impl Storm<'_> {
     }
 
     fn lie(&mut self, at: Millis) {
+        self.lie_among(at, 0.75);
+    }
+
+    fn lie_among(&mut self, at: Millis, providers_share: f64) {
         use Lie::*;
         let stale = Stale { blocks: self.rng.random_range(1..6) };
         let slow = Slow { delay_ms: self.pick(&[100, 1_000, 8_000]) };
@@ -332,17 +249,18 @@ impl Storm<'_> {
         ];
         let count = self.pick(&[1, 1, 1, 2, 3]);
         let lies = all.choose_multiple(&mut self.rng, count).copied().collect();
-        self.tell(at, lies, 0.75);
+        self.tell(at, lies, providers_share);
     }
 
-    /// It draws from a stream of its own, so the seeds that it spares keep their scenarios.
-    fn cover_up(&mut self) {
+    /// Adds a fault to a share of the seeds. It draws from a stream of its own, so the seeds that it
+    /// spares keep their scenarios.
+    fn aside(&mut self, stream: u64, share: f64, fault: fn(&mut Self, Millis)) {
         let mut own = ChaCha8Rng::seed_from_u64(self.timeline.seed);
-        own.set_stream(1);
+        own.set_stream(stream);
         let shared = std::mem::replace(&mut self.rng, own);
-        if self.rng.random_bool(0.2) {
+        if self.rng.random_bool(share) {
             let at = self.moment();
-            self.tell(at, vec![Lie::CoverUp], 1.0);
+            fault(self, at);
         }
         self.rng = shared;
     }
