@@ -41,6 +41,11 @@ nodes. A transaction that is void in the true ledger is void in the false one to
 are all that the false replay can ask for. What is hidden goes by the txid alone. One victim for each block would have
 needed the whole bundle before any slice could be forged.
 
+## Blame
+
+That an honest provider is never called a liar had only scripted tests. Every blame now goes into the record, and fails
+the run unless that provider had told a lie that leaves proof. The first 3,000 random seeds had no such blame.
+
 ## Is the reference a real second opinion?
 
 It was written from `docs/protocol.md` by an author who did not read `crates/chain` or `crates/ledger`, and it parses

@@ -79,6 +79,10 @@ pub enum Notice {
     Snapshot {
         block: Hash,
     },
+    Blamed {
+        provider: u32,
+        evidence: String,
+    },
     Tally(Tally),
 }
 

@@ -272,6 +272,10 @@ impl Actor {
             (Host::Node(node), &Notice::Snapshot { block }) => {
                 self.stage.observe(Seen::Snapshot { node, block });
             }
+            (by, Notice::Blamed { provider, evidence }) => {
+                let (provider, evidence) = (*provider, evidence.clone());
+                self.stage.observe(Seen::Blamed { by, provider, evidence });
+            }
             (Host::Node(node), &Notice::Resumed { block, ledger_hash }) => {
                 self.stage.observe(Seen::Resumed { node, block, ledger_hash });
             }

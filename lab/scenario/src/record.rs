@@ -70,6 +70,8 @@ pub enum Seen {
     NoReply { node: u32 },
     /// A node's process ended although no step ended it.
     Died { host: Host, cause: String },
+    /// A host called a provider a liar.
+    Blamed { by: Host, provider: u32, evidence: String },
     /// A node said that its snapshot of this block is complete.
     Snapshot { node: u32, block: Hash },
     /// A node that has just started said which block its disk gave it.

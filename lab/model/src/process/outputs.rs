@@ -1,6 +1,7 @@
 //! Carries out what the machine asks, and plays a provider's full node.
 
 use kestrel_protocol::{Command, Event, Input, Job, Message, Output, Service, Target};
+use kestrel_scenario::Seen;
 use kestrel_wallet::query::{self, Answer, Query};
 use rand::Rng;
 
@@ -83,6 +84,8 @@ impl Process {
     fn on_event(&mut self, event: Event, host: &mut Hardware, context: &mut Context) {
         let (at, command) = match event {
             Event::Blamed(blame) => {
+                let (provider, evidence) = (blame.provider.into(), blame.evidence.to_string());
+                context.note(Note::Seen(Seen::Blamed { by: host.who, provider, evidence }));
                 host.blame.retain(|old| old.provider != blame.provider);
                 return host.blame.push(*blame);
             }

@@ -17,7 +17,7 @@ use kestrel_store::LedgerView;
 use kestrel_worker::Observer;
 use tokio::net::TcpStream;
 
-use crate::control::Tally;
+use crate::control::{Notice, Tally};
 use crate::line::{Line, Traffic};
 
 impl Transport for Line {
@@ -121,6 +121,10 @@ impl Tap for MeteredTap {
         match &output {
             Some(Output::Event(Event::RolledBack { .. })) => {
                 self.meter.rollbacks.fetch_add(1, Relaxed);
+            }
+            Some(Output::Event(Event::Blamed(blame))) => {
+                let (provider, evidence) = (blame.provider.into(), blame.evidence.to_string());
+                super::tell(&Notice::Blamed { provider, evidence });
             }
             Some(Output::Send { peer, message: Message::Ask { call, service, .. }, .. })
                 if is_exempt(*service) =>

@@ -2,6 +2,7 @@
 //! one node, and this file routes observations. `docs/promises.md` states the rules in words.
 
 mod balance;
+mod blame;
 mod books;
 mod condition;
 mod conflict;
@@ -16,7 +17,7 @@ mod roster;
 mod tree;
 
 pub use self::balance::Truth;
-use self::{judge::Judge, node::Node};
+use self::{blame::FirstLies, judge::Judge, node::Node};
 use crate::{
     Action, Host, HostEvent, Millis, Observation, Promise, Seen, Start, Summary, Timeline,
     summary::raise,
@@ -25,6 +26,7 @@ use crate::{
 /// Checks a stream of observations in memory that does not grow with the number of replies.
 pub struct Checker<'a> {
     judge: Judge<'a>,
+    first_lies: FirstLies,
     /// By index in the timeline; `None` for nodes that another checker has.
     nodes: Vec<Option<Box<Node>>>,
 }
@@ -45,7 +47,7 @@ impl<'a> Checker<'a> {
         }
         let mut judge = Judge::new(timeline);
         judge.meter.summary.nodes = nodes.iter().flatten().count() as u64;
-        Checker { judge, nodes }
+        Checker { judge, first_lies: FirstLies::new(timeline), nodes }
     }
 
     pub fn observe(&mut self, observation: &Observation, truth: &mut dyn Truth) {
@@ -69,6 +71,12 @@ impl<'a> Checker<'a> {
             Seen::Died { host: who @ Host::Provider(provider), cause } => {
                 self.judge.roster.apply(*provider, &HostEvent::Kill {}, observation.at);
                 self.judge.rule(Promise::Scenario, who, Err(format!("died: {cause}")));
+            }
+            Seen::Blamed { by, provider, evidence } => {
+                let verdict = self.first_lies.check_blame(*provider, evidence, observation.at);
+                if verdict.is_err() {
+                    self.judge.rule(Promise::Scenario, by, verdict);
+                }
             }
             Seen::Snapshot { node, block } => self.on(*node, |judge, _, node| {
                 judge.tree.find(*block).into_iter().for_each(|b| node.snapshots.completed(b));

@@ -169,7 +169,7 @@ fn backs_invalid_blocks(provider: &Condition) -> bool {
         && provider.lies().contains(&Lie::InvalidBlocks)
 }
 
-fn is_provable(lie: &Lie) -> bool {
+pub(super) fn is_provable(lie: &Lie) -> bool {
     use Lie::*;
     matches!(
         lie,

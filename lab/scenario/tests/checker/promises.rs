@@ -323,3 +323,17 @@ fn a_record_that_shows_nothing_fails() {
     let two = Stage::of(2, Mode::Real);
     assert!(!Report::new(&two.timeline, &two.summary(0..1)).passed());
 }
+
+#[test]
+fn a_provider_is_blamed_only_after_a_lie_that_leaves_proof() {
+    let blamed = |provider| Seen::Blamed { by: Host::Node(0), provider, evidence: String::new() };
+    let start = || Stage::new().shows(TIP);
+    start().liars(1, Lie::CoverUp).providers(1, Honest {}).see(blamed(0)).passes();
+    for stage in [
+        start().liars(1, Lie::CoverUp).see(blamed(1)),
+        start().liars(1, Lie::Slow { delay_ms: 9_000 }).see(blamed(0)),
+        start().see(blamed(0)).at(5.0).liars(1, Lie::CoverUp),
+    ] {
+        stage.breaks(Scenario, "no such lie");
+    }
+}
