@@ -21,6 +21,7 @@ need() {
 need litecoind:litecoind jq:jq shellcheck:shellcheck npm:npm "${CHROMIUM:-chromium}":chromium
 
 shellcheck test.sh .ci/run scripts/*.sh
+for patch in scripts/planted-faults/*.patch; do git apply --check "$patch"; done
 cargo fmt --all --check
 cargo clippy --workspace --all-targets --locked -- -D warnings
 cargo test --workspace --locked
