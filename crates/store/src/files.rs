@@ -3,8 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use bytes::Bytes;
-
 use crate::disk::{Disk, discard, is_unreadable, publish};
 use crate::error::{During, Error, Result};
 use crate::layer::{Layer, combine};
@@ -35,22 +33,6 @@ pub struct Files {
     pub disk: Arc<dyn Disk>,
     pub pin: Option<Pin>,
     scratch_count: AtomicU64,
-}
-
-/// Room in the store's folder for bytes that only this process will read.
-#[derive(Clone)]
-pub struct Scratch(pub(crate) Arc<Files>);
-
-impl Scratch {
-    /// A mapped copy of `bytes`, in a file that has no name and so goes with the copy. Nothing is
-    /// synced or summed: whoever reads it must check it.
-    pub fn hold(&self, bytes: &[u8]) -> Result<Bytes> {
-        let (disk, name) = (&*self.0.disk, self.0.scratch_name());
-        let written = disk.create(&name).and_then(|mut file| file.append(bytes));
-        let copy = written.and_then(|()| disk.map(&name)).during("write", &name);
-        discard(disk, &name);
-        copy
-    }
 }
 
 impl Files {
@@ -128,7 +110,7 @@ impl Files {
         self.pin.is_some_and(|pin| pin.file_name() == name)
     }
 
-    fn scratch_name(&self) -> String {
+    pub fn scratch_name(&self) -> String {
         format!("{}{SCRATCH_SUFFIX}", self.scratch_count.fetch_add(1, Relaxed))
     }
 }

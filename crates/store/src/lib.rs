@@ -16,6 +16,7 @@ mod overlay;
 mod plan;
 mod release;
 mod resume;
+mod scratch;
 mod store;
 mod table;
 mod task;
@@ -28,12 +29,13 @@ pub use disk::{
     restart_on_unreadable_page,
 };
 pub use error::{Error, Result};
-pub use files::{Scratch, is_ledger_file};
+pub use files::is_ledger_file;
 pub use journal::Journal;
 pub use limits::{LOG_BYTES, Limits, PIECE_BYTES, RELEASE_DEPTH_BLOCKS};
 pub use log::BundleLog;
 pub use lookahead::Lookahead;
 pub use release::{Download, Piece, Pin, Release};
+pub use scratch::Scratch;
 pub use store::{Options, Store};
 pub use task::Task;
 pub use view::{LedgerView, Reader};

@@ -11,13 +11,14 @@ use kestrel_ledger::{Delta, Genesis, LedgerHash, Tokens};
 
 use crate::disk::Disk;
 use crate::error::{Error, Result};
-use crate::files::{Files, Scratch};
+use crate::files::Files;
 use crate::layer::{Layer, merge_in_memory};
 use crate::limits::Limits;
 use crate::lookahead::Lookahead;
 use crate::overlay::Overlay;
 use crate::release::{Pin, Release};
 use crate::resume::{Resumed, chain_at, resume};
+use crate::scratch::Scratch;
 use crate::table::{Changes, Span};
 use crate::task::Work;
 use crate::view::{LedgerView, Reader};
@@ -56,6 +57,8 @@ pub struct Store {
     /// How many of the tip's layers survive a crash.
     durable: usize,
     overlay: Overlay,
+    /// For the rows of the overlay's open run.
+    rows: Scratch,
     /// The one merge of tables that is under way.
     running: Option<Arc<Work>>,
     /// Large tables that have been merged away, until their last reader is done.
@@ -64,7 +67,7 @@ pub struct Store {
     abandoned: Vec<Arc<Layer>>,
     /// Commits to wait before a failed task is tried again.
     retry_in: u64,
-    /// The blocks that have come since the last [`Store::rest`].
+    /// The blocks that have come, and the rewinds, since the last [`Store::rest`].
     burst_blocks: usize,
 }
 
@@ -78,8 +81,10 @@ impl Store {
             Span { network: ledger, from: None, to: genesis_point, ledger, marks: Vec::new() };
         let created = Delta { created: genesis.entries().collect(), ..Delta::default() };
         let first = Layer::of_block(span, Changes::new(&created, |_| None));
+        let files = Arc::new(Files::new(disk, pin));
         let mut store = Store {
-            files: Arc::new(Files::new(disk, pin)),
+            rows: Scratch::new(files.clone()),
+            files,
             params,
             limits,
             supply: genesis.supply(),
@@ -115,7 +120,7 @@ impl Store {
 
     /// A place beside the store for other bytes that should not take private memory.
     pub fn scratch(&self) -> Scratch {
-        Scratch(self.files.clone())
+        Scratch::new(self.files.clone())
     }
 
     pub fn params(&self) -> &Params {
@@ -310,6 +315,7 @@ impl Store {
         }
         self.durable = shared.max(usize::from(Arc::ptr_eq(&tip.layers()[0], self.anchor_layer())));
         self.overlay = Overlay::over(tip.layers());
+        self.burst_blocks += 1;
         if self.limits.burst_changes > 0 {
             let left = |layer: &&Arc<Layer>| !tip.layers().iter().any(|it| Arc::ptr_eq(it, layer));
             let tables = old.layers().iter().filter(|layer| layer.on_disk().is_some());

@@ -47,6 +47,7 @@ impl Store {
     /// Gives up the memory of a burst. Call it when no block has come for a while, then ask for tasks.
     pub fn rest(&mut self) {
         self.abandoned.clear();
+        self.rows.close();
         if std::mem::take(&mut self.burst_blocks) > 0 && self.limits.burst_changes > 0 {
             if self.overlay.open_changes() >= self.limits.overlay_changes {
                 self.split_run();
@@ -79,13 +80,13 @@ impl Store {
     }
 
     /// The changes of the next block. In a short burst, such as a reorganisation, a large block that
-    /// memory has no room for goes to a mapped file as it is. Sorting it would take ten times as long.
+    /// memory has no room for goes to a mapped file as it is. Sorting it would take several times as long.
     pub(super) fn place(&self, delta: &Delta) -> Changes {
         let count = delta.spent.len() + delta.created.len();
         let is_mapped = count >= self.limits.mapped_changes
-            && self.burst_blocks <= self.limits.undo_blocks
+            && (2..=self.limits.undo_blocks).contains(&self.burst_blocks)
             && self.overlay.open_changes() + count >= self.limits.overlay_changes;
-        Changes::new(delta, |rows| is_mapped.then(|| self.scratch().hold(rows).ok())?)
+        Changes::new(delta, |rows| is_mapped.then(|| self.rows.hold(rows).ok())?)
     }
 
     /// A limit on changes in memory, raised during a burst.
@@ -101,6 +102,7 @@ impl Store {
     /// Queues the overlay's newest blocks to become a scratch table.
     pub(super) fn close_run(&mut self) {
         self.abandoned.clear();
+        self.rows.close();
         let flush = Work::new(&self.files, self.open_run(), Target::ScratchOrMemory);
         self.overlay.close(flush);
         self.finish_flushes(self.limits.queued_flushes);

@@ -33,7 +33,7 @@ impl Changes {
             }
         }
         let sum = XxHash3_64::oneshot(&rows);
-        let rows = place(&rows).filter(|copy| copy.len() == rows.len()).unwrap_or(rows.into());
+        let rows = place(&rows).unwrap_or(rows.into());
         Changes {
             rows: Pages::in_memory(rows),
             spent: delta.spent.len(),
@@ -53,7 +53,7 @@ impl Changes {
     /// For replay, as with [`Check::Once`](super::Check::Once). Use [`Changes::entry`] for the rest.
     #[inline]
     pub fn unchecked(&self) -> &[Row] {
-        <[Row]>::ref_from_bytes(self.rows.raw()).expect("the length was checked")
+        <[Row]>::ref_from_bytes(self.rows.raw()).expect("it holds whole rows")
     }
 
     /// All rows, checked.

@@ -215,6 +215,8 @@ fn a_misread_row_of_a_mapped_block_is_never_served_or_saved() {
         let mut store = Store::open(disk.clone(), world.options.clone()).unwrap();
         world.follow(&mut store, main.parent().unwrap());
         store.rest();
+        // A lone block would stay in memory.
+        store.rewind(&main).unwrap();
         *disk.1.lock().unwrap() = Some(at);
         world.step(&mut store, &main).unwrap();
         *disk.1.lock().unwrap() = None;

@@ -168,6 +168,21 @@ fn heavy_blocks_get_snapshots_in_between_and_the_round_ones_still_stay() {
 }
 
 #[test]
+fn mapped_copies_share_a_file_that_goes_when_it_is_closed() {
+    let (world, disk) = (World::new(12, SMALL), MemoryDisk::new());
+    let scratch = world.open(&disk).scratch();
+    let copies = [&b"one"[..], b"another"].map(|bytes| scratch.hold(bytes).unwrap());
+    assert_eq!(names(&disk).len(), 1);
+    disk.set_capacity(Some(disk.used_bytes() + 2));
+    assert!(scratch.hold(b"too much").is_err());
+    disk.set_capacity(None);
+    assert_eq!(scratch.hold(b"third").unwrap(), &b"third"[..]);
+    scratch.close();
+    assert_eq!(names(&disk), [""; 0]);
+    assert_eq!(copies, [&b"one"[..], b"another"]);
+}
+
+#[test]
 fn a_burst_writes_nothing_until_the_store_rests_and_then_each_block_once() {
     let operations = |burst_changes| {
         let limits = Limits { overlay_changes: 1, undo_changes: 0, burst_changes, ..SMALL };
