@@ -28,18 +28,8 @@ fn node(folder: &Path, blocks: usize, limits: Limits, log_bytes: Option<u64>) ->
     let address: std::net::SocketAddr = ([127, 0, 0, 1], 1).into();
     let key = (&SigningKey::from_bytes(&[1; 32])).into();
     let provider = Provider { name: "unused".into(), key, addresses: vec![address.into()] };
-    let network = Network {
-        name: "test".into(),
-        mark: history.mark,
-        coin_prefix: "bcrt".into(),
-        private_addresses: true,
-        maintainer: None,
-        release: None,
-        roster: Roster { number: 1, providers: vec![provider] },
-        chain: history.params.clone(),
-        genesis: world.genesis().clone(),
-        checkpoint: world.blocks().nth(1).unwrap().chain.checkpoint(),
-    };
+    let roster = Roster { number: 1, providers: vec![provider] };
+    let network = kestrel_basechain::network(&history, &mut world, roster);
     let disk = Arc::new(Folder::open(folder).unwrap());
     network.write(&folder.join("network.toml")).unwrap();
     let store =

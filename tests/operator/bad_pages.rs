@@ -8,7 +8,7 @@ use kestrel_ledger::Owner;
 use kestrel_traffic::Load;
 use serde_json::Value;
 
-use crate::{Running, Site};
+use crate::{Running, Site, eventually};
 
 const NODE: &str = "node --data-dir t --network network.toml";
 const RESTARTED: &str = "started again because a mapped file could not be read";
@@ -31,8 +31,9 @@ impl Victim {
         let provider = site.start("provider run --data-dir p", "provider.log");
         let _node = site.start(NODE, "first.log");
         let table = eventually(|| {
-            let files = fs::read_dir(site.path("t")).ok()?.flatten().map(|file| file.path());
-            files.into_iter().find(|path| path.extension() == Some("table".as_ref()))
+            let files = fs::read_dir(site.path("t")).into_iter().flatten().flatten();
+            let is_table = |path: &PathBuf| path.extension() == Some("table".as_ref());
+            files.map(|file| file.path()).find(is_table).ok_or("there is no snapshot")
         });
         let owners = site.owners.iter().map(Owner::to_string);
         let question = format!("balance {} --json", Vec::from_iter(owners).join(" "));
@@ -53,19 +54,12 @@ impl Victim {
     }
 }
 
-fn answer(site: &Site, question: &str, folder: &str) -> Option<Value> {
+fn answer(site: &Site, question: &str, folder: &str) -> Result<Value, String> {
     let output = site.command(question).args(["--data-dir", folder]).output().unwrap();
-    let reply: Value = serde_json::from_slice(&output.stdout).ok()?;
+    let reply: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
     let tip = site.base.client().tip().unwrap().hash.to_string();
-    (output.status.success() && reply["block"]["hash"] == tip).then(|| reply["balances"].clone())
-}
-
-fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
-    let attempts = (0..1_800).map(|_| {
-        std::thread::sleep(std::time::Duration::from_millis(50));
-        attempt()
-    });
-    attempts.flatten().next().expect("it never happened")
+    let is_current = output.status.success() && reply["block"]["hash"] == tip;
+    is_current.then(|| reply["balances"].clone()).ok_or_else(|| format!("{output:?}"))
 }
 
 #[test]

@@ -72,16 +72,8 @@ impl Site {
         let providers =
             vec![Provider { name: "first".into(), key, addresses: vec![listen.parse().unwrap()] }];
         let network = Network {
-            name: "site".into(),
-            mark: history.mark,
-            coin_prefix: "bcrt".into(),
-            private_addresses: true,
             maintainer: Some((&maintainer).into()),
-            release: None,
-            roster: Roster { number: 1, providers },
-            chain: history.params.clone(),
-            genesis: world.genesis().clone(),
-            checkpoint: world.blocks().nth(1).unwrap().chain.checkpoint(),
+            ..kestrel_basechain::network(&history, &mut world, Roster { number: 1, providers })
         };
         network.write(&folder.path().join("network.toml")).unwrap();
         let config =

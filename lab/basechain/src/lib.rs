@@ -10,6 +10,7 @@ mod client;
 mod limits;
 mod mempool;
 mod mining;
+mod network;
 mod node;
 mod process;
 mod rules;
@@ -19,6 +20,7 @@ mod utxos;
 
 pub use client::{Client, ClientError, Credentials};
 pub use mining::{MineError, Order};
+pub use network::network;
 pub use node::{Accepted, FaucetFailure, FullNode, TipChange};
 pub use process::{Config, Mining, Peer, Process, RpcError};
 pub use rules::Reject;

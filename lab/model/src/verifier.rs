@@ -12,7 +12,7 @@ use crate::catalogue::Catalogue;
 /// Results kept for each provider. Slow nodes may still be hearing its older statements.
 const KEPT_RESULTS: usize = 8;
 
-/// Newest first. A network's id covers its roster.
+/// Newest first. In the model, a network's id fixes its providers' keys.
 type Checked = VecDeque<(NetworkId, Statement, bool)>;
 
 thread_local! {

@@ -5,11 +5,8 @@ use std::net::SocketAddr;
 use anyhow::{Context, Result};
 use bitcoin::BlockHash;
 use bitcoin::hashes::Hash as _;
-use kestrel_chain::Checkpoint;
-use kestrel_ledger::Genesis;
-use kestrel_network::{Network, Provider, Roster, SigningKey};
+use kestrel_network::{Provider, Roster, SigningKey};
 use kestrel_scenario::{Hash, Host};
-use kestrel_traffic::History;
 
 use crate::stage::Stage;
 
@@ -42,22 +39,6 @@ pub fn roster(seed: u64, addresses: impl IntoIterator<Item = SocketAddr>) -> Ros
         addresses: vec![address.into()],
     };
     Roster { number: 1, providers: (0..).zip(addresses).map(provider).collect() }
-}
-
-/// A history's network, with no release and a roster that no run uses.
-pub fn network(history: &History, genesis: Genesis, checkpoint: Checkpoint) -> Network {
-    Network {
-        name: "Kestrel lab".into(),
-        mark: history.mark,
-        coin_prefix: "bcrt".into(),
-        private_addresses: true,
-        maintainer: None,
-        release: None,
-        roster: roster(0, [([127, 0, 0, 1], 1).into()]),
-        chain: history.params.clone(),
-        genesis,
-        checkpoint,
-    }
 }
 
 /// Gives the world's network file this run's roster. The rest is left as its build wrote it.

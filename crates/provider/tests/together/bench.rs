@@ -72,17 +72,10 @@ impl Bench {
             phases: vec![Phase { blocks: 120, load: LOAD }],
         };
         let mut world = World::new(&history);
+        let roster = Roster { number: 1, providers: (0..providers).map(listed).collect() };
         let network = Network {
-            name: "bench".into(),
-            mark: history.mark,
-            coin_prefix: "bcrt".into(),
-            private_addresses: true,
             maintainer: Some((&maintainer()).into()),
-            release: None,
-            roster: Roster { number: 1, providers: (0..providers).map(listed).collect() },
-            chain: history.params.clone(),
-            genesis: world.genesis().clone(),
-            checkpoint: world.blocks().nth(1).unwrap().chain.checkpoint(),
+            ..kestrel_basechain::network(&history, &mut world, roster)
         };
         let owners = world.watched();
         let base = Process::start(kestrel_basechain::Config::new(history.clone())).unwrap();

@@ -62,18 +62,18 @@ pub fn prepare() -> Result<()> {
     let history = &recipe.history;
     let mut world = World::new(history);
     let watched = world.watched().iter().map(Owner::to_string).collect();
-    let checkpoint =
-        world.blocks().nth(1).context("the history has no genesis")?.chain.checkpoint();
-    let genesis = world.genesis().clone();
+    // Each run puts its own roster in the file.
+    let roster = product::roster(0, [([127, 0, 0, 1], 1).into()]);
+    let network = kestrel_basechain::network(history, &mut world, roster);
+    let genesis = &network.genesis;
     let facts = Facts { watched, issue: genesis.txid, issue_height: genesis.block.height };
-    let options = Options::new(history.params.clone(), genesis.clone(), checkpoint);
+    let options = Options::new(history.params.clone(), genesis.clone(), network.checkpoint);
 
     let release = std::thread::scope(|scope| {
         let (sender, blocks) = std::sync::mpsc::sync_channel(BLOCKS_AHEAD);
         scope.spawn(move || world.blocks().try_for_each(|block| sender.send(block)).is_ok());
         replay(&recipe, options, blocks, &out)
     })?;
-    let network = product::network(history, genesis, checkpoint);
     Network { release: Some(release), ..network }.write(&out.join(NETWORK_FILE))?;
     fs::write(out.join(FACTS_FILE), serde_json::to_vec(&facts)?)?;
     tell(&facts);

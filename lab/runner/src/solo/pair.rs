@@ -44,14 +44,8 @@ impl Pair {
         history.phases.push(Phase { blocks, load: Load::MEAN });
         let mut world = World::new(&history);
         let listen = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
-        let network = Network {
-            roster: product::roster(seed, [listen]),
-            ..product::network(
-                &history,
-                world.genesis().clone(),
-                world.blocks().nth(1).context("no genesis")?.chain.checkpoint(),
-            )
-        };
+        let network =
+            kestrel_basechain::network(&history, &mut world, product::roster(seed, [listen]));
         let busiest = world.watched()[0];
         let base = kestrel_basechain::Process::start(Config::new(history))?;
 
