@@ -99,7 +99,7 @@ pub(crate) fn load(
 }
 
 /// Runs `work` until it ends or the user interrupts it.
-fn supervise<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+fn interruptible<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     process::supervise(async {
         tokio::select! {
             result = work => result,
@@ -112,7 +112,7 @@ impl Plan {
     /// Only makes the world, and says where it is.
     pub fn prepare(&self) -> Result<PathBuf> {
         let timeline = load(&self.scenario, self.nodes, self.seed, self.size)?;
-        supervise(Recipe::new(&timeline, CACHED_END_TIME).ensure(&self.binary, &self.cache))
+        interruptible(Recipe::new(&timeline, CACHED_END_TIME).ensure(&self.binary, &self.cache))
     }
 
     /// Plays this machine's share. There is a report only if that is the whole run.
@@ -123,7 +123,7 @@ impl Plan {
             fresh_folder(&self.out.join("logs"))?;
             let _ = fs::remove_file(self.out.join("report.json"));
         }
-        let played = supervise(self.play(timeline));
+        let played = interruptible(self.play(timeline));
         if !self.keep_work {
             folders::remove_tree(&self.work);
         }
