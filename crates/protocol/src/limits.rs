@@ -216,8 +216,12 @@ pub(crate) const STATEMENTS_OVERDUE: Duration = ms(300);
 pub(crate) const HEARTBEAT_OVERDUE: Duration = secs(13);
 /// It then goes back to the most useful few after this long.
 pub(crate) const WIDE_FOR: Duration = secs(2);
-/// The least time between two announcements of slices to relays, and to leaves.
+/// The least time between two announcements to relays, and to leaves.
 pub(crate) const HAVE_GAP: [Duration; 2] = [ms(25), ms(150)];
+/// The same to relays while more slices than a mean block has are on their way. Uplinks then set
+/// the pace, so fewer announcements cost no time.
+pub(crate) const BULK_HAVE_GAP: Duration = ms(75);
+pub(crate) const BULK_SLICES: usize = 20;
 /// The least time between two `Holds` while a relay catches up.
 pub(crate) const HOLDS_GAP: Duration = ms(250);
 
@@ -227,22 +231,19 @@ pub(crate) const HOLDS_GAP: Duration = ms(250);
 pub const FRESH_BLOCKS: u32 = 16;
 /// A node that lacks more blocks than this is catching up on history.
 pub(crate) const FAR_BEHIND_BLOCKS: u32 = 2 * FRESH_BLOCKS;
-/// Bytes of slices asked of one peer at once, by a relay and by a leaf.
-pub(crate) const SLICE_WINDOW_BYTES: [usize; 2] = [24_000, 16_000];
-/// The same for a peer whose last reply took this long.
-pub(crate) const BUSY_WINDOW_BYTES: usize = 11_000;
-pub(crate) const BUSY_WAIT: Duration = ms(200);
+/// Bytes of slices asked of one relay at once.
+pub(crate) const SLICE_WINDOW_BYTES: usize = 32_000;
 /// The same in slices, whatever their size.
 pub(crate) const SLICE_WINDOW: std::ops::RangeInclusive<usize> = 1..=16;
-/// Slices that are asked for before anyone has them, which is all of a mean block's...
-pub(crate) const PUSHED_SLICES: u8 = 18;
-/// ...and among how many relays a leaf shares them out.
-pub(crate) const STRIPES: u8 = OUTBOUND_RELAYS as u8;
+/// A relay that has pushed its stripe takes over this many slices from one that owes twice that.
+pub(crate) const RELIEVED_SLICES: usize = 2;
 /// Slices that may wait for their block's outline.
 pub(crate) const PARKED_SLICES: usize = 24;
-/// Bytes of bundles asked of one relay at once. A provider has a faster line, and gets thrice that.
+/// Bytes of bundles asked of one lite node at once.
 pub(crate) const BUNDLE_WINDOW_BYTES: usize = 300_000;
 pub(crate) const BUNDLE_WINDOW: std::ops::RangeInclusive<usize> = 2..=24;
+/// A provider has a faster line, and is asked for this many times as much.
+pub(crate) const PROVIDER_WINDOWS: usize = 3;
 /// How far the download may run ahead of the ledger.
 pub(crate) const AHEAD_BYTES: usize = 10_000_000;
 pub(crate) const AHEAD_BLOCKS: usize = 256;
@@ -261,13 +262,15 @@ pub(crate) const POOL_TIME: Duration = secs(30);
 // Uploads
 
 /// How far sending may run ahead of the upload cap.
-pub(crate) const UPLOAD_BURST: Duration = ms(10);
+pub(crate) const UPLOAD_BURST: Duration = ms(30);
 /// A `Flushed` is asked for after this many bytes. Two outstanding ones pause the peer.
 pub(crate) const CONFIRM_BYTES: usize = 128_000;
 /// Bundles that one peer may have asked for and not yet got.
 pub(crate) const QUEUED_BUNDLES: usize = 32;
 /// The same for slices and outlines.
 pub(crate) const QUEUED_SLICES: usize = 48;
+/// Pushed slices take at most this many of those places.
+pub(crate) const QUEUED_PUSHES: usize = 16;
 /// A peer may ask for this many slices at once, and then one in each interval.
 pub(crate) const SLICE_BURST: u32 = 2_048;
 pub(crate) const SLICE_INTERVAL: Duration = ms(5);

@@ -23,7 +23,7 @@ use crate::net::greeting::Host;
 use crate::net::payback::Payback;
 use crate::net::peer::Peer;
 use crate::net::reach::Listener;
-use crate::net::stripes::Stripes;
+
 use crate::net::upload::Uploads;
 use crate::outbox::Outbox;
 use crate::signer::Signer;
@@ -103,7 +103,7 @@ pub struct Machine {
     pub(crate) downloads: Downloads,
     pub(crate) uploads: Uploads,
     pub(crate) payback: Payback,
-    pub(crate) stripes: Stripes,
+
     pub(crate) calls: Calls,
 }
 
@@ -146,7 +146,7 @@ impl Machine {
             downloads: Downloads::default(),
             uploads: Uploads::default(),
             payback: Payback::default(),
-            stripes: Stripes::default(),
+
             calls: Calls::default(),
             rules,
             out,
@@ -224,10 +224,7 @@ impl Machine {
             Message::NotHeld { block } if from_source && self.is_read_from_source(block, None) => {}
             Message::Tip { tip, headers } => {
                 self.on_tip(id, tip, &headers);
-                // Without headers, it names a block that the sender has had for a while.
-                if !headers.is_empty() {
-                    self.ask_for_stripe(id, tip);
-                }
+                self.on_new_blocks(id, tip, headers.len());
             }
             Message::GetHeaders { want, locator } => self.on_get_headers(id, want, locator),
             Message::Headers { parent, headers } => self.on_headers(id, parent, &headers),
@@ -255,7 +252,9 @@ impl Machine {
             Message::Cancel { block, slice } => self.on_cancel(id, block, slice),
             Message::Load(percent) => self.on_load(id, percent),
             Message::Move(address) => self.on_move(id, address),
-            Message::Push { block, slices, outline } => self.on_push(id, block, slices, outline),
+            Message::Push { block, slices, outline, form } => {
+                self.on_push(id, block, slices, outline, form)
+            }
             Message::GetPeers => self.on_get_peers(id),
             Message::Peers(addresses) => self.on_peers(id, &addresses),
             Message::Hello(_) | Message::Welcome(_) | Message::WrongVersion { .. } => {
@@ -268,7 +267,7 @@ impl Machine {
         match done {
             Done::Checked { from, block, piece, verdict } => {
                 self.on_checked(from, block, piece, verdict);
-                self.push_stripes();
+                self.push_where(|_, other| other == block);
             }
             Done::Read { block, piece, bytes } => self.on_read(block, piece, bytes),
             Done::ReadHeaders { to, found } => self.on_headers_read(to, found),

@@ -87,7 +87,7 @@ pub enum Message {
         bytes: Bytes,
     },
 
-    /// Withdraws a request for one slice, or for the bundle. The reply may still come.
+    /// Withdraws a request for one slice, or for the bundle and any push. The reply may still come.
     Cancel {
         block: BlockId,
         slice: Option<u8>,
@@ -102,6 +102,7 @@ pub enum Message {
         block: BlockId,
         slices: SliceSet,
         outline: bool,
+        form: Form,
     },
     GetPeers,
     Peers(Vec<SocketAddr>),

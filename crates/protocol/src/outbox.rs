@@ -52,7 +52,7 @@ impl Outbox {
     /// When bulk data may go again, if not now.
     pub fn uplink_busy_until(&self) -> Option<Duration> {
         (self.uplink_free_at > self.now + UPLOAD_BURST)
-            .then(|| self.uplink_free_at - UPLOAD_BURST / 2)
+            .then(|| self.uplink_free_at - UPLOAD_BURST / 3)
     }
 
     pub fn job(&mut self, job: Job) {

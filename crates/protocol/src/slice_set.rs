@@ -40,7 +40,7 @@ impl SliceSet {
         *self == Self::EMPTY
     }
 
-    pub fn iter(mut self) -> impl Iterator<Item = u8> {
+    pub fn iter(mut self) -> impl Iterator<Item = u8> + Clone {
         std::iter::from_fn(move || {
             let word = self.0.iter().position(|&word| word != 0)?;
             let index = word as u8 * 64 + self.0[word].trailing_zeros() as u8;

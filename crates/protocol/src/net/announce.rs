@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain};
 
 use super::peer::Kind;
-use crate::limits::{HAVE_GAP, HOLDS_GAP, PUSHED_SLICES};
+use crate::limits::{BULK_HAVE_GAP, BULK_SLICES, HAVE_GAP, HOLDS_GAP};
 use crate::{Machine, Message, PeerId, SliceSet};
 
 #[derive(Default)]
@@ -21,11 +21,19 @@ pub(crate) struct Announcer {
 }
 
 impl Machine {
+    /// When relays, or leaves, may next be told.
+    fn announcement_due(&self, class: usize) -> Duration {
+        let open = self.downloads.spreads.iter().filter(|spread| !spread.is_complete());
+        let slices: usize = open.filter_map(|spread| spread.all).map(|all| all.len()).sum();
+        let least = if slices > BULK_SLICES { BULK_HAVE_GAP } else { Duration::ZERO };
+        self.announcer.told[class].1 + HAVE_GAP[class].max(least)
+    }
+
     /// Notes a change, and returns its version.
     pub(crate) fn announce_soon(&mut self) -> u64 {
         self.announcer.version += 1;
         if self.host.is_some() {
-            self.alarms.announce.set(self.announcer.told[0].1 + HAVE_GAP[0]);
+            self.alarms.announce.set(self.announcement_due(0));
         }
         self.announcer.version
     }
@@ -95,25 +103,23 @@ impl Machine {
         let (now, version) = (self.out.now, self.announcer.version);
         let holds = self.holds(self.replay.tip.id());
         for (class, kind) in [Kind::Relay, Kind::Leaf].into_iter().enumerate() {
-            let (told, at) = self.announcer.told[class];
-            if told == version || !self.alarms.announce.reached(now, at + HAVE_GAP[class]) {
+            let due = self.announcement_due(class);
+            if self.announcer.told[class].0 == version || !self.alarms.announce.reached(now, due) {
                 continue;
             }
             self.announcer.told[class] = (version, now);
+            // A relay's leaves have asked for every slice already. They need to know only where to
+            // turn if a stripe fails, which `Holds` tells them.
+            let names_slices = kind == Kind::Relay || self.signer.is_some();
             for (&id, peer) in self.peers.iter_mut().filter(|(_, p)| p.kind == kind && p.follows())
             {
                 let told = std::mem::replace(&mut peer.told, version);
                 let supplier = self.downloads.supplier(id);
-                for spread in self.downloads.spreads.iter().filter(|spread| spread.version > told) {
-                    // A leaf has asked for all of a small block already, and needs to know only
-                    // where to turn if a stripe fails. `Holds` tells it that.
-                    let is_pushed = kind == Kind::Leaf
-                        && self.signer.is_none()
-                        && spread.block == self.target
-                        && self.replay.tip.height() + 1 >= self.target.height()
-                        && spread.all.is_some_and(|all| all.len() <= usize::from(PUSHED_SLICES));
+                for spread in
+                    self.downloads.spreads.iter().filter(|it| names_slices && it.version > told)
+                {
                     let theirs = supplier.map_or(SliceSet::EMPTY, |it| it.offers(spread));
-                    if !is_pushed && !(spread.have - theirs).is_empty() {
+                    if !(spread.have - theirs).is_empty() {
                         self.out.send(
                             id,
                             Message::Have { block: spread.block.id(), slices: spread.have },

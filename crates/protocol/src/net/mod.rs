@@ -14,5 +14,5 @@ pub(crate) mod payback;
 pub(crate) mod peer;
 pub(crate) mod ration;
 pub(crate) mod reach;
-pub(crate) mod stripes;
+
 pub(crate) mod upload;

@@ -48,7 +48,7 @@ impl Machine {
             let is_told = |(other, height): &(PeerId, u32)| *other == id && !is_far_below(*height);
             if supplier.holds.is_some_and(|(_, theirs)| is_far_below(theirs.height))
                 && !self.payback.offers.iter().any(is_told)
-                && self.peers[&id].is_member()
+                && supplier.is_member
             {
                 self.payback.forget(id);
                 self.payback.offers.push((id, to.height));

@@ -316,7 +316,7 @@ impl Machine {
         if self.calls.is_calling(id) {
             self.alarms.calls.ring();
         }
-        self.stripes.forget(id);
+
         self.forget_uploads(id, &peer);
     }
 }

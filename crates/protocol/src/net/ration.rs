@@ -4,13 +4,13 @@
 //! members that feed the swarm would wait behind them. They get referrals instead, and the block
 //! itself once it is no longer new, so bad relays cost a node only that much time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_chain::{BlockId, Chain};
 
 use super::download::Spread;
 use crate::limits::{GUESTS_PER_BLOCK, NEW_FOR, RATION_FROM_RELAYS};
-use crate::{Form, Machine, PeerId, SliceSet};
+use crate::{Machine, PeerId, Piece};
 
 #[derive(Default)]
 pub(crate) struct PeerRation {
@@ -18,22 +18,26 @@ pub(crate) struct PeerRation {
     pub wants_new: bool,
     /// A visitor that has been offered the new blocks.
     is_guest: bool,
-    /// The slices that it has asked for of each new block.
-    taken: BTreeMap<(BlockId, Form), SliceSet>,
+    /// What it has been granted of the newest blocks. Nothing is sent to it twice.
+    taken: BTreeMap<BlockId, BTreeSet<Piece>>,
 }
 
 impl Machine {
-    fn rationed(&self) -> impl Iterator<Item = &Spread> {
-        let applies = self.signer.is_some() && self.directory.len() >= RATION_FROM_RELAYS;
-        let spreads = self.downloads.spreads.iter();
-        spreads.filter(move |spread| applies && self.out.now < spread.since + NEW_FOR)
+    fn is_rationing(&self) -> bool {
+        self.signer.is_some() && self.directory.len() >= RATION_FROM_RELAYS
+    }
+
+    fn new_blocks(&self) -> impl Iterator<Item = &Spread> {
+        let is_new =
+            |spread: &&Spread| self.is_rationing() && self.out.now < spread.since + NEW_FOR;
+        self.downloads.spreads.iter().filter(is_new)
     }
 
     /// The highest block to offer this peer. The first few visitors are offered the new ones too.
     pub(crate) fn ration_offer(&mut self, id: PeerId) -> BlockId {
         let tip = self.replay.tip.clone();
-        let new: Vec<BlockId> = self.rationed().map(|spread| spread.block.id()).collect();
-        let has_room = self.rationed().all(|spread| spread.guests < GUESTS_PER_BLOCK);
+        let new: Vec<BlockId> = self.new_blocks().map(|spread| spread.block.id()).collect();
+        let has_room = self.new_blocks().all(|spread| spread.guests < GUESTS_PER_BLOCK);
         let (Some(first), Some(peer)) = (new.first(), self.peers.get_mut(&id)) else {
             return tip.id();
         };
@@ -46,26 +50,30 @@ impl Machine {
         older.filter(|_| !peer.is_member() && !peer.ration.is_guest).map_or(tip.id(), Chain::id)
     }
 
-    /// Books a request for slices of a block. Returns whether to serve it: a peer gets each slice
-    /// once in each form, and a whole bundle counts as all of them.
+    /// Books a request for pieces of a block. Returns whether to serve it.
     pub(crate) fn take_ration(
         &mut self,
         id: PeerId,
         block: BlockId,
-        slices: SliceSet,
-        form: Form,
+        pieces: impl Iterator<Item = Piece> + Clone,
     ) -> bool {
-        if !self.rationed().any(|spread| spread.block.id() == block) {
+        if !self.is_rationing() || self.downloads.spread(block).is_none() {
             return true;
         }
+        let is_new = self.new_blocks().any(|spread| spread.block.id() == block);
         let Some(peer) = self.peers.get_mut(&id) else { return false };
-        let may_take = peer.is_member() || peer.ration.is_guest;
+        let may_take = !is_new || peer.is_member() || peer.ration.is_guest;
         let taken = &mut peer.ration.taken;
-        taken.retain(|(other, _), _| self.downloads.spread(*other).is_some());
-        let taken = taken.entry((block, form)).or_default();
-        let is_granted = may_take && (*taken & slices).is_empty();
+        taken.retain(|other, _| self.downloads.spread(*other).is_some());
+        let taken = taken.entry(block).or_default();
+        let repeats = |piece: Piece| {
+            taken.contains(&piece)
+                || taken.contains(&Piece::Bundle)
+                || piece == Piece::Bundle && !taken.is_empty()
+        };
+        let is_granted = may_take && !pieces.clone().any(repeats);
         if is_granted {
-            *taken = *taken | slices;
+            taken.extend(pieces);
         }
         is_granted
     }

@@ -3,12 +3,11 @@
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Chain};
 
+use super::Downloads;
 use super::slices::Spread;
 use super::supplier::Item;
-use crate::limits::{
-    AHEAD_BLOCKS, AHEAD_BYTES, BUNDLE_WINDOW, BUNDLE_WINDOW_BYTES, FRESH_BLOCKS, MAX_BUNDLE_BYTES,
-};
-use crate::net::peer::Kind;
+use crate::limits::{AHEAD_BLOCKS, AHEAD_BYTES, FRESH_BLOCKS, MAX_BUNDLE_BYTES};
+
 use crate::{Evidence, Job, Machine, Message, PeerId, Verdict};
 
 impl Machine {
@@ -75,19 +74,6 @@ impl Machine {
         None
     }
 
-    /// How many more bundles may be asked of this supplier.
-    fn room(&self, place: usize) -> usize {
-        let supplier = &self.downloads.suppliers[place];
-        let is_laptop = matches!(supplier.kind, Kind::Relay | Kind::Leaf);
-        let bytes = BUNDLE_WINDOW_BYTES * if is_laptop { 1 } else { 3 };
-        let window = match supplier.strikes {
-            0 => (bytes / self.downloads.bundle_bytes)
-                .clamp(*BUNDLE_WINDOW.start(), *BUNDLE_WINDOW.end()),
-            _ => 1,
-        };
-        window.saturating_sub(supplier.requests().filter(|r| r.item == Item::Bundle).count())
-    }
-
     pub(super) fn request_bundles(&mut self, fork: u32, order: &[usize]) {
         let waited = self.out.now - *self.downloads.behind_since.get_or_insert(self.out.now);
         let waited_ms = u32::try_from(waited.as_millis()).unwrap_or(u32::MAX);
@@ -98,7 +84,10 @@ impl Machine {
         if self.next_unasked(last).is_none() && self.downloads.again.is_empty() {
             return;
         }
-        let mut open: Vec<usize> = order.iter().copied().filter(|it| self.room(*it) > 0).collect();
+        let has_room =
+            |it: &Downloads, place: usize| it.suppliers[place].bundle_room(it.bundle_bytes) > 0;
+        let mut open = order.to_vec();
+        open.retain(|&place| has_room(&self.downloads, place));
         // One at a time in turn, so that the blocks needed first come in parallel.
         while !open.is_empty() {
             open.retain(|&place| {
@@ -106,7 +95,7 @@ impl Machine {
                 self.downloads.suppliers[place].ask(self.out.now, block, Item::Bundle);
                 self.send_request(place, Message::GetBundle { block, waited_ms });
                 self.next_unasked(last);
-                self.room(place) > 0
+                has_room(&self.downloads, place)
             });
         }
     }

@@ -7,6 +7,7 @@
 mod bundles;
 mod patience;
 mod slices;
+mod stripes;
 mod supplier;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -85,7 +86,7 @@ impl Machine {
     pub(crate) fn enlist(&mut self, id: PeerId) {
         let Some(peer) = self.peers.get(&id) else { return };
         if peer.is_source() == self.signer.is_some() && self.downloads.supplier(id).is_none() {
-            self.downloads.suppliers.push(Supplier::new(id, peer.kind));
+            self.downloads.suppliers.push(Supplier::new(id, peer));
         }
     }
 

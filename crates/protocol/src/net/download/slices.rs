@@ -6,19 +6,17 @@ use bytes::Bytes;
 use kestrel_chain::{BlockId, Chain};
 use rand::seq::{IteratorRandom, SliceRandom};
 
-use super::supplier::{Item, Supplier};
-use crate::limits::{
-    BUSY_WAIT, BUSY_WINDOW_BYTES, FRESH_BLOCKS, MAX_BUNDLE_BYTES, PARKED_SLICES, PUSHED_SLICES,
-    SLICE_WINDOW, SLICE_WINDOW_BYTES, STRIPES,
-};
-use crate::net::peer::Kind;
+use super::stripes::Stripe;
+use super::supplier::Item;
+use crate::limits::{FRESH_BLOCKS, MAX_BUNDLE_BYTES, PARKED_SLICES};
+
 use crate::sync::tree::blocks_after;
 use crate::{Form, Job, Machine, Message, PeerId, SliceSet, Verdict};
 
 /// The size assumed for a slice until one of its block has come.
 const USUAL_SLICE_BYTES: usize = 8_000;
 /// Peers asked for an outline at once.
-const OUTLINE_COPIES: usize = 2;
+pub(super) const OUTLINE_COPIES: usize = 2;
 
 /// A block that moves as slices.
 pub(crate) struct Spread {
@@ -44,14 +42,16 @@ pub(crate) struct Spread {
     plain_only: SliceSet,
     /// How many slices have come, and their bytes.
     received: (usize, usize),
-    /// Stripes that peers have been asked to push.
-    stripes: u8,
-    /// Some of those were asked for before anyone had offered the block.
-    has_early: bool,
+    /// The next stripe to ask a relay to push.
+    pub(super) next_stripe: Option<Stripe>,
+    /// Some stripes were asked for before anyone had offered the block.
+    pub(super) has_early: bool,
+    /// Slices have been asked for one by one, so it is too late for stripes.
+    pub(super) is_pulled: bool,
 }
 
 impl Spread {
-    fn new(block: Chain, now: Duration) -> Self {
+    pub(super) fn new(block: Chain, now: Duration) -> Self {
         Self {
             block,
             all: None,
@@ -65,7 +65,8 @@ impl Spread {
             parked: Vec::new(),
             plain_only: SliceSet::EMPTY,
             received: (0, 0),
-            stripes: 0,
+            next_stripe: None,
+            is_pulled: false,
             has_early: false,
         }
     }
@@ -93,39 +94,6 @@ impl Machine {
         spreads.insert(place, spread);
     }
 
-    /// A leaf asks each relay that announces a block to push one stripe of its first slices.
-    /// Headers run ahead of data, so this saves a round trip.
-    pub(crate) fn ask_for_stripe(&mut self, id: PeerId, block: BlockId) {
-        // Only leaves ask, because relays that waited for each other would wait in circles. A
-        // provider's members have the block first, and nobody to wait for.
-        if self.host.is_some() || self.replay.has(block) || self.outbound(Kind::Provider) > 0 {
-            return;
-        }
-        let is_next = |chain: &&Chain| chain.header().prev_blockhash == self.replay.tip.hash();
-        let Some(chain) = self.tree.find(block).filter(is_next).cloned() else { return };
-        let is_fit = |it: &Supplier| it.id == id && it.kind == Kind::Relay && it.strikes == 0;
-        let place = self.downloads.suppliers.iter().position(is_fit);
-        let Some(place) = place.filter(|_| self.peers[&id].is_member()) else { return };
-        if self.downloads.spread(block).is_none() {
-            self.add_spread(Spread::new(chain, self.out.now));
-        }
-        let is_idle = !self.downloads.suppliers[place].is_busy();
-        let is_untouched =
-            |spread: &&mut Spread| spread.stripes < STRIPES && spread.received.0 == 0;
-        let Some(spread) = self.downloads.spread(block).filter(is_untouched).filter(|_| is_idle)
-        else {
-            return;
-        };
-        let slices: SliceSet = (spread.stripes..PUSHED_SLICES).step_by(STRIPES.into()).collect();
-        let outline = usize::from(spread.stripes) < OUTLINE_COPIES;
-        (spread.stripes, spread.has_early) = (spread.stripes + 1, true);
-        let items = slices.iter().map(|index| Item::Slice(index, Form::Plain));
-        for item in items.chain(outline.then_some(Item::Outline)) {
-            self.downloads.suppliers[place].ask_early(self.out.now, block, item);
-        }
-        self.out.send(id, Message::Push { block, slices, outline });
-    }
-
     pub(crate) fn on_have(&mut self, id: PeerId, block: BlockId, slices: SliceSet) {
         let Some(supplier) = self.downloads.supplier_mut(id) else { return };
         supplier.note_have(block, slices, &self.replay.tip);
@@ -137,6 +105,9 @@ impl Machine {
     /// `order` gives the places of the suppliers, in the order in which to ask them.
     pub(super) fn request_slices(&mut self, fork: u32, order: &[usize]) {
         let missing = self.target.height() - fork;
+        if missing <= FRESH_BLOCKS {
+            self.ask_for_stripes(fork);
+        }
         let spreads = self.downloads.spreads.iter();
         // A node that is far behind has no room for new blocks yet.
         if missing <= FRESH_BLOCKS
@@ -154,6 +125,9 @@ impl Machine {
             }
         }
         self.give_up_spreads();
+        // A window that is filled in one go is answered in one write.
+        let has_room = |place: &usize| self.downloads.suppliers[*place].owed_slices() <= 1;
+        let order: Vec<usize> = order.iter().copied().filter(has_room).collect();
         // None of a new branch can be shown without the rest. Taken in order, its last block would
         // leave the providers only once the others had, and would then cross the swarm alone.
         let spreads = self.downloads.spreads.iter().enumerate();
@@ -163,6 +137,9 @@ impl Machine {
         for spread in open {
             self.start_clocks(spread);
             order.iter().for_each(|&supplier| self.request_from(spread, supplier));
+        }
+        if self.host.is_none() {
+            order.iter().for_each(|&supplier| self.relieve_slowest(supplier));
         }
     }
 
@@ -181,40 +158,11 @@ impl Machine {
         }
     }
 
-    /// Once anyone offers the block, the stripes that were asked for early are owed.
-    fn start_clocks(&mut self, place: usize) {
-        let patience = self.downloads.patience();
-        let (spread, suppliers) =
-            (&mut self.downloads.spreads[place], &mut self.downloads.suppliers);
-        if spread.has_early && suppliers.iter().any(|it| !it.offers(spread).is_empty()) {
-            spread.has_early = false;
-            suppliers.iter_mut().for_each(|it| it.start_clock(self.out.now, spread.block.id()));
-            self.alarms.deliveries.set(self.out.now + patience);
-        }
-    }
-
-    /// How many more slices of this size may be asked of a supplier.
-    fn slice_room(&self, supplier: &Supplier, slice_bytes: usize) -> usize {
-        let usual = SLICE_WINDOW_BYTES[usize::from(self.host.is_none())];
-        let bytes = match supplier.kind {
-            // It has a queue. What is asked of it now can't go to whichever peer is free first.
-            _ if supplier.last_wait > BUSY_WAIT => BUSY_WINDOW_BYTES,
-            Kind::Provider => 3 * usual,
-            _ => usual,
-        };
-        let window = match supplier.strikes {
-            0 => (bytes / slice_bytes).clamp(*SLICE_WINDOW.start(), *SLICE_WINDOW.end()),
-            _ => 1,
-        };
-        let open = supplier.requests().filter(|request| matches!(request.item, Item::Slice(..)));
-        window.saturating_sub(open.count())
-    }
-
     /// Asks the supplier at `from` for what it has room for of the spread at `place`.
     fn request_from(&mut self, place: usize, from: usize) {
         let (spread, supplier) = (&self.downloads.spreads[place], &self.downloads.suppliers[from]);
         let (block, is_outlined) = (spread.block.id(), spread.all.is_some());
-        let mut room = self.slice_room(supplier, spread.slice_bytes());
+        let mut room = supplier.slice_room(spread.slice_bytes());
         if room == 0 && is_outlined {
             return;
         }
@@ -231,6 +179,7 @@ impl Machine {
             {
                 match request.item {
                     Item::Slice(index, _) => coming.insert(index),
+                    Item::Stripe(stripe, _) => coming = coming | stripe.slices(),
                     Item::Outline => outlines += if is_same { OUTLINE_COPIES } else { 1 },
                     Item::Bundle => {}
                 }
@@ -247,6 +196,7 @@ impl Machine {
             None => SliceSet::EMPTY,
         };
         let mut outline = !is_outlined && outlines < OUTLINE_COPIES;
+        self.downloads.spreads[place].is_pulled |= !picked.is_empty();
         for (slices, form) in [(thin, Form::Thin), (picked - thin, Form::Plain)] {
             if !slices.is_empty() || outline && form == Form::Plain {
                 let outline = std::mem::take(&mut outline);
@@ -281,11 +231,13 @@ impl Machine {
         for (from, index, form, bytes) in std::mem::take(&mut spread.parked) {
             self.out.job(Job::CheckSlice { from, block: spread.block.clone(), index, form, bytes });
         }
+        let wanted = all - spread.have - spread.unchecked;
+        self.downloads.suppliers.iter_mut().for_each(|it| it.spell_out_stripe(block, wanted));
         self.withdraw(|request| match request.item {
             _ if request.block != block => false,
             Item::Slice(index, _) => !all.contains(index),
             Item::Outline => true,
-            Item::Bundle => false,
+            Item::Bundle | Item::Stripe(..) => false,
         });
     }
 

@@ -1,13 +1,18 @@
 //! What one peer has offered, what it has been asked for, and how well it delivers.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Chain};
 
 use super::Spread;
-use crate::limits::{FRESH_BLOCKS, MAX_BUNDLE_BYTES, PART_BYTES, STRIKE_GAP};
-use crate::net::peer::Kind;
+use super::stripes::Stripe;
+use crate::limits::{
+    BUNDLE_WINDOW, BUNDLE_WINDOW_BYTES, FRESH_BLOCKS, MAX_BUNDLE_BYTES, PART_BYTES,
+    PROVIDER_WINDOWS, QUEUED_SLICES, SLICE_WINDOW, SLICE_WINDOW_BYTES, STRIKE_GAP,
+};
+use crate::net::peer::{Kind, Peer};
 use crate::outbox::Outbox;
 use crate::sync::tree::Tree;
 use crate::timing::Alarm;
@@ -23,6 +28,19 @@ pub(super) enum Item {
     Bundle,
     Outline,
     Slice(u8, Form),
+    /// Slices to be pushed, of a block whose length is not known yet.
+    Stripe(Stripe, Form),
+}
+
+impl Item {
+    fn includes(self, reply: Self) -> bool {
+        match (self, reply) {
+            (Self::Stripe(stripe, asked), Self::Slice(index, form)) => {
+                asked == form && stripe.contains(index)
+            }
+            _ => self == reply,
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -45,6 +63,9 @@ impl Request {
 pub(crate) struct Supplier {
     pub id: PeerId,
     pub kind: Kind,
+    pub is_member: bool,
+    /// A tip that it has just announced, and how many of the blocks up to it are new.
+    pub(super) news: Option<(BlockId, u32)>,
     pub holds: Option<(u32, BlockId)>,
     /// The height up to which its history is on the target's branch.
     reach: u32,
@@ -55,8 +76,7 @@ pub(crate) struct Supplier {
     /// The parts so far of a bundle that is on its way.
     pub(super) parts: Vec<Bytes>,
     delivered_at: Duration,
-    /// How long its last reply took.
-    pub(super) last_wait: Duration,
+
     /// It is asked for nothing above this height.
     pub ceiling: Option<u32>,
     strays: u16,
@@ -65,10 +85,12 @@ pub(crate) struct Supplier {
 }
 
 impl Supplier {
-    pub(super) fn new(id: PeerId, kind: Kind) -> Self {
+    pub(super) fn new(id: PeerId, peer: &Peer) -> Self {
         Self {
             id,
-            kind,
+            kind: peer.kind,
+            is_member: peer.is_member(),
+            news: None,
             holds: None,
             reach: 0,
             whole_to: 0,
@@ -76,7 +98,7 @@ impl Supplier {
             requests: Vec::new(),
             parts: Vec::new(),
             delivered_at: Duration::ZERO,
-            last_wait: Duration::ZERO,
+
             ceiling: None,
             strays: 0,
             strikes: 0,
@@ -90,6 +112,31 @@ impl Supplier {
 
     pub(super) fn requests(&self) -> impl Iterator<Item = &Request> {
         self.requests.iter()
+    }
+
+    pub(super) fn owed_slices(&self) -> usize {
+        self.requests.iter().filter(|request| matches!(request.item, Item::Slice(..))).count()
+    }
+
+    /// How many more slices of this size may be asked of it.
+    pub(super) fn slice_room(&self, slice_bytes: usize) -> usize {
+        self.window(SLICE_WINDOW_BYTES, slice_bytes, SLICE_WINDOW)
+            .saturating_sub(self.owed_slices())
+    }
+
+    /// The same for bundles.
+    pub(super) fn bundle_room(&self, bundle_bytes: usize) -> usize {
+        let owed = self.requests.iter().filter_map(Request::bundle_height).count();
+        self.window(BUNDLE_WINDOW_BYTES, bundle_bytes, BUNDLE_WINDOW).saturating_sub(owed)
+    }
+
+    fn window(&self, bytes: usize, each: usize, within: RangeInclusive<usize>) -> usize {
+        let bytes = if matches!(self.kind, Kind::Relay | Kind::Leaf) {
+            bytes
+        } else {
+            PROVIDER_WINDOWS * bytes
+        };
+        if self.strikes == 0 { (bytes / each).clamp(*within.start(), *within.end()) } else { 1 }
     }
 
     /// Whether it has been asked for a whole bundle at this height.
@@ -160,6 +207,22 @@ impl Supplier {
         self.requests.push(Request { block, item, at: now, overdue: false, early: true });
     }
 
+    /// Turns a stripe into requests for those of `wanted` that are in it.
+    pub(super) fn spell_out_stripe(&mut self, block: BlockId, wanted: SliceSet) {
+        let stripe =
+            self.requests.iter().enumerate().find_map(|(place, request)| match request.item {
+                Item::Stripe(stripe, form) if request.block == block => Some((place, stripe, form)),
+                _ => None,
+            });
+        let Some((place, stripe, form)) = stripe else { return };
+        let whole = self.requests[place];
+        let slices = wanted.iter().filter(|index| stripe.contains(*index));
+        self.requests.splice(
+            place..=place,
+            slices.map(|index| Request { item: Item::Slice(index, form), ..whole }),
+        );
+    }
+
     /// The block has reached this part of the swarm, so what was asked early is owed from now.
     pub(super) fn start_clock(&mut self, now: Duration, block: BlockId) {
         for request in
@@ -208,10 +271,11 @@ impl Supplier {
         item: Item,
         is_last: bool,
     ) -> Option<Duration> {
-        let place = self.requests.iter().position(|r| (r.block, r.item) == (block, item))?;
-        let request = if is_last { self.requests.remove(place) } else { self.requests[place] };
+        let place = self.requests.iter().position(|r| r.block == block && r.item.includes(item))?;
+        let is_filled = is_last && self.requests[place].item == item;
+        let request = if is_filled { self.requests.remove(place) } else { self.requests[place] };
         let wait = now - request.at.max(self.delivered_at);
-        (self.delivered_at, self.last_wait, self.strikes) = (now, now - request.at, 0);
+        (self.delivered_at, self.strikes) = (now, 0);
         Some(wait)
     }
 
@@ -229,6 +293,7 @@ impl Supplier {
             let (slice, replies) = match request.item {
                 Item::Bundle => (Some(None), MAX_BUNDLE_BYTES.div_ceil(PART_BYTES) as u16),
                 Item::Slice(index, _) => (Some(Some(index)), 1),
+                Item::Stripe(stripe, _) => (Some(None), stripe.slices().len() as u16),
                 Item::Outline => (None, 1),
             };
             self.strays = (self.strays + replies).min(MAX_STRAYS);
@@ -250,7 +315,7 @@ impl Supplier {
     pub(super) fn refuse(&mut self, block: BlockId) -> Vec<Request> {
         let refused: Vec<Request> = self.requests.extract_if(.., |r| r.block == block).collect();
         if !refused.is_empty() {
-            self.strays = (self.strays + refused.len() as u16).min(MAX_STRAYS);
+            self.strays = (self.strays + refused.len().max(QUEUED_SLICES) as u16).min(MAX_STRAYS);
             self.haves.retain(|(other, _)| *other != block);
             if self.kind == Kind::Leaf {
                 // It has given back all that it will.

@@ -7,7 +7,7 @@ use kestrel_chain::BlockId;
 
 use crate::limits::{FETCHING_VISITORS, PART_BYTES, QUEUED_BUNDLES, ROUND_ROBIN_TURNS};
 use crate::net::peer::Kind;
-use crate::{Form, Job, Machine, Message, PeerId, Piece, SliceSet};
+use crate::{Job, Machine, Message, PeerId, Piece};
 
 #[derive(Default)]
 pub(crate) struct PeerHistory {
@@ -63,7 +63,7 @@ impl Machine {
         if !is_served
             || is_crowded
             || peer.kind == Kind::Provider
-            || !self.take_ration(id, block, SliceSet::ALL, Form::Plain)
+            || !self.take_ration(id, block, [Piece::Bundle].into_iter())
         {
             return self.send_reply(id, Message::NotHeld { block });
         }

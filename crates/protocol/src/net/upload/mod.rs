@@ -3,6 +3,7 @@
 //! The queues are here and not in the sockets, so a new block never waits behind history.
 
 mod history;
+mod pushes;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -11,10 +12,11 @@ use bytes::Bytes;
 use kestrel_chain::BlockId;
 
 use self::history::{History, PeerHistory};
+use self::pushes::Pushes;
 use super::peer::{Kind, Peer};
 use crate::limits::{
-    CONFIRM_BYTES, FRESH_BLOCKS, MAX_MESSAGE_BYTES, QUEUED_ANSWER_BYTES, QUEUED_SLICES,
-    SLICE_BURST, SLICE_CACHE_TIME, SLICE_INTERVAL, SMALL_REPLY_BYTES,
+    CONFIRM_BYTES, FRESH_BLOCKS, MAX_MESSAGE_BYTES, QUEUED_ANSWER_BYTES, QUEUED_PUSHES,
+    QUEUED_SLICES, SLICE_BURST, SLICE_CACHE_TIME, SLICE_INTERVAL, SMALL_REPLY_BYTES,
 };
 use crate::timing::Allowance;
 use crate::{Form, Job, Machine, Message, PeerId, Piece, SliceSet};
@@ -47,9 +49,12 @@ pub(crate) struct Uploads {
     /// `None` while it is being read.
     cache: BTreeMap<(BlockId, Piece), Option<Bytes>>,
     cache_until: Duration,
+    /// A peer's slices go back to back, so that they share a write.
+    last_fresh: Option<PeerId>,
     replies: VecDeque<(PeerId, Message, usize)>,
     reply_bytes: usize,
     history: History,
+    pushes: Pushes,
     /// Replies and history take turns.
     history_next: bool,
 }
@@ -60,6 +65,7 @@ impl Machine {
             self.on_bundle_read(None);
         }
         let uploads = &mut self.uploads;
+        uploads.pushes.forget(id);
         if peer.upload.is_busy() {
             uploads.history.forget(id);
             uploads.fresh.iter_mut().for_each(|queue| queue.retain(|(to, ..)| *to != id));
@@ -128,18 +134,30 @@ impl Machine {
             Some(spread) => spread.all.is_some() && (slices - spread.have).is_empty(),
             None => applied.contains(block) && block.height + 2 * FRESH_BLOCKS > applied.height(),
         };
-        let kind = peer.kind;
-        if !held
-            || self.host.is_none()
-            || kind == Kind::Provider
-            || !self.take_ration(id, block, slices, form)
-        {
+        match held {
+            true => self.queue_slices(id, block, slices, outline, form),
+            false => self.out.send(id, Message::NotHeld { block }),
+        }
+    }
+
+    fn queue_slices(
+        &mut self,
+        id: PeerId,
+        block: BlockId,
+        slices: SliceSet,
+        outline: bool,
+        form: Form,
+    ) {
+        let pieces = slices.iter().map(|index| Piece::Slice(index, form));
+        let pieces = outline.then_some(Piece::Outline).into_iter().chain(pieces);
+        let is_granted = self.host.is_some() && self.take_ration(id, block, pieces.clone());
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        if !is_granted || peer.kind == Kind::Provider {
             return self.out.send(id, Message::NotHeld { block });
         }
-        self.peers.entry(id).and_modify(|peer| peer.upload.queued_slices += count);
-        let queue = &mut self.uploads.fresh[usize::from(kind != Kind::Relay)];
-        let slices = slices.iter().map(|index| Piece::Slice(index, form));
-        for piece in outline.then_some(Piece::Outline).into_iter().chain(slices) {
+        peer.upload.queued_slices += slices.len() + usize::from(outline);
+        let queue = &mut self.uploads.fresh[usize::from(peer.kind != Kind::Relay)];
+        for piece in pieces {
             queue.push_back((id, block, piece));
             self.uploads.cache.entry((block, piece)).or_insert_with(|| {
                 self.out.job(Job::Read { block, piece });
@@ -151,9 +169,14 @@ impl Machine {
     }
 
     pub(crate) fn on_cancel(&mut self, id: PeerId, block: BlockId, slice: Option<u8>) {
+        self.uploads.pushes.cancel(
+            id,
+            block,
+            slice.map_or(SliceSet::ALL, |index| [index].into_iter().collect()),
+        );
         let Some(index) = slice else { return self.cancel_bundle(id, block) };
         let Some(upload) = self.peers.get_mut(&id).map(|peer| &mut peer.upload) else { return };
-        self.stripes.cancel(id, block, index);
+
         let cancelled = |piece: Piece| matches!(piece, Piece::Slice(other, _) if other == index);
         for queue in &mut self.uploads.fresh {
             let before = queue.len();
@@ -224,13 +247,27 @@ impl Machine {
             self.uploads.cache.get(&(block, piece)).is_none_or(Option::is_some) && self.is_open(to)
         };
         let mut queues = self.uploads.fresh.iter().enumerate();
-        let next = queues.find_map(|(class, queue)| Some((class, queue.iter().position(ready)?)));
+        let next = queues.find_map(|(class, queue)| {
+            let first = queue.iter().position(ready)?;
+            let follows = self
+                .uploads
+                .last_fresh
+                .and_then(|last| queue.iter().position(|it| it.0 == last && ready(it)));
+            Some((class, follows.unwrap_or(first)))
+        });
         let Some((to, block, piece)) =
             next.and_then(|(class, place)| self.uploads.fresh[class].remove(place))
         else {
             return false;
         };
-        self.peers.entry(to).and_modify(|peer| peer.upload.queued_slices -= 1);
+        let Some(upload) = self.peers.get_mut(&to).map(|peer| &mut peer.upload) else {
+            return true;
+        };
+        upload.queued_slices -= 1;
+        self.uploads.last_fresh = (upload.queued_slices > 0).then_some(to);
+        if upload.queued_slices + 1 == QUEUED_PUSHES {
+            self.push_where(|peer, _| peer == to);
+        }
         let message = match (self.uploads.cache.get(&(block, piece)).cloned().flatten(), piece) {
             (Some(bytes), Piece::Slice(index, form)) => {
                 self.count_copies(block, 1, bytes.len());

@@ -1,0 +1,85 @@
+//! Requests for slices that this node does not have yet. Each is served the moment that it can be.
+
+use kestrel_chain::BlockId;
+
+use crate::limits::{FRESH_BLOCKS, QUEUED_PUSHES};
+use crate::{Form, Machine, PeerId, SliceSet};
+
+struct Push {
+    to: PeerId,
+    block: BlockId,
+    /// What has yet to be queued.
+    slices: SliceSet,
+    outline: bool,
+    form: Form,
+}
+
+/// Oldest first, and at most `FRESH_BLOCKS` for each peer.
+#[derive(Default)]
+pub(crate) struct Pushes(Vec<Push>);
+
+impl Pushes {
+    pub fn cancel(&mut self, peer: PeerId, block: BlockId, slices: SliceSet) {
+        for push in self.0.iter_mut().filter(|push| (push.to, push.block) == (peer, block)) {
+            push.slices = push.slices - slices;
+        }
+    }
+
+    pub fn forget(&mut self, peer: PeerId) {
+        self.0.retain(|push| push.to != peer);
+    }
+}
+
+impl Machine {
+    pub(crate) fn on_push(
+        &mut self,
+        to: PeerId,
+        block: BlockId,
+        slices: SliceSet,
+        outline: bool,
+        form: Form,
+    ) {
+        if !self.peers.get(&to).is_some_and(|peer| peer.is_member()) {
+            return self.expel(to);
+        }
+        let pushes = &mut self.uploads.pushes.0;
+        let mut own = pushes.iter().enumerate().filter(|(_, push)| push.to == to).map(|(at, _)| at);
+        if let Some(oldest) = own.next().filter(|_| own.count() + 1 >= FRESH_BLOCKS as usize) {
+            pushes.remove(oldest);
+        }
+        pushes.push(Push { to, block, slices, outline, form });
+        self.push_where(|peer, other| (peer, other) == (to, block));
+    }
+
+    /// Queues what is at hand of the pushes that `matches` picks by peer and block.
+    pub(crate) fn push_where(&mut self, matches: impl Fn(PeerId, BlockId) -> bool) {
+        let mut place = 0;
+        while let Some(push) = self.uploads.pushes.0.get_mut(place) {
+            place += 1;
+            let (to, block, form) = (push.to, push.block, push.form);
+            let spread = matches(to, block).then(|| self.downloads.spread(block)).flatten();
+            let Some((all, have)) = spread.and_then(|spread| Some((spread.all?, spread.have)))
+            else {
+                continue;
+            };
+            let ready = push.slices & have;
+            let room = match ready.is_empty() && !push.outline {
+                true => 0,
+                false => self
+                    .peers
+                    .get(&to)
+                    .map_or(0, |peer| QUEUED_PUSHES.saturating_sub(peer.upload.queued_slices)),
+            };
+            let ready: SliceSet = ready.iter().take(room).collect();
+            let outline = room > 0 && std::mem::take(&mut push.outline);
+            push.slices = (push.slices & all) - ready;
+            if push.slices.is_empty() && !push.outline {
+                place -= 1;
+                self.uploads.pushes.0.remove(place);
+            }
+            if outline || !ready.is_empty() {
+                self.queue_slices(to, block, ready, outline, form);
+            }
+        }
+    }
+}
