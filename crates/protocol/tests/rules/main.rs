@@ -2,6 +2,7 @@
 
 mod bench;
 mod signing;
+mod swarm;
 mod world;
 
 use std::sync::Arc;

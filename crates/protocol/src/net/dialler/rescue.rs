@@ -57,6 +57,10 @@ impl Machine {
             peer.supplies()
                 || peer.errand != Errand::Call && !peer.is_greeted() && now < peer.since + SLOW_DIAL
         };
+        // Bytes that wait for this node's own processor are no fault of its peers.
+        if self.downloads.is_checking() {
+            return self.alarms.connections.set(now + SLOW_DIAL);
+        }
         let stuck_since = self.stuck_since();
         let (due, longest) = if !self.peers.values().any(|peer| hopeful(peer)) {
             // With no peer to push new blocks, the node polls.

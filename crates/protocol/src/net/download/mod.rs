@@ -76,6 +76,10 @@ impl Downloads {
         self.suppliers.iter_mut().find(|supplier| supplier.id == id)
     }
 
+    pub fn is_checking(&self) -> bool {
+        !self.checking.is_empty() || self.spreads.iter().any(Spread::is_checking)
+    }
+
     fn requests(&self) -> impl Iterator<Item = &Request> {
         self.suppliers.iter().flat_map(Supplier::requests)
     }

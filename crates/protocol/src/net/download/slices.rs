@@ -80,6 +80,10 @@ impl Spread {
         self.all == Some(self.have)
     }
 
+    pub(super) fn is_checking(&self) -> bool {
+        self.outlines > 0 || self.all.is_some() && !self.unchecked.is_empty()
+    }
+
     fn slice_bytes(&self) -> usize {
         let (count, bytes) = self.received;
         bytes.checked_div(count).unwrap_or(USUAL_SLICE_BYTES).max(1)

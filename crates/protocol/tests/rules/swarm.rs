@@ -1,0 +1,175 @@
+//! What a leaf asks of its relays, and what it gives them.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use kestrel_protocol::*;
+
+use crate::world::{Blocks, START, at, true_ledger};
+
+const BUNDLE: &[u8] = &[0; 100];
+const SLICES: u16 = 12;
+
+/// A leaf at `a0` with two relays. Every check passes, and bundles come as soon as they are asked for.
+struct Leaf {
+    machine: Machine,
+    blocks: Blocks,
+    relays: Vec<PeerId>,
+    /// Whatever else it has sent to its relays.
+    sent: Vec<(PeerId, Message)>,
+}
+
+impl Leaf {
+    fn new(role: Role) -> Self {
+        let mut blocks = Blocks::new();
+        blocks.fork("a", "a20", 20);
+        let machine = blocks.machine(role, 1);
+        let mut leaf = Self { machine, blocks, relays: Vec::new(), sent: Vec::new() };
+        leaf.give(Input::Tick);
+        assert_eq!(leaf.relays.len(), 2);
+        leaf
+    }
+
+    /// Returns what it sends because of this.
+    fn hear(&mut self, relay: usize, message: Message) -> Vec<(PeerId, Message)> {
+        self.sent.clear();
+        self.give(Input::Received { peer: self.relays[relay], message });
+        std::mem::take(&mut self.sent)
+    }
+
+    fn hear_holds(&mut self, relay: usize, to: &str) -> Vec<(PeerId, Message)> {
+        self.hear(relay, Message::Holds { from: 1, to: self.blocks[to].id() })
+    }
+
+    fn hear_new(&mut self, relay: usize, name: &str) -> Vec<(PeerId, Message)> {
+        let block = &self.blocks[name];
+        self.hear(relay, Message::Tip { tip: block.id(), headers: vec![*block.header()] })
+    }
+
+    fn catch_up(&mut self) {
+        self.hear(0, Message::Tip { tip: self.blocks["a40"].id(), headers: Vec::new() });
+        self.hear_holds(0, "a40");
+        assert_eq!(self.machine.stats().applied_height, 40);
+    }
+
+    fn give(&mut self, input: Input) {
+        let mut inputs = VecDeque::from([input]);
+        while let Some(input) = inputs.pop_front() {
+            self.machine.handle(at(START), input);
+            while let Some(output) = self.machine.poll() {
+                inputs.extend(self.answer(output));
+            }
+        }
+    }
+
+    fn answer(&mut self, output: Output) -> Option<Input> {
+        let good = Verdict::Good { slices: SLICES };
+        let checked = |from, block, piece| Done::Checked { from, block, piece, verdict: good };
+        let done = match output {
+            Output::Dial { peer, target } => {
+                self.relays.extend(matches!(target, Target::Relay(_)).then_some(peer));
+                return Some(Input::Connected { peer });
+            }
+            Output::Send { peer, message, .. } => {
+                return self.reply(peer, message).map(|message| Input::Received { peer, message });
+            }
+            Output::Job(Job::CheckBundle { from, block, .. }) => {
+                checked(from, block.id(), Piece::Bundle)
+            }
+            Output::Job(Job::CheckOutline { from, block, .. }) => {
+                checked(from, block.id(), Piece::Outline)
+            }
+            Output::Job(Job::CheckSlice { from, block, index, form, .. }) => {
+                checked(from, block.id(), Piece::Slice(index, form))
+            }
+            Output::Job(Job::Apply { block }) => {
+                Done::Applied { block: block.id(), ledger: true_ledger(block.id()), held_from: 1 }
+            }
+            Output::Job(Job::Read { block, piece }) => {
+                Done::Read { block, piece, bytes: Some(Bytes::from_static(BUNDLE)) }
+            }
+            _ => return None,
+        };
+        Some(Input::Done(done))
+    }
+
+    fn reply(&mut self, peer: PeerId, message: Message) -> Option<Message> {
+        Some(match message {
+            Message::Hello(_) => {
+                let (admission, referrals) = match self.relays.contains(&peer) {
+                    true => (Admission::Admitted, Vec::new()),
+                    false => {
+                        (Admission::Visitor, [1, 2].map(|it| ([11, 0, 0, it], 7413).into()).into())
+                    }
+                };
+                Message::Welcome(Box::new(Welcome {
+                    roster_number: 0,
+                    admission,
+                    fresh: None,
+                    referrals,
+                }))
+            }
+            Message::GetHeaders { want, locator } => self.blocks.headers(want, &locator),
+            Message::GetBundle { block, .. } => {
+                Message::Bundle { block, part: 0, parts: 1, bytes: Bytes::from_static(BUNDLE) }
+            }
+            Message::Subscribe(_) | Message::Tip { .. } | Message::GetPeers => return None,
+            other => {
+                self.sent.push((peer, other));
+                return None;
+            }
+        })
+    }
+}
+
+#[test]
+fn a_leaf_gives_a_relay_that_is_far_behind_as_much_history_as_it_fetched_and_no_more() {
+    let mut leaf = Leaf::new(Role::Listener { port: 7413 });
+    leaf.catch_up();
+    let ask = Message::GetBundle { block: leaf.blocks["a1"].id(), waited_ms: 0 };
+    let is_served =
+        |sent: Vec<(PeerId, Message)>| matches!(sent[..], [(_, Message::Bundle { .. })]);
+    assert_eq!(leaf.hear_holds(1, "a20"), []);
+    assert!(!is_served(leaf.hear(1, ask.clone())));
+
+    let offer = Message::Holds { from: 1, to: leaf.blocks["a40"].id() };
+    assert_eq!(leaf.hear_holds(1, "a0"), [(leaf.relays[1], offer)]);
+    assert_eq!((0..50).filter(|_| is_served(leaf.hear(1, ask.clone()))).count(), 40);
+}
+
+#[test]
+fn a_node_that_is_told_not_to_relay_offers_no_history() {
+    let mut leaf = Leaf::new(Role::Leaf);
+    leaf.catch_up();
+    assert_eq!(leaf.hear_holds(1, "a0"), []);
+}
+
+#[test]
+fn relays_push_a_stripe_each_and_one_that_is_done_takes_over_from_one_that_sends_nothing() {
+    let mut leaf = Leaf::new(Role::Leaf);
+    let (block, form, bytes) = (leaf.blocks["a1"].id(), Form::Plain, Bytes::from_static(BUNDLE));
+    for relay in 0..2 {
+        let slices = (relay as u8..=u8::MAX).step_by(2).collect();
+        let push = Message::Push { block, slices, outline: true, form };
+        assert_eq!(leaf.hear_new(relay, "a1"), [(leaf.relays[relay], push)]);
+    }
+    let slice = |index| Message::Slice { block, index, form, bytes: bytes.clone() };
+    assert_eq!(leaf.hear(0, slice(0)), []);
+    assert_eq!(leaf.hear(0, Message::Outline { block, bytes: bytes.clone() }), []);
+    for index in (2..SLICES as u8).step_by(2) {
+        assert_eq!(leaf.hear(0, slice(index)), []);
+    }
+
+    let (mut asked, mut cancelled) = (SliceSet::EMPTY, SliceSet::EMPTY);
+    for (to, message) in leaf.hear_holds(0, "a1") {
+        match message {
+            Message::GetSlices { slices, .. } if to == leaf.relays[0] => asked = asked | slices,
+            Message::Cancel { slice: Some(index), .. } if to == leaf.relays[1] => {
+                cancelled.insert(index)
+            }
+            other => panic!("it sends {other:?}"),
+        }
+    }
+    assert_eq!((asked.len(), asked), (2, cancelled));
+    assert!(asked.iter().all(|index| index % 2 == 1));
+}
