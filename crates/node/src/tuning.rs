@@ -4,6 +4,10 @@
 //! each thread's arena for good. `journal/node-memory.md` and `journal/node-threads.md` have the measurements.
 #![allow(unsafe_code)]
 
+/// Up to this much, a node keeps its free pages: the next block would fault them in again while a trader waits.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+const UNTRIMMED_BYTES: usize = 10 << 20;
+
 /// Only the main arena can be trimmed in full, so all threads of the process share it from here on.
 ///
 /// It also keeps what is freed until [`trim`], so that each block of a burst reuses the pages of the last.
@@ -20,13 +24,23 @@ pub fn share_one_arena() {
     }
 }
 
-/// Returns free pages to the system. They cost a fault each when next used, so call it between bursts.
+/// Returns free pages to the system, if the process holds more than `UNTRIMMED_BYTES`. They cost a fault
+/// each when next used, so call it between bursts.
 pub fn trim() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    // SAFETY: the call takes no pointers, touches only free chunks, and locks each arena while it does.
-    unsafe {
-        libc::malloc_trim(0);
+    if private_bytes().is_none_or(|bytes| bytes > UNTRIMMED_BYTES) {
+        // SAFETY: the call takes no pointers, touches only free chunks, and locks each arena while it does.
+        unsafe { libc::malloc_trim(0) };
     }
+}
+
+/// Resident memory that no file backs.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn private_bytes() -> Option<usize> {
+    let statm = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let pages = |field| statm.split(' ').nth(field)?.parse::<usize>().ok();
+    let (resident, file_backed) = (pages(1)?, pages(2)?);
+    Some(resident.saturating_sub(file_backed) * rustix::param::page_size())
 }
 
 /// Asks for short turns on the CPU, which lets this thread cut in when it wakes behind a busy one. It gets no
@@ -53,5 +67,16 @@ pub fn prefer_short_turns() {
                 libc::syscall(libc::SYS_sched_setattr, 0, &raw const request, 0);
             }
         }
+    }
+}
+
+#[cfg(all(test, target_os = "linux", target_env = "gnu"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn touched_pages_count_as_private() {
+        let touched = std::hint::black_box(vec![1u8; 2 * UNTRIMMED_BYTES]);
+        assert!(private_bytes().unwrap() >= touched.len());
     }
 }
