@@ -28,3 +28,25 @@ which depends on a time window shorter than the network's delay.
 A real run then showed that a node's CPU goes on wake-ups: about 68 messages for 18 pieces of data. Leaves now get no
 announcements of a block that is being pushed, and statements in one or two batches. At 3,000 nodes that cost 0.03 s at
 p99 and saved 2 to 5 points of bytes.
+
+## Every slice, and reorganisations
+
+**Problem.** With 2,000 real nodes on 32 cores, the processor sets the wait, and a write costs about 70 µs whatever its
+size ([node-cpu.md](node-cpu.md)). In a reorganisation of mean blocks a node received 119 slices, and beside them about
+230 announcements and 118 requests.
+
+**Option.** Leaves ask for stripes of all slices of every new block, and relays announce no slices to leaves. At 2,000 nodes:
+
+| p99 | `full-block` | `reorg-storm` | `reorg-storm-full` |
+|---|---|---|---|
+| Push 18 slices of one block, and pull the rest (7ada7cc) | 1.82 s | 2.02 s | 4.08 s |
+| Push all | 1.87 s | 2.38 s | 3.82 s |
+| And a relay that is done takes two slices from the slowest | 1.86 s | 2.01 s | |
+| And a leaf's slices go back to back | 1.78 s | 1.98 s | |
+| **And relays announce every 75 ms, with wider windows** (about 3ab1627) | 1.76 to 1.78 s | 1.94 to 1.95 s | |
+
+Equal stripes lose what pulling gives for nothing: a busy relay is asked for less. Taking over restores it. At 15,000 nodes the
+last row costs a reorganisation 0.04 s and saves a sixth of the writes of a run of full blocks.
+
+**What failed.** The first way of taking over only cancelled the slow relay's requests, and left the choice of the next
+peer to the usual rule. That could choose the slow relay again, in the same instant, for ever. The request now moves in one step.

@@ -61,6 +61,8 @@ newcomer's high blocks beat an old node's last low gaps. Repeating every overdue
 a storm every request is overdue. With no turns round the queue p99 was 14.1 s; they stay, because without them one
 peer that lies about its wait takes a relay's whole uplink.
 
+This size hid the cold start, which has [its own record](release-storm.md).
+
 ## The reorganisation
 
 At 50,000 nodes p99 was 3.12 s against a target of 3, and the median had grown by a second since 2,000 nodes. Wider
@@ -78,13 +80,7 @@ its peers were gone and nothing had told it. Dropping a peer that has not announ
 
 - A node whose relays all vanish at once hears of it only through the next heartbeat or the rescue timer. The slowest
   node over the block during which a third vanished took 9.2 s.
-- A member that asks a provider for the same bundle again gets it again. With flooding relays, one provider sent 54
-  copies of a block, against 14 without them.
 - History gets only the uplink that new blocks leave. With 600 nodes and a full block every 2.2 s, nodes that started 6
   blocks behind were ready in 3.3 s at p99; every 1.6 s, in 10.5 s; and every 1.25 s, not until the blocks stopped. A run on
   saturated machines broke the bound on progress in the same way ([scale.md](scale.md)). Fetching overdue recent blocks
   as slices did not help (5.3 s, 12.2 s, and again not until the end), and took availability from the other nodes.
-- The small `release-storm` hid the cold start. With a day-old snapshot the first 20,000 arrivals take 256 s at p99,
-  against a floor of about 130 s, and the earliest do not finish first. The cause is not known. Two suspects are that a
-  peer which waits its turn for 20 s is dropped as useless, and that relays get too short a head start.
-- Leaves' uplinks, four fifths of the fleet's, carry nothing. Using them needs connections between leaves.
