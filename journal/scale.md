@@ -14,6 +14,27 @@ A record is a gzip stream that is flushed each second, with figures that many no
 for 200 to 250 nodes. We planned to copy a prepared world to every machine, but making one with 2,000,000 entries takes
 6 s on one core, which is quicker than sending its 235 MB.
 
+## Cutting the power under traders
+
+Traders first lived on machine 0, beside the faucet and the audit, and machine 0 can't be cut. So no wallet had met a real
+power loss. There were two ways to move them:
+
+| | For | Against |
+|---|---|---|
+| The orders are placed by the runner on the trader's own machine | No new port | The cut kills the witness too. Its record ends up to a second early, and that second holds exactly the acknowledgements at risk. The faucet, the audit and the open orders would each need a way across machines |
+| The orders stay on machine 0, and only the nodes move | Nothing acknowledged is ever missing from the record. The code that repeats an order until it is answered works unchanged | The API listens on loopback only, so the runner must forward a port |
+
+We took the second. It showed a gap in the checker: an order was repeated at once, and the books were added up at the end,
+but nothing noticed an acknowledged offer or quote that had simply vanished, since that moves no money. Now each
+acknowledgement leaves a receipt, and the wallet must show them all after every restart. A wallet that was made to put off
+saving its quotes (`trading-unsaved-quote.patch`) passes every other check of `market` at 40 nodes, and fails this one.
+
+## Would a crowd bring a provider down?
+
+A node that misses a provider's heartbeat for 15 s visits it. If the visits delayed the heartbeats, 200,000 nodes could keep
+a provider down for good. We ran 14,000 visitors in closed loops against the only provider of 20 nodes, on a loaded machine. It
+served 2,800 to 3,700 visits a second, up to 540 more timed out, and its members still had each block within 1.4 s. So nothing was changed.
+
 ## The size that we could get
 
 The plan was 200,000 nodes on 1,000 machines. Requests for machines were refused four times, and we ended with 87 of 4

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Shows that each promise's checker can fail. It plants one fault at a time in a copy of the last
 # commit, and requires each `kestrel lab` command that the patch names to pass without the fault
-# and to report the patch's promise with it. A patch's name starts with that promise's number.
+# and to report the patch's promise with it. A patch's name starts with that promise's number,
+# or with `trading`.
 #
 # Usage: scripts/planted-faults.sh [PATCH...]
 set -euo pipefail
@@ -39,7 +40,7 @@ for patch in "${patches[@]}"; do
   git apply "$patch"
   build
   while read -r command; do
-    if ! lab "$command" && violation=$(grep -m 1 "promise ${name%%-*} (" lab.log); then
+    if ! lab "$command" && violation=$(grep -m 1 -E "(promise|VIOLATION) ${name%%-*}( \(|:)" lab.log); then
       printf 'caught %s: lab %s\n    %s\n' "$name" "$command" "$violation"
     else
       tail -n 5 lab.log
