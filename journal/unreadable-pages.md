@@ -30,5 +30,6 @@ no shorter. Otherwise it stops and leaves the files alone, since the last batche
 
 ## Tests
 
-Two run the real command: one truncates a mapped table, and one serves a table through FUSE with `EIO` for all but its
-last 8 KB. The second needs the right to mount, so it runs only with `cargo test --test operator -- --ignored`.
+Three run the real command. One truncates a mapped table. Two serve a file through FUSE, with `EIO` for all but its last 8 KB:
+a table, and a release snapshot. Those need the right to mount, so they run only with `cargo test --test operator -- --ignored`.
+Without the handler, the first two die of `SIGBUS`.

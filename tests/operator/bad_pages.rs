@@ -21,7 +21,8 @@ struct Victim {
     question: String,
     /// The provider's answer.
     truth: Value,
-    _provider: Running,
+    #[cfg_attr(not(target_os = "linux"), expect(dead_code, reason = "it only has to run"))]
+    provider: Running,
 }
 
 impl Victim {
@@ -38,7 +39,7 @@ impl Victim {
         let owners = site.owners.iter().map(Owner::to_string);
         let question = format!("balance {} --json", Vec::from_iter(owners).join(" "));
         let truth = eventually(|| answer(&site, &question, "p"));
-        Self { site, table, question, truth, _provider: provider }
+        Self { site, table, question, truth, provider }
     }
 
     /// Requires this very process to give the right answer, after one restart and without the file.
@@ -76,13 +77,38 @@ fn a_node_outlives_a_snapshot_that_is_cut_short_under_its_mapping() {
 #[ignore = "needs the right to mount a FUSE file system"]
 fn a_node_outlives_a_snapshot_with_a_sector_that_the_device_cannot_read() {
     let victim = Victim::new();
-    let (original, device) = (victim.site.path("original"), victim.site.path("device"));
-    fs::rename(&victim.table, &original).unwrap();
-    File::create(&device).unwrap();
-    let _mount = fuser::spawn_mount(device::Worn(original), &device, &Default::default()).unwrap();
-    std::os::unix::fs::symlink(&device, &victim.table).unwrap();
+    fs::rename(&victim.table, victim.site.path("original")).unwrap();
+    let _mount = device::wear_out(&victim);
     let mut node = victim.site.start(NODE, "node.log");
     victim.expect_recovery(&mut node, fs::Metadata::is_symlink);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+#[ignore = "needs the right to mount a FUSE file system"]
+fn a_release_that_the_device_cannot_read_is_fetched_from_other_nodes() {
+    let mut victim = Victim::new();
+    let site = &victim.site;
+    site.base.client().mine(&Order::extend(100, Load::new(0, 1))).unwrap();
+    eventually(|| answer(site, &victim.question, "p"));
+    site.json("snapshot build --data-dir p --out original --pin-in network.toml");
+    drop(victim.provider);
+    victim.provider = site.start(
+        "provider run --data-dir p --network network.toml --snapshot original",
+        "provider.log",
+    );
+
+    let network = kestrel_network::Network::read(&site.path("network.toml")).unwrap();
+    let pin = kestrel_store::Pin(network.release.unwrap().hash);
+    fs::remove_dir_all(site.path("t")).unwrap();
+    fs::create_dir(site.path("t")).unwrap();
+    victim.table = site.path("t").join(pin.file_name());
+    // The node's copy is a link to the file that came with the release, so both are bad.
+    let _mount = device::wear_out(&victim);
+    let mut node = site.start(&format!("{NODE} --snapshot device"), "node.log");
+    victim.expect_recovery(&mut node, fs::Metadata::is_symlink);
+    let fetched = eventually(|| fs::read(&victim.table).map_err(|error| error.to_string()));
+    assert!(fetched == fs::read(site.path("original")).unwrap());
 }
 
 #[cfg(target_os = "linux")]
@@ -91,13 +117,21 @@ mod device {
 
     use fuser::*;
 
-    use super::{PathBuf, fs};
+    use super::{File, PathBuf, Victim, fs};
 
     /// Enough of a table's end for it to open as if it were sound.
     const READABLE_TAIL_BYTES: usize = 8_192;
 
     /// A file system of one file, of which only the end can be read.
-    pub struct Worn(pub PathBuf);
+    struct Worn(PathBuf);
+
+    /// Serves the file `original` as `device`, and links the victim's table to that.
+    pub fn wear_out(victim: &Victim) -> BackgroundSession {
+        let (original, device) = (victim.site.path("original"), victim.site.path("device"));
+        File::create(&device).unwrap();
+        std::os::unix::fs::symlink(&device, &victim.table).unwrap();
+        spawn_mount(Worn(original), &device, &Config::default()).unwrap()
+    }
 
     impl Filesystem for Worn {
         fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
