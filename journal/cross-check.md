@@ -77,6 +77,15 @@ With that block 10 s later, each node blames 13 providers, and 28 to 41 replies 
 
 ## Providers that vanish
 
-**Left as it is.** Providers that vanish together keep their vote for 45 s. If they are most of the roster, a block
-mined in that time is shown only when the 45 s are up; the node stays synced on the block before. A shorter wait would
-let a liar win by outlasting a short partition.
+Providers kept their vote for 45 s. In `providers-vanish`, 11 of 14 go, and a block mined 40 s later waited 4.97 s for
+that time to end, against a limit of 3 s. The node stayed synced on the block before.
+
+| Option | Verdict |
+|---|---|
+| Drop the vote after 20 s by the node's clock | Unsafe, and not built. A node that is cut off loses its providers one by one, and the last to be heard would win |
+| Send everyone a nonce, as at a start | Safe, but every node would call on the few providers that are left, at one instant. Not built |
+| **Drop it once another provider has signed 25 s after its last word, and hold a roll call** | Kept. The others' statements show that the node was not cut off, and 25 s covers a direct visit and its time-out |
+
+That block now waits 2.10 to 2.14 s at p99 (2,000 modelled nodes, 3 seeds). One mined in the first 25 s still waits for them
+to end, and for a heartbeat. The price is that cutting a node off from most honest providers pays after 25 s and not 45.
+A node that starts during such a cut never had more than 1.5 s.

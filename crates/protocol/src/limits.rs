@@ -66,6 +66,10 @@ pub const FAR_GRACE: Duration = secs(15);
 pub(crate) const DISSENT_TAKES: Duration = secs(4);
 /// A provider that works is heard within this time, directly if need be.
 pub(crate) const FRESH_FOR: Duration = secs(20);
+/// A provider that others have been heard this long after is absent: it was asked directly, and
+/// that visit has timed out.
+pub(crate) const OUTLASTED_AFTER: Duration =
+    ASK_DIRECTLY.saturating_add(ASK_JITTER).saturating_add(GREETING_TIMEOUT);
 /// A provider that signs a block this long after the first is late once.
 pub(crate) const LATE_AFTER: Duration = secs(3);
 /// A provider whose replay takes this long signs its full node's tip without a ledger hash.

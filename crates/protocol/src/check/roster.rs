@@ -68,7 +68,7 @@ impl Roster {
         credible.filter_map(|watch| watch.tip.as_ref())
     }
 
-    pub fn current(&self) -> impl Iterator<Item = &Watch> {
+    pub fn current(&self) -> impl Iterator<Item = &Watch> + Clone {
         // If only late providers are left, they set the pace.
         let any = self.watches.iter().any(|watch| watch.standing == Standing::Current);
         let counted = if any { Standing::Current } else { Standing::Late };
@@ -80,10 +80,21 @@ impl Roster {
         self.current().filter_map(|watch| watch.heard).max()
     }
 
+    /// The current providers, less those that the others have outlasted.
+    fn voters(&self) -> impl Iterator<Item = &Watch> + Clone {
+        let last_heard = self.last_heard();
+        self.current().filter(move |watch| !watch.is_outlasted(last_heard))
+    }
+
     /// The providers that have lost their say only because nothing came from them.
     pub fn absent(&self) -> Vec<ProviderId> {
-        let is_absent =
-            |watch: &Watch| watch.standing == Standing::Silent || self.may_be_cut_off_from(watch);
+        let last_heard = self.last_heard();
+        let is_absent = |watch: &Watch| match watch.standing {
+            Standing::Silent => true,
+            Standing::Current | Standing::Late => watch.is_outlasted(last_heard),
+            Standing::Unproven => self.may_be_cut_off_from(watch),
+            Standing::Behind | Standing::Blamed => false,
+        };
         self.iter().filter(|(_, watch)| is_absent(watch)).map(|(provider, _)| provider).collect()
     }
 
@@ -218,30 +229,32 @@ impl Roster {
         self.watches.iter().filter_map(|watch| self.lapses_at(watch)).for_each(|at| alarm.set(at));
     }
 
-    /// The highest block of `target` that most current providers have reached, and most of those
+    /// The highest block of `target` that most voters have reached, and most of those
     /// heard lately too. Otherwise old votes could win as the others fell silent one by one.
     pub fn reached_by_most<'a>(&self, target: &'a Chain, now: Duration) -> Option<&'a Chain> {
+        let voters = self.voters();
         let median = |counted: &dyn Fn(&&Watch) -> bool| {
             let forks =
-                self.current().filter(counted).map(|it| target.fork_point(it.tip.as_ref()?));
+                voters.clone().filter(counted).map(|it| target.fork_point(it.tip.as_ref()?));
             let mut forks: Vec<Option<&Chain>> = forks.collect();
             forks.sort_unstable_by_key(|fork| std::cmp::Reverse(fork.map(Chain::height)));
             forks.get(forks.len() / 2).copied()
         };
         let all = median(&|_| true)??;
-        if self.current().all(|watch| watch.is_fresh(now)) {
+        if voters.clone().all(|watch| watch.is_fresh(now)) {
             return Some(all);
         }
         let fresh = median(&|watch| watch.is_fresh(now)).unwrap_or(Some(all))?;
         Some(std::cmp::min_by_key(all, fresh, |block| block.height()))
     }
 
-    /// By how many the providers that have reached that block outnumber the other current ones.
+    /// By how many the providers that have reached that block outnumber the other voters.
     pub fn margin(&self, target: &Chain, now: Duration) -> usize {
         let Some(block) = self.reached_by_most(target, now) else { return 0 };
+        let voters = self.voters();
         let has_it =
             |watch: &&Watch| watch.tip.as_ref().is_some_and(|tip| tip.contains(block.id()));
-        (2 * self.current().filter(has_it).count()).saturating_sub(self.current().count())
+        (2 * voters.clone().filter(has_it).count()).saturating_sub(voters.count())
     }
 
     pub fn report(&self, now: Duration, target: &Chain) -> Vec<ProviderReport> {

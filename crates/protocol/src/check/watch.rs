@@ -8,7 +8,8 @@ use kestrel_chain::{BlockId, Chain};
 use super::choice::Choice;
 use super::growth::Growth;
 use crate::limits::{
-    CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, FRESH_FOR, HABITUALLY_LATE, LATE_AFTER, MAX_LAG, SILENCE,
+    CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, FRESH_FOR, HABITUALLY_LATE, LATE_AFTER, MAX_LAG,
+    OUTLASTED_AFTER, SILENCE,
 };
 use crate::timing::Alarm;
 use crate::{Blame, Standing, Statement};
@@ -88,6 +89,12 @@ impl Watch {
 
     pub fn is_fresh(&self, now: Duration) -> bool {
         self.heard.is_some_and(|heard| now < heard + FRESH_FOR)
+    }
+
+    /// Whether another provider went on signing well after this one's last word. Unlike a silence
+    /// that the node times itself, that can't come of the node being cut off.
+    pub fn is_outlasted(&self, last_heard: Option<Duration>) -> bool {
+        self.heard.is_some_and(|heard| Some(heard + OUTLASTED_AFTER) <= last_heard)
     }
 
     /// Whether it has named its full node's tip, and has yet to give the ledger hash there.

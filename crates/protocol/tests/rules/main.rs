@@ -239,6 +239,33 @@ fn silent_providers_that_could_outvote_a_block_are_asked_before_it_is_shown() {
 }
 
 #[test]
+fn providers_that_vanish_hold_a_block_back_until_the_others_outlast_them() {
+    for (silence_s, shown) in [(20, "a1"), (25, "a2")] {
+        let mut bench = Bench::synced(5);
+        bench.change(0..5, |_| ());
+        bench.change(0..3, |script| script.mute = true);
+        bench.wait(silence_s + 1);
+        bench.reach(3..5, "a2");
+        assert_eq!(bench.shows(), Ok("a1"));
+        bench.wait(2);
+        assert_eq!(bench.shows(), Ok(shown), "after {silence_s} s");
+    }
+}
+
+#[test]
+fn a_minority_that_was_heard_last_does_not_win_by_the_nodes_own_outage() {
+    let mut bench = Bench::synced(5);
+    bench.change(0..3, |script| script.mute = true);
+    bench.wait(15);
+    bench.reach(3..5, "a2");
+    bench.change(3..5, |script| script.mute = true);
+    for _ in 0..60 {
+        bench.wait(1);
+        assert_ne!(bench.shows(), Ok("a2"));
+    }
+}
+
+#[test]
 fn a_silent_minority_delays_no_block() {
     let mut bench = Bench::synced(5);
     bench.change(0..2, |script| script.mute = true);
