@@ -68,6 +68,10 @@ a returning provider all the time. The roll call costs nothing while most of the
 For the last, restarting the 15 s whenever a provider moves would be simpler. Laggards that keep their distance would then
 unsync every node at every block.
 
+One later seed, 39807, was the checker's fault. A node that had been told to send nothing could greet no provider, and heard
+only a backer over an old connection. The checker counted the honest ones as reachable. It now excuses a node for blocks
+mined before it stops holding back its own messages, if there is a backer.
+
 ## The excuse in `conflict`
 
 The scenario lets nodes show its first invalid branch, because the honest providers lied 22 s earlier. As written no node
@@ -77,7 +81,7 @@ With that block 10 s later, each node blames 13 providers, and 28 to 41 replies 
 
 ## Providers that vanish
 
-Providers kept their vote for 45 s. In `providers-vanish`, 11 of 14 go, and a block mined 40 s later waited 4.97 s for
+Up to 5a99374, providers kept their vote for 45 s. In `providers-vanish`, 11 of 14 go, and a block mined 40 s later waited 4.97 s for
 that time to end, against a limit of 3 s. The node stayed synced on the block before.
 
 | Option | Verdict |

@@ -1,14 +1,23 @@
 //! Promise 3: a node confirms nothing while it cannot settle a conflict.
 
 use super::{
+    condition::Condition,
     node::Node,
     roster::Outlook,
     tree::{BlockRef, Tree},
 };
-use crate::{Millis, Reply, State};
+use crate::{Lie, Millis, Reply, State};
 
 /// A provider that is told to lie may have signed one more honest statement within this time.
 const ONSET_MS: Millis = 1_000;
+
+/// How long a node waits for a provider that it has asked.
+const ANSWER_MS: u32 = 1_500;
+
+/// Whether the node holds back its own messages for so long that it can reach no provider anew.
+pub(super) fn is_gagged(node: &Condition) -> bool {
+    node.lies().iter().any(|lie| matches!(lie, Lie::Silent | Lie::Slow { delay_ms: ANSWER_MS.. }))
+}
 
 pub(super) fn check_state(reply: &Reply) -> Result<(), String> {
     match (reply.state, reply.confirmed) {
@@ -32,7 +41,10 @@ pub(super) fn check_shown(
     if let Some(invalid) = block.tainted_by.map(|invalid| &tree[invalid]) {
         // A node takes what it has heard along when it changes sides.
         let backed = outlook.invalid_backed_until.max(node.left_backers) >= Some(invalid.published);
-        if !invalid.overpowering && !backed {
+        // The only provider that a gagged node still hears may be a backer.
+        let at_their_mercy =
+            node.gagged_until.min(outlook.any_backer_until) >= Some(invalid.published);
+        if !invalid.overpowering && !backed && !at_their_mercy {
             return Err(format!("confirms block {height} on the invalid block {}", invalid.hash));
         }
     }

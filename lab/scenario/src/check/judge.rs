@@ -144,6 +144,10 @@ impl<'a> Judge<'a> {
         if before.lies().iter().any(|lie| matches!(lie, Lie::Silent | Lie::Slow { .. })) {
             node.unmuted = now;
         }
+        node.gagged_until = match conflict::is_gagged(&node.condition) {
+            true => Some(Millis::MAX),
+            false => node.gagged_until.map(|until| until.min(now)),
+        };
         if node.condition.power != before.power {
             (node.state, node.expected, node.signed_unready) = (None, None, None);
             (node.unready_since, node.shown_since, node.caught_up) = (Some(now), now, false);

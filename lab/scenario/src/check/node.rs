@@ -25,6 +25,8 @@ pub(super) struct Node {
     pub started: Millis,
     /// When a lie last stopped holding back its own calls.
     pub unmuted: Millis,
+    /// The last moment at which a lie of its own kept it from asking any provider in time.
+    pub gagged_until: Option<Millis>,
     /// The last moment at which invalid blocks had their backing on a side that it has since left.
     pub left_backers: Option<Millis>,
 
@@ -63,6 +65,7 @@ impl Node {
             moved: 0,
             started: 0,
             unmuted: 0,
+            gagged_until: None,
             left_backers: None,
             state: None,
             shown: None,

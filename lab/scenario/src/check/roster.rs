@@ -25,6 +25,8 @@ pub(super) struct Outlook {
     pub unsettled_since: Option<Millis>,
     /// The last moment at which as many of them backed invalid blocks as were honest and unblamed.
     pub invalid_backed_until: Option<Millis>,
+    /// The last moment at which any of them did.
+    pub any_backer_until: Option<Millis>,
 }
 
 pub(super) struct Roster {
@@ -147,17 +149,20 @@ impl Roster {
                 voices += 1;
             }
         }
-        let backed = backers > 0 && backers >= voices;
+        let until = |last: Option<Millis>, holds: bool| match holds {
+            true => Some(Millis::MAX),
+            false => last.map(|last| last.min(at)),
+        };
         let outlook = Outlook {
             honest_since: earliest(Condition::is_sound),
             informed_since: earliest(tells_the_tip),
             deserted_since: still(before.deserted_since, deserted),
             unsettled_since: still(before.unsettled_since, unsettled),
-            invalid_backed_until: if backed {
-                Some(Millis::MAX)
-            } else {
-                before.invalid_backed_until.map(|until| until.min(at))
-            },
+            invalid_backed_until: until(
+                before.invalid_backed_until,
+                backers > 0 && backers >= voices,
+            ),
+            any_backer_until: until(before.any_backer_until, backers > 0),
         };
         self.sides.insert(side, outlook);
     }

@@ -226,6 +226,26 @@ fn a_provider_that_starts_counts_against_an_invalid_block_once_its_word_is_due()
 }
 
 #[test]
+fn only_a_node_that_could_ask_nobody_may_take_a_minoritys_word() {
+    let shown = |backers, lie, mined_at| {
+        let lying = HostEvent::Lie(Lying { lies: vec![lie], toward: 1.0, together: true, plot: 0 });
+        let mine = |stage: Stage| {
+            stage.at(mined_at).mine_with(TIP, ('x', 101), |block| block.valid = false)
+        };
+        let recover = |stage: Stage| stage.at(10.0).node(Honest {});
+        let stage = Stage::new().liars(backers, Lie::InvalidBlocks).at(1.0).node(lying);
+        let stage = if mined_at < 10.0 { recover(mine(stage)) } else { mine(recover(stage)) };
+        stage.shows(('x', 101))
+    };
+    shown(1, Lie::Silent, 9.0).passes();
+    shown(1, Lie::Slow { delay_ms: 1_500 }, 9.0).passes();
+    shown(1, Lie::Slow { delay_ms: 1_499 }, 9.0).breaks(Conflict, "invalid block");
+    shown(1, Lie::Withhold, 9.0).breaks(Conflict, "invalid block");
+    shown(1, Lie::Silent, 11.0).breaks(Conflict, "invalid block");
+    shown(0, Lie::Silent, 9.0).breaks(Conflict, "invalid block");
+}
+
+#[test]
 fn a_node_that_changes_sides_brings_only_what_it_could_have_heard() {
     let synced = |left_side, at| {
         let go = |side| Action::Host(Host::Node(1), Partition { side });
