@@ -29,9 +29,12 @@ pub(crate) fn pairs(pairs: &[[Hash; 2]], parents: &mut Vec<Hash>) {
     let pairs = pairs.as_flattened().as_flattened().as_chunks().0;
     #[cfg(target_arch = "x86_64")]
     let pairs = avx512::Lanes::detect().map_or(pairs, |lanes| lanes.pairs(pairs, parents));
+    // The library hashes two at a time with the CPU's SHA instructions, but a last one without.
+    let (pairs, last) = pairs.split_at(pairs.len() & !1);
     let done = parents.len();
     parents.resize(done + pairs.len(), [0; 32]);
     bitcoin_hashes::sha256d::Hash::hash_64_many(&mut parents[done..], pairs);
+    parents.extend(last.iter().map(|pair| one(pair)));
 }
 
 /// The lowest `u32` that, as the four bytes at `at`, makes the message's hash start with
