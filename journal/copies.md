@@ -6,7 +6,7 @@ Figures are modelled, with seed 1 and one run each.
 ([scale.md](scale.md)). A node that gets nothing for some seconds turns to a provider, and in a slow swarm they all do.
 `slow-laptops` brought that into the model. Flooding members also asked for one block again and again.
 
-| Copies | Released | Rationed (3ab1627) |
+| Copies | Before | Rationed (3ab1627) |
 |---|---|---|
 | `slow-laptops`, 1,000 nodes | 64 | 15 |
 | `bad-relays`, 2,000 nodes | 33 | 25 |
@@ -24,6 +24,6 @@ provider that knows fewer than 32 relays rations nothing, so small networks are 
 |---|---|
 | A hard cap of 20 | Flooders that reconnect would use it up, and starve the members |
 | Refusing requests, instead of not offering the block | A refusal tells a node that the block is old, and it throws away its slices to ask for the whole |
-| Counting a peer's slices, up to two copies | Built first (7ada7cc). It left 28 copies in `bad-relays`: outlines were not counted, nor anything after 30 s |
+| Counting a peer's slices, up to two copies | Tried first. It left 28 copies in `bad-relays`: outlines were not counted, nor anything after 30 s |
 
 `bad-relays` is still over 20. We suspect flooders that come back on new connections, and have not confirmed it.
