@@ -12,10 +12,10 @@ use crate::{Machine, Message, PeerId, SliceSet};
 pub(crate) struct Announcer {
     /// Counts changes. Each peer remembers the version that it was last told.
     version: u64,
-    /// The version and the time at which the held history last changed.
-    holds: (u64, Duration),
-    /// It has changed again since, but too soon to tell.
-    holds_behind: bool,
+    /// The version at which the held history last changed.
+    holds: u64,
+    /// It has changed again since, and more blocks are to come. They are told together by this time.
+    holds_due: Option<Duration>,
     /// The version and the time at which relays, and leaves, were last told.
     told: [(u64, Duration); 2],
 }
@@ -61,17 +61,18 @@ impl Machine {
         self.alarms.replay.ring();
         self.alarms.download.ring();
         self.offer_history();
-        self.announcer.holds_behind = self.host.is_some();
+        if self.host.is_some() {
+            self.announcer.holds_due.get_or_insert(self.out.now + HOLDS_GAP);
+        }
         self.refresh_holds();
     }
 
     fn refresh_holds(&mut self) {
-        let (now, due) = (self.out.now, self.announcer.holds.1 + HOLDS_GAP);
-        if self.announcer.holds_behind
-            && (self.replay.tip == self.target || self.alarms.announce.reached(now, due))
-        {
-            self.announcer.holds_behind = false;
-            self.announcer.holds = (self.announce_soon(), now);
+        let is_due = |due: &mut Duration| {
+            self.replay.tip == self.target || self.alarms.announce.reached(self.out.now, *due)
+        };
+        if self.announcer.holds_due.take_if(is_due).is_some() {
+            self.announcer.holds = self.announce_soon();
         }
     }
 
@@ -126,7 +127,7 @@ impl Machine {
                         );
                     }
                 }
-                if self.announcer.holds.0 > told {
+                if self.announcer.holds > told {
                     self.out.send(id, holds.clone());
                 }
             }

@@ -148,6 +148,8 @@ fn a_node_that_is_told_not_to_relay_offers_no_history() {
 fn relays_push_a_stripe_each_and_one_that_is_done_takes_over_from_one_that_sends_nothing() {
     let mut leaf = Leaf::new(Role::Leaf);
     let (block, form, bytes) = (leaf.blocks["a1"].id(), Form::Plain, Bytes::from_static(BUNDLE));
+    leaf.hear_holds(0, "a0");
+    leaf.hear_holds(1, "a0");
     for relay in 0..2 {
         let slices = (relay as u8..=u8::MAX).step_by(2).collect();
         let push = Message::Push { block, slices, outline: true, form };
@@ -172,4 +174,15 @@ fn relays_push_a_stripe_each_and_one_that_is_done_takes_over_from_one_that_sends
     }
     assert_eq!((asked.len(), asked), (2, cancelled));
     assert!(asked.iter().all(|index| index % 2 == 1));
+}
+
+#[test]
+fn a_relay_that_is_catching_up_gets_no_stripe() {
+    let mut leaf = Leaf::new(Role::Leaf);
+    leaf.blocks.fork("a", "a40", 1);
+    leaf.catch_up();
+    leaf.hear_holds(1, "a0");
+    assert_eq!(leaf.hear_new(1, "a41"), []);
+    let sent = leaf.hear_new(0, "a41");
+    assert!(matches!(sent[..], [(_, Message::Push { slices: SliceSet::ALL, .. })]), "{sent:?}");
 }

@@ -30,8 +30,11 @@ impl Stripe {
     }
 }
 
-fn may_push(supplier: &Supplier) -> bool {
-    supplier.kind == Kind::Relay && supplier.is_member && supplier.strikes == 0
+/// A relay that is catching up passes headers on, but not yet their blocks.
+fn may_push(supplier: &Supplier, height: u32) -> bool {
+    let is_near =
+        supplier.holds.is_some_and(|(_, to)| to.height.saturating_add(FRESH_BLOCKS) >= height);
+    supplier.kind == Kind::Relay && supplier.is_member && supplier.strikes == 0 && is_near
 }
 
 impl Machine {
@@ -42,7 +45,9 @@ impl Machine {
         if count == 0 || self.host.is_some() || self.outbound(Kind::Provider) > 0 {
             return;
         }
-        if let Some(supplier) = self.downloads.supplier_mut(id).filter(|it| may_push(it)) {
+        if let Some(supplier) =
+            self.downloads.supplier_mut(id).filter(|it| may_push(it, tip.height))
+        {
             supplier.news = Some((tip, count as u32));
             self.alarms.download.ring();
         }
@@ -73,7 +78,8 @@ impl Machine {
         if self.downloads.spread(block).is_none() {
             self.add_spread(Spread::new(chain.clone(), self.out.now));
         }
-        let relays = self.downloads.suppliers.iter().filter(|it| may_push(it)).count();
+        let relays =
+            self.downloads.suppliers.iter().filter(|it| may_push(it, block.height)).count();
         let form = if self.downloads.pool_until.is_some() { Form::Thin } else { Form::Plain };
         let Some(spread) = self.downloads.spread(block) else { return };
         let stripe = *spread
@@ -98,7 +104,7 @@ impl Machine {
     /// Stripes are equal and relays are not, so one that is done takes over from the slowest.
     pub(super) fn relieve_slowest(&mut self, idle: usize) {
         let suppliers = &self.downloads.suppliers;
-        if !may_push(&suppliers[idle]) || suppliers[idle].is_busy() {
+        if !may_push(&suppliers[idle], self.target.height()) || suppliers[idle].is_busy() {
             return;
         }
         let movable = |request: &&Request| {
