@@ -143,7 +143,9 @@ impl Pieces {
     /// Lays out the sheets of the `newest` blocks, and frees what only a burst needed.
     pub fn rest(&self, newest: &[BlockId]) {
         self.sheets.keep_only(newest);
-        for &block in newest.iter().filter(|&&block| self.sheets.get(block).is_none()) {
+        // The pool still has the sheets of the last branch, and two sets would double the disk.
+        let due = newest.iter().filter(|&&block| self.sheets.get(block).is_none());
+        for &block in due.filter(|_| self.pool().is_empty()) {
             if self.bundle(block).is_some_and(|bundle| self.sheets.lay(block, &bundle).is_err()) {
                 break;
             }
@@ -217,7 +219,6 @@ impl Pieces {
     pub fn log_kept(&self, block: &Chain) {
         if let Some(bundle) = self.bundle(block.id()) {
             self.log(block, &bundle);
-            let _laid_when_needed = self.sheets.lay(block.id(), &bundle);
         }
         lock(&self.waiting).remove(block.id());
     }

@@ -67,7 +67,7 @@ pub struct Store {
     abandoned: Vec<Arc<Layer>>,
     /// Commits to wait before a failed task is tried again.
     retry_in: u64,
-    /// The blocks that have come, and the rewinds, since the last [`Store::rest`].
+    /// The blocks that have come since the last [`Store::rest`].
     burst_blocks: usize,
 }
 
@@ -315,7 +315,6 @@ impl Store {
         }
         self.durable = shared.max(usize::from(Arc::ptr_eq(&tip.layers()[0], self.anchor_layer())));
         self.overlay = Overlay::over(tip.layers());
-        self.burst_blocks += 1;
         if self.limits.burst_changes > 0 {
             let left = |layer: &&Arc<Layer>| !tip.layers().iter().any(|it| Arc::ptr_eq(it, layer));
             let tables = old.layers().iter().filter(|layer| layer.on_disk().is_some());

@@ -8,7 +8,8 @@ use kestrel_ledger::Delta;
 use super::Store;
 use crate::error::{Error, Result};
 use crate::layer::{Layer, locate};
-use crate::limits::{LARGE_TABLE_BYTES, MAX_SCRATCH_TABLES, MAX_UNSAVED_BYTES, RETRY_BLOCKS};
+use crate::limits::{LARGE_TABLE_BYTES, MAX_SCRATCH_TABLES, MAX_UNSAVED_BYTES};
+use crate::limits::{PRIVATE_RUNS, RETRY_BLOCKS};
 use crate::plan::{plan, plan_relief};
 use crate::table::Changes;
 use crate::task::{Chore, Target, Task, Work};
@@ -84,8 +85,8 @@ impl Store {
     pub(super) fn place(&self, delta: &Delta) -> Changes {
         let count = delta.spent.len() + delta.created.len();
         let is_mapped = count >= self.limits.mapped_changes
-            && (2..=self.limits.undo_blocks).contains(&self.burst_blocks)
-            && self.overlay.open_changes() + count >= self.limits.overlay_changes;
+            && self.burst_blocks <= self.limits.undo_blocks
+            && self.overlay.open_changes() >= PRIVATE_RUNS * self.limits.overlay_changes;
         Changes::new(delta, |rows| is_mapped.then(|| self.rows.hold(rows).ok())?)
     }
 

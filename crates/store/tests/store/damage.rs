@@ -213,10 +213,10 @@ fn a_misread_row_of_a_mapped_block_is_never_served_or_saved() {
     {
         let disk = Arc::new(Misreading(MemoryDisk::new(), Mutex::default()));
         let mut store = Store::open(disk.clone(), world.options.clone()).unwrap();
-        world.follow(&mut store, main.parent().unwrap());
+        world.follow(&mut store, main.ancestor(5).unwrap());
         store.rest();
-        // A lone block would stay in memory.
-        store.rewind(&main).unwrap();
+        // The first block of a burst stays in memory.
+        world.step(&mut store, &main).unwrap();
         *disk.1.lock().unwrap() = Some(at);
         world.step(&mut store, &main).unwrap();
         *disk.1.lock().unwrap() = None;
