@@ -26,4 +26,8 @@ provider that knows fewer than 32 relays rations nothing, so small networks are 
 | Refusing requests, instead of not offering the block | A refusal tells a node that the block is old, and it throws away its slices to ask for the whole |
 | Counting a peer's slices, up to two copies | Tried first. It left 28 copies in `bad-relays`: outlines were not counted, nor anything after 30 s |
 
+**What failed.** Refusing the whole bundle to a peer that had asked for slices stranded a node for good: the provider had that block
+only whole. No random fault seed could find it, because with at most 10 nodes every one was a provider's member. `--swarm` seed 406
+did, in the first 600. The bundle may now follow slices, and a peer that goes over its ration is disconnected, so an honest one starts afresh.
+
 `bad-relays` is still over 20. We suspect flooders that come back on new connections, and have not confirmed it.

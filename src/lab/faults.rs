@@ -21,8 +21,22 @@ pub struct Args {
     /// Aim at promise 3: just under half of the providers back invalid blocks throughout
     #[arg(long)]
     contested: bool,
+    /// Aim at the swarm: providers admit so few nodes that most depend on relays
+    #[arg(long, conflicts_with = "contested")]
+    swarm: bool,
     #[command(flatten)]
     engine: EngineArgs,
+}
+
+impl Args {
+    /// With the flag that chooses it.
+    fn mix(&self) -> (Mix, &'static str) {
+        match self {
+            Self { contested: true, .. } => (Mix::Contested, " --contested"),
+            Self { swarm: true, .. } => (Mix::Swarm, " --swarm"),
+            _ => (Mix::Broad, ""),
+        }
+    }
 }
 
 #[derive(Default, Serialize)]
@@ -58,7 +72,7 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     })?;
     match totals.failures.first() {
         Some((seed, _)) => {
-            let mix = if args.contested { " --contested" } else { "" };
+            let (_, mix) = args.mix();
             anyhow::bail!("repeat the first with: kestrel lab faults{mix} --seed {seed}")
         }
         None => Ok(()),
@@ -66,7 +80,7 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
 }
 
 fn try_seed(seed: u64, args: &Args) -> Totals {
-    let mut trial = Trial::new(if args.contested { Mix::Contested } else { Mix::Broad }, seed);
+    let mut trial = Trial::new(args.mix().0, seed);
     trial.settings.trace = args.engine.trace;
     let (mut failures, outcome) = trial.run();
     if args.count == 1 {

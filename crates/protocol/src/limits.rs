@@ -280,8 +280,9 @@ pub(crate) const SLICE_BURST: u32 = 2_048;
 pub(crate) const SLICE_INTERVAL: Duration = ms(5);
 /// Visitors that may wait for bundles at once.
 pub(crate) const FETCHING_VISITORS: usize = 32;
-/// A provider that knows this many relays rations each block for this long after it got it.
-pub(crate) const RATION_FROM_RELAYS: usize = 2 * PROVIDER_MEMBERS;
+/// A provider that knows this many relays for each of its places rations a block...
+pub(crate) const RATION_FROM_RELAYS: usize = 2;
+/// ...for this long after it got it.
 pub(crate) const NEW_FOR: Duration = secs(30);
 /// Visitors that get a rationed block, beside the members.
 pub(crate) const GUESTS_PER_BLOCK: u8 = 3;

@@ -178,7 +178,7 @@ impl Computer {
                 None => Role::Listener { port: PORT },
             },
             upload_rate: place.line.upload_cap(),
-            max_inbound: None,
+            max_inbound: world.provider_places.filter(|_| signer.is_some()),
             seed: world.draw("machine", context.id, host.sockets.run()),
             blame: host.blame.clone(),
         };

@@ -53,6 +53,8 @@ pub struct Settings {
     pub log_bytes: u64,
     /// Makes jobs take uneven times, so that they finish in unusual orders.
     pub erratic: bool,
+    /// Members that a provider admits, if not the product's number.
+    pub provider_places: Option<usize>,
     /// Prints this host's inputs and outputs.
     pub trace: Option<Host>,
     /// Prints how far the run has got, this often.
@@ -72,6 +74,7 @@ impl Settings {
             limits: Limits::default(),
             log_bytes: LOG_BYTES,
             erratic: false,
+            provider_places: None,
             trace: None,
             progress: None,
         }

@@ -56,6 +56,7 @@ pub struct World {
     sides: BTreeMap<HostId, u8>,
     /// Whether jobs take uneven times, so that they overtake each other.
     pub erratic: bool,
+    pub provider_places: Option<usize>,
     /// The host whose inputs and outputs are printed.
     pub traced: Option<HostId>,
 }
@@ -103,6 +104,7 @@ impl World {
             places: providers.chain(nodes).collect(),
             sides: BTreeMap::new(),
             erratic: settings.erratic,
+            provider_places: settings.provider_places,
             traced: None,
         };
         world.traced = settings.trace.map(|host| world.id(host));

@@ -105,3 +105,35 @@ fn a_minority_gets_no_invalid_block_shown_under_random_faults() {
     let failures: String = failures.collect();
     assert!(failures.is_empty(), "{failures}");
 }
+
+#[test]
+fn every_promise_holds_under_random_faults_when_nodes_depend_on_relays() {
+    // In 406, a provider has a block only whole, and is first asked for its slices.
+    let seeds = (0..SEEDS / 4).into_par_iter().chain([406]);
+    let failures = seeds.flat_map_iter(|seed| {
+        let failures = Trial::new(Mix::Swarm, seed).run().0.into_iter();
+        failures.map(move |it| format!("kestrel lab faults --swarm --seed {seed}: {it}\n"))
+    });
+    let failures: String = failures.collect();
+    assert!(failures.is_empty(), "{failures}");
+}
+
+#[test]
+fn providers_ration_a_new_block_only_if_there_are_relays_and_only_for_a_time() {
+    let waits = |reachable: f64| {
+        let scenario = format!(
+            "[world]\nlive_outputs = 100\nother_transactions = 10\nmean_transfers = 2\nsnapshot_age_blocks = 2
+             [providers]\ncount = 2
+             [[fleet]]\nreachable = {reachable}
+             [[step]]\nat_s = 1\ndo = 'lie'\nnodes = 'all'\nreachable = true\nlies = ['withhold']
+             [[step]]\nat_s = 2\ndo = 'mine'\nevent = 'main'"
+        );
+        let options = Options { mode: Mode::Model, nodes: Some(150), seed: 3, size: None };
+        let timeline = Timeline::parse("test", &scenario, options).unwrap();
+        let report = play(&timeline, &Settings::new(&timeline)).unwrap().report;
+        assert!(report.passed(), "{report}");
+        (report.waits["main"].p50_s, report.waits["main"].max_s)
+    };
+    let (few, many) = (waits(0.1), waits(0.5));
+    assert!(few.1 < 15.0 && many.0 > 30.0 && many.1 < 90.0, "{few:?} {many:?}");
+}

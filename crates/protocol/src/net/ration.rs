@@ -24,7 +24,8 @@ pub(crate) struct PeerRation {
 
 impl Machine {
     fn is_rationing(&self) -> bool {
-        self.signer.is_some() && self.directory.len() >= RATION_FROM_RELAYS
+        let places = self.host.as_ref().map_or(0, |host| host.max_members);
+        self.signer.is_some() && self.directory.len() >= RATION_FROM_RELAYS * places
     }
 
     fn new_blocks(&self) -> impl Iterator<Item = &Spread> {
@@ -51,6 +52,9 @@ impl Machine {
     }
 
     /// Books a request for pieces of a block. Returns whether to serve it.
+    ///
+    /// If not, the connection ends. After a mere refusal, an honest peer that needs a piece again
+    /// would stay, and never ask this provider for it.
     pub(crate) fn take_ration(
         &mut self,
         id: PeerId,
@@ -66,14 +70,12 @@ impl Machine {
         let taken = &mut peer.ration.taken;
         taken.retain(|other, _| self.downloads.spread(*other).is_some());
         let taken = taken.entry(block).or_default();
-        let repeats = |piece: Piece| {
-            taken.contains(&piece)
-                || taken.contains(&Piece::Bundle)
-                || piece == Piece::Bundle && !taken.is_empty()
-        };
+        // The whole bundle may follow slices, because a block that the log lacks has none to give.
+        let repeats = |piece| taken.contains(&piece) || taken.contains(&Piece::Bundle);
         let is_granted = may_take && !pieces.clone().any(repeats);
-        if is_granted {
-            taken.extend(pieces);
+        match is_granted {
+            true => taken.extend(pieces),
+            false => self.close(id),
         }
         is_granted
     }

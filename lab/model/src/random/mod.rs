@@ -28,6 +28,8 @@ pub enum Mix {
     Broad,
     /// Just under half of the providers back invalid blocks throughout, so one lost vote shows.
     Contested,
+    /// Every kind, while providers admit so few nodes that most depend on relays.
+    Swarm,
 }
 
 /// A scenario and the settings to play it with.
@@ -44,7 +46,11 @@ impl Trial {
             let providers = *[3, 4, 5, 7].choose(&mut rng).expect("it is not empty");
             timeline.providers.resize_with(providers, || line(&mut rng));
         }
+        if mix == Mix::Swarm {
+            crowd(&mut timeline, &mut rng);
+        }
         let settings = Settings {
+            provider_places: (mix == Mix::Swarm).then(|| rng.random_range(1..=2)),
             stores: Stores::Own,
             limits: kestrel_store::Limits {
                 snapshot_blocks: rng.random_range(3..=12),
@@ -93,6 +99,15 @@ impl fmt::Display for Trial {
         steps
             .iter()
             .try_for_each(|step| writeln!(f, "{:8.3} s  {:?}", step.at as f64 / 1e3, step.action))
+    }
+}
+
+/// More nodes, and blocks of several slices.
+fn crowd(timeline: &mut Timeline, rng: &mut ChaCha8Rng) {
+    timeline.world.other_transactions = *[0, 200, 700].choose(rng).expect("it is not empty");
+    for _ in 0..rng.random_range(6..16) {
+        let like = *timeline.nodes.choose(rng).expect("there are nodes");
+        timeline.nodes.push(NodeSpec { line: line(rng), reachable: rng.random_bool(0.5), ..like });
     }
 }
 

@@ -14,7 +14,7 @@ pub fn plan(timeline: &Timeline, mix: Mix, mut rng: ChaCha8Rng) -> Vec<Step> {
     let calm = rng.random_range(20_000..150_000);
     let mut storm = Storm { timeline, rng, calm, steps: Vec::new() };
     match mix {
-        Mix::Broad => storm.broad(),
+        Mix::Broad | Mix::Swarm => storm.broad(),
         Mix::Contested => storm.contested(),
     }
     storm.finish(mix)
@@ -88,7 +88,7 @@ impl Storm<'_> {
         }
         self.aside(1, 0.2, |storm, at| storm.tell(at, vec![Lie::CoverUp], 1.0));
         match mix {
-            Mix::Broad => {
+            Mix::Broad | Mix::Swarm => {
                 self.aside(2, 0.2, |storm, at| storm.tell(at, vec![Lie::NoLedgerHash], 1.0))
             }
             Mix::Contested => self.aside(2, 0.4, |storm, at| storm.lie_among(at, 0.0)),

@@ -60,12 +60,11 @@ impl Machine {
         let is_crowded = is_visitor
             && place.is_none()
             && waiting.iter().filter(|waiter| waiter.is_visitor).count() >= FETCHING_VISITORS;
-        if !is_served
-            || is_crowded
-            || peer.kind == Kind::Provider
-            || !self.take_ration(id, block, [Piece::Bundle].into_iter())
-        {
+        if !is_served || is_crowded || peer.kind == Kind::Provider {
             return self.send_reply(id, Message::NotHeld { block });
+        }
+        if !self.take_ration(id, block, [Piece::Bundle].into_iter()) {
+            return;
         }
         let since_ms = self.out.now.as_millis() as i64 - i64::from(waited_ms);
         let waiting = &mut self.uploads.history.waiting;

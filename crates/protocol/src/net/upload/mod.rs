@@ -150,9 +150,11 @@ impl Machine {
     ) {
         let pieces = slices.iter().map(|index| Piece::Slice(index, form));
         let pieces = outline.then_some(Piece::Outline).into_iter().chain(pieces);
-        let is_granted = self.host.is_some() && self.take_ration(id, block, pieces.clone());
+        if !self.take_ration(id, block, pieces.clone()) {
+            return;
+        }
         let Some(peer) = self.peers.get_mut(&id) else { return };
-        if !is_granted || peer.kind == Kind::Provider {
+        if self.host.is_none() || peer.kind == Kind::Provider {
             return self.out.send(id, Message::NotHeld { block });
         }
         peer.upload.queued_slices += slices.len() + usize::from(outline);
