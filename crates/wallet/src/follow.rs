@@ -147,7 +147,13 @@ impl Wallet {
     /// Whether the wallet is at the ledger's block. A node that shows a lower one may be on a fork
     /// that the trail is too sparse to tell, so nothing is placed or signed until it moves on.
     pub(crate) fn is_at(&self, ledger: &dyn Ledger) -> bool {
-        self.entries_at == Some(ledger.block()) && self.position.tip() == self.entries_at
+        self.entries_at == Some(ledger.block()) && self.has_entries_at_tip()
+    }
+
+    /// False after a start until the node is synced, and while it shows a lower block. The copy of
+    /// the entries then says nothing about what is unspent at the history's block.
+    pub(crate) fn has_entries_at_tip(&self) -> bool {
+        self.entries_at.is_some() && self.entries_at == self.position.tip()
     }
 
     fn unplace(&mut self, ledger: &dyn Ledger, fork: u32) {

@@ -1,6 +1,7 @@
 //! The history as traders read it.
 
 use bitcoin::{OutPoint, Txid};
+use kestrel_ledger::Tokens;
 
 use crate::activity::{Activity, Role};
 use crate::api::{self, History, Kind, Listed, State, Units};
@@ -72,7 +73,7 @@ impl Wallet {
             to: activity.to.clone(),
             offer: listing.map(|(outpoint, offer)| Listed {
                 text: offer.as_ref().map(Offer::to_string),
-                open: state == State::Signed && self.entries.contains_key(outpoint),
+                open: state == State::Signed && self.is_live(outpoint),
                 outpoint: *outpoint,
             }),
             expires: activity.negotiation.as_ref().and_then(|it| Some(it.quoted?.expires)),
@@ -80,6 +81,16 @@ impl Wallet {
                 .filter(|txid| self.graph.open.contains(txid))
                 .and_then(|txid| self.outbox.rejected.get(&txid).cloned()),
         })
+    }
+
+    /// Whether an offer's tokens are on its output at the history's block.
+    fn is_live(&self, lot: &OutPoint) -> bool {
+        match self.has_entries_at_tip() {
+            true => self.entries.contains_key(lot),
+            false => {
+                self.graph.coins.contains_key(lot) && self.amount_on(lot) != Some(Tokens::ZERO)
+            }
+        }
     }
 
     /// The offer that goes with the split that is mined, or likeliest to be.
@@ -157,7 +168,7 @@ impl Wallet {
                 "Offers that anyone who holds their text can still take, at a price that the chain does not record",
             ),
             (
-                unknown,
+                if self.has_entries_at_tip() { unknown } else { 0 },
                 "Past transactions whose token amounts can't be told from the chain's filters",
             ),
         ];

@@ -15,6 +15,13 @@ pub(crate) struct Legs {
     pub coin: Option<i128>,
 }
 
+/// What a transaction's payload gives one of its outputs, if it is valid.
+enum Claim {
+    Nothing,
+    Amount(Tokens),
+    Remainder,
+}
+
 impl Wallet {
     /// The key of an output, if it is the wallet's.
     pub(crate) fn own_key(&self, outpoint: &OutPoint) -> Option<KeyId> {
@@ -91,36 +98,50 @@ impl Wallet {
         if let Some(amount) = exact.or(self.entries.get(outpoint).map(|entry| entry.amount)) {
             return Some(amount);
         }
-        let Some((_, spender)) = self.graph.mined_spender(outpoint) else {
+        let spender = self.graph.mined_spender(outpoint).map(|(_, spender)| spender);
+        let mut spent = spender.iter().flat_map(|known| &known.moved).flat_map(|it| &it.spent);
+        if let Some((_, amount)) = spent.find(|(from, _)| from == outpoint) {
+            return Some(*amount);
+        }
+        if !self.has_entries_at_tip() {
+            return matches!(self.claim_on(outpoint)?, Claim::Nothing).then_some(Tokens::ZERO);
+        }
+        if spender.is_none() {
             // Its tokens may have gone in a block that the search has yet to reach.
             let unsearched =
                 self.position.tip().is_none_or(|tip| self.position.scanned < tip.height);
             let may_have_held = is_marked(outpoint.txid, self.network.mark)
                 && self.own_key(outpoint).is_some_and(|key| !key.branch.is_coin());
             return (!(unsearched && may_have_held)).then_some(Tokens::ZERO);
-        };
-        if let Some((_, amount)) =
-            spender.moved.iter().flat_map(|moved| &moved.spent).find(|(from, _)| from == outpoint)
-        {
-            return Some(*amount);
         }
+        let (claim, holds_tokens) =
+            (self.claim_on(outpoint)?, !self.own_key(outpoint)?.branch.is_coin());
+        match claim {
+            Claim::Amount(amount) if holds_tokens => Some(amount),
+            Claim::Remainder if holds_tokens => None,
+            _ => Some(Tokens::ZERO),
+        }
+    }
+
+    /// None if the wallet lacks the transaction that made the output.
+    fn claim_on(&self, outpoint: &OutPoint) -> Option<Claim> {
+        let parent = self.graph.txs.get(&outpoint.txid)?;
         let marked = is_marked(outpoint.txid, self.network.mark);
-        let (amounts, remainder) = match Payload::from_transaction(&parent?.tx) {
+        let (amounts, remainder) = match Payload::from_transaction(&parent.tx) {
             Ok(Payload::Transfer { amounts, remainder }) if marked => (amounts, Some(remainder)),
             Ok(Payload::Issue { amounts })
-                if parent?.block?.height == self.network.genesis_height =>
+                if parent.block?.height == self.network.genesis_height =>
             {
                 (amounts, None)
             }
             Ok(Payload::Recovery { vout, .. }) if marked => (Vec::new(), Some(vout)),
             _ => (Vec::new(), None),
         };
-        let holds_tokens = !self.own_key(outpoint)?.branch.is_coin();
-        match amounts.iter().find(|(vout, _)| *vout == outpoint.vout) {
-            Some((_, amount)) if holds_tokens => Some(*amount),
-            _ if holds_tokens && remainder == Some(outpoint.vout) => None,
-            _ => Some(Tokens::ZERO),
-        }
+        Some(match amounts.iter().find(|(vout, _)| *vout == outpoint.vout) {
+            Some((_, amount)) => Claim::Amount(*amount),
+            None if remainder == Some(outpoint.vout) => Claim::Remainder,
+            None => Claim::Nothing,
+        })
     }
 
     /// The tokens that a transaction took from one of the wallet's outputs.
@@ -132,7 +153,10 @@ impl Wallet {
         }
         let transfer = is_marked(txid, self.network.mark)
             && matches!(Payload::from_transaction(&known.tx), Ok(Payload::Transfer { .. }));
-        if transfer && !self.entries.contains_key(outpoint) {
+        if transfer && !self.has_entries_at_tip() {
+            // Only the ledger can tell whether the transfer was valid.
+            self.amount_on(outpoint).filter(|amount| *amount == Tokens::ZERO)
+        } else if transfer && !self.entries.contains_key(outpoint) {
             self.amount_on(outpoint)
         } else {
             Some(Tokens::ZERO)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_store::{Journal, MemoryDisk};
-use kestrel_wallet::api::{Outcome, State};
+use kestrel_wallet::api::{Activity, Outcome, State};
 use kestrel_wallet::{Action, Ledger, Order, Wallet};
 
 use crate::trader::{Trader, market, sell, send};
@@ -91,6 +91,46 @@ fn a_swap_that_was_saved_but_never_sent_is_sent_after_a_restart() {
     buyer.flush(&mut world);
     world.mine(1);
     assert_eq!(buyer.audit(&mut world).0, 1_400);
+}
+
+#[test]
+fn an_offer_stays_open_while_the_node_has_no_ledger_at_the_historys_block() {
+    let (mut world, mut seller, _) = market();
+    let before = world.shown();
+    let (id, _) = seller.list(&mut world, 400, 50_000);
+    let unmined = seller.place(&mut world, sell(100, 9_000)).id;
+    let history = seller.wallet.history(None, 99, false);
+    let is_open = |id| seller.wallet.activity(id).unwrap().offer.unwrap().open;
+    assert_eq!([id, unmined].map(is_open), [true, false]);
+    seller.save();
+    seller.restart(&world);
+    assert_eq!(seller.wallet.history(None, 99, false), history);
+    // Stale providers confirm a block from before the offer.
+    seller.wallet.follow(&before);
+    assert_eq!(seller.wallet.history(None, 99, false), history);
+}
+
+#[test]
+fn a_restored_wallet_that_restarts_gives_no_wrong_amount_before_it_is_synced() {
+    let (mut world, mut trader, mut other) = market();
+    let to = other.wallet.receive(false).token_address;
+    trader.place(&mut world, send(&to, 5));
+    world.mine(1);
+    trader.sync(&mut world);
+    trader.list(&mut world, 400, 50_000);
+    let to = trader.wallet.receive(true).token_script;
+    world.pay(&to, 546, 77);
+    world.mine(7);
+    let mut restored = trader.restored(&mut world, 0);
+    let known = restored.items();
+    assert!(known.iter().any(|item| item.tokens == Some(77u64.into())), "{known:?}");
+    restored.save();
+    restored.restart(&world);
+    for (item, known) in restored.items().into_iter().zip(&known) {
+        assert_eq!(Activity { tokens: item.tokens.or(known.tokens), ..item }, *known);
+    }
+    restored.sync(&mut world);
+    assert_eq!(restored.items(), known);
 }
 
 fn final_swap() -> (World, Trader, u64) {
