@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_store::{Journal, MemoryDisk};
-use kestrel_wallet::api::{Activity, Outcome, State};
+use kestrel_wallet::api::{Activity, Outcome, State, Units};
 use kestrel_wallet::{Action, Ledger, Order, Wallet};
 
 use crate::trader::{Trader, market, sell, send};
@@ -113,22 +113,36 @@ fn an_offer_stays_open_while_the_node_has_no_ledger_at_the_historys_block() {
 #[test]
 fn a_restored_wallet_that_restarts_gives_no_wrong_amount_before_it_is_synced() {
     let (mut world, mut trader, mut other) = market();
+    let early = world.shown();
     let to = other.wallet.receive(false).token_address;
     trader.place(&mut world, send(&to, 5));
-    world.mine(1);
+    let (_, theirs) = other.list(&mut world, 243, 20_000);
     trader.sync(&mut world);
+    trader.place(&mut world, Action::Take(theirs));
+    let (_, ours) = trader.list(&mut world, 23, 9_000);
+    other.sync(&mut world);
+    other.place(&mut world, Action::Take(ours));
     trader.list(&mut world, 400, 50_000);
     let to = trader.wallet.receive(true).token_script;
     world.pay(&to, 546, 77);
     world.mine(7);
     let mut restored = trader.restored(&mut world, 0);
     let known = restored.items();
-    assert!(known.iter().any(|item| item.tokens == Some(77u64.into())), "{known:?}");
+    for tokens in [243, -23, 77] {
+        assert!(known.iter().any(|item| item.tokens == Some(Units(tokens))), "{known:?}");
+    }
+    let agrees = |restored: &Trader| {
+        let items = restored.items();
+        assert_eq!(items.len(), known.len());
+        for (item, known) in items.into_iter().zip(&known) {
+            assert_eq!(Activity { tokens: item.tokens.or(known.tokens), ..item }, *known);
+        }
+    };
     restored.save();
     restored.restart(&world);
-    for (item, known) in restored.items().into_iter().zip(&known) {
-        assert_eq!(Activity { tokens: item.tokens.or(known.tokens), ..item }, *known);
-    }
+    agrees(&restored);
+    restored.wallet.follow(&early);
+    agrees(&restored);
     restored.sync(&mut world);
     assert_eq!(restored.items(), known);
 }
