@@ -84,3 +84,10 @@ its peers were gone and nothing had told it. Dropping a peer that has not announ
   blocks behind were ready in 3.3 s at p99; every 1.6 s, in 10.5 s; and every 1.25 s, not until the blocks stopped. A run on
   saturated machines broke the bound on progress in the same way ([scale.md](scale.md)). Fetching overdue recent blocks
   as slices did not help (5.3 s, 12.2 s, and again not until the end), and took availability from the other nodes.
+
+## Dialling in a full swarm
+
+`few-relays` took the model five times the events of other runs, most of them between blocks. A full relay answers with
+referrals, so a node that was short of relays never ran out of addresses, and made 12 TLS connections a second for ever. Now
+one that has three relays may try 64, and then one every 20 s. At 2,000 nodes and full size the bytes ratio went from 1.25 to
+0.82, and the p99 from 3.12 to 3.14 s. A node with fewer than three is not slowed, since it is admitted over the usual cap.

@@ -158,6 +158,9 @@ pub(crate) const MEMBERS_PER_ADDRESS: usize = 2;
 pub(crate) const SLOW_DIAL: Duration = ms(700);
 /// A peer that says nothing for this long about a block that the node has shown is gone.
 pub(crate) const MUTE_AFTER: Duration = secs(8);
+/// A node that is not needy tries this many relays at once, and then one in each interval.
+pub(crate) const JOIN_BURST: u32 = 64;
+pub(crate) const JOIN_INTERVAL: Duration = secs(20);
 /// The longest wait before a node that is short of peers asks for more.
 pub(crate) const LONGEST_SEARCH: Duration = secs(120);
 /// Spreads the moment at which a fleet asks a silent provider.

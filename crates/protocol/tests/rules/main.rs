@@ -1,6 +1,7 @@
 //! The cross-check's rules, one to a test. `kestrel lab faults` tests them in combination.
 
 mod bench;
+mod joining;
 mod signing;
 mod swarm;
 mod world;

@@ -15,7 +15,7 @@ use super::address::may_dial;
 use super::peer::{Errand, Kind, Peer};
 use crate::limits::{ASK_DIRECTLY, ASK_JITTER, BOOK_SIZE, RESCUE_AFTER, SLOW_DIAL};
 use crate::outbox::Outbox;
-use crate::timing::Backoff;
+use crate::timing::{Allowance, Backoff};
 use crate::{Machine, PeerId, ProviderId, Target};
 
 pub(crate) struct Dialler {
@@ -35,6 +35,8 @@ pub(crate) struct Dialler {
     pub turned_away: bool,
     /// A block that every supplier should have by now, and when this node showed it.
     shown: Option<(u32, Duration)>,
+    /// Dials for a lasting relay, by a node that has a few already.
+    joins: Allowance,
     search: Backoff,
     rescue: Backoff,
     reinforce: Backoff,
@@ -56,6 +58,7 @@ impl Dialler {
             shunned: VecDeque::new(),
             turned_away: false,
             shown: None,
+            joins: Allowance::default(),
             search: Backoff::default(),
             rescue: Backoff::default(),
             reinforce: Backoff::default(),

@@ -7,7 +7,8 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use crate::limits::{
-    BOOK_SIZE, LONGEST_SEARCH, MAX_REFERRALS, MUTE_AFTER, NEEDY_BELOW, OUTBOUND_RELAYS, SLOW_DIAL,
+    BOOK_SIZE, JOIN_BURST, JOIN_INTERVAL, LONGEST_SEARCH, MAX_REFERRALS, MUTE_AFTER, NEEDY_BELOW,
+    OUTBOUND_RELAYS, SLOW_DIAL,
 };
 use crate::net::address::may_dial;
 use crate::net::peer::{Errand, Kind, Peer};
@@ -73,6 +74,11 @@ impl Machine {
         let mut prompt =
             slow_at.iter().filter(|at| !self.alarms.connections.reached(now, **at)).count();
         while prompt < missing && !self.dialler.book.is_empty() {
+            // Each refusal brings more addresses, so in a full swarm they never run out.
+            let has_enough = OUTBOUND_RELAYS - missing >= NEEDY_BELOW;
+            if has_enough && !self.dialler.joins.take(now, 1, JOIN_BURST, JOIN_INTERVAL) {
+                return self.alarms.connections.set(now + JOIN_INTERVAL);
+            }
             let pick = self.out.rng.random_range(..self.dialler.book.len());
             let address = self.dialler.book.swap_remove(pick);
             if !self.avoids(address) {
