@@ -69,8 +69,9 @@ For the last, restarting the 15 s whenever a provider moves would be simpler. La
 unsync every node at every block.
 
 One later seed, 39807, was the checker's fault. A node that had been told to send nothing could greet no provider, and heard
-only a backer over an old connection. The checker counted the honest ones as reachable. It now excuses a node for blocks
-mined before it stops holding back its own messages, if there is a backer.
+only a backer over an old connection. The checker counted the honest ones as reachable. It now excuses a block that a node
+first shows while it holds back all of its messages and has a backer, until 55 s after that ends. A review found my first
+version too wide: it covered partial silence, and never ended.
 
 ## The excuse in `conflict`
 
@@ -91,5 +92,6 @@ that time to end, against a limit of 3 s. The node stayed synced on the block be
 | **Drop it once another provider has signed 25 s after its last word, and hold a roll call** | Kept. The others' statements show that the node was not cut off, and 25 s covers a direct visit and its time-out |
 
 That block now waits 2.10 to 2.14 s at p99 (2,000 modelled nodes, 3 seeds). One mined in the first 25 s still waits for them
-to end, and for a heartbeat. The price is that cutting a node off from most honest providers pays after 25 s and not 45.
+to end, and for a heartbeat: 32.6 s in a run of 20 real nodes on a saturated host, where the 11 went before they had signed.
+The price is that cutting a node off from most honest providers pays after 25 s and not 45.
 A node that starts during such a cut never had more than 1.5 s.

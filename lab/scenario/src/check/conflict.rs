@@ -2,6 +2,7 @@
 
 use super::{
     condition::Condition,
+    freshness::SILENCE_MS,
     node::Node,
     roster::Outlook,
     tree::{BlockRef, Tree},
@@ -16,7 +17,17 @@ const ANSWER_MS: u32 = 1_500;
 
 /// Whether the node holds back its own messages for so long that it can reach no provider anew.
 pub(super) fn is_gagged(node: &Condition) -> bool {
-    node.lies().iter().any(|lie| matches!(lie, Lie::Silent | Lie::Slow { delay_ms: ANSWER_MS.. }))
+    let gags = |lie: &Lie| matches!(lie, Lie::Silent | Lie::Slow { delay_ms: ANSWER_MS.. });
+    node.lies().iter().any(|lie| gags(lie) && node.tells_everyone(*lie))
+}
+
+/// Whether all that the node hears may be a backer, over a connection from before it was gagged.
+pub(super) fn may_hear_only_backers(node: &Node, outlook: &Outlook, now: Millis) -> bool {
+    outlook.has_backer && was_gagged_within(node, ANSWER_MS.into(), now)
+}
+
+fn was_gagged_within(node: &Node, span: Millis, now: Millis) -> bool {
+    node.gagged_until.is_some_and(|until| now <= until.saturating_add(span))
 }
 
 pub(super) fn check_state(reply: &Reply) -> Result<(), String> {
@@ -31,6 +42,7 @@ pub(super) fn check_state(reply: &Reply) -> Result<(), String> {
 pub(super) fn check_shown(
     node: &Node,
     shown: BlockRef,
+    now: Millis,
     outlook: &Outlook,
     tree: &Tree,
 ) -> Result<(), String> {
@@ -41,10 +53,9 @@ pub(super) fn check_shown(
     if let Some(invalid) = block.tainted_by.map(|invalid| &tree[invalid]) {
         // A node takes what it has heard along when it changes sides.
         let backed = outlook.invalid_backed_until.max(node.left_backers) >= Some(invalid.published);
-        // The only provider that a gagged node still hears may be a backer.
-        let at_their_mercy =
-            node.gagged_until.min(outlook.any_backer_until) >= Some(invalid.published);
-        if !invalid.overpowering && !backed && !at_their_mercy {
+        let was_gagged =
+            node.shown_gagged == Some(shown) && was_gagged_within(node, SILENCE_MS, now);
+        if !invalid.overpowering && !backed && !was_gagged {
             return Err(format!("confirms block {height} on the invalid block {}", invalid.hash));
         }
     }

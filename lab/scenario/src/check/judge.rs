@@ -196,9 +196,13 @@ impl<'a> Judge<'a> {
                 node.snapshots.switched_to(shown, &self.tree);
             }
             (node.shown, node.shown_since) = (Some(shown), self.meter.now);
+            let is_exposed =
+                conflict::may_hear_only_backers(node, &self.outlook(node), self.meter.now);
+            node.shown_gagged = is_exposed.then_some(shown);
         }
         (node.unready_since, node.caught_up) = (None, true);
-        let verdict = conflict::check_shown(node, shown, &self.outlook(node), &self.tree);
+        let verdict =
+            conflict::check_shown(node, shown, self.meter.now, &self.outlook(node), &self.tree);
         if self.rule(Promise::Conflict, who, verdict) && self.tree[shown].tainted_by.is_some() {
             self.meter.summary.invalid_shown += 1;
         }

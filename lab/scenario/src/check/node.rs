@@ -27,6 +27,8 @@ pub(super) struct Node {
     pub unmuted: Millis,
     /// The last moment at which a lie of its own kept it from asking any provider in time.
     pub gagged_until: Option<Millis>,
+    /// The shown block, if it came while the node was gagged and had a backer of invalid blocks.
+    pub shown_gagged: Option<BlockRef>,
     /// The last moment at which invalid blocks had their backing on a side that it has since left.
     pub left_backers: Option<Millis>,
 
@@ -66,6 +68,7 @@ impl Node {
             started: 0,
             unmuted: 0,
             gagged_until: None,
+            shown_gagged: None,
             left_backers: None,
             state: None,
             shown: None,

@@ -25,8 +25,8 @@ pub(super) struct Outlook {
     pub unsettled_since: Option<Millis>,
     /// The last moment at which as many of them backed invalid blocks as were honest and unblamed.
     pub invalid_backed_until: Option<Millis>,
-    /// The last moment at which any of them did.
-    pub any_backer_until: Option<Millis>,
+    /// One of them backs invalid blocks, or its last word for them still stands.
+    pub has_backer: bool,
 }
 
 pub(super) struct Roster {
@@ -149,20 +149,18 @@ impl Roster {
                 voices += 1;
             }
         }
-        let until = |last: Option<Millis>, holds: bool| match holds {
-            true => Some(Millis::MAX),
-            false => last.map(|last| last.min(at)),
-        };
+        let backed = backers > 0 && backers >= voices;
         let outlook = Outlook {
             honest_since: earliest(Condition::is_sound),
             informed_since: earliest(tells_the_tip),
             deserted_since: still(before.deserted_since, deserted),
             unsettled_since: still(before.unsettled_since, unsettled),
-            invalid_backed_until: until(
-                before.invalid_backed_until,
-                backers > 0 && backers >= voices,
-            ),
-            any_backer_until: until(before.any_backer_until, backers > 0),
+            invalid_backed_until: if backed {
+                Some(Millis::MAX)
+            } else {
+                before.invalid_backed_until.map(|until| until.min(at))
+            },
+            has_backer: backers > 0,
         };
         self.sides.insert(side, outlook);
     }

@@ -226,23 +226,30 @@ fn a_provider_that_starts_counts_against_an_invalid_block_once_its_word_is_due()
 }
 
 #[test]
-fn only_a_node_that_could_ask_nobody_may_take_a_minoritys_word() {
-    let shown = |backers, lie, mined_at| {
-        let lying = HostEvent::Lie(Lying { lies: vec![lie], toward: 1.0, together: true, plot: 0 });
-        let mine = |stage: Stage| {
-            stage.at(mined_at).mine_with(TIP, ('x', 101), |block| block.valid = false)
-        };
-        let recover = |stage: Stage| stage.at(10.0).node(Honest {});
-        let stage = Stage::new().liars(backers, Lie::InvalidBlocks).at(1.0).node(lying);
-        let stage = if mined_at < 10.0 { recover(mine(stage)) } else { mine(recover(stage)) };
-        stage.shows(('x', 101))
+fn only_a_node_that_can_ask_nobody_may_take_a_minoritys_word() {
+    const BAD: Name = ('x', 101);
+    let mined = |backers| {
+        let stage = Stage::new().liars(backers, Lie::InvalidBlocks).at(1.0);
+        stage.mine_with(TIP, ('x', 102), |block| block.valid = false).at(2.0)
     };
-    shown(1, Lie::Silent, 9.0).passes();
-    shown(1, Lie::Slow { delay_ms: 1_500 }, 9.0).passes();
-    shown(1, Lie::Slow { delay_ms: 1_499 }, 9.0).breaks(Conflict, "invalid block");
-    shown(1, Lie::Withhold, 9.0).breaks(Conflict, "invalid block");
-    shown(1, Lie::Silent, 11.0).breaks(Conflict, "invalid block");
-    shown(0, Lie::Silent, 9.0).breaks(Conflict, "invalid block");
+    let tells =
+        |lie, toward| HostEvent::Lie(Lying { lies: vec![lie], toward, together: true, plot: 0 });
+    let fails = |stage: Stage| stage.breaks(Conflict, "invalid block");
+    let gag = || tells(Lie::Silent, 1.0);
+
+    mined(1).node(gag()).shows(BAD).passes();
+    mined(1).node(tells(Lie::Slow { delay_ms: 1_500 }, 1.0)).shows(BAD).passes();
+    fails(mined(1).node(tells(Lie::Slow { delay_ms: 1_499 }, 1.0)).shows(BAD));
+    fails(mined(1).node(tells(Lie::Withhold, 1.0)).shows(BAD));
+    fails(mined(1).node(tells(Lie::Silent, 0.5)).shows(BAD));
+    fails(mined(0).node(gag()).shows(BAD));
+    fails(mined(1).providers(1, Honest {}).at(23.0).node(gag()).shows(BAD));
+
+    let freed = || mined(1).node(gag()).at(10.0).node(Honest {});
+    freed().at(11.5).shows(BAD).at(65.0).shows(BAD).passes();
+    fails(freed().at(11.6).shows(BAD));
+    fails(freed().shows(BAD).at(12.0).shows(('x', 102)));
+    fails(freed().shows(BAD).at(65.1).shows(BAD));
 }
 
 #[test]
