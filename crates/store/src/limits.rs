@@ -10,8 +10,8 @@ pub(crate) const MERGE_RATIO: u64 = 2;
 pub(crate) const SCRATCH_TABLES: usize = 12;
 /// So do scratch tables of this size together, once the store rests: about 12 full blocks.
 pub(crate) const SCRATCH_BYTES: u64 = 14 << 20;
-/// In a short burst, this many times `overlay_changes` stay in memory before rows are mapped: 2 MB.
-pub(crate) const PRIVATE_RUNS: usize = 3;
+/// In a short burst, this many times `overlay_changes` stay in memory before rows are mapped: two full blocks.
+pub(crate) const PRIVATE_RUNS: usize = 2;
 /// A file of mapped copies takes no more once it has this much: the rows of seven full blocks.
 pub(crate) const SHARED_SCRATCH_BYTES: usize = 5 << 20;
 /// Freeing a table larger than this takes milliseconds, so it is left to a task.

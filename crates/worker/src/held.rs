@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_chain::{Outline, Pool, Slice, ThinSlice};
+use kestrel_chain::{BundleError, Outline, Pool, Slice, ThinSlice};
 use kestrel_protocol::Form;
 
 use crate::prepared::Prepared;
@@ -33,6 +33,17 @@ pub enum HeldSlice {
 }
 
 impl HeldSlice {
+    pub fn thin(
+        outline: &Outline,
+        mark: u8,
+        index: usize,
+        wire: Bytes,
+        pool: &Arc<Pool>,
+    ) -> Result<Self, BundleError> {
+        let thin = ThinSlice::verify(outline.header(), outline, mark, index, wire, pool)?;
+        Ok(Self::Thin(Arc::new(thin), pool.clone()))
+    }
+
     pub fn plain_len(&self) -> usize {
         match self {
             Self::Plain(slice) => slice.plain_len(),

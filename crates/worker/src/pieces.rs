@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Bundle, BundleError, Chain, Outline};
-use kestrel_chain::{MAX_BLOCK_BYTES, MAX_WIRE_BYTES, Pool, Slice, ThinSlice};
+use kestrel_chain::{MAX_BLOCK_BYTES, MAX_WIRE_BYTES, Pool, Slice};
 use kestrel_protocol::{Form, Piece, Verdict};
 use kestrel_store::{BundleLog, Scratch};
 
@@ -53,10 +53,34 @@ impl Pieces {
         };
         verdict(Bundle::verify(block.header(), self.mark, wire).map(|bundle| {
             let (slices, bytes) = (bundle.slices(), bundle.plain_len());
-            let prepared = Prepared::new(bundle);
-            self.hold(block.id(), bytes, |waiting| waiting.whole.replace(prepared).is_none());
+            match self.thinned(&bundle) {
+                Some((outline, thin)) => self.hold(block.id(), bytes, |waiting| {
+                    (waiting.outline, waiting.slices) = (Some(outline), thin);
+                    true
+                }),
+                None => {
+                    let whole = Prepared::new(bundle);
+                    self.hold(block.id(), bytes, |waiting| waiting.whole.replace(whole).is_none());
+                }
+            }
             slices
         }))
+    }
+
+    /// A bundle as thin slices, if the pool has most of it. The blocks of a new branch wait for each
+    /// other, and seven in full would take more memory than all else together.
+    fn thinned(&self, bundle: &Bundle) -> Option<(Outline, Vec<Option<HeldSlice>>)> {
+        let (pool, middle) = (self.pool(), bundle.slices() / 2);
+        if pool.is_empty() || !pays(&bundle.thin_slice(middle, &pool)?, &bundle.slice(middle)?) {
+            return None;
+        }
+        let outline = Outline::verify(bundle.header(), &bundle.outline()).ok()?;
+        let thin = |index| {
+            let wire = bundle.thin_slice(index, &pool)?;
+            HeldSlice::thin(&outline, self.mark, index, wire, &pool).ok().map(Some)
+        };
+        let slices = (0..bundle.slices()).map(thin).collect::<Option<_>>()?;
+        Some((outline, slices))
     }
 
     pub fn check_outline(&self, block: &Chain, bytes: &[u8]) -> Verdict {
@@ -78,14 +102,17 @@ impl Pieces {
         if index >= outline.slices() {
             return Verdict::Bad;
         }
+        let pool = self.pool();
+        let thin = |wire| HeldSlice::thin(&outline, self.mark, index, wire, &pool);
         let checked = match form {
+            Form::Thin => thin(bytes),
             Form::Plain => {
-                Slice::verify(header, &outline, self.mark, index, bytes).map(HeldSlice::Plain)
-            }
-            Form::Thin => {
-                let pool = self.pool();
-                let thin = ThinSlice::verify(header, &outline, self.mark, index, bytes, &pool);
-                thin.map(|thin| HeldSlice::Thin(Arc::new(thin), pool))
+                Slice::verify(header, &outline, self.mark, index, bytes.clone()).map(|it| {
+                    let wire = (!pool.is_empty()).then(|| it.thin(&pool));
+                    let thinned =
+                        wire.filter(|wire| pays(wire, &bytes)).and_then(|wire| thin(wire).ok());
+                    thinned.unwrap_or(HeldSlice::Plain(it))
+                })
             }
         };
         let slice = match checked {
@@ -267,6 +294,11 @@ impl Pieces {
         lock(&self.serving).put(block, bundle.clone(), bundle.plain_len());
         Some(bundle)
     }
+}
+
+/// Whether a slice is worth holding in its thin form.
+fn pays(thin: &[u8], plain: &[u8]) -> bool {
+    thin.len() < plain.len() / 2
 }
 
 /// What a check's result says of the sender. A good one gives the block's number of slices.

@@ -305,6 +305,27 @@ fn a_crash_loses_few_unlogged_blocks_and_nothing_but_them() {
 }
 
 #[test]
+fn a_branch_that_comes_in_full_is_held_thin_and_gives_the_same_ledger() {
+    for pieces in [&[Piece::Bundle][..], &[Piece::Outline, plain(0), plain(1), plain(2)]] {
+        let (mut rig, mut unpooled) = (Rig::new(), Rig::new());
+        let displaced = rig.next(THREE_SLICES);
+        let rival = rig.build(rig.blocks[12].id(), THREE_SLICES, Some((displaced.clone(), 100)));
+        let ledger = unpooled.take(&rival);
+        rig.take(&displaced);
+        rig.worker.run(Job::Pool { blocks: vec![displaced.id()] }, &mut ());
+        rig.go_back(Job::Rewind { toward: rival.chain.clone() });
+        for &piece in pieces {
+            let bytes = unpooled.read(&rival, piece).unwrap();
+            assert_eq!(rig.check(&rival, piece, bytes), GOOD);
+        }
+        let disk_bytes = rig.disk.used_bytes();
+        assert_eq!(rig.apply(&rival), Ok(ledger));
+        assert_eq!(rig.disk.used_bytes(), disk_bytes, "only a thin block waits for the log");
+        assert_eq!(rig.read(&rival, Piece::Bundle), unpooled.read(&rival, Piece::Bundle));
+    }
+}
+
+#[test]
 fn a_full_disk_leaves_the_pool_in_memory() {
     let mut rig = Rig::new();
     let displaced = rig.next(THREE_SLICES);
