@@ -73,6 +73,9 @@ only a backer over an old connection. The checker counted the honest ones as rea
 first shows while it holds back all of its messages and has a backer, until 55 s after that ends. A review found my first
 version too wide: it covered partial silence, and never ended.
 
+Broad seed 1310083 was the checker's too. A relay crossed a partition with the one true statement of a block, and the checker
+held that no provider had signed its hash. It allowed for that when a provider or the node itself crossed, but not a third node.
+
 ## The excuse in `conflict`
 
 The scenario lets nodes show its first invalid branch, because the honest providers lied 22 s earlier. As written no node

@@ -103,8 +103,10 @@ impl Roster {
 
     /// A node that changes sides may pass on what the providers said on the side that it left.
     pub fn carry(&mut self, from: u8, to: u8, at: Millis) {
-        let heard_until = self.outlook(from).deserted_since.unwrap_or(at);
-        let mut there = self.outlook(to);
+        let (left, mut there) = (self.outlook(from), self.outlook(to));
+        let heard_until = left.deserted_since.unwrap_or(at);
+        let true_hashes_until = left.unsettled_since.unwrap_or(heard_until);
+        there.unsettled_since = there.unsettled_since.map(|since| since.max(true_hashes_until));
         there.deserted_since = there.deserted_since.map(|since| since.max(heard_until));
         self.sides.insert(to, there);
     }

@@ -253,6 +253,23 @@ fn only_a_node_that_can_ask_nobody_may_take_a_minoritys_word() {
 }
 
 #[test]
+fn a_node_that_changes_sides_brings_only_the_true_ledger_hashes_that_it_could_have_heard() {
+    let shown = |liars, left_side, mined_at| {
+        let go = |side| Action::Host(Host::Node(1), Partition { side });
+        let apart = Stage::of(2, Mode::Real).step(go(left_side), None);
+        let apart = apart.step(Action::Host(Host::Provider(2), Partition { side: 1 }), None);
+        let mine = |stage: Stage| stage.at(mined_at).mine(TIP, ('a', 101));
+        let cross = |stage: Stage| stage.at(10.0).step(go(0), None);
+        let stage = apart.liars(liars, Lie::WrongLedgerHash);
+        if mined_at < 10.0 { cross(mine(stage)) } else { mine(cross(stage)) }.shows(('a', 101))
+    };
+    shown(2, 1, 5.0).passes();
+    shown(2, 1, 11.1).breaks(Conflict, "no provider signed");
+    shown(3, 1, 5.0).breaks(Conflict, "no provider signed");
+    shown(2, 2, 5.0).breaks(Conflict, "no provider signed");
+}
+
+#[test]
 fn a_node_that_changes_sides_brings_only_what_it_could_have_heard() {
     let synced = |left_side, at| {
         let go = |side| Action::Host(Host::Node(1), Partition { side });
