@@ -16,6 +16,8 @@ pub struct Held {
     pub slices: Vec<Option<HeldSlice>>,
     /// The block is applied, so it is held for the log's sake and not the machine's.
     pub applied: bool,
+    /// A peer has asked for one of its slices.
+    pub relayed: bool,
 }
 
 impl Held {

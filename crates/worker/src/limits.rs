@@ -16,6 +16,9 @@ pub const SHEET_BLOCKS: usize = 8;
 /// Applied blocks that came thin and may wait to be encoded for the log.
 pub const UNLOGGED_BLOCKS: usize = 8;
 
+/// Rests that a relay passes over after a reorganisation, because its peers finish after it does.
+pub const RELAY_LINGERS: u8 = 2;
+
 /// Logged headers read at a time during the replay at a start.
 pub const REPLAY_BLOCKS: usize = 2_048;
 

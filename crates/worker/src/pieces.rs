@@ -149,6 +149,10 @@ impl Pieces {
         self.arriving.swap(false, Relaxed)
     }
 
+    pub fn is_relayed(&self, block: BlockId) -> bool {
+        lock(&self.waiting).get(block).is_some_and(|held| held.relayed)
+    }
+
     pub fn forget(&self, block: BlockId) {
         let mut shelf = lock(&self.waiting);
         if shelf.get(block).is_some_and(|held| !held.applied) {
@@ -280,7 +284,10 @@ impl Pieces {
     }
 
     fn read_slice(&self, block: BlockId, index: usize, form: Form) -> Option<Bytes> {
-        let held = lock(&self.waiting).get(block).and_then(|held| held.slices.get(index)?.clone());
+        let held = lock(&self.waiting).get(block).and_then(|held| {
+            held.relayed = true;
+            held.slices.get(index)?.clone()
+        });
         match (held, form) {
             (Some(slice), _) => slice.read(form, &self.pool()),
             (None, Form::Plain) => self.serving(block)?.slice(index),

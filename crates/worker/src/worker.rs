@@ -6,7 +6,7 @@ use kestrel_chain::Chain;
 use kestrel_protocol::{Done, Job, Resume, Stall};
 use kestrel_store::{BundleLog, Result, Store, Task};
 
-use crate::limits::{GLANCE_BLOCKS, REPLAY_BLOCKS, SHEET_BLOCKS, UNLOGGED_BLOCKS};
+use crate::limits::{GLANCE_BLOCKS, RELAY_LINGERS, REPLAY_BLOCKS, SHEET_BLOCKS, UNLOGGED_BLOCKS};
 use crate::pieces::Pieces;
 use crate::{Glance, Observer, Reader};
 
@@ -18,6 +18,8 @@ pub struct Worker {
     /// The tip and the blocks just under it that came thin, oldest first. Encoding them for the log
     /// costs as much as applying them, so it waits. A crash meanwhile costs only fetching them again.
     unlogged: Vec<Chain>,
+    /// The rests passed over since those were last logged.
+    lingered: u8,
 }
 
 impl Worker {
@@ -29,7 +31,7 @@ impl Worker {
         observer: &mut dyn Observer,
     ) -> Result<(Self, Resume)> {
         let reader = Reader::new(Pieces::new(mark, log.clone(), store.scratch()), &store);
-        let mut worker = Self { store, log, reader, unlogged: Vec::new() };
+        let mut worker = Self { store, log, reader, unlogged: Vec::new(), lingered: 0 };
         worker.replay_log(observer);
         let resume = worker.resume();
         Ok((worker, resume))
@@ -91,9 +93,17 @@ impl Worker {
         waiting.into_iter().filter_map(|block| block.glance(self.store.view()))
     }
 
-    /// Whether no piece of a block has come since the last ledger job, or since this was last asked.
-    pub fn is_quiet(&self) -> bool {
-        !self.reader.pieces.were_arriving()
+    /// Whether it is time to rest: no piece of a block has come since the last ledger job, or since
+    /// this was last asked. After relaying a new branch it says no [`RELAY_LINGERS`] times more.
+    pub fn is_quiet(&mut self) -> bool {
+        let pieces = &self.reader.pieces;
+        if pieces.were_arriving() {
+            return false;
+        }
+        let lingers = self.lingered < RELAY_LINGERS
+            && self.unlogged.iter().any(|block| pieces.is_relayed(block.id()));
+        self.lingered += u8::from(lingers);
+        !lingers
     }
 
     /// Does the work that no trader waits for, and gives up the memory of a burst. Call it when no
@@ -108,6 +118,7 @@ impl Worker {
 
     /// Logs every applied block. Call it before a stop.
     pub fn complete_log(&mut self) {
+        self.lingered = 0;
         self.unlogged.drain(..).for_each(|block| self.reader.pieces.log_kept(&block));
     }
 

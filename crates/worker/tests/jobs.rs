@@ -8,7 +8,7 @@ use kestrel_ledger::{Delta, LedgerHash};
 use kestrel_protocol::{Done, Form, Job, PeerId, Piece, Resume, Stall, Verdict};
 use kestrel_store::{BundleLog, Disk, LedgerView, Limits, MemoryDisk, Options, Store};
 use kestrel_traffic::{Block, History, Load, Phase, Recipe, World};
-use kestrel_worker::limits::UNLOGGED_BLOCKS;
+use kestrel_worker::limits::{RELAY_LINGERS, UNLOGGED_BLOCKS};
 use kestrel_worker::{Observer, Worker};
 
 const MARK: u8 = 0x4b;
@@ -346,6 +346,17 @@ fn the_worker_is_quiet_only_while_no_good_piece_comes() {
     rig.check(&block, Piece::Outline, block.bundle(MARK).unwrap().outline());
     assert!(!rig.worker.is_quiet());
     assert!(rig.worker.is_quiet());
+}
+
+#[test]
+fn a_relay_puts_off_its_rest_after_a_reorganisation_but_no_peer_can_prevent_it() {
+    let (mut rig, _, branch) = after_thin_branch(1, false);
+    assert!(rig.worker.is_quiet());
+    let answers = (0..=RELAY_LINGERS).map(|_| {
+        rig.read(&branch[0], plain(0)).unwrap();
+        rig.worker.is_quiet()
+    });
+    assert!(answers.eq((0..=RELAY_LINGERS).map(|count| count == RELAY_LINGERS)));
 }
 
 #[test]
