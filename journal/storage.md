@@ -74,6 +74,7 @@ as the node does, with one allocator arena and a thread for each task. Before, f
 - The route property found that compaction could merge across the undo window when snapshots were close together. An undo then cost every snapshot. The default
   limits could not reach it, but the simulator's can.
 - With snapshots only at round heights, a restart after 99 full blocks took 1.1 to 1.3 s. Heavy traffic now gets snapshots in between.
+  Those were counted in tables, so a node with threads, whose tables hold 14 full blocks each, never got one. At rest it now goes by bytes.
 - Letting go of a merged-away table took up to 110 ms, on whichever thread held it last. That is a task now.
 - A start removed tables that a newer one had replaced, though a killed process might never have synced the newer one's name. A power cut then lost both.
   Tests that only cut the power can't see this; one that kills first does.
