@@ -91,3 +91,9 @@ its peers were gone and nothing had told it. Dropping a peer that has not announ
 referrals, so a node that was short of relays never ran out of addresses, and made 12 TLS connections a second for ever. Now
 one that has three relays may try 64, and then one every 20 s. At 2,000 nodes and full size the bytes ratio went from 1.25 to
 0.82, and the p99 from 3.12 to 3.14 s. A node with fewer than three is not slowed, since it is admitted over the usual cap.
+
+## One refusal for two things
+
+`lab faults --swarm` seeds 7513 and 9696 left nodes stuck for good on a block that a provider had only whole. They asked
+for several slices, and the first refusal made them ask for the bundle. The second refusal, already on its way, then ended
+that request, and the bundle was thrown away when it came. Slices now have a refusal of their own, `NoSlices`.

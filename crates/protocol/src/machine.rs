@@ -234,7 +234,8 @@ impl Machine {
             Message::Bundle { block, part, parts, bytes } => {
                 self.on_bundle(id, block, part, parts, bytes);
             }
-            Message::NotHeld { block } => self.on_not_held(id, block),
+            Message::NotHeld { block } => self.on_refusal(id, block, true),
+            Message::NoSlices { block } => self.on_refusal(id, block, false),
             Message::Ask { call, service, body } => self.on_ask(id, call, service, body),
             Message::Answer { call, body } => self.on_answer(id, call, body),
             Message::Tell { service, body } => {

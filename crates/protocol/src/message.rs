@@ -60,7 +60,7 @@ pub enum Message {
         parts: u8,
         bytes: Bytes,
     },
-    /// The sender won't serve what was asked of this block.
+    /// The sender won't serve this block's bundle.
     NotHeld {
         block: BlockId,
     },
@@ -120,6 +120,11 @@ pub enum Message {
     Tell {
         service: Service,
         body: Bytes,
+    },
+
+    /// The sender won't serve the slices or the outline that were asked of this block.
+    NoSlices {
+        block: BlockId,
     },
 }
 

@@ -73,7 +73,7 @@ impl Honest {
                 None => Message::NotHeld { block },
             }],
             Message::GetSlices { block, slices, outline, form } => {
-                let Some(bundle) = bundle(block) else { return vec![Message::NotHeld { block }] };
+                let Some(bundle) = bundle(block) else { return vec![Message::NoSlices { block }] };
                 let cut = |index: u8| match form {
                     Form::Plain => bundle.slice(index.into()),
                     Form::Thin => bundle.thin_slice(index.into(), &kestrel_chain::Pool::new(0)),
@@ -113,6 +113,7 @@ impl Honest {
                 form: Form::Thin,
             },
             Message::Cancel { block, slice: Some(0) },
+            Message::NoSlices { block },
             Message::NotHeld { block },
             Message::GetPeers,
             Message::Peers(vec![SocketAddr::from(([10, 0, 1, 2], 1))]),

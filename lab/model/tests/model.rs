@@ -108,8 +108,8 @@ fn a_minority_gets_no_invalid_block_shown_under_random_faults() {
 
 #[test]
 fn every_promise_holds_under_random_faults_when_nodes_depend_on_relays() {
-    // In 406, a provider has a block only whole, and is first asked for its slices.
-    let seeds = (0..SEEDS / 4).into_par_iter().chain([406]);
+    // In the last three, a provider has a block only whole, and is first asked for its slices.
+    let seeds = (0..SEEDS / 4).into_par_iter().chain([406, 7513, 9696]);
     let failures = seeds.flat_map_iter(|seed| {
         let failures = Trial::new(Mix::Swarm, seed).run().0.into_iter();
         failures.map(move |it| format!("kestrel lab faults --swarm --seed {seed}: {it}\n"))

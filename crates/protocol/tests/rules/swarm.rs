@@ -17,6 +17,8 @@ struct Leaf {
     relays: Vec<PeerId>,
     /// Whatever else it has sent to its relays.
     sent: Vec<(PeerId, Message)>,
+    /// Requests for bundles are left to the test.
+    by_hand: bool,
 }
 
 impl Leaf {
@@ -24,7 +26,8 @@ impl Leaf {
         let mut blocks = Blocks::new();
         blocks.fork("a", "a20", 20);
         let machine = blocks.machine(role, 1);
-        let mut leaf = Self { machine, blocks, relays: Vec::new(), sent: Vec::new() };
+        let mut leaf =
+            Self { machine, blocks, relays: Vec::new(), sent: Vec::new(), by_hand: false };
         leaf.give(Input::Tick);
         assert_eq!(leaf.relays.len(), 2);
         leaf
@@ -110,7 +113,7 @@ impl Leaf {
                 }))
             }
             Message::GetHeaders { want, locator } => self.blocks.headers(want, &locator),
-            Message::GetBundle { block, .. } => {
+            Message::GetBundle { block, .. } if !self.by_hand => {
                 Message::Bundle { block, part: 0, parts: 1, bytes: Bytes::from_static(BUNDLE) }
             }
             Message::Subscribe(_) | Message::Tip { .. } | Message::GetPeers => return None,
@@ -185,4 +188,19 @@ fn a_relay_that_is_catching_up_gets_no_stripe() {
     assert_eq!(leaf.hear_new(1, "a41"), []);
     let sent = leaf.hear_new(0, "a41");
     assert!(matches!(sent[..], [(_, Message::Push { slices: SliceSet::ALL, .. })]), "{sent:?}");
+}
+
+#[test]
+fn a_second_refusal_of_slices_does_not_end_the_request_for_the_whole_bundle() {
+    let mut leaf = Leaf::new(Role::Leaf);
+    leaf.by_hand = true;
+    let block = leaf.blocks["a1"].id();
+    leaf.hear(0, Message::Tip { tip: block, headers: Vec::new() });
+    leaf.hear(0, Message::Have { block, slices: SliceSet::first(SLICES.into()) });
+    leaf.hear_holds(0, "a1");
+    let sent = leaf.hear(0, Message::NoSlices { block });
+    assert!(matches!(sent[..], [(_, Message::GetBundle { .. })]), "{sent:?}");
+    assert_eq!(leaf.hear(0, Message::NoSlices { block }), []);
+    leaf.hear(0, Message::Bundle { block, part: 0, parts: 1, bytes: Bytes::from_static(BUNDLE) });
+    assert_eq!(leaf.machine.stats().applied_height, 1);
 }

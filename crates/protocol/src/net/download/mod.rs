@@ -176,9 +176,10 @@ impl Machine {
         }
     }
 
-    pub(crate) fn on_not_held(&mut self, id: PeerId, block: BlockId) {
+    /// A peer won't serve the `whole` bundle, or else its slices.
+    pub(crate) fn on_refusal(&mut self, id: PeerId, block: BlockId, whole: bool) {
         let Some(supplier) = self.downloads.supplier_mut(id) else { return };
-        let refused = supplier.refuse(block);
+        let refused = supplier.refuse(block, whole);
         if refused.is_empty() {
             return;
         }

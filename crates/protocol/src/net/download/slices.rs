@@ -117,12 +117,17 @@ impl Machine {
         if missing <= FRESH_BLOCKS
             && spreads.filter(|it| it.block.height() > fork).count() < missing as usize
         {
+            // Only slices can be thin, so a new branch is not fetched whole from whoever holds it.
+            let is_thin = self.downloads.pool_until.is_some();
             let announced = blocks_after(&self.target, fork, FRESH_BLOCKS as usize)
                 .into_iter()
                 .filter(|block| {
                     !self.downloads.spreads.iter().any(|spread| spread.block == **block)
                         && !self.replay.has(block.id())
-                        && self.downloads.suppliers.iter().any(|it| it.has_announced(block.id()))
+                        && self.downloads.suppliers.iter().any(|it| {
+                            it.has_announced(block.id())
+                                || is_thin && it.may_have_slices(block.height())
+                        })
                 });
             for block in announced.cloned().collect::<Vec<_>>() {
                 self.add_spread(Spread::new(block, self.out.now));

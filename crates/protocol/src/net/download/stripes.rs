@@ -109,8 +109,7 @@ impl Machine {
         }
         let movable = |request: &&Request| {
             matches!(request.item, Item::Slice(..))
-                && suppliers[idle].covers(request.block.height)
-                && !suppliers[idle].serves_only_whole(request.block.height)
+                && suppliers[idle].may_have_slices(request.block.height)
         };
         let owed = |it: &&Supplier| it.requests().filter(movable).count();
         let Some(slowest) =

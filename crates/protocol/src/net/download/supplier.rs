@@ -169,6 +169,10 @@ impl Supplier {
         height <= self.whole_to && self.covers(height)
     }
 
+    pub(super) fn may_have_slices(&self, height: u32) -> bool {
+        self.has_slices() && self.covers(height) && !self.serves_only_whole(height)
+    }
+
     pub(super) fn has_announced(&self, block: BlockId) -> bool {
         self.has_slices() && self.have(block).is_some() && !self.serves_only_whole(block.height)
     }
@@ -311,16 +315,18 @@ impl Supplier {
         }
     }
 
-    /// It won't serve this block. Returns the requests that end.
-    pub(super) fn refuse(&mut self, block: BlockId) -> Vec<Request> {
-        let refused: Vec<Request> = self.requests.extract_if(.., |r| r.block == block).collect();
+    /// Returns the requests that end. A late refusal of slices must not end a request for the
+    /// bundle, since the first one is what prompts that.
+    pub(super) fn refuse(&mut self, block: BlockId, whole: bool) -> Vec<Request> {
+        let ends = |r: &mut Request| r.block == block && (r.item == Item::Bundle) == whole;
+        let refused: Vec<Request> = self.requests.extract_if(.., ends).collect();
         if !refused.is_empty() {
             self.strays = (self.strays + refused.len().max(QUEUED_SLICES) as u16).min(MAX_STRAYS);
             self.haves.retain(|(other, _)| *other != block);
             if self.kind == Kind::Leaf {
                 // It has given back all that it will.
                 self.ceiling = Some(0);
-            } else if self.covers(block.height) && refused.iter().all(|r| r.item != Item::Bundle) {
+            } else if self.covers(block.height) && !whole {
                 self.whole_to = self.whole_to.max(block.height);
             } else {
                 self.strikes = self.strikes.saturating_add(1);

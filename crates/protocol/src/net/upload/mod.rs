@@ -136,7 +136,7 @@ impl Machine {
         };
         match held {
             true => self.queue_slices(id, block, slices, outline, form),
-            false => self.out.send(id, Message::NotHeld { block }),
+            false => self.out.send(id, Message::NoSlices { block }),
         }
     }
 
@@ -155,7 +155,7 @@ impl Machine {
         }
         let Some(peer) = self.peers.get_mut(&id) else { return };
         if self.host.is_none() || peer.kind == Kind::Provider {
-            return self.out.send(id, Message::NotHeld { block });
+            return self.out.send(id, Message::NoSlices { block });
         }
         peer.upload.queued_slices += slices.len() + usize::from(outline);
         let queue = &mut self.uploads.fresh[usize::from(peer.kind != Kind::Relay)];
@@ -276,7 +276,7 @@ impl Machine {
                 Message::Slice { block, index, form, bytes }
             }
             (Some(bytes), _) => Message::Outline { block, bytes },
-            (None, _) => Message::NotHeld { block },
+            (None, _) => Message::NoSlices { block },
         };
         let bytes = message.wire_len();
         self.transmit(to, message, bytes);
