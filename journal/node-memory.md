@@ -34,7 +34,9 @@ that growth, and a second round (a few commits before 3d1a18f) showed nothing le
 ## The choice
 
 One arena, and a trim half a second after the ledger's last job and then ever less often. A burst pays no page faults for
-memory that it reuses, and the trim runs on the thread that no reply waits for. It takes two unsafe calls into libc. Another allocator was not tried.
+memory that it reuses, and the trim runs on the thread that no reply waits for. It takes two unsafe calls into libc.
 
 A safe crate was looked for, for these two and for `sched_setattr`. `rustix` and `nix` wrap none of them, and the
 wrappers that turned up are private helpers of large applications. So the calls stay in `tuning.rs`.
+
+A node under 10 MB is no longer trimmed at all. [node-cpu.md](node-cpu.md) has the reason, and figures for mimalloc and jemalloc.

@@ -14,7 +14,9 @@ Connections call the machine directly, with no channel in between. So there is n
 sends faster than the machine works is held back by TCP. What the machine sends in one turn is encoded straight into the
 connection's buffer and leaves in one write. A check of up to 24 KB, which covers nearly every slice, runs inline.
 
-Only this layout was built. A work-stealing runtime with a channel to the machine was rejected on paper, for a thread
+At first each connection had a task; [node-cpu.md](node-cpu.md) says why the session now polls them itself.
+
+Only this layout of threads was built. A work-stealing runtime with a channel to the machine was rejected on paper, for a thread
 wake-up on each message.
 
 A profile of `full-block` at 100 nodes (`perf record` on the whole run, build 16b1f3a) put the network threads at 42% of

@@ -64,3 +64,66 @@ impl Socket {
         self.inbox.has_stalled(now) || self.outbox.has_stalled(now)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use kestrel_network::SigningKey;
+    use kestrel_protocol::Service;
+
+    use super::*;
+    use crate::driver::bells::Bells;
+    use crate::net::tls;
+
+    /// Two ends of a connection, with the keys 0 and 1.
+    async fn pair(bells: &Bells<u8>) -> [Socket; 2] {
+        let (near, far) = tokio::io::duplex(1 << 22);
+        let (near, far) = tokio::join!(
+            tls::connect(Box::new(near), Ipv4Addr::LOCALHOST.into(), None),
+            tls::acceptor(SigningKey::from_bytes(&[1; 32])).accept(Box::new(far) as crate::Stream)
+        );
+        [(0, near.unwrap().into()), (1, far.unwrap().into())]
+            .map(|(key, stream)| Socket::new(stream, Inbox::default(), bells.add(key), None))
+    }
+
+    #[tokio::test]
+    async fn a_flood_is_heard_one_share_at_a_time_until_it_is_over() {
+        let large =
+            Message::Tell { service: Service::Market, body: vec![7; BYTES_PER_TURN / 2].into() };
+        for (message, share) in [(Message::GetPeers, FRAMES_PER_TURN), (large, 2)] {
+            let bells = Bells::new();
+            let [mut flooder, mut socket] = pair(&bells).await;
+            (0..2 * share + 1).for_each(|_| _ = flooder.outbox.push(&message, false));
+            let turns = tokio::task::coop::unconstrained(async {
+                flooder.send(|| ()).unwrap();
+                let mut turns = Vec::new();
+                while let Some(key) = bells.next() {
+                    if key == 1 {
+                        let mut heard = 0;
+                        socket.receive(|_, _| heard += 1).unwrap();
+                        turns.push(heard);
+                    }
+                }
+                turns
+            });
+            assert_eq!(turns.await, [share, share, 1]);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_closed_socket_sends_what_was_queued_and_tells_of_nothing() {
+        let [mut closed, mut peer] = pair(&Bells::new()).await;
+        for socket in [&mut closed, &mut peer] {
+            socket.outbox.push(&Message::GetPeers, true).unwrap();
+        }
+        closed.outbox.close();
+        peer.send(|| ()).unwrap();
+        closed.receive(|_, _| panic!("it heard a message")).unwrap();
+        closed.send(|| panic!("it confirmed a message")).unwrap();
+
+        let mut heard = Vec::new();
+        let end = peer.receive(|message, _| heard.push(message)).unwrap_err();
+        assert_eq!((heard, end.kind()), (vec![Message::GetPeers], io::ErrorKind::UnexpectedEof));
+    }
+}

@@ -86,6 +86,22 @@ async fn a_partition_holds_both_directions_and_new_connections_until_it_heals() 
     assert_eq!((far.read_u8().await.unwrap(), near.read_u8().await.unwrap()), (1, 2));
 }
 
+#[tokio::test]
+async fn chunks_that_waited_arrive_in_order_and_then_the_stream_ends() {
+    let (from, to) = (line(FAST, FAST, 1), line(FAST, FAST, 1));
+    let (mut near, mut far, address) = connect(&from, &to).await;
+    from.set_unreachable([address].into());
+    for byte in 0..20 {
+        near.write_u8(byte).await.unwrap();
+    }
+    near.shutdown().await.unwrap();
+    assert!(timeout(Duration::from_millis(50), far.read_u8()).await.is_err());
+    from.set_unreachable(HashSet::new());
+    let mut got = Vec::new();
+    far.read_to_end(&mut got).await.unwrap();
+    assert_eq!(got, Vec::from_iter(0..20));
+}
+
 /// Prints how close the line comes to its nominal figures.
 #[tokio::test]
 #[ignore = "a measurement"]
