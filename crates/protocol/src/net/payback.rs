@@ -21,8 +21,9 @@ impl Payback {
         self.owed_bytes = self.owed_bytes.saturating_add(bytes);
     }
 
-    pub fn on_given(&mut self, bytes: usize) {
-        self.owed_bytes = self.owed_bytes.saturating_sub(bytes);
+    /// Books these bytes as given back, if that many are owed.
+    pub fn give(&mut self, bytes: usize) -> bool {
+        self.owed_bytes.checked_sub(bytes).map(|left| self.owed_bytes = left).is_some()
     }
 
     pub fn is_offered_to(&self, id: PeerId) -> bool {

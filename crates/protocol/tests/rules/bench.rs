@@ -213,6 +213,7 @@ impl Bench {
                 vec![Message::Bundle { block, part: 0, parts: 1, bytes }]
             }
             Message::GetBundle { block, .. } => vec![Message::NotHeld { block }],
+            Message::GetSlices { block, .. } => vec![Message::NoSlices { block }],
             _ => vec![],
         }
     }

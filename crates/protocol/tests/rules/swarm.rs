@@ -137,7 +137,16 @@ fn a_leaf_gives_a_relay_that_is_far_behind_as_much_history_as_it_fetched_and_no_
 
     let offer = Message::Holds { from: 1, to: leaf.blocks["a40"].id() };
     assert_eq!(leaf.hear_holds(1, "a0"), [(leaf.relays[1], offer)]);
-    assert_eq!((0..50).filter(|_| is_served(leaf.hear(1, ask.clone()))).count(), 40);
+    assert_eq!((0..30).filter(|_| is_served(leaf.hear(1, ask.clone()))).count(), 30);
+
+    // These are all admitted before the first is served.
+    for _ in 0..20 {
+        leaf.machine
+            .handle(at(START), Input::Received { peer: leaf.relays[1], message: ask.clone() });
+    }
+    leaf.give(Input::Tick);
+    let bundles = leaf.sent.iter().filter(|(_, it)| matches!(it, Message::Bundle { .. }));
+    assert_eq!((bundles.count(), leaf.sent.len()), (10, 20));
 }
 
 #[test]

@@ -122,6 +122,7 @@ impl Machine {
         if asked.bundles.is_empty() {
             history.forget(id);
         }
+        let bytes = bytes.filter(|bytes| self.host.is_some() || self.payback.give(bytes.len()));
         let Some(bytes) = bytes else { return self.send_reply(id, Message::NotHeld { block }) };
         let parts = bytes.len().div_ceil(PART_BYTES) as u8;
         for (part, chunk) in (0..parts).zip(bytes.chunks(PART_BYTES)) {
@@ -129,7 +130,7 @@ impl Machine {
             asked.parts.push_back(Message::Bundle { block, part, parts, bytes });
         }
         history.sending.push(id);
-        self.payback.on_given(bytes.len());
+
         match self.downloads.spread(block).and_then(|spread| spread.all) {
             Some(all) => self.count_copies(block, all.len(), bytes.len()),
             None => self.stats.history_bytes_sent += bytes.len() as u64,
