@@ -156,12 +156,12 @@ impl FullNode {
         Ok(Accepted::Best)
     }
 
-    /// Moves what was stamped `from_ms` to `to_ms`. Checking a block takes time, and a process's
-    /// callers can see it only afterwards.
-    pub(crate) fn restamp(&mut self, from_ms: u64, to_ms: u64) {
+    /// Moves what was stamped `from_ms`, and every block after the first `known_blocks`, to `to_ms`.
+    /// Checking a block takes time, and a process's callers can see it only afterwards.
+    pub(crate) fn restamp(&mut self, known_blocks: usize, from_ms: u64, to_ms: u64) {
         let recent = self.tips[1..].iter_mut().rev().take_while(|change| change.at_ms == from_ms);
         recent.for_each(|change| change.at_ms = to_ms);
-        self.tree.restamp(from_ms, to_ms);
+        self.tree.restamp(known_blocks, from_ms, to_ms);
     }
 
     fn check_header(&self, header: &Header, now_ms: u64) -> Result<Chain, Reject> {

@@ -138,7 +138,10 @@ impl Tree {
         }
     }
 
-    pub fn restamp(&mut self, from_ms: u64, to_ms: u64) {
+    pub fn restamp(&mut self, known_blocks: usize, from_ms: u64, to_ms: u64) {
+        for index in known_blocks..self.arrivals.len() {
+            self.entry(self.arrivals[index]).seen.seen_ms = to_ms;
+        }
         for index in (0..self.active.len()).rev() {
             match &mut self.entry(self.active[index]).seen.tip_ms {
                 Some(at_ms) if *at_ms == from_ms => *at_ms = to_ms,

@@ -97,6 +97,10 @@ fn prepared_blocks_stay_hidden_until_their_release() {
     assert_eq!(released.tip, prepared[6]);
     let change = client.tips(1).unwrap()[0];
     assert!(change.tip == prepared[6] && change.at_ms >= at_ms && released.at_ms >= at_ms);
+    // No caller could have a block while the node was still checking its branch.
+    let seen = client.blocks(0).unwrap();
+    let stamps = seen.iter().filter(|seen| prepared.contains(&seen.id)).map(|seen| seen.seen_ms);
+    assert_eq!(Vec::from_iter(stamps), [change.at_ms; 7]);
     assert_eq!(statuses(&client), ["active", "valid-fork"]);
     assert!(client.release(None).is_err());
 }

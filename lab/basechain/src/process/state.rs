@@ -86,7 +86,8 @@ impl Shared {
         let result = change(&mut state);
         let ended_ms = self.now_ms().max(began_ms);
         state.now_ms = ended_ms;
-        state.node.restamp(began_ms, ended_ms);
+        let known_blocks = state.announced_blocks;
+        state.node.restamp(known_blocks, began_ms, ended_ms);
         let new: Vec<_> = state.node.seen().skip(state.announced_blocks).collect();
         state.announced_blocks += new.len();
         new.into_iter().for_each(|seen| state.announce(Item::Block(seen.id.hash)));
