@@ -39,7 +39,7 @@ a second finds stalled peers, so those time-outs can be up to 2 s late. The runt
 limits on a turn's sockets, frames and bytes do.
 
 **The shaped line** read every socket until it was refused, which was 45% of all reads, and woke its timer task at each
-write. No byte arrives earlier than before.
+write. Its rules for speed and delay are unchanged, and 2 s of bytes take 2.004 to 2.013 s.
 
 **One address layout.** The guess was that 19 MB of code on 4 KB pages missed the TLB. Huge pages gave little, and turning off
 address randomisation gave an eighth. We take that for branch prediction, which goes by address, but the machine had no
@@ -70,10 +70,25 @@ All of these were switches or throwaway patches.
 Tokio's timer wheel wakes once more for a deadline beyond its current 64 ms, which nearly doubles an idle node's wake-ups. A
 `timerfd` would avoid that, on Linux alone. An idle node costs 0.37 ms a second, so it was not built.
 
+## Everything together
+
+Commit 6797338 against 05da4d4, which also has the ledger's and the swarm's changes. The totals include the work that a node now
+puts off until after the wait. There were 130 nodes, and 100 for the last row.
+
+| | Whole node | Network thread of a relay | Of a leaf |
+|---|---|---|---|
+| A mean block | 12.0 to 7.9 | 17.7 to 10.6 | 6.3 to 4.3 |
+| A full block | 43.7 to 22.1 | 62 to 24 | 21 to 9.1 |
+| `reorg-storm` | 72 to 36 | 113 to 39 | 47 to 15 |
+| `reorg-storm-full` | 251 to 153 | 290 to 104 | 149 to 36 |
+
+The aim was half, which the first and last rows miss. An earlier try at the last row, on too few cores, gave 166 for the new
+build, and the old one did not finish within the time sampled.
+
 ## At 2,000 nodes
 
-One run each with seed 7301, on a 32-core machine that ran nothing else. Commit bfa4279 also has the ledger's and the
-swarm's changes, so this does not separate their shares. Every promise held. The figures are p99 waits in seconds.
+One run each with seed 7301, on a 32-core machine that ran nothing else. Every promise held.
+The figures are p99 waits in seconds.
 
 | In the order run | `reorg-storm` | `full-block` | `reorg-storm-full` |
 |---|---|---|---|
