@@ -130,13 +130,31 @@ impl Wallet {
         self.activities.last_id()
     }
 
-    /// Gives an item to each transaction in a newly placed block that this wallet did not sign.
-    pub(crate) fn adopt(&mut self, block: BlockId) {
+    /// Whether a transaction that this wallet did not sign may spend outputs of its own that the
+    /// search has yet to find. What it is can't be told until then, and an item is for ever.
+    fn awaits_search(&self, known: &Known) -> bool {
+        let spends_own = || {
+            known.moved.as_ref().is_some_and(|moved| !moved.spent.is_empty())
+                || known.spends().any(|from| self.own_key(&from).is_some())
+        };
+        known.activity.is_none()
+            && known.block.is_some_and(|block| block.height > self.position.scanned)
+            && (self.position.rescanning_from.is_some() || spends_own())
+    }
+
+    /// Adopts all that is in the blocks above height `after` and up to `searched`, oldest first.
+    pub(crate) fn adopt_searched(&mut self, after: u32, searched: u32) {
+        let blocks = self.graph.placed_between(after, searched);
+        blocks.collect::<Vec<_>>().into_iter().for_each(|block| self.adopt(block, true));
+    }
+
+    /// Gives an item to each transaction in a placed block that this wallet did not sign.
+    pub(crate) fn adopt(&mut self, block: BlockId, is_searched: bool) {
         let contents = &self.graph.blocks[&block];
         let time = contents.time.into();
         for txid in contents.txids.clone() {
             let known = &self.graph.txs[&txid];
-            if known.activity.is_some() {
+            if known.activity.is_some() || !is_searched && self.awaits_search(known) {
                 continue;
             }
             let own = self.is_all_own(known);
@@ -211,6 +229,9 @@ impl Wallet {
         let spender = spenders.max_by_key(|(_, known)| known.block.is_some());
         let (withdrawn, sold) = match spender {
             Some((_, known)) if self.is_all_own(known) => (spender, None),
+            Some((_, known)) if self.awaits_search(known) && self.is_to_self(known) => {
+                (spender, None)
+            }
             _ => (None, spender),
         };
         let deal = sold.or(self.version(activity, Role::Deal));

@@ -187,7 +187,7 @@ impl Wallet {
         }
         for block in placed {
             self.record(Record::Placed { block, on_chain: true });
-            self.adopt(block);
+            self.adopt(block, false);
         }
         self.graph.bury();
         self.activities.recheck_unsettled();

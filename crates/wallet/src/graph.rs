@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::{OutPoint, Transaction, TxOut, Txid};
+use bitcoin::hashes::Hash;
+use bitcoin::{BlockHash, OutPoint, Transaction, TxOut, Txid};
 use kestrel_chain::BlockId;
 use kestrel_ledger::{Payload, Tokens};
 use serde::{Deserialize, Serialize};
@@ -248,6 +249,15 @@ impl Graph {
     /// Whether the wallet has since signed something to take its place.
     pub fn is_replaced(&self, known: &Known) -> bool {
         self.rivals(known).any(|rival| rival.order > known.order)
+    }
+
+    /// Blocks on the chain above height `after` and up to `last`, lowest first.
+    pub fn placed_between(&self, after: u32, last: u32) -> impl Iterator<Item = BlockId> {
+        let lowest = BlockId { height: after, hash: BlockHash::all_zeros() };
+        let blocks = self.blocks.range(lowest..).take_while(move |(block, _)| block.height <= last);
+        let placed =
+            blocks.filter(move |(block, contents)| contents.placed && block.height > after);
+        placed.map(|(block, _)| *block)
     }
 
     /// Blocks on the chain above `height`, with their contents.

@@ -231,10 +231,12 @@ impl Wallet {
         if news {
             // New keys and coins may match filters that have been read.
             self.matched.retain(|(read, _), _| read.height < block.height);
-            if self.graph.blocks[&block].placed {
-                self.adopt(block);
-            }
             self.settle(ledger);
+            self.adopt_searched(
+                self.position.scanned.min(block.height.saturating_sub(1)),
+                block.height,
+            );
+            self.restate();
         }
         Some(())
     }
@@ -265,7 +267,9 @@ impl Wallet {
         let scanned = agreed.max(overdue).min(lead).max(self.position.scanned);
         let cursors = providers.iter().map(|provider| (*provider, cursor(provider)));
         self.position.cursors = cursors.filter(|&(_, cursor)| cursor != scanned).collect();
-        self.position.scanned = scanned;
+        let before = std::mem::replace(&mut self.position.scanned, scanned);
+        self.adopt_searched(before, scanned);
+        self.restate();
         let caught_up = |tip: BlockId| scanned >= tip.height;
         if self.entries_at.and(self.position.tip()).is_some_and(caught_up) {
             self.position.rescanning_from = None;

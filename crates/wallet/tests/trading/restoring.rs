@@ -186,3 +186,54 @@ fn a_history_that_is_still_being_searched_gives_no_wrong_amount() {
     }
     assert!(known > 0);
 }
+
+/// A twin of the trader's wallet is shown its later blocks before it has searched the earlier ones.
+fn twin_that_replays_ahead_of_its_search(make: impl Fn(&Trader, &mut World) -> Trader) {
+    let (mut world, mut trader, mut other) = market();
+    let (old, _) = trader.list(&mut world, 50, 4_000);
+    let mut twin = make(&trader, &mut world);
+    // The twin misses the block that makes the coins and the token output that are spent next.
+    let to = other.wallet.receive(false).token_address;
+    trader.place(&mut world, send(&to, 5));
+    world.mine(1);
+    trader.sync(&mut world);
+    twin.skip(&world);
+    trader.place(&mut world, Action::Cancel(old));
+    let (_, offer) = trader.list(&mut world, 176, 9_000);
+    other.sync(&mut world);
+    other.place(&mut world, Action::Take(offer));
+    trader.list(&mut world, 236, 9_000);
+    world.mine(7);
+    let held = trader.audit(&mut world);
+
+    let facts = |wallet: &Trader| {
+        let fact = |item: &Activity| format!("{} {:?} {:?}", item.kind, item.state, item.txid);
+        let mut facts: Vec<_> = wallet.items().iter().map(fact).collect();
+        facts.sort();
+        facts
+    };
+    twin.observe(&world, &world.shown());
+    twin.wallet.follow(&world.shown());
+    for early in facts(&twin) {
+        assert!(facts(&trader).contains(&early), "{early}");
+    }
+    twin.save();
+    twin.restart(&world);
+    assert_eq!(twin.audit(&mut world), held);
+    assert_eq!(facts(&twin), facts(&trader));
+}
+
+#[test]
+fn blocks_replayed_during_a_restore_wait_for_the_search() {
+    twin_that_replays_ahead_of_its_search(|trader, world| trader.restored_unsynced(world, 0));
+}
+
+#[test]
+fn blocks_replayed_by_an_old_copy_of_a_wallet_wait_for_the_search() {
+    twin_that_replays_ahead_of_its_search(|trader, world| {
+        let mut copy = trader.restored_unsynced(world, 0);
+        copy.writes = trader.writes.clone();
+        copy.restart(world);
+        copy
+    });
+}
