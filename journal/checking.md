@@ -41,6 +41,9 @@ nodes. A transaction that is void in the true ledger is void in the false one to
 are all that the false replay can ask for. What is hidden goes by the txid alone. One victim for each block would have
 needed the whole bundle before any slice could be forged.
 
+The model first missed that planted fault. With shared stores a node holds the true ledger whatever bytes it accepted, so
+it went into `conflict` and showed nothing wrong. Only a run with a store for each node can be fooled.
+
 ## Blame
 
 That an honest provider is never called a liar had only scripted tests. Every blame now goes into the record, and fails

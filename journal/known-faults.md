@@ -28,4 +28,4 @@ Kestrel did have one of these faults: a wallet in the middle of a restore showed
 [independent check](independent-check.md) found it.
 
 A test on one word size says nothing about another. The tests of `kestrel-chain`, `kestrel-ledger` and `kestrel-store`,
-with the published vectors, also passed once with `--target i686-unknown-linux-gnu`. `./test.sh` does not repeat that.
+with the published vectors, have also passed, last at `adfaeb4`, with `--target i686-unknown-linux-gnu`. `./test.sh` does not repeat that.
