@@ -86,11 +86,13 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let outcome = args.engine.pool()?.install(|| kestrel_model::play(&timeline, &settings))?;
     outcome.report.write(&out).with_context(unwritable)?;
     eprintln!(
-        "{:.1} million events in {:.1} s, with {:?} stores. Time zero was at {} s.\n\n{}",
+        "{:.1} million events in {:.1} s, with {:?} stores. Time zero was at {} s.\n\
+         A provider sent at most {:.1} copies of a block in its first 30 s.\n\n{}",
         outcome.events as f64 / 1e6,
         began.elapsed().as_secs_f64(),
         settings.stores,
         outcome.zero_s,
+        outcome.early_copies,
         outcome.breakdown,
     );
     conclude(&outcome.report, context)

@@ -88,6 +88,9 @@ pub struct Outcome {
     pub hosts: Vec<String>,
     /// How long the warm-up took. Traces count from its start.
     pub zero_s: f64,
+    /// The most copies that a provider sent of a block in its first 30 s. The report's figure also
+    /// counts those that nodes fetch later, as they catch up.
+    pub early_copies: f64,
     /// How many events the hosts handled.
     pub events: u64,
 }

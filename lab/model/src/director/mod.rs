@@ -40,6 +40,7 @@ pub struct Director<'a> {
     reference: Validator,
     checker: Checker<'a>,
     stopwatch: Stopwatch,
+    early_copies: f64,
     needs: Vec<(HostId, Need)>,
     /// The simulation's time at time zero, once that has come.
     zero: Option<Nanos>,
@@ -82,6 +83,7 @@ impl<'a> Director<'a> {
             reference: past.reference,
             checker: Checker::new(timeline),
             stopwatch: Stopwatch::default(),
+            early_copies: 0.0,
             needs: Vec::new(),
             zero: None,
             reported_s: 0,
@@ -113,6 +115,7 @@ impl<'a> Director<'a> {
             report: Report::new(timeline, &self.checker.finish(ended)),
             breakdown: self.stopwatch.finish(timeline),
             zero_s: zero as f64 / SECOND as f64,
+            early_copies: self.early_copies,
             events: self.engine.steps(),
         })
     }
@@ -189,6 +192,10 @@ impl<'a> Director<'a> {
                 match &mut seen {
                     Seen::Reply { reply: Reply { sent, .. }, .. } | Seen::Swap { sent, .. } => {
                         *sent = self.millis(at)
+                    }
+                    // A provider's own count names no block.
+                    Seen::Copies { block, copies, .. } if *block != Hash::default() => {
+                        self.early_copies = self.early_copies.max(*copies);
                     }
                     Seen::Did { step } => {
                         let step = &self.timeline.steps[*step];
