@@ -1,5 +1,7 @@
 //! One block's changes as rows, in the order that replay gave them.
 
+use std::sync::OnceLock;
+
 use bytes::Bytes;
 use kestrel_ledger::{Delta, Entry, Owner};
 use twox_hash::XxHash3_64;
@@ -10,6 +12,9 @@ use crate::error::Result;
 
 /// Tags compared at once.
 const SCANNED_TAGS: usize = 64;
+/// An owner with this many rows in a block has its total remembered, if one of the places is free.
+const BUSY_ROWS: usize = 8;
+const BUSY_OWNERS: usize = 8;
 
 /// The rows of the spent entries, and then of the created ones. They may lie in a mapped file.
 pub struct Changes {
@@ -18,6 +23,8 @@ pub struct Changes {
     sum: u64,
     /// A [`tag`] for each row, so that a balance need not wait for the rows to be sorted.
     owners: Box<[u16]>,
+    /// Checking a busy owner's rows at every call would double the time of its balance.
+    busy: Box<[OnceLock<(Owner, i64)>; BUSY_OWNERS]>,
 }
 
 impl Changes {
@@ -39,6 +46,7 @@ impl Changes {
             spent: delta.spent.len(),
             sum,
             owners: owners.into(),
+            busy: Box::default(),
         }
     }
 
@@ -74,7 +82,11 @@ impl Changes {
 
     /// What the block adds to an owner's balance, modulo 2^64.
     pub fn balance_change(&self, owner: &Owner) -> Result<i64> {
-        let tag = tag(owner);
+        let mut known = self.busy.iter().map_while(OnceLock::get);
+        if let Some((_, change)) = known.find(|(busy, _)| busy == owner) {
+            return Ok(*change);
+        }
+        let (tag, mut rows) = (tag(owner), 0);
         // Without an early exit, a whole chunk is compared in a few vector instructions.
         let has_tag = |tags: &[u16]| tags.iter().fold(false, |any, other| any | (*other == tag));
         let chunks = self.owners.chunks(SCANNED_TAGS).zip((0..).step_by(SCANNED_TAGS));
@@ -82,11 +94,16 @@ impl Changes {
             .filter(|(tags, _)| has_tag(tags))
             .flat_map(|(tags, first)| tags.iter().zip(first..))
             .filter_map(|(other, at)| (*other == tag).then_some(at));
-        tagged.try_fold(0i64, |sum, at| {
+        let change = tagged.try_fold(0i64, |sum, at| -> Result<_> {
+            rows += 1;
             let (entry, created) = self.entry(at)?;
             let amount = if entry.owner == *owner { entry.amount.0.cast_signed() } else { 0 };
             Ok(if created { sum.wrapping_add(amount) } else { sum.wrapping_sub(amount) })
-        })
+        })?;
+        if rows >= BUSY_ROWS {
+            let _remembered = self.busy.iter().any(|place| place.set((*owner, change)).is_ok());
+        }
+        Ok(change)
     }
 }
 
