@@ -23,7 +23,6 @@ use crate::net::greeting::Host;
 use crate::net::payback::Payback;
 use crate::net::peer::Peer;
 use crate::net::reach::Listener;
-
 use crate::net::upload::Uploads;
 use crate::outbox::Outbox;
 use crate::signer::Signer;

@@ -7,7 +7,6 @@ use super::Downloads;
 use super::slices::Spread;
 use super::supplier::Item;
 use crate::limits::{AHEAD_BLOCKS, AHEAD_BYTES, FRESH_BLOCKS, MAX_BUNDLE_BYTES};
-
 use crate::{Evidence, Job, Machine, Message, PeerId, Verdict};
 
 impl Machine {

@@ -9,7 +9,6 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use super::stripes::Stripe;
 use super::supplier::Item;
 use crate::limits::{FRESH_BLOCKS, MAX_BUNDLE_BYTES, PARKED_SLICES};
-
 use crate::sync::tree::blocks_after;
 use crate::{Form, Job, Machine, Message, PeerId, SliceSet, Verdict};
 

@@ -76,7 +76,6 @@ pub(crate) struct Supplier {
     /// The parts so far of a bundle that is on its way.
     pub(super) parts: Vec<Bytes>,
     delivered_at: Duration,
-
     /// It is asked for nothing above this height.
     pub ceiling: Option<u32>,
     strays: u16,
@@ -98,7 +97,6 @@ impl Supplier {
             requests: Vec::new(),
             parts: Vec::new(),
             delivered_at: Duration::ZERO,
-
             ceiling: None,
             strays: 0,
             strikes: 0,
