@@ -49,8 +49,9 @@ pub(crate) struct Uploads {
     /// `None` while it is being read.
     cache: BTreeMap<(BlockId, Piece), Option<Bytes>>,
     cache_until: Duration,
-    /// A peer's slices go back to back, so that they share a write.
-    last_fresh: Option<PeerId>,
+    /// A peer's slices go back to back, so that they share a write, but only this many more. A
+    /// peer that keeps asking would otherwise keep the uplink.
+    run: Option<(PeerId, usize)>,
     replies: VecDeque<(PeerId, Message, usize)>,
     reply_bytes: usize,
     history: History,
@@ -253,8 +254,8 @@ impl Machine {
             let first = queue.iter().position(ready)?;
             let follows = self
                 .uploads
-                .last_fresh
-                .and_then(|last| queue.iter().position(|it| it.0 == last && ready(it)));
+                .run
+                .and_then(|(last, _)| queue.iter().position(|it| it.0 == last && ready(it)));
             Some((class, follows.unwrap_or(first)))
         });
         let Some((to, block, piece)) =
@@ -266,7 +267,12 @@ impl Machine {
             return true;
         };
         upload.queued_slices -= 1;
-        self.uploads.last_fresh = (upload.queued_slices > 0).then_some(to);
+        let left = match self.uploads.run {
+            Some((last, left)) if last == to => left - 1,
+            _ => QUEUED_PUSHES,
+        };
+        let left = left.min(upload.queued_slices);
+        self.uploads.run = (left > 0).then_some((to, left));
         if upload.queued_slices + 1 == QUEUED_PUSHES {
             self.push_where(|peer, _| peer == to);
         }
