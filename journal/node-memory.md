@@ -33,7 +33,7 @@ that growth, and a second round (a few commits before 3d1a18f) showed nothing le
 
 ## The choice
 
-One arena, and a trim half a second after the ledger's last job and then ever less often. A burst pays no page faults for
+One arena, and a trim when the ledger rests (at first half a second after its last job, now 2 s) and then ever less often. A burst pays no page faults for
 memory that it reuses, and the trim runs on the thread that no reply waits for. It takes two unsafe calls into libc.
 
 A safe crate was looked for, for these two and for `sched_setattr`. `rustix` and `nix` wrap none of them, and the

@@ -33,7 +33,7 @@ A thin slice needs just the txids to be checked. Its transactions are copied onc
 A miner mostly keeps the order, so each leaf is first looked for just after the last. The price is 0.95 MB written for each full block, reorganisation or not.
 
 **Resting.** Encoding for the log, sorting and freeing the old branch take about 30 ms together, and now follow 2 s of quiet. The log was never
-synced, so a crash in between loses what a power cut already could. A relay waits 6 s, because relays finish first and their rests took the CPU from leaves.
+synced, so a crash in between loses what a power cut already could. A relay waits 6 s, because relays were seen resting while leaves still fetched; the gain from that was not measured.
 
 **Mapped rows.** Seven blocks of changes are 5 MB. Writing them unsorted costs about what the page faults did: two alternated pairs of runs gave
 95 and 89 ms with it, and 96 and 82 without (`mapped_changes` at its maximum; the last commit without the code is 8b4288c). Memory was 11 to 12 MB against 15 to 17.
@@ -58,6 +58,9 @@ The first two blocks stay in memory, because 2,000 nodes on one disk come near t
 - Passing on a thin slice unchanged would let one sender with an empty pool fatten every copy downstream. A relay now first checks that it is as thin as can be.
 - In two loaded runs of 350 nodes a few leaves reached 21 to 25 MB. Their logs suggested that they had fetched the branch in full, which two later runs with
   a probe did not show again. Whatever comes in full while there is a pool is now thinned.
+- Checking each mapped row when it is read doubled the median balance call for the busiest key, to 0.8 ms. A block now remembers its busy owners' totals, which gives 0.25 ms.
+- The new scenario `reorg-crashes` broke promise 2 in three runs of four, one of them with the released build. The lab stamped blocks when its full node began to check them,
+  1.5 s before any provider could have them. The stamp was corrected and reviewed (c433a94), and the same seed then passed.
 
 ## What is left
 

@@ -1,7 +1,7 @@
 # Replay speed
 
 The targets: on one core, checking and applying full blocks takes at most 1.5 times as long as hashing their txids
-and trees with `sha2`; and eight cores are four times as fast as one. **The first is missed, at 4.6.** The second
+and trees with `sha2`; and eight cores are four times as fast as one. **The first is missed, at 4 to 5.** The second
 is met in two runs of three. Current figures are in `docs/performance.md`.
 
 `kestrel lab bench replay` drives the node's own worker and store, on a real folder, from a peer's bytes to the
