@@ -53,3 +53,19 @@ compacted, and all of it is in memory. That is the next thing to change if walle
 Only the seed is encrypted. Encrypting the whole file would stop a locked wallet from following the chain, and a seller must be able
 to leave one running. Argon2id took 235 ms at 64 MiB and 28 ms at 8 MiB. A node stretches one passphrase at a time, the cost is a
 field of the file, and the empty passphrase costs nothing, so 500 trader nodes fit on one machine.
+
+## Blocks that are replayed ahead of the search
+
+A wallet learns of its transactions in two ways: the node's replay, and a search of filters. After a restore the replay can
+be at the tip while the search is years back. Runs that restarted restored wallets found four wrong answers, all from
+trusting a reading that was made too early.
+
+| Wrong answer | Cause | Now |
+|---|---|---|
+| An open offer read as not open, and amounts as 0, until synced | A missing entry was taken for a spent one, though the copy of the ledger was of another block | Such amounts are unknown, and an offer goes by the wallet's own transactions |
+| A sale read as a receipt, and a phantom item stayed | Items were made before the wallet knew its own inputs | A transaction that may be its own gets its item when the search reaches it |
+| The coin balance stayed short | Change went to keys that only the search led to | The search reads each known transaction again as it passes, and so does each start |
+
+Ignoring the replay during a search would have removed the cause outright. But a rescan would then show a trader's own
+final swaps as pending, for hours. A test now replays up to 30 blocks ahead of a search that is stopped at three heights, and
+requires the result of an undisturbed restore.

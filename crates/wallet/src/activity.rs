@@ -136,6 +136,11 @@ impl Wallet {
         let spends_own = || {
             known.moved.as_ref().is_some_and(|moved| !moved.spent.is_empty())
                 || known.spends().any(|from| self.own_key(&from).is_some())
+                || known.tx.output.iter().any(|output| {
+                    // No other payer is ever given these.
+                    let branch = self.keys.owner(&output.script_pubkey).map(|key| key.branch);
+                    matches!(branch, Some(Branch::CoinChange | Branch::TokenChange | Branch::Offer))
+                })
         };
         known.activity.is_none()
             && known.block.is_some_and(|block| block.height > self.position.scanned)

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::{BlockHash, OutPoint, Script, Transaction};
+use bitcoin::{BlockHash, OutPoint, Script, Transaction, Txid};
 use kestrel_chain::{BlockId, Bundle, Header, Tx};
 use kestrel_ledger::{Delta, Entry, Owner, SpendProof, Tokens, View};
 
@@ -95,15 +95,43 @@ impl Wallet {
             })
     }
 
-    /// Records a mined transaction, and widens the watch past every key that it pays.
+    /// Records a mined transaction.
     pub(crate) fn learn(&mut self, transaction: &Transaction) {
-        if !self.graph.txs.contains_key(&transaction.compute_txid()) {
+        let txid = transaction.compute_txid();
+        if !self.graph.txs.contains_key(&txid) {
             self.record(Record::Transaction { tx: transaction.clone(), made: None });
         }
-        self.keys.mark_paid(transaction);
+        self.widen(txid);
+    }
+
+    /// Widens the watch past every key that a mined transaction pays.
+    fn widen(&mut self, txid: Txid) {
+        self.keys.mark_paid(&self.graph.txs[&txid].tx);
         while self.derive() {
-            self.keys.mark_paid(transaction);
+            self.keys.mark_paid(&self.graph.txs[&txid].tx);
         }
+    }
+
+    /// Reads the chain's known transactions above height `after` and up to `last` again, with the
+    /// keys that the wallet has now. One that was replayed ahead of the search may pay or spend keys
+    /// that only the search has led to. Says whether that gave new keys or coins.
+    pub(crate) fn reread(&mut self, after: u32, last: u32) -> bool {
+        let before = (self.keys.all().len(), self.graph.coins.len());
+        let blocks = self.graph.placed_between(after, last);
+        let txids: Vec<_> = blocks.flat_map(|it| &self.graph.blocks[&it].txids).copied().collect();
+        for txid in txids {
+            self.widen(txid);
+            self.graph.recount(txid, &self.keys);
+            let known = &self.graph.txs[&txid];
+            let paid = known.tx.output.iter().filter_map(|to| self.keys.owner(&to.script_pubkey));
+            let mut keys = paid.chain(known.spends().filter_map(|from| self.own_key(&from)));
+            let is_partial = known.moved.is_some() && !keys.all(|key| known.moved_with.covers(key));
+            drop(keys);
+            if is_partial {
+                self.graph.txs.entry(txid).and_modify(|known| known.moved = None);
+            }
+        }
+        before != (self.keys.all().len(), self.graph.coins.len())
     }
 
     fn may_hold_tokens(&self, outpoint: &OutPoint) -> bool {

@@ -11,7 +11,7 @@ use kestrel_chain::BlockId;
 use kestrel_ledger::{Payload, Tokens};
 use serde::{Deserialize, Serialize};
 
-use crate::keys::{KeyId, Keychain};
+use crate::keys::{Extent, KeyId, Keychain};
 
 /// What the wallet knows of a transaction because it signed it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,6 +65,8 @@ pub(crate) struct Known {
     pub made: Option<Made>,
     /// None if only a filter found it, and so no replay has shown its effect.
     pub moved: Option<Moved>,
+    /// The keys that `moved` took into account.
+    pub moved_with: Extent,
     pub block: Option<BlockId>,
     pub was_mined: bool,
     /// A mined transaction conflicts with it, or with an ancestor.
@@ -126,9 +128,18 @@ impl Graph {
             self.spenders.entry(input.previous_output).or_default().push(txid);
         }
         let order = self.txs.len();
-        let (moved, block, activity) = (None, None, None);
-        let known =
-            Known { tx, order, made, moved, block, was_mined: false, dead: false, activity };
+        let (moved, moved_with, block, activity) = Default::default();
+        let known = Known {
+            tx,
+            order,
+            made,
+            moved,
+            moved_with,
+            block,
+            was_mined: false,
+            dead: false,
+            activity,
+        };
         self.txs.insert(txid, known);
         self.open.insert(txid);
     }

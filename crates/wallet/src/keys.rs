@@ -96,6 +96,16 @@ struct Keys {
     issued: u32,
 }
 
+/// How many keys each branch had at some moment.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Extent([u32; 5]);
+
+impl Extent {
+    pub fn covers(self, key: KeyId) -> bool {
+        key.index < self.0[key.branch as usize]
+    }
+}
+
 /// Every script that the wallet watches.
 pub(crate) struct Keychain {
     public: [Xpub; 5],
@@ -130,6 +140,10 @@ impl Keychain {
 
     pub fn scripts(&self) -> impl Iterator<Item = ScriptBuf> {
         self.owners.keys().map(script)
+    }
+
+    pub fn extent(&self) -> Extent {
+        Extent(self.branches.each_ref().map(|keys| keys.derived.len() as u32))
     }
 
     /// Every key, oldest first.

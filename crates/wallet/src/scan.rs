@@ -121,10 +121,6 @@ impl Wallet {
         position.cursors.clear();
         self.matched.clear();
         self.distrust_seen();
-        // Keys derived since a transaction was found may own more of its outputs.
-        for txid in self.graph.txs.keys().copied().collect::<Vec<_>>() {
-            self.graph.recount(txid, &self.keys);
-        }
         self.record(Record::Followed(self.position.clone()));
     }
 
@@ -159,6 +155,11 @@ impl Wallet {
                 continue;
             }
             ledger.contains(block).filter(|&on_chain| on_chain)?;
+            if self.reread(block.height - 1, block.height) {
+                self.distrust_seen();
+                self.forget_matches_from(block);
+                self.read_entries(ledger);
+            }
             let Some(tags) = self.matched.get(&(block, hash)) else {
                 return Some(Step::Filter(block));
             };
@@ -229,8 +230,7 @@ impl Wallet {
             news = true;
         }
         if news {
-            // New keys and coins may match filters that have been read.
-            self.matched.retain(|(read, _), _| read.height < block.height);
+            self.forget_matches_from(block);
             self.settle(ledger);
             self.adopt_searched(
                 self.position.scanned.min(block.height.saturating_sub(1)),
@@ -239,6 +239,11 @@ impl Wallet {
             self.restate();
         }
         Some(())
+    }
+
+    /// New keys and coins may match filters that have been read.
+    fn forget_matches_from(&mut self, block: BlockId) {
+        self.matched.retain(|(read, _), _| read.height < block.height);
     }
 
     fn distrust_seen(&mut self) {

@@ -99,6 +99,7 @@ impl Wallet {
             }
         }
         wallet.derive();
+        wallet.reread(0, u32::MAX);
         wallet.graph.bury();
         wallet.activities.unsettle_all();
         wallet.restate();
@@ -164,7 +165,10 @@ impl Wallet {
                 let fits = made.as_ref().is_none_or(|made| made.prevouts.len() == tx.input.len());
                 fits.then(|| self.graph.insert(tx, made))?;
             }
-            Record::Moved { txid, moved } => self.graph.txs.get_mut(&txid)?.moved = Some(moved),
+            Record::Moved { txid, moved } => {
+                let known = self.graph.txs.get_mut(&txid)?;
+                (known.moved, known.moved_with) = (Some(moved), self.keys.extent());
+            }
             Record::Mined { block, time, txid, proof } => {
                 self.keys.mark_paid(&self.graph.txs.get(&txid)?.tx);
                 self.graph.add_to_block(block, time, txid, &self.keys);

@@ -203,6 +203,10 @@ fn twin_that_replays_ahead_of_its_search(make: impl Fn(&Trader, &mut World) -> T
     other.sync(&mut world);
     other.place(&mut world, Action::Take(offer));
     trader.list(&mut world, 236, 9_000);
+    other.sync(&mut world);
+    let (_, offer) = other.list(&mut world, 243, 20_000);
+    trader.sync(&mut world);
+    trader.place(&mut world, Action::Take(offer));
     world.mine(7);
     let held = trader.audit(&mut world);
 
@@ -236,4 +240,62 @@ fn blocks_replayed_by_an_old_copy_of_a_wallet_wait_for_the_search() {
         copy.restart(world);
         copy
     });
+}
+
+#[test]
+fn a_restore_ends_the_same_whichever_blocks_were_replayed_ahead_of_its_search() {
+    let (mut world, mut trader, mut other) = market();
+    let to = other.wallet.receive(false);
+    // The last blocks pay and spend keys of three branches that lie beyond a new wallet's lookahead.
+    for round in 0..48 {
+        trader.place(&mut world, send(&to.token_address, 1));
+        world.pay(&trader.wallet.receive(true).token_script, 546, 1 + round);
+        world.mine(1);
+        trader.sync(&mut world);
+    }
+    let (_, offer) = trader.list(&mut world, 176, 9_000);
+    other.sync(&mut world);
+    other.place(&mut world, Action::Take(offer));
+    let (_, offer) = other.list(&mut world, 243, 20_000);
+    trader.sync(&mut world);
+    trader.place(&mut world, Action::Take(offer));
+    trader.list(&mut world, 36, 9_000);
+    let tip = world.base.tip().height();
+    let held = trader.audit(&mut world);
+    let (truth, plain) = (trader.items(), trader.restored(&mut world, 0).items());
+
+    let coin = trader.balance(&world).coin.total;
+    let agrees = |twin: &mut Trader, world: &mut World, case| {
+        let (balance, items) = (twin.balance(world), twin.items());
+        assert_eq!(balance.coin.total, coin, "{case:?}");
+        assert_eq!((balance.tokens.total.0, items.len()), (held.0, plain.len()), "{case:?}");
+        for item in items {
+            let is_same = |other: &&Activity| {
+                let outpoint = |item: &Activity| item.offer.as_ref().map(|offer| offer.outpoint);
+                (other.txid, outpoint(other)) == (item.txid, outpoint(&item))
+            };
+            let (plain, truth) = (plain.iter().find(is_same).unwrap(), truth.iter().find(is_same));
+            assert_eq!((item.kind, item.state), (plain.kind, plain.state), "{case:?}");
+            assert_eq!((item.coin, item.fee), (plain.coin, plain.fee), "{case:?}");
+            // A replay can tell an amount that a search can't.
+            let amounts = [plain.tokens, truth.unwrap().tokens];
+            assert!(amounts.contains(&item.tokens), "{case:?}: {item:?}, not {amounts:?}");
+        }
+    };
+    let replays = [1, 2, 3, 5, 9, 30].into_iter();
+    for case in replays.flat_map(|blocks| [0, 20, tip - 8].map(|searched| (blocks, searched))) {
+        let (replayed, searched) = case;
+        let mut twin = trader.restored_unsynced(&world, 0);
+        twin.wallet.follow(&world.shown());
+        twin.search_to(&world, HONEST, true, searched);
+        twin.wallet.conclude(&[HONEST], &[], &[HONEST], 0);
+        twin.save();
+        twin.restart(&world);
+        twin.observe(&world, &world.shown_at(tip - replayed));
+        twin.sync(&mut world);
+        agrees(&mut twin, &mut world, case);
+        twin.restart(&world);
+        twin.sync(&mut world);
+        agrees(&mut twin, &mut world, case);
+    }
 }
