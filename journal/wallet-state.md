@@ -69,3 +69,6 @@ trusting a reading that was made too early.
 Ignoring the replay during a search would have removed the cause outright. But a rescan would then show a trader's own
 final swaps as pending, for hours. A test now replays up to 30 blocks ahead of a search that is stopped at three heights, and
 requires the result of an undisturbed restore.
+
+Reading everything again at each start needs no new record and mends existing files. It raised the start of a wallet with
+100,000 swaps from 1.7 s to 3.0 s at best, both on a busy machine.
