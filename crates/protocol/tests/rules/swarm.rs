@@ -213,3 +213,21 @@ fn a_second_refusal_of_slices_does_not_end_the_request_for_the_whole_bundle() {
     leaf.hear(0, Message::Bundle { block, part: 0, parts: 1, bytes: Bytes::from_static(BUNDLE) });
     assert_eq!(leaf.machine.stats().applied_height, 1);
 }
+
+#[test]
+fn a_stripe_of_a_block_that_was_in_the_log_does_not_pass_for_a_request_after_a_rollback() {
+    let mut leaf = Leaf::new(Role::Leaf);
+    let (start, block) = (leaf.blocks["a0"].clone(), leaf.blocks["a1"].id());
+    leaf.hear_holds(0, "a0");
+    let sent = leaf.hear_new(0, "a1");
+    assert!(matches!(sent[..], [(_, Message::Push { slices: SliceSet::ALL, .. })]), "{sent:?}");
+    leaf.give(Input::Done(Done::Applied { block, ledger: true_ledger(block), held_from: 1 }));
+    leaf.hear_new(1, "a2");
+
+    let ledger = true_ledger(start.id());
+    leaf.give(Input::Done(Done::Rewound { tip: start, ledger, held_to: 0 }));
+    let slices = SliceSet::first(1);
+    let sent = leaf.hear(1, Message::Have { block, slices });
+    let ask = Message::GetSlices { block, slices, outline: true, form: Form::Plain };
+    assert_eq!(sent, [(leaf.relays[1], ask)]);
+}

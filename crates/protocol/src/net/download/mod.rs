@@ -108,6 +108,7 @@ impl Machine {
                 supplier.cancel(&mut self.out, |request| !target.contains(request.block));
             }
         }
+        let mut dropped = Vec::new();
         self.downloads.spreads.retain(|spread| {
             let block = spread.block.id();
             let is_here = self.replay.has(block);
@@ -120,8 +121,12 @@ impl Machine {
             if !keep && !is_here {
                 self.out.job(Job::Forget { block });
             }
+            dropped.extend((!keep).then_some(block));
             keep
         });
+        // A stripe that was asked for early has no deadline. Left open, it would pass for coming
+        // if the block were ever needed again.
+        self.withdraw(|request| dropped.contains(&request.block) && request.item != Item::Bundle);
         if !grew {
             self.downloads.cursor = 0;
             self.downloads.again.clear();

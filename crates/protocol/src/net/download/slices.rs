@@ -309,7 +309,10 @@ impl Machine {
             }
             Verdict::Unusable if form == Form::Thin => spread.plain_only.insert(index),
             // The worker has dropped the outline, and the slices with it.
-            Verdict::Unusable => *spread = Spread::new(spread.block.clone(), self.out.now),
+            Verdict::Unusable => {
+                let has_early = spread.has_early;
+                *spread = Spread { has_early, ..Spread::new(spread.block.clone(), self.out.now) }
+            }
             Verdict::Bad => {}
         }
     }
