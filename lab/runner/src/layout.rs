@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs};
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use kestrel_scenario::Host;
@@ -14,6 +15,9 @@ const LOCAL_PORTS: Range<u16> = 10_240..32_768;
 const BLOCK_PORTS: u16 = 128;
 /// Ports set aside for the base chain's full nodes.
 pub const MAX_FULL_NODES: u32 = 16;
+
+const TURN_TRIES: u32 = 500;
+const TURN_RETRY: Duration = Duration::from_millis(10);
 
 const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
@@ -38,6 +42,13 @@ pub struct Cast {
     pub at_home: u32,
 }
 
+/// Runs that claimed blocks side by side would break up each other's rows, so they take turns, by
+/// holding the port under the range. If another program has that, the run goes on without it.
+fn wait_for_turn() -> Option<TcpListener> {
+    let bind = || TcpListener::bind((LOOPBACK, LOCAL_PORTS.start - 1));
+    (0..TURN_TRIES).find_map(|_| bind().map_err(|_| std::thread::sleep(TURN_RETRY)).ok())
+}
+
 impl Layout {
     /// Everything on this machine, on ports that no other run has.
     pub fn local(cast: Cast) -> Result<Self> {
@@ -45,6 +56,7 @@ impl Layout {
         let cast = Cast { at_home: nodes, ..cast };
         let ports = offset(MAX_FULL_NODES + 2 * (providers + nodes));
         let blocks = ports.div_ceil(BLOCK_PORTS.into()) as usize;
+        let _turn = wait_for_turn();
         let mut claims = Vec::new();
         for first in LOCAL_PORTS.step_by(BLOCK_PORTS.into()) {
             let bind = |port| TcpListener::bind((LOOPBACK, port)).ok();
@@ -240,6 +252,20 @@ mod tests {
         let error = spread(["127.0.1.1", "192.0.2.1"]).unwrap().to_string();
         assert!(error.contains("127.0.1.1") && error.contains("loopback"), "{error}");
         assert!(spread(["192.0.2.2", "192.0.2.1"]).is_none());
+    }
+
+    #[test]
+    fn runs_that_start_in_the_same_instant_all_get_ports() {
+        let cast = Cast { providers: 14, nodes: 1_000, traders: 0, at_home: 0 };
+        let start = std::sync::Barrier::new(2);
+        let claim = || {
+            start.wait();
+            Layout::local(cast)
+        };
+        std::thread::scope(|scope| {
+            let layouts = [scope.spawn(claim), scope.spawn(claim)].map(|it| it.join().unwrap());
+            assert!(layouts.iter().all(Result::is_ok));
+        });
     }
 
     #[test]
