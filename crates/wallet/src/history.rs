@@ -85,12 +85,13 @@ impl Wallet {
 
     /// Whether an offer's tokens are on its output at the history's block.
     fn is_live(&self, lot: &OutPoint) -> bool {
-        match self.has_entries_at_tip() {
-            true => self.entries.contains_key(lot),
-            false => {
-                self.graph.coins.contains_key(lot) && self.amount_on(lot) != Some(Tokens::ZERO)
-            }
+        if self.has_entries_at_tip() {
+            return self.entries.contains_key(lot);
         }
+        // Of an offer that only a search has found, the search may have yet to find the sale.
+        let is_searched = self.position.rescanning_from.is_none();
+        self.graph.coins.contains_key(lot)
+            && self.amount_on(lot).map_or(is_searched, |amount| amount > Tokens::ZERO)
     }
 
     /// The offer that goes with the split that is mined, or likeliest to be.

@@ -299,3 +299,20 @@ fn a_restore_ends_the_same_whichever_blocks_were_replayed_ahead_of_its_search() 
         agrees(&mut twin, &mut world, case);
     }
 }
+
+#[test]
+fn a_restart_in_the_middle_of_a_restore_calls_no_sold_offer_open() {
+    let (mut world, mut trader, mut other) = market();
+    let (_, offer) = trader.list(&mut world, 176, 9_000);
+    let listed_at = world.base.tip().height();
+    other.sync(&mut world);
+    other.place(&mut world, Action::Take(offer));
+    world.mine(2);
+    let mut twin = trader.restored_unsynced(&world, 0);
+    twin.wallet.follow(&world.shown());
+    twin.search_to(&world, HONEST, true, listed_at);
+    twin.save();
+    twin.restart(&world);
+    let open: Vec<_> = twin.items().into_iter().filter_map(|item| Some(item.offer?.open)).collect();
+    assert_eq!(open, [false]);
+}
