@@ -10,7 +10,7 @@ use super::{
 use crate::{Lie, Millis, Reply, State};
 
 /// A provider that is told to lie may have signed one more honest statement within this time.
-const ONSET_MS: Millis = 1_000;
+pub(super) const ONSET_MS: Millis = 1_000;
 
 /// How long a node waits for a provider that it has asked.
 const ANSWER_MS: u32 = 1_500;

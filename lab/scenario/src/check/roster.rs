@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::condition::{Condition, Power};
+use super::conflict::ONSET_MS;
 use super::freshness::{NEWS_MS, SILENCE_MS};
 use crate::{HostEvent, Lie, Millis};
 
@@ -78,6 +79,9 @@ impl Roster {
                 let there = self.backing_until.entry((index, side)).or_default();
                 *there = until.max(*there);
             }
+            if side != before.side && before.power == Power::On {
+                self.bring_backers_word(before.side, side, at);
+            }
             self.review(before.side, at);
             self.review(side, at);
             if side != before.side {
@@ -85,6 +89,17 @@ impl Roster {
                 self.sides.entry(side).and_modify(|outlook| {
                     outlook.unsettled_since = outlook.unsettled_since.map(|_| at);
                 });
+            }
+        }
+    }
+
+    /// A provider that changes sides passes on the last word of the backers that it has left.
+    fn bring_backers_word(&mut self, from: u8, to: u8, at: Millis) {
+        for (index, (provider, _)) in self.providers.iter().enumerate() {
+            if provider.side == from && backs_invalid_blocks(provider) {
+                // That word is only of the blocks that there are so far.
+                let until = self.backing_until.entry((index, to)).or_default();
+                *until = (at + ONSET_MS).max(*until);
             }
         }
     }

@@ -270,6 +270,21 @@ fn a_node_that_changes_sides_brings_only_the_true_ledger_hashes_that_it_could_ha
 }
 
 #[test]
+fn a_running_provider_that_changes_sides_brings_the_word_of_the_backers_that_it_left() {
+    let cross =
+        |stage: Stage, p| stage.step(Action::Host(Host::Provider(p), Partition { side: 1 }), None);
+    let apart = || Stage::new().node(Partition { side: 1 }).liars(1, Lie::InvalidBlocks).at(1.0);
+    let shown = |stage: Stage, at| {
+        stage.at(at).mine_with(TIP, ('x', 101), |block| block.valid = false).shows(('x', 101))
+    };
+    shown(cross(apart(), 2), 1.9).passes();
+    shown(cross(apart(), 2), 2.1).breaks(Conflict, "invalid block");
+    shown(cross(cross(apart(), 2), 1), 1.5).breaks(Conflict, "invalid block");
+    let off = apart().step(Action::Host(Host::Provider(2), Kill {}), None);
+    shown(cross(off, 2), 1.5).breaks(Conflict, "invalid block");
+}
+
+#[test]
 fn a_node_that_changes_sides_brings_only_what_it_could_have_heard() {
     let synced = |left_side, at| {
         let go = |side| Action::Host(Host::Node(1), Partition { side });
