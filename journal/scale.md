@@ -29,6 +29,9 @@ but nothing noticed an acknowledged offer or quote that had simply vanished, sin
 acknowledgement leaves a receipt, and the wallet must show them all after every restart. A wallet that was made to put off
 saving its quotes (`trading-unsaved-quote.patch`) passes every other check of `market` at 40 nodes, and fails this one.
 
+On real machines, 43 cuts then lost nothing. A cut that drops no writes would give the same result, so we also ran a shortened
+scenario on a build whose wallet never calls `fsync`. Its first cut lost acknowledged items, and the check said so.
+
 ## Would a crowd bring a provider down?
 
 A node that misses a provider's heartbeat for 15 s visits it. If the visits delayed the heartbeats, 200,000 nodes could keep
@@ -37,8 +40,44 @@ served 2,800 to 3,700 visits a second, up to 540 more timed out, and its members
 
 ## The size that we could get
 
-The plan was 200,000 nodes on 1,000 machines. Requests for machines were refused four times, and we ended with 87 of 4
-cores. **The run of 200,000 real nodes has not been made.** The largest had 50,000.
+The plan was 200,000 nodes on 1,000 machines. **That run has not been made.** The largest had 50,000.
+
+At the first attempt, requests for machines were refused four times, and we ended with 87 of 4 cores. At the second, two small
+requests were refused and a third was granted. We then asked for 996 more machines in one request, expecting 11 minutes. It took 28,
+brought 713, and was charged for the whole time: 536 of our 670 core-hours. What was left would have kept those machines for five minutes,
+and `whole-fleet` needs ten. So we let most of them go, and spent the rest on three runs of 20,000 nodes.
+
+The mistake was ours: one request that could not be interrupted, for nearly the whole budget. Asking for 100 to 200 machines at a time
+would have shown the slow start early, and left enough for a run of perhaps 100,000 nodes.
+
+What we know about the run itself comes from rehearsals with 203 nodes to a core:
+
+| | One core on loopback, before the CPU work | After it, `7840bab` | Three real machines, `d728b54` |
+|---|---|---|---|
+| Mean block, p50 | 1.6 s | 1.1 s | 2.6 s |
+| Full block, p50 | 8.3 s | 4.5 s | 14 s |
+| Reorganisation, p50 | 13 s | 3.9 s | 12 s |
+
+Every promise held in all three. A real machine had 1.6 GB of its 4 to spare, and its record was under 50 KB. Merging 50,000 nodes' records
+takes 2 s and 260 MB. These rehearsals squeezed the arrivals into 30 s, which is 7 a second for each core, and two of the three real machines
+could not keep up: their slowest starts took 112 s, and spoiled the first blocks' figures too. The scenario's own window is now 240 s.
+
+## The first runs at 20,000 nodes
+
+Commit `8a00aae`, on 81 machines of 4 cores (62 nodes to a core), at the small size, one run each. Every promise held. The last column is
+1,600 nodes at 50 to a core, on `13ef6e2`. `release-storm` had the real arrival rate, but a snapshot a tenth of a day old.
+
+| Scenario | p50 | p99 | Worst | Target p99 | Copies | Sent by a provider | Median host's CPU | p99 at 1,600 |
+|---|---|---|---|---|---|---|---|---|
+| `mean-block` | 1.5 s | 2.6 s | 3.2 s | 1.5 s, **missed** | 15 | 8-11 MB | over 90% at each block | 1.9 s |
+| `liars` | 1.6 s | 2.3 s | 2.6 s | 2 s, **missed** | 16 | 1-12 MB | up to 97% | 1.8 s |
+| `full-block` | 5.9 s | 8.4 s | 9.5 s | 3 s, **missed** | 13 | 13-23 MB | 97% throughout the wait | 5.9 s |
+| `reorg-storm` | 12 s | 13 s | 13 s | 3 s, **missed** | 17 | 12-18 MB | 96% throughout | 11 s |
+| `reorg-storm-full` | 42 s | 48 s | 50 s | 6 s, **missed** | 190, **over 20** | 225-290 MB | 97% throughout | over 27 s |
+| `wake` | 5.4 s | 11 s | 17 s | 8 s, **missed** | 15 | 13-51 MB | up to 94% | 9.0 s |
+| `release-storm` | 1.8 s | 14 s | 15 s | 18 s | 12 | 583-687 MB | 19% on average | 44 s |
+
+The sections below are about these runs, unless they say otherwise.
 
 ## The bottleneck is the hosts' CPU
 
@@ -57,7 +96,11 @@ to a core. On a laptop such costs vanish among the round trips. With 62 nodes to
 
 We looked for something to fix, and the profiles are flat. The largest single item, in a reorganisation, is the pool
 of displaced transactions at 8%. A mean block brought a leaf 68 messages and 77 wake-ups, so announcements and statements to
-leaves were batched more before the large runs. There was no second round of fixing and measuring on the machines.
+leaves were batched more before the large runs.
+
+The second round of CPU work ([node-cpu.md](node-cpu.md)) was measured on the machines for two scenarios. With 72 nodes to a core instead of 62,
+the p99 of `reorg-storm` fell from 13 s to 7.7 s, and that of `full-block` from 8.4 s to 6.2 s. The hosts are still what sets both. A
+reorganisation now keeps a machine busy for about 85 ms a node and a full block for about 55 ms, which is half of what they took before.
 
 ## Where the model was wrong
 
@@ -77,8 +120,16 @@ fits a node fetching its 16 newest blocks side by side. The same partition costs
 real nodes on 32 cores, where the simulated partition delivers at the instant that it heals.
 
 One node broke promise 2's bound of 120 s, by 2 s. Its machine had lost power, gave that node's first reply only 38 s
-after coming back, and later ran out of disk. We take this for the lab's overload, but that is an inference: the run was not
-repeated with more CPU, and it stands as a failure.
+after coming back, and later ran out of disk. We took this for the lab's overload, but that was an inference.
+
+The run was made once more, on `8b125cc`, with the same file, size and seed, and with faults of the same kinds at nearly the same seconds. The
+machines differed: one core and 70 nodes each, so that no disk filled. 2,308 nodes were cut off instead of 1,976, 699 and 3 providers lost
+power instead of 741 and 2, and about 560 nodes and 2 providers were destroyed instead of 494 and 2.
+
+It passed, but **the slow return is not cured**. The slowest cut-off node took 106 s from the healing, and on the slower machines nodes
+again showed no new block for over a minute, with the core at 100%. Machines that were not cut off followed the same blocks at about 70%.
+We have no profile from those machines. One suspect is 70 nodes all redialling at once, with handshakes that time out after 5 s on a starved
+core and are then paid for again; the squeezed rehearsal above stalled in the same way with no partition.
 
 ## Faults in the lab that only size showed
 
