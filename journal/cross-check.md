@@ -76,6 +76,7 @@ version too wide: it covered partial silence, and never ended.
 Broad seed 1310083 was the checker's too. A relay crossed a partition with the one true statement of a block, and the checker
 held that no provider had signed its hash. It allowed for that when a provider or the node itself crossed, but not a third node.
 In 3027788 an honest provider crossed with the statements of two backers, of a roster of three, and the checker counted neither.
+In 3085504 relays did the same for the only provider, a backer.
 
 ## The excuse in `conflict`
 

@@ -93,7 +93,7 @@ impl Roster {
         }
     }
 
-    /// A provider that changes sides passes on the last word of the backers that it has left.
+    /// A host that changes sides passes on the last word of the backers that it has left.
     fn bring_backers_word(&mut self, from: u8, to: u8, at: Millis) {
         for (index, (provider, _)) in self.providers.iter().enumerate() {
             if provider.side == from && backs_invalid_blocks(provider) {
@@ -124,6 +124,8 @@ impl Roster {
         there.unsettled_since = there.unsettled_since.map(|since| since.max(true_hashes_until));
         there.deserted_since = there.deserted_since.map(|since| since.max(heard_until));
         self.sides.insert(to, there);
+        self.bring_backers_word(from, to, at);
+        self.review(to, at);
     }
 
     pub fn outlook(&self, side: u8) -> Outlook {

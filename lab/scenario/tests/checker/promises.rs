@@ -285,6 +285,25 @@ fn a_running_provider_that_changes_sides_brings_the_word_of_the_backers_that_it_
 }
 
 #[test]
+fn a_node_that_changes_sides_brings_the_word_of_the_backers_that_it_left() {
+    let shown = |left_side, honest_here: u32, mined_at| {
+        let go = |side| Action::Host(Host::Node(1), Partition { side });
+        let join = |stage: Stage, p| {
+            stage.step(Action::Host(Host::Provider(p), Partition { side: 1 }), None)
+        };
+        let apart = (1..=honest_here).fold(Stage::of(2, Mode::Real), join);
+        let apart = apart.node(Partition { side: 1 }).step(go(left_side), None);
+        let crossed = apart.at(1.0).liars(1, Lie::InvalidBlocks).at(2.0).step(go(1), None);
+        let mined = crossed.at(mined_at).mine_with(TIP, ('x', 101), |block| block.valid = false);
+        mined.shows(('x', 101))
+    };
+    shown(0, 0, 2.9).passes();
+    shown(0, 0, 3.1).breaks(Conflict, "invalid block");
+    shown(2, 0, 2.5).breaks(Conflict, "invalid block");
+    shown(0, 2, 2.5).breaks(Conflict, "invalid block");
+}
+
+#[test]
 fn a_node_that_changes_sides_brings_only_what_it_could_have_heard() {
     let synced = |left_side, at| {
         let go = |side| Action::Host(Host::Node(1), Partition { side });
