@@ -73,6 +73,11 @@ nodes gave 67 copies, and 116 at 600 times. The pool was charged at 8 ns a byte 
 | 4f1aac0, with those 31 dealt with | 100,000 to 159,999 | 6 |
 | 44b5519 | 160,000 to 219,999 | 3 |
 | With the last fix below | 220,000 to 229,999 | 1 |
+| From 7f0fb51 to 99f57c8, six builds | 96,000 between 1,000,000 and 1,511,999 | 2 |
+| 8b125cc | 2,000,000 to 2,049,999 | 1 |
+| e524664 | 3,000,000 to 3,099,999 | 2 |
+| e524664, `--contested` | 3,100,000 to 3,109,999 | 0 |
+| e524664, `--swarm` | 3,200,000 to 3,200,999 | 0 |
 
 No failure was a wrong balance, a lost swap or a panic.
 
@@ -126,6 +131,13 @@ that a retarget had made heavier, and a step at time zero read as history.
 | 489013 | A node restarted while two honest providers of seven were still replaying a deep reorganisation, and declined its nonces. Three liars were most of the rest, and it showed their invalid block | A provider that is replaying signs its tip and dissents without a ledger hash. [cross-check.md](cross-check.md#a-provider-that-is-replaying) has the options |
 
 The last three have tests in `crates/protocol/tests/rules`, which were seen to fail with the fix taken out.
+
+**Since then.** Five more seeds failed. Two were nodes that stayed unsynced. In 1403289 a late refusal of slices ended the
+request for the bundle ([swarm.md](swarm.md)). In 2040839 a block was found in the log after its stripes had been asked for. Those
+requests stayed open with no deadline, and passed for coming when a revalidation needed the block again; they are now
+withdrawn. The other three, 1310083, 3027788 and 3085504, were the checker missing a statement that a host had carried across
+a partition. The last 100,000 were not run again after those two corrections, which only excuse; the two seeds were, and pass.
+[cross-check.md](cross-check.md#providers-that-come-back) has them, and what `--contested` found.
 
 **A wrong guess.** I expected the store's recovery to give most failures. It gave two. Nearly all were in who counts as
 current, and in what happens when the set of heard providers changes.
