@@ -22,7 +22,7 @@ none of the product, with a client and a ledger of its own. Its verdicts and its
 | Trading | `final` at depth 6 exactly, kept by a reorganisation of 6 and undone by a deeper one | Probe |
 | Node, storage | One process for a folder. `unsynced` at once after a pause. A wallet with both copies damaged is reported and left alone | Probe |
 
-Not checked here, and left to the repository's own tests: recoveries, power loss, full disks, wrong clocks, partitions, rosters,
+Not in this first check, and left to the repository's own tests: recoveries, power loss, full disks, wrong clocks, partitions, rosters,
 archives, a full node's restart, the page, and every speed figure.
 
 ## Method
@@ -83,3 +83,90 @@ At 3c06693 seeds 0 to 2,999 pass, but `kestrel lab faults --seed 489013` still f
 The first attempt at promise 1, accepting a hidden transaction, failed the run but not that promise. The lab's liars sign an arbitrary
 ledger hash, and not that of the ledger with the omission, so nodes went to `conflict` before they showed anything. The patch now also
 accepts any hash. No scenario has liars whose hash matches their omission.
+
+## The second check: relays, recoveries and the upgrade
+
+The store, the socket driver and the swarm all changed after the release, and the first check's 30 nodes were few enough to be
+providers' members. So the check was repeated and widened, again by a model that wrote none of the product.
+
+### What was added
+
+| Source | Promise | Checked by |
+|---|---|---|
+| Promise 2 | A node that is cut off is within 2 blocks for at most 55 s, and then confirms and signs nothing. One provider is enough. A wrong clock changes neither | Record |
+| Promises 4, 5 | Both hold when unsynced writes are lost, and when the disk is full for a time | Record |
+| Storage | A file that is truncated or changed under a running node costs only time | Record |
+| Trading | Recoveries and spends of recovered entries follow the protocol. `detached` is right | Record |
+| Trading | An offer is `open` exactly if its entry is in the ledger. A mined purchase or sale moved tokens that way. No item is a phantom | Record, restores |
+| Node | `--relay false` serves nothing. A leaf gives no more than it fetched, and does not say that it relays | Record |
+| Changelog | The release's folders, wallets, offers, order keys and backups open whole | Upgrade |
+
+The *record* now has 7 providers and 170 nodes, of which 40 relay. Three fifths of the honest nodes and three of the four honest providers are
+the plain commands. The rest are the lab's processes, whose clock, disk and line can be turned. New faults are power cuts, full disks,
+clocks from 12 years slow to a year fast, 18 leaves in three kinds of partition, every relay killed at once, every relay's ledger deleted
+at once, 110 blocks with no rest between them, and a reorganisation of 6 full blocks. Each wallet has two token outputs spent as plain coin,
+and reattaches them. Two wallets are restored in the midst of the faults.
+
+*Restores* has four wallets trade quickly while twelve nodes restore them and are killed, paused or emptied. *Upgrade* trades on the
+release's code, stops or kills it, and makes 165 comparisons after the new build has opened its folders. Twelve of those are of a history with no
+provider running, where an unknown token amount passes. Each of the checker's 38 rules
+was seen to fail on a record with one reply forged.
+
+| Commit | Replies | Kills | Power cuts | Swaps mined | Recoveries | Findings |
+|---|---|---|---|---|---|---|
+| 9f3a802 | 123,916 | 574 | 31 | 235 | 18 | 1 and 3; 2 in the upgrade |
+| e9ccbaa | 127,568 | 584 | 39 | 246 | 16 | 3, 4 |
+| 4ce0cb6 | 137,217 | 595 | 46 | 262 | 16 | 4, 5 |
+| 8b125cc | 112,774 | 536 | 32 | 183 | 17 | None, though 5 was still there |
+| 23a9182 | 123,959 | 574 | 32 | 238 | 16 | 6, in the restores |
+| e524664 | 135,661 | 548 | 47 | 221 | 16 | 6, in the restores |
+| a8507bb | 126,371 | 579 | 43 | 216 | 16 | None; one alarm, the last below |
+
+Each row has a new seed, and a kill includes the one that ends the run. No token balance or ledger hash was ever wrong, and no invalid
+block was confirmed. At a8507bb the upgrade passed 165 of 165, the probe 55 of 55, and 24 interrupted restores gave no wrong reply in 7,765.
+
+### What it found
+
+| | Wrong answer | Fixed in |
+|---|---|---|
+| 1 | After a restart, until the node was synced, an open offer read as not open | 0859acb |
+| 2 | At the same time, a restored wallet's final purchase read as a payment of 0, and other amounts were wrong. That broke promise 5 | 0859acb |
+| 3 | A leaf gave 4.3 MB of history after fetching 2.1 MB. Its debt was checked when a request came, and not when it was served | 4ce0cb6 |
+| 4 | Blocks that were replayed ahead of a restore's search gave wrong final items, such as a receipt of 3,605 KST for a sale of 176, and left phantom items for good | f45a508 |
+| 5 | After such a restore the base-coin total stayed short, by outputs to keys that the search derived later | 23a9182 |
+| 6 | After a restart in the middle of a search, a sold offer read as open | 09fac7a |
+
+All but the third are in the wallet, and the sixth came with the fix of the first. The first check restored wallets only on a quiet network.
+
+Other alarms, and what became of each:
+
+- A reorganisation of full blocks was dated from when its mining began, 3.5 s before anyone could have it. The lab had the same fault (c433a94).
+- A leaf that could reach only relays was held to 20 s after every relay had been killed. It is held to 55 s, like any node that is cut off.
+- A simulated power cut truncated a mapped file, and the process met `SIGBUS` before it exited. That now counts as the cut.
+- A sale may be split over two items, so token legs are summed for each transaction.
+- At e524664 the wait for every node to show the very tip timed out. One provider's false dissent held them a block behind, as the cross-check
+  allows. Their shown block went back and forth by one as that provider's standing changed.
+- At a8507bb one reply that arrived just after a pause of 7 s was `synced` on a replaced fork. It was sent 24 ms after the script logged the
+  pause, which it does before it signals, and the node's next reply was `starting`. So it was probably made before the node stopped, though the
+  record can't prove that. Of 580 calls that were sent only once every thread had stopped, none was answered `synced`.
+
+Leaves in a partition were unsynced for up to 41 s at a time, under a block every 1.5 s. The likely cause, not traced, is that a leaf
+with one provider and no relay must wait out its rationing of new blocks.
+
+### Tests that changed
+
+| Change | Verdict |
+|---|---|
+| New rules on blame and on acknowledged orders; the lie `cover-up`; the contested and swarm mixes; more steps in `liars`, `all-lie` and `conflict`; new scenarios | Stricter. Seed 489013 has the same steps as before, and passes |
+| The planted hidden transaction no longer also accepts any hash | Stricter |
+| adfaeb4 excused a node that had muted itself from promise 3 | Looser, and wider than its reason. 15731dc narrowed it to a block first shown while the node could ask nobody |
+| abc1ade, a8507bb and c374b7e count a true hash, or a backer's word, that a host carries across a partition | Looser, for blocks mined until a second after the crossing. No wider than the promise, except that a leaf or a stopped node counts as a carrier. Each edge has a test |
+| c433a94 dates a block when it can first be served; aa7c0fb dates the demo's lies when they are told | Sound: both correct the record |
+| The scripted provider refuses slices with `NoSlices`; tests share their helpers | As strict |
+| d728b54 spreads the arrivals in `whole-fleet` over 240 s, not 150 | An easier workload |
+
+### What it does not cover
+
+Separate machines, real line speeds and real power cuts; partitions that divide providers or relays, or that drop packets without a word; a
+provider that replays for over 20 s while liars back an invalid block; a device that fails a read; rosters, archives, a full node's restart,
+the page, and every speed figure. Lost writes, clocks and partitions came from the lab's own hooks. `scripts/planted-faults.sh` was not run.
