@@ -135,7 +135,9 @@ impl Machine {
         self.give_up_spreads();
         // A window that is filled in one go is answered in one write.
         let has_room = |place: &usize| self.downloads.suppliers[*place].owed_slices() <= 1;
-        let order: Vec<usize> = order.iter().copied().filter(has_room).collect();
+        // This runs after every delivery, so it allocates once.
+        let mut order = order.to_vec();
+        order.retain(has_room);
         // None of a new branch can be shown without the rest. Taken in order, its last block would
         // leave the providers only once the others had, and would then cross the swarm alone.
         let spreads = self.downloads.spreads.iter().enumerate();
