@@ -52,6 +52,10 @@ The profile named the rest, which were not timed alone:
 | 10% of a block | The table of checked signatures was placed by one byte, and current statements evicted each other | A short list for each provider |
 | 13% of a storm | Walks down the shared header chain | Each step now reads one place, away from the reference count. Still the largest item |
 
+The whole hour then took 21 minutes on 18 threads, at 5.5 µs an event, where 7 threads had needed 3.7. glibc's `realloc` locks the
+arena that a chunk came from, and one list grew after every delivery. Without that, 6,000 nodes on 15 threads took 46 s, not 69, and
+378 CPU seconds, not 473 (one run each; other work shared the cores more during the first). The hour has not been timed since.
+
 I expected threads to fight over the reference counts of shared bundles and statements. At 16 threads that was about 2%.
 What does hurt is a machine with more runnable threads than cores: one run took 21 s and 61 s for about the same CPU time.
 
@@ -147,19 +151,21 @@ all five, first at seeds 0, 113, 106, 3 and 10. `scripts/planted-faults.sh` repe
 
 ## Against real runs, and at full size
 
-The figures are in `docs/performance.md`. At 200 nodes the model's bytes ratio is within 0.04 of the real one everywhere.
-Its waits are within 8% for `wake` and `liars`, and too short by a factor of 1.3 to 2.5 elsewhere. The real runs had a
+The current figures are in `docs/performance.md`. Before 6797338, at 200 nodes, the model's bytes ratio was within 0.04 of the real one everywhere.
+Its waits were within 8% for `wake` and `liars`, and too short by a factor of 1.3 to 2.5 elsewhere. The real runs had a
 saturated machine, and the gap is widest where nodes do the most work, so I take most of it for the processor. That is still a
 guess: at 2,000 nodes the fleet itself saturates an idle machine, and no run has given each node a core.
 
-A hundred times the nodes adds 0.2 to 0.4 s to a block's wait. Two things did not carry over from small runs:
+A hundred times the nodes adds about half a second to a block's wait. These did not carry over from small runs:
 
 - `reorg-storm` went from 2.06 s to 3.12 s at 50,000, nearly all between the first data and the last. [swarm.md](swarm.md) has the fix.
 - The small `release-storm` has a tenth of the history, and hid the cold start. With the whole day, the first 20,000
-  arrivals wait 202 s at the median. One that came in the second minute waited 256 s, so the queue is not draining in order
+  arrivals waited 202 s at the median. One that came in the second minute waited 256 s, so the queue was not draining in order
   of arrival, which the fluid estimate of 149 s assumed.
-
-The whole hour of `release-storm` is billions of events, and was stopped after 400 of its 3,574 simulated seconds.
+- The small `weeks-away` is two days, which a relay's log just holds, and took 22 s. The full two weeks took 1,397 s for 200 nodes.
+  Their older 16,000 blocks are 290 GB, or 1,760 s of the providers' lines, and the run took 1,990 s. It was not traced, and is not fixed.
+- The late copies in `bad-relays` grow with the fleet and the run: 25 at 3,000 nodes and the small size, and 490 at 20,000. Flooders are
+  expelled everywhere, come back to the providers about every 10 s, and ask for the same bundle again.
 
 ## A mistake
 
