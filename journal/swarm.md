@@ -97,3 +97,12 @@ one that has three relays may try 64, and then one every 20 s. At 2,000 nodes an
 `lab faults --swarm` seeds 7513 and 9696 left nodes stuck for good on a block that a provider had only whole. They asked
 for several slices, and the first refusal made them ask for the bundle. The second refusal, already on its way, then ended
 that request, and the bundle was thrown away when it came. Slices now have a refusal of their own, `NoSlices`.
+
+## How much a relay remembers
+
+The small `weeks-away` is two days, which the log of 268 MB just held. At full size, 200 nodes that returned after two weeks
+took 1,397 s at p99, because only the providers had the older blocks. A weekend is already more than two days, so every Monday
+would have been like that. With a log of 2 GB the same run takes 166 s, against a floor of 154 s.
+
+The price is disk, on leaves too. A larger cap for relays alone would spare them, but a node learns that it is a relay only after
+it has opened its log, and forgets it at every sleep. That was not built.

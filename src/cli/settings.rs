@@ -75,7 +75,7 @@ settings! {
         /// Cap on admitted inbound peers [default: what the upload cap can feed; 16 for a provider]
         #[arg(long, env = "KESTREL_MAX_PEERS", value_name = "N")]
         max_peers: usize,
-        /// Disk space for recent blocks, in MB [default: 268; 10000 for a provider]
+        /// Disk space for recent blocks, in MB [default: 2000; 10000 for a provider]
         #[arg(long, env = "KESTREL_HISTORY_MB", value_name = "N")]
         history_mb: u64,
         /// Keep every block from the genesis on, and serve it

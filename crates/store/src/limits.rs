@@ -45,8 +45,9 @@ pub(crate) const LOG_SEGMENT_BYTES: u64 = 8 << 20;
 pub(crate) const LOG_SEGMENT_BLOCKS: usize = 256;
 /// How many segments of the bundle log have their index in memory.
 pub(crate) const LOG_INDEXED_SEGMENTS: usize = 32;
-/// The default cap on the bundle log: about two days of ordinary blocks.
-pub const LOG_BYTES: u64 = 256 << 20;
+/// The usual cap on the bundle log: over two weeks of mean blocks. Whoever has been away for longer
+/// than relays remember has only the providers to ask.
+pub const LOG_BYTES: u64 = 2_000_000_000;
 
 /// The sizes that a simulation shrinks, so that short runs cross them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
