@@ -163,7 +163,7 @@ A hundred times the nodes adds about half a second to a block's wait. These did 
   arrivals waited 202 s at the median. One that came in the second minute waited 256 s, so the queue was not draining in order
   of arrival, which the fluid estimate of 149 s assumed.
 - The small `weeks-away` is two days, which a relay's log just holds, and took 22 s. The full two weeks took 1,397 s for 200 nodes, until [the log grew](swarm.md#how-much-a-relay-remembers).
-  Their older 16,000 blocks are 290 GB, or 1,760 s of the providers' lines, and the run took 1,990 s. It was not traced, and is not fixed.
+  Their older 16,000 blocks are 290 GB, or 1,760 s of the providers' lines, and the run took 1,990 s.
 - The late copies in `bad-relays` grow with the fleet and the run: 25 at 3,000 nodes and the small size, and 490 at 20,000. Flooders are
   expelled everywhere, come back to the providers about every 10 s, and ask for the same bundle again.
 
