@@ -120,10 +120,13 @@ was seen to fail on a record with one reply forged.
 | 8b125cc | 112,774 | 536 | 32 | 183 | 17 | None, though 5 was still there |
 | 23a9182 | 123,959 | 574 | 32 | 238 | 16 | 6, in the restores |
 | e524664 | 135,661 | 548 | 47 | 221 | 16 | 6, in the restores |
-| a8507bb | 126,371 | 579 | 43 | 216 | 16 | None; one alarm, the last below |
+| a8507bb | 126,371 | 579 | 43 | 216 | 16 | None; the alarm about a pause, below |
+| c43d76f | 137,316 | 613 | 47 | 227 | 16 | None; the alarm about a sum, below |
+| c4c3af1, built just before its commit | 141,145 | 600 | 43 | 251 | 19 | None |
 
 Each row has a new seed, and a kill includes the one that ends the run. No token balance or ledger hash was ever wrong, and no invalid
-block was confirmed. At a8507bb the upgrade passed 165 of 165, the probe 55 of 55, and 24 interrupted restores gave no wrong reply in 7,765.
+block was confirmed. On each of the last three builds the upgrade passed 165 of 165, the probe 55 of 55, and 24 interrupted restores
+gave no wrong reply in about 8,000.
 
 ### What it found
 
@@ -149,6 +152,8 @@ Other alarms, and what became of each:
 - At a8507bb one reply that arrived just after a pause of 7 s was `synced` on a replaced fork. It was sent 24 ms after the script logged the
   pause, which it does before it signals, and the node's next reply was `starting`. So it was probably made before the node stopped, though the
   record can't prove that. Of 580 calls that were sent only once every thread had stopped, none was answered `synced`.
+- At c43d76f a restored wallet's history did not sum to its balance. The check had counted as zero one amount that the wallet gave as unknown.
+  That wallet also called a plain spend `send` where the original said `detach`, once the tokens had been recovered. This was left alone.
 
 Leaves in a partition were unsynced for up to 41 s at a time, under a block every 1.5 s. The likely cause, not traced, is that a leaf
 with one provider and no relay must wait out its rationing of new blocks.
