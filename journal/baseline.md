@@ -32,3 +32,18 @@ one block. We did not find out how much of that is the scheme's queueing and how
 The providers' uplinks are the limit in every run that ended, already at a two-hundredth of the fleet, and the waits grow in
 proportion to the number of nodes. No tuning of the node helps with that. Other nodes have to carry the blocks: see
 [swarm.md](swarm.md).
+
+## Comparisons on a quiet machine
+
+The first covered `reorg-storm` alone, at 1,000 nodes with seeds 7301 to 7303. The baseline's p99 was 52.2, 49.4 and 48.4 s, and
+that of 4f1aac0 was 2.14, 2.28 and 3.06 s, at 94 to 98% CPU: 16 to 24 times faster.
+
+The second is in [performance.md](../docs/performance.md#against-the-baseline), and did not go as planned.
+
+- Twelve runs never started. They were launched in pairs at the same instant, and both of each pair failed to claim ports, which
+  3b1a98a has since fixed. They were the baseline's two storms, and `wake` and `mean-block` on bae53ae. The baseline's were
+  made up on a second machine. There was no time for the others, so those two scenarios are compared with 2,000 nodes.
+- We expected the baseline's `release-storm` to take five minutes and allowed six. No run ended, and the runner was killed
+  before it wrote a report. Seed 8101 ran beside the three `reorg-storm` runs. The other two ran together, 8103 with its
+  files in memory to save disk. The machine averaged 23% and 27% CPU, so the overload of the first attempt was not the only
+  reason that it fell behind its floor. We still do not know how long it takes.

@@ -100,3 +100,13 @@ The figures are p99 waits in seconds.
 
 The last column is no evidence for either variant. The plain run was the first to touch much of the virtual machine's memory,
 and its host counted 18% more CPU than for the other two. All three saturated the machine in that scenario.
+
+Three seeds of all seven scenarios, before and after this work and the swarm's, gave these ranges of p99. Only the later runs
+followed an untimed one that touched the machine's memory, which may be part of the gain in `reorg-storm-full`.
+
+| | `mean-block` | `liars` | `wake` | `release-storm` | `full-block` | `reorg-storm` | `reorg-storm-full` |
+|---|---|---|---|---|---|---|---|
+| 4f1aac0, seeds 7301 to 7303 | 1.01-1.14 | 1.22-1.58 | 4.93-5.09 | 13.8-15.4 | 3.12-3.55, missed | 4.16-5.15, missed | 27.2-33.6, missed |
+| e524664, seeds 8101 to 8103 | 0.63-0.66 | 0.90-1.26 | 4.70-4.80 | 9.47-10.2 | 2.11-2.17 | 2.01 | 5.15-5.57 |
+
+In `reorg-storm-full`, private memory fell from 29.6 to 14.5 MB, and the time at 90% CPU or more from 22-25 s to 4-5 s.
