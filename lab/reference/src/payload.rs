@@ -114,3 +114,54 @@ impl Body<'_> {
         Some(Proven { transaction, branch: branch.collect::<Option<_>>()? })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::{Amount, ScriptBuf, TxOut, absolute::LockTime, transaction::Version};
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    /// The specification's vectors of one kind, each with the bytes of its `field`.
+    fn vectors(kind: &str, field: &str) -> Vec<(Vec<u8>, Value)> {
+        let all: Value = serde_json::from_str(include_str!("../../../docs/vectors.json")).unwrap();
+        let cases = all[kind].as_array().unwrap();
+        assert!(!cases.is_empty());
+        let bytes = |case: &Value| hex::decode(case[field].as_str().unwrap()).unwrap();
+        cases.iter().map(|case| (bytes(case), case.clone())).collect()
+    }
+
+    #[test]
+    fn varints_read_as_the_vectors_say() {
+        for (bytes, case) in vectors("varints", "bytes") {
+            let value = Body(&bytes).varint().map(|value| value.to_string());
+            assert_eq!(json!(value), case["value"], "{case}");
+        }
+    }
+
+    #[test]
+    fn payloads_read_as_the_vectors_say() {
+        let owner = ScriptBuf::from([&[0x51, 32][..], &[1; 32]].concat());
+        let shown = |amounts: Amounts| -> Vec<_> {
+            amounts.into_iter().map(|(vout, amount)| (vout, amount.to_string())).collect()
+        };
+        for (script, case) in vectors("payloads", "script") {
+            let scripts = [owner.clone(), owner.clone(), owner.clone(), script.into()];
+            let output = |script_pubkey| TxOut { value: Amount::ZERO, script_pubkey };
+            let transaction = Transaction {
+                version: Version::TWO,
+                lock_time: LockTime::ZERO,
+                input: Vec::new(),
+                output: scripts.map(output).to_vec(),
+            };
+            let read = payload_of(&transaction).map(|payload| match payload {
+                Payload::Issue(amounts) => json!({ "Issue": { "amounts": shown(amounts) } }),
+                Payload::Transfer { remainder, amounts } => {
+                    json!({ "Transfer": { "remainder": remainder, "amounts": shown(amounts) } })
+                }
+                Payload::Recovery(_) => json!("Recovery"),
+            });
+            assert_eq!(json!(read), case["payload"], "{}", case["case"]);
+        }
+    }
+}

@@ -1,4 +1,4 @@
-//! The validator's answers on a small tree of blocks, against figures worked out by hand.
+//! The validator's answers on a small tree of blocks, against balances written out here.
 
 use bitcoin::{
     Amount, Block, Network, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, absolute::LockTime,
