@@ -278,7 +278,7 @@ pub(crate) const QUEUED_BUNDLES: usize = 32;
 pub(crate) const QUEUED_SLICES: usize = 48;
 /// Pushed slices take at most this many of those places.
 pub(crate) const QUEUED_PUSHES: usize = 16;
-/// A peer may ask for this many slices at once, and then one in each interval.
+/// A peer may pull or be pushed this many slices at once, and then one in each interval.
 pub(crate) const SLICE_BURST: u32 = 2_048;
 pub(crate) const SLICE_INTERVAL: Duration = ms(5);
 /// Visitors that may wait for bundles at once.
@@ -291,7 +291,7 @@ pub(crate) const NEW_FOR: Duration = secs(30);
 pub(crate) const GUESTS_PER_BLOCK: u8 = 3;
 /// Replies shorter than this skip the upload queue.
 pub(crate) const SMALL_REPLY_BYTES: usize = 4_000;
-/// Slices stay ready to send for this long after the last request.
+/// Slices that have been read stay ready to send for up to this long.
 pub(crate) const SLICE_CACHE_TIME: Duration = secs(5);
 /// One in this many bundles goes to the next peer in turn, not to the one that has waited longest.
 pub(crate) const ROUND_ROBIN_TURNS: u32 = 8;

@@ -88,7 +88,8 @@ impl Machine {
         let Some(peer) = self.peers.get_mut(&id).filter(|peer| peer.kind != Kind::Provider) else {
             return;
         };
-        // `Holds` covers the blocks that are applied.
+        // `Holds` covers the blocks that are applied. A leaf is told of the others too, since it
+        // comes too late to ask for a stripe of them.
         let unapplied =
             self.downloads.spreads.iter().filter(|s| !self.replay.tip.contains(s.block.id()));
         for spread in unapplied.filter(|spread| peer.is_member() && !spread.have.is_empty()) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kestrel_protocol::*;
 
-use crate::world::{Blocks, START, at};
+use crate::world::{Blocks, START, at, welcome};
 
 const ROUND_TRIP: Duration = Duration::from_millis(100);
 
@@ -35,13 +35,7 @@ fn dials_by_minute(places: usize) -> [usize; 5] {
                     named += 2;
                     let referrals =
                         [named, named + 1].map(|ip| (u32::to_be_bytes(ip), 7413).into());
-                    let welcome = Welcome {
-                        roster_number: 0,
-                        admission,
-                        fresh: None,
-                        referrals: referrals.into(),
-                    };
-                    let message = Message::Welcome(Box::new(welcome));
+                    let message = welcome(admission, referrals.into());
                     inputs.push_back(Input::Received { peer, message });
                 }
                 _ => {}

@@ -2,6 +2,8 @@
 
 mod bench;
 mod joining;
+mod provider;
+mod serving;
 mod signing;
 mod swarm;
 mod world;

@@ -1,11 +1,12 @@
 //! What a leaf asks of its relays, and what it gives them.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_protocol::*;
 
-use crate::world::{Blocks, START, at, true_ledger};
+use crate::world::{Blocks, NETWORK, START, at, true_ledger, welcome};
 
 const BUNDLE: &[u8] = &[0; 100];
 const SLICES: u16 = 12;
@@ -14,6 +15,7 @@ const SLICES: u16 = 12;
 struct Leaf {
     machine: Machine,
     blocks: Blocks,
+    now: Duration,
     relays: Vec<PeerId>,
     /// Whatever else it has sent to its relays.
     sent: Vec<(PeerId, Message)>,
@@ -26,8 +28,14 @@ impl Leaf {
         let mut blocks = Blocks::new();
         blocks.fork("a", "a20", 20);
         let machine = blocks.machine(role, 1);
-        let mut leaf =
-            Self { machine, blocks, relays: Vec::new(), sent: Vec::new(), by_hand: false };
+        let mut leaf = Self {
+            machine,
+            blocks,
+            now: START,
+            relays: Vec::new(),
+            sent: Vec::new(),
+            by_hand: false,
+        };
         leaf.give(Input::Tick);
         assert_eq!(leaf.relays.len(), 2);
         leaf
@@ -55,10 +63,21 @@ impl Leaf {
         assert_eq!(self.machine.stats().applied_height, 40);
     }
 
+    fn admit_leaf(&mut self, peer: PeerId) {
+        let hello = Hello { version: VERSION, network: NETWORK, join: true, ..Hello::default() };
+        self.give(Input::Accepted { peer, from: ([11, 0, 1, 1], 1).into() });
+        self.give(Input::Received { peer, message: Message::Hello(Box::new(hello)) });
+    }
+
+    fn wait(&mut self, time: Duration) {
+        self.now += time;
+        self.give(Input::Tick);
+    }
+
     fn give(&mut self, input: Input) {
         let mut inputs = VecDeque::from([input]);
         while let Some(input) = inputs.pop_front() {
-            self.machine.handle(at(START), input);
+            self.machine.handle(at(self.now), input);
             while let Some(output) = self.machine.poll() {
                 inputs.extend(self.answer(output));
             }
@@ -105,12 +124,7 @@ impl Leaf {
                         (Admission::Visitor, [1, 2].map(|it| ([11, 0, 0, it], 7413).into()).into())
                     }
                 };
-                Message::Welcome(Box::new(Welcome {
-                    roster_number: 0,
-                    admission,
-                    fresh: None,
-                    referrals,
-                }))
+                welcome(admission, referrals)
             }
             Message::GetHeaders { want, locator } => self.blocks.headers(want, &locator),
             Message::GetBundle { block, .. } if !self.by_hand => {
@@ -186,6 +200,28 @@ fn relays_push_a_stripe_each_and_one_that_is_done_takes_over_from_one_that_sends
     }
     assert_eq!((asked.len(), asked), (2, cancelled));
     assert!(asked.iter().all(|index| index % 2 == 1));
+}
+
+#[test]
+fn a_relay_names_slices_to_a_leaf_only_when_it_admits_it() {
+    let mut node = Leaf::new(Role::Listener { port: 7413 });
+    node.admit_leaf(PeerId::accepted(1));
+    // It has become a relay, and joined its own two again.
+    let (own, block) = (node.relays.len() - 1, node.blocks["a1"].id());
+    let bytes = Bytes::from_static(BUNDLE);
+    node.hear_new(own, "a1");
+    node.hear(own, Message::Have { block, slices: SliceSet::first(2) });
+    node.hear(own, Message::Outline { block, bytes: bytes.clone() });
+    let slice = |index| Message::Slice { block, index, form: Form::Plain, bytes: bytes.clone() };
+    node.hear(own, slice(0));
+
+    let late = PeerId::accepted(2);
+    node.admit_leaf(late);
+    node.give(Input::Received { peer: node.relays[own], message: slice(1) });
+    node.wait(Duration::from_secs(1));
+    node.sent.retain(|(_, message)| matches!(message, Message::Have { .. }));
+    let have = |count| Message::Have { block, slices: SliceSet::first(count) };
+    assert_eq!(node.sent, [(late, have(1)), (node.relays[own - 1], have(2))]);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //! `fork("b", "a2", 3)` adds `b3` to `b5` on top of `a2`.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::ops::Index;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +29,11 @@ pub fn true_ledger(block: BlockId) -> LedgerHash {
 
 pub fn at(elapsed: Duration) -> Now {
     Now { elapsed, unix: Duration::from_secs(EPOCH_S) + elapsed }
+}
+
+/// A host's answer to a `Hello` that had no nonce, or that it declines to sign.
+pub fn welcome(admission: Admission, referrals: Vec<SocketAddr>) -> Message {
+    Message::Welcome(Box::new(Welcome { roster_number: 0, admission, fresh: None, referrals }))
 }
 
 fn header(params: &Params, parent: BlockHash, height: u32, name: &str) -> Header {

@@ -5,7 +5,7 @@
 mod history;
 mod pushes;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -48,7 +48,7 @@ pub(crate) struct Uploads {
     fresh: [VecDeque<(PeerId, BlockId, Piece)>; 2],
     /// `None` while it is being read.
     cache: BTreeMap<(BlockId, Piece), Option<Bytes>>,
-    cache_until: Duration,
+    next_sweep: Duration,
     /// A peer's slices go back to back, so that they share a write, but only this many more. A
     /// peer that keeps asking would otherwise keep the uplink.
     run: Option<(PeerId, usize)>,
@@ -122,14 +122,6 @@ impl Machine {
         outline: bool,
         form: Form,
     ) {
-        let Some(peer) = self.peers.get_mut(&id) else { return };
-        let count = slices.len() + usize::from(outline);
-        let upload = &mut peer.upload;
-        if upload.queued_slices + count > QUEUED_SLICES
-            || !upload.slice_allowance.take(self.out.now, count as u32, SLICE_BURST, SLICE_INTERVAL)
-        {
-            return self.expel(id);
-        }
         let applied = &self.replay.tip;
         let held = match self.downloads.spread(block) {
             Some(spread) => spread.all.is_some() && (slices - spread.have).is_empty(),
@@ -141,6 +133,7 @@ impl Machine {
         }
     }
 
+    /// Every slice and outline goes through here, whether it was pulled or pushed.
     fn queue_slices(
         &mut self,
         id: PeerId,
@@ -149,6 +142,13 @@ impl Machine {
         outline: bool,
         form: Form,
     ) {
+        let Some(upload) = self.peers.get_mut(&id).map(|peer| &mut peer.upload) else { return };
+        let count = slices.len() + usize::from(outline);
+        if upload.queued_slices + count > QUEUED_SLICES
+            || !upload.slice_allowance.take(self.out.now, count as u32, SLICE_BURST, SLICE_INTERVAL)
+        {
+            return self.expel(id);
+        }
         let pieces = slices.iter().map(|index| Piece::Slice(index, form));
         let pieces = outline.then_some(Piece::Outline).into_iter().chain(pieces);
         if !self.take_ration(id, block, pieces.clone()) {
@@ -158,7 +158,10 @@ impl Machine {
         if self.host.is_none() || peer.kind == Kind::Provider {
             return self.out.send(id, Message::NoSlices { block });
         }
-        peer.upload.queued_slices += slices.len() + usize::from(outline);
+        peer.upload.queued_slices += count;
+        if self.uploads.cache.is_empty() {
+            self.uploads.next_sweep = self.out.now + SLICE_CACHE_TIME;
+        }
         let queue = &mut self.uploads.fresh[usize::from(peer.kind != Kind::Relay)];
         for piece in pieces {
             queue.push_back((id, block, piece));
@@ -167,7 +170,6 @@ impl Machine {
                 None
             });
         }
-        self.uploads.cache_until = self.out.now + SLICE_CACHE_TIME;
         self.alarms.upload.ring();
     }
 
@@ -231,13 +233,23 @@ impl Machine {
                 break;
             }
         }
-        let uploads = &mut self.uploads;
-        if !uploads.cache.is_empty()
-            && uploads.fresh.iter().all(VecDeque::is_empty)
-            && self.alarms.upload.reached(self.out.now, uploads.cache_until)
-        {
-            uploads.cache.clear();
-            uploads.fresh = Default::default();
+        self.sweep_cache();
+    }
+
+    /// Drops the slices that nobody waits for. It can't wait for a pause in the requests, since one
+    /// peer could see to it that none comes.
+    fn sweep_cache(&mut self) {
+        let Uploads { cache, fresh, next_sweep, .. } = &mut self.uploads;
+        if cache.is_empty() || !self.alarms.upload.reached(self.out.now, *next_sweep) {
+            return;
+        }
+        let queued: BTreeSet<_> =
+            fresh.iter().flatten().map(|&(_, block, piece)| (block, piece)).collect();
+        cache.retain(|key, _| queued.contains(key));
+        fresh.iter_mut().for_each(VecDeque::shrink_to_fit);
+        *next_sweep = self.out.now + SLICE_CACHE_TIME;
+        if !cache.is_empty() {
+            self.alarms.upload.set(*next_sweep);
         }
     }
 

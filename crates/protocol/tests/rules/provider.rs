@@ -1,0 +1,191 @@
+//! One provider, beside a scripted full node and a ledger that can be held up.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kestrel_protocol::*;
+
+use crate::world::{Blocks, NETWORK, START, at, key, true_ledger, welcome};
+
+/// A lite node that the provider has admitted.
+pub const MEMBER: PeerId = PeerId(1);
+
+/// A claim's block, whether it has a ledger hash, and its dissents.
+pub type Brief = (String, bool, Vec<String>);
+
+pub struct Provider {
+    machine: Machine,
+    pub blocks: Blocks,
+    now: Duration,
+    pub source: Option<PeerId>,
+    inputs: VecDeque<Input>,
+    /// While this is `Some`, the ledger's answers wait in it.
+    held_up: Option<Vec<Done>>,
+    visitors: u64,
+    answer: Option<Statement>,
+    /// What it has sent its member.
+    pub told: Vec<Brief>,
+    /// Whatever else it has sent to lite nodes.
+    pub sent: Vec<Message>,
+    pub closed: Vec<PeerId>,
+    /// Pieces that it has read from its disk.
+    pub reads: usize,
+}
+
+pub fn brief(block: &str, has_ledger: bool, dissents: &[&str]) -> Brief {
+    (block.into(), has_ledger, dissents.iter().map(|&name| name.into()).collect())
+}
+
+impl Provider {
+    /// It has replayed `a1`.
+    pub fn new() -> Self {
+        let blocks = Blocks::new();
+        let mut provider = Self {
+            machine: blocks.machine(Role::Provider { id: 0, key: Box::new(key(0)) }, 1),
+            blocks,
+            now: START,
+            source: None,
+            inputs: VecDeque::new(),
+            held_up: None,
+            visitors: 0,
+            answer: None,
+            told: Vec::new(),
+            sent: Vec::new(),
+            closed: Vec::new(),
+            reads: 0,
+        };
+        provider.greet(MEMBER, Hello { join: true, ..Hello::default() });
+        provider.full_node_reaches("a1");
+        assert_eq!(std::mem::take(&mut provider.told), [brief("a1", true, &[])]);
+        provider
+    }
+
+    /// Its ledger is held up from `a1`.
+    pub fn held_up() -> Self {
+        Self { held_up: Some(Vec::new()), ..Self::new() }
+    }
+
+    /// Lets it list this many relays.
+    pub fn meet_relays(&mut self, count: u16) {
+        for port in 2_000..2_000 + count {
+            self.visit(Hello { reach: Reach::Listens(port), ..Hello::default() });
+        }
+        self.closed.clear();
+    }
+
+    pub fn visit(&mut self, hello: Hello) -> PeerId {
+        self.visitors += 1;
+        let peer = PeerId(MEMBER.0 + 2 * self.visitors);
+        self.greet(peer, hello);
+        peer
+    }
+
+    /// Returns what it sends because of this.
+    pub fn hear(&mut self, peer: PeerId, message: Message) -> Vec<Message> {
+        self.sent.clear();
+        self.give(Input::Received { peer, message });
+        std::mem::take(&mut self.sent)
+    }
+
+    fn greet(&mut self, peer: PeerId, hello: Hello) {
+        let hello = Hello { version: VERSION, network: NETWORK, ..hello };
+        self.give(Input::Accepted { peer, from: ([11, 0, 0, peer.0 as u8], 1).into() });
+        self.give(Input::Received { peer, message: Message::Hello(Box::new(hello)) });
+    }
+
+    pub fn announce(&mut self, peer: PeerId, name: &str) {
+        let message = Message::Tip { tip: self.blocks[name].id(), headers: Vec::new() };
+        self.give(Input::Received { peer, message });
+    }
+
+    pub fn full_node_reaches(&mut self, name: &str) {
+        self.announce(self.source.unwrap(), name);
+    }
+
+    /// Its answer to the nonce of a node that starts now.
+    pub fn ask(&mut self) -> Option<Brief> {
+        self.visit(Hello { nonce: Some([9; 16]), ..Hello::default() });
+        self.answer.take().map(|statement| self.read(&statement.claim))
+    }
+
+    pub fn let_ledger_run(&mut self) {
+        self.inputs.extend(self.held_up.take().into_iter().flatten().map(Input::Done));
+        self.give(Input::Tick);
+    }
+
+    pub fn wait(&mut self, seconds: u64) {
+        (0..seconds).for_each(|_| self.pass(Duration::from_secs(1)));
+    }
+
+    pub fn pass(&mut self, time: Duration) {
+        self.now += time;
+        self.give(Input::Tick);
+    }
+
+    fn read(&self, claim: &Claim) -> Brief {
+        assert!(claim.ledger.is_none_or(|ledger| ledger == true_ledger(claim.block)));
+        let dissents: Vec<_> = claim.dissents.iter().map(|it| self.blocks.name(*it)).collect();
+        brief(self.blocks.name(claim.block), claim.ledger.is_some(), &dissents)
+    }
+
+    pub fn give(&mut self, input: Input) {
+        self.inputs.push_back(input);
+        while let Some(input) = self.inputs.pop_front() {
+            self.machine.handle(at(self.now), input);
+            while let Some(output) = self.machine.poll() {
+                self.carry_out(output);
+            }
+        }
+    }
+
+    fn carry_out(&mut self, output: Output) {
+        match output {
+            Output::Dial { peer, target: Target::Source } => {
+                self.source = Some(peer);
+                self.inputs.push_back(Input::Connected { peer });
+            }
+            Output::Dial { peer, .. } => self.inputs.push_back(Input::Connected { peer }),
+            Output::Close { peer } => self.closed.push(peer),
+            Output::Send { peer, message, confirm } => {
+                self.inputs.extend(confirm.then_some(Input::Flushed { peer }));
+                let reply = self.reply(message);
+                self.inputs.extend(reply.map(|message| Input::Received { peer, message }));
+            }
+            Output::Job(Job::CheckBundle { from, block, .. }) => {
+                let (block, piece, verdict) =
+                    (block.id(), Piece::Bundle, Verdict::Good { slices: 1 });
+                self.inputs.push_back(Input::Done(Done::Checked { from, block, piece, verdict }));
+            }
+            Output::Job(Job::Read { block, piece }) => {
+                self.reads += 1;
+                let bytes = Some("true".into());
+                self.inputs.push_back(Input::Done(Done::Read { block, piece, bytes }));
+            }
+            Output::Job(Job::Apply { block }) => {
+                let block = block.id();
+                let done = Done::Applied { block, ledger: true_ledger(block), held_from: 1 };
+                match &mut self.held_up {
+                    Some(waiting) => waiting.push(done),
+                    None => self.inputs.push_back(Input::Done(done)),
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn reply(&mut self, message: Message) -> Option<Message> {
+        match message {
+            Message::GetHeaders { want, locator } => {
+                return Some(self.blocks.headers(want, &locator));
+            }
+            Message::GetBundle { block, .. } => {
+                return Some(Message::Bundle { block, part: 0, parts: 1, bytes: "true".into() });
+            }
+            Message::Hello(_) => return Some(welcome(Admission::Visitor, Vec::new())),
+            Message::Welcome(welcome) => self.answer = welcome.fresh,
+            Message::Statements(told) => self.told.push(self.read(&told[0].claim)),
+            other => self.sent.push(other),
+        }
+        None
+    }
+}
