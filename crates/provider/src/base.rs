@@ -79,6 +79,14 @@ const UNDECIDED: [&str; 7] = [
     "prev-blk-not-found",
 ];
 
+/// Parts of the reasons that concern Litecoin's MWEB data. A block's id does not cover that, and providers
+/// pass blocks on without it.
+const MWEB: [&str; 3] = ["mweb", "hogex", "bad-blk-mw"];
+
+fn is_undecided(reason: &str) -> bool {
+    UNDECIDED.contains(&reason) || MWEB.iter().any(|part| reason.contains(part))
+}
+
 impl BaseNode {
     pub fn new(rpc: Rpc) -> Self {
         Self { rpc }
@@ -238,7 +246,7 @@ impl BaseNode {
             {
                 Submitted::Taken
             }
-            Some(reason) if UNDECIDED.contains(&&*reason) => Submitted::Undecided(reason),
+            Some(reason) if is_undecided(&reason) => Submitted::Undecided(reason),
             Some(reason) => Submitted::Invalid(reason),
         })
     }

@@ -83,7 +83,9 @@ fn an_altered_copy_of_a_block_is_never_taken_for_an_invalid_block() {
     let submit = |reply| BaseNode::new(full_node(vec![reply]).0).submit_block(&[0]).unwrap();
     assert_eq!(submit(result(json!(null))), Submitted::Taken);
     assert_eq!(submit(result(json!("inconclusive"))), Submitted::Taken);
-    assert!(matches!(submit(result(json!("bad-witness-merkle-match"))), Submitted::Undecided(_)));
+    for reason in ["bad-witness-merkle-match", "mweb-missing"] {
+        assert_eq!(submit(result(json!(reason))), Submitted::Undecided(reason.into()));
+    }
     assert!(matches!(submit(fault(-22)), Submitted::Undecided(_)));
     assert!(matches!(submit(result(json!("bad-cb-amount"))), Submitted::Invalid(_)));
 }
