@@ -37,9 +37,10 @@ pub enum Target {
     Provider(ProviderId),
     Relay(SocketAddr),
     /// A provider's own full node. The driver plays this peer: there is no `Hello`. It sends `Tip`
-    /// (headers may be empty) once connected and whenever the full node's tip changes, answers
-    /// `GetHeaders` with `Headers` and `GetBundle` with a one-part `Bundle` or `NotHeld`, and
-    /// closes while the full node is down or warming up.
+    /// (headers may be empty) once connected, whenever the full node's tip changes, and otherwise
+    /// every [`SOURCE_POLL`](crate::limits::SOURCE_POLL). It answers `GetHeaders` with `Headers`
+    /// and `GetBundle` with a one-part `Bundle` or `NotHeld`, and closes while the full node is
+    /// down or warming up.
     Source,
 }
 

@@ -39,6 +39,10 @@ pub(crate) const MESSAGE_INTERVAL: Duration = Duration::from_micros(500);
 
 /// A provider signs at least this often.
 pub const HEARTBEAT: Duration = secs(10);
+/// A provider's full node is asked for its tip at least this often...
+pub const SOURCE_POLL: Duration = secs(1);
+/// ...and is taken to be down once it has not named it for this long.
+pub(crate) const SOURCE_SILENCE: Duration = secs(8);
 /// A provider that relays have not passed on for this long is asked directly.
 pub const ASK_DIRECTLY: Duration = secs(15);
 /// A provider not heard for this long counts for nothing.

@@ -222,6 +222,9 @@ impl Machine {
                 if from_source && self.is_read_from_source(block, Some(&bytes)) => {}
             Message::NotHeld { block } if from_source && self.is_read_from_source(block, None) => {}
             Message::Tip { tip, headers } => {
+                if let Some(signer) = self.signer.as_mut().filter(|_| from_source) {
+                    signer.on_source_tip(self.out.now);
+                }
                 self.on_tip(id, tip, &headers);
                 self.on_new_blocks(id, tip, headers.len());
             }
@@ -295,6 +298,7 @@ impl Machine {
     }
 
     fn on_wake(&mut self, slept: Duration) {
+        self.drop_silent_source();
         self.roster.on_wake();
         self.roll_call = RollCall::default();
         self.showing.on_wake(self.out.now);

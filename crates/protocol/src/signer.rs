@@ -13,6 +13,7 @@ use kestrel_ledger::LedgerHash;
 
 use crate::limits::{
     DECISIVE_LEAD, DISSENT_AFTER, DOUBT_AFTER, HEARTBEAT, MAX_DISSENTS, MAX_LAG, REPLAY_TAKES,
+    SOURCE_SILENCE,
 };
 use crate::outbox::Outbox;
 use crate::sync::replay::Rewind;
@@ -34,6 +35,8 @@ pub(crate) struct Signer {
     pub id: ProviderId,
     key: Box<SigningKey>,
     pub source: Option<PeerId>,
+    /// When the full node last named its tip.
+    source_heard_at: Option<Duration>,
     /// The last of the full node's tips whose header is known.
     pub source_tip: Option<Chain>,
     /// Its clock is the wall clock at this elapsed time, and elapsed time from then on.
@@ -60,6 +63,7 @@ impl Signer {
             id,
             key,
             source: None,
+            source_heard_at: None,
             source_tip: None,
             started: (out.now, out.unix),
             last_time_ms: 0,
@@ -84,7 +88,12 @@ impl Signer {
     /// It signs nothing until the full node has named its tip again.
     pub fn on_source_lost(&mut self) {
         (self.source, self.word, self.ready) = (None, None, false);
+        self.source_heard_at = None;
         self.doubts.clear();
+    }
+
+    pub fn on_source_tip(&mut self, now: Duration) {
+        self.source_heard_at = Some(now);
     }
 }
 
@@ -103,8 +112,20 @@ impl Machine {
         signer.source_tip.clone().unwrap_or_else(|| self.replay.tip.clone())
     }
 
+    /// A new statement of an old tip would keep nodes synced on it. So the link to a full node that
+    /// hangs is closed, along with whatever old news it still holds.
+    pub(crate) fn drop_silent_source(&mut self) {
+        let heard = self.signer.as_ref().and_then(|it| it.source.zip(it.source_heard_at));
+        if let Some((source, at)) = heard
+            && self.alarms.review.reached(self.out.now, at + SOURCE_SILENCE)
+        {
+            self.close(source);
+        }
+    }
+
     /// Signs if there is news or a heartbeat is due, and gives a provider's reason.
     pub(crate) fn review_source(&mut self) -> Reason {
+        self.drop_silent_source();
         let Some(announced) = self.announced_by_source() else { return Reason::NoFullNode };
         let (tip, target) = (self.replay.tip.clone(), &self.target);
         // Unlike a lite node, a provider follows its full node backwards too.

@@ -9,8 +9,6 @@ pub const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// A 4 MB block is 8 MB in hex.
 pub const MAX_REPLY_BYTES: u64 = 32 << 20;
 
-/// One long poll for the next block. It also bounds how late a rewind is seen, and how long a stop takes.
-pub const BLOCK_POLL: Duration = Duration::from_secs(1);
 /// Blocks fetched at once. With the long poll, this fills the four RPC threads that older full nodes have.
 pub const PARALLEL_FETCHES: usize = 3;
 /// Blocks of one doubted branch that are fetched and submitted.

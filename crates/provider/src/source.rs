@@ -8,11 +8,11 @@ use std::sync::{Arc, Once};
 use kestrel_chain::{BlockId, Bundle};
 use kestrel_node::{Handle, Setup, SourceLink, blocking, finished};
 use kestrel_protocol::Message;
-use kestrel_protocol::limits::MAX_HEADERS;
+use kestrel_protocol::limits::{MAX_HEADERS, SOURCE_POLL};
 use tokio::sync::mpsc::Sender;
 use tokio::task::{JoinHandle, spawn_blocking};
 
-use crate::limits::{BLOCK_POLL, PARALLEL_FETCHES};
+use crate::limits::PARALLEL_FETCHES;
 use crate::{BaseNode, RpcError, Unready};
 
 pub fn attach(setup: &mut Setup, base: BaseNode) {
@@ -64,6 +64,7 @@ async fn follow(
     }
 }
 
+/// Names the tip after every long poll, new or not, which tells the machine that the full node works.
 async fn announce(
     base: &BaseNode,
     mut tip: BlockId,
@@ -72,13 +73,13 @@ async fn announce(
     loop {
         let node = base.clone();
         let headers = blocking(move || node.headers([tip.hash])).await?;
-        if machine.send(Message::Tip { tip, headers }).await.is_err() {
-            return Ok(());
-        }
         let announced = tip;
         while tip == announced {
+            if machine.send(Message::Tip { tip, headers: headers.clone() }).await.is_err() {
+                return Ok(());
+            }
             let node = base.clone();
-            tip = blocking(move || node.tip_after(announced.height, BLOCK_POLL)).await?;
+            tip = blocking(move || node.tip_after(announced.height, SOURCE_POLL)).await?;
         }
     }
 }

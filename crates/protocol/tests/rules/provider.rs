@@ -16,7 +16,10 @@ pub type Brief = (String, bool, Vec<String>);
 pub struct Provider {
     machine: Machine,
     pub blocks: Blocks,
-    now: Duration,
+    pub now: Duration,
+    /// The full node's tip, which it repeats as time passes unless it hangs.
+    full_node: Option<String>,
+    pub is_hung: bool,
     pub source: Option<PeerId>,
     inputs: VecDeque<Input>,
     /// While this is `Some`, the ledger's answers wait in it.
@@ -44,6 +47,8 @@ impl Provider {
             machine: blocks.machine(Role::Provider { id: 0, key: Box::new(key(0)) }, 1),
             blocks,
             now: START,
+            full_node: None,
+            is_hung: false,
             source: None,
             inputs: VecDeque::new(),
             held_up: None,
@@ -99,6 +104,7 @@ impl Provider {
     }
 
     pub fn full_node_reaches(&mut self, name: &str) {
+        self.full_node = Some(name.into());
         self.announce(self.source.unwrap(), name);
     }
 
@@ -120,6 +126,9 @@ impl Provider {
     pub fn pass(&mut self, time: Duration) {
         self.now += time;
         self.give(Input::Tick);
+        if let Some(tip) = self.full_node.clone().filter(|_| !self.is_hung) {
+            self.full_node_reaches(&tip);
+        }
     }
 
     fn read(&self, claim: &Claim) -> Brief {
@@ -128,10 +137,15 @@ impl Provider {
         brief(self.blocks.name(claim.block), claim.ledger.is_some(), &dissents)
     }
 
+    /// Gives an input, and leaves the outputs for later.
+    pub fn hand(&mut self, input: Input) {
+        self.machine.handle(at(self.now), input);
+    }
+
     pub fn give(&mut self, input: Input) {
         self.inputs.push_back(input);
         while let Some(input) = self.inputs.pop_front() {
-            self.machine.handle(at(self.now), input);
+            self.hand(input);
             while let Some(output) = self.machine.poll() {
                 self.carry_out(output);
             }

@@ -1,4 +1,6 @@
-//! What a provider signs while its ledger is held up.
+//! What a provider signs while its ledger or its full node is held up.
+
+use std::time::Duration;
 
 use kestrel_protocol::{Command, Input};
 
@@ -48,7 +50,33 @@ fn a_provider_dissents_while_it_replays() {
 #[test]
 fn a_provider_without_its_full_node_signs_nothing() {
     let mut provider = Provider::held_up();
+    provider.is_hung = true;
     provider.give(Input::Closed { peer: provider.source.unwrap() });
     provider.wait(20);
+    assert_eq!((provider.ask(), &provider.told[..]), (None, &[][..]));
+}
+
+#[test]
+fn a_provider_whose_full_node_hangs_stops_signing_until_it_names_its_tip_again() {
+    let mut provider = Provider::new();
+    provider.is_hung = true;
+    provider.wait(7);
+    assert_eq!(provider.ask(), Some(brief("a1", true, &[])));
+    provider.wait(1);
+    assert_eq!(provider.ask(), None);
+    provider.wait(60);
+    assert_eq!(provider.told, []);
+    provider.full_node_reaches("a5");
+    assert_eq!(provider.told, [brief("a5", false, &[]), brief("a5", true, &[])]);
+}
+
+#[test]
+fn a_provider_that_was_stopped_does_not_sign_what_its_full_node_said_before() {
+    let mut provider = Provider::new();
+    let source = provider.source.unwrap();
+    provider.now += Duration::from_secs(30);
+    // Both come in one batch, so the machine has not been polled in between.
+    provider.hand(Input::Woke);
+    provider.announce(source, "a1");
     assert_eq!((provider.ask(), &provider.told[..]), (None, &[][..]));
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use kestrel_basechain::{Config, Order, Process};
 use kestrel_node::api::ProvidersReply;
 use kestrel_node::{Clock, Hooks, Node, SystemClock};
-use kestrel_protocol::{Done, Evidence, Input, Machine, Now, Reason, State, Tap};
+use kestrel_protocol::{Done, Evidence, Input, Machine, Message, Now, Reason, State, Tap};
 use kestrel_provider::{Login, Rpc};
 use kestrel_traffic::Load;
 
@@ -92,6 +92,33 @@ fn a_provider_rides_out_a_restart_of_its_full_node_with_a_new_cookie() {
     bench.base = eventually(|| Process::start(config.clone()).map_err(|error| error.to_string()));
     bench.mine(Order::extend(2, LOAD));
     bench.expect_current(&node);
+}
+
+/// Counts the tips that a provider's machine is told.
+struct CountTips(Arc<AtomicU64>);
+
+impl Tap for CountTips {
+    fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
+        match &input {
+            Input::Connected { .. } => self.0.store(0, Ordering::SeqCst),
+            Input::Received { message: Message::Tip { .. }, .. } => {
+                self.0.fetch_add(1, Ordering::SeqCst);
+            }
+            _ => {}
+        }
+        machine.handle(now, input);
+    }
+}
+
+#[test]
+fn a_provider_keeps_hearing_from_its_full_node_while_no_block_comes() {
+    let (bench, tips) = (Bench::new(1), Arc::<AtomicU64>::default());
+    let hooks = Hooks { tap: Box::new(CountTips(tips.clone())), ..bench.hooks() };
+    let _provider = bench.provider_with(0, bench.config("p0"), rpc(&bench.base), hooks);
+    eventually(|| match tips.load(Ordering::SeqCst) {
+        3.. => Ok(()),
+        count => Err(format!("{count} tips over one link")),
+    });
 }
 
 #[test]

@@ -79,6 +79,8 @@ pub struct Process {
     tick_at: Nanos,
     /// The connection to the full node, and when that has answered all that it was asked.
     source: Option<(PeerId, Nanos)>,
+    /// When the full node next names its tip, if that has not changed.
+    poll_at: Nanos,
     status: Option<Status>,
     /// What the last reply said: its state, and its block if that was confirmed.
     replied: Option<(State, Option<BlockId>)>,
@@ -98,6 +100,7 @@ impl Process {
             started: now,
             tick_at: now,
             source: None,
+            poll_at: NEVER,
             status: None,
             replied: None,
             marks: Marks::default(),
@@ -128,10 +131,13 @@ impl Process {
         self.machine.providers().into_iter().map(brief).collect()
     }
 
-    /// The machine's deadline, or the moment when a confirmed reply lapses.
+    /// The machine's deadline, the end of a poll, or the moment when a confirmed reply lapses.
     pub fn alarm(&self) -> Nanos {
         let lapses = self.status.filter(|_| self.is_synced());
-        lapses.map_or(NEVER, |status| self.at(status.valid_until)).min(self.tick_at)
+        lapses
+            .map_or(NEVER, |status| self.at(status.valid_until))
+            .min(self.tick_at)
+            .min(self.poll_at)
     }
 
     fn at(&self, elapsed: Duration) -> Nanos {
@@ -140,6 +146,9 @@ impl Process {
     }
 
     pub fn on_alarm(&mut self, host: &mut Hardware, context: &mut Context) {
+        if context.now >= self.poll_at {
+            self.announce_tip(host, context);
+        }
         if context.now >= self.tick_at {
             self.handle(Input::Tick, host, context);
         }

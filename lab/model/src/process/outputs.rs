@@ -1,5 +1,6 @@
 //! Carries out what the machine asks, and plays a provider's full node.
 
+use kestrel_protocol::limits::SOURCE_POLL;
 use kestrel_protocol::{Command, Event, Input, Job, Message, Output, Service, Target};
 use kestrel_scenario::Seen;
 use kestrel_wallet::query::{self, Answer, Query};
@@ -127,6 +128,7 @@ impl Process {
     /// Tells a provider's machine where its full node stands.
     pub fn announce_tip(&mut self, host: &mut Hardware, context: &mut Context) {
         if let Some(tip) = &host.full_node {
+            self.poll_at = context.now + SOURCE_POLL.as_nanos() as Nanos;
             self.source_says(full_node::announcement(tip), rpc_cost(0), host, context);
         }
     }
