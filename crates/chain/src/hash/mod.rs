@@ -64,21 +64,59 @@ mod tests {
 
     use super::*;
 
+    /// Up to two blocks past the longest message that goes in a lane.
+    const LENGTHS: std::ops::RangeInclusive<usize> = 0..=18 * 64;
+
+    /// No two messages are alike, so a hash that comes out of the wrong lane shows.
+    fn assert_batch_agrees(lengths: impl IntoIterator<Item = usize> + Clone + std::fmt::Debug) {
+        let message = |(number, length): (usize, usize)| {
+            Vec::from_iter((0..length).map(|at| (at * at / 7 + number * (at + 1)) as u8))
+        };
+        let messages = Vec::from_iter(lengths.clone().into_iter().enumerate().map(message));
+        let mut hashes = vec![Vec::new(); messages.len()];
+        many(messages.iter().map(Vec::as_slice).enumerate(), |at, hash| hashes[at].push(hash));
+        let expected = messages.iter().map(|message| vec![one(message)]);
+        assert!(hashes.into_iter().eq(expected), "lengths {lengths:?}");
+    }
+
     #[test]
-    fn a_batch_of_every_length_agrees_with_sha2() {
-        let bytes: Vec<u8> = (0..3000u32).map(|at| (at * at / 7) as u8).collect();
-        let message = |length: usize| &bytes[length..][..length];
-        let mut hashes = vec![[0; 32]; 1500];
-        many((0..1500).map(|length| (length, message(length))), |length, hash| {
-            hashes[length] = hash
-        });
-        assert!(hashes.iter().enumerate().all(|(length, hash)| *hash == one(message(length))));
+    fn every_length_agrees_with_sha2_in_every_lane() {
+        assert_batch_agrees(LENGTHS);
+        LENGTHS.for_each(|length| assert_batch_agrees([length; 16]));
+    }
+
+    /// Lanes that finish early must keep their state while the others go on.
+    #[test]
+    fn mixed_lengths_around_the_padding_agree_with_sha2_in_batches_of_every_size() {
+        let edges =
+            Vec::from_iter(LENGTHS.filter(|length| matches!(length % 64, 0 | 55 | 56 | 63)));
+        for count in 0..=33 {
+            for step in [1, 3, 7] {
+                for first in 0..edges.len() {
+                    let lengths = edges.iter().copied().cycle().skip(first).step_by(step);
+                    assert_batch_agrees(Vec::from_iter(lengths.take(count)));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn every_count_of_pairs_agrees_with_sha2() {
+        let nodes = Vec::from_iter((0..50u8).map(|at| [one(&[at]), one(&[at, at])]));
+        for count in 0..=nodes.len() {
+            let mut parents = vec![[7; 32]];
+            pairs(&nodes[..count], &mut parents);
+            let expected = nodes[..count].iter().map(|pair| one(pair.as_flattened()));
+            assert!(parents.into_iter().eq([[7; 32]].into_iter().chain(expected)), "{count} pairs");
+        }
     }
 
     #[test]
     fn a_search_finds_the_lowest_nonce_at_any_offset() {
-        for at in 0..=146 {
-            let mut message = [0xa5; 150];
+        // The padding shares the last block, just fails to, or has one to itself.
+        let places = [119, 120, 128].map(|length| (0..=length - 4).map(move |at| (length, at)));
+        for (length, at) in places.into_iter().flatten() {
+            let mut message = vec![0xa5; length];
             let (nonce, hash) = search(&mut message, at, 0x4b).unwrap();
             assert_eq!(search_one_by_one(&mut message, at, 0x4b), Some((nonce, hash)));
             assert_eq!((one(&message), hash[0]), (hash, 0x4b));
@@ -91,13 +129,6 @@ mod tests {
             let mut hashes = vec![[0; 32]; messages.len()];
             many(messages.iter().map(Vec::as_slice).enumerate(), |at, hash| hashes[at] = hash);
             prop_assert!(hashes.into_iter().eq(messages.iter().map(|message| one(message))));
-        }
-
-        #[test]
-        fn pairs_agree_with_sha2(nodes in prop::collection::vec(any::<[Hash; 2]>(), 0..50)) {
-            let mut parents = Vec::new();
-            pairs(&nodes, &mut parents);
-            prop_assert!(parents.into_iter().eq(nodes.iter().map(|pair| one(pair.as_flattened()))));
         }
     }
 }
