@@ -37,7 +37,8 @@ impl FileError {
 
 /// Reads a TOML file. `kind` names it in errors, which give a line's number but never quote it, as it may be secret.
 pub fn read_toml<T: DeserializeOwned>(path: &Path, kind: &'static str) -> Result<T, FileError> {
-    parse(&read_text(path, kind)?, path, kind)
+    let text = read_text(path, kind)?;
+    toml::from_str(&text).map_err(|error| located(&error, &text, path, kind))
 }
 
 /// Reads a file that [`versioned`] made.
@@ -50,13 +51,12 @@ pub(crate) fn read_versioned<T: DeserializeOwned>(
         version: u32,
     }
     let text = read_text(path, kind)?;
-    match parse::<Head>(&text, path, kind)?.version {
+    let invalid = |error| located(&error, &text, path, kind);
+    match toml::from_str::<Head>(&text).map_err(invalid)?.version {
         VERSION => {
-            let mut table: toml::Table = parse(&text, path, kind)?;
-            table.remove("version");
-            table.try_into().map_err(|error| {
-                FileError::invalid(path, kind, error.to_string().trim().replace('\n', " "))
-            })
+            let mut table = toml::de::DeTable::parse(&text).map_err(invalid)?;
+            table.get_mut().remove("version");
+            T::deserialize(toml::de::Deserializer::from(table)).map_err(invalid)
         }
         version => Err(FileError::Version { path: path.to_owned(), version }),
     }
@@ -80,12 +80,16 @@ fn read_text(path: &Path, kind: &'static str) -> Result<String, FileError> {
         .map_err(|_| FileError::invalid(path, kind, "it is not UTF-8 text; save it as UTF-8"))
 }
 
-fn parse<T: DeserializeOwned>(text: &str, path: &Path, kind: &'static str) -> Result<T, FileError> {
-    toml::from_str(text).map_err(|error| {
-        let start = error.span().map_or(0, |span| span.start);
-        let line = 1 + text.bytes().take(start).filter(|&byte| byte == b'\n').count();
-        FileError::invalid(path, kind, format!("line {line}: {}", error.message()))
-    })
+fn located(error: &toml::de::Error, text: &str, path: &Path, kind: &'static str) -> FileError {
+    let start = error.span().map_or(0, |span| span.start);
+    let line = text.bytes().take(start).filter(|&byte| byte == b'\n').count();
+    // A paste from a web page brings these along, and the parser's complaint makes no sense of them.
+    let is_unseen = |c: char| !c.is_ascii() && c.is_whitespace();
+    let hint = match text.lines().nth(line).is_some_and(|line| line.contains(is_unseen)) {
+        true => " (the line has a no-break space or the like; type its spaces again)",
+        false => "",
+    };
+    FileError::invalid(path, kind, format!("line {}: {}{hint}", line + 1, error.message()))
 }
 
 /// Writes a file that only its owner can read. Its name appears once all its bytes are on disk.

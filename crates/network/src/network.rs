@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::file::{FileError, read_versioned, versioned, write_public};
 use crate::{Endpoint, Notice, PublicKey, Roster, RosterError};
 
+const MAX_PREFIX_BYTES: usize = 16;
+
 /// The fields are written in this order, so a file that is cut short lacks its checkpoint and is refused.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -54,6 +56,10 @@ pub enum NetworkError {
     Roster(#[from] RosterError),
     #[error("the checkpoint is not the block of the genesis")]
     Checkpoint,
+    #[error(
+        "coin_prefix {0:?} is not 1 to {MAX_PREFIX_BYTES} lower-case letters or digits, such as \"bc\""
+    )]
+    CoinPrefix(String),
     #[error("the release snapshot is older than the genesis")]
     Release,
     #[error("{0} is a private address, which nodes dial only with `private_addresses = true`")]
@@ -83,6 +89,12 @@ impl Network {
         self.chain.validate()?;
         self.genesis.validate()?;
         self.roster.validate()?;
+        // The prefix chooses the wallet's keys, and another spelling would pass for a test chain's.
+        let prefix = &self.coin_prefix;
+        let plain = prefix.bytes().all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit());
+        if !plain || !(1..=MAX_PREFIX_BYTES).contains(&prefix.len()) {
+            return Err(NetworkError::CoinPrefix(prefix.clone()));
+        }
         let Checkpoint { id, header, times, .. } = self.checkpoint;
         if id != self.genesis.block || header.block_hash() != id.hash || times[0] != header.time {
             return Err(NetworkError::Checkpoint);

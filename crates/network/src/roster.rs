@@ -60,7 +60,9 @@ pub fn check_addresses(addresses: &[Endpoint]) -> Result<(), RosterError> {
 
 impl Provider {
     pub fn validate(&self) -> Result<(), RosterError> {
-        let plain = self.name.chars().all(|c| c.is_alphanumeric() || " .-_".contains(c));
+        // Unicode's identifiers add the marks that accents and many scripts are written with.
+        let is_letter = |c: char| c.is_alphanumeric() || unicode_ident::is_xid_continue(c);
+        let plain = self.name.chars().all(|c| is_letter(c) || " .-_".contains(c));
         if !plain || !(1..=MAX_NAME_CHARS).contains(&self.name.chars().count()) {
             return Err(RosterError::Name(self.name.clone()));
         }

@@ -72,9 +72,22 @@ fn a_network_file_that_is_cut_short_or_wrong_is_refused() {
         ("p1.example.org:7411", "p1.example.org", "HOST:PORT"),
         ("p1.example.org", "192.168.0.2", "private_addresses"),
         ("nonce = 2", "nonce = 3", "checkpoint"),
+        ("bcrt", "BC", "coin_prefix"),
+        ("bcrt", "bc.", "coin_prefix"),
+        ("bcrt", "", "coin_prefix"),
+        ("mark = \"4b\"", "mark = 75", "line 4: "),
+        ("mark = ", "mark\u{a0}= ", "no-break space"),
     ] {
         let error = read(text.replace(from, to)).unwrap_err();
         assert!(error.contains(complaint), "{error}");
+    }
+}
+
+#[test]
+fn a_name_may_have_combining_marks() {
+    for name in ["Zoe\u{308}", "प्रदाता", "ผู้ให้บริการ"] {
+        let network = read(network().to_toml().replace("provider 1", name)).unwrap();
+        assert_eq!(network.roster.providers[0].name, name);
     }
 }
 
