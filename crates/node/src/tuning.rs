@@ -1,54 +1,63 @@
-//! Hints to Linux's allocator and scheduler, which have no safe wrappers. Elsewhere they do nothing.
+//! Hints to Linux's allocator and scheduler. Elsewhere they do nothing.
 //!
 //! A node's memory comes in bursts, at a catch-up or a reorganisation, and glibc keeps the high-water mark of
 //! each thread's arena for good. `journal/node-memory.md` and `journal/node-threads.md` have the measurements.
-#![allow(unsafe_code)]
 
-/// Up to this much, a node keeps its free pages: the next block would fault them in again while a trader waits.
+pub use system::{prefer_short_turns, share_one_arena, trim};
+
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+mod system {
+    pub fn share_one_arena() {}
+    pub fn trim() {}
+    pub fn prefer_short_turns() {}
+}
+
+/// Neither `rustix` nor `nix` wraps `mallopt`, `malloc_trim` or `sched_setattr`, so these are called directly.
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
-const UNTRIMMED_BYTES: usize = 10 << 20;
+mod system {
+    /// Up to this much, a node keeps its free pages: the next block would fault them in again while a trader waits.
+    const UNTRIMMED_BYTES: usize = 10 << 20;
+    /// More than any buffer for a block takes.
+    const MAPPED_BYTES: i32 = 4 << 20;
+    const KEPT_BYTES: i32 = 16 << 20;
+    const TURN_NS: u64 = 300_000;
 
-/// Only the main arena can be trimmed in full, so all threads of the process share it from here on.
-///
-/// It also keeps what is freed until [`trim`], so that each block of a burst reuses the pages of the last.
-pub fn share_one_arena() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    // SAFETY: each call takes no pointers, and sets one integer under the allocator's lock.
-    unsafe {
-        /// More than any buffer for a block takes.
-        const MAPPED_BYTES: i32 = 4 << 20;
-        const KEPT_BYTES: i32 = 16 << 20;
-        libc::mallopt(libc::M_ARENA_MAX, 1);
-        libc::mallopt(libc::M_MMAP_THRESHOLD, MAPPED_BYTES);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, KEPT_BYTES);
+    /// Only the main arena can be trimmed in full, so all threads of the process share it from here on.
+    ///
+    /// It also keeps what is freed until [`trim`], so that each block of a burst reuses the pages of the last.
+    pub fn share_one_arena() {
+        for (option, value) in [
+            (libc::M_ARENA_MAX, 1),
+            (libc::M_MMAP_THRESHOLD, MAPPED_BYTES),
+            (libc::M_TRIM_THRESHOLD, KEPT_BYTES),
+        ] {
+            // SAFETY: the call takes no pointers, and sets one integer under the allocator's lock.
+            #[expect(unsafe_code)]
+            let _ = unsafe { libc::mallopt(option, value) };
+        }
     }
-}
 
-/// Returns free pages to the system, if the process holds more than `UNTRIMMED_BYTES`. They cost a fault
-/// each when next used, so call it between bursts.
-pub fn trim() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    if private_bytes().is_none_or(|bytes| bytes > UNTRIMMED_BYTES) {
-        // SAFETY: the call takes no pointers, touches only free chunks, and locks each arena while it does.
-        unsafe { libc::malloc_trim(0) };
+    /// Returns free pages to the system, if the process holds more than `UNTRIMMED_BYTES`. They cost a fault
+    /// each when next used, so call it between bursts.
+    pub fn trim() {
+        if private_bytes().is_none_or(|bytes| bytes > UNTRIMMED_BYTES) {
+            // SAFETY: the call takes no pointers, touches only free chunks, and locks each arena while it does.
+            #[expect(unsafe_code)]
+            let _ = unsafe { libc::malloc_trim(0) };
+        }
     }
-}
 
-/// Resident memory that no file backs.
-#[cfg(all(target_os = "linux", target_env = "gnu"))]
-fn private_bytes() -> Option<usize> {
-    let statm = std::fs::read_to_string("/proc/self/statm").ok()?;
-    let pages = |field| statm.split(' ').nth(field)?.parse::<usize>().ok();
-    let (resident, file_backed) = (pages(1)?, pages(2)?);
-    Some(resident.saturating_sub(file_backed) * rustix::param::page_size())
-}
+    /// Resident memory that no file backs.
+    fn private_bytes() -> Option<usize> {
+        let statm = std::fs::read_to_string("/proc/self/statm").ok()?;
+        let pages = |field| statm.split(' ').nth(field)?.parse::<usize>().ok();
+        let (resident, file_backed) = (pages(1)?, pages(2)?);
+        Some(resident.saturating_sub(file_backed) * rustix::param::page_size())
+    }
 
-/// Asks for short turns on the CPU, which lets this thread cut in when it wakes behind a busy one. It gets no
-/// larger share, and needs no privilege. Kernels before 6.12 ignore the request.
-pub fn prefer_short_turns() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    {
-        const TURN_NS: u64 = 300_000;
+    /// Asks for short turns on the CPU, which lets this thread cut in when it wakes behind a busy one. It gets no
+    /// larger share, and needs no privilege. Kernels before 6.12 ignore the request.
+    pub fn prefer_short_turns() {
         let request = libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,
             sched_policy: libc::SCHED_OTHER as u32,
@@ -61,6 +70,7 @@ pub fn prefer_short_turns() {
             sched_period: 0,
         };
         // SAFETY: the kernel only reads `request`, which is live and states its own size.
+        #[expect(unsafe_code)]
         unsafe {
             // An operator who chose another policy keeps it.
             if libc::sched_getscheduler(0) == libc::SCHED_OTHER {
@@ -68,15 +78,15 @@ pub fn prefer_short_turns() {
             }
         }
     }
-}
 
-#[cfg(all(test, target_os = "linux", target_env = "gnu"))]
-mod tests {
-    use super::*;
+    #[cfg(test)]
+    mod tests {
+        use super::*;
 
-    #[test]
-    fn touched_pages_count_as_private() {
-        let touched = std::hint::black_box(vec![1u8; 2 * UNTRIMMED_BYTES]);
-        assert!(private_bytes().unwrap() >= touched.len());
+        #[test]
+        fn touched_pages_count_as_private() {
+            let touched = std::hint::black_box(vec![1u8; 2 * UNTRIMMED_BYTES]);
+            assert!(private_bytes().unwrap() >= touched.len());
+        }
     }
 }
