@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use kestrel_network::Network;
-use kestrel_store::{Disk, Folder};
+use kestrel_store::{Disk, Folder, replace_file};
 
 use crate::Error;
 use crate::limits::{LOCK_PAUSE, LOCK_TRIES};
@@ -55,7 +55,7 @@ impl LockedFolder {
             Ok(kept) if kept.id() != network.id() => {
                 return Err(Error::OtherNetwork { path: path.to_owned(), name: kept.name });
             }
-            _ => self.write(NETWORK_FILE, network.to_toml().trim_end()),
+            _ => keep_copy(&self.folder, network),
         }
         Ok(())
     }
@@ -75,13 +75,14 @@ impl LockedFolder {
         self.write(ADDRESS_FILE, &api.to_string());
     }
 
-    /// None of these files needs to survive a power cut, and a full disk must not keep the node from following the chain.
+    /// For files that the next start makes again, and that therefore need not survive a power cut.
     fn write(&self, name: &str, line: &str) {
         let draft = format!("{name}.draft");
         let write = || -> io::Result<()> {
             self.folder.create(&draft)?.append(format!("{line}\n").as_bytes())?;
             self.folder.rename(&draft, name)
         };
+        // A full disk must not keep the node from following the chain.
         if let Err(error) = write() {
             tracing::error!(file = name, %error, "cannot write to the data folder, so commands may not reach this node");
         }
@@ -95,6 +96,13 @@ impl LockedFolder {
 impl Drop for LockedFolder {
     fn drop(&mut self) {
         self.withdraw_address();
+    }
+}
+
+/// Synced, because a start with no argument has no other copy to turn to.
+fn keep_copy(disk: &dyn Disk, network: &Network) {
+    if let Err(error) = replace_file(disk, NETWORK_FILE, network.to_toml().as_bytes()) {
+        tracing::error!(%error, "cannot keep a copy of the network file, so name it again at the next start");
     }
 }
 
@@ -115,4 +123,22 @@ pub fn read_token(folder: &Path) -> Option<String> {
 
 fn read_line(folder: &Path, name: &str) -> Option<String> {
     Some(fs::read_to_string(folder.join(name)).ok()?.trim().to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_store::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn the_copy_of_the_network_file_survives_a_power_cut() {
+        let network = crate::fixtures::network();
+        for seed in 0..20 {
+            let disk = MemoryDisk::new();
+            keep_copy(&disk, &network);
+            disk.lose_power(seed);
+            assert_eq!(disk.map(NETWORK_FILE).unwrap(), network.to_toml(), "seed {seed}");
+        }
+    }
 }

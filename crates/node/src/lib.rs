@@ -14,6 +14,8 @@ mod clock;
 mod config;
 mod driver;
 mod error;
+#[cfg(test)]
+mod fixtures;
 pub mod folder;
 mod handle;
 mod hooks;

@@ -89,11 +89,44 @@ impl Board {
     pub fn read(&self, clock: &dyn Clock) -> View {
         // In this order, a renewed lease is never paired with a status from before the sleep,
         // and a sleep between two of the steps is seen.
-        let lease_end = Duration::from_micros(self.lease_end.load(Ordering::Acquire));
+        let lease_end = self.lease_end();
         let (status, ledger) = self.latest.borrow().clone();
         let now = clock.elapsed();
         let reason = if now >= lease_end { Reason::Starting } else { status.reason_at(now) };
         View { reason, ledger, target: status.target }
+    }
+
+    /// Runs `read` on `view`, and returns the view to answer with. A slow disk can make a read outlast the
+    /// lease, and then the view is confirmed only if it still is the shown one.
+    pub fn read_within_lease<T>(
+        &self,
+        mut view: View,
+        clock: &dyn Clock,
+        read: impl FnOnce(&LedgerView) -> T,
+    ) -> (View, T) {
+        let began = clock.elapsed();
+        let result = read(&view.ledger);
+        if view.is_synced() && clock.elapsed() >= began + LEASE {
+            let now = self.read(clock);
+            let moved_on = now.is_synced() && now.block() != view.block();
+            view.reason = if moved_on { Reason::CatchingUp } else { now.reason };
+        }
+        (view, result)
+    }
+
+    /// Wakes those who wait whenever the lease has run out, which a stalled driver cannot do itself.
+    pub async fn watch_lease(&self, clock: &dyn Clock) {
+        loop {
+            let left = self.lease_end().saturating_sub(clock.elapsed());
+            if left.is_zero() {
+                self.latest.send_modify(|_| {});
+            }
+            tokio::time::sleep(if left.is_zero() { LEASE } else { left }).await;
+        }
+    }
+
+    fn lease_end(&self) -> Duration {
+        Duration::from_micros(self.lease_end.load(Ordering::Acquire))
     }
 
     /// The first view that `accept` takes. It is asked again whenever the view may have changed.
@@ -117,5 +150,72 @@ fn starting(ledger: &LedgerView) -> Status {
         block: ledger.block(),
         target: ledger.block(),
         valid_until: Duration::ZERO,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use kestrel_store::{MemoryDisk, Store};
+    use tokio::time::{Instant, sleep, timeout};
+
+    use super::*;
+    use crate::limits::PULSE;
+    use crate::{fixtures, store_options};
+
+    /// The runtime's clock, and any time that a test adds to it.
+    struct Paused(Instant, AtomicU64);
+
+    impl Clock for Paused {
+        fn elapsed(&self) -> Duration {
+            self.0.elapsed() + Duration::from_secs(self.1.load(Ordering::Relaxed))
+        }
+
+        fn wall(&self) -> Duration {
+            self.elapsed()
+        }
+    }
+
+    fn synced() -> (Board, Paused) {
+        let options = store_options(&fixtures::network());
+        let ledger = Store::open(Arc::new(MemoryDisk::new()), options).unwrap().view().clone();
+        let status =
+            Status { reason: Reason::Current, valid_until: Duration::MAX, ..starting(&ledger) };
+        let (board, clock) = (Board::new(ledger), Paused(Instant::now(), AtomicU64::new(0)));
+        board.publish(status, |_| None);
+        board.renew(clock.elapsed(), &clock);
+        (board, clock)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_poll_ends_when_the_driver_stalls() {
+        let node = Arc::new(synced());
+        let (watcher, poller, (board, clock)) = (node.clone(), node.clone(), &*node);
+        tokio::spawn(async move { watcher.0.watch_lease(&watcher.1).await });
+        let poll = tokio::spawn(async move {
+            poller.0.wait(&poller.1, |view| !view.is_synced()).await;
+            poller.1.elapsed()
+        });
+        for _ in 0..10 {
+            sleep(PULSE).await;
+            board.renew(clock.elapsed(), clock);
+        }
+        assert_eq!(timeout(100 * LEASE, poll).await.unwrap().unwrap(), 10 * PULSE + LEASE);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_that_outlasts_the_lease_is_confirmed_only_if_its_view_still_is() {
+        for (seconds, renewed, confirmed) in [(0, false, true), (9, true, true), (9, false, false)]
+        {
+            let (board, clock) = synced();
+            let (view, ()) = board.read_within_lease(board.read(&clock), &clock, |_| {
+                clock.1.store(seconds, Ordering::Relaxed);
+                if renewed {
+                    board.renew(clock.elapsed(), &clock);
+                }
+            });
+            assert_eq!(view.is_synced(), confirmed, "{seconds} s, renewed: {renewed}");
+        }
     }
 }

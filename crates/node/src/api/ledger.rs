@@ -131,8 +131,10 @@ async fn balances(
     }
 
     let view = poll.view(&handle).await;
-    let balances = asked.into_iter().map(|(text, owner)| Ok((text, view.ledger.balance(&owner)?)));
-    let balances = balances.collect::<Result<_, kestrel_store::Error>>();
+    let (view, balances) = handle.board().read_within_lease(view, handle.clock(), |ledger| {
+        let balances = asked.into_iter().map(|(text, owner)| Ok((text, ledger.balance(&owner)?)));
+        balances.collect::<Result<_, kestrel_store::Error>>()
+    });
     let balances = match balances {
         Ok(balances) => balances,
         Err(damage) => return Ok(damaged(&handle, view, &damage)),

@@ -47,7 +47,9 @@ async fn reinstall(handle: &Handle, pin: Pin) -> bool {
         return false;
     };
     blocking(move || {
-        Folder::open(folder).is_ok_and(|folder| pin.reinstall(&shipped, &folder).is_ok())
+        let Ok(folder) = Folder::open(folder) else { return false };
+        let installed = pin.reinstall(&shipped, &folder);
+        installed.inspect_err(|error| tracing::warn!(%error, "going on without that file")).is_ok()
     })
     .await
 }

@@ -150,9 +150,6 @@ impl Book {
 
 #[cfg(test)]
 mod tests {
-    use bitcoin::hashes::Hash;
-    use kestrel_chain::{Checkpoint, Params, Txid};
-    use kestrel_ledger::Genesis;
     use kestrel_network::Provider;
 
     use super::*;
@@ -177,24 +174,10 @@ mod tests {
     }
 
     fn book() -> Book {
-        let checkpoint = Checkpoint::genesis(
-            bitcoin::constants::genesis_block(bitcoin::Network::Regtest).header,
-        );
         let network = Network {
-            name: "test".into(),
-            mark: 0,
-            coin_prefix: "bcrt".into(),
-            private_addresses: false,
             maintainer: Some((&key(MAINTAINER)).into()),
-            release: None,
             roster: roster(5, &[1, 2]),
-            chain: Params::bitcoin_regtest(),
-            genesis: Genesis {
-                block: checkpoint.id,
-                txid: Txid::all_zeros(),
-                allocations: Vec::new(),
-            },
-            checkpoint,
+            ..crate::fixtures::network()
         };
         Book::new(Arc::new(network), Notices::default())
     }
