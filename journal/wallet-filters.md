@@ -31,6 +31,13 @@ costs at most its own filter's bytes, and nobody needs to be convicted.
 good. So each has its own, and one that returns is searched from where it left off. The balance's block waits 5 s for the slowest, since
 waiting longer would let one liar freeze it, and the reply counts the providers that were not heard.
 
+**A limit on the lead.** That wait was not enough for a long search. A liar that claims empty filters has nothing to send, so it reached
+the tip at once, and 5 s later the restore was over. Honest providers that were 10,000 blocks behind it were then moved up, and what lay in
+between was lost. Waiting for whoever makes progress would let a slow liar hold a restore for ever. So no provider is searched more than
+128 blocks past the balance's block. By arithmetic a liar can then make a million blocks take 11 to 22 hours, and an honest provider needs
+up to 3.3 Mbit/s to keep pace. One that is slower only falls behind, since blocks are dropped only from a provider that is failing, and
+only if most have searched them.
+
 **Tags, not whole blocks.** Fetching the block would hide which transaction matched, at 30 to 70 times the bytes of one answer, and the
 providers' lines are the scarce thing. A tag hides little, and the guide says so.
 

@@ -72,3 +72,26 @@ requires the result of an undisturbed restore.
 
 Reading everything again at each start needs no new record and mends existing files. It raised the start of a wallet with
 100,000 swaps from 1.7 s to 3.0 s at best, both on a busy machine.
+
+## Transactions that are found out of order
+
+A search that starts too late, or one that a liar leads, shows a transaction without those before it. Items were told apart by
+whether all inputs were the wallet's, which such a search can't know. So an open offer became a receipt for good, and its tokens
+counted as spendable.
+
+Items can't be removed, since clients hold their ids. Holding every item back until all providers have been searched would let one liar
+freeze the history. So the wallet now goes by what a transaction shows by itself. An offer's output is on the offer branch, and a sale has
+the price where a cancellation has the tokens. An offer whose end was found first takes over that item. Tests require the history of an
+undisturbed restore after every starting height, and after a liar that hides or shows each block in turn.
+
+A second random test runs a copy of a wallet beside the original, and restores, restarts and misleads it. It found one more wrong answer:
+with its tokens unknown, a sale whose fee outweighed its price read as a purchase.
+
+Found by reading, each with a test:
+
+| Wrong answer | Cause | Now |
+|---|---|---|
+| A backup missed base coin | A wallet that had handed out no address skipped the search, though another copy had | It skips only what came before its first synced block |
+| A backup sold the same tokens again | Its live quotes came back | They are cancelled |
+| A sold offer read as open after a restart | It was guessed from the transactions found so far | The ledger's answer is saved |
+| Tokens that had come to a coin address read as 0, and a void payload as a receipt | The payload was trusted by the key's branch alone | The first is unknown. The second needs a transfer or a recovery to have spent it |

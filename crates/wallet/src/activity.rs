@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{Change, Event, Kind, State};
 use crate::graph::Known;
-use crate::keys::Branch;
+use crate::keys::KeyId;
 use crate::limits::{FINAL_DEPTH, MAX_EVENTS};
 use crate::quote::Quoted;
 use crate::record::Record;
@@ -30,6 +30,7 @@ pub(crate) struct Negotiation {
     pub quoted: Option<Quoted>,
 }
 
+#[derive(Default)]
 pub(crate) struct Activity {
     /// None for what came from elsewhere, whose kind follows from its legs.
     pub kind: Option<Kind>,
@@ -42,12 +43,13 @@ pub(crate) struct Activity {
     pub abandoned: bool,
     /// As last announced.
     pub state: Option<State>,
+    /// Whether its offer's tokens were in the ledger, when the wallet last had that at its tip.
+    pub is_live: Option<bool>,
 }
 
 impl Activity {
     pub fn new(kind: Option<Kind>, time: u64, to: Option<String>) -> Self {
-        let (txs, offers) = (Vec::new(), Vec::new());
-        Self { kind, time, to, txs, offers, negotiation: None, abandoned: false, state: None }
+        Self { kind, time, to, ..Self::default() }
     }
 }
 
@@ -56,6 +58,8 @@ pub(crate) struct Activities {
     /// Ids count from 1.
     items: Vec<Activity>,
     pub listed: BTreeMap<OutPoint, u64>,
+    /// The keys of those outputs.
+    pub offer_keys: BTreeSet<KeyId>,
     /// Items whose state can change without a reorganisation.
     pub unsettled: BTreeSet<u64>,
     stale: BTreeSet<u64>,
@@ -82,7 +86,9 @@ impl Activities {
     }
 
     pub fn list(&mut self, id: u64, outpoint: OutPoint, offer: Option<Offer>) -> Option<()> {
-        self.edit(id)?.offers.push((outpoint, offer));
+        let activity = self.edit(id)?;
+        activity.kind = Some(Kind::Sell);
+        activity.offers.push((outpoint, offer));
         self.listed.insert(outpoint, id);
         Some(())
     }
@@ -130,62 +136,6 @@ impl Wallet {
         self.activities.last_id()
     }
 
-    /// Whether a transaction that this wallet did not sign may spend outputs of its own that the
-    /// search has yet to find. What it is can't be told until then, and an item is for ever.
-    fn awaits_search(&self, known: &Known) -> bool {
-        let spends_own = || {
-            known.moved.as_ref().is_some_and(|moved| !moved.spent.is_empty())
-                || known.spends().any(|from| self.own_key(&from).is_some())
-                || known.tx.output.iter().any(|output| {
-                    // No other payer is ever given these.
-                    let branch = self.keys.owner(&output.script_pubkey).map(|key| key.branch);
-                    matches!(branch, Some(Branch::CoinChange | Branch::TokenChange | Branch::Offer))
-                })
-        };
-        known.activity.is_none()
-            && known.block.is_some_and(|block| block.height > self.position.scanned)
-            && (self.position.rescanning_from.is_some() || spends_own())
-    }
-
-    /// Adopts all that is in the blocks above height `after` and up to `searched`, oldest first.
-    pub(crate) fn adopt_searched(&mut self, after: u32, searched: u32) {
-        let blocks = self.graph.placed_between(after, searched);
-        blocks.collect::<Vec<_>>().into_iter().for_each(|block| self.adopt(block, true));
-    }
-
-    /// Gives an item to each transaction in a placed block that this wallet did not sign.
-    pub(crate) fn adopt(&mut self, block: BlockId, is_searched: bool) {
-        let contents = &self.graph.blocks[&block];
-        let time = contents.time.into();
-        for txid in contents.txids.clone() {
-            let known = &self.graph.txs[&txid];
-            if known.activity.is_some() || !is_searched && self.awaits_search(known) {
-                continue;
-            }
-            let own = self.is_all_own(known);
-            let listed = known.spends().find_map(|from| self.activities.listed.get(&from).copied());
-            let offered = known.tx.output.iter().position(|output| {
-                self.keys
-                    .owner(&output.script_pubkey)
-                    .is_some_and(|key| key.branch == Branch::Offer)
-            });
-            if let Some(id) = listed.filter(|_| own && self.is_to_self(known)) {
-                self.record(Record::Linked { id, txid, role: Role::Cancel });
-            } else if let Some(vout) = offered.filter(|_| own && self.is_to_self(known)) {
-                let id = self.open_activity(Some(Kind::Sell), time, None);
-                self.record(Record::Linked { id, txid, role: Role::Split });
-                self.record(Record::Listed {
-                    id,
-                    outpoint: OutPoint::new(txid, vout as u32),
-                    offer: None,
-                });
-            } else if self.has_own_part(known) {
-                let id = self.open_activity(None, time, None);
-                self.record(Record::Linked { id, txid, role: Role::Deal });
-            }
-        }
-    }
-
     /// Has the next [`Wallet::restate`] look at the items that a transaction bears on.
     pub(crate) fn unsettle(&mut self, txid: Txid) {
         let Activities { listed, stale, .. } = &mut self.activities;
@@ -200,8 +150,16 @@ impl Wallet {
         for id in std::mem::take(&mut self.activities.stale) {
             let activity = self.activities.get(id).expect("only items go stale");
             let (state, _) = self.assess(activity);
+            let is_live = self
+                .listing(activity)
+                .filter(|_| state == State::Signed && self.has_entries_at_tip());
+            let is_live = is_live.map(|(lot, _)| self.entries.contains_key(lot));
+            let is_live = is_live.filter(|&is_live| activity.is_live != Some(is_live));
             if activity.state != Some(state) {
                 self.record(Record::Changed { id, state, block: self.position.tip() });
+            }
+            if let Some(is_live) = is_live {
+                self.record(Record::Stocked { id, is_live });
             }
             match state {
                 State::Final | State::Conflicted | State::Cancelled => {
@@ -228,16 +186,18 @@ impl Wallet {
 
     /// An item's state, and the transaction that decides it.
     pub(crate) fn assess(&self, activity: &Activity) -> (State, Option<Txid>) {
-        let spenders =
-            activity.offers.iter().flat_map(|(outpoint, _)| self.graph.spenders(outpoint));
-        let spenders = spenders.filter(|(_, known)| !known.dead && known.was_mined);
-        let spender = spenders.max_by_key(|(_, known)| known.block.is_some());
-        let (withdrawn, sold) = match spender {
-            Some((_, known)) if self.is_all_own(known) => (spender, None),
-            Some((_, known)) if self.awaits_search(known) && self.is_to_self(known) => {
-                (spender, None)
-            }
-            _ => (None, spender),
+        let spenders = activity.offers.iter().flat_map(|(lot, _)| {
+            let mined =
+                self.graph.spenders(lot).filter(|(_, known)| !known.dead && known.was_mined);
+            // Until the search has led to the key that it pays, a sale looks like a cancellation.
+            let told = mined.filter(move |(_, known)| {
+                self.payee(known, lot).is_some() || !self.awaits_search(known)
+            });
+            told.map(move |spender| (spender, self.takes(spender.1, lot)))
+        });
+        let (withdrawn, sold) = match spenders.max_by_key(|((_, known), _)| known.block.is_some()) {
+            Some((spender, true)) => (None, Some(spender)),
+            other => (other.map(|(spender, _)| spender), None),
         };
         let deal = sold.or(self.version(activity, Role::Deal));
         let cancel = withdrawn.or(self.version(activity, Role::Cancel));

@@ -81,8 +81,8 @@ impl Wallet {
         }
     }
 
-    /// Whether nobody can know any of the wallet's addresses yet.
-    pub(crate) fn is_unused(&self) -> bool {
+    /// Whether the wallet was made here, and has handed out no address.
+    fn is_unused(&self) -> bool {
         self.position.searched_from.is_none()
             && self.position.rescanning_from.is_none()
             && !self.keys.any_issued()
@@ -134,7 +134,7 @@ impl Wallet {
         before != (self.keys.all().len(), self.graph.coins.len())
     }
 
-    fn may_hold_tokens(&self, outpoint: &OutPoint) -> bool {
+    pub(crate) fn may_hold_tokens(&self, outpoint: &OutPoint) -> bool {
         self.entries.contains_key(outpoint)
             || self.own_key(outpoint).is_some_and(|key| !key.branch.is_coin())
             || self.graph.txs.get(&outpoint.txid).and_then(|parent| parent.created(outpoint.vout))
@@ -161,7 +161,8 @@ impl Wallet {
             self.position.move_to(ledger, fork);
             self.resend();
         }
-        if self.is_unused() {
+        // Only at first: from then on a copy of the wallet may have handed out addresses.
+        if tip.is_none() && self.is_unused() {
             self.position.scanned = shown.height;
         }
         self.read_entries(ledger);

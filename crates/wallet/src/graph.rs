@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, OutPoint, Transaction, TxOut, Txid};
-use kestrel_chain::BlockId;
+use kestrel_chain::{BlockId, Tx};
 use kestrel_ledger::{Payload, Tokens};
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +58,14 @@ pub(crate) fn is_recovery(transaction: &Transaction) -> bool {
     matches!(Payload::from_transaction(transaction), Ok(Payload::Recovery { .. }))
 }
 
+/// The output whose detached entry a recovery asks for.
+fn recovered_by(transaction: &Transaction) -> Option<OutPoint> {
+    let Ok(Payload::Recovery { input, proof, .. }) = Payload::from_transaction(transaction) else {
+        return None;
+    };
+    Some(Tx::parse(&proof.spender)?.inputs().nth(input as usize)?.outpoint)
+}
+
 pub(crate) struct Known {
     pub tx: Transaction,
     /// Rises with each transaction that the wallet learns of.
@@ -77,6 +85,11 @@ pub(crate) struct Known {
 impl Known {
     pub fn spends(&self) -> impl Iterator<Item = OutPoint> {
         self.tx.input.iter().map(|input| input.previous_output)
+    }
+
+    /// The index of the input that spends `outpoint`.
+    pub fn input_of(&self, outpoint: &OutPoint) -> Option<usize> {
+        self.spends().position(|from| from == *outpoint)
     }
 
     pub fn is_complete(&self) -> bool {
@@ -112,6 +125,8 @@ pub(crate) struct Graph {
     pub coins: BTreeMap<OutPoint, Coin>,
     /// Neither mined nor dead.
     pub open: BTreeSet<Txid>,
+    /// The outputs that some known recovery names.
+    pub recovered: BTreeSet<OutPoint>,
     dead: BTreeSet<Txid>,
     spenders: BTreeMap<OutPoint, Vec<Txid>>,
 }
@@ -127,6 +142,7 @@ impl Graph {
         for input in tx.input.iter().filter(|_| !tx.is_coinbase()) {
             self.spenders.entry(input.previous_output).or_default().push(txid);
         }
+        self.recovered.extend(recovered_by(&tx));
         let order = self.txs.len();
         let (moved, moved_with, block, activity) = Default::default();
         let known = Known {

@@ -73,7 +73,7 @@ impl Wallet {
             to: activity.to.clone(),
             offer: listing.map(|(outpoint, offer)| Listed {
                 text: offer.as_ref().map(Offer::to_string),
-                open: state == State::Signed && self.is_live(outpoint),
+                open: state == State::Signed && self.is_live(activity, outpoint),
                 outpoint: *outpoint,
             }),
             expires: activity.negotiation.as_ref().and_then(|it| Some(it.quoted?.expires)),
@@ -84,11 +84,14 @@ impl Wallet {
     }
 
     /// Whether an offer's tokens are on its output at the history's block.
-    fn is_live(&self, lot: &OutPoint) -> bool {
+    fn is_live(&self, activity: &Activity, lot: &OutPoint) -> bool {
         if self.has_entries_at_tip() {
             return self.entries.contains_key(lot);
         }
-        // Of an offer that only a search has found, the search may have yet to find the sale.
+        if let Some(is_live) = activity.is_live {
+            return is_live;
+        }
+        // Release 0.1.0 did not save that. Its search may have yet to find the sale.
         let is_searched = self.position.rescanning_from.is_none();
         self.graph.coins.contains_key(lot)
             && self.amount_on(lot).map_or(is_searched, |amount| amount > Tokens::ZERO)
@@ -104,11 +107,10 @@ impl Wallet {
     }
 
     fn sale_legs(&self, outpoint: &OutPoint, offer: Option<&Offer>) -> Legs {
-        match self.graph.mined_spender(outpoint).filter(|(_, known)| !self.is_all_own(known)) {
-            Some((txid, known)) => {
-                let index = known.spends().position(|from| from == *outpoint);
-                self.legs(txid, |at| Some(at) == index)
-            }
+        match self.graph.mined_spender(outpoint).filter(|(_, known)| {
+            self.takes(known, outpoint) && self.payee(known, outpoint).is_some()
+        }) {
+            Some((txid, known)) => self.legs(txid, |at| Some(at) == known.input_of(outpoint)),
             None => Legs {
                 tokens: self.amount_on(outpoint).map(|amount| -i128::from(amount.0)),
                 coin: offer.map(|offer| offer.price.into()),
@@ -118,6 +120,9 @@ impl Wallet {
 
     fn deal_legs(&self, txid: Txid) -> Legs {
         let known = &self.graph.txs[&txid];
+        if self.lacks_inputs(known) {
+            return Legs::default();
+        }
         let sales = self.sales_in(known);
         let legs = self.legs(txid, |at| !sales.contains(&at));
         Legs { coin: legs.coin.map(|coin| coin + self.fee(known).unwrap_or(0)), ..legs }
@@ -128,16 +133,28 @@ impl Wallet {
         let spends = known.spends().any(|from| self.own_key(&from).is_some());
         match (legs.tokens.map(i128::signum), legs.coin.map(i128::signum)) {
             _ if is_recovery(&known.tx) => Kind::Reattach,
-            _ if known.block.is_some_and(|block| self.proofs.contains_key(&(block, txid))) => {
-                Kind::Detach
-            }
+            _ if self.detaches(txid) => Kind::Detach,
             _ if !spends => Kind::Receive,
             _ if self.is_all_own(known) => Kind::Send,
-            (Some(-1), _) | (None, Some(1)) => Kind::Sell,
-            (Some(1) | None, Some(-1)) => Kind::Buy,
+            (Some(-1), _) => Kind::Sell,
+            (Some(1), _) => Kind::Buy,
+            // A fee can outweigh a price, but a swap's first output always pays the seller.
+            (None, _) if self.own_key(&OutPoint::new(txid, 0)).is_some() => Kind::Sell,
+            (None, _) => Kind::Buy,
             (_, Some(1)) => Kind::Receive,
             _ => Kind::Send,
         }
+    }
+
+    /// Whether a transaction spent tokens as plain coin.
+    fn detaches(&self, txid: Txid) -> bool {
+        let known = &self.graph.txs[&txid];
+        let has_proof = known.block.is_some_and(|block| self.proofs.contains_key(&(block, txid)));
+        known.spends().any(|from| {
+            (has_proof || self.graph.recovered.contains(&from) && !self.is_transfer(txid))
+                && self.own_key(&from).is_some()
+                && self.amount_on(&from) != Some(Tokens::ZERO)
+        })
     }
 
     /// What a restore has not been able to find out, in sentences.
@@ -157,7 +174,7 @@ impl Wallet {
             self.entries.keys().filter(|outpoint| self.graph.output(outpoint).is_none()).count();
         let mut gaps = Vec::new();
         if from > self.network.genesis_height {
-            gaps.push(format!("Blocks before {from} were not searched, so base coin and history from then are missing."));
+            gaps.push(format!("Blocks before {from} were not searched, so base coin and history from then are missing, and an item that spent such coin may have the wrong kind and amounts."));
         }
         let counted = [
             (

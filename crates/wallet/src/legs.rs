@@ -6,7 +6,7 @@ use kestrel_ledger::{Payload, Tokens};
 
 use crate::Wallet;
 use crate::graph::{Known, is_recovery};
-use crate::keys::KeyId;
+use crate::keys::{Branch, KeyId};
 
 /// Changes to the wallet's holdings. None is unknown.
 #[derive(Clone, Copy, Default)]
@@ -38,9 +38,35 @@ impl Wallet {
         paid.all(|output| self.keys.owner(&output.script_pubkey).is_some())
     }
 
-    /// Whether a transaction touches the wallet in more than the taking of its offers.
-    pub(crate) fn has_own_part(&self, known: &Known) -> bool {
-        let sales = self.sales_in(known);
+    /// Whether it has the form of a transfer. Only a replay tells whether it is valid.
+    pub(crate) fn is_transfer(&self, txid: Txid) -> bool {
+        let payload = || Payload::from_transaction(&self.graph.txs[&txid].tx);
+        is_marked(txid, self.network.mark) && matches!(payload(), Ok(Payload::Transfer { .. }))
+    }
+
+    /// Whether a transaction pays change from none of the wallet's outputs, which shows that it spends
+    /// some from blocks that have not been searched.
+    pub(crate) fn lacks_inputs(&self, known: &Known) -> bool {
+        let began_late = self.position.searched_from > Some(self.network.genesis_height);
+        (began_late || self.position.rescanning_from.is_some())
+            && self.pays_inner_key(known)
+            && known.spends().all(|from| self.own_key(&from).is_none())
+    }
+
+    /// The wallet's key on the output that an offer's signature would cover.
+    pub(crate) fn payee(&self, spender: &Known, lot: &OutPoint) -> Option<KeyId> {
+        self.keys.owner(&spender.tx.output.get(spender.input_of(lot)?)?.script_pubkey)
+    }
+
+    /// Whether the spender of an offer's output buys it. A cancellation puts tokens where the price
+    /// would go, which tells it even while its other inputs are unknown.
+    pub(crate) fn takes(&self, spender: &Known, lot: &OutPoint) -> bool {
+        self.payee(spender, lot).is_none_or(|key| key.branch == Branch::CoinChange)
+            && !self.is_all_own(spender)
+    }
+
+    /// Whether a transaction touches the wallet in more than `sales`.
+    pub(crate) fn has_own_part(&self, known: &Known, sales: &[usize]) -> bool {
         let inputs = known.spends().map(|from| self.own_key(&from)).enumerate();
         let outputs =
             known.tx.output.iter().map(|to| self.keys.owner(&to.script_pubkey)).enumerate();
@@ -54,7 +80,7 @@ impl Wallet {
             .spends()
             .enumerate()
             .filter(|(_, from)| self.activities.listed.contains_key(from));
-        listed.filter(|_| !self.is_all_own(known)).map(|(index, _)| index).collect()
+        listed.filter(|(_, lot)| self.takes(known, lot)).map(|(index, _)| index).collect()
     }
 
     /// What the inputs and outputs at the chosen indices do to the wallet, fee included.
@@ -98,29 +124,29 @@ impl Wallet {
         if let Some(amount) = exact.or(self.entries.get(outpoint).map(|entry| entry.amount)) {
             return Some(amount);
         }
-        let spender = self.graph.mined_spender(outpoint).map(|(_, spender)| spender);
-        let mut spent = spender.iter().flat_map(|known| &known.moved).flat_map(|it| &it.spent);
+        let spender = self.graph.mined_spender(outpoint);
+        let mut spent = spender.iter().flat_map(|(_, known)| &known.moved).flat_map(|it| &it.spent);
         if let Some((_, amount)) = spent.find(|(from, _)| from == outpoint) {
             return Some(*amount);
         }
         if !self.has_entries_at_tip() {
             return matches!(self.claim_on(outpoint)?, Claim::Nothing).then_some(Tokens::ZERO);
         }
-        if spender.is_none() {
-            // Its tokens may have gone in a block that the search has yet to reach.
-            let unsearched =
-                self.position.tip().is_none_or(|tip| self.position.scanned < tip.height);
-            let may_have_held = is_marked(outpoint.txid, self.network.mark)
-                && self.own_key(outpoint).is_some_and(|key| !key.branch.is_coin());
-            return (!(unsearched && may_have_held)).then_some(Tokens::ZERO);
+        let claimed = match (self.claim_on(outpoint)?, self.own_key(outpoint)?.branch) {
+            (Claim::Nothing, _) | (Claim::Remainder, Branch::CoinChange) => {
+                return Some(Tokens::ZERO);
+            }
+            (Claim::Amount(amount), branch) if !branch.is_coin() => Some(amount),
+            _ => None,
+        };
+        let was_moved = spender.is_some_and(|(txid, _)| {
+            self.is_transfer(txid) || self.graph.recovered.contains(outpoint)
+        });
+        if was_moved {
+            return claimed;
         }
-        let (claim, holds_tokens) =
-            (self.claim_on(outpoint)?, !self.own_key(outpoint)?.branch.is_coin());
-        match claim {
-            Claim::Amount(amount) if holds_tokens => Some(amount),
-            Claim::Remainder if holds_tokens => None,
-            _ => Some(Tokens::ZERO),
-        }
+        // Its tokens may have gone in a block that the search has yet to reach.
+        self.position.tip().filter(|tip| self.position.scanned >= tip.height).map(|_| Tokens::ZERO)
     }
 
     /// None if the wallet lacks the transaction that made the output.
@@ -151,8 +177,7 @@ impl Wallet {
             let spent = moved.spent.iter().find(|(from, _)| from == outpoint);
             return Some(spent.map_or(Tokens::ZERO, |(_, amount)| *amount));
         }
-        let transfer = is_marked(txid, self.network.mark)
-            && matches!(Payload::from_transaction(&known.tx), Ok(Payload::Transfer { .. }));
+        let transfer = self.is_transfer(txid);
         if transfer && !self.has_entries_at_tip() {
             // Only the ledger can tell whether the transfer was valid.
             self.amount_on(outpoint).filter(|amount| *amount == Tokens::ZERO)
@@ -173,7 +198,7 @@ impl Wallet {
             .all(|from| self.own_key(&from).is_none() || self.activities.listed.contains_key(&from))
             && !self.is_all_own(known)
         {
-            return Some(0);
+            return (!self.lacks_inputs(known)).then_some(0);
         }
         let value = |output: &bitcoin::TxOut| i128::from(output.value.to_sat());
         let spent: Option<i128> =

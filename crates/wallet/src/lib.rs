@@ -6,6 +6,7 @@
 //! anyone. Only then does [`Wallet::poll_send`] release a transaction.
 
 mod activity;
+mod adopt;
 mod amount;
 pub mod api;
 pub mod backup;

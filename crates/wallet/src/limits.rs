@@ -45,7 +45,10 @@ pub(crate) const MAX_SEEN_BLOCKS: usize = 4_096;
 pub(crate) const MAX_MATCHED_FILTERS: usize = 2_048;
 /// Blocks between writes of the wallet's position, while nothing else changes.
 pub(crate) const QUIET_SAVE_BLOCKS: u32 = 50;
-/// How far back a provider that was away is asked for what the others may have hidden.
+/// How far a provider is searched past the base-coin balance's block. One that hides all has nothing
+/// to send, and would otherwise reach the tip while the others had hardly begun.
+pub(crate) const MAX_LEAD_BLOCKS: u32 = 128;
+/// How far behind most providers one that is away may fall. It is not asked about older blocks.
 pub(crate) const MAX_AUDIT_BLOCKS: u32 = 10_000;
 
 /// Events kept for clients that resume a stream.

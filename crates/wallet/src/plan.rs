@@ -162,7 +162,7 @@ impl Wallet {
         let detached = self.entries.iter().filter_map(|(outpoint, entry)| {
             let (txid, spender) = self.graph.mined_spender(outpoint)?;
             let proof = self.proofs.get(&(spender.block?, txid))?;
-            let input = spender.spends().position(|from| from == *outpoint)? as u32;
+            let input = spender.input_of(outpoint)? as u32;
             let begun =
                 recovering.iter().any(|(at, spender)| (*at, spender) == (input, &proof.spender));
             let wait = (proof.height + RECOVERY_BLOCKS).saturating_sub(ledger.block().height + 1);

@@ -185,6 +185,13 @@ impl Wallet {
         open
     }
 
+    pub(crate) fn end_quotes(&mut self) {
+        for quote in self.negotiating(0).collect::<Vec<_>>() {
+            self.record(Record::Abandoned { id: quote.id });
+        }
+        self.restate();
+    }
+
     fn quotes(&self, time: u64) -> impl Iterator<Item = Quote> {
         self.negotiating(time).filter(|quote| quote.seconds > 0)
     }

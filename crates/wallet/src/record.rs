@@ -40,7 +40,8 @@ pub(crate) enum Record {
         txid: Txid,
         moved: Moved,
     },
-    /// A fact that no reorganisation changes: this block holds this transaction.
+    /// A fact that no reorganisation changes: this block holds this transaction. A later record
+    /// for the two only adds the proof.
     Mined {
         block: BlockId,
         time: u32,
@@ -88,6 +89,11 @@ pub(crate) enum Record {
     Reorganised {
         from: BlockId,
         to: BlockId,
+    },
+    /// Whether the ledger holds an offer's tokens, at the position that is saved with this.
+    Stocked {
+        id: u64,
+        is_live: bool,
     },
 }
 

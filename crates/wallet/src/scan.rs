@@ -2,6 +2,7 @@
 //! so one honest provider is enough, even if it answers last or comes back later.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use kestrel_chain::{BlockId, Tx};
 use kestrel_ledger::SpendProof;
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::filter::{self, FilterHash, Tag, script_item, spend_item};
 use crate::limits::{
     FALLBACK_FEE_KVB, FEE_RATE_KVB, FINAL_DEPTH, MAX_AUDIT_BLOCKS, MAX_ESTIMATE_KVB,
-    MAX_MATCHED_FILTERS, MAX_QUERY_BLOCKS, QUIET_SAVE_BLOCKS,
+    MAX_LEAD_BLOCKS, MAX_MATCHED_FILTERS, MAX_QUERY_BLOCKS, QUIET_SAVE_BLOCKS,
 };
 use crate::record::Record;
 use crate::{Ledger, Wallet};
@@ -60,6 +61,7 @@ impl Position {
     pub fn is_far_from(&self, saved: &Self) -> bool {
         self.scanned.abs_diff(saved.scanned) >= QUIET_SAVE_BLOCKS
             || self.rescanning_from != saved.rescanning_from
+            || saved.trail.is_empty() != self.trail.is_empty()
     }
 
     /// A height up to which the ledger's chain agrees with the trail. None if it contradicts none of it.
@@ -105,8 +107,14 @@ impl Position {
     }
 
     fn cursor(&self, provider: &ProviderKey) -> u32 {
-        let cursor = self.cursors.get(provider).copied().unwrap_or(self.scanned);
-        cursor.max(self.scanned.saturating_sub(MAX_AUDIT_BLOCKS))
+        self.cursors.get(provider).copied().unwrap_or(self.scanned)
+    }
+
+    /// The heights that can be searched with `provider` now.
+    fn unsearched(&self, provider: &ProviderKey) -> RangeInclusive<u32> {
+        let tip = self.tip().map_or(0, |tip| tip.height);
+        self.cursor(provider).saturating_add(1)
+            ..=tip.min(self.scanned.saturating_add(MAX_LEAD_BLOCKS))
     }
 }
 
@@ -124,9 +132,9 @@ impl Wallet {
         self.record(Record::Followed(self.position.clone()));
     }
 
-    /// Whether there are blocks to search with `provider`.
+    /// Whether there are blocks to search with `provider`. [`Wallet::conclude`] may bring more.
     pub fn is_unsearched(&self, ledger: &dyn Ledger, provider: &ProviderKey) -> bool {
-        self.is_at(ledger) && self.position.cursor(provider) < ledger.block().height
+        self.is_at(ledger) && !self.position.unsearched(provider).is_empty()
     }
 
     /// The next blocks to search with `provider`.
@@ -134,7 +142,7 @@ impl Wallet {
         if !self.is_unsearched(ledger, provider) {
             return Vec::new();
         }
-        let heights = self.position.cursor(provider).saturating_add(1)..=ledger.block().height;
+        let heights = self.position.unsearched(provider);
         let blocks =
             heights.map_while(|height| Some(BlockId { height, hash: ledger.hash_at(height)? }));
         blocks.take(MAX_QUERY_BLOCKS).collect()
@@ -168,6 +176,11 @@ impl Wallet {
                 return Some(step);
             }
             self.position.cursors.insert(provider, block.height);
+            if block.height <= self.position.scanned {
+                // This provider may have shown more of what led up to the block than the others did.
+                self.adopt_searched(block.height - 1, block.height);
+                self.restate();
+            }
         }
         None
     }
@@ -215,7 +228,8 @@ impl Wallet {
         let mut news = false;
         for (transaction, proof) in proven {
             let txid = transaction.compute_txid();
-            if self.graph.holds(block, txid) || !self.concerns(Tx::parse(&proof.spender)?) {
+            let is_held = self.graph.holds(block, txid);
+            if !is_held && !self.concerns(Tx::parse(&proof.spender)?) {
                 continue;
             }
             if !self.graph.txs.contains_key(&txid) {
@@ -223,8 +237,14 @@ impl Wallet {
             }
             self.learn(&transaction);
             self.read_entries(ledger);
-            let detached =
-                self.graph.txs[&txid].spends().any(|from| self.entries.contains_key(&from));
+            // An entry that a recovery has moved comes back if the recovery's block is replaced.
+            let is_plain = !self.is_transfer(txid);
+            let detached = self.graph.txs[&txid].spends().any(|from| {
+                self.entries.contains_key(&from) || is_plain && self.may_hold_tokens(&from)
+            });
+            if is_held && (!detached || self.proofs.contains_key(&(block, txid))) {
+                continue;
+            }
             let proof = detached.then_some(SpendProof { height: block.height, ..proof });
             self.record(Record::Mined { block, time: header.time, txid, proof });
             news = true;
@@ -270,7 +290,12 @@ impl Wallet {
             .max()?;
         let agreed = awaited.iter().filter(credible).map(cursor).min().unwrap_or(lead);
         let scanned = agreed.max(overdue).min(lead).max(self.position.scanned);
-        let cursors = providers.iter().map(|provider| (*provider, cursor(provider)));
+        let mut heights: Vec<_> = providers.iter().map(cursor).collect();
+        heights.sort_unstable();
+        let oldest = heights[(heights.len() - 1) / 2].min(scanned).saturating_sub(MAX_AUDIT_BLOCKS);
+        let cursors = providers.iter().map(|provider| {
+            (*provider, cursor(provider).max(if awaited.contains(provider) { 0 } else { oldest }))
+        });
         self.position.cursors = cursors.filter(|&(_, cursor)| cursor != scanned).collect();
         let before = std::mem::replace(&mut self.position.scanned, scanned);
         self.adopt_searched(before, scanned);
@@ -287,9 +312,15 @@ impl Wallet {
         self.position.scanned
     }
 
-    /// Whether the wallet waits for something that a search could find.
+    /// Whether the wallet waits for something that a search could find, or is far behind.
     pub fn is_expecting(&self) -> bool {
-        self.position.rescanning_from.is_some() || !self.graph.pending().is_empty()
+        let Position { scanned, rescanning_from, .. } = self.position;
+        rescanning_from.is_some()
+            || self
+                .position
+                .tip()
+                .is_some_and(|tip| tip.height.saturating_sub(scanned) > MAX_LEAD_BLOCKS)
+            || !self.graph.pending().is_empty()
     }
 
     /// Notes a provider's estimate, in base units for 1,000 virtual bytes.

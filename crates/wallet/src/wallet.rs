@@ -110,6 +110,15 @@ impl Wallet {
         Ok(wallet)
     }
 
+    /// Opens a backup. The wallet may have been used since, so it signs nothing until it has caught up.
+    pub fn restore(network: Network, writes: &[Vec<u8>]) -> Result<Self, Error> {
+        let mut wallet = Self::open(network, writes)?;
+        wallet.rescan(u32::MAX);
+        // No block tells whether a quote has since been withdrawn, or how much of it is left.
+        wallet.end_quotes();
+        Ok(wallet)
+    }
+
     fn born(network: Network, birth: &Birth) -> Self {
         Self {
             network,
@@ -171,9 +180,11 @@ impl Wallet {
             }
             Record::Mined { block, time, txid, proof } => {
                 self.keys.mark_paid(&self.graph.txs.get(&txid)?.tx);
-                self.graph.add_to_block(block, time, txid, &self.keys);
+                if proof.is_none() || !self.graph.holds(block, txid) {
+                    self.graph.add_to_block(block, time, txid, &self.keys);
+                }
                 self.proofs.extend(proof.map(|proof| ((block, txid), proof)));
-                if !self.graph.blocks[&block].placed {
+                if !self.graph.blocks.get(&block)?.placed {
                     self.unplaced.insert(block);
                 }
             }
@@ -193,16 +204,20 @@ impl Wallet {
             }
             Record::Linked { id, txid, role } => {
                 self.graph.txs.get_mut(&txid)?.activity = Some(id);
-                self.activities.edit(id)?.txs.push((txid, role));
+                let txs = &mut self.activities.edit(id)?.txs;
+                txs.retain(|(other, _)| *other != txid);
+                txs.push((txid, role));
             }
             Record::Listed { id, outpoint, offer } => {
-                self.graph.output(&outpoint)?;
+                let key = self.keys.owner(&self.graph.output(&outpoint)?.script_pubkey);
+                self.activities.offer_keys.extend(key);
                 self.activities.list(id, outpoint, offer)?;
             }
             Record::Agreed { id, negotiation } => {
                 self.activities.edit(id)?.negotiation = Some(negotiation.into());
             }
             Record::Abandoned { id } => self.activities.edit(id)?.abandoned = true,
+            Record::Stocked { id, is_live } => self.activities.edit(id)?.is_live = Some(is_live),
             Record::Keyed { key, request, id } => drop(self.keyed.insert(key, (request, id))),
             Record::Changed { id, state, block } => {
                 self.activities.edit(id)?.state = Some(state);

@@ -179,6 +179,7 @@ fn search(wallet: &mut Wallet, ledger: &dyn Ledger, world: &World) -> Option<()>
             }
             done = Some(step);
         }
+        wallet.conclude(&[SEARCHED_WITH], &[], &[SEARCHED_WITH], 0);
     }
     wallet.conclude(&[SEARCHED_WITH], &[], &[SEARCHED_WITH], 0).map(drop)
 }

@@ -108,10 +108,8 @@ async fn restore(State(purse): State<Purse>, Body(body): Body<Restore>) -> Reply
             ));
         }
         let writes = backup::decode(&body.backup.unwrap_or_default())?;
-        let mut wallet = Wallet::open(network, &writes)?;
+        let mut wallet = Wallet::restore(network, &writes)?;
         wallet.unlock(open_vault(network, wallet.vault(), &body.passphrase)?)?;
-        // The wallet may have been used since the backup, so it signs nothing until it has caught up.
-        wallet.rescan(u32::MAX);
         Ok::<_, Error>((wallet, writes))
     });
     let (wallet, writes) = restored.await?;

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use kestrel_ledger::Tokens;
 use kestrel_store::{Journal, MemoryDisk};
 use kestrel_wallet::api::{Activity, Outcome, State, Units};
-use kestrel_wallet::{Action, Ledger, Order, Wallet};
+use kestrel_wallet::{Action, Ledger, Order, Side, Terms, Wallet};
 
-use crate::trader::{Trader, market, sell, send};
+use crate::trader::{COIN, Trader, market, sell, send};
 use crate::world::{Shown, World};
 
 /// Opens the wallet on `disk` and places `orders` until the disk fails. Gives the ids that the
@@ -78,6 +79,43 @@ fn a_power_cut_at_any_write_loses_nothing_that_was_told_or_sent_and_repeats_noth
         assert_eq!(run(&disk, &world, &orders).0, all_told);
         assert_eq!(history(&disk), history(&whole), "cut {cut}, seed {seed}");
     }
+}
+
+#[test]
+fn an_acknowledged_cancellation_survives_a_power_cut_and_is_sent_after_it() {
+    let (mut world, mut trader, mut other) = market();
+    let (offer, _) = trader.list(&mut world, 400, 50_000);
+    let payment = trader.place(&mut world, send(&other.wallet.receive(false).token_address, 5)).id;
+    let terms = Terms { side: Side::Buy, tokens: Tokens(30), price: 10_000 };
+    world.pay(&trader.wallet.receive(true).coin_script, COIN, 0);
+    world.mine_only(vec![world.sent.last().unwrap().clone()]);
+    trader.sync(&mut world);
+    let quote = trader.wallet.quote(&world.shown(), 0, terms, Tokens(1), 600).unwrap();
+    trader.save();
+    let (start, ids) = (MemoryDisk::new(), [payment, offer, quote]);
+    Journal::open(Arc::new(start.clone()), "wallet").unwrap().0.append_all(&trader.writes).unwrap();
+
+    for seed in 0..20 {
+        let disk = start.fork();
+        let (told, sent) = run(&disk, &world, &ids.map(|id| Action::Cancel(id).into()));
+        assert_eq!(told, ids);
+        disk.lose_power(seed);
+        trader.writes = Journal::open(Arc::new(disk), "wallet").unwrap().1;
+        trader.restart(&world);
+        trader.wallet.follow(&world.shown());
+        let states = ids.map(|id| trader.state(id));
+        assert_eq!(states, [State::Cancelling, State::Cancelling, State::Cancelled]);
+        assert_eq!((trader.wallet.open_offers(), trader.wallet.open_quotes(0)), (vec![], vec![]));
+        trader.save();
+        let again: Vec<_> =
+            std::iter::from_fn(|| trader.wallet.poll_send()).map(|it| it.txid).collect();
+        assert_eq!(again, sent);
+    }
+    trader.restart(&world);
+    trader.flush(&mut world);
+    world.mine(1);
+    assert_eq!(trader.audit(&mut world).0, 1_000);
+    assert_eq!(ids.map(|id| trader.state(id)), [State::Cancelled; 3]);
 }
 
 #[test]

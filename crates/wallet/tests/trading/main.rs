@@ -2,10 +2,12 @@
 
 mod cheat;
 mod cheating;
+mod copies;
 mod crashes;
 mod payments;
 mod quotes;
 mod random;
 mod restoring;
+mod searching;
 mod trader;
 mod world;

@@ -4,7 +4,7 @@ use kestrel_wallet::api::{Change, Kind, Outcome, State, Units};
 use kestrel_wallet::{Action, Error, Ledger, Order, Side, Terms};
 
 use crate::cheat::{Cheat, build, output, payload};
-use crate::trader::{COIN, HONEST, TOKENS, market, offer_of, sell, send};
+use crate::trader::{COIN, HONEST, LIAR, TOKENS, market, offer_of, sell, send};
 use crate::world::{Shown, World};
 
 const START: (i128, i128) = (TOKENS as i128, COIN as i128);
@@ -257,7 +257,6 @@ fn a_plain_spend_is_noticed_and_its_tokens_are_recovered() {
 
 #[test]
 fn a_deposit_that_a_provider_hides_is_found_when_an_honest_one_returns() {
-    const LIAR: [u8; 32] = [2; 32];
     let (mut world, mut trader, mut payer) = market();
     payer.place(&mut world, send(&trader.wallet.receive(false).coin_address, 5_000));
     let before = trader.balance(&world).coin;

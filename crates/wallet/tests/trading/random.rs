@@ -1,11 +1,12 @@
 //! Random trading under crashes, missed blocks and reorganisations. Whatever happens, each
-//! wallet's balances equal the chain's, and its history adds up to them.
+//! wallet's balances equal the chain's, and its history adds up to them. A copy of it agrees.
 
 use kestrel_ledger::Tokens;
-use kestrel_wallet::{Action, Error, Side, Terms};
+use kestrel_wallet::api::{Activity, Kind, State, Units};
+use kestrel_wallet::{Action, Error, Ledger, Side, Terms};
 use proptest::prelude::*;
 
-use crate::trader::{Trader, sell, send};
+use crate::trader::{HONEST, LIAR, Trader, sell, send};
 use crate::world::World;
 
 #[derive(Clone, Copy, Debug)]
@@ -107,6 +108,94 @@ fn play(
     me.order(world, action).map(drop)
 }
 
+/// What befalls a copy of the first trader's wallet, which does not trade.
+#[derive(Clone, Copy, Debug)]
+enum Fate {
+    FromWords,
+    FromBackup,
+    Replay,
+    Skip,
+    Search,
+    Restart,
+    /// Only the history that it ends with must be right after this.
+    Misled,
+}
+
+fn fates() -> impl Strategy<Value = Vec<(Fate, u32)>> {
+    use Fate::*;
+    let usual = prop::sample::select(vec![Replay, Replay, Skip, Search, Search, Restart]);
+    let rare = prop::sample::select(vec![FromWords, FromBackup, Misled]);
+    prop::collection::vec((prop_oneof![9 => usual, 1 => rare], any::<u32>()), 60)
+}
+
+/// Says whether the copy has been told only the truth, if that changes.
+fn befall(
+    world: &World,
+    copy: &mut Trader,
+    first: &Trader,
+    (fate, draw): (Fate, u32),
+) -> Option<bool> {
+    match fate {
+        Fate::FromWords => *copy = first.restored_unsynced(world, 0),
+        Fate::FromBackup => *copy = first.backed_up(world),
+        Fate::Replay => copy.observe(world, &world.shown()),
+        Fate::Skip => copy.skip(world),
+        Fate::Restart => copy.restart(world),
+        Fate::Search | Fate::Misled => {}
+    }
+    if !matches!(fate, Fate::Restart) {
+        copy.wallet.follow(&world.shown());
+    }
+    let both = [HONEST, LIAR];
+    if let Fate::Search = fate {
+        copy.search_to(world, HONEST, true, copy.wallet.scanned() + draw % 12);
+        copy.wallet.conclude(&both, &[], &[HONEST], 0);
+    } else if let Fate::Misled = fate {
+        copy.search_some(world, LIAR, |height| draw >> (height % 32) & 1 == 1, u32::MAX);
+        copy.wallet.conclude(&both, &[], &[LIAR], 0);
+    }
+    copy.save();
+    match fate {
+        Fate::FromWords | Fate::FromBackup => Some(true),
+        Fate::Misled => Some(false),
+        _ => None,
+    }
+}
+
+fn is_done(item: &Activity) -> bool {
+    matches!(item.state, State::Confirmed | State::Final)
+}
+
+/// Whatever the copy states of a mined transaction or an offer is what the original does.
+fn assert_agrees(world: &World, copy: &Trader, first: &Trader) {
+    let truth = first.items();
+    for item in copy.items() {
+        let context = || format!("{item:#?} among {truth:#?}");
+        if let Some(offer) = &item.offer {
+            // A copy can't know of a cancellation that is not yet mined, so the ledger decides.
+            let is_listed = world.shown().at.ledger.entries.contains_key(&offer.outpoint);
+            let is_open = is_listed && !matches!(item.state, State::Cancelling | State::Reorged);
+            assert_eq!(offer.open, is_open, "{}", context());
+        }
+        if !is_done(&item) {
+            continue;
+        }
+        let same =
+            truth.iter().find(|it| it.txid == item.txid).unwrap_or_else(|| panic!("{}", context()));
+        // The chain does not tell a cancelled payment or swap from a payment to oneself.
+        let (kind, state, tokens) = match same.state {
+            State::Cancelled if same.offer.is_none() => (Kind::Send, item.state, Some(Units(0))),
+            _ => (same.kind, same.state, same.tokens),
+        };
+        assert_eq!(
+            (item.kind, item.state, item.tokens.or(tokens)),
+            (kind, state, tokens),
+            "{}",
+            context()
+        );
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 4, ..ProptestConfig::default() })]
 
@@ -131,5 +220,33 @@ proptest! {
         for (trader, holding) in traders.iter().zip(holdings) {
             prop_assert_eq!(trader.restored(&mut world, 0).audit(&mut world), holding);
         }
+    }
+
+    #[test]
+    fn a_copy_of_a_wallet_never_contradicts_it(moves in moves(), fates in fates()) {
+        let mut world = World::new();
+        let mut traders = [1, 2].map(|number| Trader::funded(&mut world, number));
+        world.mine(10);
+        let (mut copy, mut was_told_truth) = (traders[0].backed_up(&world), true);
+        for ((what, who, size), fate) in moves.into_iter().zip(fates) {
+            let pair = traders.get_disjoint_mut([who % 2, 1 - who % 2]).unwrap();
+            let _ = play(&mut world, pair, what, size);
+            traders[0].sync(&mut world);
+            traders[1].flush(&mut world);
+            was_told_truth = befall(&world, &mut copy, &traders[0], fate).unwrap_or(was_told_truth);
+            if was_told_truth && copy.wallet.info().block == Some(world.shown().block()) {
+                assert_agrees(&world, &copy, &traders[0]);
+            }
+        }
+        for _ in 0..3 {
+            world.mine(3);
+            traders.iter_mut().for_each(|trader| trader.sync(&mut world));
+        }
+        copy.sync(&mut world);
+        assert_agrees(&world, &copy, &traders[0]);
+        let [theirs, ours] = [&mut copy, &mut traders[0]].map(|trader| trader.balance(&world));
+        prop_assert_eq!((theirs.coin.total, theirs.tokens.offered), (ours.coin.total, ours.tokens.offered));
+        let done = copy.items().into_iter().filter(is_done);
+        prop_assert_eq!(done.map(|item| item.tokens.unwrap().0).sum::<i128>(), ours.tokens.total.0);
     }
 }

@@ -7,7 +7,7 @@ use crate::trader::{HONEST, Trader, market, send};
 use crate::world::{MARK, World};
 
 /// A wallet that has bought, sold, cancelled and paid, and has one offer open.
-fn veteran() -> (World, Trader, Trader) {
+pub fn veteran() -> (World, Trader, Trader) {
     let (mut world, mut trader, mut other) = market();
     let (_, theirs) = other.list(&mut world, 300, 9_000);
     trader.sync(&mut world);

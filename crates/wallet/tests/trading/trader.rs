@@ -17,6 +17,7 @@ use kestrel_wallet::{
 use crate::world::{Shown, World};
 
 pub const HONEST: ProviderKey = [1; 32];
+pub const LIAR: ProviderKey = [2; 32];
 pub const COIN: u64 = 1_000_000;
 /// The least that the faucet puts in an output.
 const CARRIER: u64 = 546;
@@ -81,6 +82,15 @@ impl Trader {
         Self::with(world, self.number, Origin::Restored { from_height })
     }
 
+    /// A backup made now, restored on a machine that will see only the blocks to come.
+    pub fn backed_up(&self, world: &World) -> Self {
+        let wallet = Wallet::restore(world.network, &self.writes).unwrap();
+        let (writes, applied) = (self.writes.clone(), world.base.tip().clone());
+        let mut copy = Self { wallet, writes, number: self.number, applied };
+        copy.save();
+        copy
+    }
+
     pub fn seed(&self) -> Seed {
         Seed::from_entropy([self.number; 16])
     }
@@ -139,6 +149,17 @@ impl Trader {
     }
 
     pub fn search_to(&mut self, world: &World, provider: ProviderKey, tells: bool, height: u32) {
+        self.search_some(world, provider, |_| tells, height);
+    }
+
+    /// The same with a provider that proves only the blocks at some heights.
+    pub fn search_some(
+        &mut self,
+        world: &World,
+        provider: ProviderKey,
+        tells: impl Fn(u32) -> bool,
+        height: u32,
+    ) {
         let shown = world.shown();
         let indexed = |block: kestrel_chain::BlockId| &world.blocks[&block.hash].indexed;
         while self
@@ -157,7 +178,7 @@ impl Trader {
                     Step::Filter(block) => {
                         self.wallet.read_filter(*block, indexed(*block).filter()).unwrap()
                     }
-                    Step::Proofs(block, tags) if tells => {
+                    Step::Proofs(block, tags) if tells(block.height) => {
                         self.wallet
                             .found(&shown, *block, indexed(*block).proofs(tags, 0).0)
                             .unwrap();
@@ -172,8 +193,13 @@ impl Trader {
     pub fn sync(&mut self, world: &mut World) {
         self.observe(world, &world.shown());
         self.wallet.follow(&world.shown());
-        self.search(world, HONEST, true);
-        self.wallet.conclude(&[HONEST], &[], &[HONEST], 0);
+        loop {
+            self.search(world, HONEST, true);
+            self.wallet.conclude(&[HONEST], &[], &[HONEST], 0);
+            if !self.wallet.is_unsearched(&world.shown(), &HONEST) {
+                break;
+            }
+        }
         self.flush(world);
     }
 
@@ -206,6 +232,18 @@ impl Trader {
 
     pub fn items(&self) -> Vec<Activity> {
         self.wallet.history(None, usize::MAX, false).items
+    }
+
+    /// What the chain alone tells of each item, in an order that does not depend on how it was learnt.
+    pub fn facts(&self) -> Vec<String> {
+        let fact = |item: Activity| {
+            let Activity { kind, state, txid, tokens, coin, fee, offer, .. } = item;
+            let offer = offer.map(|offer| (offer.outpoint, offer.open));
+            format!("{kind} {state} {txid:?} {tokens:?} {coin:?} {fee:?} {offer:?}")
+        };
+        let mut facts: Vec<_> = self.items().into_iter().map(fact).collect();
+        facts.sort();
+        facts
     }
 
     pub fn balance(&mut self, world: &World) -> Balance {

@@ -1,0 +1,117 @@
+//! A backup, or a second copy of a wallet, that does not know what the first has done since.
+
+use kestrel_ledger::Tokens;
+use kestrel_wallet::api::{Kind, State, Units};
+use kestrel_wallet::{Action, Side, Terms};
+
+use crate::cheat::{Cheat, build, output, payload, prevout};
+use crate::trader::{HONEST, Trader, market, send};
+use crate::world::World;
+
+#[test]
+fn a_backup_from_before_the_first_address_finds_later_deposits_to_it() {
+    let (mut world, mut payer, _) = market();
+    let mut lost = Trader::new(&mut world, 3);
+    let mut found = lost.backed_up(&world);
+    let to = lost.wallet.receive(false).coin_address;
+    for deposits in 1..=2 {
+        found.sync(&mut world);
+        payer.place(&mut world, send(&to, 5_000));
+        world.mine(1);
+        payer.sync(&mut world);
+        found.audit(&mut world);
+        assert_eq!(found.balance(&world).coin.total, Units(deposits * 5_000));
+    }
+}
+
+#[test]
+fn a_backup_does_not_bring_back_a_quote_that_may_have_ended() {
+    let (mut world, mut lost, _) = market();
+    let terms = Terms { side: Side::Sell, tokens: Tokens(300), price: 10_000 };
+    let id = lost.wallet.quote(&world.shown(), 0, terms, Tokens(1), 600).unwrap();
+    lost.save();
+    let mut found = lost.backed_up(&world);
+    found.restart(&world);
+    found.sync(&mut world);
+    assert_eq!((found.state(id), found.wallet.open_quotes(1)), (State::Cancelled, vec![]));
+}
+
+#[test]
+fn whether_an_offer_is_open_outlasts_a_restart_in_the_middle_of_a_search() {
+    let (mut world, mut seller, mut buyer) = market();
+    let (_, sold) = seller.list(&mut world, 176, 9_000);
+    seller.list(&mut world, 24, 9_000);
+    let (backup, listed_at) = (seller.backed_up(&world), world.base.tip().height());
+    buyer.sync(&mut world);
+    buyer.place(&mut world, Action::Take(sold));
+    world.mine(2);
+    for mut copy in [backup, seller.restored_unsynced(&world, 0)] {
+        copy.wallet.follow(&world.shown());
+        copy.search_to(&world, HONEST, true, listed_at);
+        copy.wallet.conclude(&[HONEST], &[], &[HONEST], 0);
+        copy.wallet.receive(true);
+        copy.save();
+        copy.restart(&world);
+        let open = copy.items().into_iter().filter_map(|item| Some(item.offer?.open));
+        assert_eq!(open.collect::<Vec<_>>(), [true, false]);
+    }
+}
+
+#[test]
+fn words_restore_a_plain_spend_whose_tokens_have_been_recovered() {
+    let (mut world, mut owner, _) = market();
+    let cheat = Cheat::new(&owner);
+    let (tokens, coin) = (cheat.tokens(&world), cheat.coin(&world));
+    cheat.spend_plainly(&mut world, tokens, coin);
+    world.mine(100);
+    owner.sync(&mut world);
+    owner.place(&mut world, Action::Reattach);
+    world.mine(1);
+    owner.audit(&mut world);
+    let mut found = owner.restored(&mut world, 0);
+    assert_eq!((found.items()[1].kind, found.facts()), (Kind::Detach, owner.facts()));
+
+    // With the recovery undone, it has the proof for another.
+    world.reorganise(1, Vec::new());
+    found.sync(&mut world);
+    found.order(&mut world, Action::Reattach).unwrap();
+}
+
+#[track_caller]
+fn restore_gives_no_other_amounts(world: &mut World, trader: &mut Trader) {
+    trader.audit(world);
+    let (truth, found) = (trader.items(), trader.restored(world, 0).items());
+    assert_eq!(found.len(), truth.len());
+    for item in found.iter().filter(|item| item.tokens.is_some()) {
+        let same = truth.iter().find(|other| other.txid == item.txid).unwrap();
+        assert_eq!((item.kind, item.tokens), (same.kind, same.tokens));
+    }
+}
+
+#[test]
+fn tokens_that_came_to_a_coin_address_and_left_are_not_restored_as_none() {
+    let (mut world, mut trader, mut other) = market();
+    world.pay(&trader.wallet.receive(false).coin_script, 546, 100);
+    world.mine(1);
+    trader.sync(&mut world);
+    trader.place(&mut world, send(&other.wallet.receive(false).token_address, 40));
+    world.mine(1);
+    restore_gives_no_other_amounts(&mut world, &mut trader);
+}
+
+#[test]
+fn a_void_payload_is_not_restored_as_a_receipt_once_its_output_is_swept() {
+    let (mut world, mut trader, other) = market();
+    let (payer, sweeper) = (Cheat::new(&other), Cheat::new(&trader));
+    let coin = payer.coin(&world);
+    let change = output(900_000, &prevout(&world, coin).script_pubkey);
+    let carrier = output(546, &trader.wallet.receive(false).token_script);
+    let void = build(&[coin], vec![carrier, change, payload(&[(0, 1_000_000)], 1)]);
+    let empty = bitcoin::OutPoint::new(void.compute_txid(), 0);
+    world.send(payer.sign(&world, void)).unwrap();
+    world.mine(1);
+    let fee_from = sweeper.coin(&world);
+    sweeper.spend_plainly(&mut world, empty, fee_from);
+    world.mine(1);
+    restore_gives_no_other_amounts(&mut world, &mut trader);
+}
