@@ -10,7 +10,7 @@ use bitcoin::consensus::deserialize;
 use kestrel_chain::{BlockHash, Bundle, Checkpoint, Header, Params, Work, is_marked};
 use serde::Serialize;
 
-use crate::cli::Context;
+use crate::cli::{Context, parse};
 
 /// Twelve million headers, and far above any block.
 const MAX_FILE_BYTES: u64 = 1 << 30;
@@ -28,7 +28,7 @@ enum What {
         /// The block, as bytes or as the hex that `getblock HASH 0` prints
         file: PathBuf,
         /// The network's mark: the first byte, in hash order, of a token transaction's id
-        #[arg(long, value_name = "HEX", default_value = "4b", value_parser = parse_mark)]
+        #[arg(long, value_name = "HEX", default_value = "4b", value_parser = parse::mark)]
         mark: u8,
     },
     /// Check a run of 80-byte headers
@@ -42,13 +42,6 @@ enum What {
         #[arg(long, value_name = "N", default_value_t = 0)]
         start_height: u32,
     },
-}
-
-pub fn parse_mark(text: &str) -> Result<u8> {
-    let text = text.trim().to_ascii_lowercase();
-    u8::from_str_radix(text.trim_start_matches("0x"), 16)
-        .ok()
-        .context("a mark is one byte in hex, such as 4b")
 }
 
 pub fn run(args: Args, context: &Context) -> Result<()> {

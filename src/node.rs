@@ -19,7 +19,7 @@ pub fn run(settings: Settings, context: &Context) -> anyhow::Result<()> {
 pub fn prepare(settings: Settings, context: &Context) -> anyhow::Result<Settings> {
     let settings = settings.complete(context)?;
     let format = settings.log_format.or(context.json.then_some(log::LogFormat::Json));
-    log::start(settings.log.as_deref(), format.unwrap_or_default())?;
+    log::start(log::level(settings.log.as_deref())?, format.unwrap_or_default());
     match kestrel_store::restart_on_unreadable_page() {
         Ok(true) => tracing::warn!("started again because a mapped file could not be read"),
         Ok(false) => {}

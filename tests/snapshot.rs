@@ -100,3 +100,21 @@ fn build_refuses_a_shallow_block_and_one_that_the_node_cannot_reach() {
     assert!(!root.path().join("release.snapshot").exists());
     assert_eq!(build(551).unwrap()["block"]["height"], 551);
 }
+
+#[test]
+fn build_replaces_only_a_snapshot_and_leaves_nothing_in_the_data_folder() {
+    let root = tempfile::tempdir().unwrap();
+    let (run, path) = (|args| snapshot(root.path(), args), |name| root.path().join(name));
+    node(&path("a"), 220, Limits::default(), None);
+    std::fs::write(path("maintainer.key"), "secret").unwrap();
+    let refusal = run("build --data-dir a --out maintainer.key").unwrap_err();
+    assert!(refusal.contains("is not a sound snapshot"), "{refusal}");
+    assert_eq!(std::fs::read(path("maintainer.key")).unwrap(), b"secret");
+    assert!(run("build --data-dir b").unwrap_err().contains("--data-dir"));
+
+    // As a build leaves it if it is killed.
+    std::fs::create_dir_all(path("a/snapshot-build/files/0")).unwrap();
+    std::fs::write(path("a/snapshot-build/files/0/bundles-00000000.log"), "stale").unwrap();
+    assert_eq!(run("build --data-dir a").unwrap(), run("build --data-dir a").unwrap());
+    assert!(std::fs::read_dir(path("a")).unwrap().all(|file| file.unwrap().path().is_file()));
+}

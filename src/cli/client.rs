@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Context as _;
+use anyhow::{Context as _, ensure};
 use kestrel_node::folder::{read_address, read_token};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -31,9 +31,18 @@ pub struct ApiError {
 }
 
 impl ApiError {
+    pub fn has_code(&self, code: &str) -> bool {
+        self.body["code"] == code
+    }
+
     fn message(&self) -> String {
         let field = |name| self.body.get(name).and_then(Value::as_str);
         match (field("message"), field("state"), field("reason")) {
+            // The node's own words for this are meant for those who write the header themselves.
+            _ if self.has_code("bad_token") => {
+                "the node refused this data folder's api.token; name its own folder with --data-dir"
+                    .into()
+            }
             (Some(message), ..) => message.to_owned(),
             (None, Some(state), Some(reason)) => format!("the node is {state}: {reason}"),
             _ => format!("the node answered with HTTP status {}", self.status),
@@ -47,6 +56,10 @@ impl Client {
         let address = address.or_else(|| read_address(folder)).with_context(|| {
             format!("no node is running in {}; start one with `kestrel node`", folder.display())
         })?;
+        ensure!(
+            address.ip().to_canonical().is_loopback(),
+            "{address} is not a loopback address, and the API has no encryption; reach another machine through a tunnel such as `ssh -L`"
+        );
         // A proxy from the environment must never see the token.
         let config = Agent::config_builder()
             .proxy(None)
@@ -70,22 +83,29 @@ impl Client {
         path: &str,
         body: &impl Serialize,
     ) -> anyhow::Result<T> {
-        self.post_once(path, None, body)
+        self.decode(self.authorised(self.agent.post(self.url(path))).send_json(body))
     }
 
-    /// The same, with an idempotency key.
-    pub fn post_once<T: DeserializeOwned>(
+    /// Posts an order, with its idempotency key if it has one.
+    pub fn order<T: DeserializeOwned>(
         &self,
         path: &str,
         key: Option<&str>,
         body: &impl Serialize,
     ) -> anyhow::Result<T> {
-        let request = self.authorised(self.agent.post(self.url(path)));
-        self.decode(
-            key.into_iter()
-                .fold(request, |request, key| request.header("idempotency-key", key))
-                .send_json(body),
-        )
+        let mut request = self.authorised(self.agent.post(self.url(path)));
+        if let Some(key) = key {
+            request = request.header("idempotency-key", key);
+        }
+        self.decode(request.send_json(body)).map_err(|error| match key {
+            _ if error.is::<ApiError>() => error,
+            Some(_) => {
+                error.context("the order may have been placed, so repeat it with the same --key")
+            }
+            None => error.context(
+                "the order may have been placed, so see `kestrel history` before you repeat it",
+            ),
+        })
     }
 
     pub fn get_text(&self, path: &str) -> anyhow::Result<String> {
@@ -116,8 +136,7 @@ impl Client {
     }
 
     fn bytes(&self, reply: Result<Response<Body>, ureq::Error>) -> anyhow::Result<Vec<u8>> {
-        let no_answer =
-            || format!("no answer from a node at {}; is `kestrel node` running?", self.address);
+        let no_answer = || format!("no answer from a node at {}", self.address);
         let mut reply = reply.with_context(no_answer)?;
         let bytes = reply
             .body_mut()
@@ -130,5 +149,17 @@ impl Client {
             return Err(ApiError { status: reply.status().as_u16(), body }.into());
         }
         Ok(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn there_is_no_client_for_an_address_beyond_loopback() {
+        let folder = tempfile::tempdir().unwrap();
+        let is_found = |address: &str| Client::find(folder.path(), address.parse().ok()).is_ok();
+        assert!(is_found("127.0.0.1:1") && is_found("[::1]:1") && !is_found("192.0.2.1:1"));
     }
 }

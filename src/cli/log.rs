@@ -11,14 +11,17 @@ use tracing_subscriber::filter::LevelFilter;
 pub enum LogFormat {
     #[default]
     Text,
-    /// One object a line
     Json,
 }
 
-pub fn start(level: Option<&str>, format: LogFormat) -> anyhow::Result<()> {
-    let level = level.unwrap_or("info").trim();
-    let level: LevelFilter =
-        level.parse().with_context(|| format!("{level:?} is not a log level"))?;
+pub fn level(name: Option<&str>) -> anyhow::Result<LevelFilter> {
+    let name = name.unwrap_or("info").trim();
+    name.parse()
+        .ok()
+        .with_context(|| format!("{name:?} is not a log level: use error, warn, info or debug"))
+}
+
+pub fn start(level: LevelFilter, format: LogFormat) {
     let colour = std::io::stderr().is_terminal() && std::env::var_os("NO_COLOR").is_none();
     // A closed or full stderr must not take the node down with it.
     let log = tracing_subscriber::fmt()
@@ -29,5 +32,4 @@ pub fn start(level: Option<&str>, format: LogFormat) -> anyhow::Result<()> {
         LogFormat::Text => log.with_ansi(colour).with_target(false).init(),
         LogFormat::Json => log.json().flatten_event(true).init(),
     }
-    Ok(())
 }

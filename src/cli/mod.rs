@@ -2,6 +2,7 @@
 
 mod client;
 pub mod log;
+pub mod parse;
 mod settings;
 
 use std::io::{ErrorKind, Write};
@@ -22,10 +23,12 @@ pub use settings::{ProviderSettings, Settings};
 pub struct Context {
     /// The node's data folder [default: the platform's folder for application data]
     #[arg(long, global = true, env = "KESTREL_DATA_DIR", value_name = "DIR")]
+    #[arg(value_parser = parse::path())]
     pub data_dir: Option<PathBuf>,
 
     /// The address of the node's HTTP API [default: the one that the node wrote to its folder]
     #[arg(long, global = true, env = "KESTREL_API", value_name = "IP:PORT")]
+    #[arg(value_parser = parse::socket_address)]
     pub api: Option<SocketAddr>,
 
     /// Print JSON

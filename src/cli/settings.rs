@@ -10,8 +10,8 @@ use kestrel_node::Config;
 use kestrel_node::folder::NETWORK_FILE;
 use serde::{Deserialize, Serialize};
 
-use super::Context;
-use super::log::LogFormat;
+use super::log::{self, LogFormat};
+use super::{Context, parse};
 
 pub const SETTINGS_FILE: &str = "kestrel.toml";
 /// Looked for beside the network file.
@@ -43,14 +43,14 @@ macro_rules! settings {
 settings! {
     Settings {
         /// The settings file [default: kestrel.toml in the data folder]
-        #[arg(long, env = "KESTREL_CONFIG", value_name = "FILE")]
+        #[arg(long, env = "KESTREL_CONFIG", value_name = "FILE", value_parser = parse::path())]
         #[serde(skip)]
         config: PathBuf,
         /// The network file. The data folder keeps a copy, so later starts need none
-        #[arg(long, env = "KESTREL_NETWORK", value_name = "FILE")]
+        #[arg(long, env = "KESTREL_NETWORK", value_name = "FILE", value_parser = parse::path())]
         network: PathBuf,
         /// The release snapshot [default: release.snapshot beside the network file]
-        #[arg(long, env = "KESTREL_SNAPSHOT", value_name = "FILE")]
+        #[arg(long, env = "KESTREL_SNAPSHOT", value_name = "FILE", value_parser = parse::path())]
         snapshot: PathBuf,
         /// Reproduce the release snapshot from the genesis, in the background. It downloads the whole history
         #[arg(long, env = "KESTREL_VERIFY_RELEASE", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
@@ -64,7 +64,7 @@ settings! {
         #[arg(value_parser = BoolishValueParser::new())]
         relay: bool,
         /// Accept other nodes here [default: port 7413, or any if that is taken; 0.0.0.0:7411 for a provider]
-        #[arg(long, env = "KESTREL_LISTEN", value_name = "IP:PORT")]
+        #[arg(long, env = "KESTREL_LISTEN", value_name = "IP:PORT", value_parser = parse::socket_address)]
         listen: SocketAddr,
         /// The port that your router forwards to --listen, if it is another one
         #[arg(long, env = "KESTREL_PUBLIC_PORT", value_name = "PORT")]
@@ -88,7 +88,7 @@ settings! {
         /// What to log: error, warn, info or debug [default: info]
         #[arg(long, env = "KESTREL_LOG", value_name = "LEVEL")]
         log: String,
-        /// How to log [default: text]
+        /// How to log; json gives one object a line [default: text]
         #[arg(long, env = "KESTREL_LOG_FORMAT", value_name = "FORMAT", ignore_case = true)]
         log_format: LogFormat,
     }
@@ -102,7 +102,7 @@ settings! {
         #[arg(long, env = "KESTREL_RPC_URL", value_name = "URL")]
         rpc_url: String,
         /// The full node's cookie file, such as ~/.bitcoin/.cookie
-        #[arg(long, env = "KESTREL_RPC_COOKIE", value_name = "FILE")]
+        #[arg(long, env = "KESTREL_RPC_COOKIE", value_name = "FILE", value_parser = parse::path())]
         rpc_cookie: PathBuf,
         /// The RPC user, in place of a cookie
         #[arg(long, env = "KESTREL_RPC_USER", value_name = "NAME")]
@@ -137,7 +137,24 @@ impl Settings {
         self.api = context.api;
         self.fill_from(&file);
         self.provider.fill_from(&file.provider);
-        Ok(self)
+        self.validate().map(|()| self)
+    }
+
+    /// The checks that need no network file, so that `provider init` saves nothing that `run` refuses.
+    fn validate(&self) -> anyhow::Result<()> {
+        log::level(self.log.as_deref())?;
+        if let Some(mbit) = self.upload_mbit {
+            let (least, most) = UPLOAD_MBIT.into_inner();
+            ensure!(
+                UPLOAD_MBIT.contains(&mbit),
+                "the upload cap is {least} to {most} Mbit/s, not {mbit}"
+            );
+        }
+        ensure!(
+            self.max_peers.unwrap_or(0) <= MOST_PEERS,
+            "the cap on peers can be {MOST_PEERS} at most"
+        );
+        Ok(self.provider.address.as_deref().map_or(Ok(()), check_addresses)?)
     }
 
     /// Makes relative paths start at `folder`, and `~` at the home folder, as no shell does it for a file.
@@ -146,10 +163,7 @@ impl Settings {
             .into_iter()
             .flatten()
         {
-            *path = match (path.strip_prefix("~"), std::env::home_dir()) {
-                (Ok(rest), Some(home)) => home.join(rest),
-                _ => folder.join(&path),
-            };
+            *path = parse::under_home(path).unwrap_or_else(|| folder.join(&path));
         }
     }
 
@@ -184,21 +198,12 @@ impl Settings {
         config.listen = self.listen;
         config.public_port = self.public_port;
         if let Some(addresses) = &self.provider.address {
-            check_addresses(addresses)?;
             config.network.check_reachable(addresses)?;
             config.addresses = addresses.clone();
         }
         if let Some(mbit) = self.upload_mbit {
-            ensure!(
-                UPLOAD_MBIT.contains(&mbit),
-                "the upload cap must be in {UPLOAD_MBIT:?} Mbit/s, not {mbit}"
-            );
             config.upload_rate = (mbit * 1e6 / 8.0) as u64;
         }
-        ensure!(
-            self.max_peers.unwrap_or(0) <= MOST_PEERS,
-            "the cap on peers can be {MOST_PEERS} at most"
-        );
         config.max_inbound = self.max_peers;
         config.bundle_bytes = match (self.archive, self.history_mb) {
             (Some(true), _) => None,

@@ -8,7 +8,7 @@ use kestrel_ledger::Address;
 use kestrel_traffic::Payment;
 use serde_json::json;
 
-use crate::cli::Context;
+use crate::cli::{Context, parse};
 
 const TOKEN_UNITS: u64 = 10_000;
 const COIN_SATS: u64 = 100_000_000;
@@ -16,7 +16,7 @@ const COIN_SATS: u64 = 100_000_000;
 #[derive(clap::Args)]
 pub struct Args {
     /// A simulated full node on this machine
-    #[arg(long, value_name = "IP:PORT")]
+    #[arg(long, value_name = "IP:PORT", value_parser = parse::socket_address)]
     rpc: SocketAddr,
     /// Token addresses get KST, and base-coin addresses get base coin
     #[arg(required = true)]

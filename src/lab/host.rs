@@ -10,6 +10,6 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    log::start(Some(&args.log), LogFormat::Text)?;
+    log::start(log::level(Some(&args.log))?, LogFormat::Text);
     kestrel_runner::child::run()
 }

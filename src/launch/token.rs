@@ -13,7 +13,7 @@ use serde::Serialize;
 use super::Common;
 use super::base::{BaseChain, Progress, progress};
 use super::folder::{Folder, Terms};
-use crate::cli::Context;
+use crate::cli::{Context, parse};
 
 const USUAL_MARK: u8 = b'K';
 /// The search for the deposit starts this far down, in case the tip is replaced.
@@ -36,10 +36,10 @@ pub struct Args {
     #[arg(long, value_name = "AMOUNT", value_parser = supply)]
     supply: Option<Tokens>,
     /// The first byte of every token transaction's id [default: 4b]
-    #[arg(long, value_name = "HEX", value_parser = crate::inspect::parse_mark)]
+    #[arg(long, value_name = "HEX", value_parser = parse::mark)]
     mark: Option<u8>,
     /// Satoshis per virtual byte. It replaces a pending genesis [default: the full node's estimate]
-    #[arg(long, value_name = "RATE")]
+    #[arg(long, value_name = "RATE", value_parser = parse::fee_rate)]
     fee_rate: Option<f64>,
     /// A simulated chain's time between blocks
     #[arg(long, value_name = "N", default_value_t = 63)]

@@ -1,21 +1,24 @@
 //! Builds a release snapshot from a copy of a node's files.
 
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context as _, bail, ensure};
 use kestrel_chain::Chain;
 use kestrel_network::Network;
+use kestrel_node::folder::{LockedFolder, NETWORK_FILE};
 use kestrel_protocol::{Done, Job};
 use kestrel_store::{
     BundleLog, Disk, Folder, LedgerView, Limits, RELEASE_DEPTH_BLOCKS, Release, Store,
-    is_ledger_file,
+    is_ledger_file, map_file,
 };
 use kestrel_worker::Worker;
 
-use crate::cli::{Context, Settings};
+use crate::cli::Context;
 
+/// Within the data folder, so that hard links reach it.
+const WORKSHOP: &str = "snapshot-build";
 /// A running node merges its files now and then, which can spoil a copy that is under way.
 const CLONE_TRIES: usize = 10;
 
@@ -25,7 +28,13 @@ pub fn build(
     pin_in: Option<&Path>,
     context: &Context,
 ) -> anyhow::Result<Release> {
-    let network = Settings::default().read_network(context)?;
+    let source = context.folder()?;
+    let network = match Network::read(&source.join(NETWORK_FILE)) {
+        Err(error) if error.is_missing() => {
+            bail!("no node has run in {}; name one's folder with --data-dir", source.display())
+        }
+        network => network?,
+    };
     let to_pin = pin_in.map(|path| anyhow::Ok((path, Network::read(path)?))).transpose()?;
     if let Some((path, other)) = &to_pin {
         ensure!(
@@ -36,11 +45,15 @@ pub fn build(
     }
     let name = out.file_name().and_then(|name| name.to_str()).filter(|_| !out.is_dir());
     let name = name.with_context(|| format!("{} is not a name for a file", out.display()))?;
+    // A slip of the hand must not replace a key or the network file.
+    ensure!(
+        !out.try_exists()? || is_release(out),
+        "{} exists and is not a sound snapshot; choose another name, or remove it",
+        out.display()
+    );
 
-    let source = context.folder()?;
-    let clone = tempfile::Builder::new().prefix("build-").tempdir_in(&source);
-    let clone = clone.with_context(|| format!("cannot write in {}", source.display()))?;
-    let disk = Arc::new(clone_ledger(&Folder::open(source)?, clone.path())?);
+    let workshop = Workshop::open(&source.join(WORKSHOP))?;
+    let disk = Arc::new(clone_ledger(&Folder::open(source)?, &workshop.files)?);
     let store = Store::open(disk.clone(), kestrel_node::store_options(&network))?;
     let (mut worker, _) = Worker::open(store, BundleLog::open(disk, None)?, network.mark, &mut ())?;
 
@@ -64,6 +77,34 @@ pub fn build(
         network.write(path)?;
     }
     Ok(release)
+}
+
+fn is_release(file: &Path) -> bool {
+    map_file(file).is_ok_and(|bytes| Release::from_bytes("", bytes, None).is_ok())
+}
+
+/// The folder that a build works in. Its links keep alive files that the node has since deleted, so
+/// each build also clears what an interrupted one has left.
+struct Workshop {
+    lock: LockedFolder,
+    files: PathBuf,
+}
+
+impl Workshop {
+    fn open(path: &Path) -> anyhow::Result<Self> {
+        let workshop = Self { lock: LockedFolder::open(path)?, files: path.join("files") };
+        if workshop.files.try_exists()? {
+            std::fs::remove_dir_all(&workshop.files)
+                .with_context(|| format!("cannot clear {}", path.display()))?;
+        }
+        Ok(workshop)
+    }
+}
+
+impl Drop for Workshop {
+    fn drop(&mut self) {
+        let _ = std::fs::remove_dir_all(self.lock.disk().path());
+    }
 }
 
 /// The ledger's files never change, so hard links are a copy that the node can go on beside.

@@ -19,7 +19,7 @@ pub struct Args {
     #[arg(long)]
     open: bool,
     /// How many items, from the newest
-    #[arg(long, default_value_t = 50)]
+    #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..))]
     limit: u32,
     /// Only items with lower ids
     #[arg(long, value_name = "ID")]

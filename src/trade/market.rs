@@ -66,7 +66,7 @@ impl Deal {
         }
         order.dry_run = false;
         let traded: Traded =
-            unlocked(&client, || client.post_once(&path, consent.key.as_deref(), &order))?;
+            unlocked(&client, || client.order(&path, consent.key.as_deref(), &order))?;
         context.show(&traded, |traded| self.describe(traded, "Signed"))?;
         ensure!(
             traded.tokens > Units(0),
@@ -103,8 +103,7 @@ impl Deal {
             );
         }
         consent.confirm(&preview)?;
-        let item: Activity =
-            client.post_once("/v1/market/quotes", consent.key.as_deref(), &quote)?;
+        let item: Activity = client.order("/v1/market/quotes", consent.key.as_deref(), &quote)?;
         context.show(&item, text::item)
     }
 

@@ -8,7 +8,7 @@ use kestrel_wallet::{Asset, Error};
 use serde::Serialize;
 
 use super::{secret, text};
-use crate::cli::{ApiError, Client, Context};
+use crate::cli::{ApiError, Client, Context, parse};
 
 /// Long enough for one order, if the command dies before it can lock the wallet again.
 const UNLOCK_S: u32 = 60;
@@ -16,7 +16,7 @@ const UNLOCK_S: u32 = 60;
 #[derive(clap::Args)]
 pub struct Consent {
     /// Base units for a virtual byte [default: the providers' estimate]
-    #[arg(long, value_name = "RATE")]
+    #[arg(long, value_name = "RATE", value_parser = parse::fee_rate)]
     pub fee_rate: Option<f64>,
     /// Show the preview, and sign nothing
     #[arg(long)]
@@ -25,7 +25,7 @@ pub struct Consent {
     #[arg(long, short)]
     pub yes: bool,
     /// An idempotency key: running the command again with it does nothing more
-    #[arg(long, value_name = "TEXT", requires = "yes")]
+    #[arg(long, value_name = "TEXT", requires = "yes", value_parser = parse::idempotency_key)]
     pub key: Option<String>,
 }
 
@@ -48,8 +48,7 @@ impl Consent {
             self.confirm(&describe(&preview))?;
             fee_rate = Some(preview.fee_rate);
         }
-        let place =
-            || client.post_once::<Activity>(path, self.key.as_deref(), &body(fee_rate, false));
+        let place = || client.order::<Activity>(path, self.key.as_deref(), &body(fee_rate, false));
         context.show(&unlocked(&client, place)?, text::item)
     }
 
@@ -72,7 +71,7 @@ impl Consent {
 
 /// Makes a call that signs. A locked wallet is unlocked for just that call.
 pub fn unlocked<T>(client: &Client, call: impl Fn() -> anyhow::Result<T>) -> anyhow::Result<T> {
-    let is_locked = |refusal: &ApiError| refusal.body["code"] == Error::Locked.code();
+    let is_locked = |refusal: &ApiError| refusal.has_code(Error::Locked.code());
     match call() {
         Err(error) if error.downcast_ref().is_some_and(is_locked) => {
             let unlock =

@@ -19,6 +19,11 @@ pub fn passphrase(prompt: &str) -> anyhow::Result<Zeroizing<String>> {
     }
 }
 
+/// The same, or none for a seed that is not encrypted.
+pub fn passphrase_if(encrypted: bool, prompt: &str) -> anyhow::Result<Zeroizing<String>> {
+    if encrypted { passphrase(prompt) } else { Ok(Zeroizing::default()) }
+}
+
 pub fn hidden(prompt: &str) -> anyhow::Result<Zeroizing<String>> {
     Ok(rpassword::prompt_password(prompt).context("cannot read from the terminal")?.into())
 }
@@ -54,6 +59,5 @@ pub fn read_text(path: &Path) -> anyhow::Result<Zeroizing<String>> {
     } else {
         std::fs::read_to_string(path)
     };
-    text.map(Zeroizing::new)
-        .with_context(|| format!("cannot read {} as UTF-8 text", path.display()))
+    text.map(Zeroizing::new).with_context(|| format!("cannot read {}", path.display()))
 }

@@ -1,5 +1,6 @@
 //! `kestrel send`: a payment of tokens or base coin.
 
+use anyhow::ensure;
 use kestrel_ledger::unpaste;
 use kestrel_wallet::Asset;
 use kestrel_wallet::api::{Send, Units};
@@ -20,6 +21,10 @@ pub struct Args {
 
 pub fn run(Args { address, amount, consent }: Args, context: &Context) -> anyhow::Result<()> {
     let tokens = unpaste(&address).to_lowercase().starts_with("kst1");
+    ensure!(
+        address.contains(char::is_alphabetic) && !address.trim().eq_ignore_ascii_case("all"),
+        "the address comes first, and then the amount"
+    );
     let all = amount.trim().eq_ignore_ascii_case("all");
     let amount = (!all)
         .then(|| Units::parse(&amount, if tokens { Asset::TOKEN } else { Asset::COIN }))

@@ -14,7 +14,7 @@ pub fn change(units: Option<Units>, asset: Asset) -> String {
 }
 
 pub fn block(block: BlockId) -> String {
-    format!("block {} ({})", block.height, block.hash)
+    format!("block {block}")
 }
 
 pub fn state(item: &Activity) -> String {

@@ -1,42 +1,32 @@
 //! `kestrel wallet`: making, backing up and restoring the wallet, and its lock.
 
 use std::io::{IsTerminal, stdin};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Context as _;
+use anyhow::{Context as _, ensure};
 use kestrel_node::api::StatusReply;
 use kestrel_wallet::api::{Backup, Create, Created, Info, Rescan, Restore, Reveal, Unlock};
-use kestrel_wallet::backup;
+use kestrel_wallet::{Error, backup};
 use serde_json::json;
+use zeroize::Zeroizing;
 
 use super::secret::{self, Protection};
 use super::text;
 use crate::cli::{BLOCKS_BAR, Client, Context, progress_bar};
 
 const POLL: Duration = Duration::from_millis(200);
+const FEWEST_WORDS: usize = 12;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Make a wallet, and show its twelve words
     Create(Protection),
     /// Restore a wallet from its words or a backup file, and search the chain for it
-    Restore {
-        /// A backup, or a file with the words; `-` is standard input [default: ask for the words]
-        file: Option<PathBuf>,
-        /// With words: a block from before the wallet's first use [default: the token's genesis]
-        #[arg(long, value_name = "HEIGHT")]
-        from_height: Option<u32>,
-        /// With words: ask for the BIP39 passphrase that another wallet made them with
-        #[arg(long)]
-        extension: bool,
-        #[command(flatten)]
-        protection: Protection,
-        #[command(flatten)]
-        waiting: Waiting,
-    },
+    Restore(RestoreArgs),
     /// Write the seed, still encrypted, the history and the signed offers to a new file
     Backup {
+        /// The file to write. It must not exist yet
         #[arg(required_unless_present = "words")]
         file: Option<PathBuf>,
         /// Show the seed's words instead
@@ -64,6 +54,25 @@ pub enum Command {
 }
 
 #[derive(clap::Args)]
+pub struct RestoreArgs {
+    /// A backup, or a file with the words; `-` is standard input [default: ask for the words]
+    file: Option<PathBuf>,
+    /// Words given here by mistake, so that the refusal can say what to do
+    #[arg(hide = true)]
+    more: Vec<String>,
+    /// With words: a block from before the wallet's first use [default: the token's genesis]
+    #[arg(long, value_name = "HEIGHT")]
+    from_height: Option<u32>,
+    /// With words: ask for the BIP39 passphrase that another wallet made them with
+    #[arg(long)]
+    extension: bool,
+    #[command(flatten)]
+    protection: Protection,
+    #[command(flatten)]
+    waiting: Waiting,
+}
+
+#[derive(clap::Args)]
 pub struct Waiting {
     /// Return at once, while the node searches
     #[arg(long)]
@@ -73,66 +82,79 @@ pub struct Waiting {
 pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
     let client = context.client()?;
     let info: Info = match command {
-        Command::Create(protection) => {
-            let create = Create { passphrase: protection.new_passphrase()?, kdf_memory_mib: None };
-            let created: Created = client.post("/v1/wallet", &create)?;
-            context.show(&created, words)?;
-            return client.post::<Info>("/v1/wallet/lock", &()).map(drop);
-        }
-        Command::Restore { file, from_height, extension, protection, waiting } => {
-            let text = match file {
-                None if stdin().is_terminal() => secret::hidden("The wallet's words: ")?,
-                file => secret::read_text(&file.unwrap_or("-".into()))?,
-            };
-            let restore = if backup::is_one(&text) {
-                let sealed = backup::vault(&text)?.is_encrypted();
-                let passphrase = sealed.then(|| secret::passphrase("The backup's passphrase: "));
-                let passphrase = passphrase.transpose()?.unwrap_or_default();
-                Restore { backup: Some(text.to_string()), passphrase, ..Restore::default() }
-            } else {
-                kestrel_wallet::Seed::from_words(&text, "")?;
-                let extension =
-                    extension.then(|| secret::hidden("BIP39 passphrase: ")).transpose()?;
-                let passphrase = protection.new_passphrase()?;
-                Restore {
-                    words: Some(text),
-                    extension,
-                    from_height,
-                    passphrase,
-                    ..Restore::default()
-                }
-            };
-            client.post::<Info>("/v1/wallet/restore", &restore)?;
-            waiting.search(&client, client.post("/v1/wallet/lock", &())?)?
-        }
+        Command::Create(protection) => return create(&protection, &client, context),
+        Command::Restore(args) => restore(args, &client)?,
+        Command::Backup { file: Some(file), .. } => return write_backup(&file, &client, context),
         Command::Backup { file: None, .. } => {
-            let sealed = client.get::<Info>("/v1/wallet", &[])?.encrypted;
-            let passphrase =
-                sealed.then(|| secret::passphrase("Passphrase: ")).transpose()?.unwrap_or_default();
-            return context.show(&client.post("/v1/wallet/words", &Reveal { passphrase })?, words);
-        }
-        Command::Backup { file: Some(file), .. } => {
-            let Backup { backup } = client.get("/v1/wallet/backup", &[])?;
-            kestrel_network::write_private(&file, &backup, false)
-                .context("the backup was not written")?;
-            let note = match backup::vault(&backup)?.is_encrypted() {
-                true => "Restoring it takes the wallet's passphrase.",
-                false => "Its seed is not encrypted: whoever reads it can spend.",
-            };
-            return context
-                .show(&json!({ "file": file }), |_| format!("Wrote {}. {note}", file.display()));
+            let reveal = Reveal { passphrase: own_passphrase(&client)? };
+            return context.show(&client.post("/v1/wallet/words", &reveal)?, words);
         }
         Command::Rescan { from_height, waiting } => {
             waiting.search(&client, client.post("/v1/wallet/rescan", &Rescan { from_height })?)?
         }
         Command::Info => client.get("/v1/wallet", &[])?,
-        Command::Unlock { seconds } => client.post(
-            "/v1/wallet/unlock",
-            &Unlock { passphrase: secret::passphrase("Passphrase: ")?, seconds },
-        )?,
+        Command::Unlock { seconds } => client
+            .post("/v1/wallet/unlock", &Unlock { passphrase: own_passphrase(&client)?, seconds })?,
         Command::Lock => client.post("/v1/wallet/lock", &())?,
     };
     context.show(&info, describe)
+}
+
+fn create(protection: &Protection, client: &Client, context: &Context) -> anyhow::Result<()> {
+    require_no_wallet(client)?;
+    let create = Create { passphrase: protection.new_passphrase()?, kdf_memory_mib: None };
+    let created: Created = client.post("/v1/wallet", &create)?;
+    context.show(&created, words)?;
+    client.post::<Info>("/v1/wallet/lock", &()).map(drop)
+}
+
+fn restore(args: RestoreArgs, client: &Client) -> anyhow::Result<Info> {
+    let RestoreArgs { file, more, from_height, extension, protection, waiting } = args;
+    // The refusal must not repeat them, as one about a missing file would.
+    let is_seed = |file: &PathBuf| {
+        !file.exists() && file.to_string_lossy().split_whitespace().count() >= FEWEST_WORDS
+    };
+    ensure!(
+        more.is_empty() && !file.as_ref().is_some_and(is_seed),
+        "give one file, or nothing to be asked for the words; as arguments they show to other users and stay in the shell's history"
+    );
+    require_no_wallet(client)?;
+    let text = match file {
+        None if stdin().is_terminal() => secret::hidden("The wallet's words: ")?,
+        file => secret::read_text(&file.unwrap_or("-".into()))?,
+    };
+    let restore = if backup::is_one(&text) {
+        let sealed = backup::vault(&text)?.is_encrypted();
+        let passphrase = secret::passphrase_if(sealed, "The backup's passphrase: ")?;
+        Restore { backup: Some(text.to_string()), passphrase, ..Restore::default() }
+    } else {
+        kestrel_wallet::Seed::from_words(&text, "")?;
+        let extension = extension.then(|| secret::hidden("BIP39 passphrase: ")).transpose()?;
+        let passphrase = protection.new_passphrase()?;
+        Restore { words: Some(text), extension, from_height, passphrase, ..Restore::default() }
+    };
+    client.post::<Info>("/v1/wallet/restore", &restore)?;
+    waiting.search(client, client.post("/v1/wallet/lock", &())?)
+}
+
+fn write_backup(file: &Path, client: &Client, context: &Context) -> anyhow::Result<()> {
+    let Backup { backup } = client.get("/v1/wallet/backup", &[])?;
+    let note = match backup::vault(&backup)?.is_encrypted() {
+        true => "Restoring it takes the wallet's passphrase.",
+        false => "Its seed is not encrypted: whoever reads it can spend.",
+    };
+    kestrel_network::write_private(file, &backup, false).context("the backup was not written")?;
+    context.show(&json!({ "file": file }), |_| format!("Wrote {}. {note}", file.display()))
+}
+
+/// Saves typing secrets for a call that can only be refused. Any other trouble is left to that call.
+fn require_no_wallet(client: &Client) -> anyhow::Result<()> {
+    ensure!(client.get::<Info>("/v1/wallet", &[]).is_err(), Error::WalletExists);
+    Ok(())
+}
+
+fn own_passphrase(client: &Client) -> anyhow::Result<Zeroizing<String>> {
+    secret::passphrase_if(client.get::<Info>("/v1/wallet", &[])?.encrypted, "Passphrase: ")
 }
 
 impl Waiting {

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use crate::programs::free_address;
+use crate::programs::{forget_settings, free_address};
 
 const PAGE: &str = include_str!("../../docs/launching.md");
 /// Only ever reached by a guide that is stuck.
@@ -19,7 +19,7 @@ fn the_launch_guide_works() {
     });
     let built = Path::new(env!("CARGO_BIN_EXE_kestrel")).parent().unwrap().display().to_string();
     let folder = tempfile::tempdir().unwrap();
-    let output = Command::new("timeout")
+    let output = forget_settings(&mut Command::new("timeout"))
         .args([PATIENCE_S, "bash", "-c", &format!("{PRELUDE}{script}")])
         .env("PATH", format!("{built}:{}", std::env::var("PATH").unwrap()))
         .env("KESTREL_PASSPHRASE", "what the maintainer would type")
@@ -30,8 +30,5 @@ fn the_launch_guide_works() {
     let [stdout, stderr] =
         [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
     assert!(output.status.success(), "{stdout}\n{stderr}");
-    assert!(
-        stdout.contains("21,000,000 KST at block") || stdout.contains("21000000 KST at block"),
-        "{stdout}"
-    );
+    assert!(stdout.contains("21000000 KST at block"), "{stdout}");
 }

@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use crate::bench::{Bench, LOAD, call, eventually};
+use crate::programs;
 
 pub const TOKENS: i128 = 1_000;
 /// With the coin that carries the tokens.
@@ -117,20 +118,14 @@ impl Trader<'_> {
     }
 
     pub fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
-        command.arg("--data-dir").arg(self.folder()).args(line.split(' '));
+        let mut command = programs::command(&self.folder(), line);
+        command.args(["--data-dir", "."]);
         command
     }
 
     /// What a command prints, or its complaint.
     pub fn text(&self, line: &str) -> Result<String, String> {
-        let output = self.command(line).output().unwrap();
-        let text = |bytes| String::from_utf8(bytes).unwrap();
-        if output.status.success() {
-            Ok(text(output.stdout))
-        } else {
-            Err(text(output.stdout) + &text(output.stderr))
-        }
+        programs::text(self.command(line).output().unwrap())
     }
 
     #[track_caller]

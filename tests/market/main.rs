@@ -7,4 +7,5 @@ mod bench;
 mod floor;
 #[path = "../programs/mod.rs"]
 mod programs;
+mod slips;
 mod trading;

@@ -8,7 +8,7 @@ use kestrel_ledger::Owner;
 use kestrel_traffic::Load;
 use serde_json::Value;
 
-use crate::{Running, Site, eventually};
+use crate::{Running, Site, eventually, kestrel};
 
 const NODE: &str = "node --data-dir t --network network.toml";
 const RESTARTED: &str = "started again because a mapped file could not be read";
@@ -37,7 +37,7 @@ impl Victim {
             files.map(|file| file.path()).find(is_table).ok_or("there is no snapshot")
         });
         let owners = site.owners.iter().map(Owner::to_string);
-        let question = format!("balance {} --json", Vec::from_iter(owners).join(" "));
+        let question = format!("balance {}", Vec::from_iter(owners).join(" "));
         let truth = eventually(|| answer(&site, &question, "p"));
         Self { site, table, question, truth, provider }
     }
@@ -56,11 +56,9 @@ impl Victim {
 }
 
 fn answer(site: &Site, question: &str, folder: &str) -> Result<Value, String> {
-    let output = site.command(question).args(["--data-dir", folder]).output().unwrap();
-    let reply: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+    let reply = kestrel(site.folder.path(), &format!("{question} --data-dir {folder}"))?;
     let tip = site.base.client().tip().unwrap().hash.to_string();
-    let is_current = output.status.success() && reply["block"]["hash"] == tip;
-    is_current.then(|| reply["balances"].clone()).ok_or_else(|| format!("{output:?}"))
+    (reply["block"]["hash"] == tip).then(|| reply["balances"].clone()).ok_or(reply.to_string())
 }
 
 #[test]

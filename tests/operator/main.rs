@@ -7,8 +7,8 @@ mod programs;
 
 use std::fs;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
-use std::process::{Command, Output, Stdio};
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
 use std::time::SystemTime;
 
 use kestrel_basechain::{Config, Order, Process};
@@ -19,7 +19,7 @@ use kestrel_traffic::{History, Load, Phase, World};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use programs::{Running, eventually, free_address};
+use programs::{Running, eventually, free_address, json, kestrel, refuses};
 
 struct Site {
     folder: TempDir,
@@ -28,25 +28,6 @@ struct Site {
     listen: String,
     /// Some who hold tokens.
     owners: Vec<Owner>,
-}
-
-impl Running {
-    fn signal(&self, name: &str) {
-        assert!(
-            Command::new("kill").args([name, &self.0.id().to_string()]).status().unwrap().success()
-        );
-    }
-}
-
-fn kestrel(root: &Path, line: &str) -> Command {
-    let mut command = programs::command(root, line);
-    command.env_clear();
-    command
-}
-
-fn json(output: Output) -> Value {
-    assert!(output.status.success(), "{output:?}");
-    serde_json::from_slice(&output.stdout).unwrap()
 }
 
 impl Site {
@@ -61,8 +42,7 @@ impl Site {
             end_time: SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32,
             phases: vec![Phase { blocks: 20, load: Load::new(5, 20) }],
         };
-        let made =
-            json(kestrel(folder.path(), "provider init --data-dir p --json").output().unwrap());
+        let made = kestrel(folder.path(), "provider init --data-dir p").unwrap();
         let listen = free_address().to_string();
         let key = made["key"].as_str().unwrap().parse().unwrap();
         let maintainer = generate_key().unwrap();
@@ -97,11 +77,12 @@ impl Site {
     }
 
     fn command(&self, line: &str) -> Command {
-        kestrel(self.folder.path(), line)
+        programs::command(self.folder.path(), line)
     }
 
+    #[track_caller]
     fn json(&self, line: &str) -> Value {
-        json(self.command(line).arg("--json").output().unwrap())
+        kestrel(self.folder.path(), line).unwrap()
     }
 
     fn start(&self, line: &str, log: &str) -> Running {
@@ -115,13 +96,6 @@ impl Site {
                 .unwrap(),
         )
     }
-
-    #[track_caller]
-    fn refuses(&self, command: &mut Command, complaint: &str) {
-        let Output { status, stdout, stderr } = command.output().unwrap();
-        let said = String::from_utf8([stdout, stderr].concat()).unwrap();
-        assert!(!status.success() && said.contains(complaint), "wanted {complaint:?}, got {said}");
-    }
 }
 
 #[test]
@@ -132,10 +106,7 @@ fn a_provider_serves_a_trader_takes_a_new_roster_and_stops_cleanly() {
     let status = site.json("status --data-dir t --wait --timeout 90");
     assert_eq!(status["block"]["hash"], site.base.client().tip().unwrap().hash.to_string());
     assert_eq!(site.json("providers --data-dir t")["providers"][0]["standing"], "current");
-    site.refuses(
-        &mut site.command("node --data-dir t --api 127.0.0.1:0"),
-        "another Kestrel process",
-    );
+    refuses(&mut site.command("node --data-dir t --api 127.0.0.1:0"), "another Kestrel process");
 
     let findings = site.json("provider check --data-dir p");
     let address =
@@ -146,11 +117,11 @@ fn a_provider_serves_a_trader_takes_a_new_roster_and_stops_cleanly() {
     edited.roster.number = 2;
     edited.write(&site.path("edited.toml")).unwrap();
     let sign = "roster sign --network edited.toml --key";
-    site.refuses(
+    refuses(
         &mut site.command(&format!("{sign} p/provider.key --out roster")),
         "not the key of the maintainer",
     );
-    site.refuses(
+    refuses(
         &mut site.command(&format!("{sign} maintainer.key --out maintainer.key")),
         "not a signed roster",
     );
@@ -159,12 +130,12 @@ fn a_provider_serves_a_trader_takes_a_new_roster_and_stops_cleanly() {
 
     // The folder remembers the network, and the roster that was acknowledged.
     drop(node);
-    site.refuses(&mut site.command("status --data-dir t"), "no node is running");
+    refuses(&mut site.command("status --data-dir t"), "no node is running");
     let _node = site.start("node --data-dir t", "node.log");
     site.json("status --data-dir t --wait --timeout 90");
     assert_eq!(site.json("providers --data-dir t")["roster"], 2);
 
-    provider.signal("-TERM");
+    provider.signal("TERM");
     assert!(provider.0.wait().unwrap().success());
     let log = fs::read_to_string(site.path("provider.log")).unwrap();
     let lines: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
@@ -206,15 +177,15 @@ fn the_first_reply_after_a_pause_is_unsynced() {
     let node = site.start("node --data-dir t --network network.toml", "node.log");
     site.json("status --data-dir t --wait --timeout 90");
 
-    node.signal("-STOP");
+    node.signal("STOP");
     // With the provider paused too, the node can't be synced again before it answers.
-    provider.signal("-STOP");
+    provider.signal("STOP");
     let asking = site.command("status --data-dir t --json").stdout(Stdio::piped()).spawn().unwrap();
     std::thread::sleep(kestrel_node::LEASE);
-    node.signal("-CONT");
-    assert_eq!(json(asking.wait_with_output().unwrap())["state"], "unsynced");
+    node.signal("CONT");
+    assert_eq!(json(asking.wait_with_output().unwrap()).unwrap()["state"], "unsynced");
 
-    provider.signal("-CONT");
+    provider.signal("CONT");
     site.json("status --data-dir t --wait --timeout 90");
 }
 
@@ -237,12 +208,9 @@ fn the_check_names_what_is_wrong() {
         ("--network other.toml", "does not have the token's genesis block"),
         ("--network absent.toml", "cannot read absent.toml"),
     ] {
-        site.refuses(
-            &mut site.command(&format!("provider check --data-dir p {options}")),
-            complaint,
-        );
+        refuses(&mut site.command(&format!("provider check --data-dir p {options}")), complaint);
     }
-    site.refuses(
+    refuses(
         &mut site.command("provider check --data-dir q --network network.toml"),
         "kestrel provider init",
     );
@@ -253,20 +221,45 @@ fn a_flag_beats_the_environment_which_beats_the_file() {
     let site = Site::new();
     fs::write(site.path("settings.toml"), "\u{feff}network = 'from-file'\r\n").unwrap();
     let node = "node --data-dir t --config settings.toml";
-    site.refuses(&mut site.command(node), "from-file");
-    site.refuses(site.command(node).env("KESTREL_NETWORK", "from-env"), "from-env");
-    site.refuses(
+    refuses(&mut site.command(node), "from-file");
+    refuses(site.command(node).env("KESTREL_NETWORK", "from-env"), "from-env");
+    refuses(
         site.command(node).env("KESTREL_NETWORK", "from-env").args(["--network", "from-flag"]),
         "from-flag",
     );
 
     fs::write(site.path("settings.toml"), "\nupload = 5").unwrap();
-    site.refuses(&mut site.command(node), "line 2: unknown field `upload`");
-    site.refuses(&mut site.command("node --data-dir t"), "has not joined a network");
-    site.refuses(
+    refuses(&mut site.command(node), "line 2: unknown field `upload`");
+    refuses(&mut site.command("node --data-dir t"), "has not joined a network");
+    refuses(
         &mut site.command("node --data-dir t --network network.toml --upload-mbit NaN"),
         "upload cap",
     );
+}
+
+#[test]
+fn init_and_check_refuse_the_settings_that_run_would() {
+    let folder = TempDir::new().unwrap();
+    for (option, complaint) in [("--upload-mbit 0", "0.1 to 100000"), ("--log loud", "log level")] {
+        for verb in ["init", "check", "run"] {
+            let line = format!("provider {verb} --data-dir p {option}");
+            refuses(&mut programs::command(folder.path(), &line), complaint);
+        }
+    }
+    assert!(!folder.path().join("p/kestrel.toml").exists());
+}
+
+#[test]
+fn a_tilde_is_the_home_folder_unless_there_is_a_folder_of_that_name() {
+    let folder = TempDir::new().unwrap();
+    let makes_a_key = |name: &str| {
+        let mut init = programs::command(folder.path(), "provider init --json");
+        init.arg(format!("--data-dir=~/{name}")).env("HOME", folder.path().join("home"));
+        json(init.output().unwrap()).unwrap();
+        ["home", "~"].map(|root| folder.path().join(root).join(name).join("provider.key").exists())
+    };
+    fs::create_dir_all(folder.path().join("~/old")).unwrap();
+    assert_eq!([makes_a_key("new"), makes_a_key("old")], [[true, false], [false, true]]);
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! Running programs as a user does.
 #![allow(dead_code, reason = "each test program uses a part")]
 
+use std::ffi::OsString;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
@@ -14,11 +15,23 @@ const PATIENCE: Duration = Duration::from_secs(180);
 /// A process that ends with its test.
 pub struct Running(pub Child);
 
+impl Running {
+    pub fn signal(&self, name: &str) {
+        signal(&self.0, name);
+    }
+}
+
 impl Drop for Running {
     fn drop(&mut self) {
         let _ = self.0.kill();
         let _ = self.0.wait();
     }
+}
+
+/// Sends a signal such as `TERM`.
+pub fn signal(child: &Child, name: &str) {
+    let kill = Command::new("sh").arg("-c").arg(format!("kill -{name} {}", child.id())).status();
+    assert!(kill.unwrap().success());
 }
 
 pub fn free_address() -> SocketAddr {
@@ -38,19 +51,40 @@ pub fn eventually<T, E: std::fmt::Display>(mut attempt: impl FnMut() -> Result<T
     }
 }
 
+/// Keeps the developer's own settings, such as their data folder, from `command`.
+pub fn forget_settings(command: &mut Command) -> &mut Command {
+    let is_setting = |name: &OsString| name.to_string_lossy().starts_with("KESTREL_");
+    let names = std::env::vars_os().map(|(name, _)| name).filter(is_setting);
+    names.fold(command, Command::env_remove)
+}
+
 /// `kestrel` with a line of arguments, in `folder`.
 pub fn command(folder: &Path, line: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
     command.current_dir(folder).args(line.split_whitespace()).stdin(Stdio::null());
+    forget_settings(&mut command);
     command
+}
+
+/// What a command printed, or all that it said if it failed.
+pub fn text(Output { status, stdout, stderr }: Output) -> Result<String, String> {
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    if status.success() { Ok(text(stdout)) } else { Err(text(stdout) + &text(stderr)) }
+}
+
+pub fn json(output: Output) -> Result<Value, String> {
+    text(output).map(|text| serde_json::from_str(&text).unwrap())
 }
 
 /// What a command prints under `--json`, or its complaint.
 pub fn kestrel(folder: &Path, line: &str) -> Result<Value, String> {
-    let output = command(folder, line).arg("--json").output().unwrap();
-    if output.status.success() {
-        Ok(serde_json::from_slice(&output.stdout).unwrap())
-    } else {
-        Err(String::from_utf8_lossy(&output.stderr).into_owned())
-    }
+    json(command(folder, line).arg("--json").output().unwrap())
+}
+
+/// Requires a command to fail, and to say `complaint`.
+#[track_caller]
+pub fn refuses(command: &mut Command, complaint: &str) -> String {
+    let said = text(command.output().unwrap()).expect_err(complaint);
+    assert!(said.contains(complaint), "wanted {complaint:?}, got {said}");
+    said
 }

@@ -1,0 +1,50 @@
+//! A trader's typos and pasted values, and a node that does not answer.
+
+use std::io::Read;
+use std::net::{Ipv4Addr, TcpListener};
+
+use kestrel_wallet::api::{Addresses, History, Info};
+
+use crate::floor::Floor;
+use crate::programs::{self, refuses};
+
+const WORDS: &str = "luxury zoo exit key train length idea resist velvet hockey year near";
+
+#[test]
+fn a_slip_signs_nothing_and_its_refusal_says_what_to_do() {
+    let floor = Floor::new();
+    let [trader, other] = floor.traders(["trader", "other"]);
+    let to = other.run::<Addresses>("receive").token_address;
+    let [own, others] =
+        [&trader, &other].map(|it| kestrel_node::folder::read_address(&it.folder()).unwrap());
+    for (line, complaint) in [
+        (format!("send 5 {to} --yes"), "the address comes first"),
+        (format!("send {to} 5 --yes --fee-rate NaN"), "a fee rate is a number"),
+        (format!("send {to} 5 --yes --fee-rate inf"), "a fee rate is a number"),
+        (format!("send {to} 5 --yes --key März"), "ASCII"),
+        (format!("send {to} 5 --yes --api {others}"), "--data-dir"),
+        // These come before any question for a secret.
+        ("wallet create".into(), "already has a wallet"),
+        ("wallet restore".into(), "already has a wallet"),
+    ] {
+        refuses(&mut trader.command(&line), complaint);
+    }
+    let mut quoted = trader.command("wallet restore");
+    for command in [quoted.arg(WORDS), &mut trader.command(&format!("wallet restore {WORDS}"))] {
+        assert!(!refuses(command, "to be asked for the words").contains("zoo"));
+    }
+    assert!(!trader.run::<Info>("wallet unlock").locked, "it has no passphrase to ask for");
+    for api in [format!("localhost:{}", own.port()), format!("http://{own}/")] {
+        assert_eq!(trader.run::<History>(&format!("history --api {api}")).items.len(), 1);
+    }
+}
+
+#[test]
+fn an_order_whose_reply_is_lost_is_not_called_refused() {
+    let (folder, node) =
+        (tempfile::tempdir().unwrap(), TcpListener::bind((Ipv4Addr::LOCALHOST, 0)));
+    let node = node.unwrap();
+    let line = format!("reattach --yes --key k --data-dir . --api {}", node.local_addr().unwrap());
+    std::thread::spawn(move || node.accept().unwrap().0.read(&mut [0; 1_000]));
+    refuses(&mut programs::command(folder.path(), &line), "may have been placed");
+}
