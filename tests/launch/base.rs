@@ -92,6 +92,8 @@ impl Base {
             ])
             .arg(format!("-datadir={}", folder.path().display()))
             .arg(format!("-rpcport={}", address.port()))
+            // Debian's wrapper makes ~/.litecoin, and exits if another start has just done so.
+            .env("HOME", folder.path())
             .stdout(Stdio::null())
             .spawn()
             .expect("these tests need litecoind, which ./test.sh installs");

@@ -22,6 +22,7 @@ fn the_launch_guide_works() {
     let output = forget_settings(&mut Command::new("timeout"))
         .args([PATIENCE_S, "bash", "-c", &format!("{PRELUDE}{script}")])
         .env("PATH", format!("{built}:{}", std::env::var("PATH").unwrap()))
+        .env("HOME", folder.path())
         .env("KESTREL_PASSPHRASE", "what the maintainer would type")
         .current_dir(folder.path())
         .stdin(Stdio::null())
