@@ -6,24 +6,16 @@ mod programs;
 use std::path::Path;
 use std::sync::Arc;
 
-use kestrel_chain::Params;
 use kestrel_network::{Network, Provider, Roster, SigningKey};
 use kestrel_protocol::{Job, PeerId};
 use kestrel_store::{BundleLog, Folder, Limits, Options, Store};
-use kestrel_traffic::{History, Load, Phase, World};
+use kestrel_traffic::{History, Load, World};
 use kestrel_worker::Worker;
 use serde_json::Value;
 
 /// Leaves the files of a node that has applied `blocks` blocks, and returns its network.
 fn node(folder: &Path, blocks: usize, limits: Limits, log_bytes: Option<u64>) -> Network {
-    let history = History {
-        seed: 1,
-        params: Params::simulated(63, 2016),
-        mark: 0x4b,
-        live_outputs: 500,
-        end_time: 1_800_000_000,
-        phases: vec![Phase { blocks: 700, load: Load::new(5, 5) }],
-    };
+    let history = History::new(1, 500, 1_800_000_000).then(700, Load::new(5, 5));
     let mut world = World::new(&history);
     let address: std::net::SocketAddr = ([127, 0, 0, 1], 1).into();
     let key = (&SigningKey::from_bytes(&[1; 32])).into();

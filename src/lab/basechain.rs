@@ -7,7 +7,6 @@ use std::time::SystemTime;
 
 use anyhow::Context as _;
 use kestrel_basechain::{Config, Credentials, Mining, Peer, Process};
-use kestrel_chain::Params;
 use kestrel_traffic::{FAUCETS, History, Load};
 
 #[derive(clap::Args)]
@@ -65,7 +64,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let history = match &args.history {
         Some(path) => {
-            read_history(path).with_context(|| format!("can't read {}", path.display()))?
+            read_history(path).with_context(|| format!("cannot read {}", path.display()))?
         }
         None => small_history(args.clock_offset_s)?,
     };
@@ -85,7 +84,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         },
         peers: args.peer.iter().map(|&address| Peer { address, delay_ms: args.delay_ms }).collect(),
     })
-    .with_context(|| format!("can't start a full node on {}", args.listen))?;
+    .with_context(|| format!("cannot start a full node on {}", args.listen))?;
     println!("{}", serde_json::json!({"rpc": process.address()}));
     if args.watch_stdin {
         std::io::stdin().read_to_end(&mut Vec::new())?;
@@ -103,12 +102,5 @@ fn read_history(path: &std::path::Path) -> anyhow::Result<History> {
 
 fn small_history(clock_offset_s: i64) -> anyhow::Result<History> {
     let now = SystemTime::UNIX_EPOCH.elapsed()?.as_secs().saturating_add_signed(clock_offset_s);
-    Ok(History {
-        seed: 0,
-        params: Params::simulated(63, 2016),
-        mark: b'K',
-        live_outputs: 10_000,
-        end_time: now.try_into()?,
-        phases: Vec::new(),
-    })
+    Ok(History::new(0, 10_000, now.try_into()?))
 }

@@ -1,6 +1,7 @@
 //! `kestrel lab bench`: benchmarks of the node's own code paths.
 
 use std::fmt::Write;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -19,8 +20,8 @@ pub enum Command {
         #[arg(long, default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(100..))]
         swaps: u32,
         /// Times to repeat the measurement
-        #[arg(long, default_value_t = 5)]
-        rounds: usize,
+        #[arg(long, default_value = "5")]
+        rounds: NonZeroUsize,
     },
     /// Time the check and replay of blocks, against plain hashing and on eight threads
     Replay {
@@ -70,7 +71,7 @@ pub fn run(command: Command, context: &Context) -> Result<()> {
     match command {
         Command::Node(args) => super::bench_node::run(args, context),
         Command::Wallet { swaps, rounds } => {
-            context.show(&kestrel_bench::wallet(swaps, rounds)?, wallet_text)
+            context.show(&kestrel_bench::wallet(swaps, rounds.get())?, wallet_text)
         }
         Command::Replay { traffic, rounds } => {
             let workload = Workload::generate(&traffic.shape())?;

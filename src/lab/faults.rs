@@ -29,12 +29,11 @@ pub struct Args {
 }
 
 impl Args {
-    /// With the flag that chooses it.
-    fn mix(&self) -> (Mix, &'static str) {
+    fn mix(&self) -> Mix {
         match self {
-            Self { contested: true, .. } => (Mix::Contested, " --contested"),
-            Self { swarm: true, .. } => (Mix::Swarm, " --swarm"),
-            _ => (Mix::Broad, ""),
+            Self { contested: true, .. } => Mix::Contested,
+            Self { swarm: true, .. } => Mix::Swarm,
+            _ => Mix::Broad,
         }
     }
 }
@@ -71,16 +70,13 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         format!("{failed} of {seeds} seeds failed, with {replies_checked} replies checked in {seconds:.1} s")
     })?;
     match totals.failures.first() {
-        Some((seed, _)) => {
-            let (_, mix) = args.mix();
-            anyhow::bail!("repeat the first with: kestrel lab faults{mix} --seed {seed}")
-        }
+        Some((seed, _)) => anyhow::bail!("repeat the first with: {}", args.mix().command(*seed)),
         None => Ok(()),
     }
 }
 
 fn try_seed(seed: u64, args: &Args) -> Totals {
-    let mut trial = Trial::new(args.mix().0, seed);
+    let mut trial = Trial::new(args.mix(), seed);
     trial.settings.trace = args.engine.trace;
     let (mut failures, outcome) = trial.run();
     if args.count == 1 {

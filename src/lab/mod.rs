@@ -46,6 +46,9 @@ pub enum Command {
     Bench(bench::Command),
     /// Replay a long history from a seed, measure it, and compare the ledger with the reference's
     History(history::Args),
+    /// The process that `lab history` measures
+    #[command(hide = true)]
+    Replayer,
 }
 
 pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
@@ -61,5 +64,6 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         Command::Bench(command) => bench::run(command, context),
         Command::Basechain(args) => basechain::run(*args),
         Command::History(args) => history::run(args, context),
+        Command::Replayer => kestrel_bench::history::replayer(),
     }
 }

@@ -15,7 +15,7 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(10);
 pub struct Args {
     #[command(flatten)]
     play: PlayArgs,
-    /// Whether each node has a real store, or all share one replay [default: by the number of nodes]
+    /// Whether each node has a real store, or all share one replay [default: own up to 2,000 nodes, if the scenario strikes disks]
     #[arg(long, value_parser = stores, value_name = "own|shared")]
     stores: Option<Stores>,
     #[command(flatten)]

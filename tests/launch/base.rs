@@ -32,16 +32,9 @@ pub struct Base {
 
 impl Base {
     pub fn simulated() -> Self {
-        let params = Params::simulated(63, 2016);
-        let end_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32;
-        let history = History {
-            seed: 1,
-            params: params.clone(),
-            mark: b'K',
-            live_outputs: 50,
-            end_time,
-            phases: vec![],
-        };
+        let history =
+            History::new(1, 50, SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32);
+        let params = history.params.clone();
         let process = Process::start(Config::new(history)).unwrap();
         let (client, address) = (process.client(), process.address());
         let base = Self {

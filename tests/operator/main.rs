@@ -12,10 +12,9 @@ use std::process::{Command, Stdio};
 use std::time::SystemTime;
 
 use kestrel_basechain::{Config, Order, Process};
-use kestrel_chain::Params;
 use kestrel_ledger::Owner;
 use kestrel_network::{Network, Provider, Roster, generate_key, write_key};
-use kestrel_traffic::{History, Load, Phase, World};
+use kestrel_traffic::{History, Load, World};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -34,14 +33,8 @@ impl Site {
     /// A provider makes its key, and the maintainer puts it in the network file.
     fn new() -> Self {
         let folder = TempDir::new().unwrap();
-        let history = History {
-            seed: 2,
-            params: Params::simulated(63, 2016),
-            mark: 0x4b,
-            live_outputs: 500,
-            end_time: SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32,
-            phases: vec![Phase { blocks: 20, load: Load::new(5, 20) }],
-        };
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32;
+        let history = History::new(2, 500, now).then(20, Load::new(5, 20));
         let made = kestrel(folder.path(), "provider init --data-dir p").unwrap();
         let listen = free_address().to_string();
         let key = made["key"].as_str().unwrap().parse().unwrap();

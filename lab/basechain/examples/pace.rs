@@ -3,20 +3,12 @@
 use std::time::Instant;
 
 use kestrel_basechain::{FullNode, Order};
-use kestrel_chain::Params;
-use kestrel_traffic::{History, Load, Phase, World};
+use kestrel_traffic::{History, Load, MARK, World};
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arg = |n, default: u32| std::env::args().nth(n).map_or(Ok(default), |text| text.parse());
     let (live_outputs, blocks, seed) = (arg(1, 2_000_000)?, arg(2, 650)?, arg(3, 0)?.into());
-    let history = |load| History {
-        seed,
-        params: Params::simulated(63, 2016),
-        mark: b'K',
-        live_outputs,
-        end_time: 1_800_000_000,
-        phases: vec![Phase { blocks, load }],
-    };
+    let history = |load| History::new(seed, live_outputs, 1_800_000_000).then(blocks, load);
     for (name, load) in [("whole", Load::MEAN), ("bare", Load { bare: true, ..Load::MEAN })] {
         let history = history(load);
         let mut world = World::new(&history);
@@ -30,7 +22,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let order = Order::reorganise(6, load, 80);
         let blocks = timed(&format!("prepare 7 {name}"), || node.prepare(&order, now_ms))?;
         timed(&format!("release 7 {name}"), || node.release(&blocks, now_ms));
-        let bundle = blocks[6].bundle(b'K')?;
+        let bundle = blocks[6].bundle(MARK)?;
         println!(
             "{name}: block {} B, plain bundle {} B",
             blocks[6].raw().len(),

@@ -2,11 +2,9 @@
 
 use kestrel_chain::{BlockId, Params};
 use kestrel_scenario::{BlockShape, BlockSize, ChainEvent, Start, Timeline, World};
-use kestrel_traffic::{History, Load, Phase};
+use kestrel_traffic::{History, Load};
 
 use crate::Order;
-
-const MARK: u8 = 0x4b;
 
 /// The chain up to time zero. It reaches back to the release snapshot and to the oldest disk.
 pub fn history(timeline: &Timeline, end_time: u32) -> History {
@@ -14,14 +12,9 @@ pub fn history(timeline: &Timeline, end_time: u32) -> History {
     let blocks = timeline.nodes.iter().fold(world.snapshot_age_blocks, |most, node| {
         if let Start::Away { blocks } = node.start { most.max(blocks) } else { most }
     });
-    History {
-        seed: timeline.seed,
-        params: Params::simulated(world.block_interval_s, world.retarget_blocks),
-        mark: MARK,
-        live_outputs: world.live_outputs,
-        end_time,
-        phases: vec![Phase { blocks, load: load(world, world.history) }],
-    }
+    let params = Params::simulated(world.block_interval_s, world.retarget_blocks);
+    History { params, ..History::new(timeline.seed, world.live_outputs, end_time) }
+        .then(blocks, load(world, world.history))
 }
 
 pub fn load(world: &World, size: BlockSize) -> Load {

@@ -1,5 +1,7 @@
 //! Benchmarks of the node's own code paths, on traffic from a seed.
 
+pub mod history;
+mod jobs;
 mod plain;
 mod replay;
 mod sizes;

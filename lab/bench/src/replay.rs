@@ -4,12 +4,12 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail, ensure};
-use kestrel_protocol::{Done, Job, PeerId, Verdict};
-use kestrel_worker::{Reader, Worker};
+use anyhow::{Context, Result, ensure};
+use kestrel_worker::Worker;
 use serde::Serialize;
 
-use crate::workload::{Sent, Workload};
+use crate::jobs::{apply, check};
+use crate::workload::Workload;
 
 /// Of eight threads, these check bundles and do their lookups ahead. One applies blocks, and
 /// three are for the store's tasks: two flushes and a merge.
@@ -131,25 +131,6 @@ fn per_transaction(workload: &Workload, since: Instant) -> f64 {
     since.elapsed().as_secs_f64() * 1e9 / workload.transactions as f64
 }
 
-fn check(reader: &Reader, block: &Sent) -> Result<()> {
-    let job = Job::CheckBundle {
-        from: PeerId(0),
-        block: block.chain.clone(),
-        parts: vec![block.wire.clone()],
-    };
-    match reader.run(job) {
-        Some(Done::Checked { verdict: Verdict::Good { .. }, .. }) => Ok(()),
-        other => bail!("a true bundle was refused: {other:?}"),
-    }
-}
-
-fn apply(worker: &mut Worker, block: &Sent) -> Result<()> {
-    match worker.run(Job::Apply { block: block.chain.clone() }, &mut ()) {
-        Some(Done::Applied { .. }) => Ok(()),
-        other => bail!("a checked block was not applied: {other:?}"),
-    }
-}
-
 fn one_thread(workload: &Workload, worker: &mut Worker, phases: &mut Phases) -> Result<()> {
     let reader = worker.reader();
     for block in &workload.blocks {
@@ -158,8 +139,8 @@ fn one_thread(workload: &Workload, worker: &mut Worker, phases: &mut Phases) -> 
                 if task.is_flush() { &mut phases.index_ns } else { &mut phases.snapshots_ns };
             timed(workload, phase, || task.run())?;
         }
-        timed(workload, &mut phases.check_ns, || check(&reader, block))?;
-        timed(workload, &mut phases.apply_ns, || apply(worker, block))?;
+        timed(workload, &mut phases.check_ns, || check(&reader, &block.chain, block.wire.clone()))?;
+        timed(workload, &mut phases.apply_ns, || apply(worker, &block.chain))?;
     }
     Ok(())
 }
@@ -177,7 +158,11 @@ fn eight_threads(
             let (done, checked) = mpsc::sync_channel(CHECKED_AHEAD);
             let reader = worker.reader();
             let mut share = workload.blocks.iter().skip(first).step_by(CHECKERS);
-            scope.spawn(move || share.try_for_each(|block| done.send(check(&reader, block)).ok()));
+            scope.spawn(move || {
+                share.try_for_each(|block| {
+                    done.send(check(&reader, &block.chain, block.wire.clone())).ok()
+                })
+            });
             checked
         };
         let checked: Vec<_> = (0..CHECKERS).map(checker).collect();
@@ -188,7 +173,7 @@ fn eight_threads(
             );
             checked.recv()??;
             worker.glances().for_each(|glance| lookups.spawn(|| glance.run()));
-            apply(worker, block)?;
+            apply(worker, &block.chain)?;
         }
         let ns = ready(worker)?;
         tasks

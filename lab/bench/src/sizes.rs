@@ -2,14 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bitcoin::consensus::deserialize;
 use kestrel_chain::{Bundle, Leaf, Pool, Tx, encode_leaves};
-use kestrel_traffic::World;
+use kestrel_traffic::{MARK, World};
 use serde::Serialize;
 
 use crate::Shape;
-use crate::workload::MARK;
 
 /// Bytes for one block, or their means over several.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -57,13 +56,13 @@ impl Sizes {
 
     /// The means over generated blocks.
     pub fn of_traffic(shape: &Shape) -> Result<Self> {
+        ensure!(shape.blocks > 0, "there is no block to measure");
         let history = shape.history();
         let mut world = World::new(&history);
         let blocks = world.blocks().skip(history.fan_out_height() as usize + 1);
         let all: Vec<_> =
             blocks.map(|block| Self::of_block(&block.raw())).collect::<Result<_>>()?;
-        let mean =
-            |size: fn(&Self) -> usize| all.iter().map(size).sum::<usize>() / all.len().max(1);
+        let mean = |size: fn(&Self) -> usize| all.iter().map(size).sum::<usize>() / all.len();
         Ok(Self {
             whole_block: mean(|sizes| sizes.whole_block),
             block_without_witnesses: mean(|sizes| sizes.block_without_witnesses),

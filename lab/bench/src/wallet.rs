@@ -13,11 +13,11 @@ use bitcoin::{
 };
 use kestrel_chain::{BlockId, Bundle, Header};
 use kestrel_ledger::{Delta, Entry, MemoryLedger, Owner, Payload, Tokens, View, apply, find_nonce};
+use kestrel_traffic::MARK;
 use kestrel_wallet::filter::{self, Indexed};
 use kestrel_wallet::{Action, Ledger, Network, Order, Origin, Seed, Signer, Step, Vault, Wallet};
 use serde::Serialize;
 
-const MARK: u8 = 0x4b;
 /// As many as a wallet hands out fresh addresses for.
 const SWAPS_PER_BLOCK: u32 = 20;
 const EMPTY_FILTER: &[u8] = &[0];

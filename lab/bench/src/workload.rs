@@ -6,23 +6,23 @@ use std::thread;
 use anyhow::{Context, Result};
 use bitcoin::hashes::Hash;
 use bytes::Bytes;
-use kestrel_chain::{Bundle, Chain, Params};
+use kestrel_chain::{Bundle, Chain};
 use kestrel_ledger::{LedgerHash, Owner, Tokens, apply};
 use kestrel_reference::Validator;
-use kestrel_store::{BundleLog, Folder, LOG_BYTES, Limits, Options, Release, Store};
-use kestrel_traffic::{Block, History, Load, Phase, World};
+use kestrel_store::{Folder, Limits, Options, Release, Store};
+use kestrel_traffic::{Block, History, Load, MARK, World};
 use kestrel_worker::Worker;
 use rayon::prelude::*;
 use tempfile::TempDir;
 
+use crate::jobs;
 use crate::plain::PlainBlock;
 
-pub(crate) const MARK: u8 = 0x4b;
 /// Blocks that are parsed in parallel.
 const GENERATED_AT_ONCE: usize = 16;
 const RELEASE_FILE: &str = "release";
 /// Any time will do, since replay reads no clock.
-const END_TIME: u32 = 1_800_000_000;
+pub(crate) const END_TIME: u32 = 1_800_000_000;
 
 /// What to generate.
 #[derive(Clone, Copy, Debug)]
@@ -35,14 +35,7 @@ pub struct Shape {
 
 impl Shape {
     pub(crate) fn history(&self) -> History {
-        History {
-            seed: self.seed,
-            params: Params::simulated(63, 2016),
-            mark: MARK,
-            live_outputs: self.live_outputs,
-            end_time: END_TIME,
-            phases: vec![Phase { blocks: self.blocks, load: self.load }],
-        }
+        History::new(self.seed, self.live_outputs, END_TIME).then(self.blocks, self.load)
     }
 }
 
@@ -131,15 +124,10 @@ impl Workload {
     /// A fresh node at the release snapshot, with a laptop's limits and a real folder.
     pub(crate) fn start(&self) -> Result<(Worker, TempDir)> {
         let home = tempfile::tempdir_in(&self.folder)?;
-        let disk = Arc::new(Folder::open(home.path())?);
-        self.options
-            .pin
-            .context("no release was built")?
-            .install(&self.folder.path().join(RELEASE_FILE), &disk)?;
-        let store = Store::open(disk.clone(), self.options.clone())?;
-        let (worker, _) =
-            Worker::open(store, BundleLog::open(disk, Some(LOG_BYTES))?, MARK, &mut ())?;
-        Ok((worker, home))
+        let disk = Folder::open(home.path())?;
+        let pin = self.options.pin.context("no release was built")?;
+        pin.install(&self.folder.path().join(RELEASE_FILE), &disk)?;
+        Ok((jobs::open(disk, self.options.clone())?, home))
     }
 }
 

@@ -101,5 +101,12 @@ pub fn play(timeline: &Timeline, settings: &Settings) -> anyhow::Result<Outcome>
         !timeline.has_market(),
         "`trade` steps use the HTTP API; play them with `lab run`"
     );
+    if let Some(host) = settings.trace {
+        let (index, count) = match host {
+            Host::Provider(index) => (index, timeline.providers.len()),
+            Host::Node(index) => (index, timeline.nodes.len()),
+        };
+        anyhow::ensure!((index as usize) < count, "there is no {host} to trace, among {count}");
+    }
     director::Director::new(timeline, settings)?.play()
 }

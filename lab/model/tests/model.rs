@@ -1,7 +1,7 @@
 //! The model as a whole, and through it the product under faults.
 
 use kestrel_model::{Mix, Settings, Stores, Trial, play};
-use kestrel_scenario::{Mode, Options, Promise, Report, Timeline};
+use kestrel_scenario::{Host, Mode, Options, Promise, Report, Timeline};
 use rayon::prelude::*;
 
 const SEEDS: u64 = 300;
@@ -68,6 +68,13 @@ fn slow_processors_lengthen_waits_until_the_step_is_undone() {
 }
 
 #[test]
+fn only_a_host_of_the_scenario_can_be_traced() {
+    let mut trial = Trial::new(Mix::Broad, 0);
+    trial.settings.trace = Some(Host::Provider(trial.timeline.providers.len() as u32));
+    assert!(trial.run().0.concat().contains("to trace"));
+}
+
+#[test]
 fn a_seed_repeats_its_run() {
     let run = |seed| {
         let outcome = Trial::new(Mix::Broad, seed).run().1.unwrap();
@@ -77,45 +84,37 @@ fn a_seed_repeats_its_run() {
     assert_ne!(run(1), run(2));
 }
 
-#[test]
-fn every_promise_holds_under_random_faults_and_every_node_recovers() {
-    let runs: Vec<_> =
-        (0..SEEDS).into_par_iter().map(|seed| (seed, Trial::new(Mix::Broad, seed).run())).collect();
+/// Plays the seeds, and fails with the command that repeats each one that does.
+fn reports_of(mix: Mix, seeds: impl ParallelIterator<Item = u64>) -> Vec<Report> {
+    let runs: Vec<_> = seeds.map(|seed| (seed, Trial::new(mix, seed).run())).collect();
     let failures = runs.iter().flat_map(|(seed, (failures, _))| {
-        failures.iter().map(move |failure| format!("kestrel lab faults --seed {seed}: {failure}\n"))
+        failures.iter().map(move |failure| format!("{}: {failure}\n", mix.command(*seed)))
     });
     let failures: String = failures.collect();
     assert!(failures.is_empty(), "{failures}");
+    runs.into_iter().flat_map(|(_, (_, outcome))| outcome).map(|it| it.report).collect()
+}
 
+#[test]
+fn every_promise_holds_under_random_faults_and_every_node_recovers() {
+    let reports = reports_of(Mix::Broad, (0..SEEDS).into_par_iter());
     use Promise::{Balance, Conflict, Freshness, History, Recovery};
     for promise in [Balance, Freshness, Conflict, Recovery, History] {
-        let reports = runs.iter().flat_map(|(_, (_, outcome))| outcome).map(|it| &it.report);
         let checks: u64 =
-            reports.filter_map(|it| it.promises.get(&promise)).map(|it| it.checks).sum();
+            reports.iter().filter_map(|it| it.promises.get(&promise)).map(|it| it.checks).sum();
         assert!(checks > SEEDS, "{promise} was checked only {checks} times");
     }
 }
 
 #[test]
 fn a_minority_gets_no_invalid_block_shown_under_random_faults() {
-    let failures = (0..SEEDS).into_par_iter().flat_map_iter(|seed| {
-        let failures = Trial::new(Mix::Contested, seed).run().0.into_iter();
-        failures.map(move |it| format!("kestrel lab faults --contested --seed {seed}: {it}\n"))
-    });
-    let failures: String = failures.collect();
-    assert!(failures.is_empty(), "{failures}");
+    reports_of(Mix::Contested, (0..SEEDS).into_par_iter());
 }
 
 #[test]
 fn every_promise_holds_under_random_faults_when_nodes_depend_on_relays() {
     // In the last three, a provider has a block only whole, and is first asked for its slices.
-    let seeds = (0..SEEDS / 4).into_par_iter().chain([406, 7513, 9696]);
-    let failures = seeds.flat_map_iter(|seed| {
-        let failures = Trial::new(Mix::Swarm, seed).run().0.into_iter();
-        failures.map(move |it| format!("kestrel lab faults --swarm --seed {seed}: {it}\n"))
-    });
-    let failures: String = failures.collect();
-    assert!(failures.is_empty(), "{failures}");
+    reports_of(Mix::Swarm, (0..SEEDS / 4).into_par_iter().chain([406, 7513, 9696]));
 }
 
 #[test]

@@ -6,6 +6,7 @@ use kestrel_chain::Params;
 use serde::{Deserialize, Serialize};
 
 use crate::fan_out;
+use crate::limits::{MARK, RETARGET_BLOCKS, SPACING_S};
 
 /// A whole chain: the base genesis at height 0, the token genesis at height 1, the blocks that fan
 /// the tokens out to `live_outputs` outputs, and then each phase in turn.
@@ -35,6 +36,18 @@ pub struct Phase {
 }
 
 impl History {
+    /// The usual simulated chain, up to the end of its fan-out.
+    pub fn new(seed: u64, live_outputs: u32, end_time: u32) -> Self {
+        let params = Params::simulated(SPACING_S, RETARGET_BLOCKS);
+        Self { seed, params, mark: MARK, live_outputs, end_time, phases: Vec::new() }
+    }
+
+    /// The same with one more phase.
+    pub fn then(mut self, blocks: u32, load: Load) -> Self {
+        self.phases.push(Phase { blocks, load });
+        self
+    }
+
     /// The height of the last fan-out block, below which no branch can start.
     pub fn fan_out_height(&self) -> u32 {
         1 + fan_out::blocks(self.live_outputs)

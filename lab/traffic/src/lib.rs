@@ -25,5 +25,5 @@ mod world;
 pub use block::{Block, Origin, Tx};
 pub use faucet::{Faucet, FaucetError, Payment};
 pub use history::{History, Load, Phase, UnknownLoad};
-pub use limits::{FAUCETS, SUBSIDY, TOKEN_SUPPLY};
+pub use limits::{FAUCETS, MARK, SUBSIDY, TOKEN_SUPPLY};
 pub use world::{BuildError, Recipe, World};

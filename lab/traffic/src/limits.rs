@@ -2,6 +2,13 @@
 
 use bitcoin::Amount;
 
+/// The first byte of a token transaction's id, unless a history names another.
+pub const MARK: u8 = b'K';
+/// The usual time between blocks, which gives a million in two years.
+pub(crate) const SPACING_S: u32 = 63;
+/// The usual retarget period.
+pub(crate) const RETARGET_BLOCKS: u32 = 2016;
+
 /// What a block may pay its miner beyond the fees.
 pub const SUBSIDY: Amount = Amount::ONE_BTC;
 /// Token units that the genesis issues. Half go to the faucets.

@@ -2,14 +2,13 @@ use std::collections::BTreeSet;
 
 use kestrel_chain::{Bundle, Params};
 use kestrel_ledger::{MemoryLedger, Owner, Tokens, apply};
-use kestrel_traffic::{Block, BuildError, History, Load, Phase, Recipe, TOKEN_SUPPLY, World};
+use kestrel_traffic::{Block, BuildError, History, Load, MARK, Recipe, TOKEN_SUPPLY, World};
 
-const MARK: u8 = b'K';
 const END: u32 = 1_800_000_000;
 
 fn history(seed: u64, live_outputs: u32, blocks: u32, load: Load) -> History {
-    let (params, phases) = (Params::simulated(63, 16), vec![Phase { blocks, load }]);
-    History { seed, params, mark: MARK, live_outputs, end_time: END, phases }
+    History { params: Params::simulated(63, 16), ..History::new(seed, live_outputs, END) }
+        .then(blocks, load)
 }
 
 fn play(history: &History) -> (World, Vec<Block>) {

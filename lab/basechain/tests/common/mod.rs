@@ -5,15 +5,13 @@ use bitcoin::key::{Keypair, Secp256k1, TapTweak};
 use bitcoin::sighash::{Prevouts, SighashCache, TapSighashType};
 use bitcoin::transaction::Version;
 use bitcoin::{Amount, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Witness};
-use kestrel_chain::Params;
-use kestrel_traffic::{History, Load, Payment, Phase};
+use kestrel_traffic::{History, Load, Payment};
 
 pub const SMALL: Load = Load::new(3, 5);
 pub const FUNDS: u64 = 1_000_000;
 
 pub fn history(end_time: u32) -> History {
-    let (params, phases) = (Params::simulated(63, 2016), vec![Phase { blocks: 20, load: SMALL }]);
-    History { seed: 1, params, mark: b'K', live_outputs: 200, end_time, phases }
+    History::new(1, 200, end_time).then(20, SMALL)
 }
 
 /// One taproot key.

@@ -32,6 +32,18 @@ pub enum Mix {
     Swarm,
 }
 
+impl Mix {
+    /// The command that plays one seed.
+    pub fn command(self, seed: u64) -> String {
+        let flag = match self {
+            Self::Broad => "",
+            Self::Contested => " --contested",
+            Self::Swarm => " --swarm",
+        };
+        format!("kestrel lab faults{flag} --seed {seed}")
+    }
+}
+
 /// A scenario and the settings to play it with.
 pub struct Trial {
     pub timeline: Timeline,

@@ -10,7 +10,7 @@ use kestrel_ledger::{Genesis, LedgerHash, Owner, Tokens};
 use kestrel_reference::{Ledger, Validator};
 use kestrel_traffic::{Block, History, World};
 
-use super::replay::Frame;
+use super::pipe::Frame;
 
 /// How far each stage may run ahead of the next.
 const QUEUED_BLOCKS: usize = 32;

@@ -1,23 +1,22 @@
 //! The process that is measured: the node's worker and store, fed through a pipe.
 
 use std::collections::BTreeMap;
-use std::fmt;
-use std::io::{Read, Write};
-use std::path::PathBuf;
+use std::io::{Write, stdin, stdout};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, RwLock, mpsc};
+use std::sync::{RwLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
-use bytes::Bytes;
-use kestrel_chain::{Chain, Checkpoint, Header, Params};
-use kestrel_ledger::{Genesis, LedgerHash, Owner, Tokens};
-use kestrel_protocol::{Done, Job, PeerId, Verdict};
-use kestrel_store::{BundleLog, Disk, Folder, LOG_BYTES, Options, Store, Task};
+use anyhow::ensure;
+use kestrel_chain::Chain;
+use kestrel_ledger::Tokens;
+use kestrel_protocol::Job;
+use kestrel_store::{Disk, Folder, Task};
 use kestrel_worker::{Reader, Worker};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+
+use super::figures::{Figures, Stretch};
+use super::pipe::{Frame, Setup, receive, send};
+use crate::jobs::{apply, check};
 
 /// The ancestors that a node keeps in memory.
 const KEPT_BLOCKS: u32 = 2_000;
@@ -31,85 +30,6 @@ const GAP_BETWEEN_SAMPLES: Duration = Duration::from_millis(20);
 /// Figures are also given for each of this many stretches, to show whether they grow with history.
 const STRETCHES: u32 = 10;
 
-/// The first thing through the pipe.
-#[derive(Serialize, Deserialize)]
-pub struct Setup {
-    pub folder: PathBuf,
-    pub mark: u8,
-    pub params: Params,
-    pub genesis: Genesis,
-    pub genesis_point: Checkpoint,
-    pub watched: Vec<Owner>,
-    pub last_height: u32,
-    pub following: bool,
-}
-
-/// One block, and the reference's results after it.
-#[derive(Serialize, Deserialize)]
-pub struct Frame {
-    pub header: Header,
-    pub wire: Bytes,
-    pub transfers: usize,
-    pub ledger_hash: LedgerHash,
-    /// One for each watched owner.
-    pub balances: Vec<Tokens>,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-pub struct Figures {
-    /// From opening the folder to the first balance.
-    start_s: f64,
-    stretches: Vec<Stretch>,
-    /// Each was compared with the reference.
-    balance_calls: usize,
-    balance_p50_ms: f64,
-    balance_p99_ms: f64,
-    balance_max_ms: f64,
-}
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Stretch {
-    to_height: u32,
-    blocks: u32,
-    marked_transactions: usize,
-    /// On the ledger's thread, with waits for the generator left out.
-    check_s: f64,
-    apply_s: f64,
-    longest_apply_ms: f64,
-    /// Snapshots and compaction, on other threads, with waits for the disk.
-    upkeep_s: f64,
-    /// Anonymous resident memory. Linux only.
-    peak_private_mb: f64,
-    /// Without the bundle log.
-    peak_tables_mb: f64,
-    peak_disk_mb: f64,
-}
-
-impl Setup {
-    pub fn open(&self) -> anyhow::Result<Worker> {
-        let disk = Arc::new(Folder::open(&self.folder)?);
-        let store = Store::open(
-            disk.clone(),
-            Options::new(self.params.clone(), self.genesis.clone(), self.genesis_point),
-        )?;
-        Ok(Worker::open(store, BundleLog::open(disk, Some(LOG_BYTES))?, self.mark, &mut ())?.0)
-    }
-}
-
-pub fn send(pipe: &mut impl Write, value: &impl Serialize) -> anyhow::Result<()> {
-    let bytes = postcard::to_stdvec(value)?;
-    pipe.write_all(&u32::try_from(bytes.len())?.to_le_bytes())?;
-    Ok(pipe.write_all(&bytes)?)
-}
-
-fn receive<T: DeserializeOwned>() -> anyhow::Result<T> {
-    let (mut pipe, mut length) = (std::io::stdin().lock(), [0; 4]);
-    pipe.read_exact(&mut length)?;
-    let mut bytes = vec![0; u32::from_le_bytes(length) as usize];
-    pipe.read_exact(&mut bytes)?;
-    Ok(postcard::from_bytes(&bytes)?)
-}
-
 /// What the threads of one run share.
 struct Run {
     setup: Setup,
@@ -119,8 +39,9 @@ struct Run {
     ended: AtomicBool,
 }
 
-pub fn run() -> anyhow::Result<()> {
-    let setup: Setup = receive()?;
+/// Reads blocks from standard input, and writes its figures to standard output.
+pub fn replayer() -> anyhow::Result<()> {
+    let setup: Setup = receive(&mut stdin().lock())?;
     let started = Instant::now();
     let mut worker = setup.open()?;
     let reader = worker.reader();
@@ -134,7 +55,7 @@ pub fn run() -> anyhow::Result<()> {
         ended: AtomicBool::new(false),
     };
     let (tasks, queue) = mpsc::channel();
-    let (stretches, mut calls) = thread::scope(|scope| {
+    let (stretches, calls) = thread::scope(|scope| {
         let upkeep = scope.spawn(|| run.keep_up(queue));
         let sampler = scope.spawn(|| run.sample());
         let caller = scope.spawn(|| run.call(&reader));
@@ -146,23 +67,9 @@ pub fn run() -> anyhow::Result<()> {
         anyhow::Ok((stretches?, caller.join().expect("it does not panic")?))
     })?;
     worker.run_tasks()?;
-
-    calls.sort();
-    let call_ms = |percent: usize| {
-        calls
-            .get(calls.len().saturating_sub(1) * percent / 100)
-            .map_or(0.0, |time| time.as_secs_f64() * 1e3)
-    };
-    let (balance_p50_ms, balance_p99_ms, balance_max_ms) = (call_ms(50), call_ms(99), call_ms(100));
-    let figures = Figures {
-        start_s,
-        stretches,
-        balance_calls: calls.len(),
-        balance_p50_ms,
-        balance_p99_ms,
-        balance_max_ms,
-    };
-    crate::cli::print(&serde_json::to_string(&figures)?)
+    let mut out = stdout().lock();
+    send(&mut out, &Figures::new(start_s, stretches, calls))?;
+    Ok(out.flush()?)
 }
 
 impl Run {
@@ -180,7 +87,7 @@ impl Run {
             .div_ceil(if self.setup.following { 1 } else { STRETCHES });
         let (mut stretches, mut blocks) = (Vec::new(), 0);
         while chain.height() < self.setup.last_height {
-            let frame: Frame = receive()?;
+            let frame: Frame = receive(&mut stdin().lock())?;
             if chain.height() - chain.root_height() >= 2 * KEPT_BLOCKS {
                 chain = chain.trimmed(KEPT_BLOCKS);
             }
@@ -212,13 +119,7 @@ impl Run {
         drop(expected);
 
         let started = Instant::now();
-        let check =
-            Job::CheckBundle { from: PeerId(0), block: block.clone(), parts: vec![frame.wire] };
-        let checked = worker.run(check, &mut ());
-        ensure!(
-            matches!(checked, Some(Done::Checked { verdict: Verdict::Good { .. }, .. })),
-            "{checked:?}"
-        );
+        check(&worker.reader(), block, frame.wire)?;
         let check_s = started.elapsed().as_secs_f64();
         ensure!(
             apply(worker, block)? == frame.ledger_hash,
@@ -265,8 +166,9 @@ impl Run {
                 files
                     .iter()
                     .filter(|file| file.name.ends_with(".log") == logs)
-                    .map(|file| file.bytes as f64 / 1e6)
-                    .sum::<f64>()
+                    .map(|file| file.bytes)
+                    .sum::<u64>() as f64
+                    / 1e6
             };
             let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
             let kib = status.split_whitespace().skip_while(|&word| word != "RssAnon:").nth(1);
@@ -303,57 +205,10 @@ impl Run {
     }
 }
 
-fn apply(worker: &mut Worker, block: &Chain) -> anyhow::Result<LedgerHash> {
-    match worker.run(Job::Apply { block: block.clone() }, &mut ()) {
-        Some(Done::Applied { ledger, .. }) => Ok(ledger),
-        other => bail!("block {} was not applied: {other:?}", block.id()),
-    }
-}
-
 /// The store's share of a reorganisation. The blocks come back from the log.
 fn rewind_and_return(worker: &mut Worker, tip: &Chain) -> anyhow::Result<()> {
     let undone: Vec<&Chain> = tip.iter().take(REWIND_BLOCKS as usize + 1).collect();
     let (fork, undone) = undone.split_last().expect("a chain has its tip");
     worker.run(Job::Rewind { toward: (*fork).clone() }, &mut ());
     undone.iter().rev().try_for_each(|block| apply(worker, block).map(drop))
-}
-
-impl fmt::Display for Stretch {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let per_block = |seconds: f64| seconds * 1e6 / f64::from(self.blocks);
-        write!(
-            f,
-            "to {:>8}: check {:.0}, apply {:.0}, upkeep {:.0} µs a block; longest {:.0} ms; \
-             private {:.1} MB; tables {:.0} MB; disk {:.0} MB",
-            self.to_height,
-            per_block(self.check_s),
-            per_block(self.apply_s),
-            per_block(self.upkeep_s),
-            self.longest_apply_ms,
-            self.peak_private_mb,
-            self.peak_tables_mb,
-            self.peak_disk_mb,
-        )
-    }
-}
-
-impl fmt::Display for Figures {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "  start to first balance: {:.3} s", self.start_s)?;
-        self.stretches.iter().try_for_each(|stretch| writeln!(f, "  {stretch}"))?;
-        let Figures {
-            balance_calls: calls,
-            balance_p50_ms: p50,
-            balance_p99_ms: p99,
-            balance_max_ms: max,
-            ..
-        } = self;
-        match calls {
-            0 => Ok(()),
-            _ => writeln!(
-                f,
-                "  {calls} balance calls: p50 {p50:.3} ms, p99 {p99:.3} ms, worst {max:.1} ms"
-            ),
-        }
-    }
 }
