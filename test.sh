@@ -19,8 +19,11 @@ need() {
   "${root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install --yes "${missing[@]}"
 }
 need litecoind:litecoind jq:jq shellcheck:shellcheck npm:npm "${CHROMIUM:-chromium}":chromium
+# Debian's Python makes no virtual environments without this package, which has no program.
+python3 -c 'import ensurepip' 2>/dev/null || need python3-venv:python3-venv
 
-shellcheck test.sh .ci/run scripts/*.sh
+shellcheck test.sh .ci/run audit/run scripts/*.sh
+audit/run test
 for patch in scripts/planted-faults/*.patch; do git apply --check "$patch"; done
 cargo fmt --all --check
 cargo clippy --workspace --all-targets --locked -- -D warnings

@@ -1,0 +1,1 @@
+"""Checks a record against a ledger computed from its raw blocks."""

@@ -1,0 +1,147 @@
+"""A record, sorted for the rules."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from math import inf
+from typing import TypeVar
+
+from ..address import script_of
+from ..record import Block, Call, Change, Event, Json, Line, Settled, Wallet, World
+from .timeline import Timeline
+from .tree import Link, Tree
+from .truth import Holdings, Truth
+
+_Kind = TypeVar("_Kind")
+
+MINED = ("confirmed", "final")
+FINAL_DEPTH = 6
+
+
+@dataclass
+class View:
+    """One whole history that a wallet gave."""
+
+    call: Call
+    tip: Link
+    held: Holdings
+    items: dict[int, Json]
+
+    def mined(self) -> Iterator[Json]:
+        return (item for item in self.items.values() if item["state"] in MINED)
+
+
+@dataclass
+class Purse:
+    """One wallet on one host, from its making or restoring until it is thrown away."""
+
+    wallet: Wallet
+    calls: list[Call] = field(default_factory=list)
+    events: list[Event] = field(default_factory=list)
+    views: list[View] = field(default_factory=list)
+    # Every attempt at each order, by its key.
+    orders: dict[str, list[Call]] = field(default_factory=lambda: defaultdict(list))
+
+    @property
+    def is_original(self) -> bool:
+        return self.wallet.origin == "new"
+
+    def answers(self, route: str) -> Iterator[Call]:
+        return (call for call in self.calls if call.ok and call.route == route)
+
+    def acknowledged(self) -> Iterator[Call]:
+        """The first acknowledgement of each order."""
+        for attempts in self.orders.values():
+            if first := next((call for call in attempts if call.ok), None):
+                yield first
+
+    def views_after(self, call: Call) -> Iterator[View]:
+        return (view for view in self.views if view.call.sent > call.got)
+
+
+class Case:
+    def __init__(self, record: Iterable[Line]) -> None:
+        lines = list(record)
+
+        def of(kind: type[_Kind]) -> list[_Kind]:
+            return [line for line in lines if isinstance(line, kind)]
+
+        [self.world] = of(World)
+        self.settled = min((mark.at for mark in of(Settled)), default=inf)
+        self.calls = sorted(of(Call), key=lambda call: call.got)
+        self.tree = Tree(of(Block))
+        self.timeline = Timeline(of(Change), self.world.providers, self.world.nodes)
+        self.purses = [Purse(wallet) for wallet in sorted(of(Wallet), key=lambda w: w.at)]
+        seeds = {purse.wallet.words for purse in self.purses}
+        self.truth = Truth(self.tree, self.world.network, self._named_scripts(), seeds)
+        self._purses_on = defaultdict(list)
+        for purse in self.purses:
+            self._purses_on[purse.wallet.host].append(purse)
+        for call in self.calls:
+            self._file(call)
+        for event in of(Event):
+            if owner := self._purse(event.host, event.opened, event.got):
+                owner.events.append(event)
+
+    def answers(self, route: str) -> Iterator[Call]:
+        return (call for call in self.calls if call.ok and call.route == route)
+
+    def held(self, purse: Purse, link: Link) -> Holdings:
+        return self.truth.states[link].wallets[purse.wallet.words]
+
+    def last_purses(self) -> list[Purse]:
+        return [purses[-1] for purses in self._purses_on.values() if purses]
+
+    def confirmations(self) -> Iterator[tuple[Call, Link]]:
+        """Every reply that only a synced node gives, with its block."""
+        for call in self.calls:
+            if is_confirmation(call) and (link := self.tree.find(call.reply["block"])):
+                yield call, link
+
+    def _named_scripts(self) -> set[bytes]:
+        addresses = set()
+        for call in self.calls:
+            if found := figures(call):
+                addresses |= set(found["balances"])
+            elif call.route == "/v1/wallet/send" and call.key:
+                addresses.add(call.body["to"])
+        return set(map(script_of, addresses))
+
+    def _purse(self, host: str, since: float, until: float) -> Purse | None:
+        """The wallet that the host had all through a span."""
+        begun = [purse for purse in self._purses_on[host] if purse.wallet.at <= until]
+        return begun[-1] if begun and begun[-1].wallet.at <= since else None
+
+    def _file(self, call: Call) -> None:
+        if not (purse := self._purse(call.host, call.sent, call.got)):
+            return
+        purse.calls.append(call)
+        if call.key:
+            purse.orders[call.key].append(call)
+        if is_whole_history(call) and (tip := self.tree.find(call.reply["block"])):
+            items = {item["id"]: item for item in call.reply["items"]}
+            purse.views.append(View(call, tip, self.held(purse, tip), items))
+
+
+def figures(call: Call) -> Json:
+    """The balances in a reply, confirmed or not."""
+    if call.route != "/v1/balances" or not isinstance(call.reply, dict):
+        return None
+    return call.reply if "balances" in call.reply else call.reply.get("last_verified")
+
+
+def is_confirmation(call: Call) -> bool:
+    return call.ok and (
+        call.route in ("/v1/balances", "/v1/wallet/balance")
+        or (call.route == "/v1/status" and call.reply["state"] == "synced")
+    )
+
+
+def is_whole_history(call: Call) -> bool:
+    is_history = call.ok and call.route == "/v1/wallet/history"
+    return is_history and "open=" not in call.path and call.reply["next"] is None
+
+
+def placed_items(call: Call) -> list[Json]:
+    """The history's items that an order's reply names."""
+    return [fill["item"] for fill in call.reply["fills"]] if "fills" in call.reply else [call.reply]

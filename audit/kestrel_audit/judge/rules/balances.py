@@ -1,0 +1,87 @@
+"""Promise 1, and the wallet's totals."""
+
+from collections.abc import Iterator
+from urllib.parse import parse_qs
+
+from ...address import script_of
+from ...record import Call
+from ..case import Case, Purse, figures
+from ..rule import Check
+from ..tree import Link
+
+
+def blocks_are_real(case: Case) -> Iterator[Check]:
+    """Every block that a reply is tagged with exists, at that height."""
+    for call in case.calls:
+        reply = figures(call) or (call.reply if call.ok and isinstance(call.reply, dict) else {})
+        coin = reply.get("coin") if call.route == "/v1/wallet/balance" else None
+        for block in filter(None, (reply.get("block"), coin and coin["block"])):
+            yield Check(case.tree.find(block) is not None, call, block)
+
+
+def balances_are_right(case: Case) -> Iterator[Check]:
+    """Each address asked for has its true balance at the reply's block, in `last_verified` too."""
+    for call in case.calls:
+        if (found := figures(call)) and (link := case.tree.find(found["block"])):
+            tokens = case.truth.states[link].tokens
+            asked = parse_qs(call.path.partition("?")[2])["address"]
+            true = {address: str(tokens[script_of(address)]) for address in asked}
+            yield Check(found["balances"] == true, call, (found, true))
+
+
+def ledger_hashes_are_right(case: Case) -> Iterator[Check]:
+    """So is the hash of the whole ledger, in each reply and at each resumption."""
+    for call in case.calls:
+        is_status = call.ok and call.route == "/v1/status"
+        if found := call.reply["resumed"] if is_status else figures(call):
+            link = case.tree.find(found["block"])
+            true = link and case.truth.states[link].ledger_hash
+            yield Check(found["ledger_hash"] == true, call, (found, true))
+
+
+def wallet_tokens_are_right(case: Case) -> Iterator[Check]:
+    """A wallet's token total is what the ledger holds for its words, at the reply's block."""
+    for purse in case.purses:
+        for call in purse.answers("/v1/wallet/balance"):
+            if link := case.tree.find(call.reply["block"]):
+                true = case.held(purse, link).tokens
+                yield Check(int(call.reply["tokens"]["total"]) == true, call, (true, call.reply))
+
+
+def wallet_coin_is_right(case: Case) -> Iterator[Check]:
+    """Its base-coin total is right at its own block, if an honest provider was there to ask."""
+    for purse, call, link in _searched(case):
+        true = case.held(purse, link).coin
+        yield Check(int(call.reply["coin"]["total"]) == true, call, (true, call.reply))
+
+
+def detached_tokens_are_right(case: Case) -> Iterator[Check]:
+    """So are the tokens on spent outputs, once the search has reached the ledger's block."""
+    for purse, call, link in _searched(case):
+        if call.reply["block"] == call.reply["coin"]["block"]:
+            true = case.held(purse, link).detached
+            yield Check(int(call.reply["tokens"]["detached"]) == true, call, (true, call.reply))
+
+
+def addresses_come_from_the_words(case: Case) -> Iterator[Check]:
+    """Each address to be paid at lies on a path that the manual names."""
+    for purse in case.purses:
+        for call in purse.answers("/v1/wallet/receive"):
+            for name in ("token_address", "coin_address"):
+                words = case.truth.words_of.get(script_of(call.reply[name]))
+                yield Check(words == purse.wallet.words, call, call.reply)
+
+
+def _searched(case: Case) -> Iterator[tuple[Purse, Call, Link]]:
+    """Balances that rest on an honest provider's filters, which cover no invalid block."""
+    for purse in case.purses:
+        for call in purse.answers("/v1/wallet/balance"):
+            coin = call.reply["coin"]
+            link = case.tree.find(coin["block"])
+            heard = coin["unheard_providers"] < len(case.timeline.honest)
+            if (
+                link
+                and link.valid
+                and (heard or case.timeline.is_served(call.host, call.sent, call.got))
+            ):
+                yield purse, call, link

@@ -1,0 +1,37 @@
+"""A wallet's stream of events."""
+
+from collections.abc import Iterator
+
+from ..case import Case
+from ..rule import Check
+
+
+def event_numbers_rise_by_one(case: Case) -> Iterator[Check]:
+    """Events are numbered without gap or repeat, across restarts too."""
+    for purse in case.purses:
+        for before, event in zip(purse.events, purse.events[1:], strict=False):
+            yield Check(
+                event.data["number"] == before.data["number"] + 1, event, (before.data, event.data)
+            )
+
+
+def events_tell_the_history(case: Case) -> Iterator[Check]:
+    """A client that applies the events up to a history's `event` has that history's states."""
+    for purse in case.purses:
+        events = [event.data for event in purse.events]
+        for view in purse.views:
+            number = view.call.reply["event"]
+            if events and events[0]["number"] == 1 and number <= events[-1]["number"]:
+                told = {
+                    e["id"]: e["state"]
+                    for e in events
+                    if e["type"] == "activity" and e["number"] <= number
+                }
+                wrong = [
+                    (told.get(n), item)
+                    for n, item in view.items.items()
+                    if told.get(n) != item["state"]
+                ]
+                yield Check(not wrong, view.call, (purse.wallet.origin, number, wrong))
+            elif view.call.sent >= case.settled:
+                yield Check(False, view.call, f"the stream did not give events 1 to {number}")

@@ -1,0 +1,116 @@
+"""Promise 2. A reply passes if it was true at any moment between its request and its arrival."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from ...record import Call
+from ..case import Case, is_confirmation
+from ..rule import Check
+from ..timeline import SILENCE_S, Spell, touched
+from ..tree import Link
+
+_MOST_BEHIND = 2
+_NEWS_S = 20
+_SLEEP_S = 3
+# The manual leaves this to each scenario. It allows for a lapsed silence and a deep replay.
+_GIVE_UP_S = 60
+_LIES_ABOUT_THE_TIP = ("stale", "frozen", "replay-statements", "invalid-blocks")
+_SIGNING = (
+    "/v1/wallet/send",
+    "/v1/wallet/sell",
+    "/v1/wallet/take",
+    "/v1/market/buy",
+    "/v1/market/sell",
+)
+
+
+def served_nodes_are_current(case: Case) -> Iterator[Check]:
+    """With an honest provider, a synced node is within 2 blocks of a chain best in the last 20 s.
+
+    Blocks from before its start or its waking get no such allowance.
+    """
+    for call, link in case.confirmations():
+        if link.valid and case.timeline.is_served(call.host, call.sent, call.got):
+            life = case.timeline.lives[call.host]
+            woke = [sleep.end for sleep in _sleeps(case, call.host) if sleep.start <= call.sent]
+            since = max(call.sent - _NEWS_S, life.last(["start"], call.sent), *woke[-1:])
+            yield _near_best(case, call, link, since)
+
+
+def unserved_nodes_are_recent(case: Case) -> Iterator[Check]:
+    """Without one, it is within 2 of a chain best in the last 55 s, unless told a false tip."""
+    for call, link in case.confirmations():
+        since = call.sent - SILENCE_S
+        if link.valid and not case.timeline.is_served(call.host, call.sent, call.got):
+            misled = any(
+                provider.may_tell(_LIES_ABOUT_THE_TIP, since, call.got)
+                or touched(provider.lost_full_node, since, call.got)
+                for provider in case.timeline.providers
+            )
+            if not misled:
+                yield _near_best(case, call, link, since)
+
+
+def lonely_nodes_confirm_nothing(case: Case) -> Iterator[Check]:
+    """After 55 s without a provider, a node is not synced."""
+    for call in case.calls:
+        if call.status and case.timeline.is_alone(call.host, call.sent, call.got):
+            yield Check(not is_confirmation(call), call, call.reply)
+
+
+def lonely_nodes_sign_nothing(case: Case) -> Iterator[Check]:
+    """Nor does it take a new payment or swap."""
+    for purse in case.purses:
+        for first, *_ in purse.orders.values():
+            if first.route in _SIGNING and case.timeline.is_alone(
+                first.host, first.sent, first.got
+            ):
+                yield Check(not first.ok, first, first.reply)
+
+
+def woken_nodes_say_unsynced(case: Case) -> Iterator[Check]:
+    """After a pause of 3 s or more, the very first answer is `unsynced`."""
+    for host, calls in _balance_calls(case).items():
+        for sleep in _sleeps(case, host):
+            if waiting := [call for call in calls if sleep.covers(call.sent, call.sent)]:
+                yield Check(not all(call.ok for call in waiting), waiting[0], waiting[0].reply)
+
+
+def served_nodes_get_synced(case: Case) -> Iterator[Check]:
+    """A sound node with an honest provider is never unsynced for a minute on end."""
+    for host, calls in _balance_calls(case).items():
+        life, last_synced = case.timeline.lives[host], calls[0].sent
+        for call in calls:
+            since = call.sent - _GIVE_UP_S
+            last_synced = call.got if call.ok else last_synced
+            if case.timeline.is_served(host, since, call.got) and not touched(
+                life.troubles, since, call.got
+            ):
+                yield Check(last_synced >= since, call, call.reply["reason"])
+
+
+def all_end_at_the_tip(case: Case) -> Iterator[Check]:
+    """When the faults are over, every node and every wallet confirms the very tip."""
+    tips = case.tree.best(case.settled, case.settled)
+    last = {(c.host, c.route): link for c, link in case.confirmations() if c.sent >= case.settled}
+    due = [(node, "/v1/balances") for node in case.world.nodes]
+    due += [(purse.wallet.host, "/v1/wallet/balance") for purse in case.last_purses()]
+    for host, route in due:
+        yield Check(last.get((host, route)) in tips, host, route)
+
+
+def _near_best(case: Case, call: Call, link: Link, since: float) -> Check:
+    distance = min(map(link.distance, case.tree.best(since, call.got)))
+    return Check(distance <= _MOST_BEHIND, call, f"height {link.height} is {distance} blocks off")
+
+
+def _sleeps(case: Case, host: str) -> list[Spell]:
+    return [s for s in case.timeline.lives[host].frozen if s.end - s.start >= _SLEEP_S]
+
+
+def _balance_calls(case: Case) -> dict[str, list[Call]]:
+    by_host = defaultdict(list)
+    for call in case.calls:
+        if call.route == "/v1/balances" and call.status in (200, 503):
+            by_host[call.host].append(call)
+    return by_host

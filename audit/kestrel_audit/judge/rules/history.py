@@ -1,0 +1,161 @@
+"""Promise 5, and the rest of a wallet's history."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from ...bitcoin import unshown
+from ...record import Json
+from ..case import FINAL_DEPTH, MINED, Case, Purse, View
+from ..rule import Check
+
+_UNDER_WAY = ("pending", "reorged", "cancelling", "confirmed")
+
+
+def mined_items_are_in_their_blocks(case: Case) -> Iterator[Check]:
+    """A mined item has its true block and depth on the reply's chain, and is final from depth 6."""
+    for _, view in _views(case):
+        for item in view.items.values():
+            if item["state"] in MINED or item["block"]:
+                move = view.held.moves.get(item["txid"])
+                depth = move and view.tip.height - move.block.height
+                yield Check(
+                    move is not None
+                    and case.tree.find(item["block"]) is move.block
+                    and item["depth"] == depth
+                    and (
+                        item["state"] not in MINED
+                        or (item["state"] == "final") == (item["depth"] >= FINAL_DEPTH)
+                    ),
+                    view.call,
+                    (depth, item),
+                )
+
+
+def token_legs_are_right(case: Case) -> Iterator[Check]:
+    """The token legs of a mined transaction are unknown, or add up to what it moved."""
+    for _, view in _views(case):
+        for txid, items in _by_txid(view).items():
+            if (move := view.held.moves.get(txid)) and all(item["tokens"] for item in items):
+                moved = sum(int(item["tokens"]) for item in items)
+                signs = [(item["kind"], int(item["tokens"])) for item in items]
+                fit = all(n > 0 if k == "buy" else n < 0 for k, n in signs if k in ("buy", "sell"))
+                yield Check(moved == move.tokens and fit, view.call, (move.tokens, items))
+
+
+def final_transfers_are_listed(case: Case) -> Iterator[Check]:
+    """A history lists every payment and swap of tokens that is final at its block.
+
+    A restored wallet owes those that its finished search had reached.
+    """
+    for purse, view in _views(case):
+        listed = _by_txid(view)
+        reach = min(view.tip.height - FINAL_DEPTH, _searched_height(case, purse, view))
+        owed = [
+            t for t, move in view.held.moves.items() if move.tokens and move.block.height <= reach
+        ]
+        if owed:
+            missing = [txid for txid in owed if txid not in listed]
+            yield Check(not missing, view.call, (purse.wallet.origin, view.tip.height, missing))
+
+
+def final_items_stay(case: Case) -> Iterator[Check]:
+    """A final swap stays, across any restart or rebuild, until its block is replaced."""
+    for purse in case.purses:
+        finals: dict[str, Json] = {}
+        for view in purse.views:
+            listed = {item["txid"] for item in view.mined()}
+            tips = case.tree.best(view.call.sent - 300, view.call.got)
+            lost = [
+                item
+                for txid, item in finals.items()
+                if txid not in listed
+                and (link := case.tree.find(item["block"]))
+                and all(tip.holds(link) or tip.at < link.at for tip in tips)
+            ]
+            if finals:
+                yield Check(not lost, view.call, (purse.wallet.origin, view.tip.height, lost))
+            finals |= {
+                item["txid"]: item
+                for item in view.mined()
+                if item["state"] == "final" and item["kind"] in ("buy", "sell")
+            }
+
+
+def failed_items_moved_nothing(case: Case) -> Iterator[Check]:
+    """The transaction of a conflicted item is not mined, and a cancellation moves no tokens."""
+    for _, view in _views(case):
+        mined = _by_txid(view)
+        for item in view.items.values():
+            move = view.held.moves.get(item["txid"])
+            if item["state"] == "conflicted":
+                yield Check(not move or item["txid"] in mined, view.call, item)
+            elif item["state"] == "cancelled" and move:
+                yield Check(not move.tokens, view.call, item)
+
+
+def open_offers_are_in_the_ledger(case: Case) -> Iterator[Check]:
+    """An offer is open only if its entry is in the ledger, and a signed one is then open."""
+    for purse, view in _views(case):
+        for item in view.items.values():
+            if offer := item["offer"]:
+                txid, vout = offer["outpoint"].split(":")
+                is_there = (unshown(txid), int(vout)) in view.held.entries
+                is_due = is_there and item["state"] == "signed" and purse.is_original
+                yield Check(is_there if offer["open"] else not is_due, view.call, (is_there, item))
+
+
+def histories_add_up(case: Case) -> Iterator[Check]:
+    """At the end, the mined legs less all fees are what the wallet holds, restored or not.
+
+    A restored wallet may leave a token leg unknown if it says that it has gaps.
+    """
+    for purse, view in _last_views(case):
+        has_gaps = any(call.reply["gaps"] for call in list(purse.answers("/v1/wallet"))[-1:])
+        tokens = sum(
+            view.held.moves[txid].tokens
+            if has_gaps and not purse.is_original and not all(item["tokens"] for item in items)
+            else sum(int(item["tokens"] or 0) for item in items)
+            for txid, items in _by_txid(view).items()
+            if txid in view.held.moves
+        )
+        coin = sum(int(item["coin"] or 0) for item in view.mined())
+        fees = sum(int(item["fee"] or 0) for item in view.items.values())
+        found, true = (tokens, coin - fees), (view.held.tokens, view.held.coin)
+        yield Check(found == true, view.call, (purse.wallet.origin, found, true))
+
+
+def nothing_is_left_under_way(case: Case) -> Iterator[Check]:
+    """At the end, whatever was sent is final, has failed, or is marked as refused."""
+    for _, view in _last_views(case):
+        for item in view.items.values():
+            yield Check(item["state"] not in _UNDER_WAY or bool(item["rejected"]), view.call, item)
+
+
+def _views(case: Case) -> Iterator[tuple[Purse, View]]:
+    return ((purse, view) for purse in case.purses for view in purse.views)
+
+
+def _last_views(case: Case) -> Iterator[tuple[Purse, View]]:
+    return ((purse, view) for purse, view in _views(case) if view.call.sent >= case.settled)
+
+
+def _by_txid(view: View) -> dict[str, list[Json]]:
+    found = defaultdict(list)
+    for item in view.mined():
+        found[item["txid"]].append(item)
+    return found
+
+
+def _searched_height(case: Case, purse: Purse, view: View) -> int:
+    if purse.is_original:
+        return view.tip.height
+    earlier = [call for call in purse.answers("/v1/wallet") if call.got < view.call.sent]
+    if not earlier or not case.timeline.is_served(
+        purse.wallet.host, purse.wallet.at, view.call.got
+    ):
+        return view.tip.height if view.call.sent >= case.settled else 0
+    info = earlier[-1].reply
+    link = case.tree.find(info["block"])
+    if not link or info["rescanning_from"] is not None:
+        return 0
+    return min(int(info["scanned"]), link.fork_height(view.tip))

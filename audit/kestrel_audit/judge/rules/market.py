@@ -1,0 +1,106 @@
+"""The terms of swaps, the book and the list of trades."""
+
+from collections.abc import Iterator
+
+from ...bitcoin import shown, unshown
+from ...record import Json
+from ..case import MINED, Case, placed_items
+from ..rule import Check
+
+
+def fills_keep_to_the_limit(case: Case) -> Iterator[Check]:
+    """An order trades no more than it asked for, and each part keeps to its limit pro rata."""
+    for call in case.calls:
+        if call.ok and call.route in ("/v1/market/buy", "/v1/market/sell"):
+            side, tokens = call.route.rpartition("/")[2], int(call.body["tokens"])
+            fair = all(
+                _is_fair(item, side, tokens, int(call.body["limit"])) for item in placed_items(call)
+            )
+            yield Check(fair and int(call.reply["tokens"]) <= tokens, call, (call.body, call.reply))
+
+
+def swaps_are_mined_as_agreed(case: Case) -> Iterator[Check]:
+    """A mined sale or purchase has the legs that its acknowledgement, and its offer, gave."""
+    offers = _offers(case)
+    for purse in case.purses:
+        for call in purse.acknowledged():
+            if call.route == "/v1/wallet/sell":
+                agreed = {call.reply["id"]: (-int(call.body["tokens"]), int(call.body["price"]))}
+            elif call.route == "/v1/wallet/take" and (offer := offers.get(call.body["offer"])):
+                agreed = {call.reply["id"]: (-int(offer["tokens"]), -int(offer["coin"]))}
+            elif "fills" in call.reply:
+                agreed = {item["id"]: _legs(item) for item in placed_items(call)}
+            else:
+                continue
+            for view in list(purse.views_after(call))[-1:]:
+                for number, legs in agreed.items():
+                    if (item := view.items.get(number)) and item["state"] in MINED:
+                        yield Check(_legs(item) == legs, view.call, (legs, item))
+
+
+def other_swaps_fill_quotes(case: Case) -> Iterator[Check]:
+    """An unrestored wallet's other swaps keep to its quotes' rates, and to their sum."""
+    for purse in case.purses:
+        orders = list(purse.acknowledged())
+        quotes = [call.body for call in orders if call.route == "/v1/market/quotes"]
+        taking = ("/v1/wallet/sell", "/v1/wallet/take", "/v1/market/buy", "/v1/market/sell")
+        ordered = {item["id"] for c in orders if c.route in taking for item in placed_items(c)}
+        for view in purse.views[-1:] if purse.is_original else ():
+            for side in ("buy", "sell"):
+                terms = [(int(q["tokens"]), int(q["price"])) for q in quotes if q["side"] == side]
+                fills = [i for i in view.mined() if i["kind"] == side and i["id"] not in ordered]
+                for item in fills:
+                    yield Check(any(_is_fair(item, side, *term) for term in terms), view.call, item)
+                if fills:
+                    filled = sum(abs(_legs(item)[0]) for item in fills)
+                    yield Check(
+                        filled <= sum(tokens for tokens, _ in terms), view.call, (side, filled)
+                    )
+
+
+def listed_offers_are_backed(case: Case) -> Iterator[Check]:
+    """A standing offer in a synced book has its seller's terms, and its tokens in the ledger."""
+    offers = _offers(case)
+    for call in case.answers("/v1/market/book"):
+        link = case.tree.find(call.reply["block"])
+        for row in call.reply["asks"]:
+            if link and call.reply["synced"] and (item := offers.get(row["offer"])):
+                txid, vout = item["offer"]["outpoint"].split(":")
+                wallets = case.truth.states[link].wallets.values()
+                entries = [wallet.entries.get((unshown(txid), int(vout))) for wallet in wallets]
+                backed = any(entry and entry.amount == int(row["tokens"]) for entry in entries)
+                yield Check(
+                    backed and _legs(item) == (-int(row["tokens"]), int(row["price"])), call, row
+                )
+
+
+def listed_trades_are_on_the_chain(case: Case) -> Iterator[Check]:
+    """Each recent trade is in its block, on the reply's chain."""
+    txids = {link: {shown(tx.txid) for tx in link.raw.txs} for link in case.tree.links.values()}
+    for call in case.answers("/v1/market/trades"):
+        tip = case.tree.find(call.reply["block"])
+        for trade in call.reply["trades"]:
+            link = case.tree.find(trade["block"])
+            yield Check(
+                bool(tip and link and tip.holds(link) and trade["txid"] in txids[link]), call, trade
+            )
+
+
+def _legs(item: Json) -> tuple[int, int]:
+    return int(item["tokens"]), int(item["coin"])
+
+
+def _is_fair(item: Json, side: str, tokens: int, price: int) -> bool:
+    got, paid = _legs(item)
+    return item["kind"] == side and got * price + paid * tokens >= 0
+
+
+def _offers(case: Case) -> dict[str, Json]:
+    """The sellers' items, by their offers' texts."""
+    return {
+        item["offer"]["text"]: item
+        for purse in case.purses
+        for view in purse.views
+        for item in view.items.values()
+        if item["offer"] and item["offer"]["text"] and item["state"] == "signed"
+    }

@@ -1,0 +1,110 @@
+"""Acknowledged orders, cancellations and idempotency keys."""
+
+from collections.abc import Iterator
+
+from ...address import script_of
+from ...record import PASSING_CODES, UNSURE_CODES, Call
+from ..case import MINED, Case, placed_items
+from ..rule import Check
+
+_BEFORE_A_CANCELLATION = ("negotiating", "signed", "pending")
+
+
+def acknowledged_orders_survive(case: Case) -> Iterator[Check]:
+    """An item that an order's reply named is in every later history, with its kind and payee."""
+    for purse in case.purses:
+        for call in purse.acknowledged():
+            for item in placed_items(call):
+                for view in purse.views_after(call):
+                    now = view.items.get(item["id"])
+                    same = now is not None and all(
+                        now[name] == item[name] for name in ("kind", "to")
+                    )
+                    yield Check(same, view.call, (item, now))
+
+
+def offer_texts_survive(case: Case) -> Iterator[Check]:
+    """An acknowledged offer keeps a text for as long as it is signed."""
+    for purse in case.purses:
+        for call in purse.acknowledged():
+            if call.route == "/v1/wallet/sell":
+                for view in purse.views_after(call):
+                    now = view.items.get(call.reply["id"])
+                    if now and now["state"] == "signed":
+                        yield Check(bool(now["offer"] and now["offer"]["text"]), view.call, now)
+
+
+def cancellations_survive(case: Case) -> Iterator[Check]:
+    """An item whose cancellation was acknowledged is never on offer or pending again."""
+    for purse in case.purses:
+        for call in purse.acknowledged():
+            verb = call.route.rpartition("/")[2]
+            barred = {"cancel": _BEFORE_A_CANCELLATION, "withdraw": ("negotiating",)}.get(verb)
+            for view in purse.views_after(call) if barred else ():
+                if barred and (now := view.items.get(call.reply["id"])):
+                    yield Check(now["state"] not in barred, view.call, (call.reply, now))
+
+
+def keys_give_the_same_items(case: Case) -> Iterator[Check]:
+    """Repeating an acknowledged order with its key names the same items, or asks for patience."""
+    for purse in case.purses:
+        for first in purse.acknowledged():
+            for call in purse.orders[first.key or ""]:
+                if call is first or call.got < first.got or call.body != first.body:
+                    continue
+                if call.ok:
+                    yield Check(_ids(call) == _ids(first), call, (first.reply, call.reply))
+                elif call.code not in (*UNSURE_CODES, *PASSING_CODES):
+                    yield Check(False, call, (first.reply, call.reply))
+
+
+def payments_are_made_once(case: Case) -> Iterator[Check]:
+    """On every fork a payee has nothing or the amount, and nothing if the order was refused."""
+    for purse in case.purses:
+        for attempts in purse.orders.values():
+            payments = [call for call in attempts if call.route == "/v1/wallet/send"]
+            for to in {call.body["to"] for call in payments}:
+                script = script_of(to)
+                if script in case.truth.words_of:
+                    continue
+                calls = [call for call in payments if call.body["to"] == to]
+                standing = [c for c in calls if c.ok] or [
+                    c for c in calls[-1:] if c.code in UNSURE_CODES
+                ]
+                allowed = {0, *(int(call.body["amount"]) for call in standing[:1])}
+                paid = {
+                    (state.tokens if to.startswith("kst") else state.coin_received)[script]
+                    for state in case.truth.states.values()
+                }
+                yield Check(paid <= allowed, calls[-1], (calls[-1].body, paid))
+
+
+def mined_payments_arrived(case: Case) -> Iterator[Check]:
+    """The payee of an order has the amount if its item is mined, and nothing if it is cancelled."""
+    for purse in case.purses:
+        for call in purse.acknowledged():
+            if call.route != "/v1/wallet/send" or script_of(call.body["to"]) in case.truth.words_of:
+                continue
+            to = call.body["to"]
+            for view in purse.views_after(call):
+                item, state = view.items.get(call.reply["id"]), case.truth.states[view.tip]
+                if item and item["state"] in (*MINED, "cancelled", "conflicted"):
+                    paid = (state.tokens if to.startswith("kst") else state.coin_received)[
+                        script_of(to)
+                    ]
+                    due = int(call.body["amount"]) * (item["state"] in MINED)
+                    yield Check(paid == due, view.call, (paid, item))
+
+
+def nothing_is_done_unasked(case: Case) -> Iterator[Check]:
+    """Every payment and standing offer of an unrestored wallet is an acknowledged order."""
+    for purse in case.purses:
+        ordered = {number for call in purse.acknowledged() for number in _ids(call)}
+        for view in purse.views[-1:] if purse.is_original else ():
+            for item in view.items.values():
+                if item["to"] or item["offer"]:
+                    yield Check(item["id"] in ordered, view.call, item)
+
+
+def _ids(call: Call) -> list[int]:
+    return sorted(item["id"] for item in placed_items(call))

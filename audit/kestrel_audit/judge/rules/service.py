@@ -1,0 +1,69 @@
+"""The API's manners, the providers' standing, and the processes themselves."""
+
+from collections.abc import Iterator
+
+from ..case import Case, is_whole_history
+from ..rule import Check
+from ..timeline import LAG_S, touched
+
+
+def stated_outcomes_hold(case: Case) -> Iterator[Check]:
+    """Guards, bad input, a reused key, a roster and a reproduced release end as the manual says."""
+    for call in case.calls:
+        if call.expect:
+            outcomes = ["ok"] if call.ok else ["refused", call.code]
+            yield Check(call.expect in outcomes, call, (call.expect, call.command, call.reply))
+
+
+def refusals_have_codes(case: Case) -> Iterator[Check]:
+    """Every refusal has a code, and none is an internal error."""
+    for call in case.calls:
+        if call.status and not call.ok:
+            yield Check(
+                call.code is not None and call.status != 500, call, (call.status, call.reply)
+            )
+
+
+def wallets_always_open(case: Case) -> Iterator[Check]:
+    """A wallet gives its whole history after every fault, even with one copy damaged.
+
+    It may refuse while its disk is full, and a restored one until it first exists.
+    """
+    for purse in case.purses:
+        full_disk = case.timeline.lives[purse.wallet.host].full_disk
+        exists = purse.views[0].call.got if purse.views else case.settled
+        for call in purse.calls:
+            if call.route == "/v1/wallet/history" and "open=" not in call.path:
+                excuses = {
+                    "storage": touched(full_disk, call.sent - LAG_S, call.got),
+                    "no_wallet": not purse.is_original and call.sent < exists,
+                }
+                is_excused = excuses.get(call.code or "", False)
+                yield Check(is_whole_history(call) or is_excused, call, call.reply)
+
+
+def honest_providers_are_never_blamed(case: Case) -> Iterator[Check]:
+    """Blame rests on proof, so it never falls on a provider that has told no lie."""
+    for call in case.answers("/v1/providers"):
+        for name, entry in zip(case.world.providers, call.reply["providers"], strict=True):
+            if name in case.timeline.honest:
+                yield Check(entry["blame"] is None, call, entry)
+
+
+def rosters_only_rise(case: Case) -> Iterator[Check]:
+    """A node never returns to an older roster unless its folder does, and all end on the newest."""
+    newest = max((call.reply["roster"] for call in case.answers("/v1/roster")), default=1)
+    seen: dict[tuple[str, float], int] = {}
+    for call in case.answers("/v1/providers"):
+        folder = (call.host, case.timeline.lives[call.host].last(["new_folder"], call.got))
+        least = newest if call.sent >= case.settled else seen.get(folder, 0)
+        yield Check(call.reply["roster"] >= least, call, (least, call.reply["roster"]))
+        seen[folder] = call.reply["roster"]
+
+
+def no_process_dies_by_itself(case: Case) -> Iterator[Check]:
+    """Every process starts, runs until it is ended, and then ends."""
+    for life in case.timeline.lives.values():
+        for change in life.changes:
+            if change.what in ("down", "died"):
+                yield Check(change.what == "down", change, change.detail)

@@ -1,0 +1,104 @@
+"""What state each host was in, at each moment."""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable
+from math import inf
+from typing import NamedTuple
+
+from ..record import Change, What
+
+# docs/promises.md gives a node this long to find its peers, or to notice that it has none.
+SILENCE_S = 55
+# How long an order to a hooked process may take to act.
+LAG_S = 1
+_ENDINGS: tuple[What, ...] = ("stop", "kill", "power_cut", "died")
+
+
+class Spell(NamedTuple):
+    start: float
+    end: float
+    detail: list[str]
+
+    def touches(self, since: float, until: float) -> bool:
+        return self.start <= until and self.end >= since
+
+    def covers(self, since: float, until: float) -> bool:
+        return self.start <= since and self.end >= until
+
+
+def touched(spells: Iterable[Spell], since: float, until: float) -> bool:
+    return any(spell.touches(since, until) for spell in spells)
+
+
+class Life:
+    """One host's spells."""
+
+    def __init__(self, changes: list[Change]) -> None:
+        self.changes = changes
+        unborn = Spell(-inf, next((c.at for c in changes if c.what == "up"), inf), [])
+        self.gone = self._spells(["down"], ["start"])
+        self.frozen = self._spells(["frozen"], ["resume"])
+        self.cuts = self._spells(["cut"], ["heal"])
+        self.lies = self._spells(["lie"], ["honest"])
+        self.full_disk = self._spells(["fill_disk"], ["free_disk"])
+        self.lost_full_node = self._spells(["lose_full_node"], ["regain_full_node"])
+        # When it may not have been at work.
+        self.troubles = [
+            unborn,
+            *self._spells(_ENDINGS, ["up"]),
+            *self._spells(["pause"], ["resume"]),
+            *self.full_disk,
+            *self.lost_full_node,
+        ]
+
+    def _spells(self, starts: Collection[What], ends: Collection[What]) -> list[Spell]:
+        spells: list[Spell] = []
+        for change in self.changes:
+            if spells and spells[-1].end == inf and change.what in (*starts, *ends):
+                spells[-1] = spells[-1]._replace(end=change.at)
+            if change.what in starts:
+                spells.append(Spell(change.at, inf, change.detail))
+        return spells
+
+    def last(self, whats: Collection[What], until: float) -> float:
+        return max((c.at for c in self.changes if c.what in whats and c.at <= until), default=-inf)
+
+    def may_tell(self, lies: Collection[str], since: float, until: float) -> bool:
+        told = (spell for spell in self.lies if set(spell.detail) & set(lies))
+        return touched(told, since - LAG_S, until)
+
+    def tells_all(self, lie: str, since: float, until: float) -> bool:
+        return any(s.detail == [lie] and s.covers(since - LAG_S, until) for s in self.lies)
+
+    def is_gone(self, since: float, until: float) -> bool:
+        return any(spell.covers(since, until) for spell in self.gone)
+
+
+class Timeline:
+    def __init__(self, changes: Iterable[Change], providers: list[str], nodes: list[str]) -> None:
+        by_host = defaultdict(list)
+        for change in sorted(changes, key=lambda change: change.at):
+            by_host[change.host].append(change)
+        self.lives = {host: Life(by_host[host]) for host in {*by_host, *providers, *nodes}}
+        self.providers = [self.lives[name] for name in providers]
+        self.honest = [name for name in providers if not self.lives[name].lies]
+
+    def steady_providers(self, node: str, since: float, until: float) -> int:
+        """How many honest providers were at work and in the node's reach, all through a span."""
+        cuts = [cut for cut in self.lives[node].cuts if cut.touches(since, until)]
+        return sum(
+            not touched(self.lives[name].troubles, since, until)
+            and all(name in cut.detail for cut in cuts)
+            for name in self.honest
+        )
+
+    def is_served(self, node: str, since: float, until: float) -> bool:
+        """Whether it has an honest provider in the sense of promise 2."""
+        return self.steady_providers(node, since - SILENCE_S, until) > 0
+
+    def is_alone(self, node: str, since: float, until: float) -> bool:
+        """Whether no provider's word can have reached it for 55 s."""
+        since -= SILENCE_S
+        return all(provider.is_gone(since, until) for provider in self.providers) or any(
+            not cut.detail and cut.covers(since, until) for cut in self.lives[node].cuts
+        )

@@ -1,0 +1,135 @@
+"""What every address and wallet truly holds at every block."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field, replace
+from typing import NamedTuple
+
+from ..bitcoin import Outpoint, Tx, shown
+from ..keys import CHAINS, output_keys, output_script
+from ..record import Json
+from .ledger import Effect, Entries, Ledger
+from .tree import Link, Tree
+
+# Far more than the unused keys that a run's wallet leaves in a row.
+_KEY_GAP = 300
+
+
+class Move(NamedTuple):
+    """What a mined transaction gave to a wallet, or took from it."""
+
+    block: Link
+    tokens: int
+    coin: int
+
+
+@dataclass
+class Holdings:
+    entries: Entries = field(default_factory=dict)
+    coins: dict[Outpoint, int] = field(default_factory=dict)
+    moves: dict[str, Move] = field(default_factory=dict)
+
+    @property
+    def tokens(self) -> int:
+        return sum(entry.amount for entry in self.entries.values())
+
+    @property
+    def coin(self) -> int:
+        return sum(self.coins.values())
+
+    @property
+    def detached(self) -> int:
+        return sum(entry.amount for at, entry in self.entries.items() if at not in self.coins)
+
+
+@dataclass
+class State:
+    ledger_hash: str
+    # By script, for the watched ones. Base coin is counted as it comes, and never as it leaves.
+    tokens: Counter[bytes]
+    coin_received: Counter[bytes]
+    # By the wallet's words.
+    wallets: dict[str, Holdings]
+
+
+class Truth:
+    def __init__(
+        self, tree: Tree, network: Json, watched: set[bytes], seeds: Iterable[str]
+    ) -> None:
+        paid = {o.script for link in tree.links.values() for tx in link.raw.txs for o in tx.outputs}
+        self._watched = watched
+        self.words_of = {script: words for words in seeds for script in _scripts(words, paid)}
+        self._coin_owners: dict[Outpoint, str] = {}
+        self.states: dict[Link, State] = {}
+
+        genesis = tree.links[network["genesis"]["block"]["hash"]]
+        ledger = Ledger.at_genesis(int(network["mark"], 16), network["genesis"])
+        wallets = {words: Holdings() for words in self.words_of.values()}
+        first = State(ledger.hash.hex(), Counter(), Counter(), wallets)
+        for entry in ledger.entries.values():
+            first.tokens[entry.owner] += entry.amount
+        self.states[genesis] = first
+        self._replay(genesis, ledger)
+
+    def _replay(self, genesis: Link, first: Ledger) -> None:
+        waiting = [(genesis, first)]
+        while waiting:
+            parent, old = waiting.pop()
+            for link in parent.children:
+                is_last = link is parent.children[-1]
+                ledger = old if is_last else replace(old, entries=dict(old.entries))
+                self.states[link] = self._advance(self.states[parent], ledger, link)
+                waiting.append((link, ledger))
+
+    def _advance(self, old: State, ledger: Ledger, link: Link) -> State:
+        effects = ledger.apply(link.raw, link.height, lambda h: link.chain[h].raw.merkle_root)
+        state = State(
+            ledger.hash.hex(), old.tokens.copy(), old.coin_received.copy(), dict(old.wallets)
+        )
+        for tx, effect in zip(link.raw.txs, effects, strict=True):
+            self._count_watched(state, tx, effect)
+            for words in self._touched(tx, effect):
+                state.wallets[words] = self._after(state.wallets[words], words, link, tx, effect)
+        return state
+
+    def _count_watched(self, state: State, tx: Tx, effect: Effect) -> None:
+        for sign, entries in ((-1, effect.removed), (1, effect.created)):
+            for entry in entries.values():
+                if entry.owner in self._watched:
+                    state.tokens[entry.owner] += sign * entry.amount
+        for output in tx.outputs:
+            if output.script in self._watched:
+                state.coin_received[output.script] += output.value
+
+    def _touched(self, tx: Tx, effect: Effect) -> set[str]:
+        scripts = [o.script for o in tx.outputs] + [e.owner for e in effect.removed.values()]
+        found = [self.words_of.get(script) for script in scripts]
+        found += [self._coin_owners.get(spend.outpoint) for spend in tx.inputs]
+        return {words for words in found if words}
+
+    def _after(self, old: Holdings, words: str, link: Link, tx: Tx, effect: Effect) -> Holdings:
+        spent = {spend.outpoint for spend in tx.inputs}
+        new = Holdings(
+            {at: entry for at, entry in old.entries.items() if at not in effect.removed},
+            {at: value for at, value in old.coins.items() if at not in spent},
+        )
+        for vout, output in enumerate(tx.outputs):
+            if self.words_of.get(output.script) == words:
+                outpoint = (tx.txid, vout)
+                self._coin_owners[outpoint] = words
+                new.coins[outpoint] = output.value
+                if outpoint in effect.created:
+                    new.entries[outpoint] = effect.created[outpoint]
+        move = Move(link, new.tokens - old.tokens, new.coin - old.coin)
+        new.moves = old.moves | {shown(tx.txid): move}
+        return new
+
+
+def _scripts(words: str, paid: set[bytes]) -> Iterator[bytes]:
+    for chain in CHAINS:
+        unused = 0
+        for script in map(output_script, output_keys(words, chain)):
+            yield script
+            unused = 0 if script in paid else unused + 1
+            if unused == _KEY_GAP:
+                break

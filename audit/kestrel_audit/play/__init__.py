@@ -1,0 +1,1 @@
+"""Runs a network of real processes under faults, and records what its clients see."""

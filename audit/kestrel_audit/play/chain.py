@@ -1,0 +1,130 @@
+"""The simulated base chain: its full nodes, and the miner that extends and reorganises it."""
+
+import asyncio
+import base64
+from asyncio.subprocess import Process
+
+from ..record import Block, Json
+from .http import LOOPBACK, fetch
+from .process import end, spawn, until
+from .world import World
+
+BLOCK_GAP_S = 1.5
+MEAN = {"transfers": 100, "others": 60}
+_FULL = {"transfers": 3000, "others": 200}
+_ODD = {
+    "transfers": 20,
+    "others": 50,
+    "chained": 25,
+    "bad_payloads": 6,
+    "plain_spends": 2,
+    "tiny": 4,
+}
+_LOGIN = {"Authorization": "Basic " + base64.b64encode(b"lab:lab").decode()}
+
+
+class RpcError(Exception):
+    pass
+
+
+class FullNode:
+    def __init__(self, world: World, index: int, *flags: str) -> None:
+        self.port = world.take_port()
+        self.address = f"{LOOPBACK}:{self.port}"
+        self._world, self._index, self._flags = world, index, flags
+        self._process: Process | None = None
+
+    async def start(self) -> None:
+        args = ["lab", "basechain", "--paused", f"--index={self._index}", *self._flags]
+        args += [f"--history={self._world.history_file}", f"--listen={self.address}"]
+        log = self._world.logs / f"full-node-{self._index}.log"
+        self._process = await spawn(self._world.binary, args, log, capture=True)
+        if not (self._process.stdout and await self._process.stdout.readline()):
+            raise RpcError(f"a full node did not start; see {log}")
+
+    async def kill(self) -> None:
+        if self._process:
+            await end(self._process)
+
+    async def call(self, method: str, *params: Json) -> Json:
+        _, reply = await fetch(self.port, "/", {"method": method, "params": params}, _LOGIN)
+        if reply is None or reply.get("error"):
+            raise RpcError(f"{method}: {reply}")
+        return reply["result"]
+
+    async def hear(self, other: "FullNode") -> None:
+        await self.call("lab_addpeer", {"address": other.address, "delay_ms": 20})
+
+
+class BaseChain:
+    def __init__(self, world: World) -> None:
+        self.main = FullNode(world, 0)
+        # A second honest one, which can be restarted because it mines nothing.
+        self.spare = FullNode(world, 1)
+        self.lying = FullNode(world, 2, "--accept-invalid")
+        # Held to keep the miner still.
+        self.turn = asyncio.Lock()
+        self._world = world
+        self._dice = world.dice("miner")
+
+    async def start(self) -> None:
+        await asyncio.gather(self.main.start(), self.spare.start(), self.lying.start())
+        for other in (self.spare, self.lying):
+            await other.hear(self.main)
+            await self.main.hear(other)
+
+    async def kill(self) -> None:
+        await asyncio.gather(self.main.kill(), self.spare.kill(), self.lying.kill())
+
+    async def tip(self) -> str:
+        return str(await self.main.call("getbestblockhash"))
+
+    async def catch_up(self, follower: FullNode) -> None:
+        async def is_level() -> bool:
+            height = await self.main.call("getblockcount")
+            return bool(await follower.call("getblockcount") >= height)
+
+        if not await until(is_level, 120):
+            raise RpcError(f"the full node at {follower.address} did not catch up")
+
+    async def mine(self, blocks: int = 1, load: Json = MEAN, **order: Json) -> None:
+        await self.main.call("lab_mine", {"blocks": blocks, "load": load, **order})
+
+    async def reorganise(self, depth: int, *, full: bool = False) -> None:
+        reuse, mempool = self._dice.choice([0, 80]), self._dice.random() < 0.5
+        load = _FULL if full else MEAN
+        await self.mine(depth + 1, load, replace=depth, reuse_percent=reuse, mempool=mempool)
+
+    async def mine_roughly(self) -> None:
+        """Mines for ever. Some blocks pass over the mempool, so that cancellations have a race."""
+        while True:
+            await asyncio.sleep(BLOCK_GAP_S * self._dice.uniform(0.3, 1.7))
+            async with self.turn:
+                luck = self._dice.random()
+                if luck < 0.06:
+                    await self.reorganise(self._dice.randint(1, 8))
+                elif luck < 0.09:
+                    await self.mine(replace=1)
+                elif luck < 0.11:
+                    await self.mine(self._dice.randint(3, 8))
+                elif luck < 0.13:
+                    await self.mine(load=_FULL)
+                elif luck < 0.2:
+                    await self.mine(load=_ODD)
+                else:
+                    await self.mine(mempool=self._dice.random() < 0.7)
+
+    async def pay(self, script: str, *, sats: int = 0, tokens: int = 0) -> str:
+        """The txid of a faucet payment, whose output 0 is the script's."""
+        payment = {"script": script, "sats": sats, "tokens": tokens}
+        return str(await self.main.call("lab_faucet", [payment]))
+
+    async def record_blocks(self) -> None:
+        recorded = set()
+        for full_node in (self.main, self.lying):
+            for seen in await full_node.call("lab_blocks"):
+                name = seen["id"]["hash"]
+                if name not in recorded:
+                    recorded.add(name)
+                    raw = await full_node.call("getblock", name, 0)
+                    self._world.recorder.add(Block(seen["seen_ms"] / 1000, raw, seen["valid"]))

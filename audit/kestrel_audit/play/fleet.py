@@ -1,0 +1,53 @@
+"""Who takes part in a run."""
+
+import asyncio
+from collections.abc import Iterable
+
+from ..record import What
+from .chain import BaseChain
+from .host import Host, Post
+from .world import World
+
+TRADERS = 8
+COPYISTS = 4
+LEAST_NODES = TRADERS + COPYISTS + 8
+
+
+class Fleet:
+    def __init__(self, world: World, chain: BaseChain, nodes: int) -> None:
+        def provider(post: Post, *, hooked: bool) -> Host:
+            return Host(world, f"p{post.index}", hooked=hooked, relay=True, post=post)
+
+        # Random faults spare this one, so that promise 2 applies while they last.
+        self.anchor = provider(Post(0, chain.main, archive=True), hooked=False)
+        self.honest = [
+            self.anchor,
+            provider(Post(1, chain.main), hooked=False),
+            provider(Post(2, chain.spare), hooked=False),
+            provider(Post(3, chain.main), hooked=True),
+        ]
+        self.liars = [provider(Post(i, chain.main, chain.lying), hooked=True) for i in (4, 5, 6)]
+        self.providers = self.honest + self.liars
+        self.nodes = [
+            Host(world, f"n{i}", hooked=i % 2 == 1, relay=i % 3 == 2) for i in range(nodes)
+        ]
+        self.lying_relays = [Host(world, f"r{i}", hooked=True, relay=True) for i in range(2)]
+        self.hosts = self.providers + self.nodes + self.lying_relays
+
+        self.traders = self.nodes[:TRADERS]
+        # They restore the traders' wallets from words, again and again, and never trade.
+        self.copyists = self.nodes[TRADERS : TRADERS + COPYISTS]
+        self.relays = [node for node in self.nodes if node.relay]
+        self.listeners = [host for host in self.hosts if host.relay]
+        # Only the dialling side can hold bytes back, so only these can be cut off for certain.
+        self.cuttable = [node for node in self.nodes if node.hooked and not node.relay]
+        # The rest keep sound ledger files, so that promise 4 applies to them.
+        self.damageable = self.providers[1:] + [n for i, n in enumerate(self.nodes) if i % 4 < 2]
+
+
+async def start_all(hosts: Iterable[Host]) -> None:
+    await asyncio.gather(*(host.start() for host in hosts))
+
+
+async def stop_all(hosts: Iterable[Host], how: What) -> None:
+    await asyncio.gather(*(host.stop(how) for host in hosts))

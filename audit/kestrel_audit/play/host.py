@@ -1,0 +1,200 @@
+"""A node or provider through all its processes. All that is done to it goes into the record."""
+
+import asyncio
+import json
+import signal
+import time
+from asyncio.subprocess import Process
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from ..record import Change, Json, What
+from .chain import FullNode
+from .http import LOOPBACK, fetch
+from .process import end, is_frozen, spawn, until
+from .world import World, write_key
+
+_PATIENCE_S = 60
+_LINE = {
+    "up_bytes_per_s": 12_500_000,
+    "down_bytes_per_s": 12_500_000,
+    "delay": {"secs": 0, "nanos": 20_000_000},
+}
+
+
+@dataclass
+class Post:
+    """A provider's place in the roster, and its full nodes."""
+
+    index: int
+    full_node: FullNode
+    lying_full_node: FullNode | None = None
+    archive: bool = False
+
+
+class Host:
+    """A hooked host is the lab's process, whose clock, disk, line and honesty can be turned.
+
+    Any other is the plain `kestrel node` or `kestrel provider run`.
+    """
+
+    def __init__(
+        self, world: World, name: str, *, hooked: bool, relay: bool, post: Post | None = None
+    ) -> None:
+        self.world, self.name, self.hooked, self.relay, self.post = world, name, hooked, relay, post
+        self.api_port, self.peer_port = world.take_port(), world.take_port()
+        self.folder = world.work / name
+        self.log = world.logs / f"{name}.log"
+        # Held by whoever stops, pauses or starts it.
+        self.turn = asyncio.Lock()
+        self.awake_since = 0.0
+        self._process: Process | None = None
+        self._conditions: Json = {
+            "speed": _LINE,
+            "unreachable": [],
+            "clock_offset_s": 0,
+            "disk_full": False,
+            "lying": None,
+        }
+
+    def note(self, what: What, detail: Sequence[str] = ()) -> None:
+        self.world.recorder.add(Change(time.time(), self.name, what, list(detail)))
+
+    async def start(self) -> None:
+        if self._process:
+            return
+        self.folder.mkdir(exist_ok=True)
+        self.note("start")
+        self.awake_since = time.time()
+        self._process = process = await spawn(self.world.binary, self._arguments(), self.log)
+        if self.hooked:
+            self._tell(self._launch())
+
+        async def has_begun() -> bool:
+            ended = process.returncode is not None
+            return ended or (await fetch(self.api_port, "/v1/status", None, {}))[0] != 0
+
+        if not await until(has_begun, _PATIENCE_S, gap=0.02) or process.returncode is not None:
+            await self._bury("it did not start")
+        else:
+            self.note("up")
+
+    async def revive(self) -> None:
+        """Starts it again if it has died by itself."""
+        if not self._process or self._process.returncode is not None:
+            await self.stop("kill")
+            await self.start()
+
+    async def stop(self, how: What) -> None:
+        """Ends the process by `stop`, `kill` or `power_cut`."""
+        if not (process := self._process):
+            return
+        if process.returncode is not None:
+            await self._bury(f"status {process.returncode}")
+            return
+        self.note(how)
+        if how == "power_cut":
+            self._tell({"LosePower": {"seed": self.world.dice(str(process.pid)).getrandbits(63)}})
+        elif how == "stop" and self.hooked:
+            self._tell("Stop")
+        else:
+            process.send_signal(signal.SIGTERM if how == "stop" else signal.SIGKILL)
+        try:
+            await asyncio.wait_for(process.wait(), _PATIENCE_S)
+        except TimeoutError:
+            await self._bury("it did not stop")
+        else:
+            self._process = None
+            self.note("down")
+
+    async def freeze(self) -> None:
+        if (process := self._process) and process.returncode is None:
+            self.note("pause")
+            process.send_signal(signal.SIGSTOP)
+            while process.returncode is None and not is_frozen(process):  # noqa: ASYNC110
+                await asyncio.sleep(0.005)
+            self.note("frozen")
+
+    def thaw(self) -> None:
+        self.note("resume")
+        self.awake_since = time.time()
+        if self._process and self._process.returncode is None:
+            self._process.send_signal(signal.SIGCONT)
+
+    def set_clock(self, offset_s: int) -> None:
+        self.note("clock", [str(offset_s)])
+        self._set(clock_offset_s=offset_s)
+
+    def set_disk_full(self, full: bool) -> None:
+        self.note("fill_disk" if full else "free_disk")
+        self._set(disk_full=full)
+
+    def cut(self, listeners: Sequence["Host"], keep: Sequence["Host"]) -> None:
+        """Of all the listeners, it can dial only those to keep. Bytes to the rest just wait."""
+        self.note("cut", [host.name for host in keep])
+        self._set(unreachable=[f"{LOOPBACK}:{h.peer_port}" for h in listeners if h not in keep])
+
+    def heal(self) -> None:
+        self.note("heal")
+        self._set(unreachable=[])
+
+    def lie(self, lies: Sequence[Json], toward: float = 1.0, plot: int = 0) -> None:
+        names = [lie if isinstance(lie, str) else next(iter(lie)) for lie in lies]
+        self.note("lie", names if toward == 1 else [*names, "to some"])
+        self._set(lying={"lies": lies, "toward": toward, "plot": plot})
+
+    def be_honest(self) -> None:
+        self.note("honest")
+        self._set(lying=None)
+
+    async def _bury(self, cause: str) -> None:
+        self.note("died", [cause])
+        if self._process:
+            await end(self._process)
+        self._process = None
+        self.note("down")
+
+    def _set(self, **conditions: Json) -> None:
+        self._conditions |= conditions
+        self._tell({"Set": self._conditions})
+
+    def _tell(self, order: Json) -> None:
+        if self._process and self._process.stdin and not self._process.stdin.is_closing():
+            self._process.stdin.write(json.dumps(order).encode() + b"\n")
+
+    def _arguments(self) -> list[str]:
+        if self.hooked:
+            return ["lab", "provider" if self.post else "node"]
+        flags = [
+            f"--data-dir={self.folder}",
+            f"--network={self.world.network_file}",
+            f"--api={LOOPBACK}:{self.api_port}",
+            f"--listen={LOOPBACK}:{self.peer_port}",
+        ]
+        if not self.post:
+            return ["node", *flags, f"--relay={str(self.relay).lower()}"]
+        write_key(self.folder / "provider.key", self.world.provider_key(self.post.index))
+        flags += [f"--rpc-url=http://{self.post.full_node.address}", "--rpc-user=lab"]
+        flags += ["--rpc-password=lab", f"--archive={str(self.post.archive).lower()}"]
+        return ["provider", "run", *flags]
+
+    def _launch(self) -> Json:
+        provider = self.post and {
+            "index": self.post.index,
+            "seed": self.world.seed,
+            "full_node": self.post.full_node.address,
+            "lying_full_node": self.post.lying_full_node and self.post.lying_full_node.address,
+        }
+        return {
+            "folder": str(self.folder),
+            "network_file": str(self.world.network_file),
+            "release_snapshot": str(self.world.release_file),
+            "api": f"{LOOPBACK}:{self.api_port}",
+            "listen": f"{LOOPBACK}:{self.peer_port}",
+            "is_reachable": self.relay,
+            "upload_bytes_per_s": 11_875_000 if self.post else 2_375_000,
+            "threads": None,
+            "provider": provider,
+            "fragile_disk": True,
+            "conditions": self._conditions,
+        }

@@ -1,0 +1,66 @@
+"""Clients that only look, for as long as the run lasts."""
+
+import asyncio
+import json
+import time
+from contextlib import suppress
+from itertools import count
+
+from ..record import Event
+from .client import Client
+from .host import Host
+from .http import stream
+
+HISTORY = "/v1/wallet/history?limit=10000"
+WALLET_ROUTES = ["/v1/wallet", "/v1/wallet/balance", HISTORY]
+# Wrong answers are likeliest just after a start or a wake, so clients then ask more often.
+_EAGER_S = 2.5
+
+
+def balances_route(host: Host) -> str:
+    return "/v1/balances?" + "&".join(f"address={a}" for a in host.world.busy_addresses)
+
+
+async def _rest(host: Host, seconds: float) -> None:
+    deadline = time.time() + seconds
+    await asyncio.sleep(seconds / 8)
+    while time.time() < deadline and time.time() - host.awake_since > _EAGER_S:  # noqa: ASYNC110
+        await asyncio.sleep(0.05)
+
+
+async def watch_node(host: Host) -> None:
+    client = Client(host)
+    for turn in count():
+        await client.call(balances_route(host))
+        if turn % 2 == 0:
+            await client.call("/v1/status")
+        if turn % 16 == 0:
+            await client.call("/v1/providers")
+        if not host.turn.locked():
+            async with host.turn:
+                await host.revive()
+        await _rest(host, 0.4)
+
+
+async def watch_wallet(host: Host) -> None:
+    client = Client(host)
+    while True:
+        for route in WALLET_ROUTES:
+            await client.call(route)
+        await _rest(host, 1.2)
+
+
+async def follow_events(host: Host) -> None:
+    """Reads one wallet's events from the first, across restarts."""
+    last = 0
+    while True:
+        headers = Client(host).authorization() | {"Last-Event-ID": str(last)}
+        opened = time.time()
+        with suppress(OSError):
+            async with stream(host.api_port, "/v1/wallet/events", None, headers) as (_, lines):
+                async for line in lines:
+                    if line.startswith(b"data:") and line.endswith(b"\n"):
+                        data = json.loads(line.removeprefix(b"data:"))
+                        host.world.recorder.add(Event(host.name, opened, time.time(), data))
+                        last = data["number"]
+        await asyncio.sleep(0.2)

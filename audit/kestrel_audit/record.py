@@ -1,0 +1,134 @@
+"""All that the player tells the judge, as gzipped JSON lines. Times are Unix seconds."""
+
+import gzip
+import json
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Literal
+
+Json = Any
+
+# Refusals after which an order may stand all the same. None is the lack of an answer.
+UNSURE_CODES = (None, "storage", "in_progress")
+# Refusals that say nothing about an earlier attempt with the same key.
+PASSING_CODES = ("unsynced", "rescanning", "locked")
+
+
+@dataclass
+class World:
+    """The network file, and the hosts by name."""
+
+    network: Json
+    providers: list[str]
+    nodes: list[str]
+
+
+@dataclass
+class Block:
+    """A raw block in hex, when a full node first had it, and whether full nodes accept it."""
+
+    at: float
+    raw: str
+    valid: bool
+
+
+Origin = Literal["new", "words", "backup", "old_folder"]
+
+
+@dataclass
+class Wallet:
+    """From this moment the host's wallet is another one."""
+
+    at: float
+    host: str
+    words: str
+    origin: Origin
+
+
+What = Literal[
+    "start", "up", "stop", "kill", "power_cut", "died", "down", "pause", "frozen", "resume",
+    "damage", "wipe", "new_folder", "damage_wallet", "fill_disk", "free_disk", "clock",
+    "cut", "heal", "lie", "honest", "lose_full_node", "regain_full_node",
+]  # fmt: skip
+
+
+@dataclass
+class Change:
+    """Something done to a host. `up`, `down` and `frozen` follow the fact; the rest precede it."""
+
+    at: float
+    host: str
+    what: What
+    detail: list[str] = field(default_factory=list)
+
+
+@dataclass
+class Settled:
+    """The faults are over, the chain has stopped, and every node has had time to catch up."""
+
+    at: float
+
+
+@dataclass
+class Call:
+    """A request and its reply. Status 0 is no answer. A command is noted as its HTTP request."""
+
+    host: str
+    sent: float
+    got: float
+    path: str
+    status: int
+    reply: Json
+    body: Json = None
+    key: str | None = None
+    command: list[str] | None = None
+    # For a call whose outcome the manual fixes: "ok", "refused" or the refusal's code.
+    expect: str | None = None
+
+    @property
+    def ok(self) -> bool:
+        return self.status == 200
+
+    @property
+    def route(self) -> str:
+        return self.path.partition("?")[0]
+
+    @property
+    def code(self) -> str | None:
+        code: str | None = self.reply.get("code") if isinstance(self.reply, dict) else None
+        return code
+
+
+@dataclass
+class Event:
+    """One event of a wallet's stream, which was `opened` at the given time."""
+
+    host: str
+    opened: float
+    got: float
+    data: Json
+
+
+Line = World | Block | Wallet | Change | Settled | Call | Event
+_KINDS = {kind.__name__: kind for kind in (World, Block, Wallet, Change, Settled, Call, Event)}
+
+
+class Recorder:
+    def __init__(self, path: Path) -> None:
+        self._file = gzip.open(path, "wt", compresslevel=1)  # noqa: SIM115
+
+    def add(self, line: Line) -> None:
+        self._file.write(
+            json.dumps({type(line).__name__: vars(line)}, separators=(",", ":")) + "\n"
+        )
+
+    def close(self) -> None:
+        self._file.close()
+
+
+def read(path: Path) -> Iterator[Line]:
+    with gzip.open(path, "rt") as file:
+        for text in file:
+            [(kind, fields)] = json.loads(text).items()
+            yield _KINDS[kind](**fields)

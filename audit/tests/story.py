@@ -1,0 +1,212 @@
+"""A short record in which every promise is put to the test and kept. Its times are whole seconds.
+
+One wallet is paid, pays, lists an offer, buys, and has a quote filled. Then a liar backs an invalid
+block, the node is killed and paused, and all providers go away for a while.
+"""
+
+from copy import deepcopy
+from itertools import islice
+
+from kestrel_audit import record
+from kestrel_audit.address import taproot_address
+from kestrel_audit.judge.tree import Tree
+from kestrel_audit.judge.truth import Truth
+from kestrel_audit.keys import TOKEN_RECEIVING, output_keys, output_script
+from kestrel_audit.record import Call, Change, Event, Json, Line, What
+
+from .toy_chain import MARK, ToyChain
+
+WORDS = "any words will do"
+PROVIDERS = ["p0", "p1", "liar"]
+TIP, INVALID = 13, 95
+BANK, PAYEE = (b"\x51\x20" + bytes([byte] * 32) for byte in (1, 2))
+OURS = [output_script(key) for key in islice(output_keys(WORDS, TOKEN_RECEIVING), 11)]
+
+
+def address(script: bytes) -> str:
+    return taproot_address("kst", script[2:])
+
+
+class Story:
+    def __init__(self) -> None:
+        self.chain = ToyChain()
+        self.ids = self.chain.ids
+        self.lines: list[Line] = []
+        # The calls that forgeries change.
+        self.calls: dict[str, Call] = {}
+        self.items = self._trade()
+        genesis = {"vout": 0, "amount": "10000", "owner": address(BANK)}
+        network = {
+            "mark": f"{MARK:x}",
+            "genesis": {"txid": "11" * 32, "block": self.ids[1], "allocations": [genesis]},
+        }
+        self._tree = Tree(self.chain.blocks)
+        self._truth = Truth(self._tree, network, set(), [])
+        self.lines += [record.World(network, PROVIDERS, ["node"]), *self.chain.blocks]
+        self.lines += [record.Wallet(1, "node", WORDS, "new"), record.Settled(500)]
+        self._order()
+        self._fail()
+        self._look()
+
+    def item(self, call: str, number: int) -> Json:
+        return next(item for item in self.calls[call].reply["items"] if item["id"] == number)
+
+    def drop(self, call: str, number: int) -> None:
+        self.calls[call].reply["items"].remove(self.item(call, number))
+
+    def change(self, at: float, host: str, *whats: What, detail: tuple[str, ...] = ()) -> None:
+        self.lines += [Change(at, host, what, list(detail)) for what in whats]
+
+    def call(
+        self,
+        name: str,
+        at: float,
+        path: str,
+        reply: Json,
+        status: int = 200,
+        body: Json = None,
+        key: str | None = None,
+    ) -> Call:
+        call = Call("node", at, at + 0.1, path, status, deepcopy(reply), deepcopy(body), key)
+        self.calls[name] = call
+        self.lines.append(call)
+        return call
+
+    def balances(self, name: str, at: float, block: int | None = TIP) -> None:
+        """A synced reply at a block from after the trading, or with None an unsynced one."""
+        figures = self.figures(block or TIP) | {"balances": {address(PAYEE): "40"}}
+        unsynced = {"state": "unsynced", "code": "starting", "reason": "", "last_verified": figures}
+        reply = figures | {"state": "synced", "reason": ""} if block else unsynced
+        self.call(name, at, f"/v1/balances?address={address(PAYEE)}", reply, 200 if block else 503)
+
+    def figures(self, block: int) -> Json:
+        state = self._truth.states[self._tree.links[self.ids[block]["hash"]]]
+        return {"block": self.ids[block], "ledger_hash": state.ledger_hash}
+
+    def _trade(self) -> list[Json]:
+        chain, dust = self.chain, 330
+        chain.mine(0)
+        chain.mine(1)
+        paid = chain.transfer(
+            2, [("11" * 32, 0)], 1000, {OURS[0]: dust, BANK: dust, OURS[1]: 100_000}
+        )
+        sent = chain.transfer(
+            3, [(paid, 0), (paid, 2)], 40, {PAYEE: dust, OURS[2]: dust, OURS[3]: 99_500}
+        )
+        listed = chain.transfer(
+            4, [(sent, 1), (sent, 2)], 100, {OURS[4]: dust, OURS[5]: dust, OURS[6]: 99_000}
+        )
+        bought = chain.transfer(
+            5, [(paid, 1), (listed, 2)], 50, {OURS[7]: dust, BANK: dust, OURS[8]: 96_500}
+        )
+        sold = chain.transfer(6, [(bought, 0)], 20, {BANK: dust, OURS[9]: dust, OURS[10]: 1000})
+        for at in range(7, TIP + 1):
+            chain.mine(at)
+        chain.mine(INVALID, parent=TIP, valid=False)
+        offer = {"text": "kstoffer1", "open": True, "outpoint": f"{listed}:0"}
+        rows: list[tuple[str, str, int, int, int, Json]] = [
+            ("receive", "final", 1000, 100_330, 0, {"txid": paid, **self._mined(2)}),
+            (
+                "send",
+                "final",
+                -40,
+                -dust,
+                170,
+                {"txid": sent, "to": address(PAYEE), **self._mined(3)},
+            ),
+            ("sell", "signed", -100, 5000, 170, {"offer": offer}),
+            ("buy", "final", 50, -2000, 170, {"txid": bought, **self._mined(5)}),
+            ("sell", "final", -20, 1000, 0, {"txid": sold, **self._mined(6)}),
+            ("buy", "cancelled", 10, -100, 0, {}),
+            ("buy", "conflicted", 10, -100, 0, {"txid": "22" * 32}),
+        ]
+        blank = dict.fromkeys(["block", "depth", "txid", "to", "offer", "rejected"])
+        return [
+            blank
+            | {"id": number, "kind": kind, "state": state}
+            | {"tokens": str(tokens), "coin": str(coin), "fee": str(fee)}
+            | more
+            for number, (kind, state, tokens, coin, fee, more) in enumerate(rows, 1)
+        ]
+
+    def _mined(self, block: int) -> Json:
+        return {"block": self.ids[block], "depth": TIP - block}
+
+    def _order(self) -> None:
+        _, send, offer, buy, quote, withdrawn, _ = self.items
+        payment = {"to": address(PAYEE), "amount": "40"}
+        orders = {
+            "send": ("/v1/wallet/send", payment, send),
+            "sell": ("/v1/wallet/sell", {"tokens": "100", "price": "5000"}, offer),
+            "buy": (
+                "/v1/market/buy",
+                {"tokens": "100", "limit": "4000"},
+                {"tokens": "50", "fills": [{"item": buy}]},
+            ),
+            "quote": (
+                "/v1/market/quotes",
+                {"side": "sell", "tokens": "20", "price": "1000"},
+                quote,
+            ),
+            "withdraw": ("/v1/market/quotes/6/withdraw", {}, withdrawn),
+        }
+        for name, (path, body, reply) in orders.items():
+            self.call(name, 20, path, reply, body=body, key=name)
+        self.call("send again", 170, "/v1/wallet/send", send, body=payment, key="send")
+        self.call(
+            "lonely sell",
+            360,
+            "/v1/wallet/sell",
+            {"code": "unsynced"},
+            503,
+            orders["sell"][1],
+            "late",
+        )
+        for item in self.items:
+            data = {
+                "number": item["id"],
+                "type": "activity",
+                "id": item["id"],
+                "state": item["state"],
+            }
+            self.lines.append(Event("node", 2, 21, data))
+
+    def _fail(self) -> None:
+        for host in [*PROVIDERS, "node"]:
+            self.change(0, host, "start", "up")
+        self.change(90, "liar", "lie", detail=("invalid-blocks",))
+        self.change(110, "liar", "honest")
+        self.change(150, "node", "kill", "down")
+        self.change(151, "node", "start", "up")
+        self.change(160, "node", "pause", "frozen")
+        self.change(165, "node", "resume")
+        for host in PROVIDERS:
+            self.change(300, host, "kill", "down")
+            self.change(400, host, "start", "up")
+
+    def _look(self) -> None:
+        tip = self.ids[TIP]
+        for name, at in (("served", 100), ("quiet", 235), ("unserved", 310), ("last", 501)):
+            self.balances(name, at)
+        for name, at in (("woken", 161), ("catching up", 290), ("lonely", 360)):
+            self.balances(name, at, None)
+        for name, at, resumed in (("status", 140, None), ("resumed", 152, self.figures(10))):
+            status = {"state": "synced", "block": tip, "snapshot": self.ids[10], "resumed": resumed}
+            self.call(name, at, "/v1/status", status)
+        for name, at in (("history", 100), ("last history", 501)):
+            history = {"block": tip, "event": len(self.items), "items": self.items, "next": None}
+            self.call(name, at, "/v1/wallet/history", history)
+        coin = {"block": tip, "total": "98490", "unheard_providers": 0}
+        balance = {"block": tip, "tokens": {"total": "990", "detached": "0"}, "coin": coin}
+        self.call("wallet", 501, "/v1/wallet/balance", balance)
+        addresses = {"token_address": address(OURS[0]), "coin_address": address(OURS[1])}
+        self.call("receive", 100, "/v1/wallet/receive", addresses)
+        ask = {"offer": "kstoffer1", "tokens": "100", "price": "5000"}
+        self.call("book", 100, "/v1/market/book", {"block": tip, "synced": True, "asks": [ask]})
+        trade = {"block": self.ids[5], "txid": self.items[3]["txid"]}
+        self.call("trades", 100, "/v1/market/trades", {"block": tip, "trades": [trade]})
+        self.call("roster", 100, "/v1/roster", {"roster": 2})
+        for name, at in (("providers", 120), ("later providers", 130), ("last providers", 501)):
+            entries = [{"blame": None}, {"blame": None}, {"blame": "an invalid block"}]
+            self.call(name, at, "/v1/providers", {"roster": 2, "providers": entries})
+        self.call("guard", 100, "/v1/wallet", {"code": "bad_token"}, 401).expect = "bad_token"

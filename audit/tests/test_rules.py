@@ -1,0 +1,199 @@
+"""Every rule passes a sound record, and fails it once something has been forged."""
+
+import io
+import unittest
+from collections.abc import Callable
+from contextlib import redirect_stdout
+
+from kestrel_audit.judge.case import Case
+from kestrel_audit.judge.rules import RULES
+from kestrel_audit.judge.verdict import report
+from kestrel_audit.record import Event
+
+from .story import BANK, INVALID, PAYEE, Story, address
+
+Forgery = Callable[[Story], object]
+
+
+def reply(call: str, *path: str | int, **fields: object) -> Forgery:
+    def forge(story: Story) -> None:
+        part = story.calls[call].reply
+        for step in path:
+            part = part[step]
+        part.update(fields)
+
+    return forge
+
+
+def item(number: int, **fields: object) -> Forgery:
+    return lambda story: story.item("last history", number).update(fields)
+
+
+def answer(call: str, status: int, body: object) -> Forgery:
+    return lambda story: vars(story.calls[call]).update(status=status, reply=body)
+
+
+def confirm(at: float, block: int) -> Forgery:
+    return lambda story: story.balances("forged", at, block)
+
+
+def lose(number: int) -> Forgery:
+    return lambda story: story.drop("last history", number)
+
+
+def confirm_an_old_block_after_a_start(story: Story) -> None:
+    story.change(14, "node", "kill", "down", "start", "up")
+    story.change(-100, "p0", "start", "up")
+    story.balances("forged", 15, 10)
+
+
+def confirm_a_block_that_nobody_signed(story: Story) -> None:
+    story.chain.mine(305, parent=13)
+    story.lines.append(story.chain.blocks[-1])
+    story.call("forged", 310, "/v1/wallet/balance", {"block": story.ids[305]})
+
+
+def wake_up_synced(story: Story) -> None:
+    story.lines.remove(story.calls["woken"])
+    story.balances("forged", 161)
+
+
+def sign_while_alone(story: Story) -> None:
+    answer("lonely sell", 200, story.items[2])(story)
+
+
+def pay_twice(story: Story) -> None:
+    story.chain.transfer(14, [(story.items[3]["txid"], 1)], 40, {PAYEE: 330, BANK: 330})
+    story.lines.append(story.chain.blocks[-1])
+
+
+def pay_after_a_refusal(story: Story) -> None:
+    for call in ("send", "send again"):
+        answer(call, 422, {"code": "insufficient_coin"})(story)
+
+
+def skip_an_event(story: Story) -> None:
+    story.lines.remove([line for line in story.lines if isinstance(line, Event)][3])
+
+
+def close_an_offer(story: Story) -> None:
+    story.item("last history", 3)["offer"]["open"] = False
+
+
+FORGERIES: dict[str, list[Forgery]] = {
+    "blocks_are_real": [
+        reply("served", "block", hash="00" * 32),
+        reply("history", "block", height=12),
+    ],
+    "balances_are_right": [
+        reply("served", balances={address(PAYEE): "41"}),
+        reply("served", balances={}),
+        reply("lonely", "last_verified", balances={address(PAYEE): "0"}),
+    ],
+    "ledger_hashes_are_right": [
+        reply("served", ledger_hash="00"),
+        reply("resumed", "resumed", ledger_hash="00"),
+    ],
+    "wallet_tokens_are_right": [reply("wallet", "tokens", total="991")],
+    "wallet_coin_is_right": [
+        reply("wallet", "coin", total="98160"),
+        reply("wallet", "coin", total="0", unheard_providers=2),
+    ],
+    "detached_tokens_are_right": [reply("wallet", "tokens", detached="30")],
+    "addresses_come_from_the_words": [reply("receive", coin_address=address(BANK))],
+    "served_nodes_are_current": [confirm(100, 10), confirm_an_old_block_after_a_start],
+    "unserved_nodes_are_recent": [confirm(310, 10)],
+    "lonely_nodes_confirm_nothing": [confirm(356, 13)],
+    "lonely_nodes_sign_nothing": [sign_while_alone],
+    "woken_nodes_say_unsynced": [wake_up_synced],
+    "served_nodes_get_synced": [lambda story: story.balances("forged", 296, None)],
+    "all_end_at_the_tip": [confirm(502, 12), answer("wallet", 503, {"code": "rescanning"})],
+    "only_synced_nodes_confirm": [reply("served", state="conflict"), reply("lonely", block=None)],
+    "unshared_hashes_are_not_confirmed": [confirm_a_block_that_nobody_signed],
+    "invalid_blocks_are_not_confirmed": [confirm(100, INVALID), confirm(235, INVALID)],
+    "restarts_keep_the_newest_snapshot": [
+        reply("resumed", resumed=None),
+        lambda story: story.calls["resumed"].reply.update(resumed=story.figures(9)),
+    ],
+    "mined_items_are_in_their_blocks": [
+        item(4, depth=7),
+        item(4, state="confirmed"),
+        item(4, txid="33" * 32),
+        item(4, block=None),
+    ],
+    "token_legs_are_right": [item(4, tokens="0"), item(4, kind="sell")],
+    "final_transfers_are_listed": [lose(1), item(5, state="pending")],
+    "final_items_stay": [lose(4)],
+    "failed_items_moved_nothing": [item(4, state="conflicted"), item(4, state="cancelled")],
+    "open_offers_are_in_the_ledger": [
+        close_an_offer,
+        item(3, offer={"text": None, "open": True, "outpoint": "33" * 32 + ":0"}),
+    ],
+    "histories_add_up": [item(2, fee="171"), item(1, tokens="999"), item(2, tokens=None)],
+    "nothing_is_left_under_way": [item(7, state="pending")],
+    "acknowledged_orders_survive": [lose(2), lose(4), item(2, to=address(BANK))],
+    "offer_texts_survive": [item(3, offer=None)],
+    "cancellations_survive": [item(6, state="negotiating")],
+    "keys_give_the_same_items": [
+        reply("send again", id=8),
+        answer("send again", 409, {"code": "key_reused"}),
+    ],
+    "payments_are_made_once": [pay_twice, pay_after_a_refusal],
+    "mined_payments_arrived": [item(2, state="cancelled")],
+    "nothing_is_done_unasked": [item(7, to=address(BANK))],
+    "fills_keep_to_the_limit": [
+        reply("buy", "fills", 0, "item", coin="-2001"),
+        reply("buy", tokens="101"),
+    ],
+    "swaps_are_mined_as_agreed": [item(4, coin="-2001")],
+    "other_swaps_fill_quotes": [item(5, coin="999"), item(5, tokens="-21", coin="9000")],
+    "listed_offers_are_backed": [
+        reply("book", "asks", 0, price="4999"),
+        lambda story: story.calls["book"].reply.update(block=story.ids[3]),
+    ],
+    "listed_trades_are_on_the_chain": [
+        reply("trades", "trades", 0, txid="33" * 32),
+        lambda story: story.calls["trades"].reply.update(block=story.ids[4]),
+    ],
+    "event_numbers_rise_by_one": [skip_an_event],
+    "events_tell_the_history": [item(7, state="pending"), reply("last history", event=8)],
+    "stated_outcomes_hold": [answer("guard", 200, {}), reply("guard", code="bad_host")],
+    "refusals_have_codes": [answer("guard", 401, "no"), answer("guard", 500, {"code": "oops"})],
+    "wallets_always_open": [
+        answer("history", 422, {"code": "bad_file"}),
+        answer("history", 507, {"code": "storage"}),
+        answer("history", 404, {"code": "no_wallet"}),
+    ],
+    "honest_providers_are_never_blamed": [reply("providers", "providers", 1, blame="late")],
+    "rosters_only_rise": [reply("later providers", roster=1), reply("roster", roster=3)],
+    "no_process_dies_by_itself": [lambda story: story.change(200, "p0", "died")],
+}
+
+
+def passes(story: Story) -> tuple[bool, str]:
+    with redirect_stdout(io.StringIO()) as output:
+        return report(story.lines, examples=3), output.getvalue()
+
+
+class Rules(unittest.TestCase):
+    def test_a_sound_record_passes(self) -> None:
+        self.assertTrue(*passes(Story()))
+
+    def test_a_forged_record_fails(self) -> None:
+        story = Story()
+        pay_twice(story)
+        self.assertFalse(*passes(story))
+
+    def test_a_record_that_leaves_a_rule_untested_fails(self) -> None:
+        story = Story()
+        story.lines.remove(story.calls["trades"])
+        self.assertFalse(*passes(story))
+
+    def test_every_rule_catches_its_forgeries(self) -> None:
+        self.assertEqual(set(FORGERIES), {rule.__name__ for rule in RULES})
+        for rule in RULES:
+            for number, forge in enumerate(FORGERIES[rule.__name__]):
+                with self.subTest(rule=rule.__name__, forgery=number):
+                    story = Story()
+                    forge(story)
+                    self.assertFalse(all(check.holds for check in rule(Case(story.lines))))
