@@ -26,6 +26,7 @@ mod process;
 mod product;
 mod record;
 mod role;
+mod sightings;
 pub mod solo;
 mod stage;
 mod traders;

@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 use crate::client::asked_addresses;
 use crate::product;
 use crate::record::Answers;
+use crate::sightings::Sightings;
 use crate::stage::Stage;
 
 /// Blocks carry their own times, so nothing is gained by looking often.
@@ -33,8 +34,7 @@ type Question = Box<dyn FnOnce(&mut Validator) + Send>;
 struct Reader {
     stage: Arc<Stage>,
     full_nodes: Vec<Client>,
-    /// How many of each full node's blocks have been read.
-    read: Vec<usize>,
+    sightings: Sightings,
     validator: Option<Validator>,
     addresses: Vec<(String, ScriptBuf)>,
     /// When each known block was published, and whether its whole branch is valid.
@@ -70,7 +70,7 @@ impl Reader {
             asked_addresses(&stage.world.facts.watched).iter().map(script).collect();
         Ok(Self {
             addresses: addresses.context("it can't read a watched address")?,
-            read: vec![0; full_nodes.len()],
+            sightings: Sightings::new(full_nodes.len()),
             validator: None,
             known: HashMap::new(),
             stage,
@@ -92,19 +92,9 @@ impl Reader {
     }
 
     fn read_new_blocks(&mut self) -> Result<()> {
-        let mut new = Vec::new();
-        for (source, client) in self.full_nodes.iter().enumerate() {
-            let blocks = client.blocks(self.read[source])?;
-            self.read[source] += blocks.len();
-            new.extend(blocks.into_iter().map(|block| (block, source)));
-        }
-        // A block is published when the first full node serves it.
-        new.sort_by_key(|(block, _)| (block.id, block.seen_ms));
-        new.dedup_by_key(|(block, _)| block.id);
-        let first = self.stage.world.facts.issue_height;
-        new.retain(|(block, _)| {
-            block.id.height >= first && !self.known.contains_key(&block.id.hash)
-        });
+        let mut new =
+            self.sightings.new_blocks(|source, from| self.full_nodes[source].blocks(from))?;
+        new.retain(|(block, _)| block.id.height >= self.stage.world.facts.issue_height);
 
         for batch in new.chunks(BATCH) {
             let fetch = |(block, source): &(kestrel_basechain::Seen, usize)| {
