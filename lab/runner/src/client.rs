@@ -74,11 +74,17 @@ pub async fn follow(
         };
         let sent = stage.watch.now();
         let call = timeout(Duration::from_secs(WAIT_S) + GRACE, connection.call("GET", &path, ""));
-        let answer = async { read(&call.await??, &asked) }.await;
+        let answer = async {
+            let response = call.await??;
+            anyhow::Ok((read(&response, &asked)?, response.arrived_unix_ms))
+        };
+        let answer = answer.await;
         let at = stage.watch.now();
         match answer {
-            Ok((mut reply, next)) => {
-                reply.sent = if cursor.replace(next).is_some() { at } else { sent };
+            Ok(((mut reply, next), arrived)) => {
+                // Not `at`, or a runner that stalls would make a fresh reply look stale.
+                let arrived = stage.watch.at_unix_ms(arrived).clamp(sent, at);
+                reply.sent = if cursor.replace(next).is_some() { arrived } else { sent };
                 let seen = match begun {
                     true => Seen::Reply { node, reply: reply.clone() },
                     false => Seen::EarlyReply { node, reply: reply.clone() },

@@ -84,6 +84,10 @@ pub enum Notice {
         evidence: String,
     },
     Tally(Tally),
+    /// Its network thread has not run for this long.
+    Woke {
+        after_ms: u64,
+    },
 }
 
 /// Totals since the process started.

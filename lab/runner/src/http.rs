@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
+
+use crate::arrival;
 
 const MAX_REPLY_BYTES: usize = 64 << 20;
 /// A machine that loses power closes nothing, so a silent call to another machine is probed this often.
@@ -18,6 +20,8 @@ const PROBE: Duration = Duration::from_secs(1);
 pub struct Response {
     pub status: u16,
     pub body: Vec<u8>,
+    /// When its last byte reached this machine.
+    pub arrived_unix_ms: u64,
 }
 
 pub struct Connection {
@@ -63,17 +67,19 @@ impl Connection {
 
         let mut bytes = Vec::with_capacity(1024);
         loop {
-            ensure!(stream.read_buf(&mut bytes).await? > 0, "the node closed the connection");
+            let arrived = arrival::read(&mut stream, &mut bytes).await?;
+            let arrived_unix_ms = arrived.context("the node closed the connection")?;
             ensure!(bytes.len() <= MAX_REPLY_BYTES, "the reply is too long");
-            if let Some(response) = parse(&bytes)? {
+            if let Some((status, body)) = parse(&bytes)? {
                 self.idle = Some(stream);
-                return Ok(response);
+                return Ok(Response { status, body, arrived_unix_ms });
             }
         }
     }
 
     async fn connect(&self) -> Result<TcpStream> {
         let stream = TcpStream::connect(self.address).await?;
+        arrival::note_arrivals(&stream);
         if !self.address.ip().is_loopback() {
             let probes = TcpKeepalive::new().with_time(PROBE).with_interval(PROBE);
             SockRef::from(&stream).set_tcp_keepalive(&probes)?;
@@ -82,8 +88,8 @@ impl Connection {
     }
 }
 
-/// `None` until the reply is whole.
-fn parse(bytes: &[u8]) -> Result<Option<Response>> {
+/// The status and the body, once the reply is whole.
+fn parse(bytes: &[u8]) -> Result<Option<(u16, Vec<u8>)>> {
     let mut headers = [httparse::EMPTY_HEADER; 32];
     let mut head = httparse::Response::new(&mut headers);
     let httparse::Status::Complete(start) = head.parse(bytes)? else { return Ok(None) };
@@ -92,5 +98,5 @@ fn parse(bytes: &[u8]) -> Result<Option<Response>> {
         .and_then(|header| str::from_utf8(header.value).ok()?.parse().ok())
         .context("the reply gives no length")?;
     let status = head.code.context("the reply has no status")?;
-    Ok(bytes[start..].get(..len).map(|body| Response { status, body: body.to_vec() }))
+    Ok(bytes[start..].get(..len).map(|body| (status, body.to_vec())))
 }

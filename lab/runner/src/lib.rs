@@ -5,6 +5,7 @@
 //! each node, `traders` swap, and a `witness` replays every block with the reference validator.
 //! All they see goes into the machine's `record`, and the `verdict` comes from the records alone.
 
+mod arrival;
 mod chain;
 pub mod child;
 mod client;

@@ -1,6 +1,7 @@
 //! One lite node or provider, through all its processes: started, watched, harmed and restarted.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,6 +58,7 @@ impl Member {
             rng: SmallRng::from_seed(seed),
             process: None,
             paused: false,
+            last_pause: 0..0,
             begun: stage.watch.now() > 0,
             client: None,
             latest,
@@ -88,6 +90,8 @@ struct Actor {
     rng: SmallRng,
     process: Option<Process>,
     paused: bool,
+    /// When a step last had it paused.
+    last_pause: Range<Millis>,
     /// Whether time zero has come.
     begun: bool,
     client: Option<JoinHandle<()>>,
@@ -218,7 +222,12 @@ impl Actor {
     fn set_paused(&mut self, paused: bool) -> Result<()> {
         if let Some(process) = &self.process {
             process.set_paused(paused)?;
-            self.paused = paused;
+            let now = self.stage.watch.now();
+            match (std::mem::replace(&mut self.paused, paused), paused) {
+                (false, true) => self.last_pause = now..Millis::MAX,
+                (true, false) => self.last_pause.end = now,
+                _ => {}
+            }
         }
         Ok(())
     }
@@ -278,6 +287,12 @@ impl Actor {
             }
             (Host::Node(node), &Notice::Resumed { block, ledger_hash }) => {
                 self.stage.observe(Seen::Resumed { node, block, ledger_hash });
+            }
+            (host, &Notice::Woke { after_ms }) => {
+                let (now, Range { start, end }) = (self.stage.watch.now(), self.last_pause.clone());
+                let was_paused = end > now.saturating_sub(after_ms);
+                let paused_ms = if was_paused { end.min(now) - start } else { 0 };
+                self.stage.stood_still(Some(host), after_ms.saturating_sub(paused_ms));
             }
             _ => {}
         }

@@ -269,14 +269,16 @@ async fn recording<T>(stage: &Stage, work: impl Future<Output = Result<T>>) -> R
     }
 }
 
-/// Flushes the record and notes the machine's load, until that fails.
+/// Flushes the record and notes the machine's load and the runner's stalls, until that fails.
 pub async fn keep_record(stage: &Stage) -> anyhow::Error {
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     ticks.tick().await;
-    let mut cpu = CpuTime::read();
+    let (mut cpu, mut ticked) = (CpuTime::read(), stage.watch.now());
     loop {
         ticks.tick().await;
+        let now = stage.watch.now();
+        stage.stood_still(None, now - std::mem::replace(&mut ticked, now));
         if let (Some(before), Some(now)) = (cpu, CpuTime::read()) {
             stage.observe(Seen::HostCpu { busy: (now.busy_since(before) * 100.0).round() / 100.0 });
             cpu = Some(now);

@@ -10,6 +10,9 @@ use crate::layout::Layout;
 use crate::record::Recorder;
 use crate::world::Prepared;
 
+/// A process that works runs at least once a second, so a shorter gap than this may be no stall.
+const SHORTEST_STALL_MS: Millis = 3_000;
+
 pub struct Stage {
     /// The build under test.
     pub binary: PathBuf,
@@ -32,6 +35,13 @@ pub struct Stage {
 impl Stage {
     pub fn observe(&self, seen: Seen) {
         self.recorder.observe(self.watch.now(), seen);
+    }
+
+    /// Records it if a host, or with none the runner, has not run for unusually long.
+    pub fn stood_still(&self, host: Option<Host>, for_ms: Millis) {
+        if for_ms >= SHORTEST_STALL_MS {
+            self.observe(Seen::Stalled { host, for_ms });
+        }
     }
 
     /// Tells whoever watches the run.

@@ -103,6 +103,9 @@ pub enum Seen {
     Acknowledged { node: u32, receipts: Vec<Receipt> },
     /// A wallet listed its keys and every item, in calls that began at `sent`.
     Holds { node: u32, sent: Millis, receipts: Vec<Receipt> },
+    /// A host, or with none the runner, has just stood still for this long, and no step paused it.
+    /// That excuses nothing. It tells whoever reads of a violation that the machine was starved.
+    Stalled { host: Option<Host>, for_ms: Millis },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -128,7 +131,7 @@ pub enum State {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reply {
-    /// When the call was made; for a long poll, when the answer came.
+    /// When the call was made; for a long poll, when the answer reached the caller's socket.
     pub sent: Millis,
     pub state: State,
     /// Whether the figures were given as confirmed (status 200) or as last verified (503).

@@ -31,6 +31,8 @@ pub struct Report {
     /// The bytes ratio of the one following node that did worst.
     pub worst_bytes_ratio: Option<f64>,
     pub busiest_host_cpu: Option<f64>,
+    /// The longest that a process stood still although no step paused it.
+    pub longest_stall_s: Option<f64>,
     pub invalid_blocks_shown: u64,
     pub swaps_signed: u64,
     pub swaps_refused: u64,
@@ -93,6 +95,7 @@ impl Report {
             resources: Resources::of(&summary.whole),
             worst_bytes_ratio: summary.worst_bytes_ratio,
             busiest_host_cpu: summary.busiest_host_cpu,
+            longest_stall_s: summary.longest_stall_s,
             invalid_blocks_shown: summary.invalid_shown,
             swaps_signed: summary.swaps_signed,
             swaps_refused: summary.swaps_refused,
@@ -234,6 +237,9 @@ impl fmt::Display for Report {
             figure.map_or(Ok(()), |figure| write!(f, ", {name} {figure:.2}"))?;
         }
         writeln!(f)?;
+        if let Some(seconds) = self.longest_stall_s {
+            writeln!(f, "a process stood still for {seconds:.0} s, and no step paused it")?;
+        }
         self.missed.iter().try_for_each(|miss| writeln!(f, "missed: {miss}"))?;
         self.violations.iter().try_for_each(|violation| writeln!(f, "VIOLATION {violation}"))?;
         let failed = "FAILED: see the violations above";

@@ -53,6 +53,7 @@ pub struct Summary {
     pub(crate) swap_sides_audited: u64,
     pub(crate) worst_bytes_ratio: Option<f64>,
     pub(crate) busiest_host_cpu: Option<f64>,
+    pub(crate) longest_stall_s: Option<f64>,
     pub(crate) promises: BTreeMap<Promise, Tally>,
     pub(crate) whole: Usage,
     /// By [`EventId`](crate::EventId).

@@ -86,6 +86,8 @@ pub struct MeteredTap {
     meter: Arc<Meter>,
     /// Calls whose answers are exempt from the limit on bytes, by peer and number.
     exempt_calls: std::collections::VecDeque<(kestrel_protocol::PeerId, u64)>,
+    /// When the machine was last polled, as it is in every turn.
+    polled: Option<Duration>,
 }
 
 /// Unanswered calls beyond this many are forgotten, and their answers then count.
@@ -97,7 +99,7 @@ fn is_exempt(service: Service) -> bool {
 
 impl MeteredTap {
     pub fn new(liar: Liar, meter: Arc<Meter>) -> Self {
-        Self { liar, meter, exempt_calls: Default::default() }
+        Self { liar, meter, exempt_calls: Default::default(), polled: None }
     }
 }
 
@@ -113,10 +115,14 @@ impl Tap for MeteredTap {
                 self.meter.exempt_bytes.fetch_add(message.wire_len() as u64, Relaxed);
             }
         }
+        if let (Input::Woke, Some(polled)) = (&input, self.polled) {
+            super::tell(&Notice::Woke { after_ms: (now.elapsed - polled).as_millis() as u64 });
+        }
         self.liar.handle(machine, now, input);
     }
 
     fn poll(&mut self, machine: &mut Machine, now: Now) -> Option<Output> {
+        self.polled = Some(now.elapsed);
         let output = self.liar.poll(machine, now);
         match &output {
             Some(Output::Event(Event::RolledBack { .. })) => {

@@ -119,6 +119,9 @@ impl<'a> Checker<'a> {
                 self.on(*node, |judge, _, node| judge.meter.counters(node, *counters));
             }
             Seen::Copies { copies, .. } => self.judge.meter.copies(*copies),
+            Seen::Stalled { for_ms, .. } => {
+                raise(&mut self.judge.meter.summary.longest_stall_s, Some(*for_ms as f64 / 1000.0));
+            }
             Seen::HostCpu { busy } => {
                 raise(&mut self.judge.meter.summary.busiest_host_cpu, Some(*busy));
             }

@@ -61,6 +61,19 @@ fn with_an_honest_provider_a_node_is_within_two_blocks() {
 }
 
 #[test]
+fn a_reply_is_as_old_as_its_arrival_and_a_stall_excuses_nothing() {
+    let read_late = |sent| {
+        let figures = Some(figures(TIP).into());
+        let reply = Reply { sent, state: State::Synced, confirmed: true, figures };
+        let stage = Stage::new().at(10.0).mine(TIP, ('a', 103)).at(60.0);
+        stage.see(Seen::Stalled { host: None, for_ms: 50_000 }).see(Seen::Reply { node: 0, reply })
+    };
+    read_late(29_000).passes();
+    read_late(31_000).breaks(Freshness, "over 2 blocks");
+    assert_eq!(read_late(31_000).report().longest_stall_s, Some(50.0));
+}
+
+#[test]
 fn lag_is_counted_from_the_fork_point() {
     Stage::new().mine(('a', 99), ('b', 101)).at(30.0).shows(TIP).passes();
     Stage::new().mine(('a', 98), ('b', 101)).at(30.0).shows(TIP).breaks(Freshness, "over 2");
