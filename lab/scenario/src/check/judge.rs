@@ -137,9 +137,14 @@ impl<'a> Judge<'a> {
         node.steady = false;
         if node.condition.side != before.side {
             node.moved = now;
-            self.roster.carry(before.side, node.condition.side, now);
+            if node.may_pass_on_statements() {
+                self.roster.carry(before.side, node.condition.side, now);
+            }
             let backed = self.roster.outlook(before.side).invalid_backed_until;
             node.left_backers = node.left_backers.max(backed.map(|until| until.min(now)));
+        }
+        if node.condition.power == Power::Off {
+            node.left_backers = None;
         }
         if before.lies().iter().any(|lie| matches!(lie, Lie::Silent | Lie::Slow { .. })) {
             node.unmuted = now;

@@ -19,8 +19,7 @@ mod tree;
 pub use self::balance::Truth;
 use self::{blame::FirstLies, judge::Judge, node::Node};
 use crate::{
-    Action, Host, HostEvent, Millis, Observation, Promise, Seen, Start, Summary, Timeline,
-    summary::raise,
+    Action, Host, HostEvent, Millis, Observation, Promise, Seen, Summary, Timeline, summary::raise,
 };
 
 /// Checks a stream of observations in memory that does not grow with the number of replies.
@@ -42,7 +41,7 @@ impl<'a> Checker<'a> {
         let mut nodes: Vec<_> = timeline.nodes.iter().map(|_| None).collect();
         for index in share.into_iter().map(|index| index as usize) {
             if let Some(spec) = timeline.nodes.get(index) {
-                nodes[index] = Some(Box::new(Node::new(spec.start == Start::Following)));
+                nodes[index] = Some(Box::new(Node::new(spec)));
             }
         }
         let mut judge = Judge::new(timeline);

@@ -8,7 +8,7 @@ use super::{
     recovery::Snapshots,
     tree::BlockRef,
 };
-use crate::{Counters, EventId, Millis, State};
+use crate::{Counters, EventId, Millis, NodeSpec, Start, State};
 
 /// A wait until ready. It ends with a right, confirmed reply at a block with this much work.
 pub(super) struct Wait {
@@ -18,6 +18,7 @@ pub(super) struct Wait {
 }
 
 pub(super) struct Node {
+    reachable: bool,
     pub condition: Condition,
     /// When its condition last changed, when it last changed sides, and when it last started.
     pub changed: Millis,
@@ -29,7 +30,8 @@ pub(super) struct Node {
     pub gagged_until: Option<Millis>,
     /// The shown block, if it came while the node was gagged and had a backer of invalid blocks.
     pub shown_gagged: Option<BlockRef>,
-    /// The last moment at which invalid blocks had their backing on a side that it has since left.
+    /// The last moment at which invalid blocks had their backing on a side that it has left
+    /// since it started.
     pub left_backers: Option<Millis>,
 
     /// Its last answer since it started or woke.
@@ -60,8 +62,10 @@ pub(super) struct Node {
 }
 
 impl Node {
-    pub fn new(following: bool) -> Self {
+    pub fn new(spec: &NodeSpec) -> Self {
+        let following = spec.start == Start::Following;
         Node {
+            reachable: spec.reachable,
             condition: Condition::new(if following { Power::On } else { Power::Off }),
             changed: 0,
             moved: 0,
@@ -86,6 +90,11 @@ impl Node {
             counters: Counters::default(),
             steady: following,
         }
+    }
+
+    /// Only a relay does, and statements are kept in memory alone.
+    pub fn may_pass_on_statements(&self) -> bool {
+        self.reachable && self.condition.power != Power::Off
     }
 
     /// Whether its speed is measured. A lying peer's is not: its peers may rightly shun it.

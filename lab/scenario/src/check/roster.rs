@@ -84,7 +84,7 @@ impl Roster {
             }
             self.review(before.side, at);
             self.review(side, at);
-            if side != before.side {
+            if side != before.side && before.power != Power::Off {
                 // It may bring others' true statements about the blocks that there are so far.
                 self.sides.entry(side).and_modify(|outlook| {
                     outlook.unsettled_since = outlook.unsettled_since.map(|_| at);
@@ -116,7 +116,7 @@ impl Roster {
         lapsed.into_iter().rev().for_each(|(at, side)| self.review(side, at));
     }
 
-    /// A node that changes sides may pass on what the providers said on the side that it left.
+    /// A relay that changes sides may pass on what the providers said on the side that it left.
     pub fn carry(&mut self, from: u8, to: u8, at: Millis) {
         let (left, mut there) = (self.outlook(from), self.outlook(to));
         let heard_until = left.deserted_since.unwrap_or(at);

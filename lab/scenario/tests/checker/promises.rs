@@ -328,6 +328,50 @@ fn a_node_that_changes_sides_brings_only_what_it_could_have_heard() {
     synced(2, 56.0).breaks(Freshness, "no provider");
 }
 
+#[test]
+fn a_leaf_or_a_stopped_node_brings_no_statement_across() {
+    let other = |event| Action::Host(Host::Node(1), event);
+    let apart = || Stage::of(2, Mode::Real).node(Partition { side: 1 });
+    let unsigned = apart().liars(1, Lie::WrongLedgerHash).providers(1, Partition { side: 1 });
+    let backed = apart().liars(1, Lie::InvalidBlocks);
+    let cases = [
+        (unsigned.at(5.0).mine(TIP, ('a', 101)), ('a', 101), Conflict, "no provider signed"),
+        (
+            backed.at(5.0).mine_with(TIP, ('x', 101), |block| block.valid = false),
+            ('x', 101),
+            Conflict,
+            "invalid block",
+        ),
+        (apart().at(60.0), TIP, Freshness, "no provider"),
+    ];
+    for (stage, shown, promise, reason) in cases {
+        let crosses = |stage: Stage| stage.step(other(Partition { side: 1 }), None).shows(shown);
+        crosses(stage.clone()).passes();
+        crosses(stage.clone().step(other(HostEvent::Pause {}), None)).passes();
+        crosses(stage.clone().step(other(Kill {}), None)).breaks(promise, reason);
+        let mut leaves = stage;
+        leaves.timeline.nodes[1].reachable = false;
+        crosses(leaves).breaks(promise, reason);
+    }
+}
+
+#[test]
+fn a_stopped_provider_brings_no_statement_across() {
+    let apart = Stage::new().liars(3, Lie::WrongLedgerHash).providers(1, Partition { side: 1 });
+    let off = apart.at(5.0).mine(TIP, ('a', 101)).providers(1, Kill {}).at(8.0);
+    off.providers(1, HostEvent::Heal {}).shows(('a', 101)).breaks(Conflict, "no provider signed");
+}
+
+#[test]
+fn a_node_forgets_the_backers_that_it_left_when_it_stops() {
+    let mut stage = Stage::new().liars(2, Lie::InvalidBlocks).at(1.0);
+    stage.timeline.nodes[0].reachable = false;
+    let mined = stage.mine_with(TIP, ('x', 101), |block| block.valid = false);
+    let left = mined.at(2.0).node(Partition { side: 1 });
+    left.clone().shows(('x', 101)).passes();
+    left.node(Kill {}).node(Start {}).shows(('x', 101)).breaks(Conflict, "invalid block");
+}
+
 fn with_snapshots(names: &[Name], stage: Stage) -> Stage {
     let complete = |stage: Stage, &name| stage.see(Seen::Snapshot { node: 0, block: hash(name) });
     names.iter().fold(stage, complete).at(1.0).node(PowerLoss {})

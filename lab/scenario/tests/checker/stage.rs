@@ -32,7 +32,7 @@ pub fn figures(name: Name) -> Figures {
     Figures { block, height: name.1, balances, ledger_hash: Some(block.0) }
 }
 
-/// A run with three providers, on a chain that is at `('a', 100)` at time zero.
+/// A run with three providers and nodes that relay, on a chain that is at `('a', 100)` at time zero.
 #[derive(Clone)]
 pub struct Stage {
     pub timeline: Timeline,
@@ -48,6 +48,7 @@ impl Stage {
     pub fn of(nodes: u32, mode: Mode) -> Stage {
         let options = Options { mode, nodes: Some(nodes), seed: 0, size: None };
         let mut timeline = Timeline::parse("test", "providers.count = 3", options).unwrap();
+        timeline.nodes.iter_mut().for_each(|node| node.reachable = true);
         timeline.events.push(Event { name: "main".to_owned(), limits: Limits::default() });
         let stage = Stage { timeline, record: Vec::new(), now: 0 }.mine(('a', 0), ('a', 100));
         (0..nodes).fold(stage, |stage, node| stage.node_shows(node, ('a', 100)))
