@@ -74,7 +74,9 @@ impl Desk {
 
     /// Records all that the wallet holds, by calls that began at `sent`.
     pub fn record_holdings(&self, sent: Millis, info: &Info, history: &History) {
-        let receipts = history.items.iter().map(item_receipt).chain([keys_receipt(info)]).collect();
+        let items = history.items.iter().map(item_receipt);
+        let cancellations = history.items.iter().flat_map(cancellation_receipts);
+        let receipts = items.chain(cancellations).chain([keys_receipt(info)]).collect();
         self.stage.observe(Seen::Holds { node: self.node, sent, receipts });
     }
 
@@ -104,6 +106,19 @@ pub fn keys_receipt(info: &Info) -> Receipt {
 pub fn item_receipt(item: &Activity) -> Receipt {
     let offer = item.offer.as_ref().map(|offer| &offer.text);
     Receipt::Item { id: item.id, digest: digest(&format!("{} {} {offer:?}", item.kind, item.time)) }
+}
+
+/// The cancellations that an item in this state honours.
+pub fn cancellation_receipts(item: &Activity) -> impl Iterator<Item = Receipt> + use<> {
+    let kinds: &[bool] = match item.state {
+        State::Negotiating | State::Signed | State::Pending | State::Reorged => &[],
+        // With no transaction there is no race, and no reorganisation can undo it.
+        State::Cancelled if item.txid.is_none() => &[true, false],
+        State::Cancelling | State::Cancelled => &[false],
+        State::Confirmed | State::Final | State::Conflicted => &[false],
+    };
+    let id = item.id;
+    kinds.iter().map(move |&certain| Receipt::Cancellation { id, certain })
 }
 
 fn digest(text: &str) -> u64 {

@@ -48,6 +48,12 @@ pub enum Receipt {
         id: u64,
         digest: u64,
     },
+    /// The item has been cancelled. Unless that is `certain`, as for a quote that had signed
+    /// nothing, a rival transaction may win the race; but the item is never simply open again.
+    Cancellation {
+        id: u64,
+        certain: bool,
+    },
 }
 
 /// Tokens and base coin, or a change in them.

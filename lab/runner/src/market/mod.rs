@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail};
 use bitcoin::hashes::Hash as _;
 use kestrel_market::api::{Book, Order, Quote, RowKind, Side, Traded};
 use kestrel_node::api::ErrorBody;
-use kestrel_scenario::{Delivery, Hash, Holdings, Millis, Move, Placed, Seen};
+use kestrel_scenario::{Delivery, Hash, Holdings, Millis, Move, Placed, Receipt, Seen};
 use kestrel_wallet::api::{Activity, History, Options, Sell, State, Units};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -24,7 +24,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::chain::BaseChain;
-use crate::historian::item_receipt;
+use crate::historian::{cancellation_receipts, item_receipt};
 use crate::traders::{Desk, LOT_PRICE_SATS, LOT_TOKENS};
 
 /// How long a node may be away before its trader gives up, and how often it tries meanwhile.
@@ -138,20 +138,29 @@ impl Turn<'_> {
             Move::Sell => return self.trade(Side::Sell, tokens, bid, None).await,
             Move::Take => return self.pick(Side::Buy, RowKind::Standing).await,
             Move::Hit => return self.pick(side, RowKind::Live).await,
-            Move::Cancel => {
-                let history: History = self.desk.get("/v1/wallet/history?open=true").await?;
-                let open: Vec<_> =
-                    history.items.iter().filter(|item| item.state != State::Confirmed).collect();
-                if let Some(item) = open.choose(&mut self.rng) {
-                    self.send::<Activity>(
-                        &format!("/v1/wallet/history/{}/cancel", item.id),
-                        &Options::default(),
-                    )
-                    .await?;
-                }
-            }
+            Move::Cancel => self.cancel().await?,
         }
         Ok(None)
+    }
+
+    async fn cancel(&mut self) -> Result<()> {
+        let mut open = self.desk.get::<History>("/v1/wallet/history?open=true").await?.items;
+        open.retain(|item| item.state != State::Confirmed);
+        let Some(&Activity { id, .. }) = open.choose(&mut self.rng) else {
+            self.count("nothing is open");
+            return Ok(());
+        };
+        let path = format!("/v1/wallet/history/{id}/cancel");
+        match self.send::<Activity>(&path, &Options::default()).await?.reply {
+            Ok(item) => {
+                self.count(&item.state.to_string());
+                // Accepting the call is an acknowledgement, whatever state the reply gives.
+                let raced = Receipt::Cancellation { id, certain: false };
+                self.desk.acknowledge(cancellation_receipts(&item).chain([raced]));
+            }
+            Err(refusal) => self.count(&refusal.code),
+        }
+        Ok(())
     }
 
     fn count(&self, outcome: &str) {

@@ -1,4 +1,4 @@
-//! Trading: a wallet never loses its keys, or an order that it has acknowledged.
+//! Trading: a wallet never loses its keys, or an order or a cancellation that it has acknowledged.
 
 use crate::{Millis, Receipt};
 
@@ -14,14 +14,15 @@ impl Receipts {
     /// Judges all that the wallet holds, by a call that was made at `sent`.
     pub fn check(&self, sent: Millis, held: &[Receipt]) -> Result<(), String> {
         let mut earlier = self.0.iter().filter(|(at, _)| *at < sent);
-        match earlier.find(|(_, receipt)| !held.contains(receipt)) {
-            None => Ok(()),
-            Some((_, Receipt::Keys { .. })) => Err("no longer has its keys".into()),
-            Some((at, Receipt::Item { id, .. })) => Err(format!(
-                "has lost item {id}, which it acknowledged at {:.3} s",
-                *at as f64 / 1000.0
-            )),
-        }
+        let Some((at, lost)) = earlier.find(|(_, receipt)| !held.contains(receipt)) else {
+            return Ok(());
+        };
+        let lost = match lost {
+            Receipt::Keys { .. } => return Err("no longer has its keys".into()),
+            Receipt::Item { id, .. } => format!("item {id}"),
+            Receipt::Cancellation { id, .. } => format!("the cancellation of item {id}"),
+        };
+        Err(format!("has lost {lost}, which it acknowledged at {:.3} s", *at as f64 / 1000.0))
     }
 }
 
@@ -44,5 +45,15 @@ mod tests {
         ] {
             assert!(receipts.check(51, &held).unwrap_err().contains(cause), "{held:?}");
         }
+    }
+
+    #[test]
+    fn a_certain_cancellation_may_not_turn_into_a_race() {
+        let cancellation = |certain| Receipt::Cancellation { id: 4, certain };
+        let mut receipts = Receipts::default();
+        receipts.note(50, &[cancellation(true)]);
+        assert_eq!(receipts.check(51, &[cancellation(true)]), Ok(()));
+        let verdict = receipts.check(51, &[cancellation(false)]);
+        assert!(verdict.unwrap_err().contains("cancellation of item 4"));
     }
 }
