@@ -41,7 +41,8 @@ pub const HTTP: Target = Target {
             *server = Server::start();
         }
         assert_ne!(status, Some(500));
-        let is_private = text.split(' ').nth(1).is_some_and(|path| path.starts_with("/v1/wallet"));
+        let is_private = text.starts_with("POST /v1/market/")
+            || text.split(' ').nth(1).is_some_and(|path| path.starts_with("/v1/wallet"));
         assert!(status != Some(200) || !is_private || text.contains(TOKEN));
     },
     seeds,
