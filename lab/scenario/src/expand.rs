@@ -7,8 +7,8 @@ use rand_chacha::ChaCha8Rng;
 use toml::Spanned;
 
 use crate::{
-    Action, ChainEvent, Event, EventId, HostEvent, Millis, Options, Size, Start, Step, Timeline,
-    World,
+    Action, ChainEvent, Event, EventId, Host, HostEvent, Millis, Options, Size, Start, Step,
+    Timeline, World,
     file::{Mistake, Planned, Scenario, What},
     fleet::{Fleet, check_line},
     millis,
@@ -51,7 +51,8 @@ pub(crate) fn expand(
     let mut rng = stream(options.seed, 0);
     let fleet = Fleet::deal(&scenario.fleet, nodes, world.traders, providers.count, &mut rng)?;
     let events = events(scenario, planned)?;
-    let mut expansion = Expansion { fleet: &fleet, events: &events, steps: Vec::new() };
+    let mut expansion =
+        Expansion { fleet: &fleet, traders: world.traders, events: &events, steps: Vec::new() };
 
     // Open-ended steps go on until the last of the others, so those come first.
     let (open, counted): (Vec<_>, Vec<_>) = (1..)
@@ -155,6 +156,7 @@ fn check(step: &Planned, world: &World) -> Result<(), Mistake> {
 
 struct Expansion<'a> {
     fleet: &'a Fleet,
+    traders: u32,
     events: &'a [Event],
     /// Each with its number in the file, which orders the steps of one instant.
     steps: Vec<(u64, Step)>,
@@ -210,6 +212,10 @@ impl Expansion<'_> {
             What::Host(event) => event,
         };
         let hosts = self.fleet.pick(&step.schedule, &step.span, rng)?;
+        if let HostEvent::Swap {} | HostEvent::Trade { .. } = event {
+            let trades = |host: &Host| matches!(host, Host::Node(node) if *node < self.traders);
+            Mistake::unless(hosts.iter().all(trades), &step.span, "only `traders` can trade")?;
+        }
         let at_rate = step.schedule.rate_per_s.map(|rate| hosts.len() as f64 / rate);
         let window = millis(step.schedule.over_s.or(at_rate).unwrap_or(0.0));
         let shared_plot: u64 = rng.random();

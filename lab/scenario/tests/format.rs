@@ -149,6 +149,7 @@ fn errors_name_the_line_and_the_cause() {
         ("\n[[step]]\nat_s = 1\ndo = 'mine'\nfor_s = 1", 2, "cannot be undone"),
         ("\n[[step]]\nat_s = 1\ndo = 'mine'\nrepeat = 2", 2, "needs `every_s`"),
         ("[[step]]\nat_s = 1\ndo = 'mine'\nrepeat = 999999999\nevery_s = 1", 1, "too many"),
+        ("world.traders = 2\n[[step]]\nat_s = 1\ndo = 'swap'\nnodes = [2]", 2, "only `traders`"),
         ("\n[events.mian]\np99_s = 1", 2, "no step has `event = \"mian\"`"),
         ("[[fleet]]\n[[fleet]]\nname = 'b'", 2, "exactly one group"),
         ("\n[[fleet]]\nstart = { away = { blocks = 101 } }", 2, "snapshot_age_blocks"),
