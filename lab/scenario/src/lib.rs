@@ -2,8 +2,8 @@
 //! (real processes) and the model (a simulation).
 //!
 //! A player loads a [`Timeline`], carries out its [`Step`]s, and hands what it sees to a
-//! [`Checker`] as a stream of [`Observation`]s. The checker ends in a small [`Summary`].
-//! Summaries of disjoint sets of nodes merge, and the merged one becomes the [`Report`].
+//! [`Checker`] as a stream of [`Observation`]s. The checker ends in a small [`Summary`], which
+//! becomes the [`Report`].
 
 mod action;
 mod check;

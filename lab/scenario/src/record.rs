@@ -45,8 +45,7 @@ impl<'de> Deserialize<'de> for Hash {
     }
 }
 
-/// One line of the record. A checker takes them in order of time, and needs all that concern
-/// the chain and the providers, but only those of the nodes that it checks.
+/// One line of the record. A checker takes them in order of time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Observation {
     /// All that happens before time zero is stamped 0.

@@ -1,8 +1,8 @@
-//! What a checker found, in a form that is small and merges.
+//! What a checker found.
 
 use std::{collections::BTreeMap, fmt};
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::{Millis, waits::Waits};
 
@@ -10,7 +10,7 @@ use crate::{Millis, waits::Waits};
 const EXAMPLES: usize = 5;
 
 /// `docs/promises.md` states each one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {
     Balance,
@@ -38,8 +38,8 @@ impl fmt::Display for Promise {
     }
 }
 
-/// A few kilobytes of JSON, whatever the number of nodes.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// Its size does not depend on the number of nodes.
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Summary {
     pub(crate) nodes: u64,
     pub(crate) ended: Millis,
@@ -60,7 +60,7 @@ pub struct Summary {
     pub(crate) events: Vec<Usage>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Tally {
     pub checks: u64,
     pub violations: u64,
@@ -69,7 +69,7 @@ pub(crate) struct Tally {
 }
 
 /// What limits apply to, for the whole run or for one event.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Usage {
     pub waits: Waits,
     /// Summed over nodes: time awake and past catch-up, and the part of it spent synced.
@@ -83,31 +83,6 @@ pub(crate) struct Usage {
 }
 
 impl Summary {
-    /// Adds what another checker found in the same run, for other nodes.
-    pub fn merge(&mut self, other: Summary) {
-        self.nodes += other.nodes;
-        self.ended = self.ended.max(other.ended);
-        self.replies += other.replies;
-        self.invalid_shown += other.invalid_shown;
-        self.swaps_signed += other.swaps_signed;
-        self.swaps_refused += other.swaps_refused;
-        self.audits += other.audits;
-        self.swap_sides_audited += other.swap_sides_audited;
-        raise(&mut self.worst_bytes_ratio, other.worst_bytes_ratio);
-        raise(&mut self.busiest_host_cpu, other.busiest_host_cpu);
-        for (promise, theirs) in other.promises {
-            let ours = self.promises.entry(promise).or_default();
-            ours.checks += theirs.checks;
-            ours.violations += theirs.violations;
-            ours.examples.extend(theirs.examples);
-            ours.examples.sort();
-            ours.examples.truncate(EXAMPLES);
-        }
-        self.whole.merge(other.whole);
-        self.events.resize_with(self.events.len().max(other.events.len()), Usage::default);
-        self.events.iter_mut().zip(other.events).for_each(|(ours, theirs)| ours.merge(theirs));
-    }
-
     /// How often `promise` was broken.
     pub fn violations(&self, promise: Promise) -> u64 {
         self.promises.get(&promise).map_or(0, |tally| tally.violations)
@@ -129,19 +104,6 @@ impl Summary {
             tally.examples.push((at, format!("{who} {reason}")));
         }
         false
-    }
-}
-
-impl Usage {
-    fn merge(&mut self, other: Usage) {
-        self.waits.merge(other.waits);
-        self.following_ms += other.following_ms;
-        self.available_ms += other.available_ms;
-        self.rollbacks += other.rollbacks;
-        self.bytes_received += other.bytes_received;
-        self.bundle_bytes += other.bundle_bytes;
-        raise(&mut self.copies, other.copies);
-        self.memory_bytes = self.memory_bytes.max(other.memory_bytes);
     }
 }
 

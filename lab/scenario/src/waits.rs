@@ -2,15 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-
 use crate::Millis;
 
 /// Waits are rounded up to this many significant bits: by less than 1%, and never in a node's
 /// favour.
 const PRECISION_BITS: u32 = 8;
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Waits {
     buckets: BTreeMap<Millis, u64>,
     longest: Millis,
@@ -25,15 +23,6 @@ impl Waits {
         let dropped_bits = (Millis::BITS - wait.leading_zeros()).saturating_sub(PRECISION_BITS);
         *self.buckets.entry(wait.next_multiple_of(1 << dropped_bits)).or_default() += 1;
         self.longest = self.longest.max(wait);
-    }
-
-    pub fn merge(&mut self, other: Waits) {
-        for (wait, count) in other.buckets {
-            *self.buckets.entry(wait).or_default() += count;
-        }
-        self.longest = self.longest.max(other.longest);
-        self.never += other.never;
-        self.interrupted += other.interrupted;
     }
 
     pub fn count(&self) -> u64 {

@@ -26,7 +26,7 @@ use crate::{
 pub struct Checker<'a> {
     judge: Judge<'a>,
     first_lies: FirstLies,
-    /// By index in the timeline; `None` for nodes that another checker has.
+    /// By index in the timeline; `None` for nodes whose record is missing.
     nodes: Vec<Option<Box<Node>>>,
 }
 
@@ -36,7 +36,7 @@ impl<'a> Checker<'a> {
         Self::for_nodes(timeline, 0..timeline.nodes.len() as u32)
     }
 
-    /// A checker for one machine's share of the fleet. It ignores all other nodes.
+    /// A checker for the part of the fleet that has a record. It ignores all other nodes.
     pub fn for_nodes(timeline: &'a Timeline, share: impl IntoIterator<Item = u32>) -> Self {
         let mut nodes: Vec<_> = timeline.nodes.iter().map(|_| None).collect();
         for index in share.into_iter().map(|index| index as usize) {

@@ -87,23 +87,6 @@ fn resources_are_counted_from_time_zero_and_held_to_their_limits() {
 }
 
 #[test]
-fn summaries_are_small_and_merge_into_the_whole() {
-    let mut stage = new_block(600);
-    for node in 0..600 {
-        let name = if node % 100 == 7 { ('z', 101) } else { NEXT };
-        stage = stage.at(1.0 + f64::from(node) * 0.173).node_shows(node, name);
-    }
-    let mut merged = Summary::default();
-    for first in [400, 0, 200] {
-        let json = serde_json::to_string(&stage.summary(first..first + 200)).unwrap();
-        assert!(json.len() < 8_000, "{} bytes", json.len());
-        merged.merge(serde_json::from_str(&json).unwrap());
-    }
-    assert_eq!(merged, stage.summary(0..600));
-    assert_eq!(merged.violations(Promise::Balance), 6);
-}
-
-#[test]
 fn the_report_has_the_fixed_names() {
     let json = serde_json::to_value(new_block(1).shows(NEXT).report()).unwrap();
     let names = "/nodes /modelled /replies_checked /wrong_balances /violations /missed /rollbacks \
