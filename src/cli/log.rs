@@ -15,7 +15,7 @@ pub enum LogFormat {
 }
 
 pub fn level(name: Option<&str>) -> anyhow::Result<LevelFilter> {
-    let name = name.unwrap_or("info").trim();
+    let name = name.map(str::trim).filter(|name| !name.is_empty()).unwrap_or("info");
     name.parse()
         .ok()
         .with_context(|| format!("{name:?} is not a log level: use error, warn, info or debug"))
@@ -31,5 +31,15 @@ pub fn start(level: LevelFilter, format: LogFormat) {
     match format {
         LogFormat::Text => log.with_ansi(colour).with_target(false).init(),
         LogFormat::Json => log.json().flatten_event(true).init(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_empty_level_is_the_default() {
+        assert_eq!(level(Some("")).unwrap(), LevelFilter::INFO);
     }
 }

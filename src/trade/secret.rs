@@ -4,6 +4,7 @@ use std::io::{IsTerminal, stdin};
 use std::path::Path;
 
 use anyhow::{Context as _, anyhow, bail, ensure};
+use kestrel_wallet::Seed;
 use zeroize::Zeroizing;
 
 pub const PASSPHRASE_VARIABLE: &str = "KESTREL_PASSPHRASE";
@@ -26,6 +27,24 @@ pub fn passphrase_if(encrypted: bool, prompt: &str) -> anyhow::Result<Zeroizing<
 
 pub fn hidden(prompt: &str) -> anyhow::Result<Zeroizing<String>> {
     Ok(rpassword::prompt_password(prompt).context("cannot read from the terminal")?.into())
+}
+
+/// A seed's words. They are often pasted as several lines, and any left unread would go to the shell.
+pub fn words(
+    mut ask: impl FnMut(&str) -> anyhow::Result<Zeroizing<String>>,
+) -> anyhow::Result<Zeroizing<String>> {
+    let mut words = ask("The wallet's words: ")?;
+    if Seed::from_words(&words, "").is_ok() {
+        return Ok(words);
+    }
+    // Only an empty line ends it from here on, since the first 12 of 24 words may be a seed too.
+    loop {
+        let line = ask("More words, or nothing to end: ")?;
+        if line.trim().is_empty() {
+            return Ok(words);
+        }
+        words = [words.as_str(), &line].join("\n").into();
+    }
 }
 
 /// How a new wallet's seed is kept.
@@ -60,4 +79,20 @@ pub fn read_text(path: &Path) -> anyhow::Result<Zeroizing<String>> {
         std::fs::read_to_string(path)
     };
     text.map(Zeroizing::new).with_context(|| format!("cannot read {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn words_are_read_from_one_line_or_from_several_up_to_an_empty_one() {
+        let all = Seed::from_entropy([7; 16]).words();
+        let each: Vec<_> = all.split(' ').chain([""]).collect();
+        for lines in [vec![all.as_str()], each] {
+            let mut lines = lines.into_iter();
+            let read = words(|_| Ok(lines.next().unwrap().to_owned().into())).unwrap();
+            assert_eq!((read.replace('\n', " "), lines.next()), (all.to_string(), None));
+        }
+    }
 }

@@ -120,7 +120,7 @@ fn restore(args: RestoreArgs, client: &Client) -> anyhow::Result<Info> {
     );
     require_no_wallet(client)?;
     let text = match file {
-        None if stdin().is_terminal() => secret::hidden("The wallet's words: ")?,
+        None if stdin().is_terminal() => secret::words(secret::hidden)?,
         file => secret::read_text(&file.unwrap_or("-".into()))?,
     };
     let restore = if backup::is_one(&text) {
