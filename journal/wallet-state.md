@@ -43,7 +43,7 @@ would have sent, minutes later, a payment that the trader was told had failed.
 
 The first version read every entry and restated every item after each reorganisation, which took 425 to 690 ms, on a lock that the
 ledger's thread needs. Walking both branches to their fork, and restating only what they hold, takes under a millisecond. Blocks now also
-queue, 16 at most, while a long call such as a CSV export holds the wallet.
+queue, up to 16 MB, while a long call such as a CSV export holds the wallet.
 
 Derived public keys are stored, because 200,000 derivations would take several times as long as reading the whole file. The log is never
 compacted, and all of it is in memory. That is the next thing to change if wallets grow far past this size.

@@ -114,8 +114,9 @@ pub const FILTER_RELAYS_ASKED: usize = 3;
 pub const FILTER_RELAY_PATIENCE: Duration = Duration::from_millis(500);
 /// Filters that a relay with a wallet keeps for others: about half an hour's.
 pub const RELAYED_FILTER_BYTES: usize = 512 << 10;
-/// Applied blocks that wait for a busy wallet. The next one waits on the ledger's thread.
-pub const UNREAD_BLOCKS: usize = 16;
+/// Applied blocks that wait for a busy wallet, or one that is being opened: more than a restart
+/// replays at mean traffic. Past that, the ledger's thread waits.
+pub const UNREAD_BUNDLE_BYTES: usize = 16 << 20;
 /// Items in a page of the history unless told, and at most.
 pub const HISTORY_PAGE: usize = 100;
 pub const LONGEST_HISTORY_PAGE: usize = 10_000;

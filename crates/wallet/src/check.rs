@@ -14,8 +14,7 @@ use kestrel_chain::TxMerkleNode;
 use kestrel_ledger::{Delta, Entry, Tokens, View, preview};
 
 use crate::graph::Moved;
-use crate::keys::SECP;
-use crate::wallet::owner;
+use crate::keys::{SECP, owner};
 use crate::{Error, Ledger, Wallet};
 
 /// A change in the wallet's holdings, fee included.

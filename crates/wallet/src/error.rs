@@ -58,7 +58,7 @@ pub enum Error {
     #[error("the wallet file can't be used: {0}")]
     BadFile(String),
     #[error(
-        "the wallet can't be saved ({0}); look at the history before repeating an order without its key"
+        "the wallet can't be saved ({0}); once it can, repeat an order only with its key or after a look at the history"
     )]
     Storage(String),
 }

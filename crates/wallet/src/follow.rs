@@ -11,7 +11,6 @@ use crate::Wallet;
 use crate::graph::Moved;
 use crate::limits::{FINAL_DEPTH, MAX_SEEN_BLOCKS};
 use crate::record::Record;
-use crate::wallet::owner;
 
 /// The node's ledger and headers at the block that it shows.
 pub trait Ledger: View {
@@ -74,8 +73,7 @@ impl Wallet {
         }
         let touched = spent.into_keys().chain(created.into_keys()).collect();
         let parent = bundle.header().prev_blockhash;
-        self.seen
-            .insert(block, Seen { parent, touched, keys: self.keys.all().len(), thorough: true });
+        self.seen.insert(block, Seen { parent, touched, keys: self.keys.count(), thorough: true });
         if self.seen.len() > MAX_SEEN_BLOCKS {
             self.seen.pop_first();
         }
@@ -116,22 +114,39 @@ impl Wallet {
     /// keys that the wallet has now. One that was replayed ahead of the search may pay or spend keys
     /// that only the search has led to. Says whether that gave new keys or coins.
     pub(crate) fn reread(&mut self, after: u32, last: u32) -> bool {
-        let before = (self.keys.all().len(), self.graph.coins.len());
-        let blocks = self.graph.placed_between(after, last);
-        let txids: Vec<_> = blocks.flat_map(|it| &self.graph.blocks[&it].txids).copied().collect();
-        for txid in txids {
+        let before = (self.keys.count(), self.graph.coins.len());
+        for txid in self.graph.mined_between(after, last) {
             self.widen(txid);
             self.graph.recount(txid, &self.keys);
-            let known = &self.graph.txs[&txid];
-            let paid = known.tx.output.iter().filter_map(|to| self.keys.owner(&to.script_pubkey));
-            let mut keys = paid.chain(known.spends().filter_map(|from| self.own_key(&from)));
-            let is_partial = known.moved.is_some() && !keys.all(|key| known.moved_with.covers(key));
-            drop(keys);
-            if is_partial {
-                self.graph.txs.entry(txid).and_modify(|known| known.moved = None);
-            }
+            self.forget_partial_reading(txid);
         }
-        before != (self.keys.all().len(), self.graph.coins.len())
+        before != (self.keys.count(), self.graph.coins.len())
+    }
+
+    /// The same for the whole chain at a start. Sorting the coins once is far quicker than
+    /// counting each transaction's in and out.
+    pub(crate) fn reread_all(&mut self) {
+        let (keys, mut coins) = (self.keys.count(), Vec::new());
+        for txid in self.graph.mined_between(0, u32::MAX) {
+            self.widen(txid);
+            self.forget_partial_reading(txid);
+            coins.extend(self.graph.coins_of(txid, &self.keys));
+        }
+        self.graph.coins = coins.into_iter().collect();
+        if self.keys.count() > keys {
+            // An earlier transaction may pay one of the new keys.
+            self.reread(0, u32::MAX);
+        }
+    }
+
+    /// Drops what a replay told of a transaction, if that was before one of its keys was derived.
+    fn forget_partial_reading(&mut self, txid: Txid) {
+        let known = &self.graph.txs[&txid];
+        let paid = known.tx.output.iter().filter_map(|to| self.keys.owner(&to.script_pubkey));
+        let keys = paid.chain(known.spends().filter_map(|from| self.own_key(&from)));
+        if known.moved.is_some() && !{ keys }.all(|key| known.moved_with.covers(key)) {
+            self.graph.txs[&txid].moved = None;
+        }
     }
 
     pub(crate) fn may_hold_tokens(&self, outpoint: &OutPoint) -> bool {
@@ -148,7 +163,7 @@ impl Wallet {
         let shown = ledger.block();
         let tip = self.position.tip();
         if !ledger.is_synced()
-            || (self.entries_at == Some(shown) && self.entries_keys == self.keys.all().len())
+            || (self.entries_at == Some(shown) && self.entries_keys == self.keys.count())
         {
             return;
         }
@@ -229,9 +244,8 @@ impl Wallet {
         if covered == 0 {
             self.entries.clear();
         } else if covered < self.entries_keys {
-            let newer = &self.keys.all()[covered..];
-            let doubtful: BTreeSet<_> =
-                newer.iter().map(|&key| owner(&self.keys.script(key))).collect();
+            let newer = (covered..).map_while(|place| self.keys.nth(place));
+            let doubtful: BTreeSet<_> = newer.map(|(_, owner)| owner).collect();
             self.entries.retain(|_, entry| !doubtful.contains(&entry.owner));
         }
         for outpoint in touched {
@@ -241,13 +255,19 @@ impl Wallet {
             };
         }
         (self.entries_at, self.entries_keys) = (Some(ledger.block()), covered);
-        while let Some(&key) = self.keys.all().get(self.entries_keys) {
-            let entries = ledger.entries_of(&owner(&self.keys.script(key)));
+        let mut found = Vec::new();
+        while let Some((key, owner)) = self.keys.nth(self.entries_keys) {
+            let entries = ledger.entries_of(&owner);
             if !entries.is_empty() && self.keys.mark_used(key) {
                 self.derive();
             }
-            self.entries.extend(entries);
+            found.extend(entries);
             self.entries_keys += 1;
+        }
+        if self.entries.is_empty() {
+            self.entries = found.into_iter().collect();
+        } else {
+            self.entries.extend(found);
         }
     }
 

@@ -10,7 +10,9 @@ use bitcoin::{BlockHash, OutPoint, Transaction, TxOut, Txid};
 use kestrel_chain::{BlockId, Tx};
 use kestrel_ledger::{Payload, Tokens};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
+use crate::Table;
 use crate::keys::{Extent, KeyId, Keychain};
 
 /// What the wallet knows of a transaction because it signed it.
@@ -87,6 +89,10 @@ impl Known {
         self.tx.input.iter().map(|input| input.previous_output)
     }
 
+    pub fn outpoints(&self, txid: Txid) -> impl Iterator<Item = OutPoint> + use<> {
+        (0..self.tx.output.len() as u32).map(move |vout| OutPoint::new(txid, vout))
+    }
+
     /// The index of the input that spends `outpoint`.
     pub fn input_of(&self, outpoint: &OutPoint) -> Option<usize> {
         self.spends().position(|from| from == *outpoint)
@@ -120,15 +126,17 @@ pub(crate) struct Coin {
 
 #[derive(Default)]
 pub(crate) struct Graph {
-    pub txs: BTreeMap<Txid, Known>,
+    pub txs: Table<Txid, Known>,
     pub blocks: BTreeMap<BlockId, Contents>,
+    /// Whoever changes a transaction's block has it counted again.
     pub coins: BTreeMap<OutPoint, Coin>,
     /// Neither mined nor dead.
     pub open: BTreeSet<Txid>,
     /// The outputs that some known recovery names.
     pub recovered: BTreeSet<OutPoint>,
     dead: BTreeSet<Txid>,
-    spenders: BTreeMap<OutPoint, Vec<Txid>>,
+    /// By their places in `txs`.
+    spenders: Table<OutPoint, SmallVec<[usize; 2]>>,
 }
 
 impl Graph {
@@ -139,11 +147,11 @@ impl Graph {
             known.made = made.or(known.made.take());
             return;
         }
+        let order = self.txs.len();
         for input in tx.input.iter().filter(|_| !tx.is_coinbase()) {
-            self.spenders.entry(input.previous_output).or_default().push(txid);
+            self.spenders.entry(input.previous_output).or_default().push(order);
         }
         self.recovered.extend(recovered_by(&tx));
-        let order = self.txs.len();
         let (moved, moved_with, block, activity) = Default::default();
         let known = Known {
             tx,
@@ -165,57 +173,63 @@ impl Graph {
             || self.blocks.get(&block).is_some_and(|contents| contents.txids.contains(&txid))
     }
 
-    pub fn add_to_block(&mut self, block: BlockId, time: u32, txid: Txid, keys: &Keychain) {
+    pub fn add_to_block(&mut self, block: BlockId, time: u32, txid: Txid) {
         let contents = self.blocks.entry(block).or_default();
         contents.time = time;
         contents.txids.push(txid);
         if contents.placed {
-            self.connect(txid, block, keys);
+            self.connect(txid, block);
         }
     }
 
-    pub fn place(&mut self, block: BlockId, on_chain: bool, keys: &Keychain) {
+    pub fn place(&mut self, block: BlockId, on_chain: bool) {
         let contents = self.blocks.entry(block).or_default();
         contents.placed = on_chain;
         for txid in contents.txids.clone() {
-            if on_chain { self.connect(txid, block, keys) } else { self.disconnect(txid, keys) }
+            if on_chain { self.connect(txid, block) } else { self.disconnect(txid) }
         }
     }
 
-    fn connect(&mut self, txid: Txid, block: BlockId, keys: &Keychain) {
+    fn connect(&mut self, txid: Txid, block: BlockId) {
         let Some(known) = self.txs.get_mut(&txid) else { return };
         (known.block, known.was_mined, known.dead) = (Some(block), true, false);
         self.open.remove(&txid);
         self.dead.remove(&txid);
-        self.recount(txid, keys);
     }
 
-    fn disconnect(&mut self, txid: Txid, keys: &Keychain) {
+    fn disconnect(&mut self, txid: Txid) {
         let Some(known) = self.txs.get_mut(&txid) else { return };
         known.block = None;
         self.open.insert(txid);
-        self.recount(txid, keys);
     }
 
     /// Brings `coins` up to date for a transaction's inputs and outputs.
     pub fn recount(&mut self, txid: Txid, keys: &Keychain) {
         let known = &self.txs[&txid];
-        let outputs = (0..known.tx.output.len() as u32).map(|vout| OutPoint::new(txid, vout));
-        for outpoint in known.spends().chain(outputs) {
-            let coin = self.txs.get(&outpoint.txid).and_then(|parent| {
-                let output = parent.tx.output.get(outpoint.vout as usize)?;
-                Some(Coin {
-                    value: output.value.to_sat(),
-                    key: keys.owner(&output.script_pubkey)?,
-                    height: parent.block?.height,
-                    coinbase: parent.tx.is_coinbase(),
-                })
-            });
-            match coin.filter(|_| self.mined_spender(&outpoint).is_none()) {
+        for outpoint in known.spends().chain(known.outpoints(txid)) {
+            let parent = self.txs.get(&outpoint.txid);
+            match parent.and_then(|parent| self.coin(parent, &outpoint, keys)) {
                 Some(coin) => self.coins.insert(outpoint, coin),
                 None => self.coins.remove(&outpoint),
             };
         }
+    }
+
+    /// The coins that are left of a transaction.
+    pub fn coins_of(&self, txid: Txid, keys: &Keychain) -> impl Iterator<Item = (OutPoint, Coin)> {
+        let known = &self.txs[&txid];
+        known.outpoints(txid).filter_map(move |at| Some((at, self.coin(known, &at, keys)?)))
+    }
+
+    fn coin(&self, parent: &Known, outpoint: &OutPoint, keys: &Keychain) -> Option<Coin> {
+        let output = parent.tx.output.get(outpoint.vout as usize)?;
+        let coin = Coin {
+            value: output.value.to_sat(),
+            height: parent.block?.height,
+            key: keys.owner(&output.script_pubkey)?,
+            coinbase: parent.tx.is_coinbase(),
+        };
+        self.mined_spender(outpoint).is_none().then_some(coin)
     }
 
     /// Finds the open transactions that can no longer be mined.
@@ -228,8 +242,8 @@ impl Graph {
                     || self.txs.get(&outpoint.txid).is_some_and(|parent| parent.dead)
             };
             if self.open.contains(&txid) && known.spends().any(lost) {
-                let outputs = OutPoint::new(txid, 0)..=OutPoint::new(txid, u32::MAX);
-                suspects.extend(self.spenders.range(outputs).flat_map(|(_, children)| children));
+                let children = known.outpoints(txid).flat_map(|outpoint| self.spenders(&outpoint));
+                suspects.extend(children.map(|(child, _)| child));
                 self.open.remove(&txid);
                 self.txs.get_mut(&txid).expect("looked up above").dead = true;
                 self.dead.insert(txid);
@@ -251,7 +265,8 @@ impl Graph {
     }
 
     pub fn spenders(&self, outpoint: &OutPoint) -> impl Iterator<Item = (Txid, &Known)> + use<'_> {
-        self.spenders.get(outpoint).into_iter().flatten().map(|txid| (*txid, &self.txs[txid]))
+        let places = self.spenders.get(outpoint).into_iter().flatten();
+        places.filter_map(|&place| self.txs.get_index(place)).map(|(txid, known)| (*txid, known))
     }
 
     pub fn mined_spender(&self, outpoint: &OutPoint) -> Option<(Txid, &Known)> {
@@ -285,6 +300,11 @@ impl Graph {
         let placed =
             blocks.filter(move |(block, contents)| contents.placed && block.height > after);
         placed.map(|(block, _)| *block)
+    }
+
+    /// The transactions in those blocks.
+    pub fn mined_between(&self, after: u32, last: u32) -> Vec<Txid> {
+        self.placed_between(after, last).flat_map(|it| &self.blocks[&it].txids).copied().collect()
     }
 
     /// Blocks on the chain above `height`, with their contents.

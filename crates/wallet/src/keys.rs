@@ -8,11 +8,11 @@ use bitcoin::bip32::{ChildNumber, DerivationPath, Xpriv, Xpub};
 use bitcoin::key::{Keypair, TapTweak};
 use bitcoin::secp256k1::{All, Secp256k1};
 use bitcoin::{OutPoint, Script, ScriptBuf, Transaction, WitnessProgram, WitnessVersion};
-use kestrel_ledger::{Entry, Tokens};
+use kestrel_ledger::{Entry, Owner, Tokens};
 use serde::{Deserialize, Serialize};
 
-use crate::Seed;
 use crate::limits::{GAP, LOOKAHEAD, TOKEN_ACCOUNT};
+use crate::{Seed, Table};
 
 pub(crate) static SECP: LazyLock<Secp256k1<All>> = LazyLock::new(Secp256k1::new);
 
@@ -110,14 +110,13 @@ impl Extent {
 pub(crate) struct Keychain {
     public: [Xpub; 5],
     branches: [Keys; 5],
-    owners: BTreeMap<OutputKey, KeyId>,
     /// In the order of their deriving.
-    all: Vec<KeyId>,
+    owners: Table<OutputKey, KeyId>,
 }
 
 impl Keychain {
     pub fn new(public: [Xpub; 5]) -> Self {
-        Self { public, branches: Default::default(), owners: BTreeMap::new(), all: Vec::new() }
+        Self { public, branches: Default::default(), owners: Table::default() }
     }
 
     pub fn owner(&self, script: &Script) -> Option<KeyId> {
@@ -146,9 +145,14 @@ impl Keychain {
         Extent(self.branches.each_ref().map(|keys| keys.derived.len() as u32))
     }
 
-    /// Every key, oldest first.
-    pub fn all(&self) -> &[KeyId] {
-        &self.all
+    pub fn count(&self) -> usize {
+        self.owners.len()
+    }
+
+    /// A key and the ledger's name for it, by its place among all in the order of their deriving.
+    pub fn nth(&self, place: usize) -> Option<(KeyId, Owner)> {
+        let (key, id) = self.owners.get_index(place)?;
+        Some((*id, owner(&script(key))))
     }
 
     /// The key to hand out next. Once `GAP` unused keys are out, the last is handed out again: a
@@ -217,7 +221,6 @@ impl Keychain {
         for &key in more {
             let id = KeyId { branch, index: derived.len() as u32 };
             self.owners.insert(key, id);
-            self.all.push(id);
             derived.push(key);
         }
     }
@@ -231,6 +234,11 @@ impl Keychain {
 pub(crate) fn script(key: &OutputKey) -> ScriptBuf {
     let program = WitnessProgram::new(WitnessVersion::V1, key).expect("32 bytes");
     ScriptBuf::new_witness_program(&program)
+}
+
+/// One of the wallet's scripts, as the ledger names it.
+pub(crate) fn owner(taproot: &ScriptBuf) -> Owner {
+    Owner::from_script(taproot.as_bytes()).expect("taproot can hold tokens")
 }
 
 #[cfg(test)]

@@ -53,3 +53,7 @@ pub use seed::{Seed, Vault};
 pub use swap::Share;
 pub use voucher::Voucher;
 pub use wallet::{Origin, Wallet};
+
+/// For the largest maps, where a tree's lookups would take most of a start. It keeps the order of
+/// insertion, so nothing depends on a hash.
+type Table<K, V> = indexmap::IndexMap<K, V, foldhash::fast::FixedState>;

@@ -149,8 +149,7 @@ impl Wallet {
     /// A fee with which full nodes replace the transaction.
     fn outbid(&self, txid: Txid, made: &Made, rate: Option<u64>) -> Result<Fee, Error> {
         let known = &self.graph.txs[&txid];
-        let outputs = (0..known.tx.output.len() as u32).map(|vout| OutPoint::new(txid, vout));
-        let children = outputs.flat_map(|outpoint| self.graph.spenders(&outpoint));
+        let children = known.outpoints(txid).flat_map(|outpoint| self.graph.spenders(&outpoint));
         if let Some(child) =
             children.filter(|(_, child)| !child.dead).find_map(|(_, child)| child.activity)
         {

@@ -2,16 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::{OutPoint, ScriptBuf, Txid};
+use bitcoin::{OutPoint, Txid};
 use kestrel_chain::BlockId;
-use kestrel_ledger::{Entry, Owner, SpendProof};
+use kestrel_ledger::{Entry, SpendProof};
 
 use crate::activity::{Activities, Activity};
 use crate::api::{Addresses, Change, Info};
 use crate::filter::{FilterHash, Tag};
 use crate::follow::Seen;
 use crate::graph::Graph;
-use crate::keys::{Branch, KeyId, Keychain};
+use crate::keys::{Branch, KeyId, Keychain, owner};
 use crate::outbox::Outbox;
 use crate::record::{self, Birth, Record};
 use crate::scan::{Position, ProviderKey};
@@ -99,7 +99,7 @@ impl Wallet {
             }
         }
         wallet.derive();
-        wallet.reread(0, u32::MAX);
+        wallet.reread_all();
         wallet.graph.bury();
         wallet.activities.unsettle_all();
         wallet.restate();
@@ -160,11 +160,17 @@ impl Wallet {
     }
 
     pub(crate) fn record(&mut self, record: Record) {
-        self.unsaved.push(record.clone());
-        self.apply(record).expect("the wallet's own records refer to what it holds");
+        self.apply(record.clone()).expect("the wallet's own records refer to what it holds");
+        let moved = match record {
+            Record::Mined { txid, .. } => vec![txid],
+            Record::Placed { block, .. } => self.graph.blocks[&block].txids.clone(),
+            _ => Vec::new(),
+        };
+        moved.into_iter().for_each(|txid| self.graph.recount(txid, &self.keys));
+        self.unsaved.push(record);
     }
 
-    /// None if the record refers to something that no earlier one made.
+    /// It leaves the coins uncounted. None if the record refers to something that no earlier one made.
     fn apply(&mut self, record: Record) -> Option<()> {
         match record {
             Record::Born(_) => return None,
@@ -181,7 +187,7 @@ impl Wallet {
             Record::Mined { block, time, txid, proof } => {
                 self.keys.mark_paid(&self.graph.txs.get(&txid)?.tx);
                 if proof.is_none() || !self.graph.holds(block, txid) {
-                    self.graph.add_to_block(block, time, txid, &self.keys);
+                    self.graph.add_to_block(block, time, txid);
                 }
                 self.proofs.extend(proof.map(|proof| ((block, txid), proof)));
                 if !self.graph.blocks.get(&block)?.placed {
@@ -189,7 +195,7 @@ impl Wallet {
                 }
             }
             Record::Placed { block, on_chain } => {
-                self.graph.place(block, on_chain, &self.keys);
+                self.graph.place(block, on_chain);
                 if on_chain {
                     self.unplaced.remove(&block)
                 } else {
@@ -302,9 +308,4 @@ impl Wallet {
             descriptors: self.keys.descriptors(),
         }
     }
-}
-
-/// One of the wallet's scripts, as the ledger names it.
-pub(crate) fn owner(taproot: &ScriptBuf) -> Owner {
-    Owner::from_script(taproot.as_bytes()).expect("taproot can hold tokens")
 }

@@ -13,7 +13,7 @@ mod submit;
 mod unspent;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use kestrel_chain::{BlockId, Bundle};
@@ -26,7 +26,7 @@ use kestrel_worker::Observer;
 use kestrel_worker::wallet::{Shown, WalletFile};
 use tokio::sync::{Notify, mpsc, watch};
 
-use crate::limits::UNREAD_BLOCKS;
+use crate::limits::UNREAD_BUNDLE_BYTES;
 use crate::{Handle, Setup};
 pub(crate) use http::{Body, Keyed, Refusal, Reply, bad_request, idempotency_key};
 
@@ -39,8 +39,7 @@ struct Shared {
     network: Network,
     file: Mutex<WalletFile>,
     exists: AtomicBool,
-    /// Applied blocks that came while the wallet was busy.
-    unread: Mutex<Vec<(BlockId, Bundle, Delta)>>,
+    unread: Mutex<Unread>,
     shelf: relay::Shelf,
     /// The number of the newest saved event. None while there is no wallet.
     progress: watch::Sender<Option<u64>>,
@@ -57,22 +56,22 @@ struct Shared {
     stretching: tokio::sync::Mutex<()>,
 }
 
-/// A wallet file that can't be read leaves the node running, and the wallet's routes say why.
+/// Applied blocks that came while the wallet was busy, or yet to be read from its file.
+#[derive(Default)]
+struct Unread {
+    blocks: Vec<(BlockId, Bundle, Delta)>,
+    bundle_bytes: usize,
+}
+
+/// The file is read while the node syncs, since a large one takes longer than that.
 pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
     let handle = setup.handle();
     let facts = handle.network();
     let network =
         Network::new(facts.id(), &facts.coin_prefix, facts.mark, facts.genesis.block.height)
             .map_err(crate::Error::service)?;
-    let mut file = WalletFile::new(setup.disk(), network);
-    let exists = match file.wallet() {
-        Ok(_) => true,
-        Err(Error::NoWallet) => false,
-        Err(error) => {
-            tracing::error!(%error, "the wallet is unusable");
-            true
-        }
-    };
+    let file = WalletFile::new(setup.disk(), network);
+    let exists = file.may_exist();
     let (parcels, outgoing) = mpsc::unbounded_channel();
     let purse = Purse(Arc::new(Shared {
         attended: handle.clock().elapsed().as_secs().into(),
@@ -82,7 +81,7 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
         exists: exists.into(),
         unread: Mutex::default(),
         shelf: relay::Shelf::default(),
-        progress: watch::Sender::new(exists.then_some(0)),
+        progress: watch::Sender::new(None),
         parcels,
         search: Notify::new(),
         scanned: watch::Sender::new(0),
@@ -188,13 +187,26 @@ impl Purse {
         })
     }
 
-    fn unread(&self) -> MutexGuard<'_, Vec<(BlockId, Bundle, Delta)>> {
+    fn unread(&self) -> MutexGuard<'_, Unread> {
         self.0.unread.lock().expect("nothing panics under this lock")
     }
 
     fn catch_up(&self, wallet: &mut Wallet) {
-        let unread = std::mem::take(&mut *self.unread());
-        unread.iter().for_each(|(block, bundle, delta)| wallet.observe(*block, bundle, delta));
+        let Unread { blocks, .. } = std::mem::take(&mut *self.unread());
+        blocks.iter().for_each(|(block, bundle, delta)| wallet.observe(*block, bundle, delta));
+    }
+
+    /// A file that can't be read leaves the node running, and the wallet's routes say why.
+    fn open(&self, file: &mut WalletFile) {
+        match file.wallet() {
+            Ok(wallet) => self.catch_up(wallet),
+            Err(Error::NoWallet) => {
+                self.0.exists.store(false, Ordering::Release);
+                return *self.unread() = Unread::default();
+            }
+            Err(error) => tracing::error!(%error, "the wallet is unusable"),
+        }
+        self.0.progress.send_modify(|event| *event = event.or(Some(0)));
     }
 
     async fn created(&self) {
@@ -207,6 +219,9 @@ impl Purse {
     }
 
     async fn follow(self) {
+        if self.exists() {
+            self.with_file(Self::open).await;
+        }
         self.created().await;
         let mut was_synced = true;
         loop {
@@ -241,19 +256,21 @@ impl Observer for Purse {
         if !self.exists() {
             return;
         }
-        let mut file = match self.0.file.try_lock() {
-            Ok(file) => file,
-            Err(TryLockError::WouldBlock) if self.unread().len() < UNREAD_BLOCKS => {
-                return self.unread().push((view.block(), bundle.clone(), delta.clone()));
-            }
-            Err(error) => {
-                drop(error);
-                self.file()
-            }
-        };
-        if let Some(wallet) = file.loaded() {
+        if let Ok(mut file) = self.0.file.try_lock()
+            && let Some(wallet) = file.loaded()
+        {
             self.catch_up(wallet);
-            wallet.observe(view.block(), bundle, delta);
+            return wallet.observe(view.block(), bundle, delta);
+        }
+        let mut unread = self.unread();
+        unread.blocks.push((view.block(), bundle.clone(), delta.clone()));
+        unread.bundle_bytes += bundle.plain_len();
+        if unread.bundle_bytes > UNREAD_BUNDLE_BYTES {
+            drop(unread);
+            match self.file().wallet() {
+                Ok(wallet) => self.catch_up(wallet),
+                Err(_) => *self.unread() = Unread::default(),
+            }
         }
     }
 

@@ -1,16 +1,17 @@
 //! The wallet through its HTTP API, against providers that lie to it and a disk that fails.
 
-use std::io::{BufRead, BufReader};
-use std::sync::Arc;
+use std::io::{self, BufRead, BufReader};
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, RwLock};
 
+use bytes::Bytes;
 use kestrel_basechain::Order;
 use kestrel_liars::Liar;
 use kestrel_node::{Hooks, Node};
 use kestrel_protocol::{Input, Machine, Message, Now, Service, Tap, Target};
 use kestrel_scenario::{Lie, Lying};
-use kestrel_store::MemoryDisk;
-use kestrel_traffic::Payment;
+use kestrel_store::{Appender, Disk, FileInfo, MemoryDisk};
+use kestrel_traffic::{Load, Payment};
 use kestrel_wallet::api::{Addresses, Balance, Units};
 use kestrel_wallet::query::{self, Query};
 use serde_json::{Value, json};
@@ -137,20 +138,20 @@ impl<'a> Trader<'a> {
     }
 }
 
+/// A provider that tells `lie`, and drops swaps.
+fn liar(bench: &Bench, index: u8, lie: Lie) -> Node {
+    let liar = Liar::new(bench.network.id(), bench.network.mark, Some((index, key(index))));
+    let lies = vec![lie, Lie::DropSwaps];
+    liar.switch().set(Some(Lying { lies, toward: 1.0, together: false, plot: 1 }));
+    let hooks = Hooks { tap: Box::new(liar), ..bench.hooks() };
+    bench.provider_with(index, bench.config(&format!("p{index}")), rpc(&bench.base), hooks)
+}
+
 #[test]
 fn one_honest_provider_is_enough_to_find_deposits_and_to_swap() {
     let bench = Bench::new(4);
-    let _liars = [(0, Lie::Omit), (1, Lie::Truncate), (2, Lie::Omit)].map(|(index, lie)| {
-        let liar = Liar::new(bench.network.id(), bench.network.mark, Some((index, key(index))));
-        liar.switch().set(Some(Lying {
-            lies: vec![lie, Lie::DropSwaps],
-            toward: 1.0,
-            together: false,
-            plot: 1,
-        }));
-        let hooks = Hooks { tap: Box::new(liar), ..bench.hooks() };
-        bench.provider_with(index, bench.config(&format!("p{index}")), rpc(&bench.base), hooks)
-    });
+    let _liars = [(0, Lie::Omit), (1, Lie::Truncate), (2, Lie::Omit)]
+        .map(|(index, lie)| liar(&bench, index, lie));
     let honest = bench.provider(3);
     let [seller, buyer] =
         ["seller", "buyer"].map(|name| Trader::funded(&bench, name, &MemoryDisk::new(), ""));
@@ -205,12 +206,8 @@ fn a_final_swap_survives_power_loss_and_a_rebuilt_ledger_and_events_resume() {
     disk.fail_after(0);
     drop(buyer);
     disk.lose_power(1);
-    for file in kestrel_store::Disk::list(&disk)
-        .unwrap()
-        .iter()
-        .filter(|file| !file.name.starts_with("wallet"))
-    {
-        kestrel_store::Disk::remove(&disk, &file.name).unwrap();
+    for file in disk.list().unwrap().iter().filter(|file| !file.name.starts_with("wallet")) {
+        disk.remove(&file.name).unwrap();
     }
     let buyer = Trader::start(&bench, "buyer", &disk);
     assert_eq!((buyer.balance(), buyer.get("/history")), (balance, history));
@@ -313,26 +310,98 @@ fn the_wallet_is_guarded_and_moves_by_backup() {
     assert_eq!(alone.get("/history")["items"].as_array().unwrap().len(), 3);
 }
 
-/// Counts the filters that a provider is asked for.
-struct FilterCount(Arc<AtomicUsize>);
+/// Sums a measure of the wallets' queries that a provider gets.
+struct Count(Arc<AtomicUsize>, fn(Query) -> usize);
 
-impl Tap for FilterCount {
+impl Tap for Count {
     fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
         if let Input::Received {
-            message: Message::Ask { service: Service::Wallet, body, .. }, ..
+            message: Message::Ask { service: Service::Wallet, body, .. },
+            ..
         } = &input
-            && let Some(Query::Filters(blocks)) = query::decode(body)
         {
-            self.0.fetch_add(blocks.len(), Ordering::SeqCst);
+            self.0.fetch_add(query::decode(body).map_or(0, self.1), Ordering::SeqCst);
         }
         machine.handle(now, input);
     }
 }
 
+/// A disk on which reading the wallet waits for a lock.
+struct SlowWallet(MemoryDisk, Arc<RwLock<()>>);
+
+impl Disk for SlowWallet {
+    fn map(&self, name: &str) -> io::Result<Bytes> {
+        drop(name.starts_with("wallet").then(|| self.1.read()));
+        self.0.map(name)
+    }
+
+    fn list(&self) -> io::Result<Vec<FileInfo>> {
+        self.0.list()
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn Appender>> {
+        self.0.create(name)
+    }
+
+    fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_at(name, offset, buffer)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.0.sync_names()
+    }
+}
+
+#[test]
+fn a_node_syncs_while_its_wallet_is_being_read_and_the_wallet_misses_no_block() {
+    let (bench, disk, proofs) = (Bench::new(1), MemoryDisk::new(), Arc::new(AtomicUsize::new(0)));
+    let count = Count(proofs.clone(), |query| matches!(query, Query::Proofs { .. }).into());
+    let hooks = Hooks { tap: Box::new(count), ..bench.hooks() };
+    let _provider = bench.provider_with(0, bench.config("p0"), rpc(&bench.base), hooks);
+    let trader = Trader::start(&bench, "trader", &disk);
+    trader.ok("", json!({ "passphrase": "" }));
+    let script = trader.addresses().token_script;
+    drop(trader);
+
+    let gate = Arc::new(RwLock::new(()));
+    let shut = gate.write();
+    let hooks = Hooks { disk: Some(Arc::new(SlowWallet(disk, gate.clone()))), ..bench.hooks() };
+    let trader =
+        Trader::with(&bench, Node::start(bench.config("trader"), hooks).unwrap(), "trader");
+    bench.base.client().faucet(&[Payment { script, sats: 1_000, tokens: 7 }]).unwrap();
+    bench.mine(Order::extend(20, LOAD));
+    bench.expect_current(&trader.node);
+    drop(shut);
+    assert_eq!(trader.balance().coin.total, Units(1_000));
+    assert_eq!(proofs.load(Ordering::SeqCst), 0, "only a missed block needs a search");
+}
+
+#[test]
+fn a_long_restore_ends_with_what_a_liar_hides() {
+    let bench = Bench::new(2);
+    let (_liar, _honest) = (liar(&bench, 0, Lie::Omit), bench.provider(1));
+    let lost = Trader::funded(&bench, "lost", &MemoryDisk::new(), "");
+    let words = lost.ok("/words", json!({ "passphrase": "" }))["words"].take();
+    bench.mine(Order::extend(300, Load::EMPTY));
+    let found = Trader::start(&bench, "found", &MemoryDisk::new());
+    found.ok("/restore", json!({ "words": words, "passphrase": "" }));
+    let whole = lost.expect(|balance| balance.coin.unheard_providers == 0);
+    found.expect(|balance| *balance == whole);
+}
+
 #[test]
 fn a_wallet_takes_filters_from_a_relay_that_has_them() {
     let (bench, asked) = (Bench::new(1), Arc::new(AtomicUsize::new(0)));
-    let hooks = Hooks { tap: Box::new(FilterCount(asked.clone())), ..bench.hooks() };
+    let filters = |query| if let Query::Filters(blocks) = query { blocks.len() } else { 0 };
+    let hooks = Hooks { tap: Box::new(Count(asked.clone(), filters)), ..bench.hooks() };
     let _provider = bench.provider_with(0, bench.config("p0"), rpc(&bench.base), hooks);
     let restore = json!({ "words": "abandon ".repeat(11) + "about", "passphrase": "", "from_height": bench.tip().height - 19 });
     let relay = Trader::with(&bench, bench.relay("relay"), "relay");

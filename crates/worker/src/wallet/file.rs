@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kestrel_chain::Bundle;
 use kestrel_ledger::Delta;
-use kestrel_store::{Disk, Journal, LedgerView};
+use kestrel_store::{Disk, FileInfo, Journal, LedgerView};
 use kestrel_wallet::{Error, Network, Parcel, Signer, Wallet};
 
 use super::Shown;
@@ -32,6 +32,12 @@ fn storage(error: kestrel_store::Error) -> Error {
 impl WalletFile {
     pub fn new(disk: Arc<dyn Disk>, network: Network) -> Self {
         Self { disk, network, journal: None, wallet: None, saved: 0, failed: false, signer: None }
+    }
+
+    /// False only if there is no wallet. It reads no file.
+    pub fn may_exist(&self) -> bool {
+        let is_ours = |file: &FileInfo| file.name.starts_with(NAME);
+        self.disk.list().map_or(true, |files| files.iter().any(is_ours))
     }
 
     /// The wallet, read from the file if need be.
