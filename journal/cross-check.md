@@ -100,3 +100,21 @@ That block now waits 2.10 to 2.14 s at p99 (2,000 modelled nodes, 3 seeds). One 
 to end, and for a heartbeat: 32.6 s in a run of 20 real nodes on a saturated host, where the 11 went before they had signed.
 The price is that cutting a node off from most honest providers pays after 25 s and not 45.
 A node that starts during such a cut never had more than 1.5 s.
+
+Shortening those 25 s was looked at again, and dropped unbuilt. They are the 17 s until a silent provider is asked directly and the 8 s
+that the visit may take, so a shorter time would take the vote from a provider on a slow line. Through the wait a node stays synced on the
+block before, and can trade.
+
+## Unsynced during a reorganisation
+
+The reorganisation scenarios miss the 99.9% of time synced, because a node confirms nothing from the new branch's header until it has
+replayed it. Its old tip is then 7 blocks from the best chain, so staying synced on it would break promise 2. In a run of six minutes the
+target allows 0.4 s, and the floor for the download is 1.4 s. Nothing was changed. At about 2 s each, the target holds with one such
+reorganisation in 35 minutes.
+
+## A full node that hangs
+
+A provider stopped signing only when a call to its full node failed. With the thread that polls stopped for 70 s, it signed its old tip
+throughout, and 8 nodes stayed synced while the chain grew by 35 blocks. A time-out in that thread could not have helped, so the machine
+keeps the time: the tip is repeated after each poll, and a link that is silent for 8 s is closed. Closing it also discards old news that
+is still on its way, as after a SIGSTOP. The price is that a provider has no vote while its full node holds its main lock for that long.

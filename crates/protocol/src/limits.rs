@@ -289,8 +289,10 @@ pub(crate) const SLICE_INTERVAL: Duration = ms(5);
 pub(crate) const FETCHING_VISITORS: usize = 32;
 /// A provider that knows this many relays for each of its places rations a block...
 pub(crate) const RATION_FROM_RELAYS: usize = 2;
-/// ...for this long after it got it.
-pub(crate) const NEW_FOR: Duration = secs(30);
+/// ...until its members have asked for none of it for this long...
+pub(crate) const NEW_FOR: Duration = secs(6);
+/// ...and for this long at most.
+pub(crate) const LONGEST_NEW: Duration = secs(30);
 /// Visitors that get a rationed block, beside the members.
 pub(crate) const GUESTS_PER_BLOCK: u8 = 3;
 /// Replies shorter than this skip the upload queue.

@@ -119,20 +119,25 @@ fn every_promise_holds_under_random_faults_when_nodes_depend_on_relays() {
 
 #[test]
 fn providers_ration_a_new_block_only_if_there_are_relays_and_only_for_a_time() {
-    let waits = |reachable: f64| {
+    // Every relay withholds but those of the second fleet, whose nodes are the ones timed.
+    let longest_wait = |nodes, bad_share: f64, others_relay: u8| {
         let scenario = format!(
             "[world]\nlive_outputs = 100\nother_transactions = 10\nmean_transfers = 2\nsnapshot_age_blocks = 2
-             [providers]\ncount = 2
-             [[fleet]]\nreachable = {reachable}
-             [[step]]\nat_s = 1\ndo = 'lie'\nnodes = 'all'\nreachable = true\nlies = ['withhold']
+             [providers]\ncount = 1
+             [[fleet]]\nname = 'bad'\nshare = {bad_share}\nreachable = 1
+             [[fleet]]\nreachable = {others_relay}
+             [[step]]\nat_s = 1\ndo = 'lie'\nnodes = 'bad'\nlies = ['withhold']
              [[step]]\nat_s = 2\ndo = 'mine'\nevent = 'main'"
         );
-        let options = Options { mode: Mode::Model, nodes: Some(150), seed: 3, size: None };
+        let options = Options { mode: Mode::Model, nodes: Some(nodes), seed: 3, size: None };
         let timeline = Timeline::parse("test", &scenario, options).unwrap();
         let report = play(&timeline, &Settings::new(&timeline)).unwrap().report;
         assert!(report.passed(), "{report}");
-        (report.waits["main"].p50_s, report.waits["main"].max_s)
+        report.waits["main"].max_s
     };
-    let (few, many) = (waits(0.1), waits(0.5));
-    assert!(few.1 < 15.0 && many.0 > 30.0 && many.1 < 90.0, "{few:?} {many:?}");
+    // A relay turns to a provider within 4 s, so only the ration keeps one waiting for 6.
+    let (few, many) = (longest_wait(31, 0.9, 1), longest_wait(150, 0.9, 1));
+    assert!(few < 6.0 && (6.0..15.0).contains(&many), "{few} {many}");
+    let leaves = [0.1, 0.5].map(|bad_share| longest_wait(150, bad_share, 0));
+    assert!(leaves.iter().all(|wait| *wait < 15.0), "{leaves:?}");
 }

@@ -54,7 +54,7 @@ impl Machine {
             return;
         }
         self.balancer = Balancer { changed: false, ran_at: now };
-        let places = self.host.as_ref().map_or(1, |host| host.max_members.max(1));
+        let places = self.max_members().max(1);
         // A relay gives as well as takes, so it weighs half as much as a leaf.
         let weight = 2 * self.admitted(Kind::Leaf).count() + self.admitted(Kind::Relay).count();
         let mut load = u8::try_from(50 * weight / places).unwrap_or(u8::MAX);

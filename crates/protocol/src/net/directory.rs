@@ -144,10 +144,6 @@ impl Machine {
         }
     }
 
-    fn max_members(&self) -> usize {
-        self.host.as_ref().map_or(0, |host| host.max_members)
-    }
-
     fn has_relays_to_spare(&self) -> bool {
         self.directory.listings.len() > self.max_members() * self.roster.len()
     }

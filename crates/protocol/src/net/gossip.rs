@@ -178,6 +178,9 @@ impl Machine {
     pub(crate) fn on_subscribe(&mut self, id: PeerId, feed: Feed) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         if !peer.is_member() {
+            if peer.ration.has_had_offer() {
+                return;
+            }
             self.introduce(id);
         } else if feed <= std::mem::replace(&mut peer.subscription, feed) {
             return;

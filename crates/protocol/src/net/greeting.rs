@@ -19,7 +19,7 @@ use crate::{
 
 /// The part of a relay or a provider that takes others in.
 pub(crate) struct Host {
-    pub max_members: usize,
+    max_members: usize,
     /// Its inbound members. A provider may have thousands of visitors beside them.
     members: Vec<PeerId>,
 }
@@ -54,6 +54,11 @@ impl Machine {
             needy: join && self.is_needy(),
             provider: self.signer.as_ref().map(|signer| signer.id),
         }
+    }
+
+    /// Zero on a leaf.
+    pub(crate) fn max_members(&self) -> usize {
+        self.host.as_ref().map_or(0, |host| host.max_members)
     }
 
     /// Inbound members of one kind, oldest first.
@@ -143,7 +148,7 @@ impl Machine {
 
     /// Relays come first, because each passes a block on.
     fn admit_to_provider(&mut self, kind: Kind) -> Admission {
-        let max = self.host.as_ref().map_or(0, |host| host.max_members);
+        let max = self.max_members();
         let relays = self.admitted(Kind::Relay).count();
         let members = relays + self.admitted(Kind::Leaf).count();
         match kind {
@@ -164,7 +169,7 @@ impl Machine {
 
     /// A third of the places is kept for relays, whose links hold the swarm together.
     fn admit_to_relay(&self, kind: Kind, address: Option<SocketAddr>, needy: bool) -> Admission {
-        let max = self.host.as_ref().map_or(0, |host| host.max_members);
+        let max = self.max_members();
         let places = match kind {
             Kind::Relay if address.is_some_and(|address| self.avoids(address)) => 0,
             Kind::Relay => max / 3,
@@ -240,7 +245,8 @@ impl Machine {
         }
     }
 
-    /// A host that is only visited supplies blocks too. A node that is far behind leaves the newest blocks to the swarm, which has them by then.
+    /// A host that is only visited supplies blocks too. A node that is far behind leaves the newest
+    /// blocks to the swarm, which has them by then.
     fn enlist_visited(&mut self, id: PeerId) {
         let ceiling = self.is_far_behind().then(|| self.target.height() - FRESH_BLOCKS);
         self.enlist(id);

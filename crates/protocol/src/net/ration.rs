@@ -3,52 +3,79 @@
 //! A swarm that is slow makes every node turn to the providers at once. Were they all served, the
 //! members that feed the swarm would wait behind them. They get referrals instead, and the block
 //! itself once it is no longer new, so bad relays cost a node only that much time.
+//!
+//! The members show how slow the swarm is: a block stays new while they are still fetching it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
 
-use super::download::Spread;
-use crate::limits::{GUESTS_PER_BLOCK, NEW_FOR, RATION_FROM_RELAYS};
+use crate::limits::{GUESTS_PER_BLOCK, LONGEST_NEW, NEW_FOR, RATION_FROM_RELAYS};
 use crate::{Machine, PeerId, Piece};
+
+pub(crate) struct BlockRation {
+    /// When the block came.
+    since: Duration,
+    new_until: Duration,
+    /// Visitors that it has been offered to while it was new.
+    guests: u8,
+}
+
+impl BlockRation {
+    pub fn new(now: Duration) -> Self {
+        Self { since: now, new_until: now + NEW_FOR, guests: 0 }
+    }
+
+    fn is_new(&self, now: Duration) -> bool {
+        now < self.new_until
+    }
+
+    fn on_member_request(&mut self, now: Duration) {
+        if self.is_new(now) {
+            self.new_until = (now + NEW_FOR).min(self.since + LONGEST_NEW);
+        }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct PeerRation {
     /// It asked to join, and so wants new blocks and not only history.
     pub wants_new: bool,
-    /// A visitor that has been offered the new blocks.
-    is_guest: bool,
+    /// The highest block that it was offered on its visit.
+    offered: Option<u32>,
     /// What it has been granted of the newest blocks. Nothing is sent to it twice.
     taken: BTreeMap<BlockId, BTreeSet<Piece>>,
 }
 
+impl PeerRation {
+    pub fn has_had_offer(&self) -> bool {
+        self.offered.is_some()
+    }
+}
+
 impl Machine {
     fn is_rationing(&self) -> bool {
-        let places = self.host.as_ref().map_or(0, |host| host.max_members);
-        self.signer.is_some() && self.directory.len() >= RATION_FROM_RELAYS * places
-    }
-
-    fn new_blocks(&self) -> impl Iterator<Item = &Spread> {
-        let is_new =
-            |spread: &&Spread| self.is_rationing() && self.out.now < spread.since + NEW_FOR;
-        self.downloads.spreads.iter().filter(is_new)
+        self.signer.is_some() && self.directory.len() >= RATION_FROM_RELAYS * self.max_members()
     }
 
     /// The highest block to offer this peer. The first few visitors are offered the new ones too.
     pub(crate) fn ration_offer(&mut self, id: PeerId) -> BlockId {
-        let tip = self.replay.tip.clone();
-        let new: Vec<BlockId> = self.new_blocks().map(|spread| spread.block.id()).collect();
-        let has_room = self.new_blocks().all(|spread| spread.guests < GUESTS_PER_BLOCK);
-        let (Some(first), Some(peer)) = (new.first(), self.peers.get_mut(&id)) else {
-            return tip.id();
+        let (tip, is_rationing) = (&self.replay.tip, self.is_rationing());
+        let mut offer = tip.id();
+        let Some(peer) = self.peers.get_mut(&id).filter(|peer| !peer.is_member()) else {
+            return offer;
         };
-        if peer.ration.wants_new && has_room && !peer.is_member() && !peer.ration.is_guest {
-            peer.ration.is_guest = true;
-            let spreads = self.downloads.spreads.iter_mut();
-            spreads.filter(|spread| new.contains(&spread.block.id())).for_each(|it| it.guests += 1);
+        let spreads = self.downloads.spreads.iter_mut();
+        let mut new: Vec<_> =
+            spreads.filter(|it| is_rationing && it.ration.is_new(self.out.now)).collect();
+        if peer.ration.wants_new && new.iter().all(|it| it.ration.guests < GUESTS_PER_BLOCK) {
+            new.iter_mut().for_each(|spread| spread.ration.guests += 1);
+        } else if let Some(first) = new.first() {
+            offer = tip.ancestor(first.block.height().saturating_sub(1)).map_or(offer, Chain::id);
         }
-        let older = tip.ancestor(first.height.saturating_sub(1));
-        older.filter(|_| !peer.is_member() && !peer.ration.is_guest).map_or(tip.id(), Chain::id)
+        peer.ration.offered = Some(offer.height);
+        offer
     }
 
     /// Books a request for pieces of a block. Returns whether to serve it.
@@ -61,12 +88,15 @@ impl Machine {
         block: BlockId,
         pieces: impl Iterator<Item = Piece> + Clone,
     ) -> bool {
-        if !self.is_rationing() || self.downloads.spread(block).is_none() {
+        let is_rationing = self.is_rationing();
+        let Some(spread) = self.downloads.spread(block).filter(|_| is_rationing) else {
             return true;
-        }
-        let is_new = self.new_blocks().any(|spread| spread.block.id() == block);
+        };
         let Some(peer) = self.peers.get_mut(&id) else { return false };
-        let may_take = !is_new || peer.is_member() || peer.ration.is_guest;
+        if peer.is_member() {
+            spread.ration.on_member_request(self.out.now);
+        }
+        let may_take = peer.is_member() || peer.ration.offered >= Some(block.height);
         let taken = &mut peer.ration.taken;
         taken.retain(|other, _| self.downloads.spread(*other).is_some());
         let taken = taken.entry(block).or_default();

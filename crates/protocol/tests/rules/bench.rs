@@ -23,6 +23,10 @@ pub struct Script {
     pub bad_bundles: bool,
     /// It neither answers nor sends, and its connections stay open.
     pub mute: bool,
+    /// It has no place for the node.
+    pub full: bool,
+    /// It offers no blocks.
+    pub rations: bool,
 }
 
 pub struct Bench {
@@ -143,13 +147,18 @@ impl Bench {
         }
     }
 
+    fn holds(&self, script: &Script) -> Message {
+        let to = self.blocks[if script.rations { "a0" } else { &script.tip }].id();
+        Message::Holds { from: 0, to }
+    }
+
     fn speak(&mut self, provider: ProviderId) {
         let script = &self.providers[usize::from(provider)];
         if !script.mute {
-            let to = self.blocks[&script.tip].id();
+            let holds = self.holds(script);
             let statement = Arc::new(self.sign(provider, None));
             self.send(provider, Message::Statements(vec![statement]));
-            self.send(provider, Message::Holds { from: 0, to });
+            self.send(provider, holds);
         }
     }
 
@@ -200,11 +209,11 @@ impl Bench {
                 let fresh = hello.nonce.map(|nonce| self.sign(provider, Some(nonce)));
                 let welcome = Welcome {
                     roster_number: 0,
-                    admission: Admission::Needed,
+                    admission: if script.full { Admission::Visitor } else { Admission::Needed },
                     fresh,
                     referrals: vec![],
                 };
-                vec![Message::Welcome(Box::new(welcome)), Message::Holds { from: 0, to: tip.id() }]
+                vec![Message::Welcome(Box::new(welcome)), self.holds(&script)]
             }
             Message::GetHeaders { want, locator } => vec![self.blocks.headers(want, &locator)],
             Message::GetBundle { block, .. } if tip.contains(block) => {

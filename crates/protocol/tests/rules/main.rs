@@ -325,6 +325,22 @@ fn providers_that_keep_their_distance_stay_behind_as_the_chain_grows() {
 }
 
 #[test]
+fn a_node_whose_peers_give_it_nothing_returns_to_a_provider_as_soon_as_the_ration_must_be_over() {
+    let mut bench = Bench::new(2);
+    bench.providers[1].full = true;
+    bench.wait(1);
+    for tip in ["a2", "a3", "a4", "a5"] {
+        bench.change(0..2, |script| (script.tip, script.rations) = (tip.into(), true));
+        bench.wait(30);
+        assert_ne!(bench.shows(), Ok(tip));
+        bench.providers[1].rations = false;
+        bench.wait(4);
+        assert_eq!(bench.shows(), Ok(tip));
+        bench.wait(30);
+    }
+}
+
+#[test]
 fn a_start_waits_for_a_mute_provider_only_until_the_deadline() {
     let mut bench = Bench::new(3);
     bench.providers[2].mute = true;

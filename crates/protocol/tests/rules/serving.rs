@@ -14,6 +14,34 @@ impl Provider {
         provider
     }
 
+    /// A node that it has no place for, and what that is offered.
+    fn offer(&mut self, wants_new: bool) -> (PeerId, String) {
+        let peer = self.visit(Hello { join: wants_new, ..Hello::default() });
+        let sent = self.hear(peer, Message::Subscribe(Feed::Nothing));
+        let Some(&Message::Holds { to, .. }) = sent.get(1) else { panic!("it sends {sent:?}") };
+        (peer, self.blocks.name(to).into())
+    }
+
+    /// Gives away its other places, and gets `a2` once `a1` is old. Returns those members.
+    fn fill(&mut self) -> Vec<PeerId> {
+        let join = |_| self.visit(Hello { join: true, ..Hello::default() });
+        let members = (1..limits::PROVIDER_MEMBERS).map(join).collect();
+        self.wait(60);
+        self.full_node_reaches("a2");
+        members
+    }
+
+    fn serves(&mut self, peer: PeerId, request: Message) -> bool {
+        let sent = self.hear(peer, request);
+        let is_served = matches!(sent[..], [Message::Slice { .. } | Message::Bundle { .. }]);
+        assert_eq!(self.closed.contains(&peer), !is_served, "it sends {sent:?}");
+        is_served
+    }
+
+    fn whole(&self, name: &str) -> Message {
+        Message::GetBundle { block: self.blocks[name].id(), waited_ms: 0 }
+    }
+
     fn pull(&self, name: &str) -> Message {
         let (block, slices) = (self.blocks[name].id(), SliceSet::first(1));
         Message::GetSlices { block, slices, outline: false, form: Form::Plain }
@@ -62,4 +90,75 @@ fn requests_that_never_pause_do_not_keep_slices_in_memory() {
         provider.wait(1);
     }
     assert_eq!(provider.reads, 4);
+}
+
+#[test]
+fn a_new_block_goes_to_three_visitors_that_want_it_if_there_are_relays_to_pass_it_on() {
+    for (relays, offers) in [(31, ["a2"; 5]), (32, ["a1", "a2", "a2", "a2", "a1"])] {
+        let mut provider = Provider::new();
+        provider.meet_relays(relays);
+        provider.fill();
+        for (wants_new, offered) in [false, true, true, true, true].into_iter().zip(offers) {
+            let (peer, offer) = provider.offer(wants_new);
+            assert_eq!(offer, offered);
+            assert!(provider.serves(peer, provider.whole("a1")));
+            assert_eq!(provider.serves(peer, provider.whole("a2")), offered == "a2");
+        }
+    }
+}
+
+#[test]
+fn a_block_is_new_until_six_seconds_after_a_member_last_asked_for_it_and_thirty_at_most() {
+    for (asking_s, new_s) in [(0, 6), (10, 16), (40, 30)] {
+        let mut provider = Provider::rationing();
+        let members = provider.fill();
+        // A visitor's request changes nothing.
+        let (guest, _) = provider.offer(true);
+        for second in 0..40 {
+            let offered = if second < new_s { "a1" } else { "a2" };
+            assert_eq!(provider.offer(false).1, offered, "after {second} s");
+            if second % 5 == 0 && second <= asking_s {
+                assert!(provider.serves(members[second / 5], provider.pull("a2")));
+            }
+            assert!(second != 3 || provider.serves(guest, provider.pull("a2")));
+            provider.wait(1);
+        }
+    }
+}
+
+#[test]
+fn a_block_that_is_no_longer_new_stays_so_when_a_member_asks_for_it() {
+    let mut provider = Provider::rationing();
+    provider.fill();
+    provider.wait(6);
+    assert!(provider.serves(MEMBER, provider.pull("a2")));
+    assert_eq!(provider.offer(false).1, "a2");
+}
+
+#[test]
+fn a_visitor_gets_one_offer_and_no_recent_block_beyond_it() {
+    let mut provider = Provider::rationing();
+    provider.fill();
+    let (guest, _) = provider.offer(true);
+    provider.full_node_reaches("a3");
+    provider.wait(6);
+    assert_eq!(provider.hear(guest, Message::Subscribe(Feed::Nothing)), []);
+    assert!(!provider.serves(guest, provider.whole("a3")));
+    let stranger = provider.visit(Hello::default());
+    assert!(!provider.serves(stranger, provider.whole("a2")));
+}
+
+#[test]
+fn no_piece_goes_to_one_peer_twice_but_the_bundle_may_follow_slices() {
+    let (pull, whole): (fn(&Provider, &str) -> Message, _) = (Provider::pull, Provider::whole);
+    for (requests, is_served) in [
+        ([pull, pull], false),
+        ([whole, whole], false),
+        ([whole, pull], false),
+        ([pull, whole], true),
+    ] {
+        let mut provider = Provider::rationing();
+        let served = requests.map(|request| provider.serves(MEMBER, request(&provider, "a1")));
+        assert_eq!(served, [true, is_served]);
+    }
 }

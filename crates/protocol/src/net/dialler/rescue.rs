@@ -4,7 +4,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::limits::{
-    EXTRA_SUPPLIERS, LONGEST_RETRY, MAX_REFERRALS, REINFORCE_EVERY, RESCUE_AFTER, SLOW_DIAL,
+    EXTRA_SUPPLIERS, LONGEST_NEW, LONGEST_RETRY, MAX_REFERRALS, REINFORCE_EVERY, RESCUE_AFTER,
+    SLOW_DIAL,
 };
 use crate::net::address::may_dial;
 use crate::net::peer::{Errand, Peer};
@@ -77,7 +78,11 @@ impl Machine {
             let count =
                 if stuck_since.is_some() { 1 << self.dialler.rescue.attempts.min(6) } else { 1 };
             self.dialler.rescue.attempt(&mut self.out, longest);
-            self.alarms.connections.set(self.dialler.rescue.next);
+            // One try comes just after the providers must have stopped rationing the block.
+            let unrationed = stuck_since.map(|at| at + LONGEST_NEW + self.dialler.rescue_delay);
+            let next = &mut self.dialler.rescue.next;
+            *next = unrationed.filter(|at| *at > now).map_or(*next, |at| at.min(*next));
+            self.alarms.connections.set(*next);
             self.call_on_providers(count, Errand::Rescue);
         }
     }

@@ -9,6 +9,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use super::stripes::Stripe;
 use super::supplier::Item;
 use crate::limits::{FRESH_BLOCKS, MAX_BUNDLE_BYTES, PARKED_SLICES};
+use crate::net::ration::BlockRation;
 use crate::sync::tree::blocks_after;
 use crate::{Form, Job, Machine, Message, PeerId, SliceSet, Verdict};
 
@@ -27,10 +28,7 @@ pub(crate) struct Spread {
     pub version: u64,
     /// Slices sent to others, a whole bundle counting as all.
     pub sent: u64,
-    /// When this node began to fetch it, or got it whole.
-    pub since: Duration,
-    /// Visitors that a provider has offered it to.
-    pub guests: u8,
+    pub ration: BlockRation,
     /// Received, and parked or being checked.
     unchecked: SliceSet,
     /// Outlines being checked.
@@ -57,8 +55,7 @@ impl Spread {
             have: SliceSet::EMPTY,
             version: 0,
             sent: 0,
-            since: now,
-            guests: 0,
+            ration: BlockRation::new(now),
             unchecked: SliceSet::EMPTY,
             outlines: 0,
             parked: Vec::new(),
