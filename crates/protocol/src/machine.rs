@@ -298,6 +298,7 @@ impl Machine {
     }
 
     fn on_wake(&mut self, slept: Duration) {
+        self.signer.iter_mut().for_each(|signer| signer.on_wake());
         self.drop_silent_source();
         self.roster.on_wake();
         self.roll_call = RollCall::default();

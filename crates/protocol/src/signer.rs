@@ -37,6 +37,8 @@ pub(crate) struct Signer {
     pub source: Option<PeerId>,
     /// When the full node last named its tip.
     source_heard_at: Option<Duration>,
+    /// It has not since this process was last paused.
+    woke: bool,
     /// The last of the full node's tips whose header is known.
     pub source_tip: Option<Chain>,
     /// Its clock is the wall clock at this elapsed time, and elapsed time from then on.
@@ -64,6 +66,7 @@ impl Signer {
             key,
             source: None,
             source_heard_at: None,
+            woke: false,
             source_tip: None,
             started: (out.now, out.unix),
             last_time_ms: 0,
@@ -93,7 +96,11 @@ impl Signer {
     }
 
     pub fn on_source_tip(&mut self, now: Duration) {
-        self.source_heard_at = Some(now);
+        (self.source_heard_at, self.woke) = (Some(now), false);
+    }
+
+    pub fn on_wake(&mut self) {
+        self.woke = true;
     }
 }
 
@@ -165,7 +172,7 @@ impl Machine {
             }
             None => arrived || is_slow,
         };
-        let ready = signer.ready;
+        let (ready, woke) = (signer.ready, signer.woke);
         if due && let Some(statement) = self.sign(None) {
             let statement = Arc::new(statement);
             self.signer.iter_mut().for_each(|signer| signer.last = Some((statement.clone(), now)));
@@ -173,6 +180,7 @@ impl Machine {
             self.on_own_statement(statement);
         }
         match ready {
+            true if woke => Reason::Starting,
             true => Reason::Current,
             false if self.replay.is_faulty() => Reason::LocalFault,
             false => Reason::CatchingUp,

@@ -30,6 +30,7 @@ pub struct Provider {
     pub told: Vec<Brief>,
     /// Whatever else it has sent to lite nodes.
     pub sent: Vec<Message>,
+    pub reason: Reason,
     pub closed: Vec<PeerId>,
     /// Pieces that it has read from its disk.
     pub reads: usize,
@@ -56,6 +57,7 @@ impl Provider {
             answer: None,
             told: Vec::new(),
             sent: Vec::new(),
+            reason: Reason::Starting,
             closed: Vec::new(),
             reads: 0,
         };
@@ -159,6 +161,7 @@ impl Provider {
                 self.inputs.push_back(Input::Connected { peer });
             }
             Output::Dial { peer, .. } => self.inputs.push_back(Input::Connected { peer }),
+            Output::Status(status) => self.reason = status.reason,
             Output::Close { peer } => self.closed.push(peer),
             Output::Send { peer, message, confirm } => {
                 self.inputs.extend(confirm.then_some(Input::Flushed { peer }));

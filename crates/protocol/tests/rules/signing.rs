@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::{Command, Input};
+use kestrel_protocol::{Command, Input, Reason};
 
 use crate::provider::{MEMBER, Provider, brief};
 
@@ -79,4 +79,14 @@ fn a_provider_that_was_stopped_does_not_sign_what_its_full_node_said_before() {
     provider.hand(Input::Woke);
     provider.announce(source, "a1");
     assert_eq!((provider.ask(), &provider.told[..]), (None, &[][..]));
+}
+
+#[test]
+fn a_provider_confirms_nothing_after_a_short_pause_until_its_full_node_is_heard() {
+    let mut provider = Provider::new();
+    provider.now += Duration::from_secs(4);
+    provider.give(Input::Woke);
+    assert_eq!(provider.reason, Reason::Starting);
+    provider.full_node_reaches("a1");
+    assert_eq!(provider.reason, Reason::Current);
 }
