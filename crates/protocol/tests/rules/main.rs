@@ -1,8 +1,10 @@
-//! The cross-check's rules, one to a test. `kestrel lab faults` tests them in combination.
+//! The protocol's rules, one to a test, with the cross-check's in this file.
+//! `kestrel lab faults` tests them in combination.
 
 mod bench;
 mod joining;
 mod provider;
+mod reach;
 mod serving;
 mod signing;
 mod swarm;
@@ -113,13 +115,22 @@ fn the_most_work_wins_and_a_fork_is_no_lie() {
 
 #[test]
 fn an_unsigned_heavier_branch_does_not_hide_that_the_providers_have_moved_on() {
-    let mut bench = Bench::synced(3);
-    bench.reach(0..3, "a5");
-    bench.announce(0, "a7");
-    assert_eq!(bench.shows(), Ok("a5"));
-    bench.fork("b", "a1", 5);
-    bench.reach(0..3, "b6");
-    assert!(bench.shows().is_err());
+    let far = Err(Reason::CatchingUp);
+    for (fork, count, dissent, shown) in [
+        ("a1", 5, None, far),
+        ("a3", 3, None, far),
+        ("a4", 2, None, Ok("a5")),
+        ("a3", 3, Some("b4"), Ok("a5")),
+    ] {
+        let mut bench = Bench::synced(3);
+        bench.reach(0..3, "a5");
+        bench.announce(0, "a7");
+        assert_eq!(bench.shows(), Ok("a5"));
+        bench.fork("b", fork, count);
+        bench.change(2..3, |script| script.dissent = dissent);
+        bench.reach(0..if dissent.is_some() { 2 } else { 3 }, "b6");
+        assert_eq!(bench.shows(), shown, "from {fork}, with a dissent from {dissent:?}");
+    }
 }
 
 #[test]
@@ -137,8 +148,11 @@ fn a_provider_on_a_deep_fork_of_equal_work_keeps_its_say() {
     bench.fork("b", "a1", 4);
     bench.reach(0..2, "a5");
     bench.reach(2..3, "b5");
-    bench.wait(30);
-    assert_eq!((bench.shows(), bench.standing(2)), (Ok("a5"), Standing::Current));
+    // Long enough to be behind, and then to be late.
+    for _ in 0..2 {
+        bench.wait(30);
+        assert_eq!((bench.shows(), bench.standing(2)), (Ok("a5"), Standing::Current));
+    }
 }
 
 #[test]

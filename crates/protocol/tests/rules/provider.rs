@@ -10,6 +10,9 @@ use crate::world::{Blocks, NETWORK, START, at, key, true_ledger, welcome};
 /// A lite node that the provider has admitted.
 pub const MEMBER: PeerId = PeerId(1);
 
+/// More than are queued for one peer at once.
+pub const SLICES: u16 = 40;
+
 /// A claim's block, whether it has a ledger hash, and its dissents.
 pub type Brief = (String, bool, Vec<String>);
 
@@ -170,7 +173,7 @@ impl Provider {
             }
             Output::Job(Job::CheckBundle { from, block, .. }) => {
                 let (block, piece, verdict) =
-                    (block.id(), Piece::Bundle, Verdict::Good { slices: 1 });
+                    (block.id(), Piece::Bundle, Verdict::Good { slices: SLICES });
                 self.inputs.push_back(Input::Done(Done::Checked { from, block, piece, verdict }));
             }
             Output::Job(Job::Read { block, piece }) => {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kestrel_protocol::*;
 
-use crate::provider::{MEMBER, Provider};
+use crate::provider::{MEMBER, Provider, SLICES};
 
 impl Provider {
     /// It knows just enough relays to ration.
@@ -80,6 +80,32 @@ fn a_member_that_is_closed_for_its_pushes_costs_no_other_its_own() {
     }
     provider.full_node_reaches("a2");
     assert_eq!((count_slices(&provider.sent), &provider.closed[..]), (1, &[MEMBER][..]));
+}
+
+#[test]
+fn a_push_gives_every_slice_that_was_not_cancelled_once_the_block_comes() {
+    let mut provider = Provider::new();
+    let block = provider.blocks["a2"].id();
+    let push = Message::Push { block, slices: SliceSet::ALL, outline: false, form: Form::Plain };
+    provider.hear(MEMBER, push);
+    provider.hear(MEMBER, Message::Cancel { block, slice: Some(7) });
+    provider.full_node_reaches("a2");
+    assert_eq!(count_slices(&provider.sent), usize::from(SLICES) - 1);
+}
+
+#[test]
+fn only_a_member_may_ask_for_pushes_and_its_seventeenth_replaces_its_first() {
+    let mut provider = Provider::new();
+    let visitor = provider.visit(Hello::default());
+    assert!(!provider.serves(visitor, provider.push("a1")));
+
+    for height in 2..=18 {
+        provider.hear(MEMBER, provider.push(&format!("a{height}")));
+    }
+    for (name, pushed) in [("a2", 0), ("a3", 1)] {
+        provider.full_node_reaches(name);
+        assert_eq!(count_slices(&provider.sent), pushed);
+    }
 }
 
 #[test]

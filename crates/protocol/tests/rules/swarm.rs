@@ -21,10 +21,16 @@ struct Leaf {
     sent: Vec<(PeerId, Message)>,
     /// Requests for bundles are left to the test.
     by_hand: bool,
+    /// What its provider grants it.
+    admission: Admission,
 }
 
 impl Leaf {
     fn new(role: Role) -> Self {
+        Self::with_provider(role, Admission::Visitor)
+    }
+
+    fn with_provider(role: Role, admission: Admission) -> Self {
         let mut blocks = Blocks::new();
         blocks.fork("a", "a20", 20);
         let machine = blocks.machine(role, 1);
@@ -35,6 +41,7 @@ impl Leaf {
             relays: Vec::new(),
             sent: Vec::new(),
             by_hand: false,
+            admission,
         };
         leaf.give(Input::Tick);
         assert_eq!(leaf.relays.len(), 2);
@@ -55,6 +62,38 @@ impl Leaf {
     fn hear_new(&mut self, relay: usize, name: &str) -> Vec<(PeerId, Message)> {
         let block = &self.blocks[name];
         self.hear(relay, Message::Tip { tip: block.id(), headers: vec![*block.header()] })
+    }
+
+    /// Has each relay asked for a stripe of `a1`, the first for the even slices.
+    fn striped() -> Self {
+        let mut leaf = Self::new(Role::Leaf);
+        (0..2).for_each(|relay| drop(leaf.hear_holds(relay, "a0")));
+        for relay in 0..2 {
+            let (block, slices) = (leaf.blocks["a1"].id(), (relay..=u8::MAX).step_by(2).collect());
+            let push = Message::Push { block, slices, outline: true, form: Form::Plain };
+            assert_eq!(
+                leaf.hear_new(relay.into(), "a1"),
+                [(leaf.relays[usize::from(relay)], push)]
+            );
+        }
+        leaf
+    }
+
+    /// A relay gives these slices of `a1`, which prompts nothing.
+    fn hear_slices(&mut self, relay: usize, indices: &[u8]) {
+        let (block, form, bytes) =
+            (self.blocks["a1"].id(), Form::Plain, Bytes::from_static(BUNDLE));
+        for &index in indices {
+            assert_eq!(
+                self.hear(relay, Message::Slice { block, index, form, bytes: bytes.clone() }),
+                []
+            );
+        }
+    }
+
+    fn hear_outline(&mut self, relay: usize) {
+        let (block, bytes) = (self.blocks["a1"].id(), Bytes::from_static(BUNDLE));
+        assert_eq!(self.hear(relay, Message::Outline { block, bytes }), []);
     }
 
     fn catch_up(&mut self) {
@@ -121,7 +160,7 @@ impl Leaf {
                 let (admission, referrals) = match self.relays.contains(&peer) {
                     true => (Admission::Admitted, Vec::new()),
                     false => {
-                        (Admission::Visitor, [1, 2].map(|it| ([11, 0, 0, it], 7413).into()).into())
+                        (self.admission, [1, 2].map(|it| ([11, 0, 0, it], 7413).into()).into())
                     }
                 };
                 welcome(admission, referrals)
@@ -146,11 +185,12 @@ fn a_leaf_gives_a_relay_that_is_far_behind_as_much_history_as_it_fetched_and_no_
     let ask = Message::GetBundle { block: leaf.blocks["a1"].id(), waited_ms: 0 };
     let is_served =
         |sent: Vec<(PeerId, Message)>| matches!(sent[..], [(_, Message::Bundle { .. })]);
-    assert_eq!(leaf.hear_holds(1, "a20"), []);
+    assert_eq!(leaf.hear_holds(1, "a8"), []);
     assert!(!is_served(leaf.hear(1, ask.clone())));
 
     let offer = Message::Holds { from: 1, to: leaf.blocks["a40"].id() };
-    assert_eq!(leaf.hear_holds(1, "a0"), [(leaf.relays[1], offer)]);
+    assert_eq!(leaf.hear_holds(1, "a7"), [(leaf.relays[1], offer)]);
+    assert!(!is_served(leaf.hear(0, ask.clone())));
     assert_eq!((0..30).filter(|_| is_served(leaf.hear(1, ask.clone()))).count(), 30);
 
     // These are all admitted before the first is served.
@@ -161,6 +201,18 @@ fn a_leaf_gives_a_relay_that_is_far_behind_as_much_history_as_it_fetched_and_no_
     leaf.give(Input::Tick);
     let bundles = leaf.sent.iter().filter(|(_, it)| matches!(it, Message::Bundle { .. }));
     assert_eq!((bundles.count(), leaf.sent.len()), (10, 20));
+    assert_eq!(leaf.hear_holds(0, "a0"), []);
+}
+
+#[test]
+fn a_relay_is_offered_history_again_only_once_the_leaf_has_got_far_beyond_its_last_offer() {
+    let mut leaf = Leaf::new(Role::Listener { port: 7413 });
+    leaf.blocks.fork("a", "a40", 40);
+    leaf.catch_up();
+    assert_eq!(leaf.hear_holds(1, "a0").len(), 1);
+    leaf.hear(0, Message::Tip { tip: leaf.blocks["a80"].id(), headers: Vec::new() });
+    let offer = Message::Holds { from: 1, to: leaf.blocks["a73"].id() };
+    assert_eq!(leaf.hear_holds(0, "a80"), [(leaf.relays[1], offer)]);
 }
 
 #[test]
@@ -172,21 +224,10 @@ fn a_node_that_is_told_not_to_relay_offers_no_history() {
 
 #[test]
 fn relays_push_a_stripe_each_and_one_that_is_done_takes_over_from_one_that_sends_nothing() {
-    let mut leaf = Leaf::new(Role::Leaf);
-    let (block, form, bytes) = (leaf.blocks["a1"].id(), Form::Plain, Bytes::from_static(BUNDLE));
-    leaf.hear_holds(0, "a0");
-    leaf.hear_holds(1, "a0");
-    for relay in 0..2 {
-        let slices = (relay as u8..=u8::MAX).step_by(2).collect();
-        let push = Message::Push { block, slices, outline: true, form };
-        assert_eq!(leaf.hear_new(relay, "a1"), [(leaf.relays[relay], push)]);
-    }
-    let slice = |index| Message::Slice { block, index, form, bytes: bytes.clone() };
-    assert_eq!(leaf.hear(0, slice(0)), []);
-    assert_eq!(leaf.hear(0, Message::Outline { block, bytes: bytes.clone() }), []);
-    for index in (2..SLICES as u8).step_by(2) {
-        assert_eq!(leaf.hear(0, slice(index)), []);
-    }
+    let mut leaf = Leaf::striped();
+    leaf.hear_slices(0, &[0]);
+    leaf.hear_outline(0);
+    leaf.hear_slices(0, &[2, 4, 6, 8, 10]);
 
     let (mut asked, mut cancelled) = (SliceSet::EMPTY, SliceSet::EMPTY);
     for (to, message) in leaf.hear_holds(0, "a1") {
@@ -200,6 +241,51 @@ fn relays_push_a_stripe_each_and_one_that_is_done_takes_over_from_one_that_sends
     }
     assert_eq!((asked.len(), asked), (2, cancelled));
     assert!(asked.iter().all(|index| index % 2 == 1));
+}
+
+#[test]
+fn a_relay_takes_over_nothing_while_it_owes_a_slice_or_the_other_owes_few() {
+    for (first, second) in [(&[0, 2, 4, 6, 8][..], &[][..]), (&[0, 2, 4, 6, 8, 10], &[1, 3, 5])] {
+        let mut leaf = Leaf::striped();
+        leaf.hear_outline(0);
+        leaf.hear_slices(0, first);
+        leaf.hear_slices(1, second);
+        assert_eq!(leaf.hear_holds(0, "a1"), []);
+    }
+}
+
+#[test]
+fn a_stripe_is_owed_from_when_anyone_offers_the_block_and_a_relay_that_withheld_gets_no_more() {
+    let mut leaf = Leaf::striped();
+    leaf.hear_outline(0);
+    leaf.hear_slices(0, &[0, 2, 4, 6, 8, 10]);
+    leaf.hear_slices(1, &[1, 3, 5, 7, 9]);
+    leaf.wait(Duration::from_secs(1));
+    assert_eq!(leaf.hear_holds(0, "a1"), []);
+    leaf.wait(Duration::from_millis(400));
+    let (block, form, slices) = (leaf.blocks["a1"].id(), Form::Plain, [11].into_iter().collect());
+    let ask = Message::GetSlices { block, slices, outline: false, form };
+    assert_eq!(leaf.sent, [(leaf.relays[0], ask)]);
+
+    leaf.hear(0, Message::Slice { block, index: 11, form, bytes: Bytes::from_static(BUNDLE) });
+    assert_eq!(leaf.machine.stats().applied_height, 1);
+    assert_eq!(leaf.hear_new(1, "a2"), []);
+}
+
+#[test]
+fn no_stripe_is_asked_by_a_relay_or_by_a_providers_member_or_once_slices_are_pulled() {
+    let mut relay = Leaf::new(Role::Listener { port: 7413 });
+    relay.admit_leaf(PeerId::accepted(1));
+    let member = Leaf::with_provider(Role::Leaf, Admission::Admitted);
+    let mut puller = Leaf::new(Role::Leaf);
+    let block = puller.blocks["a1"].id();
+    puller.hear(0, Message::Tip { tip: block, headers: Vec::new() });
+    puller.hear(0, Message::Have { block, slices: SliceSet::first(1) });
+    for mut node in [relay, member, puller] {
+        let last = node.relays.len() - 1;
+        node.hear_holds(last, "a0");
+        assert_eq!(node.hear_new(last, "a1"), []);
+    }
 }
 
 #[test]
@@ -233,6 +319,9 @@ fn a_relay_that_is_catching_up_gets_no_stripe() {
     assert_eq!(leaf.hear_new(1, "a41"), []);
     let sent = leaf.hear_new(0, "a41");
     assert!(matches!(sent[..], [(_, Message::Push { slices: SliceSet::ALL, .. })]), "{sent:?}");
+    // None is left for it when it has caught up.
+    leaf.hear_holds(1, "a40");
+    assert_eq!(leaf.hear_new(1, "a41"), []);
 }
 
 #[test]

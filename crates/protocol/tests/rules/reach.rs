@@ -1,18 +1,13 @@
 //! A node that listens relays only once it has been called, and providers call within limits.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::block::Version;
-use bitcoin::hashes::Hash;
-use ed25519_dalek::SigningKey;
-use kestrel_chain::{BlockHash, Chain, Checkpoint, Header, Params, TxMerkleNode};
-use kestrel_ledger::LedgerHash;
 use kestrel_protocol::limits::{CALL_BACKS, CALL_BACKS_PER_ADDRESS, PROOF_OF_REACH_LASTS};
 use kestrel_protocol::*;
 
-const NETWORK: NetworkId = [7; 32];
+use crate::world::{Blocks, NETWORK, START, at, key, welcome};
+
 const PORT: u16 = 7413;
 
 /// Never reaches a socket.
@@ -31,50 +26,27 @@ struct Rig {
 }
 
 impl Rig {
-    fn new(role: impl FnOnce(SigningKey) -> Role) -> Self {
-        let (params, key) = (Params::simulated(63, 2016), SigningKey::from_bytes(&[1; 32]));
-        let genesis = Chain::from_checkpoint(Checkpoint::genesis(Header {
-            version: Version::TWO,
-            prev_blockhash: BlockHash::all_zeros(),
-            merkle_root: TxMerkleNode::all_zeros(),
-            time: 0,
-            bits: params.limit(),
-            nonce: 0,
-        }));
-        let roster = vec![key.verifying_key()];
-        let rules =
-            Rules { network: NETWORK, params, roster, roster_number: 0, private_addresses: false };
-        let config = Config {
-            rules: Arc::new(rules),
-            role: role(key),
-            upload_rate: 1 << 20,
-            max_inbound: None,
-            seed: [1; 32],
-            blame: Vec::new(),
-        };
-        let ledger = LedgerHash([0; 32]);
-        let resume = Resume { anchor: genesis.clone(), tip: genesis, ledger, held_from: 1 };
-        let now = Now { elapsed: Duration::ZERO, unix: Duration::ZERO };
-        let machine = Machine::new(config, resume, Arc::new(DirectVerifier), now);
-        let (now, callers, dials, closed, relays) = Default::default();
-        let mut rig = Self { machine, now, callers, dials, closed, relays };
+    fn new(role: Role) -> Self {
+        let machine = Blocks::new().machine(role, 1);
+        let (callers, dials, closed, relays) = Default::default();
+        let mut rig = Self { machine, now: START, callers, dials, closed, relays };
         rig.give(Input::Tick);
         rig
     }
 
     fn listener() -> Self {
-        Self::new(|_| Role::Listener { port: PORT })
+        Self::new(Role::Listener { port: PORT })
     }
 
     fn provider() -> Self {
-        let mut rig = Self::new(|key| Role::Provider { id: 0, key: Box::new(key) });
+        let mut rig = Self::new(Role::Provider { id: 0, key: Box::new(key(0)) });
         rig.dials.clear();
         rig
     }
 
     /// Returns the messages that it sends.
     fn give(&mut self, input: Input) -> Vec<Message> {
-        self.machine.handle(Now { elapsed: self.now, unix: self.now }, input);
+        self.machine.handle(at(self.now), input);
         let mut sent = Vec::new();
         while let Some(output) = self.machine.poll() {
             match output {
@@ -93,9 +65,10 @@ impl Rig {
         let &(peer, _) = self.dials.iter().rfind(|(_, to)| *to == target).expect("it dials");
         let sent = self.give(Input::Connected { peer });
         let Some(Message::Hello(hello)) = sent.first() else { panic!("it says {sent:?}") };
-        let (admission, referrals) = (Admission::Admitted, referrals.to_vec());
-        let welcome = Welcome { roster_number: 0, admission, fresh: None, referrals };
-        self.give(Input::Received { peer, message: Message::Welcome(Box::new(welcome)) });
+        self.give(Input::Received {
+            peer,
+            message: welcome(Admission::Admitted, referrals.to_vec()),
+        });
         (peer, hello.reach)
     }
 
