@@ -27,9 +27,20 @@ audit/run test
 for patch in scripts/planted-faults/*.patch; do git apply --check "$patch"; done
 cargo fmt --all --check
 cargo clippy --workspace --all-targets --locked -- -D warnings
-cargo test --workspace --locked
-
-# The page's tests drive the binary that `cargo test` has just built.
 npm ci --no-audit --no-fund
 npm run --silent lint
-npm test --silent
+
+# The page's tests drive the binary that this builds.
+cargo test --workspace --locked --no-run
+if [ "$(nproc 2>/dev/null || echo 1)" -lt 8 ]; then
+  cargo test --workspace --locked
+  npm test --silent
+else
+  # Both mostly wait for networks of their own, so with cores to spare they run side by side.
+  # The page's results wait in the pipe.
+  npm test --silent 2>&1 | {
+    cargo test --workspace --locked </dev/null || status=$?
+    cat
+    exit "${status:-0}"
+  }
+fi
