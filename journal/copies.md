@@ -43,7 +43,8 @@ slow they go on asking for slices. So a block is now new until 6 s after a membe
 | 8 s after it (seeds 2 and 3) | 12.6 to 13.6 s | 99.1 to 99.3% | 389 to 468 | | 50 to 55 |
 
 At 20,000 nodes `slow-laptops` has 16.6 copies, as before. Half of the 59 s was the node's own back-off, so one of its tries now comes
-just after 30 s, in case members keep a block new for that long.
+just after 30 s, in case members keep a block new for that long. With 250 real nodes and 2 providers, one run each side by side on an
+overloaded machine, p99 went from 58 s to 16 s, and the time synced from 57% to 98%.
 
 **The price.** With no good relay, the providers whose ration ends first serve more than their share. A small block is asked for in
 one round, so there the members show nothing: with processors 2,000 times as slow, one had 24 copies and not 19. No run on many

@@ -106,3 +106,9 @@ would have been like that. With a log of 2 GB the same run takes 166 s, against 
 
 The price is disk, on leaves too. A larger cap for relays alone would spare them, but a node learns that it is a relay only after
 it has opened its log, and forgets it at every sleep. That was not built.
+
+## Can the tests fail?
+
+56 changes were made by hand, one at a time, to the code for stripes, pushes, payback and the ration, and to the rules for an unsigned
+heavier branch and a deep tie. The ration's rule tests were new, and caught all of its 15. Of the others, 21 failed no rule test: most
+removed a condition under which a node does nothing, and the tests looked only at what it does. Each now fails one.

@@ -12,7 +12,7 @@ use kestrel_chain::{BlockId, Chain};
 use kestrel_ledger::LedgerHash;
 
 use crate::limits::{
-    DECISIVE_LEAD, DISSENT_AFTER, DOUBT_AFTER, HEARTBEAT, MAX_DISSENTS, MAX_LAG, REPLAY_TAKES,
+    DISSENT_AFTER, DOUBT_AFTER, DOUBTED_BLOCKS, HEARTBEAT, MAX_DISSENTS, MAX_LAG, REPLAY_TAKES,
     SOURCE_SILENCE,
 };
 use crate::outbox::Outbox;
@@ -237,7 +237,7 @@ impl Machine {
                 let on_branch = |tip: &Chain| tip.contains(first);
                 let signers =
                     self.roster.iter().filter(|(_, watch)| watch.tip.iter().any(on_branch));
-                let blocks = blocks_after(branch, fork, 2 * DECISIVE_LEAD as usize);
+                let blocks = blocks_after(branch, fork, DOUBTED_BLOCKS);
                 self.out.event(Event::Doubt {
                     blocks: blocks.into_iter().cloned().collect(),
                     signers: signers.map(|(provider, _)| provider).collect(),

@@ -26,7 +26,7 @@ pub struct Claim {
     /// Its own clock, in Unix milliseconds. It never goes back while it runs, and only answers to
     /// nonces share an instant.
     pub time_ms: u64,
-    /// Blocks on heavier branches that its full node rejects or can't get.
+    /// Blocks that its full node rejects, or has not followed though they have more work.
     pub dissents: Vec<BlockId>,
     pub nonce: Option<Nonce>,
 }

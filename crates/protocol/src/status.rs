@@ -146,7 +146,7 @@ pub struct Stats {
     pub outbound_peers: usize,
     pub inbound_peers: usize,
     pub peers_expelled: u64,
-    /// Bytes of slices, outlines and bundles of the newest few blocks.
+    /// Bytes of slices and bundles of the newest few blocks.
     pub fresh_bytes_sent: u64,
     /// Bytes of older bundles.
     pub history_bytes_sent: u64,

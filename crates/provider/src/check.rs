@@ -95,7 +95,7 @@ fn check_address(findings: &mut Findings, network: &Network, listed: &Provider) 
         Ok(_) => findings.add(
             "address",
             Grade::Warning,
-            "it answers there, but signs nothing until it is synced",
+            "it answers there, but signs nothing until it has its full node's tip",
         ),
         Err(error) => {
             let message = format!(

@@ -9,7 +9,7 @@ use kestrel_node::{Handle, Mail, Mailbox, Setup, blocking};
 use kestrel_protocol::{Callee, Event, ProviderId, Service};
 use tokio::task::JoinSet;
 
-use crate::limits::{MAX_DOUBTED_BLOCKS, SERVED_BLOCK_DEPTH};
+use crate::limits::SERVED_BLOCK_DEPTH;
 use crate::{BaseNode, RpcError, Submitted};
 
 pub fn attach(setup: &mut Setup, base: BaseNode) {
@@ -53,7 +53,7 @@ impl Judge {
     /// If a block can't be had, this does nothing, and the machine dissents when its own time is up.
     async fn settle(&self, blocks: &[Chain], signers: &[ProviderId]) -> Result<(), RpcError> {
         let mut taken = Vec::new();
-        for block in blocks.iter().take(MAX_DOUBTED_BLOCKS).map(Chain::id) {
+        for block in blocks.iter().map(Chain::id) {
             if self.is_followed(block).await? {
                 continue;
             }

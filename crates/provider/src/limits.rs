@@ -11,8 +11,6 @@ pub const MAX_REPLY_BYTES: u64 = 32 << 20;
 
 /// Blocks fetched at once. With the long poll, this fills the four RPC threads that older full nodes have.
 pub const PARALLEL_FETCHES: usize = 3;
-/// Blocks of one doubted branch that are fetched and submitted.
-pub const MAX_DOUBTED_BLOCKS: usize = 16;
 /// Other providers get whole blocks only this close to the tip.
 pub const SERVED_BLOCK_DEPTH: i64 = 100;
 

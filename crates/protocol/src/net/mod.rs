@@ -14,5 +14,4 @@ pub(crate) mod payback;
 pub(crate) mod peer;
 pub(crate) mod ration;
 pub(crate) mod reach;
-
 pub(crate) mod upload;

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::balance::PeerLoad;
-
 use super::feeds::PeerFeed;
 use super::ration::PeerRation;
 use super::upload::PeerUpload;
@@ -95,7 +94,6 @@ pub(crate) struct Peer {
     pub load: PeerLoad,
     pub feed: PeerFeed,
     pub headers: PeerHeaders,
-
     pub upload: PeerUpload,
     pub ration: PeerRation,
 }
@@ -123,7 +121,6 @@ impl Peer {
             load: PeerLoad::default(),
             feed: PeerFeed::default(),
             headers: PeerHeaders::default(),
-
             upload: PeerUpload::default(),
             ration: PeerRation::default(),
         })
@@ -316,7 +313,6 @@ impl Machine {
         if self.calls.is_calling(id) {
             self.alarms.calls.ring();
         }
-
         self.forget_uploads(id, &peer);
     }
 }
