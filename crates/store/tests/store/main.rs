@@ -2,6 +2,7 @@
 
 mod bundle_log;
 mod damage;
+mod format;
 mod journal;
 mod power;
 mod release;

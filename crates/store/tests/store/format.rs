@@ -1,0 +1,52 @@
+//! The bytes of a table are fixed: releases are pinned by them, and older folders must open.
+
+use std::sync::Arc;
+
+use bitcoin::hashes::Hash;
+use kestrel_chain::{Header, OutPoint, Txid};
+use kestrel_ledger::{Delta, Entry, Owner, Tokens};
+use kestrel_store::{Disk, Limits, MemoryDisk, Store};
+
+use crate::world::{SMALL, World, names, release_of};
+
+const TABLE_HASH: &str = "94b4f2d8acb6fc77aec59c1abdef4208170e3abcd137ef77843177d06b102018";
+const PIN: &str = "ac92ab4255463c43b7bd7a96c216aa76ac249a5f732195293f7e6ce31f1d0031";
+
+/// Each block replaces every third entry with two, among 300 owners. Nothing here is random.
+fn twenty_blocks(limits: Limits, disk: &MemoryDisk) -> Store {
+    let world = World::new(1, limits);
+    let mut store = Store::open(Arc::new(disk.clone()), world.options.clone()).unwrap();
+    let mut live = Vec::from_iter(world.options.genesis.entries());
+    for _ in 0..20 {
+        let (mut delta, mut turn) = (Delta::default(), (0..3).cycle());
+        delta.spent.extend(live.extract_if(.., |_| turn.next() == Some(0)));
+        for (outpoint, entry) in &delta.spent {
+            let txid = Txid::hash(outpoint.to_string().as_bytes());
+            let half = entry.amount.0 / 2;
+            for (vout, amount) in [(0, half), (1, entry.amount.0 - half)] {
+                let number = (u16::from(txid[0]) + 45 * vout).to_le_bytes();
+                let owner = Owner::from_script(&[&[0, 20], &number.repeat(10)[..]].concat());
+                let entry = Entry::new(Tokens(amount), owner.unwrap());
+                delta.created.push((OutPoint::new(txid, vout.into()), entry));
+            }
+        }
+        live.extend(&delta.created);
+        let tip = store.chain();
+        let header = Header { prev_blockhash: tip.hash(), ..*tip.header() };
+        store.commit(&tip.extend_trusted(store.params(), &header).unwrap(), delta).unwrap();
+        store.run_tasks().unwrap();
+    }
+    store
+}
+
+#[test]
+fn tables_and_releases_keep_the_bytes_of_version_1() {
+    for overlay_changes in [1, 500, usize::MAX / 2] {
+        let disk = MemoryDisk::new();
+        let store = twenty_blocks(Limits { overlay_changes, ..SMALL }, &disk);
+        let newest = disk.map(&names(&disk).pop().unwrap()).unwrap();
+        let found =
+            (Txid::hash(&newest).to_string(), release_of(store.view()).unwrap().0.to_string());
+        assert_eq!(found, (TABLE_HASH.into(), PIN.into()), "runs of {overlay_changes}");
+    }
+}
