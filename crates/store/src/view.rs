@@ -105,7 +105,7 @@ impl LedgerView {
     pub fn for_each_entry(&self, mut visit: impl FnMut(OutPoint, Entry)) -> Result<()> {
         let mut rows = Merge::<Row>::new(&self.tables()?, None)?;
         while let Some((row, table)) = rows.next()? {
-            visit(row.outpoint(), table.decode(&row)?);
+            visit(row.outpoint(), table.decode(row)?);
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ use crate::error::Result;
 
 /// Few enough that the lines fetched in one step are still in the cache for the next.
 pub const BATCH: usize = 256;
+const WORD_BITS: usize = u64::BITS as usize;
 
 /// Outpoints that no layer has mentioned so far.
 pub struct Batch<'a> {
@@ -54,18 +55,27 @@ impl<'a> Batch<'a> {
         if index.is_empty() {
             return Ok(());
         }
-        let number = |key| Bucket::number(key, index.len());
-        black_box(self.open.iter().fold(0, |sum, &(key, _)| sum ^ index[number(key)].count));
+        let bucket = |key| &index[Bucket::number(key, index.len())];
+        black_box(self.open.iter().fold(0, |sum, &(key, _)| sum ^ bucket(key).count));
+        if !table.pages.is_checked(table.section(Section::RowIndex)) {
+            self.open.iter().try_for_each(|&(key, _)| table.ensure(bucket(key)))?;
+        }
 
+        // Most keys are absent, and a bit for each passes over those with no branch.
+        let mut possible = [0u64; BATCH / WORD_BITS];
+        for (bits, keys) in possible.iter_mut().zip(self.open.chunks(WORD_BITS)) {
+            let may_have = keys.iter().map(|&(key, _)| bucket(key).may_have(key));
+            *bits = may_have.rfold(0, |bits, bit| bits << 1 | u64::from(bit));
+        }
         // The likely hits: a position in `open`, and the row to look at first.
         let (mut likely, mut count) = ([(0, 0); BATCH], 0);
-        for (place, &(key, _)) in self.open.iter().enumerate() {
-            let bucket = &index[number(key)];
-            table.ensure(bucket)?;
-            let matches = bucket.matches(key);
-            likely[count] =
-                (place, bucket.first.get() as usize + matches.trailing_zeros() as usize / 8);
-            count += usize::from(matches != 0 || bucket.is_crowded());
+        for (mut bits, first) in possible.into_iter().zip((0..).step_by(WORD_BITS)) {
+            while bits != 0 {
+                let place = first + bits.trailing_zeros() as usize;
+                let (key, _) = self.open[place];
+                likely[count] = (place, bucket(key).likeliest(key));
+                (bits, count) = (bits & (bits - 1), count + 1);
+            }
         }
         let rows = table.unchecked::<Row>(Section::Rows);
         let likely_rows = likely[..count].iter().filter_map(|&(_, row)| rows.get(row));

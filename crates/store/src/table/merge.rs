@@ -12,6 +12,8 @@ pub struct Merge<'a, R> {
     cursors: Vec<Cursor<'a, R>>,
     /// The key of each cursor's next record, side by side so that finding the least is quick.
     keys: Vec<u64>,
+    /// The last fact that several tables had.
+    total: R,
 }
 
 /// Never empty: a cursor that runs out is removed.
@@ -24,6 +26,7 @@ struct Cursor<'a, R> {
 
 impl<'a, R: Record> Cursor<'a, R> {
     /// Checks the records in the next few pages. Returns false at the table's end.
+    #[inline(never)]
     fn refill(&mut self, pages: usize) -> Result<bool> {
         let start = self.table.section(R::SECTION).start + self.next * size_of::<R>();
         let bytes = (start + size_of::<R>()).next_multiple_of(PAGE_BYTES)
@@ -39,7 +42,7 @@ impl<'a, R: Record> Cursor<'a, R> {
 impl<'a, R: Record> Merge<'a, R> {
     /// Starts at the first record that is not before `from`.
     pub fn new(tables: &[&'a Table], from: Option<&R>) -> Result<Self> {
-        let mut merge = Merge { cursors: Vec::new(), keys: Vec::new() };
+        let mut merge = Merge { cursors: Vec::new(), keys: Vec::new(), total: R::new_zeroed() };
         for &table in tables {
             let all = 0..table.count::<R>(R::SECTION);
             let seek = |from| {
@@ -56,7 +59,7 @@ impl<'a, R: Record> Merge<'a, R> {
 
     /// The next fact whose weights don't cancel, and a table that it came from.
     #[inline]
-    pub fn next(&mut self) -> Result<Option<(R, &'a Table)>> {
+    pub fn next(&mut self) -> Result<Option<(&R, &'a Table)>> {
         while !self.keys.is_empty() {
             let (mut least, mut least_key, mut tied) = (0, self.keys[0], false);
             for (at, &key) in self.keys.iter().enumerate().skip(1) {
@@ -68,37 +71,38 @@ impl<'a, R: Record> Merge<'a, R> {
             if !tied {
                 return Ok(Some((self.take(least)?, table)));
             }
-            let total = self.take_tied(least, least_key)?;
-            if !total.is_void() {
-                return Ok(Some((total, table)));
+            self.take_tied(least, least_key)?;
+            if !self.total.is_void() {
+                return Ok(Some((&self.total, table)));
             }
         }
         Ok(None)
     }
 
-    /// Takes the least fact with this key from every cursor that has it. `first` is the first with the key.
-    fn take_tied(&mut self, first: usize, key: u64) -> Result<R> {
-        let mut least = self.cursors[first].checked[0];
-        let mut holder = first;
+    /// Makes `total` of the least fact with this key, from every cursor that has it. `first` is the
+    /// first with the key.
+    fn take_tied(&mut self, first: usize, key: u64) -> Result<()> {
+        let (mut least, mut holder): (&'a R, _) = (&self.cursors[first].checked[0], first);
         for at in first + 1..self.keys.len() {
             if self.keys[at] == key && self.cursors[at].checked[0].fact() < least.fact() {
-                (least, holder) = (self.cursors[at].checked[0], at);
+                (least, holder) = (&self.cursors[at].checked[0], at);
             }
         }
+        self.total = *least;
         // Backwards, because taking a cursor's last record moves the later ones.
         for at in (holder + 1..self.keys.len()).rev() {
             if self.keys[at] == key && self.cursors[at].checked[0].fact() == least.fact() {
-                least.add_weight(&self.take(at)?);
+                let same = self.take(at)?;
+                self.total.add_weight(same);
             }
         }
-        self.take(holder)?;
-        Ok(least)
+        self.take(holder).map(drop)
     }
 
-    #[inline]
-    fn take(&mut self, at: usize) -> Result<R> {
+    #[inline(always)]
+    fn take(&mut self, at: usize) -> Result<&'a R> {
         let cursor = &mut self.cursors[at];
-        let record = cursor.checked[0];
+        let record = &cursor.checked[0];
         cursor.checked = &cursor.checked[1..];
         if !cursor.checked.is_empty() || cursor.refill(READ_AHEAD_PAGES)? {
             self.keys[at] = cursor.checked[0].key();

@@ -5,6 +5,7 @@ mod lookup;
 mod merge;
 mod pages;
 mod record;
+mod sort;
 mod write;
 
 use std::ops::Range;

@@ -218,12 +218,17 @@ impl Pages {
     #[inline(always)]
     pub fn check(&self, range: Range<usize>, check: Check) -> Result<()> {
         let Some(seal) = &self.seal else { return Ok(()) };
-        let pages = range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES);
+        let pages = pages_under(range);
         let short = check == Check::Once && (1..=2).contains(&pages.len());
         if short && seal.checked_body.get(pages.start) && seal.checked_body.get(pages.end - 1) {
             return Ok(());
         }
         self.check_pages(seal, pages, check)
+    }
+
+    /// Whether [`Check::Once`] has nothing left to do under a range that lies in the body.
+    pub fn is_checked(&self, range: Range<usize>) -> bool {
+        self.seal.as_ref().is_none_or(|seal| seal.checked_body.all(pages_under(range)))
     }
 
     #[inline(never)]
@@ -258,6 +263,11 @@ impl Pages {
     }
 }
 
+#[inline]
+fn pages_under(bytes: Range<usize>) -> Range<usize> {
+    bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES)
+}
+
 fn nth_page(region: &[u8], page: usize) -> &[u8] {
     region.chunks(PAGE_BYTES).nth(page).unwrap_or_default()
 }
@@ -274,7 +284,32 @@ impl Bits {
         self.0[bit / 64].load(Relaxed) >> (bit % 64) & 1 == 1
     }
 
+    fn all(&self, bits: Range<usize>) -> bool {
+        let is_full = |word: &AtomicU64| word.load(Relaxed) == u64::MAX;
+        let mut bit = bits.start;
+        while bit < bits.end && self.get(bit) {
+            bit += if bit.is_multiple_of(64) && is_full(&self.0[bit / 64]) { 64 } else { 1 };
+        }
+        bit >= bits.end
+    }
+
     fn set(&self, bit: usize) {
         self.0[bit / 64].fetch_or(1 << (bit % 64), Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_range_of_bits_is_all_set_unless_it_has_the_gap() {
+        for gap in [0, 1, 63, 64, 100, 127, 128, 199] {
+            let bits = Bits::new(200);
+            (0..200).filter(|&bit| bit != gap).for_each(|bit| bits.set(bit));
+            for range in (0..=200).flat_map(|start| (start..=200).map(move |end| start..end)) {
+                assert_eq!(bits.all(range.clone()), !range.contains(&gap), "{range:?}");
+            }
+        }
     }
 }

@@ -31,10 +31,8 @@ pub trait Record: FromBytes + IntoBytes + Immutable + Unaligned + Copy + 'static
     /// The weight is this many bytes at the record's end.
     const WEIGHT_BYTES: usize;
 
-    /// What a row's creation or spending means for this section.
-    fn of(row: &Row) -> Self;
-    /// That record's key.
-    fn key_of(row: &Row) -> u64;
+    /// What a row's creation or spending means for this section. `key` is that record's.
+    fn of(key: u64, row: &Row) -> Self;
 
     /// Evenly spread. Records are sorted by it, and then by their fact.
     fn key(&self) -> u64;
@@ -106,6 +104,11 @@ impl Row {
     }
 
     #[inline]
+    pub fn owner_key(&self) -> u64 {
+        owner_key(self.amount_and_owner().1)
+    }
+
+    #[inline]
     fn sum(entry: &[u8; Entry::BYTES]) -> u32 {
         twox_hash::XxHash3_64::oneshot(entry) as u32
     }
@@ -132,13 +135,8 @@ impl Record for Row {
     const WEIGHT_BYTES: usize = 1;
 
     #[inline]
-    fn of(row: &Row) -> Row {
+    fn of(_: u64, row: &Row) -> Row {
         *row
-    }
-
-    #[inline]
-    fn key_of(row: &Row) -> u64 {
-        row.key()
     }
 
     #[inline]
@@ -168,14 +166,9 @@ impl Record for Balance {
     const WEIGHT_BYTES: usize = 8;
 
     #[inline]
-    fn of(row: &Row) -> Balance {
+    fn of(_: u64, row: &Row) -> Balance {
         let (amount, owner) = row.amount_and_owner();
         Balance { owner: *owner, change: amount.wrapping_mul(row.weight.into()).into() }
-    }
-
-    #[inline]
-    fn key_of(row: &Row) -> u64 {
-        owner_key(row.amount_and_owner().1)
     }
 
     #[inline]
@@ -217,14 +210,8 @@ impl Record for Posting {
     const WEIGHT_BYTES: usize = 1;
 
     #[inline]
-    fn of(row: &Row) -> Posting {
-        let (owner_key, entry_key) = (Posting::key_of(row).into(), row.key().into());
-        Posting { owner_key, entry_key, weight: row.weight }
-    }
-
-    #[inline]
-    fn key_of(row: &Row) -> u64 {
-        Balance::key_of(row)
+    fn of(key: u64, row: &Row) -> Posting {
+        Posting { owner_key: key.into(), entry_key: row.key().into(), weight: row.weight }
     }
 
     #[inline]
@@ -269,6 +256,24 @@ impl Bucket {
     #[inline]
     pub fn is_crowded(&self) -> bool {
         usize::from(self.count) > Bucket::TAGS
+    }
+
+    /// False only if no record here has this key.
+    #[inline]
+    pub fn may_have(&self, key: u64) -> bool {
+        // Without an early exit, the compiler compares the tags as a vector.
+        let bytes: [u8; size_of::<Bucket>()] = zerocopy::transmute!(*self);
+        let is_tag = |at| at >= std::mem::offset_of!(Bucket, tags);
+        let has_tag = (0..bytes.len())
+            .fold(false, |any, at| any | is_tag(at) & (bytes[at] == Bucket::tag(key)));
+        has_tag | self.is_crowded()
+    }
+
+    /// The position of the first record with this key's tag, or else of the first without a tag.
+    #[inline]
+    pub fn likeliest(&self, key: u64) -> usize {
+        self.first.get() as usize
+            + (self.matches(key).trailing_zeros() as usize / 8).min(Bucket::TAGS)
     }
 
     /// Bit `8 * n + 7` is set if record `n` has this key's tag, and seldom otherwise.

@@ -1,16 +1,15 @@
 //! Writing a table, in a fixed amount of memory however large it is.
 
-use std::hint::black_box;
 use std::ops::Range;
 
+use bitcoin::consensus::serialize;
 use bytes::Bytes;
 use kestrel_chain::Header;
 use zerocopy::IntoBytes;
 
 use super::record::{Balance, Bucket, Indexed, SECTIONS, Section};
-use super::{
-    BATCH, Check, Contents, Footer, Merge, Pages, Posting, Record, Row, Span, SumKind, Table,
-};
+use super::sort::{Keyed, add_totals, for_each_key};
+use super::{Check, Contents, Footer, Merge, Pages, Posting, Record, Row, Span, SumKind, Table};
 use crate::disk::{Appender, Disk};
 use crate::error::{During, Result};
 use crate::limits::{HUGE_PAGE_BYTES, PIECE_BYTES};
@@ -90,54 +89,110 @@ impl<'a> Writer<'a> {
     }
 
     fn write_body(&mut self, span: &Span, source: &Source) -> Result<Contents> {
-        let row_keys = self.write_records::<Row>(source)?;
-        let balance_keys = self.write_records::<Balance>(source)?;
-        self.write_records::<Posting>(source)?;
-        self.write_section(Section::Headers, |writer| writer.write_headers(source))?;
-        // Aligned, so that no bucket straddles two cache lines.
-        let padding = self.position().next_multiple_of(size_of::<Bucket>()) - self.position();
-        self.write(&[0; size_of::<Bucket>()][..padding])?;
-        if let Source::Blocks(_) = source {
-            self.write_index::<Row>(row_keys.into_iter())?;
-            self.write_index::<Balance>(balance_keys.into_iter())?;
-        } else {
-            let written = self.read_back()?;
-            self.write_index::<Row>(written.keys::<Row>(&self.sections))?;
-            self.write_index::<Balance>(written.keys::<Balance>(&self.sections))?;
+        match source {
+            Source::Blocks(blocks) => self.write_blocks(blocks)?,
+            Source::Tables(tables) => match tables[..] {
+                [only] => self.write_copy(only)?,
+                _ => self.write_merged(tables)?,
+            },
         }
         let sections = self.sections.clone().map(|range| (range.start as u64, range.len() as u64));
         Ok(Contents { span: span.clone(), sections })
     }
 
-    /// Returns the records' keys if the source is blocks. Tables can be too large to keep them.
-    fn write_records<R: Record>(&mut self, source: &Source) -> Result<Vec<u64>> {
-        let mut keys = Vec::new();
-        self.write_section(R::SECTION, |writer| match source {
-            Source::Blocks(blocks) => sum_in_order(blocks, |key, total: &R| {
-                keys.push(key);
-                writer.write(total.as_bytes())
-            }),
-            Source::Tables(tables) => {
-                let mut merge = Merge::<R>::new(tables, None)?;
-                while let Some((total, _)) = merge.next()? {
-                    writer.write(total.as_bytes())?;
+    fn write_blocks(&mut self, blocks: &[(&Header, &[Row])]) -> Result<()> {
+        let count = blocks.iter().map(|(_, rows)| rows.len()).sum();
+        let keyed = |key: fn(&Row) -> u64| {
+            let mut keyed = Vec::with_capacity(count);
+            blocks
+                .iter()
+                .for_each(|(_, rows)| keyed.extend(rows.iter().map(|row| (key(row), row))));
+            keyed
+        };
+        let row_keys = self.write_sorted::<Row>(keyed(Row::key), |_| ())?;
+        // Postings have the order of balances, so one sort serves both.
+        let mut postings = Vec::<Posting>::new();
+        let balance_keys = self.write_sorted::<Balance>(keyed(Row::owner_key), |tied| {
+            postings.reserve_exact(count - postings.len());
+            add_totals(tied, &mut postings)
+        })?;
+        self.write_section(Section::Postings, |writer| writer.write(postings.as_bytes()))?;
+        self.write_section(Section::Headers, |writer| {
+            blocks.iter().try_for_each(|(header, _)| writer.write(&serialize(header)))
+        })?;
+        self.write_indexes(row_keys.into_iter(), balance_keys.into_iter())
+    }
+
+    /// Returns the records' keys. `also` sees the rows of each key.
+    fn write_sorted<R: Record>(
+        &mut self,
+        rows: Vec<Keyed>,
+        mut also: impl FnMut(&[Keyed]),
+    ) -> Result<Vec<u64>> {
+        let (mut keys, mut totals) = (Vec::new(), Vec::<R>::new());
+        self.write_section(R::SECTION, |writer| {
+            for_each_key(rows, |tied| {
+                also(tied);
+                let (key, first) = tied[0];
+                if tied.len() == 1 {
+                    keys.push(key);
+                    return writer.write(R::of(key, first).as_bytes());
                 }
-                Ok(())
-            }
+                totals.clear();
+                add_totals(tied, &mut totals);
+                totals.iter().try_for_each(|total| {
+                    keys.push(key);
+                    writer.write(total.as_bytes())
+                })
+            })
         })?;
         Ok(keys)
     }
 
-    fn write_headers(&mut self, source: &Source) -> Result<()> {
-        match source {
-            Source::Blocks(blocks) => blocks
-                .iter()
-                .try_for_each(|(header, _)| self.write(&bitcoin::consensus::serialize(header))),
-            Source::Tables(tables) => tables.iter().try_for_each(|table| {
-                let headers = table.pages.read(table.section(Section::Headers), Check::Always)?;
-                headers.chunks(PIECE_BYTES).try_for_each(|piece| self.write(piece))
-            }),
-        }
+    /// A table's bytes depend only on what it holds, so one table merges into itself.
+    fn write_copy(&mut self, table: &Table) -> Result<()> {
+        self.sections = table.contents.sections.map(|(at, len)| at as usize..(at + len) as usize);
+        self.write_from(table, 0..table.pages.body_bytes())
+    }
+
+    fn write_from(&mut self, table: &Table, bytes: Range<usize>) -> Result<()> {
+        bytes.clone().step_by(PIECE_BYTES).try_for_each(|start| {
+            self.write(table.pages.read(start..bytes.end.min(start + PIECE_BYTES), Check::Always)?)
+        })
+    }
+
+    fn write_merged(&mut self, tables: &[&Table]) -> Result<()> {
+        self.write_records::<Row>(tables)?;
+        self.write_records::<Balance>(tables)?;
+        self.write_records::<Posting>(tables)?;
+        self.write_section(Section::Headers, |writer| {
+            tables.iter().try_for_each(|it| writer.write_from(it, it.section(Section::Headers)))
+        })?;
+        // Tables can be too large to keep their keys in memory.
+        let (written, sections) = (self.read_back()?, self.sections.clone());
+        self.write_indexes(written.keys::<Row>(&sections), written.keys::<Balance>(&sections))
+    }
+
+    fn write_records<R: Record>(&mut self, tables: &[&Table]) -> Result<()> {
+        self.write_section(R::SECTION, |writer| {
+            let mut merge = Merge::<R>::new(tables, None)?;
+            while let Some((total, _)) = merge.next()? {
+                writer.write(total.as_bytes())?;
+            }
+            Ok(())
+        })
+    }
+
+    fn write_indexes(
+        &mut self,
+        row_keys: impl ExactSizeIterator<Item = u64>,
+        balance_keys: impl ExactSizeIterator<Item = u64>,
+    ) -> Result<()> {
+        // Aligned, so that no bucket straddles two cache lines.
+        let padding = self.position().next_multiple_of(size_of::<Bucket>()) - self.position();
+        self.write(&[0; size_of::<Bucket>()][..padding])?;
+        self.write_index::<Row>(row_keys)?;
+        self.write_index::<Balance>(balance_keys)
     }
 
     /// The number of buckets depends on how many records survived the merge, so indexes are made
@@ -192,7 +247,7 @@ impl<'a> Writer<'a> {
         self.flushed_bytes + self.pending.len()
     }
 
-    #[inline]
+    #[inline(always)]
     fn write(&mut self, bytes: &[u8]) -> Result<()> {
         if self.pending.len() + bytes.len() >= self.write_bytes && self.sink.is_some() {
             return self.write_out(bytes);
@@ -202,13 +257,15 @@ impl<'a> Writer<'a> {
     }
 
     #[cold]
-    fn write_out(&mut self, bytes: &[u8]) -> Result<()> {
-        let (head, tail) = bytes.split_at(self.write_bytes - self.pending.len());
-        self.pending.extend_from_slice(head);
-        self.sink.as_mut().map_or(Ok(()), |sink| sink.write(&self.pending))?;
-        self.flushed_bytes += self.write_bytes;
-        self.pending.clear();
-        self.write(tail)
+    fn write_out(&mut self, mut bytes: &[u8]) -> Result<()> {
+        while let Some(head) = bytes.split_off(..self.write_bytes - self.pending.len()) {
+            self.pending.extend_from_slice(head);
+            self.sink.as_mut().map_or(Ok(()), |sink| sink.write(&self.pending))?;
+            self.flushed_bytes += self.write_bytes;
+            self.pending.clear();
+        }
+        self.pending.extend_from_slice(bytes);
+        Ok(())
     }
 }
 
@@ -237,66 +294,4 @@ impl Written {
             record.key()
         })
     }
-}
-
-/// Visits, in order, the total of each fact that does not cancel.
-fn sum_in_order<R: Record>(
-    blocks: &[(&Header, &[Row])],
-    mut visit: impl FnMut(u64, &R) -> Result<()>,
-) -> Result<()> {
-    // Only keys and references are sorted, which is quick and takes a fraction of the memory.
-    let mut order = Vec::with_capacity(blocks.iter().map(|(_, rows)| rows.len()).sum());
-    for (_, rows) in blocks {
-        order.extend(rows.iter().map(|row| (R::key_of(row), row)));
-    }
-    let order = sorted_by_even_key(order, |&(key, _)| key);
-    let record = |&(_, row): &(u64, &Row)| R::of(row);
-    let (mut tied, mut done, mut fetched) = (Vec::new(), 0, 0);
-    for run in order.chunk_by(|a, b| a.0 == b.0) {
-        if done >= fetched {
-            // The changes lie all over memory. Reading a batch at once overlaps the cache misses.
-            fetched = order.len().min(done + BATCH);
-            black_box(order[done..fetched].iter().fold(0, |sum, (_, row)| sum ^ row.touch()));
-        }
-        done += run.len();
-        if let [only] = run {
-            visit(only.0, &record(only))?;
-            continue;
-        }
-        tied.clear();
-        tied.extend(run.iter().map(record));
-        tied.sort_unstable_by(|a, b| a.fact().cmp(b.fact()));
-        for same in tied.chunk_by(|a, b| a.fact() == b.fact()) {
-            let mut total = same[0];
-            same[1..].iter().for_each(|other| total.add_weight(other));
-            if !total.is_void() {
-                visit(run[0].0, &total)?;
-            }
-        }
-    }
-    Ok(())
-}
-
-/// Keys are hashes, so dealing by their top bits leaves about one item in each pile. Piles that are
-/// larger, by chance or by design, are sorted as usual.
-fn sorted_by_even_key<T: Copy>(items: Vec<T>, key: impl Fn(&T) -> u64) -> Vec<T> {
-    let pile = |item: &T| Bucket::number(key(item), items.len());
-    let mut starts = vec![0u32; items.len()];
-    items.iter().for_each(|item| starts[pile(item)] += 1);
-    starts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-    let mut sorted = items.clone();
-    for item in &items {
-        let next = &mut starts[pile(item)];
-        sorted[*next as usize] = *item;
-        *next += 1;
-    }
-    // Each start has moved on to its pile's end.
-    starts.iter().fold(0, |start, &end| {
-        match &mut sorted[start..end as usize] {
-            [] | [_] => {}
-            pile => pile.sort_unstable_by_key(&key),
-        }
-        end as usize
-    });
-    sorted
 }

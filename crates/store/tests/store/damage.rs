@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use kestrel_chain::Chain;
+use kestrel_ledger::View;
 use kestrel_store::{Appender, Disk, Error, FileInfo, Folder, Limits, MemoryDisk};
 use kestrel_store::{Store, replace_file};
 
@@ -231,4 +232,28 @@ fn a_misread_row_of_a_mapped_block_is_never_served_or_saved() {
         world.follow(&mut store, &main);
         world.check(store.view()).unwrap();
     }
+}
+
+#[test]
+fn replay_never_takes_a_damaged_index_for_an_absent_entry() {
+    let (mut world, whole) = (World::new(4, SMALL), MemoryDisk::new());
+    world.load = 8000;
+    let main = world.grow(&world.genesis(), 40);
+    let name = world.ship(&main, &whole).file_name();
+    let ledger = &world.block(main.id()).ledger;
+    // The index takes 16 bytes for every 5 entries, and only a few pages follow it.
+    let (size, index_bytes) = (whole.map(&name).unwrap().len(), ledger.len() / 5 * 16);
+    let mut refused = 0;
+    for at in (size - 2 * index_bytes..size - 4096).step_by(4096) {
+        let disk = whole.fork();
+        disk.damage(&name, |bytes| bytes[at..][..256].fill(0)).unwrap();
+        let store = world.open(&disk);
+        for (outpoint, entry) in ledger.iter().filter(|_| store.release().is_some()) {
+            match store.read(|view| view.entry(outpoint)) {
+                Ok(found) => assert_eq!(found, Some(*entry), "byte {at}"),
+                Err(_) => refused += 1,
+            }
+        }
+    }
+    assert!(refused > ledger.len() / 2, "only {refused} reads met the damage");
 }
