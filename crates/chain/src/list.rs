@@ -10,6 +10,10 @@ use crate::{BundleError, MAX_BLOCK_BYTES, SLICE_DEPTH, SLICE_LEAVES, Tx, merkle}
 /// Room for a token transaction, which takes about 250 bytes.
 const USUAL_TX_BYTES: usize = 272;
 
+/// One bit for each leaf of a slice, lowest first.
+pub(crate) type Bits = u128;
+const _: () = assert!(Bits::BITS as usize == SLICE_LEAVES);
+
 /// Whether a transaction with this id must be listed in full.
 #[inline]
 pub fn is_marked(txid: Txid, mark: u8) -> bool {
@@ -88,6 +92,10 @@ impl List {
             self.note_full(tx.outputs_at, true);
         }
         self.ids.push(leaf.id());
+    }
+
+    pub(crate) fn push_bare(&mut self, ids: &[Hash]) {
+        self.ids.extend_from_slice(ids);
     }
 
     /// Adds a transaction of a pool, with its bytes if told to `copy`. None if the pool lacks them.
@@ -186,19 +194,20 @@ impl List {
     /// Checks that exactly the coinbase and the marked leaves are in full. `first` is the place of
     /// the list's first leaf in its block.
     fn check_marks(&self, first: usize, mark: u8) -> Result<(), BundleError> {
-        for (position, leaf) in (first as u32..).zip(self.leaves()) {
-            match (position, leaf) {
-                (0, Leaf::Full(tx)) if !tx.bytes.is_empty() && tx.is_coinbase() => {}
-                (0, _) => return Err(BundleError::NoCoinbase),
-                (_, Leaf::Bare(txid)) if is_marked(txid, mark) => {
-                    return Err(BundleError::Hidden { position });
-                }
-                (_, Leaf::Full(tx)) if !is_marked(tx.txid(), mark) => {
-                    return Err(BundleError::Unmarked { position });
-                }
-                _ => {}
+        let marked = self.ids.iter().map(|&id| is_marked(Txid::from_byte_array(id), mark));
+        let mut due = marked.rfold(0, |bits: Bits, bit| bits << 1 | Bits::from(bit));
+        if first == 0 {
+            match self.leaves().next() {
+                Some(Leaf::Full(tx)) if !tx.bytes.is_empty() && tx.is_coinbase() => due |= 1,
+                _ => return Err(BundleError::NoCoinbase),
             }
         }
-        Ok(())
+        let full = self.full.iter().fold(0, |bits: Bits, full| bits | 1 << full.index);
+        let position = |wrong: Bits| first as u32 + wrong.trailing_zeros();
+        match (due & !full, full & !due) {
+            (0, 0) => Ok(()),
+            (0, unmarked) => Err(BundleError::Unmarked { position: position(unmarked) }),
+            (hidden, _) => Err(BundleError::Hidden { position: position(hidden) }),
+        }
     }
 }

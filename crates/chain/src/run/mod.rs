@@ -7,12 +7,11 @@ mod unpack;
 
 use std::sync::OnceLock;
 
-use bitcoin::Txid;
 use bitcoin::hashes::Hash as _;
 use bytes::Bytes;
 
 use crate::hash::Hash;
-use crate::list::List;
+use crate::list::{Bits, List};
 use crate::pool::ShortId;
 use crate::{BundleError, Leaf, Pool, Reader};
 use pack::Packer;
@@ -47,9 +46,6 @@ pub(crate) enum Pooled<'a> {
     Ids(&'a Pool),
     Whole(&'a Pool),
 }
-
-/// One bit for each leaf of a run, lowest first.
-type Bits = u128;
 
 fn write_bits(out: &mut Vec<u8>, bits: impl Iterator<Item = bool>, count: usize) {
     let bits = bits.enumerate().fold(0, |bits: Bits, (at, bit)| bits | Bits::from(bit) << at);
@@ -117,7 +113,8 @@ pub(crate) fn read(
     let mut list = List::with_capacity(count, full.count_ones() as usize);
     let mut unpacker = Unpacker::new((full & !short).count_ones() as usize);
     let mut last = None;
-    for at in 0..count {
+    while list.len() < count {
+        let at = list.len();
         let is_full = full >> at & 1 == 1;
         if let Some(pool) = pool.filter(|_| short >> at & 1 == 1) {
             let short: &ShortId = reader.array().ok_or(Malformed)?;
@@ -125,12 +122,15 @@ pub(crate) fn read(
             if is_full {
                 list.push_pooled(found, copy).ok_or(Miss)?;
             } else {
-                list.push(Leaf::Bare(Txid::from_byte_array(found.line.id)));
+                list.push_bare(&[found.line.id]);
             }
         } else if is_full {
             unpacker.unpack(reader, &mut list).ok_or(Malformed)?;
         } else {
-            list.push(Leaf::Bare(Txid::from_byte_array(*reader.array().ok_or(Malformed)?)));
+            let in_a_row = (((full | short) >> at).trailing_zeros() as usize).min(count - at);
+            list.push_bare(
+                reader.take(in_a_row * size_of::<Hash>()).ok_or(Malformed)?.as_chunks().0,
+            );
         }
         list.check_size()?;
     }
