@@ -33,7 +33,8 @@ class Block:
     valid: bool
 
 
-Origin = Literal["new", "words", "backup", "old_folder"]
+# The manual promises little of a restore that began too late, so `late_words` is not judged.
+Origin = Literal["new", "words", "late_words", "backup", "old_folder"]
 
 
 @dataclass
@@ -49,7 +50,7 @@ class Wallet:
 What = Literal[
     "start", "up", "stop", "kill", "power_cut", "died", "down", "pause", "frozen", "resume",
     "damage", "wipe", "new_folder", "damage_wallet", "fill_disk", "free_disk", "clock",
-    "cut", "heal", "lie", "honest", "lose_full_node", "regain_full_node",
+    "cut", "heal", "lie", "honest", "lose_full_node", "hang_full_node", "regain_full_node",
 ]  # fmt: skip
 
 

@@ -47,6 +47,7 @@ class Story:
         self._order()
         self._fail()
         self._look()
+        self._restore()
 
     def item(self, call: str, number: int) -> Json:
         return next(item for item in self.calls[call].reply["items"] if item["id"] == number)
@@ -183,6 +184,16 @@ class Story:
         for host in PROVIDERS:
             self.change(300, host, "kill", "down")
             self.change(400, host, "start", "up")
+
+    def _restore(self) -> None:
+        """Another host gets the wallet from a backup, and has searched the chain by the end."""
+        self.lines.append(record.Wallet(200, "copy", WORDS, "backup"))
+        self.change(200, "copy", "start", "up")
+        info: Json = {"block": self.ids[TIP], "scanned": TIP, "rescanning_from": None, "gaps": []}
+        self.call("copy's search", 210, "/v1/wallet", info).host = "copy"
+        for name, at in (("history", 220), ("wallet", 501)):
+            original = self.calls[name]
+            self.call(f"copy's {name}", at, original.path, original.reply).host = "copy"
 
     def _look(self) -> None:
         tip = self.ids[TIP]

@@ -122,7 +122,11 @@ FORGERIES: dict[str, list[Forgery]] = {
         item(4, block=None),
     ],
     "token_legs_are_right": [item(4, tokens="0"), item(4, kind="sell")],
-    "final_transfers_are_listed": [lose(1), item(5, state="pending")],
+    "final_transfers_are_listed": [
+        lose(1),
+        item(5, state="pending"),
+        lambda story: story.drop("copy's history", 4),
+    ],
     "final_items_stay": [lose(4)],
     "failed_items_moved_nothing": [item(4, state="conflicted"), item(4, state="cancelled")],
     "open_offers_are_in_the_ledger": [
@@ -134,6 +138,9 @@ FORGERIES: dict[str, list[Forgery]] = {
     "acknowledged_orders_survive": [lose(2), lose(4), item(2, to=address(BANK))],
     "offer_texts_survive": [item(3, offer=None)],
     "cancellations_survive": [item(6, state="negotiating")],
+    "backups_revive_no_quotes": [
+        lambda story: story.item("copy's history", 6).update(state="negotiating")
+    ],
     "keys_give_the_same_items": [
         reply("send again", id=8),
         answer("send again", 409, {"code": "key_reused"}),

@@ -77,6 +77,7 @@ class Case:
         self._purses_on = defaultdict(list)
         for purse in self.purses:
             self._purses_on[purse.wallet.host].append(purse)
+        self.purses = [purse for purse in self.purses if purse.wallet.origin != "late_words"]
         for call in self.calls:
             self._file(call)
         for event in of(Event):

@@ -49,6 +49,7 @@ class Life:
             *self._spells(["pause"], ["resume"]),
             *self.full_disk,
             *self.lost_full_node,
+            *self._spells(["hang_full_node"], ["regain_full_node"]),
         ]
 
     def _spells(self, starts: Collection[What], ends: Collection[What]) -> list[Spell]:

@@ -68,16 +68,25 @@ class Acts:
     async def full_node_restarts(self) -> None:
         """It comes back with only the history, and catches up under its provider."""
         spare = self.chain.spare
-        served = [host for host in self.fleet.honest if host.post and host.post.full_node is spare]
-        for host in served:
-            host.note("lose_full_node")
+        self.fleet.on_spare.note("lose_full_node")
         await spare.kill()
         await asyncio.sleep(5)
         await spare.start()
         await spare.hear(self.chain.main)
-        await self.chain.catch_up(spare)
-        for host in served:
-            host.note("regain_full_node")
+        await self._regain_spare()
+
+    async def full_node_hangs(self) -> None:
+        """One node hears only that full node's provider, and nobody lies about the tip."""
+        fleet = self.fleet
+        async with self._providers(), fleet.hermit.turn:
+            for liar in fleet.liars:
+                liar.lie(["corrupt"])
+            fleet.hermit.cut(fleet.listeners, [fleet.on_spare])
+            await asyncio.sleep(10)
+            fleet.on_spare.note("hang_full_node")
+            await self.chain.spare.hang(65)
+            await self._regain_spare()
+            fleet.hermit.heal()
 
     async def new_roster(self) -> None:
         edited, signed = self.world.work / "edited.toml", self.world.work / "roster.toml"
@@ -134,6 +143,10 @@ class Acts:
             await start_all([fleet.anchor, *fleet.liars])
             await asyncio.sleep(70)
             await start_all(fleet.honest)
+
+    async def _regain_spare(self) -> None:
+        await self.chain.catch_up(self.chain.spare)
+        self.fleet.on_spare.note("regain_full_node")
 
     async def _try_to_sell(self, host: Host) -> None:
         """The traders themselves may be busy repeating older orders."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import signal
 from asyncio.subprocess import Process
 
 from ..record import Block, Json
@@ -45,6 +46,12 @@ class FullNode:
     async def kill(self) -> None:
         if self._process:
             await end(self._process)
+
+    async def hang(self, seconds: float) -> None:
+        if self._process:
+            self._process.send_signal(signal.SIGSTOP)
+            await asyncio.sleep(seconds)
+            self._process.send_signal(signal.SIGCONT)
 
     async def call(self, method: str, *params: Json) -> Json:
         _, reply = await fetch(self.port, "/", {"method": method, "params": params}, _LOGIN)

@@ -34,9 +34,13 @@ class Client:
         expect: str | None = None,
         headers: Mapping[str, str] = {},
     ) -> Call:
-        fields = self.authorization() | ({"Idempotency-Key": key} if key else {}) | dict(headers)
+        token = self.authorization()
+        fields = token | ({"Idempotency-Key": key} if key else {}) | dict(headers)
         sent = time.time()
         status, reply = await fetch(self.host.api_port, path, body, fields)
+        if status == 401 and token != self.authorization():
+            # A new folder got its token while the call was on its way.
+            return await self.call(path, body, key=key, expect=expect, headers=headers)
         call = Call(self.host.name, sent, time.time(), path, status, reply, body, key, None, expect)
         return self._noted(call)
 

@@ -20,10 +20,11 @@ class Fleet:
 
         # Random faults spare this one, so that promise 2 applies while they last.
         self.anchor = provider(Post(0, chain.main, archive=True), hooked=False)
+        self.on_spare = provider(Post(2, chain.spare), hooked=False)
         self.honest = [
             self.anchor,
             provider(Post(1, chain.main), hooked=False),
-            provider(Post(2, chain.spare), hooked=False),
+            self.on_spare,
             provider(Post(3, chain.main), hooked=True),
         ]
         self.liars = [provider(Post(i, chain.main, chain.lying), hooked=True) for i in (4, 5, 6)]
@@ -41,6 +42,10 @@ class Fleet:
         self.listeners = [host for host in self.hosts if host.relay]
         # Only the dialling side can hold bytes back, so only these can be cut off for certain.
         self.cuttable = [node for node in self.nodes if node.hooked and not node.relay]
+        # The script cuts this one, and random faults the others.
+        self.hermit = self.cuttable.pop()
+        for node in self.cuttable[::4]:
+            node.use_mobile_line()
         # The rest keep sound ledger files, so that promise 4 applies to them.
         self.damageable = self.providers[1:] + [n for i, n in enumerate(self.nodes) if i % 4 < 2]
 

@@ -15,11 +15,14 @@ from .process import end, is_frozen, spawn, until
 from .world import World, write_key
 
 _PATIENCE_S = 60
-_LINE = {
-    "up_bytes_per_s": 12_500_000,
-    "down_bytes_per_s": 12_500_000,
-    "delay": {"secs": 0, "nanos": 20_000_000},
-}
+
+
+def _line(down_mbit: int, up_mbit: int, delay_ms: int) -> Json:
+    return {
+        "down_bytes_per_s": down_mbit * 125_000,
+        "up_bytes_per_s": up_mbit * 125_000,
+        "delay": {"secs": 0, "nanos": delay_ms * 1_000_000},
+    }
 
 
 @dataclass
@@ -50,7 +53,7 @@ class Host:
         self.awake_since = 0.0
         self._process: Process | None = None
         self._conditions: Json = {
-            "speed": _LINE,
+            "speed": _line(100, 100, 20),
             "unreachable": [],
             "clock_offset_s": 0,
             "disk_full": False,
@@ -120,6 +123,9 @@ class Host:
         self.awake_since = time.time()
         if self._process and self._process.returncode is None:
             self._process.send_signal(signal.SIGCONT)
+
+    def use_mobile_line(self) -> None:
+        self._set(speed=_line(5, 1, 150))
 
     def set_clock(self, offset_s: int) -> None:
         self.note("clock", [str(offset_s)])

@@ -11,6 +11,9 @@ from .process import PASSPHRASE, until
 from .watch import follow_events
 
 _SECRET = {"passphrase": PASSPHRASE, "kdf_memory_mib": 8}
+_PATIENCE_S = 240
+# Just after the wallets are first paid.
+_LATE_HEIGHTS = (166, 190)
 
 
 class Owner:
@@ -19,7 +22,8 @@ class Owner:
         self.words = ""
         self._tasks = tasks
         self._events: asyncio.Task[None] | None = None
-        self._backup: str | None = None
+        self._dice = host.world.dice(f"owner {host.name}")
+        self._backups: list[str] = []
         self._saved_folder = host.folder.with_suffix(".saved")
 
     async def create(self) -> None:
@@ -35,41 +39,44 @@ class Owner:
         await self.client.call("/v1/wallet/unlock", {"passphrase": PASSPHRASE})
 
     async def back_up(self) -> None:
-        """Keeps a backup file, and a copy of the whole folder."""
+        """Keeps one more backup file, and a copy of the whole folder."""
         call = await self.client.call("/v1/wallet/backup")
-        self._backup = call.reply["backup"] if call.ok else self._backup
+        if call.ok:
+            self._backups.append(call.reply["backup"])
         async with self.host.turn:
             await self.host.stop("stop")
             shutil.rmtree(self._saved_folder, ignore_errors=True)
             shutil.copytree(self.host.folder, self._saved_folder)
             await self.host.start()
 
-    async def restore(self, origin: Origin, *, keep_ledger: bool) -> None:
+    async def restore(self, origin: Origin) -> None:
         """Throws the wallet away and brings it back. Faults may hit the search that follows."""
-        if origin != "words" and self._backup is None:
-            origin = "words"
         async with self.host.turn:
             self.stop_following()
             await self.host.stop("kill")
-            self._clear_folder(origin, keep_ledger=keep_ledger)
+            self._clear_folder(origin)
             began = time.time()
             await self.host.start()
             if origin != "old_folder":
-                source = {"words": self.words} if origin == "words" else {"backup": self._backup}
-                await until(lambda: self._try_restore(source), 120)
+                await self._insist("/v1/wallet/restore", self._source(origin) | _SECRET)
             self._begin(origin, began)
+        if origin == "late_words":
+            await until(self._has_searched, _PATIENCE_S)
+            await self._insist("/v1/wallet/rescan", {})
+            await until(self._has_searched, _PATIENCE_S)
+            self._begin("words", time.time())
 
     def stop_following(self) -> None:
         if self._events:
             self._events.cancel()
 
-    def _clear_folder(self, origin: Origin, *, keep_ledger: bool) -> None:
+    def _clear_folder(self, origin: Origin) -> None:
         if origin == "old_folder":
             self.host.note("damage")
             self.host.note("new_folder")
             shutil.rmtree(self.host.folder)
             shutil.copytree(self._saved_folder, self.host.folder)
-        elif keep_ledger:
+        elif self._dice.random() < 0.5:
             for path in self.host.folder.glob("wallet*"):
                 path.unlink()
         else:
@@ -77,9 +84,24 @@ class Owner:
             self.host.note("new_folder")
             shutil.rmtree(self.host.folder)
 
-    async def _try_restore(self, source: Json) -> bool:
-        return (await self.client.call("/v1/wallet/restore", source | _SECRET)).ok
+    def _source(self, origin: Origin) -> Json:
+        if origin == "backup":
+            return {"backup": self._dice.choice(self._backups)}
+        if origin == "late_words":
+            return {"words": self.words, "from_height": self._dice.randint(*_LATE_HEIGHTS)}
+        return {"words": self.words}
+
+    async def _insist(self, path: str, body: Json) -> None:
+        async def is_taken() -> bool:
+            return (await self.client.call(path, body)).ok
+
+        await until(is_taken, _PATIENCE_S)
+
+    async def _has_searched(self) -> bool:
+        call = await self.client.call("/v1/wallet")
+        return call.ok and call.reply["rescanning_from"] is None
 
     def _begin(self, origin: Origin, at: float) -> None:
         self.host.world.recorder.add(Wallet(at, self.host.name, self.words, origin))
+        self.stop_following()
         self._events = self._tasks.create_task(follow_events(self.host))

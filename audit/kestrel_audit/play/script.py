@@ -94,9 +94,11 @@ class _Run:
             raise PlayError(f"the network did not get synced; see {world.logs}")
         for trader in self._traders:
             await trader.owner.create()
+            await trader.owner.back_up()
             await trader.fund()
         await self._chain.mine(2)
         await self._await_tip(fleet.traders)
+        await self._traders[0].owner.unlock()
         await probe(self._traders[0].owner)
         for host in fleet.nodes:
             self._watch(watch_node(host))
@@ -122,7 +124,8 @@ class _Run:
                 (0, acts.reproduce_release),
                 (0, acts.full_node_restarts),
                 (20, acts.relays_lose_their_ledgers),
-                (20, acts.invalid_branches),
+                (40, acts.full_node_hangs),
+                (0, acts.invalid_branches),
                 (10, acts.providers_dwindle),
             ):
                 await asyncio.sleep(rest_s)
@@ -169,7 +172,7 @@ class _Run:
         dice = self._world.dice(f"copyist {owner.host.name}")
         while not calm.is_set():
             owner.words = dice.choice(self._traders).owner.words
-            await owner.restore("words", keep_ledger=dice.random() < 0.5)
+            await owner.restore("late_words" if dice.random() < 0.3 else "words")
             await until(lambda: asyncio.sleep(0, calm.is_set()), dice.uniform(10, 60))
 
     async def _drain_mempool(self) -> None:

@@ -187,4 +187,4 @@ class Trader:
     async def _lose_wallet(self) -> None:
         origins: list[Origin] = ["words", "backup", "old_folder"]
         self._placed.clear()
-        await self.owner.restore(self._dice.choice(origins), keep_ledger=self._dice.random() < 0.5)
+        await self.owner.restore(self._dice.choice(origins))

@@ -45,6 +45,15 @@ def cancellations_survive(case: Case) -> Iterator[Check]:
                     yield Check(now["state"] not in barred, view.call, (call.reply, now))
 
 
+def backups_revive_no_quotes(case: Case) -> Iterator[Check]:
+    """A wallet that comes back from a backup has no live quote but those posted since."""
+    for purse in case.purses:
+        posted = {number for call in purse.acknowledged() for number in _ids(call)}
+        for view in purse.views if purse.wallet.origin == "backup" else ():
+            live = [item for item in view.items.values() if item["state"] == "negotiating"]
+            yield Check(all(item["id"] in posted for item in live), view.call, live)
+
+
 def keys_give_the_same_items(case: Case) -> Iterator[Check]:
     """Repeating an acknowledged order with its key names the same items, or asks for patience."""
     for purse in case.purses:
