@@ -11,7 +11,7 @@ use kestrel_traffic::{History, Load, Phase, Recipe, World};
 use kestrel_worker::Worker;
 use tokio::runtime::{Builder, Runtime};
 
-pub const MARK: u8 = 0x4b;
+pub const MARK: u8 = kestrel_traffic::MARK;
 pub const END_TIME: u32 = 1_800_000_000;
 /// Blocks after the fan-out. The last has two slices and every odd shape.
 const BLOCKS: u32 = 9;

@@ -12,8 +12,8 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::time::sleep;
 
+use crate::desk::Desk;
 use crate::product;
-use crate::traders::Desk;
 
 /// A page that is longer than any trader's history.
 pub const WHOLE_HISTORY: &str = "/v1/wallet/history?limit=10000";

@@ -13,6 +13,7 @@ mod clock;
 mod company;
 mod control;
 pub mod demo;
+mod desk;
 mod fleet;
 mod folders;
 mod historian;

@@ -209,7 +209,7 @@ fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 impl Record {
-    fn new(head: Head) -> Self {
+    pub fn new(head: Head) -> Self {
         Self {
             head,
             observations: Vec::new(),

@@ -3,12 +3,11 @@
 //! Each buys from the next. The offers are all made before time zero, so that a `swap` step tests
 //! one thing: whether that node, at that moment, signs.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::net::SocketAddr;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use bitcoin::ScriptBuf;
 use kestrel_basechain::Order;
 use kestrel_scenario::{Action, Host, HostEvent, Move, Seen, Timeline};
@@ -16,15 +15,13 @@ use kestrel_traffic::Payment;
 use kestrel_wallet::api::Activity;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::chain::BaseChain;
+use crate::desk::{Desk, POLL};
 use crate::historian::{item_receipt, keys_receipt};
-use crate::http::{Connection, Response};
 use crate::market::Market;
-use crate::product;
 use crate::stage::Stage;
 
 /// What one swap trades, in the smallest units.
@@ -36,9 +33,7 @@ const COIN_SATS: u64 = 2 * LOT_PRICE_SATS;
 /// Further coins of each kind for a trader in the market, who has several orders open at once.
 const MARKET_COINS: usize = 3;
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 const ENROL_TIMEOUT: Duration = Duration::from_secs(180);
-const POLL: Duration = Duration::from_millis(200);
 /// How often a block is mined while offers wait for one.
 const ENROL_BLOCK_GAP: Duration = Duration::from_secs(2);
 
@@ -48,16 +43,6 @@ pub struct Traders {
     swaps: JoinSet<()>,
     historians: JoinSet<()>,
     market: Market,
-}
-
-/// One trader at its node.
-pub struct Desk {
-    pub stage: Arc<Stage>,
-    pub node: u32,
-    api: SocketAddr,
-    token: String,
-    /// The offers that it is to take.
-    wanted: Mutex<VecDeque<String>>,
 }
 
 impl Traders {
@@ -158,65 +143,6 @@ impl Traders {
 }
 
 impl Desk {
-    pub fn at(stage: &Arc<Stage>, node: u32) -> Result<Arc<Self>> {
-        let host = Host::Node(node);
-        let (api, token) = match stage.layout.tunnel_address(node) {
-            Some(tunnel) => (tunnel, Some(product::api_token(stage.seed, node))),
-            None => (
-                stage.layout.api_address(host),
-                kestrel_node::folder::read_token(&stage.folder(host)),
-            ),
-        };
-        let token = token.with_context(|| format!("trader {node} must run at time zero"))?;
-        Ok(Arc::new(Self { stage: stage.clone(), node, api, token, wanted: Mutex::default() }))
-    }
-
-    pub fn page_link(&self) -> String {
-        kestrel_node::page::link(self.api, &self.token)
-    }
-
-    /// Calls one of the wallet's routes.
-    pub async fn call(&self, path: &str, body: Option<Value>) -> Result<Option<Value>> {
-        self.request(&format!("/v1/wallet{path}"), body).await
-    }
-
-    pub async fn exchange(
-        &self,
-        method: &str,
-        path: &str,
-        key: Option<&str>,
-        body: &str,
-    ) -> Result<Response> {
-        let mut connection = Connection::new(self.api, Some(self.token.clone()));
-        timeout(CALL_TIMEOUT, connection.call_once(method, path, key, body)).await?
-    }
-
-    /// The reply's body, or `None` if the node refuses because it is not synced.
-    pub async fn request(&self, path: &str, body: Option<Value>) -> Result<Option<Value>> {
-        let (method, body) = body.map_or(("GET", String::new()), |body| ("POST", body.to_string()));
-        let response = self.exchange(method, path, None, &body).await?;
-        match response.status {
-            200..300 => Ok(Some(serde_json::from_slice(&response.body)?)),
-            503 => Ok(None),
-            _ => bail!("{path}: {}", String::from_utf8_lossy(&response.body)),
-        }
-    }
-
-    /// Calls until the node is synced and `done` likes the reply.
-    pub async fn call_until(
-        &self,
-        path: &str,
-        body: Option<Value>,
-        done: impl Fn(&Value) -> bool,
-    ) -> Result<Value> {
-        loop {
-            if let Some(reply) = self.call(path, body.clone()).await?.filter(&done) {
-                return Ok(reply);
-            }
-            sleep(POLL).await;
-        }
-    }
-
     /// Returns the scripts at which the wallet takes tokens and base coin.
     pub async fn new_wallet(&self) -> Result<[ScriptBuf; 2]> {
         self.call_until("", Some(json!({ "passphrase": "" })), |_| true).await?;

@@ -198,3 +198,32 @@ fn add_outside_steps(
     }
     done
 }
+
+#[cfg(test)]
+mod tests {
+    use kestrel_scenario::{Block, Mode, Options};
+
+    use super::*;
+    use crate::record::{Head, RunId};
+
+    #[test]
+    fn a_record_with_a_step_before_its_blocks_is_refused() {
+        let options = Options { mode: Mode::Real, nodes: Some(1), seed: 0, size: None };
+        let timeline = Timeline::parse("", "step = [{ at_s = 1, do = 'mine' }]", options).unwrap();
+        let check = |published| {
+            let (scenario, digest, size) = (String::new(), [0; 32], timeline.size);
+            let run =
+                RunId { scenario, digest, seed: 0, nodes: 1, size, machines: 1, start_at: None };
+            let head = Head { run, machine: 0, nodes: 0..1, providers: vec![], rejoined: None };
+            let (hash, parent, swaps) = Default::default();
+            let block = Block { hash, parent, height: 1, work: 1, valid: true, swaps };
+            let observations = vec![
+                Observation { at: 1_000, seen: Seen::Did { step: 0 } },
+                Observation { at: published, seen: Seen::Block(block) },
+            ];
+            check_blocks_come_first(&timeline, &Record { observations, ..Record::new(head) })
+        };
+        assert!(check(1_000).is_ok());
+        assert!(check(1_001).is_err());
+    }
+}

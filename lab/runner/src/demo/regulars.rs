@@ -12,7 +12,8 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::company::Company;
-use crate::traders::{Desk, LOT_PRICE_SATS, LOT_TOKENS};
+use crate::desk::Desk;
+use crate::traders::{LOT_PRICE_SATS, LOT_TOKENS};
 
 const MAKER: u32 = 3;
 const TAKER: u32 = 4;

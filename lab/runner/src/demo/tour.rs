@@ -9,9 +9,10 @@ use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::company::Company;
+use crate::desk::Desk;
 use crate::layout::on_loopback;
 use crate::member::Cue;
-use crate::traders::{Desk, LOT_PRICE_SATS, LOT_TOKENS};
+use crate::traders::{LOT_PRICE_SATS, LOT_TOKENS};
 
 /// Alice buys from Bob. Carol's node is the visitor's.
 const ALICE: u32 = 0;

@@ -17,10 +17,9 @@ use rayon::prelude::*;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
-use super::{PATIENCE, RETRY};
 use crate::chain::BaseChain;
+use crate::desk::{Desk, PATIENCE, RETRY};
 use crate::historian::WHOLE_HISTORY;
-use crate::traders::Desk;
 
 /// A search for a wallet's keys ends after this many that were never paid, as a restore's does.
 const GAP: u32 = 20;

@@ -7,9 +7,8 @@ mod audit;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::Result;
 use bitcoin::hashes::Hash as _;
 use kestrel_market::api::{Book, Order, Quote, RowKind, Side, Traded};
 use kestrel_node::api::ErrorBody;
@@ -21,15 +20,12 @@ use rand::{Rng, SeedableRng};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
 
 use crate::chain::BaseChain;
+use crate::desk::{Answer, Desk};
 use crate::historian::{cancellation_receipts, item_receipt};
-use crate::traders::{Desk, LOT_PRICE_SATS, LOT_TOKENS};
+use crate::traders::{LOT_PRICE_SATS, LOT_TOKENS};
 
-/// How long a node may be away before its trader gives up, and how often it tries meanwhile.
-const PATIENCE: Duration = Duration::from_secs(120);
-const RETRY: Duration = Duration::from_millis(500);
 /// Prices lie within this many percent of the usual one.
 const SPREAD_PERCENT: u64 = 10;
 
@@ -49,12 +45,6 @@ struct Sent {
     /// None if the node crashed during the call.
     called: Option<Millis>,
     item: Activity,
-}
-
-/// A reply, and when the call began unless it had to be made again.
-struct Answer<T> {
-    called: Option<Millis>,
-    reply: Result<T, ErrorBody>,
 }
 
 impl Market {
@@ -265,53 +255,6 @@ impl Turn<'_> {
     ) -> Result<Answer<T>> {
         let (key, body) = (format!("step-{}", self.step), serde_json::to_string(body)?);
         self.desk.persist("POST", path, Some(&key), &body).await
-    }
-}
-
-impl Desk {
-    /// Calls until the node gives a verdict.
-    async fn persist<T: DeserializeOwned>(
-        &self,
-        method: &str,
-        path: &str,
-        key: Option<&str>,
-        body: &str,
-    ) -> Result<Answer<T>> {
-        let (mut called, deadline) = (Some(self.stage.watch.now()), Instant::now() + PATIENCE);
-        loop {
-            let cause = match self.exchange(method, path, key, body).await {
-                Ok(response) if response.status == 200 => {
-                    return Ok(Answer {
-                        called,
-                        reply: Ok(serde_json::from_slice(&response.body)?),
-                    });
-                }
-                Ok(response) => {
-                    let refusal: ErrorBody = serde_json::from_slice(&response.body)?;
-                    match refusal.code.as_str() {
-                        "in_progress" | "stopping" => refusal.message,
-                        "bad_request" | "key_reused" | "not_found" | "no_wallet" => {
-                            bail!("{path}: {}", refusal.message)
-                        }
-                        _ => return Ok(Answer { called, reply: Err(refusal) }),
-                    }
-                }
-                Err(error) => error.to_string(),
-            };
-            if Instant::now() > deadline {
-                bail!("{path} was never answered: {cause}");
-            }
-            called = None;
-            sleep(RETRY).await;
-        }
-    }
-
-    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        self.persist("GET", path, None, "")
-            .await?
-            .reply
-            .ok()
-            .with_context(|| format!("{path} was refused"))
     }
 }
 

@@ -7,11 +7,11 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use kestrel_basechain::{Config, Credentials, Order};
-use kestrel_chain::{BlockId, Params};
+use kestrel_chain::BlockId;
 use kestrel_ledger::Owner;
 use kestrel_network::{Network, write_key};
 use kestrel_node::folder::read_address;
-use kestrel_traffic::{History, Load, Phase, World};
+use kestrel_traffic::{History, Load, World};
 use tempfile::TempDir;
 
 use super::UNSNAPPED_BLOCKS;
@@ -37,11 +37,9 @@ impl Pair {
     /// Returns while the two still replay the history.
     pub async fn start(binary: &Path, seed: u64, live_outputs: u32) -> Result<Self> {
         let end_time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs().try_into()?;
-        let params = Params::simulated(63, 2016);
-        let mut history =
-            History { seed, params, mark: 0x4b, live_outputs, end_time, phases: Vec::new() };
+        let history = History::new(seed, live_outputs, end_time);
         let blocks = 100 + UNSNAPPED_BLOCKS - history.height() % 100;
-        history.phases.push(Phase { blocks, load: Load::MEAN });
+        let history = history.then(blocks, Load::MEAN);
         let mut world = World::new(&history);
         let listen = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
         let network =
