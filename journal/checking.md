@@ -9,9 +9,10 @@ only a few tens of kilobytes from each.
 ## Choices
 
 **A stream, not a stored record.** The checker keeps a little state for each node and a tree of blocks, and ends in a
-summary of counts and histograms that merges by addition. On a shared machine, one core checked 10 million replies from
-200,000 nodes in 4.2 s, with about 90 MB. The summary of that run was 16 KB of JSON, and a test holds one for 200 nodes
-under 8 KB. The price is that waits are rounded, upwards and by under 1%.
+summary of counts and histograms. On a shared machine, one core checked 10 million replies from
+200,000 nodes in 4.2 s, with about 90 MB. The price is that waits are rounded, upwards and by under 1%.
+The plan was for each machine to bring back its summary, and for those to be added up. Whole records proved small enough,
+so one checker reads them all, and the adding is gone.
 
 **Absolute times, no barriers.** A step such as "wait until all are ready" would give cleaner measurements on a slow
 build, but needs a coordinator among machines. With fixed times, blocks overlap when a build is slow. So a wait ends at
@@ -43,6 +44,35 @@ needed the whole bundle before any slice could be forged.
 
 The model first missed that planted fault. With shared stores a node holds the true ledger whatever bytes it accepted, so
 it went into `conflict` and showed nothing wrong. Only a run with a store for each node can be fooled.
+
+## Promise 2 on a starved machine
+
+Three real runs broke promise 2 on a machine that was thrashing or overloaded, and their records were lost. To learn whether a
+starved node lies, 41 runs of 8 nodes and 3 providers, with a block every 2 or 3 s, had one part stopped from outside
+for 8, 35 or 70 s, or let run only in slivers.
+
+| Stopped | Result | Change |
+|---|---|---|
+| Every node, or its network, ledger, API or lookup threads | No stale reply | None |
+| The runner, for 35 s, while miners went on | A violation for every node, in 4 of 4 runs. The replies had been fresh when they reached the socket | A long poll's reply is dated by the kernel's time of arrival: 0 of 4 |
+| The providers' threads that talk to the full node | Nodes stayed synced for all 70 s, 35 blocks behind: providers went on signing their old tip | A fault of the product. A provider now signs nothing once its full node has been silent for 8 s, and the nodes were unsynced after 44 s |
+| Every provider, for 35 or 70 s | Nodes stay synced for 45 s, as they may. The checker took the providers for reachable, and allowed 20 s | The run still fails, and the record names the stall |
+
+Which of the three the lost runs met can't be known. Dating a reply by its call would have been simpler, but gives every
+long poll up to 15 s of grace. Excusing a violation near a stall would let a node that hangs excuse itself.
+
+## A step before its blocks
+
+One `rough-chain` run was refused because a step preceded its blocks. That scenario has three full nodes, which the witness
+asked in turn. A block that was mined at the first just after its answer, and had reached the third before that one's, took the
+third's time, 100 ms late. Stopping the second full node for 4 s gave the same error in 3 of 3 runs. The witness now asks them all
+again before it dates a block, and 3 of 3 such runs pass.
+
+## Cancellations
+
+The receipts covered orders, and a wallet that forgot a cancellation passed. In `market` a crash seldom falls between a
+cancellation and the next write, so `cancel-crashes` puts one within a second of each. Both planted faults are reported in its
+first round. The first version of one held back every later write too, and ended the run with a lost item before any verdict.
 
 ## Blame
 

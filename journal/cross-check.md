@@ -76,7 +76,9 @@ version too wide: it covered partial silence, and never ended.
 Broad seed 1310083 was the checker's too. A relay crossed a partition with the one true statement of a block, and the checker
 held that no provider had signed its hash. It allowed for that when a provider or the node itself crossed, but not a third node.
 In 3027788 an honest provider crossed with the statements of two backers, of a roster of three, and the checker counted neither.
-In 3085504 relays did the same for the only provider, a backer.
+In 3085504 relays did the same for the only provider, a backer. The fixes for 1310083 and 3085504 took any node for a carrier,
+even a leaf or one that was off. Now only a relay or a provider that is on counts, and a node that stops forgets the backers
+that it had left. Those seeds still pass, as did 19,000 fresh ones: 12,000 broad, 4,000 contested and 3,000 swarm.
 
 ## The excuse in `conflict`
 
