@@ -59,6 +59,7 @@ connections, and ask for the tip unbidden. A visitor now gets one offer, and no 
 |---|---|---|
 | 2,000 nodes, seeds 1 to 3 | 25 to 31 | 17 to 19 |
 | 20,000 nodes, small size | 104 | 53 |
+| 20,000 nodes, full size | 490 | 74 |
 
 That is no defence against a flooder that waits for its offer, and the lab's flooders also need each block to follow the chain. A count
 for each IP address would stop both, and was not built: a flooder could then keep blocks from everyone behind its router. These copies
