@@ -41,11 +41,35 @@ only if most have searched them.
 **Tags, not whole blocks.** Fetching the block would hide which transaction matched, at 30 to 70 times the bytes of one answer, and the
 providers' lines are the scarce thing. A tag hides little, and the guide says so.
 
+## Sparing the providers
+
+Every wallet asked every provider for each block's hash. By arithmetic, 200,000 active wallets would make 3,200 visits a second at each
+provider, which is all that it can serve, and idle ones 330.
+
+| Option | Why not |
+|---|---|
+| The hash in the provider's statement | Every statement would wait 15 ms for the filter, or be signed twice. Changing the signed bytes also voids the evidence that nodes have kept |
+| Flood signed hashes among relays | Every relay would handle 14 more messages from each peer just as a block spreads, even where nobody has a wallet |
+| Each relay fetches for its own leaves | A fifth of the nodes relay, so it saves at most four fifths |
+| Signed hashes, fetched on demand through two relays | Chosen |
+
+A *digest* is a provider's signature over the hashes of a block and its 15 ancestors, so one serves an idle wallet's ten minutes too. All nodes
+rank relays by one hash of the address, the block and the provider, and ask their first. That relay does the same once more, and only the second
+visits the provider. The questions so gather at a few relays, which change with each block. A relay can't forge a digest. If it withholds one,
+the wallet loses 1.5 s of the 5 s that a provider is waited for, and goes to the provider itself.
+
+Measured with `lab run`: 500 nodes that all have an active wallet, a fifth of them relays, and six mean blocks 10 s apart. The count is of all
+connections that the 14 providers accepted, for filters too.
+
+| Seed | Visits for each block, before | After |
+|---|---|---|
+TABLE
+
 ## What does not scale yet
 
-These figures are arithmetic, not measurements. If 200,000 wallets each fetched a 16 KB filter for every block, each provider would send
-29 Mbit/s. So wallets ask up to three relays first, by the filter's hash. A test shows that this works; its hit rate in a fleet is unmeasured.
+These figures are arithmetic. The ratio above, if it holds at 200,000 active wallets, leaves 320 visits a second at each provider.
+Filters themselves are held only by relays that have a wallet, and have fetched them already. If every wallet missed, each provider
+would send 29 Mbit/s. Fetching filters as digests are is the next step.
 
-The hashes still come from every provider directly. Idle wallets ask every ten minutes, which is 330 visits a second at each provider. If
-all were active at once it would be 3,200. The fix is to put the filter's hash in the provider's signed statement, which the swarm already
-relays. Restores are slow for a similar reason: providers keep 4,096 filters in memory and make older ones from their full node on demand.
+A wallet that is more than 16 blocks behind still asks providers directly. Restores are slow too: providers keep 4,096 filters in memory and make
+older ones from their full node on demand.

@@ -112,6 +112,11 @@ pub const DOWNLOAD_TURN: Duration = Duration::from_secs(2);
 /// Relays asked for a filter before its provider is, and how long each gets.
 pub const FILTER_RELAYS_ASKED: usize = 3;
 pub const FILTER_RELAY_PATIENCE: Duration = Duration::from_millis(500);
+/// Relays between a wallet and a provider on the way to a digest, and the time allowed for each.
+pub const DIGEST_HOPS: u8 = 2;
+pub const DIGEST_PATIENCE: Duration = Duration::from_millis(750);
+/// A relay fetches and keeps digests for this many of the newest blocks.
+pub const DIGEST_BLOCKS: u32 = 4;
 /// Filters that a relay with a wallet keeps for others: about half an hour's.
 pub const RELAYED_FILTER_BYTES: usize = 512 << 10;
 /// Applied blocks that wait for a busy wallet, or one that is being opened: more than a restart

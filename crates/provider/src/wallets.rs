@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bitcoin::{OutPoint, TxOut};
-use kestrel_chain::BlockHash;
+use kestrel_chain::{BlockHash, BlockId};
+use kestrel_network::SigningKey;
 use kestrel_node::{Mail, Setup, blocking};
 use kestrel_protocol::Service;
+use kestrel_wallet::Digest;
 use kestrel_wallet::filter::{self, Indexed};
 use kestrel_wallet::limits::{
     MAX_PARCEL_TRANSACTIONS, MAX_QUERY_BLOCKS, MAX_QUERY_OUTPUTS, REPLY_BYTES,
@@ -22,10 +24,12 @@ use crate::limits::{
 use crate::{BaseNode, RpcError};
 
 pub fn attach(setup: &mut Setup, base: BaseNode) {
-    let mut mailbox = setup.mailbox(Service::Wallet);
+    let (handle, mut mailbox) = (setup.handle(), setup.mailbox(Service::Wallet));
     let desk = Arc::new(Desk {
         base,
-        mark: setup.handle().network().mark,
+        network: handle.network().id(),
+        mark: handle.network().mark,
+        key: handle.config().provider_key.clone().expect("a provider has a key"),
         blocks: Cache::new(CACHED_BLOCKS),
         filters: Cache::new(CACHED_FILTERS),
         fee_rate: Default::default(),
@@ -58,11 +62,20 @@ pub fn attach(setup: &mut Setup, base: BaseNode) {
     });
 }
 
+struct Filter {
+    bytes: Vec<u8>,
+    hash: filter::FilterHash,
+    /// The block before its own.
+    parent: BlockHash,
+}
+
 struct Desk {
     base: BaseNode,
+    network: [u8; 32],
     mark: u8,
+    key: SigningKey,
     blocks: Cache<Arc<Indexed>>,
-    filters: Cache<(filter::FilterHash, Arc<[u8]>)>,
+    filters: Cache<Arc<Filter>>,
     fee_rate: tokio::sync::Mutex<Option<(Instant, Option<u64>)>>,
     indexing: Semaphore,
     submitting: Semaphore,
@@ -75,13 +88,15 @@ impl Desk {
             Query::Submit(transactions) => self.submit(transactions).await,
             Query::Unspent(outputs) => self.unspent(outputs).await,
             Query::Hashes(blocks) => {
-                let hashes = self.filters(blocks).await.into_iter().map(|(hash, _)| hash).collect();
+                let hashes =
+                    self.filters(blocks).await.into_iter().map(|filter| filter.hash).collect();
                 Some(Answer::Hashes { hashes, fee_rate: self.fee_rate().await })
             }
+            Query::Digest { block, .. } => Some(Answer::Digest(self.digest(block).await)),
             Query::Filters(blocks) => {
                 let mut bytes = 0;
                 let filters =
-                    self.filters(blocks).await.into_iter().map(|(_, filter)| filter.to_vec());
+                    self.filters(blocks).await.into_iter().map(|filter| filter.bytes.clone());
                 let fits = |filter: &Vec<u8>| {
                     let room = bytes < REPLY_BYTES;
                     bytes += filter.len();
@@ -123,20 +138,38 @@ impl Desk {
     }
 
     /// The filters of as many of `blocks` as the full node has and the time allows.
-    async fn filters(&self, blocks: Vec<BlockHash>) -> Vec<(filter::FilterHash, Arc<[u8]>)> {
+    async fn filters(&self, blocks: Vec<BlockHash>) -> Vec<Arc<Filter>> {
+        let mut blocks = blocks.into_iter();
+        self.series(|_| blocks.next()).await
+    }
+
+    async fn digest(&self, block: BlockId) -> Option<Digest> {
+        let filters = self.series(|last| Some(last.map_or(block.hash, |last| last.parent))).await;
+        filters.first()?;
+        let hashes = filters.iter().map(|filter| filter.hash).collect();
+        Some(Digest::sign(&self.network, &self.key, block, hashes, self.fee_rate().await))
+    }
+
+    /// `next` names each block, given the filter before.
+    async fn series(
+        &self,
+        mut next: impl FnMut(Option<&Arc<Filter>>) -> Option<BlockHash>,
+    ) -> Vec<Arc<Filter>> {
         let (started, mut filters) = (Instant::now(), Vec::new());
-        for block in blocks.into_iter().take(MAX_QUERY_BLOCKS) {
-            let make = async {
-                let indexed = self.block(block).await?;
-                Some((filter::hash(indexed.filter()), indexed.filter().into()))
-            };
-            let Some(filter) = self.filters.get(block, make).await else { break };
+        while filters.len() < MAX_QUERY_BLOCKS
+            && started.elapsed() <= INDEXING_BUDGET
+            && let Some(block) = next(filters.last())
+            && let Some(filter) = self.filters.get(block, self.filter(block)).await
+        {
             filters.push(filter);
-            if started.elapsed() > INDEXING_BUDGET {
-                break;
-            }
         }
         filters
+    }
+
+    async fn filter(&self, block: BlockHash) -> Option<Arc<Filter>> {
+        let indexed = self.block(block).await?;
+        let (bytes, parent) = (indexed.filter().to_vec(), indexed.parent());
+        Some(Arc::new(Filter { hash: filter::hash(&bytes), bytes, parent }))
     }
 
     async fn block(&self, hash: BlockHash) -> Option<Arc<Indexed>> {

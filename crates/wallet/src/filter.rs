@@ -126,6 +126,10 @@ impl Indexed {
         Some(Self { bundle, filter, transactions })
     }
 
+    pub fn parent(&self) -> BlockHash {
+        self.bundle.header().prev_blockhash
+    }
+
     pub fn filter(&self) -> &[u8] {
         &self.filter
     }

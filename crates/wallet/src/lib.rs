@@ -12,6 +12,7 @@ pub mod api;
 pub mod backup;
 mod balance;
 mod check;
+mod digest;
 mod draft;
 mod error;
 mod export;
@@ -39,6 +40,7 @@ mod voucher;
 mod wallet;
 
 pub use amount::Asset;
+pub use digest::Digest;
 pub use error::Error;
 pub use follow::Ledger;
 pub use issue::Issuer;

@@ -57,7 +57,7 @@ pub(crate) const MAX_KEY_BYTES: usize = 200;
 /// Characters kept of a provider's reason for refusing a transaction.
 pub(crate) const MAX_REASON_CHARS: usize = 120;
 
-/// Blocks in one query for filters or their hashes.
+/// Blocks in one query for filters or their hashes, and in a digest.
 pub const MAX_QUERY_BLOCKS: usize = 16;
 /// Outputs in one query for whether they are unspent.
 pub const MAX_QUERY_OUTPUTS: usize = 64;

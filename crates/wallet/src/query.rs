@@ -1,11 +1,13 @@
-//! What wallets ask of providers. No answer is trusted: each is proven, or only ever adds work.
+//! What wallets ask of providers and relays. No answer is trusted: each is proven, or only ever adds work.
 
 use bitcoin::{BlockHash, OutPoint, TxOut};
+use kestrel_chain::BlockId;
 use kestrel_ledger::SpendProof;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::filter::{FilterHash, Tag};
+use crate::{Digest, ProviderKey};
 
 const VERSION: u8 = 1;
 
@@ -25,6 +27,13 @@ pub enum Query {
     Relayed(Vec<FilterHash>),
     /// Whether all of these outputs are as described, and unspent in the chain and the mempool.
     Unspent(Vec<(OutPoint, TxOut)>),
+    /// A provider's digest for a new block, asked of it or of a relay. A relay that lacks it asks
+    /// another if `hops` is above zero, and otherwise the provider.
+    Digest {
+        provider: ProviderKey,
+        block: BlockId,
+        hops: u8,
+    },
 }
 
 /// Lists answer as many of the blocks as the provider could, in order.
@@ -43,6 +52,8 @@ pub enum Answer {
         next: Option<u32>,
     },
     Unspent(bool),
+    /// None if the provider lacks the block.
+    Digest(Option<Digest>),
 }
 
 /// The bytes of a [`Query`] or an [`Answer`].

@@ -34,6 +34,11 @@ impl Claims {
         Self { network, signer, trail, first_seen, forged, books }
     }
 
+    /// Its network, and its key if it is a provider.
+    pub fn identity(&self) -> (&NetworkId, Option<&SigningKey>) {
+        (&self.network, self.signer.as_ref().map(|(_, key)| key))
+    }
+
     /// The machine's ledger has moved to `block`.
     pub fn reached(&mut self, block: BlockId, ledger: LedgerHash) {
         if self.trail.len() == MAX_TRAIL_BLOCKS {

@@ -2,6 +2,7 @@
 //!
 //! Until a node has a wallet, this costs it one atomic read for each block and a few parked tasks.
 
+mod digests;
 mod events;
 mod http;
 mod keys;
@@ -12,13 +13,14 @@ mod search;
 mod submit;
 mod unspent;
 
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use kestrel_chain::{BlockId, Bundle};
 use kestrel_ledger::Delta;
-use kestrel_protocol::{Callee, ProviderId, Service};
+use kestrel_protocol::{Callee, PeerId, ProviderId, Service, Target};
 use kestrel_store::LedgerView;
 use kestrel_wallet::query::{self, Answer, Query};
 use kestrel_wallet::{Error, Ledger, Network, Parcel, ProviderKey, Wallet};
@@ -27,7 +29,7 @@ use kestrel_worker::wallet::{Shown, WalletFile};
 use tokio::sync::{Notify, mpsc, watch};
 
 use crate::limits::UNREAD_BUNDLE_BYTES;
-use crate::{Handle, Setup};
+use crate::{Handle, Peer, Setup};
 pub(crate) use http::{Body, Keyed, Refusal, Reply, bad_request, idempotency_key};
 
 /// The way to a node's wallet, for routes and other services. Clones are cheap.
@@ -41,6 +43,7 @@ struct Shared {
     exists: AtomicBool,
     unread: Mutex<Unread>,
     shelf: relay::Shelf,
+    rack: digests::Rack,
     /// The number of the newest saved event. None while there is no wallet.
     progress: watch::Sender<Option<u64>>,
     parcels: mpsc::UnboundedSender<Parcel>,
@@ -81,6 +84,7 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
         exists: exists.into(),
         unread: Mutex::default(),
         shelf: relay::Shelf::default(),
+        rack: digests::Rack::default(),
         progress: watch::Sender::new(None),
         parcels,
         search: Notify::new(),
@@ -241,6 +245,15 @@ impl Purse {
         (0..)
             .zip(self.0.handle.roster().providers.iter().map(|provider| provider.key.0.to_bytes()))
             .collect()
+    }
+
+    /// The relays that this node has dialled.
+    fn relays(&self) -> Vec<(PeerId, SocketAddr)> {
+        let relay = |(id, peer): (&PeerId, &Peer)| match peer.dialled? {
+            Target::Relay(address) => Some((*id, address)),
+            _ => None,
+        };
+        self.0.handle.peers().borrow().iter().filter_map(relay).collect()
     }
 
     async fn ask(&self, callee: Callee, question: &Query) -> Option<Answer> {

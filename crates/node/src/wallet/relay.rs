@@ -4,12 +4,12 @@
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};
 
-use kestrel_protocol::{Callee, Target};
+use kestrel_protocol::Callee;
 use kestrel_wallet::filter::{self, FilterHash};
 use kestrel_wallet::limits::MAX_QUERY_BLOCKS;
 use kestrel_wallet::query::{self, Answer, Query};
 
-use super::Purse;
+use super::{Purse, digests};
 use crate::limits::{FILTER_RELAY_PATIENCE, FILTER_RELAYS_ASKED, RELAYED_FILTER_BYTES};
 use crate::{Mail, Mailbox};
 
@@ -20,6 +20,17 @@ pub(super) struct Shelf(Mutex<VecDeque<(FilterHash, Vec<u8>)>>);
 impl Shelf {
     fn filters(&self) -> MutexGuard<'_, VecDeque<(FilterHash, Vec<u8>)>> {
         self.0.lock().expect("nothing panics under this lock")
+    }
+
+    /// The filters with these hashes, up to the first that it lacks.
+    fn first_of(&self, hashes: &[FilterHash]) -> Vec<Vec<u8>> {
+        let (filters, mut room) = (self.filters(), RELAYED_FILTER_BYTES);
+        let held = hashes.iter().take(MAX_QUERY_BLOCKS).map_while(|hash| {
+            let (_, filter) = filters.iter().find(|(its, _)| its == hash)?;
+            room = room.checked_sub(filter.len())?;
+            Some(filter.clone())
+        });
+        held.collect()
     }
 
     pub fn keep(&self, hash: FilterHash, filter: &[u8]) {
@@ -34,30 +45,26 @@ impl Shelf {
 
 pub(super) async fn serve(purse: Purse, mut mailbox: Mailbox) {
     while let Some(mail) = mailbox.recv().await {
-        if let Mail::Call(call) = mail
-            && let Some(Query::Relayed(mut hashes)) = query::decode(&call.body)
-        {
-            hashes.truncate(MAX_QUERY_BLOCKS);
-            let (filters, mut room) = (purse.0.shelf.filters(), RELAYED_FILTER_BYTES);
-            let held = hashes.iter().map_while(|hash| {
-                let (_, filter) = filters.iter().find(|(its, _)| its == hash)?;
-                room = room.checked_sub(filter.len())?;
-                Some(filter.clone())
-            });
-            call.answer(query::encode(&Answer::Filters(held.collect())).into());
+        let Mail::Call(call) = mail else { continue };
+        match query::decode(&call.body) {
+            Some(Query::Relayed(hashes)) => {
+                call.answer(query::encode(&Answer::Filters(purse.0.shelf.first_of(&hashes))).into())
+            }
+            Some(Query::Digest { provider, block, hops }) => {
+                digests::serve(purse.clone(), call, provider, block, hops)
+            }
+            _ => {}
         }
     }
 }
 
 /// The first few of the filters with these hashes, if a relay has the very first.
 pub(super) async fn fetch(purse: &Purse, hashes: &[FilterHash]) -> Option<Vec<Vec<u8>>> {
-    let peers = purse.0.handle.peers().borrow().clone();
-    let mut relays: Vec<_> =
-        peers.iter().filter(|(_, peer)| matches!(peer.dialled, Some(Target::Relay(_)))).collect();
+    let mut relays = purse.relays();
     let spread = usize::from(hashes.first()?[0]).checked_rem(relays.len())?;
     relays.rotate_left(spread);
     let query = Query::Relayed(hashes.to_vec());
-    for (&peer, _) in relays.into_iter().take(FILTER_RELAYS_ASKED) {
+    for (peer, _) in relays.into_iter().take(FILTER_RELAYS_ASKED) {
         let answer =
             tokio::time::timeout(FILTER_RELAY_PATIENCE, purse.ask(Callee::Peer(peer), &query));
         if let Ok(Some(Answer::Filters(filters))) = answer.await

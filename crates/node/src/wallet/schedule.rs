@@ -66,7 +66,7 @@ pub(super) async fn run(purse: Purse) {
             behind.extend(providers.iter().map(|(_, key)| *key).filter(|key| tried.insert(*key)));
         }
 
-        // Every wallet asking every provider about every block would not scale, so idle ones wait.
+        // Each search costs relays and providers something, so idle wallets wait.
         let wanted =
             expecting || purse.unattended_for() < IDLE_SEARCH || now >= last_round + IDLE_SEARCH;
         for (provider, key) in

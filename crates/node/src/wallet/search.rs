@@ -12,7 +12,7 @@ use kestrel_wallet::{ProviderKey, Step};
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::{Purse, relay};
+use super::{Purse, digests, relay};
 use crate::limits::{DOWNLOAD_TURN, LAGGARD_PAUSE, LAGGARD_TRIES};
 
 /// Each step gives None if the provider fails or lies.
@@ -41,21 +41,36 @@ impl Search {
 
     /// The provider's filter hashes for the first few of `blocks`.
     async fn claims(&self, blocks: &[BlockId]) -> Option<Arc<[(BlockId, FilterHash)]>> {
+        let (hashes, fee_rate) = match self.relayed(blocks).await {
+            Some(relayed) => relayed,
+            None => self.direct(blocks).await?,
+        };
+        if let Some(rate) = fee_rate {
+            let key = self.key;
+            let note = self.purse.with(move |wallet, _| {
+                wallet.estimated(key, rate);
+                Ok(())
+            });
+            note.await.ok()?;
+        }
+        Some(blocks.iter().copied().zip(hashes).collect())
+    }
+
+    /// Only the newest block has enough askers for relays to be of use.
+    async fn relayed(&self, blocks: &[BlockId]) -> Option<(Vec<FilterHash>, Option<u64>)> {
+        let tip = *blocks.last().filter(|last| **last == self.purse.0.handle.view().block())?;
+        let digest = digests::fetch(&self.purse, self.key, tip).await?;
+        Some((digest.last(blocks.len())?, digest.fee_rate))
+    }
+
+    async fn direct(&self, blocks: &[BlockId]) -> Option<(Vec<FilterHash>, Option<u64>)> {
         let query = Query::Hashes(blocks.iter().map(|block| block.hash).collect());
         for _ in 0..LAGGARD_TRIES {
             let Answer::Hashes { hashes, fee_rate } = self.ask(&query).await? else {
                 return None;
             };
-            if let Some(rate) = fee_rate {
-                let key = self.key;
-                let note = self.purse.with(move |wallet, _| {
-                    wallet.estimated(key, rate);
-                    Ok(())
-                });
-                note.await.ok()?;
-            }
             if !hashes.is_empty() || blocks.is_empty() {
-                return Some(blocks.iter().copied().zip(hashes).collect());
+                return Some((hashes, fee_rate));
             }
             sleep(LAGGARD_PAUSE).await;
         }

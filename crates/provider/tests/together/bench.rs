@@ -106,11 +106,14 @@ impl Bench {
 
     /// A node that accepts others, at the port that it tells them.
     pub fn relay(&self, name: &str) -> Node {
+        self.relay_with(name, self.hooks())
+    }
+
+    pub fn relay_with(&self, name: &str, hooks: Hooks) -> Node {
         // Locked first, since a provider may call back before `start` has returned.
         let mut ports = self.ports.0.lock().unwrap();
         let node =
-            Node::start(Config { listen: Some(ANY_PORT), ..self.config(name) }, self.hooks())
-                .unwrap();
+            Node::start(Config { listen: Some(ANY_PORT), ..self.config(name) }, hooks).unwrap();
         let address = node.listen_address().unwrap();
         ports.insert(address, address);
         node

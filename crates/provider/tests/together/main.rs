@@ -2,7 +2,9 @@
 
 mod api;
 mod bench;
+mod filters;
 mod following;
 mod release;
 mod roster;
+mod trader;
 mod wallet;

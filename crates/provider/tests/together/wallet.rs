@@ -1,151 +1,21 @@
 //! The wallet through its HTTP API, against providers that lie to it and a disk that fails.
 
-use std::io::{self, BufRead, BufReader};
+use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, RwLock};
 
 use bytes::Bytes;
 use kestrel_basechain::Order;
-use kestrel_liars::Liar;
 use kestrel_node::{Hooks, Node};
-use kestrel_protocol::{Input, Machine, Message, Now, Service, Tap, Target};
-use kestrel_scenario::{Lie, Lying};
+use kestrel_scenario::Lie;
 use kestrel_store::{Appender, Disk, FileInfo, MemoryDisk};
 use kestrel_traffic::{Load, Payment};
-use kestrel_wallet::api::{Addresses, Balance, Units};
-use kestrel_wallet::query::{self, Query};
+use kestrel_wallet::api::Units;
+use kestrel_wallet::query::Query;
 use serde_json::{Value, json};
 
-use crate::bench::{Bench, LOAD, agent, call, eventually, key, rpc, url};
-
-const COIN: u64 = 1_000_000;
-
-struct Trader<'a> {
-    bench: &'a Bench,
-    node: Node,
-    token: String,
-}
-
-impl<'a> Trader<'a> {
-    fn start(bench: &'a Bench, name: &str, disk: &MemoryDisk) -> Self {
-        let hooks = Hooks { disk: Some(Arc::new(disk.clone())), ..bench.hooks() };
-        let trader = Self::with(bench, Node::start(bench.config(name), hooks).unwrap(), name);
-        bench.expect_current(&trader.node);
-        trader
-    }
-
-    fn with(bench: &'a Bench, node: Node, name: &str) -> Self {
-        let token = kestrel_node::folder::read_token(&bench.config(name).folder).unwrap();
-        Self { bench, node, token: format!("Bearer {token}") }
-    }
-
-    /// With 1,000 tokens, and base coin from a transaction that no bundle shows.
-    fn funded(bench: &'a Bench, name: &str, disk: &MemoryDisk, passphrase: &str) -> Self {
-        let banker = Self::start(bench, &format!("{name}-banker"), &MemoryDisk::new());
-        let trader = Self::start(bench, name, disk);
-        banker.ok("", json!({ "passphrase": "" }));
-        trader.ok("", json!({ "passphrase": passphrase, "kdf_memory_mib": 8 }));
-        let (from, to) = (banker.addresses(), trader.addresses());
-        let payments = [
-            Payment { script: from.coin_script, sats: 2 * COIN, tokens: 0 },
-            Payment { script: to.token_script, sats: 1_000, tokens: 1_000 },
-        ];
-        bench.base.client().faucet(&payments).unwrap();
-        bench.mine(Order::extend(1, LOAD));
-        banker.balance();
-        banker.confirm(
-            &banker.ok("/send", json!({ "to": to.coin_address, "amount": COIN.to_string() })),
-        );
-        trader.expect(|balance| balance.coin.spendable == COIN.into());
-        trader
-    }
-
-    fn post(&self, path: &str, key: Option<&str>, body: Value) -> (u16, Value) {
-        let request = agent()
-            .post(url(&self.node, &format!("/v1/wallet{path}")))
-            .header("authorization", &self.token);
-        let request =
-            key.into_iter().fold(request, |request, key| request.header("idempotency-key", key));
-        let mut reply = request.send_json(body).unwrap();
-        (reply.status().as_u16(), reply.body_mut().read_json().unwrap())
-    }
-
-    #[track_caller]
-    fn ok(&self, path: &str, body: Value) -> Value {
-        let (status, reply) = self.post(path, None, body);
-        assert_eq!(status, 200, "{reply}");
-        reply
-    }
-
-    /// The status and code of a refusal.
-    fn refusal(&self, path: &str, body: Value) -> String {
-        let (status, reply) = self.post(path, None, body);
-        format!("{status} {}", reply["code"].as_str().unwrap_or("none"))
-    }
-
-    fn get(&self, path: &str) -> Value {
-        call(&self.node, &format!("/v1/wallet{path}"), &[("authorization", &self.token)]).1
-    }
-
-    fn addresses(&self) -> Addresses {
-        serde_json::from_value(self.ok("/receive", json!({}))).unwrap()
-    }
-
-    /// The balance, once both of its parts are at the base chain's tip and `holds`.
-    fn expect(&self, holds: impl Fn(&Balance) -> bool) -> Balance {
-        let tip = self.bench.tip();
-        eventually(|| {
-            let reply = self.get("/balance");
-            let balance = serde_json::from_value::<Balance>(reply.clone()).ok();
-            let current = balance.filter(|it| (it.block, it.coin.block) == (tip, tip) && holds(it));
-            current.ok_or(format!("wanted {tip}, got {reply}"))
-        })
-    }
-
-    fn balance(&self) -> Balance {
-        self.expect(|_| true)
-    }
-
-    fn mempool(&self) -> Vec<Value> {
-        self.bench.base.client().call("getrawmempool", json!([])).unwrap()
-    }
-
-    /// Waits for an item's transaction to reach the miner, and mines it.
-    fn confirm(&self, item: &Value) {
-        let txid = item["offer"]["outpoint"]
-            .as_str()
-            .map_or(item["txid"].clone(), |outpoint| outpoint[..64].into());
-        eventually(|| {
-            self.mempool().contains(&txid).then_some(()).ok_or(format!("{item} is not sent"))
-        });
-        self.bench.mine(Order::extend(1, LOAD));
-    }
-
-    fn state(&self, item: &Value) -> Value {
-        self.balance();
-        self.get(&format!("/history/{}", item["id"]))["state"].take()
-    }
-
-    /// The first `count` events after number `after`, as the stream gives them.
-    fn events(&self, after: &Value, count: usize) -> impl Iterator<Item = Value> + use<> {
-        let request =
-            agent().get(url(&self.node, "/v1/wallet/events")).header("authorization", &self.token);
-        let reply = request.header("last-event-id", after.to_string()).call().unwrap();
-        let lines = BufReader::new(reply.into_body().into_reader()).lines();
-        lines
-            .filter_map(|line| serde_json::from_str(line.unwrap().strip_prefix("data:")?).ok())
-            .take(count)
-    }
-}
-
-/// A provider that tells `lie`, and drops swaps.
-fn liar(bench: &Bench, index: u8, lie: Lie) -> Node {
-    let liar = Liar::new(bench.network.id(), bench.network.mark, Some((index, key(index))));
-    let lies = vec![lie, Lie::DropSwaps];
-    liar.switch().set(Some(Lying { lies, toward: 1.0, together: false, plot: 1 }));
-    let hooks = Hooks { tap: Box::new(liar), ..bench.hooks() };
-    bench.provider_with(index, bench.config(&format!("p{index}")), rpc(&bench.base), hooks)
-}
+use crate::bench::{Bench, LOAD, agent, call, eventually, rpc, url};
+use crate::trader::{Count, Trader, liar};
 
 #[test]
 fn one_honest_provider_is_enough_to_find_deposits_and_to_swap() {
@@ -310,22 +180,6 @@ fn the_wallet_is_guarded_and_moves_by_backup() {
     assert_eq!(alone.get("/history")["items"].as_array().unwrap().len(), 3);
 }
 
-/// Sums a measure of the wallets' queries that a provider gets.
-struct Count(Arc<AtomicUsize>, fn(Query) -> usize);
-
-impl Tap for Count {
-    fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
-        if let Input::Received {
-            message: Message::Ask { service: Service::Wallet, body, .. },
-            ..
-        } = &input
-        {
-            self.0.fetch_add(query::decode(body).map_or(0, self.1), Ordering::SeqCst);
-        }
-        machine.handle(now, input);
-    }
-}
-
 /// A disk on which reading the wallet waits for a lock.
 struct SlowWallet(MemoryDisk, Arc<RwLock<()>>);
 
@@ -387,7 +241,7 @@ fn a_node_syncs_while_its_wallet_is_being_read_and_the_wallet_misses_no_block() 
 #[test]
 fn a_long_restore_ends_with_what_a_liar_hides() {
     let bench = Bench::new(2);
-    let (_liar, _honest) = (liar(&bench, 0, Lie::Omit), bench.provider(1));
+    let (_liar, _honest) = (liar(&bench, 0, Lie::Truncate), bench.provider(1));
     let lost = Trader::funded(&bench, "lost", &MemoryDisk::new(), "");
     let words = lost.ok("/words", json!({ "passphrase": "" }))["words"].take();
     bench.mine(Order::extend(300, Load::EMPTY));
@@ -395,42 +249,4 @@ fn a_long_restore_ends_with_what_a_liar_hides() {
     found.ok("/restore", json!({ "words": words, "passphrase": "" }));
     let whole = lost.expect(|balance| balance.coin.unheard_providers == 0);
     found.expect(|balance| *balance == whole);
-}
-
-#[test]
-fn a_wallet_takes_filters_from_a_relay_that_has_them() {
-    let (bench, asked) = (Bench::new(1), Arc::new(AtomicUsize::new(0)));
-    let filters = |query| if let Query::Filters(blocks) = query { blocks.len() } else { 0 };
-    let hooks = Hooks { tap: Box::new(Count(asked.clone(), filters)), ..bench.hooks() };
-    let _provider = bench.provider_with(0, bench.config("p0"), rpc(&bench.base), hooks);
-    let restore = json!({ "words": "abandon ".repeat(11) + "about", "passphrase": "", "from_height": bench.tip().height - 19 });
-    let relay = Trader::with(&bench, bench.relay("relay"), "relay");
-    relay.ok("/restore", restore.clone());
-    relay.balance();
-    assert_eq!(asked.load(Ordering::SeqCst), 20);
-
-    let leaf = Trader::start(&bench, "leaf", &MemoryDisk::new());
-    let is_relay = |peer: &kestrel_node::Peer| matches!(peer.dialled, Some(Target::Relay(_)));
-    eventually(|| {
-        leaf.node
-            .handle()
-            .peers()
-            .borrow()
-            .values()
-            .any(is_relay)
-            .then_some(())
-            .ok_or("no relay".into())
-    });
-    let again = json!({ "from_height": restore["from_height"] });
-    leaf.ok("/restore", restore);
-    leaf.balance();
-    // On a busy machine the relay may miss its short turn, and then the provider is asked.
-    eventually(|| {
-        let before = asked.load(Ordering::SeqCst);
-        leaf.ok("/rescan", again.clone());
-        leaf.balance();
-        (asked.load(Ordering::SeqCst) == before)
-            .then_some(())
-            .ok_or("the provider was asked".into())
-    });
 }
