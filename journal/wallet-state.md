@@ -87,11 +87,16 @@ undisturbed restore after every starting height, and after a liar that hides or 
 A second random test runs a copy of a wallet beside the original, and restores, restarts and misleads it. It found one more wrong answer:
 with its tokens unknown, a sale whose fee outweighed its price read as a purchase.
 
+The independent check then showed that the amounts were still wrong *meanwhile*, when only liars had answered: a sale whose token input was
+hidden read as a purchase of its change. An input with no known parent can't be told from a stranger's. Waiting for every provider would leave
+amounts unknown for as long as one is down, so they wait for most. Change with no input to come from is unknown while any is unheard.
+
 Found by reading, each with a test:
 
 | Wrong answer | Cause | Now |
 |---|---|---|
 | A backup missed base coin | A wallet that had handed out no address skipped the search, though another copy had | It skips only what came before its first synced block |
 | A backup sold the same tokens again | Its live quotes came back | They are cancelled |
+| A cancelled offer was listed again | The cancellation spent the change of a purchase that lost its race | The node cancels again |
 | A sold offer read as open after a restart | It was guessed from the transactions found so far | The ledger's answer is saved |
 | Tokens that had come to a coin address read as 0, and a void payload as a receipt | The payload was trusted by the key's branch alone | The first is unknown. The second needs a transfer or a recovery to have spent it |

@@ -24,11 +24,12 @@ impl Wallet {
         History { block: self.position.tip(), event: self.last_event(), items, next }
     }
 
-    /// The standing offers that buyers can take now.
+    /// The standing offers that buyers can take now, and that the trader wants listed.
     pub fn open_offers(&self) -> Vec<Offer> {
         let unsettled =
             self.activities.unsettled.iter().filter_map(|&id| self.activities.get(id).ok());
-        let signed = unsettled.filter(|activity| activity.state == Some(State::Signed));
+        let signed = unsettled
+            .filter(|it| it.state == Some(State::Signed) && !self.has_lost_cancellation(it));
         let offers =
             signed.flat_map(|activity| &activity.offers).filter_map(|(_, offer)| offer.as_ref());
         offers.filter(|offer| self.entries.contains_key(&offer.outpoint)).cloned().collect()
@@ -120,7 +121,7 @@ impl Wallet {
 
     fn deal_legs(&self, txid: Txid) -> Legs {
         let known = &self.graph.txs[&txid];
-        if self.lacks_inputs(known) {
+        if self.is_in_doubt(known) {
             return Legs::default();
         }
         let sales = self.sales_in(known);
@@ -134,10 +135,11 @@ impl Wallet {
         match (legs.tokens.map(i128::signum), legs.coin.map(i128::signum)) {
             _ if is_recovery(&known.tx) => Kind::Reattach,
             _ if self.detaches(txid) => Kind::Detach,
-            _ if !spends => Kind::Receive,
+            _ if !spends && !self.is_in_doubt(known) => Kind::Receive,
             _ if self.is_all_own(known) => Kind::Send,
             (Some(-1), _) => Kind::Sell,
             (Some(1), _) => Kind::Buy,
+            (None, _) if !Self::is_swap(known) => Kind::Send,
             // A fee can outweigh a price, but a swap's first output always pays the seller.
             (None, _) if self.own_key(&OutPoint::new(txid, 0)).is_some() => Kind::Sell,
             (None, _) => Kind::Buy,
@@ -159,7 +161,16 @@ impl Wallet {
 
     /// What a restore has not been able to find out, in sentences.
     pub(crate) fn gaps(&self) -> Vec<String> {
-        let Some(from) = self.position.searched_from else { return Vec::new() };
+        let mut gaps = Vec::new();
+        let heard = self.searched_by_most();
+        let mut later = self.graph.placed_above(heard).flat_map(|(_, contents)| &contents.txids);
+        let is_unknown = |txid: &Txid| {
+            self.graph.txs[txid].activity.is_some() && self.deal_legs(*txid).tokens.is_none()
+        };
+        if heard < self.position.scanned && later.any(is_unknown) {
+            gaps.push(format!("Most providers have been searched only up to block {heard}, so some later amounts are unknown."));
+        }
+        let Some(from) = self.position.searched_from else { return gaps };
         let items = (1..=self.activities.last_id()).filter_map(|id| self.activities.get(id).ok());
         let (mut unpriced, mut unknown) = (0, 0);
         for activity in items {
@@ -172,7 +183,6 @@ impl Wallet {
         }
         let unfound =
             self.entries.keys().filter(|outpoint| self.graph.output(outpoint).is_none()).count();
-        let mut gaps = Vec::new();
         if from > self.network.genesis_height {
             gaps.push(format!("Blocks before {from} were not searched, so base coin and history from then are missing, and an item that spent such coin may have the wrong kind and amounts."));
         }

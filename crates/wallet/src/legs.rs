@@ -44,13 +44,28 @@ impl Wallet {
         is_marked(txid, self.network.mark) && matches!(payload(), Ok(Payload::Transfer { .. }))
     }
 
-    /// Whether a transaction pays change from none of the wallet's outputs, which shows that it spends
-    /// some from blocks that have not been searched.
-    pub(crate) fn lacks_inputs(&self, known: &Known) -> bool {
-        let began_late = self.position.searched_from > Some(self.network.genesis_height);
-        (began_late || self.position.rescanning_from.is_some())
-            && self.pays_inner_key(known)
-            && known.spends().all(|from| self.own_key(&from).is_none())
+    /// Whether it is a transfer that puts no tokens on its first output, as in a swap and in no
+    /// other transaction of a wallet's.
+    pub(crate) fn is_swap(known: &Known) -> bool {
+        let payload = Payload::from_transaction(&known.tx);
+        matches!(payload, Ok(Payload::Transfer { amounts, .. }) if amounts.iter().all(|(vout, _)| *vout > 0))
+    }
+
+    /// Whether a transaction that was not signed here may have inputs or outputs of the wallet's that
+    /// the search has not turned up. Any sum over the known ones could then be wrong.
+    pub(crate) fn is_in_doubt(&self, known: &Known) -> bool {
+        let Some(block) = known.block.filter(|_| known.made.is_none()) else { return false };
+        let mut others = known.spends().filter(|from| !self.activities.listed.contains_key(from));
+        let (spends, has_change) =
+            (others.any(|from| self.own_key(&from).is_some()), self.pays_inner_key(known));
+        let is_partial = self.position.searched_from > Some(self.network.genesis_height)
+            || self.position.rescanning_from.is_some()
+            || self.position.unheard_providers() > 0;
+        // Change comes from the wallet's own inputs, and outside a swap it has no others.
+        let lacks_inputs =
+            has_change && !self.is_all_own(known) && !(spends && Self::is_swap(known));
+        is_partial && lacks_inputs
+            || (spends || has_change) && block.height > self.searched_by_most()
     }
 
     /// The wallet's key on the output that an offer's signature would cover.
@@ -145,8 +160,11 @@ impl Wallet {
         if was_moved {
             return claimed;
         }
-        // Its tokens may have gone in a block that the search has yet to reach.
-        self.position.tip().filter(|tip| self.position.scanned >= tip.height).map(|_| Tokens::ZERO)
+        // Its tokens may have gone in a block that the search has yet to reach, or that liars hid.
+        self.position
+            .tip()
+            .filter(|tip| self.searched_by_most() >= tip.height)
+            .map(|_| Tokens::ZERO)
     }
 
     /// None if the wallet lacks the transaction that made the output.
@@ -198,7 +216,8 @@ impl Wallet {
             .all(|from| self.own_key(&from).is_none() || self.activities.listed.contains_key(&from))
             && !self.is_all_own(known)
         {
-            return (!self.lacks_inputs(known)).then_some(0);
+            let is_sale = !self.has_own_part(known, &self.sales_in(known));
+            return (is_sale || !self.is_in_doubt(known)).then_some(0);
         }
         let value = |output: &bitcoin::TxOut| i128::from(output.value.to_sat());
         let spent: Option<i128> =

@@ -4,7 +4,7 @@
 use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::Payload;
 
-use crate::activity::Role;
+use crate::activity::{Activity, Role};
 use crate::api::State;
 use crate::check::Net;
 use crate::draft::{Draft, Fee, input, value_of};
@@ -137,6 +137,19 @@ impl Wallet {
             least: Net::default(),
             offer: None,
         })
+    }
+
+    /// The items to cancel again, because a rival has spent what was to pay their cancellation's fee.
+    pub fn lost_cancellations(&self) -> Vec<u64> {
+        let is_lost =
+            |id: &u64| self.activities.get(*id).is_ok_and(|it| self.has_lost_cancellation(it));
+        self.activities.unsettled.iter().copied().filter(is_lost).collect()
+    }
+
+    pub(crate) fn has_lost_cancellation(&self, activity: &Activity) -> bool {
+        let is_own = |txid: &Txid| self.graph.txs[txid].made.is_some();
+        matches!(activity.state, Some(State::Signed | State::Pending | State::Reorged))
+            && activity.txs.iter().any(|(txid, role)| *role == Role::Cancel && is_own(txid))
     }
 
     /// The base coin that a replacement of `known` may add.

@@ -281,6 +281,7 @@ impl Wallet {
         awaited: &[ProviderKey],
         overdue: u32,
     ) -> Option<u32> {
+        self.providers = providers.len();
         let cursor = |provider| self.position.cursor(provider);
         let credible = |provider: &&ProviderKey| !blamed.contains(provider);
         let lead = providers
@@ -290,9 +291,7 @@ impl Wallet {
             .max()?;
         let agreed = awaited.iter().filter(credible).map(cursor).min().unwrap_or(lead);
         let scanned = agreed.max(overdue).min(lead).max(self.position.scanned);
-        let mut heights: Vec<_> = providers.iter().map(cursor).collect();
-        heights.sort_unstable();
-        let oldest = heights[(heights.len() - 1) / 2].min(scanned).saturating_sub(MAX_AUDIT_BLOCKS);
+        let oldest = self.searched_by_most().saturating_sub(MAX_AUDIT_BLOCKS);
         let cursors = providers.iter().map(|provider| {
             (*provider, cursor(provider).max(if awaited.contains(provider) { 0 } else { oldest }))
         });
@@ -305,6 +304,14 @@ impl Wallet {
             self.position.rescanning_from = None;
         }
         (lead > scanned).then_some(lead)
+    }
+
+    /// The height, up to [`Wallet::scanned`], that most providers have been searched to.
+    pub(crate) fn searched_by_most(&self) -> u32 {
+        let Position { cursors, scanned, .. } = &self.position;
+        let mut behind: Vec<_> = cursors.values().filter(|cursor| *cursor < scanned).collect();
+        behind.sort_unstable();
+        behind.get(self.providers.saturating_sub(1) / 2).map_or(*scanned, |cursor| **cursor)
     }
 
     /// The height at which the base-coin balance holds.

@@ -37,6 +37,8 @@ pub struct Wallet {
     pub(crate) graph: Graph,
     pub(crate) activities: Activities,
     pub(crate) position: Position,
+    /// How many providers there are. Zero until the driver has said.
+    pub(crate) providers: usize,
     /// Evidence of each spend that detached tokens, for their recovery.
     pub(crate) proofs: BTreeMap<(BlockId, Txid), SpendProof>,
     /// Each idempotency key's request, and the item that it made.
@@ -128,6 +130,7 @@ impl Wallet {
             graph: Graph::default(),
             activities: Activities::default(),
             position: Position::default(),
+            providers: 0,
             proofs: BTreeMap::new(),
             keyed: BTreeMap::new(),
             entries: BTreeMap::new(),

@@ -145,13 +145,14 @@ function inspect(feed, item) {
     const isOpening = item.state === "signed" && item.offer?.open === false;
     const canBump = isOpening || ["pending", "reorged", "cancelling"].includes(item.state);
     const canCancel = ["negotiating", "signed", "pending", "reorged"].includes(item.state);
+    const unknownFee = item.coin === null ? "unknown" : "part of the base coin";
     return [
       h("p", {}, badge(tone, label), " ", meaning),
       facts([
         ["Time", dateTime(item.time)],
         ["Tokens", change(item.tokens, "token")],
         ["Base coin", change(item.coin, "coin")],
-        ["Network fee", item.fee === null ? "part of the base coin" : amount(item.fee, "coin")],
+        ["Network fee", item.fee === null ? unknownFee : amount(item.fee, "coin")],
         ["To", item.to && h("code", {}, item.to)],
         ["Ends", item.expires !== null && dateTime(item.expires)],
         ["In", item.block && blockTag(item.block)],

@@ -1,4 +1,4 @@
-//! Keeps the wallet's offers and quotes listed, and cancels its swaps that have stalled.
+//! Keeps the wallet's offers and quotes listed, and cancels what has stalled or must be cancelled again.
 //!
 //! The wallet's file is the only record. What is listed is worked out from it again after every
 //! change, and so after a crash too.
@@ -53,14 +53,18 @@ impl Keeper {
         let (purse, last_stake) =
             (&market.0.purse, self.sheet.as_ref().map(|it| it.voucher.outpoint));
         let time = purse.time();
-        let (offers, mut quotes, stake, stalled) = purse
+        let (offers, mut quotes, stake, stalled, lost) = purse
             .with(move |wallet, _| {
                 let quotes = wallet.open_quotes(time);
                 let has_stall = !quotes.is_empty() || last_stake.is_some();
                 let stake = has_stall.then(|| wallet.stake(last_stake)).flatten();
-                Ok((wallet.open_offers(), quotes, stake, wallet.stalled_swaps()))
+                let (stalled, lost) = (wallet.stalled_swaps(), wallet.lost_cancellations());
+                Ok((wallet.open_offers(), quotes, stake, stalled, lost))
             })
             .await?;
+        for id in lost {
+            market.cancel(id, "its last cancellation was lost").await;
+        }
         if !offers.is_empty() {
             market
                 .publish(offers.into_iter().map(|offer| Listing::offer(offer, height)).collect())
@@ -159,23 +163,23 @@ impl Keeper {
         for id in stalled {
             let (first_height, first_time) = *self.stalled.entry(id).or_insert((height, now));
             if height >= first_height + STALLED_BLOCKS && now >= first_time + STALLED_TIME {
-                market.cancel(id).await;
+                market.cancel(id, "the live swap has stalled").await;
             }
         }
     }
 }
 
 impl Market {
-    pub(super) async fn cancel(&self, id: u64) {
+    pub(super) async fn cancel(&self, id: u64, why: &str) {
         let time = self.0.purse.time();
         let cancel = self
             .0
             .purse
             .with(move |wallet, ledger| wallet.place(ledger, time, &Action::Cancel(id).into()));
         match cancel.await {
-            Ok(_) => tracing::info!(id, "cancelling a live swap that has stalled"),
+            Ok(_) => tracing::info!(id, "cancelling an item, because {why}"),
             Err(error) => {
-                tracing::warn!(id, %error, "cannot yet cancel a live swap that has stalled")
+                tracing::warn!(id, %error, "cannot yet cancel an item, though {why}")
             }
         }
     }

@@ -264,7 +264,7 @@ impl Market {
             _ => Err("the maker did not answer".into()),
         };
         if outcome.is_err() {
-            self.cancel(id).await;
+            self.cancel(id, "the maker did not complete the swap").await;
         }
         Ok((id, outcome.err()))
     }

@@ -4,7 +4,7 @@ use kestrel_wallet::api::{Change, Kind, Outcome, State, Units};
 use kestrel_wallet::{Action, Error, Ledger, Order, Side, Terms};
 
 use crate::cheat::{Cheat, build, output, payload};
-use crate::trader::{COIN, HONEST, LIAR, TOKENS, market, offer_of, sell, send};
+use crate::trader::{COIN, HONEST, LIAR, TOKENS, Trader, market, offer_of, sell, send};
 use crate::world::{Shown, World};
 
 const START: (i128, i128) = (TOKENS as i128, COIN as i128);
@@ -194,6 +194,33 @@ fn a_cancelled_offer_is_dead_and_its_tokens_are_free() {
     assert_eq!((seller.audit(&mut world).0, seller.state(id)), (START.0, State::Cancelled));
     assert_eq!(seller.balance(&world).tokens.spendable, TOKENS.into());
     assert_eq!(buyer.order(&mut world, Action::Take(offer)), Err(Error::OfferUnknown));
+}
+
+#[test]
+fn a_cancellation_that_is_lost_with_the_coin_for_its_fee_is_not_forgotten() {
+    let (mut world, mut trader, mut other) = market();
+    let mut rival = Trader::funded(&mut world, 3);
+    trader.sync(&mut world);
+    let (id, _) = trader.list(&mut world, 400, 50_000);
+    other.sync(&mut world);
+    let (_, offer) = other.list(&mut world, 100, 9_000);
+    [&mut trader, &mut rival].into_iter().for_each(|buyer| buyer.sync(&mut world));
+    // Its only coin is the change of a purchase, which then loses the race.
+    rival.wallet.place(&world.shown(), 0, &Action::Take(offer.clone()).into()).unwrap();
+    rival.save();
+    trader.place(&mut world, Action::Take(offer));
+    trader.place(&mut world, Action::Cancel(id));
+    assert_eq!(trader.wallet.lost_cancellations(), Vec::<u64>::new());
+    world.mine_only(rival.wallet.poll_send().unwrap().transactions);
+    trader.restart(&world);
+    trader.sync(&mut world);
+    assert_eq!((trader.state(id), trader.wallet.open_offers()), (State::Signed, vec![]));
+    assert_eq!(trader.wallet.lost_cancellations(), [id]);
+
+    trader.place(&mut world, Action::Cancel(id));
+    world.mine(1);
+    trader.audit(&mut world);
+    assert_eq!((trader.state(id), trader.wallet.lost_cancellations()), (State::Cancelled, vec![]));
 }
 
 #[test]

@@ -117,7 +117,7 @@ enum Fate {
     Skip,
     Search,
     Restart,
-    /// Only the history that it ends with must be right after this.
+    /// After this it may lack items or misname them, but must still state no wrong token amount.
     Misled,
 }
 
@@ -146,13 +146,14 @@ fn befall(
     if !matches!(fate, Fate::Restart) {
         copy.wallet.follow(&world.shown());
     }
-    let both = [HONEST, LIAR];
+    let all = [HONEST, [3; 32], LIAR];
     if let Fate::Search = fate {
-        copy.search_to(world, HONEST, true, copy.wallet.scanned() + draw % 12);
-        copy.wallet.conclude(&both, &[], &[HONEST], 0);
+        let height = copy.wallet.scanned() + draw % 12;
+        all[..2].iter().for_each(|honest| copy.search_to(world, *honest, true, height));
+        copy.wallet.conclude(&all, &[], &all[..2], 0);
     } else if let Fate::Misled = fate {
         copy.search_some(world, LIAR, |height| draw >> (height % 32) & 1 == 1, u32::MAX);
-        copy.wallet.conclude(&both, &[], &[LIAR], 0);
+        copy.wallet.conclude(&all, &[], &[LIAR], 0);
     }
     copy.save();
     match fate {
@@ -236,6 +237,11 @@ proptest! {
             was_told_truth = befall(&world, &mut copy, &traders[0], fate).unwrap_or(was_told_truth);
             if was_told_truth && copy.wallet.info().block == Some(world.shown().block()) {
                 assert_agrees(&world, &copy, &traders[0]);
+            }
+            let truth = traders[0].items();
+            for item in copy.items().into_iter().filter(|item| is_done(item) && item.tokens.is_some()) {
+                let same = truth.iter().find(|same| is_done(same) && same.txid == item.txid);
+                prop_assert!(same.is_none_or(|same| same.tokens == item.tokens), "{item:?}, not {same:?}");
             }
         }
         for _ in 0..3 {

@@ -1,6 +1,6 @@
 //! Searches that begin too late, or that a liar leads.
 
-use kestrel_wallet::api::{Kind, Units};
+use kestrel_wallet::api::{Kind, State, Units};
 use kestrel_wallet::{Error, Ledger};
 
 use crate::restoring::veteran;
@@ -80,4 +80,39 @@ fn a_late_restore_does_not_take_its_own_change_for_an_amount_received() {
     found.sync(&mut world);
     let item = found.wallet.activity(item.id).unwrap();
     assert_eq!((item.kind, item.tokens), (Kind::Send, Some(Units(-5))));
+}
+
+#[test]
+fn a_history_that_only_liars_have_shown_gives_no_wrong_amount() {
+    let (mut world, lost, _) = veteran();
+    let (whole, tip) = (lost.restored(&mut world, 0).items(), world.base.tip().height());
+    for shown in 1..=tip {
+        let choices: [&dyn Fn(u32) -> bool; 3] =
+            [&|height| height <= shown, &|height| height != shown, &|height| height >= shown];
+        for (choice, tells) in choices.into_iter().enumerate() {
+            let mut found = lost.restored_unsynced(&world, 0);
+            found.wallet.follow(&world.shown());
+            found.search_some(&world, LIAR, tells, tip);
+            found.wallet.conclude(&[LIAR, HONEST, [3; 32]], &[], &[LIAR], 0);
+            let done = found.items().into_iter().filter(|item| item.state == State::Final);
+            for item in done {
+                let context = format!("block {shown}, choice {choice}: {item:?}");
+                let same = whole.iter().find(|same| same.txid == item.txid).expect(&context);
+                let stated = (item.tokens.or(same.tokens), item.coin.or(same.coin));
+                assert_eq!(stated, (same.tokens, same.coin), "{context}");
+                assert!(item.tokens.is_some() || !found.wallet.info().gaps.is_empty(), "{context}");
+            }
+        }
+    }
+}
+
+#[test]
+fn amounts_are_known_once_most_providers_have_been_searched() {
+    let (mut world, lost, _) = veteran();
+    let mut found = lost.restored_unsynced(&world, 0);
+    found.wallet.follow(&world.shown());
+    let all = [HONEST, [3; 32], [4; 32]];
+    all[..2].iter().for_each(|provider| found.search(&world, *provider, true));
+    found.wallet.conclude(&all, &[], &all[..2], 0);
+    assert_eq!(found.facts(), lost.restored(&mut world, 0).facts());
 }
