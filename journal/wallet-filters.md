@@ -63,11 +63,15 @@ connections that the 14 providers accepted, for filters too.
 
 | Seed | Visits for each block, before | After |
 |---|---|---|
-TABLE
+| 11 | 6,778 | 681 to 713 |
+| 12 | 6,776 | 679 to 863 |
+| 13 | 6,779 | 672 to 811 |
+
+The machine was shared and heavily loaded. The table leaves out the block that funded the wallets, when each also made its first direct visits.
 
 ## What does not scale yet
 
-These figures are arithmetic. The ratio above, if it holds at 200,000 active wallets, leaves 320 visits a second at each provider.
+These figures are arithmetic. The ratio above, if it holds at 200,000 active wallets, leaves about 330 visits a second at each provider.
 Filters themselves are held only by relays that have a wallet, and have fetched them already. If every wallet missed, each provider
 would send 29 Mbit/s. Fetching filters as digests are is the next step.
 
