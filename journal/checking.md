@@ -70,7 +70,7 @@ again before it dates a block, and 3 of 3 such runs pass.
 
 ## Cancellations
 
-The receipts covered orders, and a wallet that forgot a cancellation passed. In `market` a crash seldom falls between a
+The receipts covered orders, and nothing looked at cancellations. In `market` a crash seldom falls between a
 cancellation and the next write, so `cancel-crashes` puts one within a second of each. Both planted faults are reported in its
 first round. The first version of one held back every later write too, and ended the run with a lost item before any verdict.
 
