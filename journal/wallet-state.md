@@ -84,8 +84,9 @@ freeze the history. So the wallet now goes by what a transaction shows by itself
 the price where a cancellation has the tokens. An offer whose end was found first takes over that item. Tests require the history of an
 undisturbed restore after every starting height, and after a liar that hides or shows each block in turn.
 
-A second random test runs a copy of a wallet beside the original, and restores, restarts and misleads it. It found one more wrong answer:
-with its tokens unknown, a sale whose fee outweighed its price read as a purchase.
+A second random test runs a copy of a wallet beside the original, and restores, restarts and misleads it. It found two more wrong answers.
+With its tokens unknown, a sale whose fee outweighed its price read as a purchase. And a missed block that was replayed once the wallet had
+passed it did not count until the next one.
 
 The independent check then showed that the amounts were still wrong *meanwhile*, when only liars had answered: a sale whose token input was
 hidden read as a purchase of its change. An input with no known parent can't be told from a stranger's. Waiting for every provider would leave

@@ -162,9 +162,11 @@ impl Wallet {
     pub fn follow(&mut self, ledger: &dyn Ledger) {
         let shown = ledger.block();
         let tip = self.position.tip();
-        if !ledger.is_synced()
-            || (self.entries_at == Some(shown) && self.entries_keys == self.keys.count())
-        {
+        // A ledger that is rebuilt comes back to the same block, by way of some that were missed.
+        let is_current = self.entries_at == Some(shown)
+            && self.entries_keys == self.keys.count()
+            && self.unplaced.iter().all(|&block| ledger.contains(block) != Some(true));
+        if !ledger.is_synced() || is_current {
             return;
         }
         let fork = self.position.fork_height(ledger);

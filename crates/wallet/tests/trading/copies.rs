@@ -115,3 +115,13 @@ fn a_void_payload_is_not_restored_as_a_receipt_once_its_output_is_swept() {
     world.mine(1);
     restore_gives_no_other_amounts(&mut world, &mut trader);
 }
+
+#[test]
+fn a_block_that_is_replayed_after_the_wallet_has_passed_it_counts_at_once() {
+    let (mut world, mut trader, _) = market();
+    world.pay(&trader.wallet.receive(false).token_script, 546, 70);
+    world.mine(2);
+    // The node shows the tip without having told the wallet of the blocks, and then replays them.
+    trader.wallet.follow(&world.shown());
+    assert_eq!(trader.audit(&mut world).0, 1_070);
+}

@@ -113,6 +113,8 @@ fn play(
 enum Fate {
     FromWords,
     FromBackup,
+    /// From words and too late, which a rescan then mends.
+    Late,
     Replay,
     Skip,
     Search,
@@ -124,7 +126,7 @@ enum Fate {
 fn fates() -> impl Strategy<Value = Vec<(Fate, u32)>> {
     use Fate::*;
     let usual = prop::sample::select(vec![Replay, Replay, Skip, Search, Search, Restart]);
-    let rare = prop::sample::select(vec![FromWords, FromBackup, Misled]);
+    let rare = prop::sample::select(vec![FromWords, FromBackup, Late, Misled]);
     prop::collection::vec((prop_oneof![9 => usual, 1 => rare], any::<u32>()), 60)
 }
 
@@ -138,6 +140,13 @@ fn befall(
     match fate {
         Fate::FromWords => *copy = first.restored_unsynced(world, 0),
         Fate::FromBackup => *copy = first.backed_up(world),
+        Fate::Late => {
+            *copy = first.restored_unsynced(world, draw % world.shown().block().height);
+            copy.wallet.follow(&world.shown());
+            copy.search(world, HONEST, true);
+            copy.wallet.conclude(&[HONEST], &[], &[HONEST], 0);
+            copy.wallet.rescan(0);
+        }
         Fate::Replay => copy.observe(world, &world.shown()),
         Fate::Skip => copy.skip(world),
         Fate::Restart => copy.restart(world),
@@ -158,7 +167,7 @@ fn befall(
     copy.save();
     match fate {
         Fate::FromWords | Fate::FromBackup => Some(true),
-        Fate::Misled => Some(false),
+        Fate::Late | Fate::Misled => Some(false),
         _ => None,
     }
 }
@@ -197,6 +206,39 @@ fn assert_agrees(world: &World, copy: &Trader, first: &Trader) {
     }
 }
 
+fn trade_beside_a_copy(steps: impl IntoIterator<Item = ((Move, usize, u64), (Fate, u32))>) {
+    let mut world = World::new();
+    let mut traders = [1, 2].map(|number| Trader::funded(&mut world, number));
+    world.mine(10);
+    let (mut copy, mut was_told_truth) = (traders[0].backed_up(&world), true);
+    for ((what, who, size), fate) in steps {
+        let pair = traders.get_disjoint_mut([who % 2, 1 - who % 2]).unwrap();
+        let _ = play(&mut world, pair, what, size);
+        traders[0].sync(&mut world);
+        traders[1].flush(&mut world);
+        was_told_truth = befall(&world, &mut copy, &traders[0], fate).unwrap_or(was_told_truth);
+        if was_told_truth && copy.wallet.info().block == Some(world.shown().block()) {
+            assert_agrees(&world, &copy, &traders[0]);
+        }
+        copy.audit_events();
+        let truth = traders[0].items();
+        for item in copy.items().into_iter().filter(|item| is_done(item) && item.tokens.is_some()) {
+            let same = truth.iter().find(|same| is_done(same) && same.txid == item.txid);
+            assert!(same.is_none_or(|same| same.tokens == item.tokens), "{item:?}, not {same:?}");
+        }
+    }
+    for _ in 0..3 {
+        world.mine(3);
+        traders.iter_mut().for_each(|trader| trader.sync(&mut world));
+    }
+    copy.sync(&mut world);
+    assert_agrees(&world, &copy, &traders[0]);
+    let [theirs, ours] = [&mut copy, &mut traders[0]].map(|trader| trader.balance(&world));
+    assert_eq!((theirs.coin.total, theirs.tokens.offered), (ours.coin.total, ours.tokens.offered));
+    let done = copy.items().into_iter().filter(is_done);
+    assert_eq!(done.map(|item| item.tokens.unwrap().0).sum::<i128>(), ours.tokens.total.0);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 4, ..ProptestConfig::default() })]
 
@@ -225,34 +267,6 @@ proptest! {
 
     #[test]
     fn a_copy_of_a_wallet_never_contradicts_it(moves in moves(), fates in fates()) {
-        let mut world = World::new();
-        let mut traders = [1, 2].map(|number| Trader::funded(&mut world, number));
-        world.mine(10);
-        let (mut copy, mut was_told_truth) = (traders[0].backed_up(&world), true);
-        for ((what, who, size), fate) in moves.into_iter().zip(fates) {
-            let pair = traders.get_disjoint_mut([who % 2, 1 - who % 2]).unwrap();
-            let _ = play(&mut world, pair, what, size);
-            traders[0].sync(&mut world);
-            traders[1].flush(&mut world);
-            was_told_truth = befall(&world, &mut copy, &traders[0], fate).unwrap_or(was_told_truth);
-            if was_told_truth && copy.wallet.info().block == Some(world.shown().block()) {
-                assert_agrees(&world, &copy, &traders[0]);
-            }
-            let truth = traders[0].items();
-            for item in copy.items().into_iter().filter(|item| is_done(item) && item.tokens.is_some()) {
-                let same = truth.iter().find(|same| is_done(same) && same.txid == item.txid);
-                prop_assert!(same.is_none_or(|same| same.tokens == item.tokens), "{item:?}, not {same:?}");
-            }
-        }
-        for _ in 0..3 {
-            world.mine(3);
-            traders.iter_mut().for_each(|trader| trader.sync(&mut world));
-        }
-        copy.sync(&mut world);
-        assert_agrees(&world, &copy, &traders[0]);
-        let [theirs, ours] = [&mut copy, &mut traders[0]].map(|trader| trader.balance(&world));
-        prop_assert_eq!((theirs.coin.total, theirs.tokens.offered), (ours.coin.total, ours.tokens.offered));
-        let done = copy.items().into_iter().filter(is_done);
-        prop_assert_eq!(done.map(|item| item.tokens.unwrap().0).sum::<i128>(), ours.tokens.total.0);
+        trade_beside_a_copy(moves.into_iter().zip(fates));
     }
 }

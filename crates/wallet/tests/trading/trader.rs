@@ -1,6 +1,6 @@
 //! Drives a wallet as a node does, and audits it against the chain.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::OnceLock;
 
@@ -8,7 +8,7 @@ use bitcoin::bip32::{ChildNumber, Xpub};
 use bitcoin::secp256k1::Secp256k1;
 use bitcoin::{OutPoint, ScriptBuf};
 use kestrel_chain::Chain;
-use kestrel_wallet::api::{Activity, Balance, Outcome, State, Units};
+use kestrel_wallet::api::{Activity, Balance, Change, Outcome, State, Units};
 use kestrel_wallet::{
     Action, Error, Ledger, Offer, Order, Origin, ProviderKey, Seed, Signer, Step, Vault, Wallet,
     filter,
@@ -246,6 +246,19 @@ impl Trader {
         facts
     }
 
+    /// Checks that a client which only follows the events has each item's state.
+    #[track_caller]
+    pub fn audit_events(&self) {
+        let told =
+            self.wallet.events(0).unwrap().into_iter().filter_map(|event| match event.change {
+                Change::Activity { id, state, .. } => Some((id, state)),
+                Change::Reorganisation { .. } => None,
+            });
+        let states: BTreeMap<_, _> =
+            self.items().iter().map(|item| (item.id, item.state)).collect();
+        assert_eq!(told.collect::<BTreeMap<_, _>>(), states);
+    }
+
     pub fn balance(&mut self, world: &World) -> Balance {
         self.wallet.balance(&world.shown()).unwrap()
     }
@@ -255,6 +268,7 @@ impl Trader {
     #[track_caller]
     pub fn audit(&mut self, world: &mut World) -> (i128, i128) {
         self.sync(world);
+        self.audit_events();
         let (shown, scripts) = (world.shown(), self.scripts());
         let Balance { block, tokens, coin } = self.balance(world);
         assert_eq!((block, coin.block), (shown.block(), shown.block()));
