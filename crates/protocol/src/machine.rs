@@ -156,6 +156,7 @@ impl Machine {
     pub fn handle(&mut self, now: Now, input: Input) {
         let gap = now.elapsed.saturating_sub(self.out.now);
         (self.out.now, self.out.unix) = (self.out.now + gap, now.unix);
+        self.out.lateness.on_input(self.out.now);
         match input {
             Input::Connected { peer } => self.on_connected(peer),
             Input::Accepted { peer, from } => self.on_accepted(peer, from),
@@ -172,7 +173,11 @@ impl Machine {
     pub fn poll(&mut self) -> Option<Output> {
         let now = self.out.now;
         while self.out.queue.is_empty() {
-            let (_, run) = PARTS.iter().find(|(alarm, _)| alarm(&mut self.alarms).take(now))?;
+            let due = PARTS.iter().find(|(alarm, _)| alarm(&mut self.alarms).take(now));
+            let Some((_, run)) = due else {
+                self.out.lateness.expect(self.deadline());
+                return None;
+            };
             run(self);
         }
         self.out.queue.pop_front()

@@ -7,11 +7,13 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::limits::{BYTES_PER_HEADER_BYTE, FRAMING_BYTES, UPLOAD_BURST};
+use crate::timing::Lateness;
 use crate::{Event, Job, Message, Now, Output, PeerId};
 
 pub(crate) struct Outbox {
     pub now: Duration,
     pub unix: Duration,
+    pub lateness: Lateness,
     pub rng: ChaCha8Rng,
     pub queue: VecDeque<Output>,
     upload_rate: u64,
@@ -24,6 +26,7 @@ impl Outbox {
         Self {
             now: now.elapsed,
             unix: now.unix,
+            lateness: Lateness::default(),
             rng: ChaCha8Rng::from_seed(seed),
             queue: VecDeque::new(),
             upload_rate: upload_rate.max(1),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::limits::FIRST_RETRY;
+use crate::limits::{FIRST_LATENESS, FIRST_RETRY, HEDGE_AFTER, LATENESS_FACTOR, LONGEST_LATENESS};
 use crate::outbox::Outbox;
 
 /// When one part of the machine next has work. That part sets it again each time it runs.
@@ -37,6 +37,41 @@ impl Alarm {
 
     pub fn at(self) -> Duration {
         self.0
+    }
+}
+
+/// How late the machine is run, on average, for its own deadlines.
+///
+/// On a processor that is full, replies wait unread and every peer seems slow. Turning to others
+/// would add to the work that is the cause. This paces only retries, and never what is shown.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Lateness {
+    /// The deadline that the driver was last given.
+    due: Option<Duration>,
+    mean: Duration,
+}
+
+impl Lateness {
+    pub fn expect(&mut self, due: Duration) {
+        self.due = Some(due);
+    }
+
+    pub fn on_input(&mut self, now: Duration) {
+        if let Some(due) = self.due.take_if(|due| *due <= now) {
+            // It takes a few in a row to count in full, so that one pause changes nothing.
+            let most = (FIRST_LATENESS + self.mean * 8).min(LONGEST_LATENESS);
+            self.mean = (self.mean * 3 + (now - due).min(most)) / 4;
+        }
+    }
+
+    /// A wait for a peer, made long enough for this node to do its own part.
+    pub fn stretch(self, wait: Duration) -> Duration {
+        wait.max(self.mean * LATENESS_FACTOR)
+    }
+
+    /// Whether the node's own processor, more than its peers, sets the pace.
+    pub fn is_chronic(self) -> bool {
+        self.stretch(HEDGE_AFTER) > HEDGE_AFTER
     }
 }
 

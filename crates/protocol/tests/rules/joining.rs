@@ -56,3 +56,37 @@ fn a_needy_node_does_not_slow_down() {
     let dials = dials_by_minute(2);
     assert!(dials.iter().all(|&dials| dials > 100), "{dials:?}");
 }
+
+/// The relays that a node dials in 5 s, if it meets each deadline so late and no relay answers.
+fn dials_into_silence(lateness: Duration) -> usize {
+    let mut machine = Blocks::new().machine(Role::Leaf, 8);
+    let (mut now, mut dials, mut named) = (START, 0, 11 << 24);
+    let mut inputs = VecDeque::new();
+    while now < START + Duration::from_secs(5) {
+        machine.handle(at(now), inputs.pop_front().unwrap_or(Input::Tick));
+        while let Some(output) = machine.poll() {
+            match output {
+                Output::Dial { target: Target::Relay(_), .. } => dials += 1,
+                Output::Dial { peer, .. } => inputs.push_back(Input::Connected { peer }),
+                Output::Send { peer, message: Message::Hello(_), .. } => {
+                    let referrals =
+                        (named..named + 8).map(|ip| (u32::to_be_bytes(ip), 7413).into());
+                    let message = welcome(Admission::Visitor, referrals.collect());
+                    inputs.push_back(Input::Received { peer, message });
+                    named += 8;
+                }
+                _ => {}
+            }
+        }
+        if inputs.is_empty() {
+            now = machine.deadline() + lateness;
+        }
+    }
+    dials
+}
+
+#[test]
+fn a_node_that_runs_late_does_not_take_its_own_delay_for_that_of_its_dials() {
+    let [prompt, late] = [0, 300].map(|ms| dials_into_silence(Duration::from_millis(ms)));
+    assert!(prompt == 64 && late <= 16, "{prompt} and {late}");
+}

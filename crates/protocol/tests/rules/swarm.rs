@@ -1,5 +1,7 @@
 //! What a leaf asks of its relays, and what it gives them.
 
+mod catching_up;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 

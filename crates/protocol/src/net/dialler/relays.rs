@@ -70,7 +70,8 @@ impl Machine {
         let joining = self.dialled().filter(|(_, peer)| {
             peer.kind == Kind::Relay && peer.errand == Errand::Join && !peer.is_greeted()
         });
-        let slow_at: Vec<Duration> = joining.map(|(_, peer)| peer.since + SLOW_DIAL).collect();
+        let slow = self.out.lateness.stretch(SLOW_DIAL);
+        let slow_at: Vec<Duration> = joining.map(|(_, peer)| peer.since + slow).collect();
         let mut prompt =
             slow_at.iter().filter(|at| !self.alarms.connections.reached(now, **at)).count();
         while prompt < missing && !self.dialler.book.is_empty() {

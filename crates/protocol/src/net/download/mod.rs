@@ -1,8 +1,8 @@
 //! Fetches the bundles of the target's blocks from untrusted peers.
 //!
 //! The newest blocks move as slices, so that a relay passes on the first before it has the last.
-//! Older ones move whole. Either way, a request that a peer sits on is also put to another, and a
-//! peer that keeps doing so is replaced.
+//! Older ones move whole, as all do for a node that lags for want of processor time. Either way, a
+//! request that a peer sits on is also put to another, and a peer that keeps doing so is replaced.
 
 mod bundles;
 mod patience;
@@ -291,7 +291,8 @@ impl Machine {
 
     fn send_request(&mut self, place: usize, message: Message) {
         let supplier = &self.downloads.suppliers[place];
-        self.alarms.deliveries.set(self.out.now + supplier.patience(self.downloads.patience()));
+        let patience = supplier.patience(self.patience());
+        self.alarms.deliveries.set(self.out.now + patience);
         self.out.send(supplier.id, message);
     }
 }

@@ -2,27 +2,25 @@
 
 use std::time::Duration;
 
-use super::Downloads;
 use crate::Machine;
 use crate::limits::{DELIVERY_TIMEOUT, HEDGE_AFTER, LONGEST_HEDGE, MAX_STRIKES};
 
-impl Downloads {
+impl Machine {
     /// How long a peer may be silent before its requests go to others too.
     pub(super) fn patience(&self) -> Duration {
-        (self.wait * 2).clamp(HEDGE_AFTER, LONGEST_HEDGE)
+        self.out.lateness.stretch((self.downloads.wait * 2).clamp(HEDGE_AFTER, LONGEST_HEDGE))
     }
-}
 
-impl Machine {
     pub(crate) fn check_deliveries(&mut self) {
-        let (now, patience) = (self.out.now, self.downloads.patience());
+        let (now, patience) = (self.out.now, self.patience());
         let (alarm, again) = (&mut self.alarms.deliveries, &mut self.downloads.again);
         let mut useless = Vec::new();
         for supplier in &mut self.downloads.suppliers {
             // A provider has only its full node to ask.
             if self.signer.is_none() {
                 supplier.mark_overdue(now, alarm, patience, |request| {
-                    again.extend(request.bundle_height());
+                    // One that has begun is asked of another only once the ledger waits for it.
+                    again.extend(request.bundle_height().filter(|_| !request.is_begun));
                     self.alarms.download.ring();
                 });
             }

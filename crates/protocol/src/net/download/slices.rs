@@ -6,9 +6,10 @@ use bytes::Bytes;
 use kestrel_chain::{BlockId, Chain};
 use rand::seq::{IteratorRandom, SliceRandom};
 
+use super::Downloads;
 use super::stripes::Stripe;
 use super::supplier::Item;
-use crate::limits::{FRESH_BLOCKS, MAX_BUNDLE_BYTES, PARKED_SLICES};
+use crate::limits::{FRESH_BLOCKS, MAX_BUNDLE_BYTES, MAX_LAG, PARKED_SLICES};
 use crate::net::ration::BlockRation;
 use crate::sync::tree::blocks_after;
 use crate::{Form, Job, Machine, Message, PeerId, SliceSet, Verdict};
@@ -76,6 +77,10 @@ impl Spread {
         self.all == Some(self.have)
     }
 
+    fn is_half_done(&self) -> bool {
+        self.all.is_some_and(|all| 2 * self.have.len() >= all.len())
+    }
+
     pub(super) fn is_checking(&self) -> bool {
         self.outlines > 0 || self.all.is_some() && !self.unchecked.is_empty()
     }
@@ -104,32 +109,13 @@ impl Machine {
 
     /// `order` gives the places of the suppliers, in the order in which to ask them.
     pub(super) fn request_slices(&mut self, fork: u32, order: &[usize]) {
-        let missing = self.target.height() - fork;
-        if missing <= FRESH_BLOCKS {
-            self.ask_for_stripes(fork);
-        }
-        let spreads = self.downloads.spreads.iter();
+        let is_outrun = self.is_outrun(fork);
         // A node that is far behind has no room for new blocks yet.
-        if missing <= FRESH_BLOCKS
-            && spreads.filter(|it| it.block.height() > fork).count() < missing as usize
-        {
-            // Only slices can be thin, so a new branch is not fetched whole from whoever holds it.
-            let is_thin = self.downloads.pool_until.is_some();
-            let announced = blocks_after(&self.target, fork, FRESH_BLOCKS as usize)
-                .into_iter()
-                .filter(|block| {
-                    !self.downloads.spreads.iter().any(|spread| spread.block == **block)
-                        && !self.replay.has(block.id())
-                        && self.downloads.suppliers.iter().any(|it| {
-                            it.has_announced(block.id())
-                                || is_thin && it.may_have_slices(block.height())
-                        })
-                });
-            for block in announced.cloned().collect::<Vec<_>>() {
-                self.add_spread(Spread::new(block, self.out.now));
-            }
+        if !is_outrun && self.target.height() - fork <= FRESH_BLOCKS {
+            self.ask_for_stripes(fork);
+            self.open_spreads(fork);
         }
-        self.give_up_spreads();
+        self.give_up_spreads(is_outrun);
         // A window that is filled in one go is answered in one write.
         let has_room = |place: &usize| self.downloads.suppliers[*place].owed_slices() <= 1;
         // This runs after every delivery, so it allocates once.
@@ -140,7 +126,9 @@ impl Machine {
         let spreads = self.downloads.spreads.iter().enumerate();
         let mut open: Vec<usize> =
             spreads.filter(|(_, spread)| !spread.is_complete()).map(|(place, _)| place).collect();
-        open.shuffle(&mut self.out.rng);
+        if !is_outrun {
+            open.shuffle(&mut self.out.rng);
+        }
         for spread in open {
             self.start_clocks(spread);
             order.iter().for_each(|&supplier| self.request_from(spread, supplier));
@@ -150,13 +138,54 @@ impl Machine {
         }
     }
 
-    /// A block that is no longer new to anyone must be fetched whole.
-    fn give_up_spreads(&mut self) {
+    /// Whether this node is short of processor time, and a peer is further beyond `fork` than a
+    /// synced node may lag.
+    ///
+    /// Slices save round trips, but cost a processor more than bundles do, and a relay far more. So
+    /// such a node takes whole bundles, oldest first, until it has caught up. A new branch is the
+    /// exception, because only slices can be thin.
+    fn is_outrun(&self, fork: u32) -> bool {
+        let Downloads { suppliers, pool_until, .. } = &self.downloads;
+        self.out.lateness.is_chronic()
+            && pool_until.is_none()
+            && suppliers.iter().any(|it| it.covers(fork + 1) && it.covers(fork + 1 + MAX_LAG))
+    }
+
+    /// Begins on the blocks above `fork` that a peer has slices of.
+    fn open_spreads(&mut self, fork: u32) {
+        let Downloads { spreads, suppliers, pool_until, .. } = &self.downloads;
+        let opened = spreads.iter().filter(|it| it.block.height() > fork).count();
+        if opened as u32 >= self.target.height() - fork {
+            return;
+        }
+        let is_offered = |block: BlockId| {
+            suppliers.iter().any(|it| {
+                it.has_announced(block) || pool_until.is_some() && it.may_have_slices(block.height)
+            })
+        };
+        let mut blocks = blocks_after(&self.target, fork, FRESH_BLOCKS as usize);
+        blocks.retain(|block| {
+            !spreads.iter().any(|spread| spread.block == **block)
+                && !self.replay.has(block.id())
+                && is_offered(block.id())
+                && !self.downloads.is_coming_whole(block.id())
+        });
+        for block in blocks.into_iter().cloned().collect::<Vec<_>>() {
+            self.add_spread(Spread::new(block, self.out.now));
+        }
+    }
+
+    /// A block that is no longer new to anyone must be fetched whole. So is one that a node which
+    /// `is_outrun` has less than half of.
+    fn give_up_spreads(&mut self, is_outrun: bool) {
         let suppliers = || self.downloads.suppliers.iter();
         let hopeless = self.downloads.spreads.extract_if(.., |spread| {
-            !spread.is_complete()
-                && suppliers().any(|it| it.serves_only_whole(spread.block.height()))
-                && suppliers().all(|it| (it.offers(spread) - spread.have).is_empty())
+            let height = spread.block.height();
+            let is_refused = || {
+                suppliers().any(|it| it.serves_only_whole(height))
+                    && suppliers().all(|it| (it.offers(spread) - spread.have).is_empty())
+            };
+            !spread.is_complete() && (is_outrun && !spread.is_half_done() || is_refused())
         });
         for block in hopeless.map(|spread| spread.block.id()).collect::<Vec<_>>() {
             // A request left open would pass for one of the bundle, and its reply be thrown away.

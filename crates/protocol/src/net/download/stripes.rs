@@ -71,6 +71,7 @@ impl Machine {
     fn ask_for_stripe(&mut self, place: usize, chain: &Chain) {
         let block = chain.id();
         if self.replay.has(block)
+            || self.downloads.is_coming_whole(block)
             || self.downloads.suppliers[place].requests().any(|r| r.block == block)
         {
             return;
@@ -134,7 +135,7 @@ impl Machine {
 
     /// Once anyone offers the block, the stripes that were asked for early are owed.
     pub(super) fn start_clocks(&mut self, place: usize) {
-        let patience = self.downloads.patience();
+        let patience = self.patience();
         let (spread, suppliers) =
             (&mut self.downloads.spreads[place], &mut self.downloads.suppliers);
         if spread.has_early && suppliers.iter().any(|it| !it.offers(spread).is_empty()) {

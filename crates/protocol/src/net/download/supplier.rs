@@ -52,9 +52,15 @@ pub(super) struct Request {
     pub overdue: bool,
     /// It was made before anyone had offered the block, so the peer owes nothing yet.
     pub early: bool,
+    /// Some of the bundle's parts have come. A supplier has at most one such request.
+    pub is_begun: bool,
 }
 
 impl Request {
+    fn new(now: Duration, block: BlockId, item: Item) -> Self {
+        Self { block, item, at: now, overdue: false, early: false, is_begun: false }
+    }
+
     pub fn bundle_height(&self) -> Option<u32> {
         (self.item == Item::Bundle).then_some(self.block.height)
     }
@@ -142,6 +148,17 @@ impl Supplier {
         self.requests.iter().any(|request| request.bundle_height() == Some(height))
     }
 
+    /// How many parts of this block's bundle it has sent.
+    pub(super) fn parts_of(&self, block: BlockId) -> usize {
+        let is_begun = self.requests.iter().any(|it| it.is_begun && it.block == block);
+        if is_begun { self.parts.len() } else { 0 }
+    }
+
+    pub(super) fn drop_parts(&mut self) {
+        self.parts.clear();
+        self.requests.iter_mut().for_each(|request| request.is_begun = false);
+    }
+
     pub(super) fn measure_reach(&mut self, target: &Chain, tree: &Tree) {
         let Some((_, to)) = self.holds else { return };
         self.reach = match tree.find(to) {
@@ -202,11 +219,11 @@ impl Supplier {
     }
 
     pub(super) fn ask(&mut self, now: Duration, block: BlockId, item: Item) {
-        self.requests.push(Request { block, item, at: now, overdue: false, early: false });
+        self.requests.push(Request::new(now, block, item));
     }
 
     pub(super) fn ask_early(&mut self, now: Duration, block: BlockId, item: Item) {
-        self.requests.push(Request { block, item, at: now, overdue: false, early: true });
+        self.requests.push(Request { early: true, ..Request::new(now, block, item) });
     }
 
     /// Turns a stripe into requests for those of `wanted` that are in it.
@@ -275,6 +292,9 @@ impl Supplier {
     ) -> Option<Duration> {
         let place = self.requests.iter().position(|r| r.block == block && r.item.includes(item))?;
         let is_filled = is_last && self.requests[place].item == item;
+        if item == Item::Bundle {
+            (self.requests[place].is_begun, self.requests[place].overdue) = (true, false);
+        }
         let request = if is_filled { self.requests.remove(place) } else { self.requests[place] };
         let wait = now - request.at.max(self.delivered_at);
         (self.delivered_at, self.strikes) = (now, 0);
@@ -287,11 +307,10 @@ impl Supplier {
     }
 
     pub(super) fn cancel(&mut self, out: &mut Outbox, unneeded: impl Fn(&Request) -> bool) {
-        let in_transit = self.requests.iter().find(|request| request.item == Item::Bundle);
-        if in_transit.is_some_and(&unneeded) {
-            self.parts.clear();
-        }
         for request in self.requests.extract_if(.., |request| unneeded(request)) {
+            if request.is_begun {
+                self.parts.clear();
+            }
             let (slice, replies) = match request.item {
                 Item::Bundle => (Some(None), MAX_BUNDLE_BYTES.div_ceil(PART_BYTES) as u16),
                 Item::Slice(index, _) => (Some(Some(index)), 1),

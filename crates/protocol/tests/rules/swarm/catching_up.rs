@@ -1,0 +1,143 @@
+//! A node that is behind fetches each block once, also when its own processor is what is slow.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kestrel_protocol::*;
+
+use super::{BUNDLE, Leaf, SLICES};
+
+const PROMPT: Duration = Duration::ZERO;
+const STARVED: Duration = Duration::from_millis(300);
+/// Longer than a prompt node waits for a silent peer.
+const SILENCE: Duration = Duration::from_millis(600);
+
+impl Leaf {
+    /// It knows the headers up to `tip`, and nobody has offered it a block.
+    fn behind(tip: &str, lateness: Duration) -> Self {
+        let mut leaf = Self::new(Role::Leaf);
+        leaf.by_hand = true;
+        (0..4).for_each(|_| leaf.wait(leaf.machine.deadline() - leaf.now + lateness));
+        leaf.hear(0, Message::Tip { tip: leaf.blocks[tip].id(), headers: Vec::new() });
+        leaf
+    }
+
+    /// Lets time pass, and meets each deadline so late. Returns what it sends meanwhile.
+    fn run_for(&mut self, time: Duration, lateness: Duration) -> Vec<(PeerId, Message)> {
+        self.sent.clear();
+        let end = self.now + time;
+        while self.now < end {
+            self.wait((self.machine.deadline() + lateness).min(end) - self.now);
+        }
+        std::mem::take(&mut self.sent)
+    }
+
+    fn hear_part(&mut self, relay: usize, name: &str, part: u8) -> Vec<(PeerId, Message)> {
+        let (block, bytes) = (self.blocks[name].id(), Bytes::from_static(BUNDLE));
+        self.hear(relay, Message::Bundle { block, part, parts: 2, bytes })
+    }
+
+    fn hear_have(&mut self, relay: usize, name: &str) -> Vec<(PeerId, Message)> {
+        let (block, slices) = (self.blocks[name].id(), SliceSet::first(SLICES.into()));
+        self.hear(relay, Message::Have { block, slices })
+    }
+}
+
+/// The heights of the bundles asked for. Any other message fails the test.
+fn bundles(sent: Vec<(PeerId, Message)>) -> Vec<u32> {
+    let height = |(_, message)| match message {
+        Message::GetBundle { block, .. } => block.height,
+        other => panic!("it sends {other:?}"),
+    };
+    sent.into_iter().map(height).collect()
+}
+
+fn asks_for_slices(sent: &[(PeerId, Message)]) -> bool {
+    sent.iter().any(|(_, it)| matches!(it, Message::GetSlices { .. } | Message::Push { .. }))
+}
+
+#[test]
+fn a_bundle_that_has_begun_to_come_is_not_cancelled_when_another_peer_is_asked() {
+    let mut leaf = Leaf::behind("a1", PROMPT);
+    assert_eq!(bundles(leaf.hear_holds(0, "a1")), [1]);
+    leaf.hear_holds(1, "a1");
+    leaf.hear_part(0, "a1", 0);
+    assert_eq!(bundles(leaf.run_for(SILENCE, PROMPT)), [1]);
+    leaf.hear_part(0, "a1", 1);
+    assert_eq!(leaf.machine.stats().applied_height, 1);
+}
+
+#[test]
+fn a_bundle_that_has_begun_to_come_is_asked_of_another_peer_only_once_the_ledger_waits_for_it() {
+    let mut leaf = Leaf::behind("a2", PROMPT);
+    assert_eq!(bundles(leaf.hear_holds(0, "a1")), [1]);
+    let second = Message::Holds { from: 2, to: leaf.blocks["a2"].id() };
+    assert_eq!(bundles(leaf.hear(1, second)), [2]);
+    leaf.hear_holds(0, "a2");
+    leaf.hear_part(1, "a2", 0);
+    leaf.run_for(SILENCE / 2, PROMPT);
+    leaf.hear_part(0, "a1", 0);
+    assert_eq!(leaf.run_for(SILENCE / 2, PROMPT), []);
+    assert_eq!(bundles(leaf.hear_part(0, "a1", 1)), [2]);
+}
+
+#[test]
+fn cancelling_one_bundle_keeps_the_parts_of_another() {
+    let mut leaf = Leaf::behind("a2", PROMPT);
+    leaf.blocks.fork("b", "a1", 2);
+    leaf.hear_holds(1, "a1");
+    assert_eq!(bundles(leaf.hear_holds(0, "a2")), [2]);
+    assert_eq!(bundles(leaf.hear(1, Message::NotHeld { block: leaf.blocks["a1"].id() })), [1]);
+    leaf.hear_part(0, "a1", 0);
+    let sent = leaf.hear(1, Message::Tip { tip: leaf.blocks["b3"].id(), headers: Vec::new() });
+    let cancel = Message::Cancel { block: leaf.blocks["a2"].id(), slice: None };
+    assert_eq!(sent, [(leaf.relays[0], cancel)]);
+    leaf.hear_part(0, "a1", 1);
+    assert_eq!(leaf.machine.stats().applied_height, 1);
+}
+
+#[test]
+fn a_block_that_is_coming_whole_is_fetched_as_slices_too_only_if_that_is_overdue() {
+    let mut leaf = Leaf::behind("a1", PROMPT);
+    leaf.hear_holds(1, "a0");
+    assert_eq!(bundles(leaf.hear_holds(0, "a1")), [1]);
+    assert_eq!(leaf.hear_new(1, "a1"), []);
+    assert_eq!(leaf.hear_have(1, "a1"), []);
+    assert!(asks_for_slices(&leaf.run_for(SILENCE, PROMPT)));
+}
+
+#[test]
+fn a_node_that_runs_late_waits_longer_for_a_peer_but_not_for_ever() {
+    let mut leaf = Leaf::behind("a1", STARVED);
+    assert_eq!(bundles(leaf.hear_holds(0, "a1")), [1]);
+    leaf.hear_holds(1, "a1");
+    assert_eq!(leaf.run_for(3 * SILENCE, STARVED), []);
+    let sent = leaf.run_for(Duration::from_secs(5), STARVED);
+    let asks_other = |(to, message): &(PeerId, Message)| {
+        *to == leaf.relays[1] && matches!(message, Message::GetBundle { .. })
+    };
+    assert!(sent.iter().any(asks_other), "{sent:?}");
+}
+
+#[test]
+fn one_pause_does_not_make_a_node_patient() {
+    let mut leaf = Leaf::behind("a1", PROMPT);
+    leaf.wait(leaf.machine.deadline() - leaf.now + Duration::from_secs(2));
+    assert_eq!(bundles(leaf.hear_holds(0, "a1")), [1]);
+    leaf.hear_holds(1, "a1");
+    assert!(!leaf.run_for(SILENCE, PROMPT).is_empty());
+}
+
+#[test]
+fn a_node_that_runs_late_and_is_outrun_takes_whole_bundles_from_the_oldest() {
+    let mut leaf = Leaf::behind("a7", STARVED);
+    assert!(asks_for_slices(&leaf.hear_have(1, "a1")));
+    let mut sent = leaf.hear_holds(0, "a7");
+    sent.retain(|(_, message)| !matches!(message, Message::Cancel { .. }));
+    assert_eq!(bundles(sent), [1, 2, 3]);
+    assert_eq!(leaf.hear_have(1, "a7"), []);
+
+    let mut prompt = Leaf::behind("a7", PROMPT);
+    prompt.hear_holds(0, "a7");
+    assert!(asks_for_slices(&prompt.hear_have(1, "a7")));
+}
