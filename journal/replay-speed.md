@@ -34,12 +34,32 @@ Searching the tables for the *next* blocks, with no join to wait for, took them 
 used only if a table still ends at the block where it was made, because a merge across that block drops entries
 that came and went.
 
+## A last tenth
+
+A profile was flat: no function but the table writer and the lookups had over 5%. Side by side on different cores of a busy machine, one
+program varied by 20%, which hid every gain. So old and new ran *on the same core at once*, timed by their threads' CPU clocks, with the
+least of two rounds taken for each block. Three seeds on three cores gave nine pairs. The table has the median ratio, and the range for totals.
+
+| New over old | Change | 300 full blocks | 2,000 mean blocks, no spare threads |
+|---|---|---|---|
+| Check | Bare txids are read in bulk, and marks are compared as two words of bits | 0.98 | 0.94 |
+| Apply | An index whose pages are all checked skips the check, and one vector comparison passes over an absent key | 0.93 | 0.96 |
+| Index | Balances and postings share one sort | 0.80 | 0.84 |
+| Snapshots | A merge passes references, and a single table is copied | 0.90 | 0.70 |
+| All | | 0.91 (0.87 to 0.92) | 0.88 (0.87 to 0.91) |
+
+The bytes on disk did not change. Peak memory in a burst of full blocks rose by 1 to 2 MB, to about 44.
+
 ## What did not pay
 
 | Tried | Result |
 |---|---|
 | Keeping 200,000 or 1,000,000 changes in memory, up to a whole snapshot interval | Slower. Lookups saved less than fresh memory cost: 28% of the time went on the kernel's first touch of new pages. 120,000 was the best of 30,000 to 1,000,000, narrowly (shared) |
 | One cache line for each key of the in-memory index, fetched in batches (c4a1b46) | 4.53 against 4.65 on a quiet machine, and no gain on eight threads. Reverted |
+| Hashing 32 messages at once, or a loop in place of unrolled rounds | 45 ns for a Merkle node against 43, and a slower check. The lanes are bound by throughput, not latency |
+| Searching each table for a whole block before the next table, with keys sorted or not | No gain beyond the noise |
+| Dropping the loop that only touches a batch's buckets | Apply took a quarter to a half longer. A longer loop has fewer cache misses in flight |
+| Link-time optimisation with one code unit | 1 to 2%, for a much slower build |
 
 One wrong guess: that a long run in memory had lost, in an earlier trial, only because the views kept for undo wrote
 each block again. With that removed, one core was no faster. The gain was on eight, where fewer merges let the
@@ -53,11 +73,13 @@ them misses, and 2.8 changes that are sorted three ways and written out with che
 with 15 MB of private memory that restarts at once. A ledger held in one table in memory would come nearer, at
 over 200 MB.
 
-Three savings remain, none enough alone:
+Four savings remain, none enough alone:
 
 - Inputs with unmarked txids can't hold tokens, if the genesis transaction is required to be marked. By arithmetic
   that is a tenth of the lookups.
 - The check that a transfer's outputs are empty is 36% of the lookups (`token-rules.md`).
 - One filter over all scratch tables would end most misses early.
+- The first check of each page of the release takes 4 to 7% of these runs. A page fills only 4 of BLAKE3's 16 lanes, and the
+  crate has no public way to hash several inputs at once.
 
 A laptop's line delivers a token transaction every 16,000 ns, so a catch-up waits for the network, not for replay.
