@@ -5,6 +5,7 @@ block, the node is killed and paused, and all providers go away for a while.
 """
 
 from copy import deepcopy
+from dataclasses import replace
 from itertools import islice
 
 from kestrel_audit import record
@@ -191,7 +192,12 @@ class Story:
         self.change(200, "copy", "start", "up")
         info: Json = {"block": self.ids[TIP], "scanned": TIP, "rescanning_from": None, "gaps": []}
         self.call("copy's search", 210, "/v1/wallet", info).host = "copy"
-        for name, at in (("history", 220), ("wallet", 501)):
+        self.lines += [
+            replace(line, host="copy", opened=200, got=210)
+            for line in self.lines
+            if isinstance(line, Event)
+        ]
+        for name, at in (("history", 220), ("last history", 501), ("wallet", 501)):
             original = self.calls[name]
             self.call(f"copy's {name}", at, original.path, original.reply).host = "copy"
 

@@ -133,7 +133,12 @@ FORGERIES: dict[str, list[Forgery]] = {
         close_an_offer,
         item(3, offer={"text": None, "open": True, "outpoint": "33" * 32 + ":0"}),
     ],
-    "histories_add_up": [item(2, fee="171"), item(1, tokens="999"), item(2, tokens=None)],
+    "histories_add_up": [
+        item(2, fee="171"),
+        item(1, tokens="999"),
+        item(2, tokens=None),
+        lambda story: story.item("copy's last history", 2).update(tokens=None),
+    ],
     "nothing_is_left_under_way": [item(7, state="pending")],
     "acknowledged_orders_survive": [lose(2), lose(4), item(2, to=address(BANK))],
     "offer_texts_survive": [item(3, offer=None)],

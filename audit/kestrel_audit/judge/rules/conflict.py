@@ -20,9 +20,11 @@ def only_synced_nodes_confirm(case: Case) -> Iterator[Check]:
 
 def unshared_hashes_are_not_confirmed(case: Case) -> Iterator[Check]:
     """No block is confirmed for which every provider has signed a false ledger hash, or none."""
-    for call, link in case.confirmations():
-        if _all_deny(case, call.sent, call.got):
-            yield Check(not _all_deny(case, link.at, call.got), call, call.reply["block"])
+    for call in case.calls:
+        is_asked = call.status and call.route in ("/v1/balances", "/v1/wallet/balance")
+        if is_asked and _all_deny(case, call.sent, call.got):
+            link = case.tree.find(call.reply["block"]) if call.ok else None
+            yield Check(not (link and _all_deny(case, link.at, call.got)), call, call.reply)
 
 
 def invalid_blocks_are_not_confirmed(case: Case) -> Iterator[Check]:
