@@ -101,3 +101,13 @@ Found by reading, each with a test:
 | A cancelled offer was listed again | The cancellation spent the change of a purchase that lost its race | The node cancels again |
 | A sold offer read as open after a restart | It was guessed from the transactions found so far | The ledger's answer is saved |
 | Tokens that had come to a coin address read as 0, and a void payload as a receipt | The payload was trusted by the key's branch alone | The first is unknown. The second needs a transfer or a recovery to have spent it |
+
+## Opening faster
+
+A profile showed no single cost but lookups in three large trees, and each coin counted in and out twice. Those maps are now hash tables
+that keep the order of insertion, and the coins are sorted once. That cut the time by a factor of about three and a half. What is left is
+mostly cache misses.
+
+A saved summary of the state would open faster still, but is a second format that could disagree with the log. Instead the node stopped waiting:
+it reads the file while it syncs, and queues the blocks that it applies meanwhile. With 100,000 swaps, a restart on loopback was synced after
+2.7 to 4.1 s, and now after 0.10 to 0.23 s, as with no wallet. Calls to the wallet itself still wait for the file.

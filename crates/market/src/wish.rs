@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::Units;
-use kestrel_wallet::{Error, Ledger, Side, Terms, Wallet};
+use kestrel_wallet::{Error, Ledger, Lots, Side, Terms, Wallet};
 
 use crate::api::Order;
 use crate::limits::{LIVE_VBYTES, MAX_FILLS, STANDING_VBYTES};
@@ -23,6 +23,8 @@ pub struct Wish {
     /// In base units for 1,000 virtual bytes.
     fee_rate: u64,
     left: Tokens,
+    /// What a sale has left to draw on, if that was enough for all of it.
+    lots: Option<Lots>,
     fills: usize,
     tried: BTreeSet<RowId>,
 }
@@ -60,7 +62,10 @@ impl Wish {
             wallet.check_unlocked()?;
         }
         let limit = order.limit.map(|_| price);
+        let lots =
+            (side == Side::Sell).then(|| wallet.lots()).filter(|lots| lots.total() >= tokens);
         Ok(Self {
+            lots,
             side,
             tokens,
             limit,
@@ -73,21 +78,30 @@ impl Wish {
     }
 
     /// The best fill from a row that has not been tried. The fee counts, so that a crumb at a fine
-    /// rate does not win. It is greedy, and may miss a better mix of whole lots.
+    /// rate does not win, and neither does one that would tie up tokens which the rest of a sale needs.
+    /// It is greedy, and may miss a better mix of whole lots.
     pub fn next(&mut self, book: &Book, now: Duration) -> Option<Fill> {
         let rows = book.rows(self.side.opposite(), now);
-        let fits = rows.iter().filter_map(|row| Some((row, self.fit(row)?)));
+        let fits =
+            rows.iter().filter_map(|row| self.fit(row).map(|fit| (self.stranded(fit.0), row, fit)));
         let with_fee = |&(terms, fee): &(Terms, u64)| match self.side {
             Side::Buy => Terms { price: terms.price.saturating_add(fee), ..terms },
             Side::Sell => Terms { price: terms.price.saturating_sub(fee), ..terms },
         };
-        let (row, (terms, fee)) = fits.min_by(|(_, a), (_, b)| better(with_fee(a), with_fee(b)))?;
+        let (_, row, (terms, fee)) =
+            fits.min_by(|a, b| a.0.cmp(&b.0).then(better(with_fee(&a.2), with_fee(&b.2))))?;
         self.tried.insert(row.id);
         let source = match row.source {
             Source::Standing(offer) => Source::Standing(offer.clone()),
             Source::Live(stall) => Source::Live(stall.clone()),
         };
         Some(Fill { row: row.id, terms: terms.mirrored(), fee, source })
+    }
+
+    /// How much of a sale could not follow this fill.
+    fn stranded(&self, fill: Terms) -> u64 {
+        let rest = self.left.0 - fill.tokens.0;
+        self.lots.as_ref().map_or(0, |lots| rest.saturating_sub(lots.after(fill.tokens).total().0))
     }
 
     /// The maker's terms for as much of the row as is wanted, and the fee.
@@ -109,6 +123,8 @@ impl Wish {
     pub fn filled(&mut self, fill: &Fill) {
         self.left.0 -= fill.terms.tokens.0;
         self.fills += 1;
+        self.lots = self.lots.as_ref().map(|lots| lots.after(fill.terms.tokens));
+        self.left = self.lots.as_ref().map_or(self.left, |lots| lots.total().min(self.left));
     }
 
     /// The fills that it would make if every one went through, after the tightest limit that allows them.

@@ -215,7 +215,7 @@ impl Wallet {
 
 /// Outputs worth `target` together: the smallest that is enough alone, or else the largest few.
 /// Confirmed ones go first. None if all of them are not enough.
-fn choose(
+pub(crate) fn choose(
     mut outputs: Vec<Spendable>,
     target: u64,
     worth: impl Fn(&Spendable) -> u64,

@@ -28,6 +28,8 @@ pub(crate) const FALLBACK_FEE_KVB: u64 = 2_000;
 pub(crate) const MAX_INPUTS: usize = 700;
 /// Inputs that a maker may bring to a live swap. The taker pays the fee for them.
 pub const MAX_SHARE_INPUTS: usize = 12;
+/// Token outputs that are weighed when rows are chosen for a sale.
+pub(crate) const PLANNED_LOTS: usize = 32;
 /// The longest OP_RETURN script that every full node relays.
 pub(crate) const MAX_PAYLOAD_BYTES: usize = 83;
 /// Live quotes that a wallet may have open, and how long each may last.

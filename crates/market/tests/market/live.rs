@@ -194,6 +194,27 @@ fn an_order_takes_the_best_rows_that_fit_within_its_limit_counting_fees() {
     assert_eq!(plan(199, Some(17_909)).1, [(1, 1)]);
 }
 
+#[test]
+fn a_sale_spends_no_token_output_on_a_row_that_would_strand_the_rest() {
+    let mut table = Table::new(Side::Buy);
+    let crumb = Terms { side: Side::Buy, tokens: Tokens(19), price: 19_000 };
+    table.maker.wallet.quote(&table.world.shown(), 0, crumb, Tokens(1), 60).unwrap();
+    let plan = |table: &mut Table, tokens: u64| {
+        let sheet = listing(table.sheet(0));
+        let order = Order { tokens: tokens.into(), dry_run: true, ..Order::default() };
+        let wish = Wish::new(&mut table.taker.wallet, &table.world.shown(), Side::Sell, &order);
+        let (_, fills) = wish.unwrap().plan(table.book(vec![sheet]).book(), Duration::ZERO);
+        fills.iter().map(|fill| fill.terms.tokens.0).collect::<Vec<_>>()
+    };
+    // The taker has one token output, whose change can't be sold before the next block.
+    assert_eq!([19, 40, 400].map(|tokens| plan(&mut table, tokens)), [[19], [40], [300]]);
+
+    table.world.pay(&table.taker.wallet.receive(true).token_script, 546, 25);
+    table.world.mine(1);
+    [&mut table.maker, &mut table.taker].into_iter().for_each(|it| it.sync(&mut table.world));
+    assert_eq!(plan(&mut table, 40), [19, 21]);
+}
+
 /// Each way to change one byte of a message, for a few values of it.
 fn damaged<T: serde::Serialize + serde::de::DeserializeOwned>(
     message: &T,
