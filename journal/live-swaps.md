@@ -53,3 +53,9 @@ the best bid. The record does not say why. The likely cause is that takers who i
 refused after signing. A maker could instead name the winning swap in its refusal, which already ends the option once it is mined.
 
 The p99 of a take at that size was 8.1 s against a median of 0.3 s, on a saturated machine. How much of it is the product's is not known.
+
+## A sale that stopped short
+
+The page's test sold 40 KST and got rid of 19. The best bid had 19 left and took the seller's only token output, whose change could not be
+sold before the next block. The preview had shown two swaps. Letting takers spend unconfirmed change would make the maker trust a transaction
+that it can't see. So an order now plays its rows against the wallet's outputs, and prefers the row that strands least.
