@@ -64,8 +64,8 @@ mod tests {
 
     use super::*;
 
-    /// Up to two blocks past the longest message that goes in a lane.
-    const LENGTHS: std::ops::RangeInclusive<usize> = 0..=18 * 64;
+    /// Well past the longest message that goes in a lane.
+    const LENGTHS: std::ops::RangeInclusive<usize> = 0..=24 * 64;
 
     /// No two messages are alike, so a hash that comes out of the wrong lane shows.
     fn assert_batch_agrees(lengths: impl IntoIterator<Item = usize> + Clone + std::fmt::Debug) {
