@@ -68,6 +68,7 @@ impl Worker {
             Job::Revalidate { toward } => self.go_back(Store::revalidate, &toward, observer),
             other => return self.reader.run(other),
         };
+        // The quiet before a rest counts from this job, so the pieces that led to it are forgotten.
         self.reader.pieces.were_arriving();
         self.reader.follow(&self.store);
         Some(done)

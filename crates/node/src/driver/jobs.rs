@@ -271,7 +271,7 @@ fn is_small(job: &Job) -> bool {
         Job::CheckOutline { bytes, .. } | Job::CheckSlice { bytes, .. } => {
             bytes.len() <= INLINE_JOB_BYTES
         }
-        // Slices are asked only of the newest blocks, which are in memory.
+        // Slices are asked only of recent blocks. One that has left memory is decoded once for all of them.
         Job::Read { piece, .. } => *piece != Piece::Bundle,
         _ => false,
     }

@@ -134,10 +134,7 @@ impl Replay {
     }
 
     pub fn on_stalled(&mut self, now: Duration, block: BlockId, cause: &Stall) {
-        // Applies are never queued beside a rewind, so this is the answer to whichever is open.
-        if self.dequeue(block).is_none() && matches!(cause, Stall::Fault(_)) {
-            self.rewinding = None;
-        }
+        self.dequeue(block);
         match cause {
             Stall::Missing => {
                 self.held.remove(&block);
