@@ -260,8 +260,8 @@ pub(crate) const PROVIDER_WINDOWS: usize = 3;
 /// How far the download may run ahead of the ledger.
 pub(crate) const AHEAD_BYTES: usize = 10_000_000;
 pub(crate) const AHEAD_BLOCKS: usize = 256;
-/// The same on a node that is short of processor time, where more at once only delays the oldest.
-pub(crate) const LATE_AHEAD_BYTES: usize = 2_000_000;
+/// The same on a node whose own processor or line is full, where more at once only delays the oldest.
+pub(crate) const SLOW_AHEAD_BYTES: usize = 2_000_000;
 /// The longest that slow deliveries stretch `HEDGE_AFTER` to.
 pub(crate) const LONGEST_HEDGE: Duration = secs(5);
 /// A node that runs late for its own deadlines gives its peers this many times as long. It takes
@@ -270,6 +270,8 @@ pub(crate) const LATENESS_FACTOR: u32 = 16;
 /// The most that one missed deadline counts for, on a node that was punctual and on any.
 pub(crate) const FIRST_LATENESS: Duration = ms(60);
 pub(crate) const LONGEST_LATENESS: Duration = secs(1);
+/// The longest that a reply is taken to be waiting in this node's own line.
+pub(crate) const LONGEST_QUEUE: Duration = secs(15);
 /// A peer that delivers nothing it was asked for in this long is replaced.
 pub(crate) const DELIVERY_TIMEOUT: Duration = secs(20);
 /// So is one whose requests others had to fill this many times in a row...

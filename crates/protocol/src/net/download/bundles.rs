@@ -8,7 +8,7 @@ use kestrel_chain::{BlockId, Chain};
 use super::Downloads;
 use super::slices::Spread;
 use super::supplier::Item;
-use crate::limits::{AHEAD_BLOCKS, AHEAD_BYTES, FRESH_BLOCKS, LATE_AHEAD_BYTES, MAX_BUNDLE_BYTES};
+use crate::limits::{AHEAD_BLOCKS, AHEAD_BYTES, FRESH_BLOCKS, MAX_BUNDLE_BYTES, SLOW_AHEAD_BYTES};
 use crate::{Evidence, Job, Machine, Message, PeerId, Verdict};
 
 impl Downloads {
@@ -80,7 +80,7 @@ impl Machine {
     pub(super) fn request_bundles(&mut self, fork: u32, order: &[usize]) {
         let waited = self.out.now - *self.downloads.behind_since.get_or_insert(self.out.now);
         let waited_ms = u32::try_from(waited.as_millis()).unwrap_or(u32::MAX);
-        let ahead = if self.out.lateness.is_chronic() { LATE_AHEAD_BYTES } else { AHEAD_BYTES };
+        let ahead = if self.is_bottleneck() { SLOW_AHEAD_BYTES } else { AHEAD_BYTES };
         let ahead = (ahead / self.downloads.bundle_bytes).clamp(1, AHEAD_BLOCKS) as u32;
         let heights = fork + 1..=self.target.height().min(fork.saturating_add(ahead));
         self.reclaim(fork + 1);
@@ -112,6 +112,7 @@ impl Machine {
         parts: u8,
         bytes: Bytes,
     ) {
+        self.watch_line(id, block);
         let Some(supplier) = self.downloads.supplier_mut(id) else { return self.expel(id) };
         if part == 0 {
             supplier.drop_parts();

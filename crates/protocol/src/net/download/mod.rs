@@ -1,7 +1,7 @@
 //! Fetches the bundles of the target's blocks from untrusted peers.
 //!
 //! The newest blocks move as slices, so that a relay passes on the first before it has the last.
-//! Older ones move whole, as all do for a node that lags for want of processor time. Either way, a
+//! Older ones move whole, as all do for a node that lags through its own slowness. Either way, a
 //! request that a peer sits on is also put to another, and a peer that keeps doing so is replaced.
 
 mod bundles;
@@ -36,6 +36,8 @@ pub(crate) struct Downloads {
     /// Running means, which size the windows and the patience to the blocks and the line.
     bundle_bytes: usize,
     wait: Duration,
+    /// When bytes of a bundle last came, if the line has proved to be full during this catch-up.
+    busy_at: Option<Duration>,
     /// Since when blocks have been missing and none of their bytes has come.
     starved_since: Option<Duration>,
     /// Since when the ledger has lacked blocks of the target.
@@ -55,6 +57,7 @@ impl Default for Downloads {
             checking: BTreeMap::new(),
             bundle_bytes: 100_000,
             wait: Duration::ZERO,
+            busy_at: None,
             starved_since: None,
             behind_since: None,
             pool_until: None,
@@ -276,7 +279,7 @@ impl Machine {
             is_missing.then(|| self.downloads.starved_since.unwrap_or(now));
         self.downloads.starved_since.into_iter().for_each(|since| self.watch_progress(since));
         let Some(fork) = fork else {
-            self.downloads.behind_since = None;
+            (self.downloads.behind_since, self.downloads.busy_at) = (None, None);
             return;
         };
 

@@ -2,13 +2,32 @@
 
 use std::time::Duration;
 
-use crate::Machine;
+use kestrel_chain::BlockId;
+
 use crate::limits::{DELIVERY_TIMEOUT, HEDGE_AFTER, LONGEST_HEDGE, MAX_STRIKES};
+use crate::{Machine, PeerId};
 
 impl Machine {
     /// How long a peer may be silent before its requests go to others too.
     pub(super) fn patience(&self) -> Duration {
         self.out.lateness.stretch((self.downloads.wait * 2).clamp(HEDGE_AFTER, LONGEST_HEDGE))
+    }
+
+    /// Whether this node's own processor or line sets the pace, more than its peers do.
+    pub(super) fn is_bottleneck(&self) -> bool {
+        self.out.lateness.is_chronic() || self.downloads.busy_at.is_some()
+    }
+
+    /// Notes a part of a bundle. One that comes long after it was cancelled has waited in this
+    /// node's own line, where a copy from another peer would wait too.
+    pub(super) fn watch_line(&mut self, from: PeerId, block: BlockId) {
+        let now = self.out.now;
+        let was_queued = self.downloads.supplier(from).is_some_and(|it| {
+            !it.owes(block.height) && it.cancelled_at.is_some_and(|at| now > at + HEDGE_AFTER)
+        });
+        if was_queued || self.downloads.busy_at.is_some() {
+            self.downloads.busy_at = Some(now);
+        }
     }
 
     pub(crate) fn check_deliveries(&mut self) {
@@ -18,7 +37,7 @@ impl Machine {
         for supplier in &mut self.downloads.suppliers {
             // A provider has only its full node to ask.
             if self.signer.is_none() {
-                supplier.mark_overdue(now, alarm, patience, |request| {
+                supplier.mark_overdue(now, alarm, patience, self.downloads.busy_at, |request| {
                     // One that has begun is asked of another only once the ledger waits for it.
                     again.extend(request.bundle_height().filter(|_| !request.is_begun));
                     self.alarms.download.ring();

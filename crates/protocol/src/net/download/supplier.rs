@@ -9,7 +9,7 @@ use kestrel_chain::{BlockId, Chain};
 use super::Spread;
 use super::stripes::Stripe;
 use crate::limits::{
-    BUNDLE_WINDOW, BUNDLE_WINDOW_BYTES, FRESH_BLOCKS, MAX_BUNDLE_BYTES, PART_BYTES,
+    BUNDLE_WINDOW, BUNDLE_WINDOW_BYTES, FRESH_BLOCKS, LONGEST_QUEUE, MAX_BUNDLE_BYTES, PART_BYTES,
     PROVIDER_WINDOWS, QUEUED_SLICES, SLICE_WINDOW, SLICE_WINDOW_BYTES, STRIKE_GAP,
 };
 use crate::net::peer::{Kind, Peer};
@@ -82,6 +82,8 @@ pub(crate) struct Supplier {
     /// The parts so far of a bundle that is on its way.
     pub(super) parts: Vec<Bytes>,
     delivered_at: Duration,
+    /// When a request for a bundle was last cancelled.
+    pub(super) cancelled_at: Option<Duration>,
     /// It is asked for nothing above this height.
     pub ceiling: Option<u32>,
     strays: u16,
@@ -103,6 +105,7 @@ impl Supplier {
             requests: Vec::new(),
             parts: Vec::new(),
             delivered_at: Duration::ZERO,
+            cancelled_at: None,
             ceiling: None,
             strays: 0,
             strikes: 0,
@@ -264,18 +267,22 @@ impl Supplier {
         if self.strikes < 2 { usual } else { Duration::ZERO }
     }
 
+    /// A line that is full was last busy at `busy_at`. Until then a reply may have waited in it.
     pub(super) fn mark_overdue(
         &mut self,
         now: Duration,
         alarm: &mut Alarm,
         patience: Duration,
+        busy_at: Option<Duration>,
         mut on_overdue: impl FnMut(&Request),
     ) {
         let patience = self.patience(patience);
         for request in self.requests.iter_mut().filter(|request| !request.overdue && !request.early)
         {
             let silent = request.at.max(self.delivered_at) + patience;
-            if alarm.reached(now, silent.min(request.at + patience * TRICKLE_FACTOR)) {
+            let due = silent.min(request.at + patience * TRICKLE_FACTOR);
+            let queued = busy_at.map(|at| (at + patience).min(request.at + LONGEST_QUEUE));
+            if alarm.reached(now, due.max(queued.unwrap_or_default())) {
                 request.overdue = true;
                 on_overdue(request);
             }
@@ -308,6 +315,9 @@ impl Supplier {
 
     pub(super) fn cancel(&mut self, out: &mut Outbox, unneeded: impl Fn(&Request) -> bool) {
         for request in self.requests.extract_if(.., |request| unneeded(request)) {
+            if request.item == Item::Bundle {
+                self.cancelled_at = Some(out.now);
+            }
             if request.is_begun {
                 self.parts.clear();
             }

@@ -1,4 +1,4 @@
-//! A node that is behind fetches each block once, also when its own processor is what is slow.
+//! A node that is behind fetches each block once, also when its own processor or line is slow.
 
 use std::time::Duration;
 
@@ -140,4 +140,26 @@ fn a_node_that_runs_late_and_is_outrun_takes_whole_bundles_from_the_oldest() {
     let mut prompt = Leaf::behind("a7", PROMPT);
     prompt.hear_holds(0, "a7");
     assert!(asks_for_slices(&prompt.hear_have(1, "a7")));
+}
+
+#[test]
+fn once_a_cancelled_bundle_has_come_late_no_other_is_moved_until_the_line_falls_idle() {
+    let mut leaf = Leaf::behind("a1", PROMPT);
+    assert_eq!(bundles(leaf.hear_holds(0, "a1")), [1]);
+    leaf.hear_holds(1, "a1");
+    let (block, first) = (leaf.blocks["a1"].id(), leaf.relays[0]);
+    let cancel = (first, Message::Cancel { block, slice: None });
+    assert!(leaf.run_for(SILENCE, PROMPT).contains(&cancel));
+
+    // While the first relay offers nothing, the request stays with the second.
+    leaf.hear_holds(0, "a0");
+    leaf.run_for(SILENCE, PROMPT);
+    leaf.hear_part(1, "a1", 0);
+    leaf.hear_part(0, "a1", 0);
+    assert_eq!(leaf.hear_holds(0, "a1"), []);
+    for _ in 0..4 {
+        assert_eq!(leaf.run_for(SILENCE / 2, PROMPT), []);
+        assert_eq!(leaf.hear_part(0, "a1", 1), []);
+    }
+    assert_eq!(bundles(leaf.run_for(SILENCE, PROMPT)), [1]);
 }
