@@ -6,15 +6,16 @@ use std::sync::{Arc, RwLock};
 
 use bytes::Bytes;
 use kestrel_basechain::Order;
+use kestrel_liars::Liar;
 use kestrel_node::{Hooks, Node};
-use kestrel_scenario::Lie;
+use kestrel_scenario::{Lie, Lying};
 use kestrel_store::{Appender, Disk, FileInfo, MemoryDisk};
 use kestrel_traffic::{Load, Payment};
 use kestrel_wallet::api::Units;
 use kestrel_wallet::query::Query;
 use serde_json::{Value, json};
 
-use crate::bench::{Bench, LOAD, agent, call, eventually, rpc, url};
+use crate::bench::{Bench, LOAD, agent, call, eventually, key, rpc, url};
 use crate::trader::{Count, Trader, liar};
 
 #[test]
@@ -82,6 +83,43 @@ fn a_final_swap_survives_power_loss_and_a_rebuilt_ledger_and_events_resume() {
     let buyer = Trader::start(&bench, "buyer", &disk);
     assert_eq!((buyer.balance(), buyer.get("/history")), (balance, history));
     assert_eq!(buyer.events(&live[1]["number"], 4).collect::<Vec<_>>(), live[2..]);
+}
+
+#[test]
+fn a_node_cancels_again_when_a_cancellation_is_lost() {
+    let bench = Bench::new(1);
+    let liar = Liar::new(bench.network.id(), bench.network.mark, Some((0, key(0))));
+    let (switch, hooks) = (liar.switch(), Hooks { tap: Box::new(liar), ..bench.hooks() });
+    let _provider = bench.provider_with(0, bench.config("p0"), rpc(&bench.base), hooks);
+    let traders = ["trader", "seller", "rival"]
+        .map(|name| Trader::funded(&bench, name, &MemoryDisk::new(), ""));
+    let [own, theirs] = [0, 1].map(|who| {
+        traders[who].balance();
+        let sale = traders[who].ok("/sell", json!({ "tokens": "400", "price": "50000" }));
+        traders[who].confirm(&sale);
+        sale
+    });
+    let [trader, _, rival] = &traders;
+    let take = json!({ "offer": theirs["offer"]["text"] });
+    trader.balance();
+    rival.balance();
+    let won = rival.ok("/take", take.clone());
+    eventually(|| rival.mempool().contains(&won["txid"]).then_some(()).ok_or("not sent".into()));
+    // Told that its purchase is accepted, the trader pays for the cancellation with the change.
+    switch.set(Some(Lying { lies: vec![Lie::DropSwaps], toward: 1.0, together: false, plot: 1 }));
+    let lost = trader.ok("/take", json!({ "offer": take["offer"], "fee_rate": 1.0 }));
+    let first = trader.ok(&format!("/history/{}/cancel", own["id"]), json!({}));
+    rival.confirm(&won);
+    assert_eq!(trader.state(&lost), "conflicted");
+    switch.set(None);
+
+    let last = eventually(|| {
+        bench.mine(Order::extend(1, LOAD));
+        let state = trader.state(&own);
+        let item = trader.get(&format!("/history/{}", own["id"]));
+        (state == "cancelled").then_some(item).ok_or(state.to_string())
+    });
+    assert_ne!(last["txid"], first["txid"]);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, Kind, State, Units};
-use kestrel_wallet::{Action, Error, Ledger, Side, Terms};
+use kestrel_wallet::{Action, Error, Ledger, ProviderKey, Side, Terms};
 use proptest::prelude::*;
 
 use crate::trader::{HONEST, LIAR, Trader, sell, send};
@@ -135,6 +135,7 @@ fn befall(
     world: &World,
     copy: &mut Trader,
     first: &Trader,
+    honest: &[ProviderKey],
     (fate, draw): (Fate, u32),
 ) -> Option<bool> {
     match fate {
@@ -155,11 +156,11 @@ fn befall(
     if !matches!(fate, Fate::Restart) {
         copy.wallet.follow(&world.shown());
     }
-    let all = [HONEST, [3; 32], LIAR];
+    let all = [honest, &[LIAR]].concat();
     if let Fate::Search = fate {
         let height = copy.wallet.scanned() + draw % 12;
-        all[..2].iter().for_each(|honest| copy.search_to(world, *honest, true, height));
-        copy.wallet.conclude(&all, &[], &all[..2], 0);
+        honest.iter().for_each(|provider| copy.search_to(world, *provider, true, height));
+        copy.wallet.conclude(&all, &[], honest, 0);
     } else if let Fate::Misled = fate {
         copy.search_some(world, LIAR, |height| draw >> (height % 32) & 1 == 1, u32::MAX);
         copy.wallet.conclude(&all, &[], &[LIAR], 0);
@@ -206,7 +207,11 @@ fn assert_agrees(world: &World, copy: &Trader, first: &Trader) {
     }
 }
 
-fn trade_beside_a_copy(steps: impl IntoIterator<Item = ((Move, usize, u64), (Fate, u32))>) {
+/// The copy's providers are `honest` and one liar.
+fn trade_beside_a_copy(
+    honest: &[ProviderKey],
+    steps: impl IntoIterator<Item = ((Move, usize, u64), (Fate, u32))>,
+) {
     let mut world = World::new();
     let mut traders = [1, 2].map(|number| Trader::funded(&mut world, number));
     world.mine(10);
@@ -216,7 +221,8 @@ fn trade_beside_a_copy(steps: impl IntoIterator<Item = ((Move, usize, u64), (Fat
         let _ = play(&mut world, pair, what, size);
         traders[0].sync(&mut world);
         traders[1].flush(&mut world);
-        was_told_truth = befall(&world, &mut copy, &traders[0], fate).unwrap_or(was_told_truth);
+        was_told_truth =
+            befall(&world, &mut copy, &traders[0], honest, fate).unwrap_or(was_told_truth);
         if was_told_truth && copy.wallet.info().block == Some(world.shown().block()) {
             assert_agrees(&world, &copy, &traders[0]);
         }
@@ -266,7 +272,7 @@ proptest! {
     }
 
     #[test]
-    fn a_copy_of_a_wallet_never_contradicts_it(moves in moves(), fates in fates()) {
-        trade_beside_a_copy(moves.into_iter().zip(fates));
+    fn a_copy_of_a_wallet_never_contradicts_it(moves in moves(), fates in fates(), honest in 1..=2usize) {
+        trade_beside_a_copy(&[HONEST, [3; 32]][..honest], moves.into_iter().zip(fates));
     }
 }
