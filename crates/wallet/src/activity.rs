@@ -97,10 +97,6 @@ impl Activities {
         self.stale = (1..=self.last_id()).collect();
     }
 
-    pub fn recheck_unsettled(&mut self) {
-        self.stale.extend(&self.unsettled);
-    }
-
     pub fn announce(&mut self, change: Change) {
         self.events.push_back(Event { number: self.last_event() + 1, change });
         if self.events.len() > MAX_EVENTS {
@@ -143,6 +139,13 @@ impl Wallet {
         stale.extend(
             known.spends().filter_map(|from| listed.get(&from).copied()).chain(known.activity),
         );
+    }
+
+    /// Announces the changes of every item that is still under way.
+    pub(crate) fn restate_unsettled(&mut self) {
+        let Activities { unsettled, stale, .. } = &mut self.activities;
+        stale.extend(&*unsettled);
+        self.restate();
     }
 
     /// Announces the states that have changed.

@@ -55,6 +55,7 @@ impl Wallet {
         }
         let own = |entries: &[_]| self.keys.amounts(entries.iter().chain(&delta.transient));
         let (spent, created) = (own(&delta.spent), own(&delta.created));
+        let has_news = !relevant.is_empty();
         for (txid, transaction) in relevant {
             let moved = Moved::of(&transaction, txid, &spent, &created);
             let detaches = transaction
@@ -70,6 +71,10 @@ impl Wallet {
                 let time = bundle.header().time;
                 self.record(Record::Mined { block, time, txid, proof: proof.flatten() });
             }
+        }
+        if has_news {
+            // The block may be on the wallet's chain already, or have led to the key that a sale pays.
+            self.restate_unsettled();
         }
         let touched = spent.into_keys().chain(created.into_keys()).collect();
         let parent = bundle.header().prev_blockhash;
@@ -185,6 +190,8 @@ impl Wallet {
         self.read_entries(ledger);
         if self.position.tip() == Some(shown) {
             self.settle(ledger);
+        } else {
+            self.restate_unsettled();
         }
         let oldest = self.position.scanned.min(shown.height).saturating_sub(2 * FINAL_DEPTH);
         self.seen.retain(|block, _| block.height >= oldest);
@@ -236,8 +243,7 @@ impl Wallet {
             self.adopt(block, false);
         }
         self.graph.bury();
-        self.activities.recheck_unsettled();
-        self.restate();
+        self.restate_unsettled();
     }
 
     /// Brings the copy of the wallet's entries to the ledger's block.

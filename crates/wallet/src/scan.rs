@@ -167,6 +167,7 @@ impl Wallet {
                 self.distrust_seen();
                 self.forget_matches_from(block);
                 self.read_entries(ledger);
+                self.restate_unsettled();
             }
             let Some(tags) = self.matched.get(&(block, hash)) else {
                 return Some(Step::Filter(block));

@@ -273,8 +273,7 @@ impl Wallet {
         if !self.graph.txs[&txid].is_complete() {
             self.record(Record::Transaction { tx: signed, made: None });
             self.outbox.queue.push_back(txid);
-            self.activities.recheck_unsettled();
-            self.restate();
+            self.restate_unsettled();
         }
         Ok(())
     }

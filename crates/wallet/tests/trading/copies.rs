@@ -2,7 +2,7 @@
 
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Kind, State, Units};
-use kestrel_wallet::{Action, Side, Terms};
+use kestrel_wallet::{Action, Ledger, Side, Terms};
 
 use crate::cheat::{Cheat, build, output, payload, prevout};
 use crate::trader::{HONEST, Trader, market, send};
@@ -124,4 +124,26 @@ fn a_block_that_is_replayed_after_the_wallet_has_passed_it_counts_at_once() {
     // The node shows the tip without having told the wallet of the blocks, and then replays them.
     trader.wallet.follow(&world.shown());
     assert_eq!(trader.audit(&mut world).0, 1_070);
+}
+
+#[test]
+fn what_a_replay_adds_to_a_known_block_is_announced_before_the_node_is_synced() {
+    let (mut world, mut seller, mut buyer) = market();
+    let (id, offer) = seller.list(&mut world, 176, 9_000);
+    buyer.sync(&mut world);
+    world.pay(&seller.wallet.receive(false).coin_script, 1_000, 0);
+    buyer.place(&mut world, Action::Take(offer));
+    world.mine(1);
+    // The seller has missed the block, and is shown the deposit in it but not the sale.
+    let (shown, tags) = (world.shown(), (0..4096).collect::<Vec<_>>());
+    seller.wallet.follow(&shown);
+    let mut proofs = shown.at.indexed.proofs(&tags, 0).0;
+    proofs.pop();
+    seller.wallet.found(&shown, shown.block(), proofs).unwrap();
+    seller.save();
+    seller.restart(&world);
+    assert_eq!(seller.state(id), State::Signed);
+    seller.observe(&world, &shown);
+    assert_eq!(seller.state(id), State::Confirmed);
+    seller.audit_events();
 }
