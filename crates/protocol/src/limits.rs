@@ -260,13 +260,17 @@ pub(crate) const PROVIDER_WINDOWS: usize = 3;
 /// How far the download may run ahead of the ledger.
 pub(crate) const AHEAD_BYTES: usize = 10_000_000;
 pub(crate) const AHEAD_BLOCKS: usize = 256;
-/// The same on a node whose own processor or line is full, where more at once only delays the oldest.
+/// The same on a node whose own processor is full, where more at once only delays the oldest.
 pub(crate) const SLOW_AHEAD_BYTES: usize = 2_000_000;
 /// The longest that slow deliveries stretch `HEDGE_AFTER` to.
 pub(crate) const LONGEST_HEDGE: Duration = secs(5);
-/// A node that runs late for its own deadlines gives its peers this many times as long. It takes
-/// that many turns to read a large message.
-pub(crate) const LATENESS_FACTOR: u32 = 16;
+/// The turns that a node is given to read a reply, with one more for each of these bytes, and to
+/// make a connection. One that is late for its own deadlines will be as late for each.
+pub(crate) const TURNS_PER_REPLY: u32 = 4;
+pub(crate) const READ_BYTES_PER_TURN: usize = 13_000;
+pub(crate) const TURNS_PER_DIAL: u32 = 16;
+/// A node that is on average later than this is short of processor time.
+pub(crate) const CHRONIC_LATENESS: Duration = ms(25);
 /// The most that one missed deadline counts for, on a node that was punctual and on any.
 pub(crate) const FIRST_LATENESS: Duration = ms(60);
 pub(crate) const LONGEST_LATENESS: Duration = secs(1);

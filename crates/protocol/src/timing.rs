@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::limits::{FIRST_LATENESS, FIRST_RETRY, HEDGE_AFTER, LATENESS_FACTOR, LONGEST_LATENESS};
+use crate::limits::{CHRONIC_LATENESS, FIRST_LATENESS, FIRST_RETRY, LONGEST_LATENESS};
 use crate::outbox::Outbox;
 
 /// When one part of the machine next has work. That part sets it again each time it runs.
@@ -64,14 +64,14 @@ impl Lateness {
         }
     }
 
-    /// A wait for a peer, made long enough for this node to do its own part.
-    pub fn stretch(self, wait: Duration) -> Duration {
-        wait.max(self.mean * LATENESS_FACTOR)
+    /// A wait for a peer, made long enough for the `turns` that this node's own part takes.
+    pub fn stretch(self, wait: Duration, turns: u32) -> Duration {
+        wait.max(self.mean * turns)
     }
 
     /// Whether the node's own processor, more than its peers, sets the pace.
     pub fn is_chronic(self) -> bool {
-        self.stretch(HEDGE_AFTER) > HEDGE_AFTER
+        self.mean > CHRONIC_LATENESS
     }
 }
 

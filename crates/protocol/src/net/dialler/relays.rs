@@ -8,7 +8,7 @@ use rand::seq::IteratorRandom;
 
 use crate::limits::{
     BOOK_SIZE, JOIN_BURST, JOIN_INTERVAL, LONGEST_SEARCH, MAX_REFERRALS, MUTE_AFTER, NEEDY_BELOW,
-    OUTBOUND_RELAYS, SLOW_DIAL,
+    OUTBOUND_RELAYS, SLOW_DIAL, TURNS_PER_DIAL,
 };
 use crate::net::address::may_dial;
 use crate::net::peer::{Errand, Kind, Peer};
@@ -70,7 +70,7 @@ impl Machine {
         let joining = self.dialled().filter(|(_, peer)| {
             peer.kind == Kind::Relay && peer.errand == Errand::Join && !peer.is_greeted()
         });
-        let slow = self.out.lateness.stretch(SLOW_DIAL);
+        let slow = self.out.lateness.stretch(SLOW_DIAL, TURNS_PER_DIAL);
         let slow_at: Vec<Duration> = joining.map(|(_, peer)| peer.since + slow).collect();
         let mut prompt =
             slow_at.iter().filter(|at| !self.alarms.connections.reached(now, **at)).count();

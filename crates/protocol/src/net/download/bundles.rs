@@ -80,7 +80,7 @@ impl Machine {
     pub(super) fn request_bundles(&mut self, fork: u32, order: &[usize]) {
         let waited = self.out.now - *self.downloads.behind_since.get_or_insert(self.out.now);
         let waited_ms = u32::try_from(waited.as_millis()).unwrap_or(u32::MAX);
-        let ahead = if self.is_bottleneck() { SLOW_AHEAD_BYTES } else { AHEAD_BYTES };
+        let ahead = if self.out.lateness.is_chronic() { SLOW_AHEAD_BYTES } else { AHEAD_BYTES };
         let ahead = (ahead / self.downloads.bundle_bytes).clamp(1, AHEAD_BLOCKS) as u32;
         let heights = fork + 1..=self.target.height().min(fork.saturating_add(ahead));
         self.reclaim(fork + 1);

@@ -294,7 +294,7 @@ impl Machine {
 
     fn send_request(&mut self, place: usize, message: Message) {
         let supplier = &self.downloads.suppliers[place];
-        let patience = supplier.patience(self.patience());
+        let patience = if supplier.is_waited_for() { self.patience() } else { Duration::ZERO };
         self.alarms.deliveries.set(self.out.now + patience);
         self.out.send(supplier.id, message);
     }

@@ -4,18 +4,18 @@ use std::time::Duration;
 
 use kestrel_chain::BlockId;
 
-use crate::limits::{DELIVERY_TIMEOUT, HEDGE_AFTER, LONGEST_HEDGE, MAX_STRIKES};
+use super::supplier::Item;
+use crate::limits::{
+    DELIVERY_TIMEOUT, HEDGE_AFTER, LONGEST_HEDGE, MAX_STRIKES, PART_BYTES, READ_BYTES_PER_TURN,
+    TURNS_PER_REPLY,
+};
 use crate::{Machine, PeerId};
 
 impl Machine {
-    /// How long a peer may be silent before its requests go to others too.
+    /// How long a peer may be silent before its requests for slices go to others too.
     pub(super) fn patience(&self) -> Duration {
-        self.out.lateness.stretch((self.downloads.wait * 2).clamp(HEDGE_AFTER, LONGEST_HEDGE))
-    }
-
-    /// Whether this node's own processor or line sets the pace, more than its peers do.
-    pub(super) fn is_bottleneck(&self) -> bool {
-        self.out.lateness.is_chronic() || self.downloads.busy_at.is_some()
+        let usual = (self.downloads.wait * 2).clamp(HEDGE_AFTER, LONGEST_HEDGE);
+        self.out.lateness.stretch(usual, TURNS_PER_REPLY)
     }
 
     /// Notes a part of a bundle. One that comes long after it was cancelled has waited in this
@@ -31,7 +31,10 @@ impl Machine {
     }
 
     pub(crate) fn check_deliveries(&mut self) {
-        let (now, patience) = (self.out.now, self.patience());
+        let (now, least) = (self.out.now, self.patience());
+        let reads = self.downloads.bundle_bytes.min(PART_BYTES) / READ_BYTES_PER_TURN;
+        let longest = self.out.lateness.stretch(least, TURNS_PER_REPLY + reads as u32);
+        let patience = |item| if item == Item::Bundle { longest } else { least };
         let (alarm, again) = (&mut self.alarms.deliveries, &mut self.downloads.again);
         let mut useless = Vec::new();
         for supplier in &mut self.downloads.suppliers {

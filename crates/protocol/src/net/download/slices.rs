@@ -138,15 +138,15 @@ impl Machine {
         }
     }
 
-    /// Whether this node is its own bottleneck, and a peer is further beyond `fork` than a synced
-    /// node may lag.
+    /// Whether this node's own processor or line sets the pace, and a peer is further beyond `fork`
+    /// than a synced node may lag.
     ///
     /// Slices save round trips, but cost a processor more than bundles do, and a relay far more. So
     /// such a node takes whole bundles, oldest first, until it has caught up. A new branch is the
     /// exception, because only slices can be thin.
     fn is_outrun(&self, fork: u32) -> bool {
-        let Downloads { suppliers, pool_until, .. } = &self.downloads;
-        self.is_bottleneck()
+        let Downloads { suppliers, pool_until, busy_at, .. } = &self.downloads;
+        (self.out.lateness.is_chronic() || busy_at.is_some())
             && pool_until.is_none()
             && suppliers.iter().any(|it| it.covers(fork + 1) && it.covers(fork + 1 + MAX_LAG))
     }

@@ -263,8 +263,8 @@ impl Supplier {
     }
 
     /// A peer that has failed twice gets another chance, but nothing waits for it.
-    pub(super) fn patience(&self, usual: Duration) -> Duration {
-        if self.strikes < 2 { usual } else { Duration::ZERO }
+    pub(super) fn is_waited_for(&self) -> bool {
+        self.strikes < 2
     }
 
     /// A line that is full was last busy at `busy_at`. Until then a reply may have waited in it.
@@ -272,13 +272,14 @@ impl Supplier {
         &mut self,
         now: Duration,
         alarm: &mut Alarm,
-        patience: Duration,
+        patience: impl Fn(Item) -> Duration,
         busy_at: Option<Duration>,
         mut on_overdue: impl FnMut(&Request),
     ) {
-        let patience = self.patience(patience);
+        let is_waited_for = self.is_waited_for();
         for request in self.requests.iter_mut().filter(|request| !request.overdue && !request.early)
         {
+            let patience = if is_waited_for { patience(request.item) } else { Duration::ZERO };
             let silent = request.at.max(self.delivered_at) + patience;
             let due = silent.min(request.at + patience * TRICKLE_FACTOR);
             let queued = busy_at.map(|at| (at + patience).min(request.at + LONGEST_QUEUE));
