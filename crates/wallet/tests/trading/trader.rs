@@ -8,7 +8,7 @@ use bitcoin::bip32::{ChildNumber, Xpub};
 use bitcoin::secp256k1::Secp256k1;
 use bitcoin::{OutPoint, ScriptBuf};
 use kestrel_chain::Chain;
-use kestrel_wallet::api::{Activity, Balance, Change, Outcome, State, Units};
+use kestrel_wallet::api::{Activity, Balance, Change, Kind, Outcome, State, Units};
 use kestrel_wallet::{
     Action, Error, Ledger, Offer, Order, Origin, ProviderKey, Seed, Signer, Step, Vault, Wallet,
     filter,
@@ -295,8 +295,14 @@ impl Trader {
         // Fees that are still to be paid are listed too.
         if coin.pending == Units(0) {
             let fees: i128 = items.iter().filter_map(|item| item.fee).map(|fee| fee.0).sum();
+            // Nothing is pending also when the price of an unmined swap equals its fee.
+            let unmined = items.iter().filter(|item| {
+                matches!(item.kind, Kind::Buy | Kind::Sell)
+                    && matches!(item.state, State::Signed | State::Pending | State::Reorged)
+                    && item.offer.is_none()
+            });
             assert_eq!(
-                Units(done().map(|item| item.coin.unwrap().0).sum::<i128>() - fees),
+                Units(done().chain(unmined).map(|item| item.coin.unwrap().0).sum::<i128>() - fees),
                 coin.total,
                 "{items:#?}"
             );
