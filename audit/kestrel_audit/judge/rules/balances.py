@@ -7,6 +7,7 @@ from ...address import script_of
 from ...record import Call
 from ..case import Case, Purse, figures
 from ..rule import Check
+from ..timeline import SILENCE_S, touched
 from ..tree import Link
 
 
@@ -73,15 +74,17 @@ def addresses_come_from_the_words(case: Case) -> Iterator[Check]:
 
 
 def _searched(case: Case) -> Iterator[tuple[Purse, Call, Link]]:
-    """Balances that rest on an honest provider's filters, which cover no invalid block."""
+    """Balances that rest on an honest provider's filters, which cover no invalid block.
+
+    Either the reply says so, or the node has been at work beside such a provider for 55 s.
+    """
     for purse in case.purses:
+        troubles = case.timeline.lives[purse.wallet.host].troubles
         for call in purse.answers("/v1/wallet/balance"):
             coin = call.reply["coin"]
             link = case.tree.find(coin["block"])
             heard = coin["unheard_providers"] < len(case.timeline.honest)
-            if (
-                link
-                and link.valid
-                and (heard or case.timeline.is_served(call.host, call.sent, call.got))
-            ):
+            had_time = not touched(troubles, call.sent - SILENCE_S, call.got)
+            is_served = case.timeline.is_served(call.host, call.sent, call.got)
+            if link and link.valid and (heard or (had_time and is_served)):
                 yield purse, call, link
