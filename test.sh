@@ -22,7 +22,7 @@ need litecoind:litecoind jq:jq shellcheck:shellcheck npm:npm "${CHROMIUM:-chromi
 # Debian's Python makes no virtual environments without this package, which has no program.
 python3 -c 'import ensurepip' 2>/dev/null || need python3-venv:python3-venv
 
-shellcheck test.sh .ci/run audit/run scripts/*.sh
+shellcheck test.sh .ci/run audit/run fuzz/run scripts/*.sh
 audit/run test
 for patch in scripts/planted-faults/*.patch; do git apply --check "$patch"; done
 cargo fmt --all --check
