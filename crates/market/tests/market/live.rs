@@ -11,7 +11,7 @@ use kestrel_market::{Book, Firm, Gossip, Listing, Maker, Sheet, Stall, Step, Tra
 use kestrel_protocol::{Now, PeerId};
 use kestrel_wallet::{Action, Ledger, Side, Terms};
 
-use crate::trader::{Trader, market, send};
+use crate::trader::{Trader, market, sell, send};
 use crate::world::World;
 
 struct Table {
@@ -40,15 +40,18 @@ impl Table {
 
     /// The taker's book, after a peer has given it these.
     fn book(&self, listings: Vec<Listing>) -> Gossip {
-        let (mut gossip, shown) =
-            (Gossip::new(Book::new(self.world.network, 100), true), self.world.shown());
+        let mut gossip = Gossip::new(Book::new(self.world.network, 100), true);
         gossip.set_peers(&[(PeerId(1), true)].into());
-        let ids = listings.iter().map(Listing::id).collect();
+        self.give(&mut gossip, listings);
+        gossip
+    }
+
+    fn give(&self, gossip: &mut Gossip, listings: Vec<Listing>) {
+        let (shown, ids) = (self.world.shown(), listings.iter().map(Listing::id).collect());
         for note in [Note::Have { height: 0, ids, more: false }, Note::Listings(listings)] {
             gossip.receive(PeerId(1), note, &shown, Duration::ZERO);
             gossip.advance(&shown, Duration::ZERO);
         }
-        gossip
     }
 
     fn ask(&mut self, request: Request, inputs_exist: bool) -> Reply {
@@ -158,7 +161,7 @@ fn a_taken_offer_is_a_trade_and_other_transfers_are_not() {
     table.taker.sync(&mut table.world);
     let to = table.taker.wallet.receive(false).token_address;
     table.maker.place(&mut table.world, send(&to, 5));
-    table.maker.place(&mut table.world, crate::trader::sell(7, 9_000));
+    table.maker.place(&mut table.world, sell(7, 9_000));
     table.taker.place(&mut table.world, Action::Take(offer));
     assert_eq!(table.trades(), [(400, 50_000)]);
 }
@@ -250,13 +253,16 @@ fn no_damaged_proposal_or_share_gets_a_signature_on_other_terms() {
 
         let proposal = table.propose(&firm);
         table.maker.save();
-        for request in damaged(&Request::Settle { firm, proposal: proposal.serialize() }) {
+        let whole = Request::Settle { firm, proposal: proposal.serialize() };
+        for request in damaged(&whole) {
             if let Reply::Signed(raw) = table.ask(request, true) {
                 let signed: bitcoin::Transaction = bitcoin::consensus::deserialize(&raw).unwrap();
                 assert_eq!(signed.compute_txid(), proposal.unsigned_tx.compute_txid());
                 table.maker.restart(&table.world);
             }
         }
+        let reply = table.ask(whole, true);
+        assert!(matches!(reply, Reply::Signed(_)), "damage was not why it refused: {reply:?}");
     }
 }
 
@@ -272,14 +278,8 @@ fn a_row_that_fails_is_left_out_for_longer_each_time() {
     for (serial, is_forgiven) in [(1, true), (2, true), (3, false)] {
         gossip.book_mut().shun(&fill, false);
         assert_eq!(next(&gossip), None);
-        let (shown, sheet) = (table.world.shown(), listing(table.sheet(serial)));
-        for note in [
-            Note::Have { height: 0, ids: vec![sheet.id()], more: false },
-            Note::Listings(vec![sheet]),
-        ] {
-            gossip.receive(PeerId(1), note, &shown, Duration::ZERO);
-            gossip.advance(&shown, Duration::ZERO);
-        }
+        let sheet = listing(table.sheet(serial));
+        table.give(&mut gossip, vec![sheet]);
         assert_eq!(next(&gossip).is_some(), is_forgiven);
     }
     for (blocks, is_shown) in [(7, false), (1, true)] {

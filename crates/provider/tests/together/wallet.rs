@@ -142,6 +142,28 @@ fn an_order_that_cannot_be_saved_is_never_sent() {
 }
 
 #[test]
+fn every_method_of_every_wallet_route_needs_the_token() {
+    let bench = Bench::new(1);
+    let _provider = bench.provider(0);
+    let Trader { node, .. } = &Trader::funded(&bench, "trader", &MemoryDisk::new(), "");
+    let described = call(node, "/v1/openapi.json", &[]).1;
+    let mut paths = described["paths"].as_object().unwrap().clone();
+    paths.retain(|path, _| path.starts_with("/v1/wallet"));
+    assert!(paths.contains_key("/v1/wallet/send"), "{paths:?}");
+    for (path, methods) in paths {
+        let url = url(node, &path.replace("{id}", "1"));
+        for method in methods.as_object().unwrap().keys() {
+            let reply = match method.as_str() {
+                "get" => agent().get(&url).call(),
+                "post" => agent().post(&url).send_empty(),
+                other => panic!("{path} has the untested method {other}"),
+            };
+            assert_eq!(reply.unwrap().status(), 401, "{method} {path} needs the token");
+        }
+    }
+}
+
+#[test]
 fn the_wallet_is_guarded_and_moves_by_backup() {
     let (bench, disk) = (Bench::new(1), MemoryDisk::new());
     let provider = bench.provider(0);
@@ -165,22 +187,6 @@ fn the_wallet_is_guarded_and_moves_by_backup() {
     ] {
         assert_eq!(old.refusal(path, body), refusal);
     }
-    let described = call(&old.node, "/v1/openapi.json", &[]).1;
-    let paths = described["paths"]
-        .as_object()
-        .unwrap()
-        .iter()
-        .filter(|(path, _)| path.starts_with("/v1/wallet"));
-    for (path, methods) in paths {
-        let url = url(&old.node, &path.replace("{id}", "1"));
-        let reply = if methods.get("get").is_some() {
-            agent().get(url).call()
-        } else {
-            agent().post(url).send_empty()
-        };
-        assert_eq!(reply.unwrap().status(), 401, "{path} needs the token");
-    }
-
     let (new, backup) =
         (Trader::start(&bench, "new", &MemoryDisk::new()), old.get("/backup")["backup"].take());
     assert_eq!(new.get("/balance")["code"], "no_wallet");

@@ -61,6 +61,12 @@ impl Table {
         self.cheat.sign(&self.world, psbt.extract_tx_unchecked_fee_rate())
     }
 
+    /// Whether the honest side's signatures hold for the outputs that are really spent. Signing is
+    /// deterministic, so signing again changes only those that don't.
+    fn is_signed_for_real_inputs(&self, swap: &Transaction) -> bool {
+        Cheat::new(&self.honest).sign(&self.world, swap.clone()) == *swap
+    }
+
     /// The honest side makes a quote, and the rogue builds a fair swap on it.
     fn quote(&mut self, side: Side) -> (Share, Transaction) {
         let terms = Terms { side, ..BUY };
@@ -250,12 +256,14 @@ fn an_input_that_is_not_segwit() {
     share.inputs[1].1.script_pubkey = table.pocket.clone();
     let (_, psbt) = table.propose(&share).unwrap();
     let swap = table.countersign(psbt);
-    let real: Vec<_> =
-        swap.input.iter().map(|input| prevout(&table.world, input.previous_output)).collect();
-    let honest = Cheat::new(&table.honest).sign(&table.world, swap.clone());
-    assert_eq!((real.len(), real[1].script_pubkey.is_p2sh()), (3, true));
-    assert_ne!(swap.input[2].witness, honest.input[2].witness);
+    assert_eq!((swap.input.len(), swap.input[1].previous_output), (3, outpoint));
+    assert!(!table.is_signed_for_real_inputs(&swap));
     table.expect(UNTOUCHED);
+
+    // The lie alone makes that difference.
+    let mut table = Table::new();
+    let (_, psbt) = table.propose(&table.share(table.cheat.tokens(&table.world), 600)).unwrap();
+    assert!(table.is_signed_for_real_inputs(&table.countersign(psbt)));
 }
 
 /// Where a swap has the honest side's tokens and coin, and its payload.
