@@ -6,7 +6,7 @@ use std::sync::Arc;
 use hashbrown::HashTable;
 use kestrel_chain::OutPoint;
 
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::layer::Layer;
 use crate::table::{Batch, Changes, Record, Row};
 use crate::task::Work;
@@ -26,6 +26,8 @@ pub struct Overlay {
 struct Run {
     blocks: Blocks,
     places: HashTable<Place>,
+    /// Some rows were damaged when they were indexed, so a place may be under the wrong key.
+    is_unsound: bool,
 }
 
 /// Each with the number of its first row. Numbers run on from one block into the next.
@@ -101,7 +103,7 @@ impl Overlay {
 
     pub fn push(&mut self, layer: &Arc<Layer>) {
         let Some(changes) = layer.changes() else { return };
-        let Run { blocks, places } = &mut self.open;
+        let Run { blocks, places, is_unsound } = &mut self.open;
         let first = blocks.end();
         blocks.0.push((first, layer.clone()));
         let rehash = |place: &Place| Place::hash(place.key);
@@ -113,6 +115,7 @@ impl Overlay {
             let is_same = |place: &Place| place.is_of(key, &row.outpoint(), blocks);
             places.entry(Place::hash(key), is_same, rehash).insert(Place { key, number });
         }
+        *is_unsound |= changes.rows().is_err();
     }
 
     /// Forgets the open run, whose blocks must be pushed again.
@@ -138,7 +141,10 @@ impl Overlay {
     /// Settles the outpoints that these blocks mention.
     pub fn search(&self, batch: &mut Batch) -> Result<()> {
         let mut runs = self.runs().rev().filter(|run| !run.places.is_empty());
-        runs.try_for_each(|Run { blocks, places }| {
+        runs.try_for_each(|Run { blocks, places, is_unsound }| {
+            if *is_unsound {
+                return Err(Error::damaged("a scratch file", "a block's changes were misread"));
+            }
             let guess = |key| {
                 let key = Place::key(key);
                 Some(blocks.row(places.find(Place::hash(key), |place| place.key == key)?.number))
@@ -146,7 +152,12 @@ impl Overlay {
             batch.settle(guess, |key, outpoint| {
                 let key = Place::key(key);
                 let is_same = |place: &Place| place.is_of(key, outpoint, blocks);
-                let Some(place) = places.find(Place::hash(key), is_same) else { return Ok(None) };
+                let Some(place) = places.find(Place::hash(key), is_same) else {
+                    // Keys seldom collide, so the row may be this outpoint's, and damaged.
+                    let mut alike = places.iter_hash(Place::hash(key)).filter(|it| it.key == key);
+                    let check = |place: &Place| blocks.locate(place.number).0.rows().map(drop);
+                    return alike.try_for_each(check).map(|()| None);
+                };
                 let (changes, at) = blocks.locate(place.number);
                 changes.entry(at).map(|(entry, created)| Some(created.then_some(entry)))
             })

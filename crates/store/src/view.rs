@@ -11,7 +11,7 @@ use crate::error::{Error, Result};
 use crate::layer::Layer;
 use crate::lookahead::{Lookahead, search};
 use crate::overlay::Overlay;
-use crate::table::{Check, Merge, Posting, Record, Row, Span, Table, entry_key};
+use crate::table::{Merge, Posting, Record, Row, Span, Table, entry_key};
 
 /// The ledger and the headers as they stood after one block, whatever the store does later.
 ///
@@ -58,7 +58,7 @@ impl LedgerView {
 
     pub fn entry(&self, outpoint: &OutPoint) -> Result<Option<Entry>> {
         for layer in self.layers().iter().rev() {
-            if let Some(last_change) = layer.sorted()?.entry(outpoint, Check::Always)? {
+            if let Some(last_change) = layer.sorted()?.entry(outpoint)? {
                 return Ok(last_change);
             }
         }
@@ -163,7 +163,7 @@ impl fmt::Debug for LedgerView {
 fn live_rows(tables: &[&Table], key: u64) -> Result<Vec<(OutPoint, Entry)>> {
     let mut totals: Vec<(Row, &Table)> = Vec::new();
     for table in tables {
-        table.find(key, Check::Always, |row: &Row| {
+        table.find(key, |row: &Row| {
             match totals.iter_mut().find(|(total, _)| total.fact() == row.fact()) {
                 Some((total, _)) => total.add_weight(row),
                 None => totals.push((*row, table)),

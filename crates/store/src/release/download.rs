@@ -13,7 +13,7 @@ use crate::disk::{Appender, Disk, discard, publish};
 use crate::error::{During, Result};
 use crate::files::DAMAGED_SUFFIX;
 use crate::limits::{DOWNLOAD_PIECES, PAGE_BYTES, PIECE_BYTES};
-use crate::table::{Check, Contents, Footer};
+use crate::table::{Contents, Footer};
 
 const PARTIAL_SUFFIX: &str = ".partial";
 const EARLIER_SUFFIX: &str = ".earlier";
@@ -55,7 +55,7 @@ impl Release {
             Piece::Footer => Footer::decode(pages.name(), &bytes)
                 .is_ok_and(|(_, hash, _)| Pin(hash) == self.pin()),
             Piece::Sums(index) => footer.accepts_sums(first_page(index), &bytes),
-            Piece::Body(_) => pages.read(place, Check::Always).is_ok(),
+            Piece::Body(_) => pages.read(place).is_ok(),
         };
         if sound { Ok(Some(bytes)) } else { Err(pages.report("a piece fails its checksum")) }
     }

@@ -20,7 +20,7 @@ use crate::error::{During, Error, Result};
 use crate::files::{DAMAGED_SUFFIX, RELEASE_PREFIX, RELEASE_SUFFIX};
 use crate::layer::{Layer, combine};
 use crate::limits::PIECE_BYTES;
-use crate::table::{Check, SumKind, Table, write_file};
+use crate::table::{SumKind, Table, write_file};
 use crate::view::LedgerView;
 
 /// The hash that stands for every byte of a release snapshot. Its text is hexadecimal.
@@ -145,7 +145,7 @@ impl Release {
         let pages = self.0.table().pages();
         for start in (0..pages.body_bytes()).step_by(PIECE_BYTES) {
             let end = pages.body_bytes().min(start + PIECE_BYTES);
-            pages.read(start..end, Check::Always)?;
+            pages.read(start..end)?;
             progress(end as u64);
         }
         Ok(())

@@ -58,7 +58,7 @@ impl Changes {
         self.rows.is_damaged()
     }
 
-    /// For replay, as with [`Check::Once`](super::Check::Once). Use [`Changes::entry`] for the rest.
+    /// For finding a row. [`Changes::entry`] checks one that is found.
     #[inline]
     pub fn unchecked(&self) -> &[Row] {
         <[Row]>::ref_from_bytes(self.rows.raw()).expect("it holds whole rows")

@@ -7,12 +7,38 @@ use kestrel_chain::OutPoint;
 use kestrel_ledger::Entry;
 
 use super::record::{Bucket, Section};
-use super::{Check, Row, Table, entry_key};
+use super::{Row, Table, entry_key};
 use crate::error::Result;
+use crate::limits::PAGE_BYTES;
 
 /// Few enough that the lines fetched in one step are still in the cache for the next.
 pub const BATCH: usize = 256;
 const WORD_BITS: usize = u64::BITS as usize;
+
+/// The pages of one table's row index that have been checked for the block at hand.
+///
+/// An index that has gone bad makes an entry look absent, which nothing else would show. So each
+/// block checks the pages that it uses again.
+#[derive(Clone, Default)]
+pub struct IndexChecks(Vec<bool>);
+
+impl IndexChecks {
+    fn check<'a>(
+        &mut self,
+        table: &Table,
+        buckets: impl Iterator<Item = &'a Bucket>,
+    ) -> Result<()> {
+        let index = table.section(Section::RowIndex);
+        let first = index.start / PAGE_BYTES;
+        self.0.resize(index.end.div_ceil(PAGE_BYTES) - first, false);
+        for place in buckets.map(|bucket| table.place_of(bucket)) {
+            if !std::mem::replace(&mut self.0[place.start / PAGE_BYTES - first], true) {
+                table.pages.read(place)?;
+            }
+        }
+        Ok(())
+    }
+}
 
 /// Outpoints that no layer has mentioned so far.
 pub struct Batch<'a> {
@@ -50,15 +76,15 @@ impl<'a> Batch<'a> {
     }
 
     /// Settles the outpoints that `table` mentions. Tables must come newest first.
-    pub fn search(&mut self, table: &Table) -> Result<()> {
+    pub fn search(&mut self, table: &Table, checks: &mut IndexChecks) -> Result<()> {
         let index = table.unchecked::<Bucket>(Section::RowIndex);
         if index.is_empty() {
             return Ok(());
         }
         let bucket = |key| &index[Bucket::number(key, index.len())];
         black_box(self.open.iter().fold(0, |sum, &(key, _)| sum ^ bucket(key).count));
-        if !table.pages.is_checked(table.section(Section::RowIndex)) {
-            self.open.iter().try_for_each(|&(key, _)| table.ensure(bucket(key)))?;
+        if table.pages.footer().is_some() {
+            checks.check(table, self.open.iter().map(|&(key, _)| bucket(key)))?;
         }
 
         // Most keys are absent, and a bit for each passes over those with no branch.
@@ -85,10 +111,14 @@ impl<'a> Batch<'a> {
         for &(place, row) in likely[..count].iter().rev() {
             let at = self.open[place].1;
             let outpoint = &self.outpoints[at];
+            // A row with the right outpoint, weight and sum is sound. Any other may only look wrong.
             let last_change =
-                match rows.get(row).filter(|row| row.weight > 0 && row.outpoint() == *outpoint) {
-                    Some(row) => Some(Some(table.ensure(row).and_then(|()| table.decode(row))?)),
-                    None => table.entry(outpoint, Check::Once)?,
+                match rows.get(row).filter(|row| row.weight == 1 && row.outpoint() == *outpoint) {
+                    Some(row) => {
+                        table.pages.check_once(table.place_of(row))?;
+                        Some(Some(table.decode(row)?))
+                    }
+                    None => table.entry(outpoint)?,
                 };
             if let Some(entry) = last_change {
                 self.found[at] = entry;

@@ -1,6 +1,6 @@
 //! Reading several tables as one.
 
-use super::{Check, Record, Table};
+use super::{Record, Table};
 use crate::error::Result;
 use crate::limits::PAGE_BYTES;
 
@@ -33,7 +33,7 @@ impl<'a, R: Record> Cursor<'a, R> {
             + (pages - 1) * PAGE_BYTES
             - start;
         let end = self.table.count::<R>(R::SECTION).min(self.next + bytes / size_of::<R>());
-        self.checked = self.table.items(R::SECTION, self.next..end, Check::Always)?;
+        self.checked = self.table.items(R::SECTION, self.next..end)?;
         self.next = end;
         Ok(!self.checked.is_empty())
     }
@@ -45,9 +45,7 @@ impl<'a, R: Record> Merge<'a, R> {
         let mut merge = Merge { cursors: Vec::new(), keys: Vec::new(), total: R::new_zeroed() };
         for &table in tables {
             let all = 0..table.count::<R>(R::SECTION);
-            let seek = |from| {
-                table.partition_point(all, Check::Always, |record: &R| record.order(from).is_lt())
-            };
+            let seek = |from| table.partition_point(all, |record: &R| record.order(from).is_lt());
             let mut cursor = Cursor::<R> { table, checked: &[], next: from.map_or(Ok(0), seek)? };
             if cursor.refill(1)? {
                 merge.keys.push(cursor.checked[0].key());

@@ -17,9 +17,9 @@ use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 
 pub use changes::Changes;
-pub use lookup::{BATCH, Batch};
+pub use lookup::{BATCH, Batch, IndexChecks};
 pub use merge::Merge;
-pub use pages::{Check, Footer, Pages, SumKind};
+pub use pages::{Footer, Pages, SumKind};
 pub use record::{Posting, Record, Row, entry_key};
 pub use write::{Source, build_in_memory, write_file};
 
@@ -119,9 +119,9 @@ impl Table {
 
     /// `None` if this table does not mention the outpoint, and `Some(None)` if it spends it.
     #[inline]
-    pub fn entry(&self, outpoint: &OutPoint, check: Check) -> Result<Option<Option<Entry>>> {
+    pub fn entry(&self, outpoint: &OutPoint) -> Result<Option<Option<Entry>>> {
         let mut found: Option<&Row> = None;
-        self.find(entry_key(outpoint), check, |row: &Row| {
+        self.find(entry_key(outpoint), |row: &Row| {
             if row.outpoint() == *outpoint && found.is_none_or(|other| other.weight < row.weight) {
                 found = Some(row);
             }
@@ -137,7 +137,7 @@ impl Table {
     /// What this table adds to the owner's balance, modulo 2^64.
     pub fn balance_change(&self, owner: &Owner) -> Result<i64> {
         let mut change = 0;
-        self.find(owner_key(owner.as_bytes()), Check::Always, |balance: &Balance| {
+        self.find(owner_key(owner.as_bytes()), |balance: &Balance| {
             if balance.owner == *owner.as_bytes() {
                 change = balance.change.get();
             }
@@ -147,33 +147,26 @@ impl Table {
 
     /// Visits every record with this key, and now and then one with another.
     #[inline]
-    pub fn find<'a, R: Indexed>(
-        &'a self,
-        key: u64,
-        check: Check,
-        mut visit: impl FnMut(&'a R),
-    ) -> Result<()> {
+    pub fn find<'a, R: Indexed>(&'a self, key: u64, mut visit: impl FnMut(&'a R)) -> Result<()> {
         let buckets = self.count::<Bucket>(R::INDEX);
         if buckets == 0 {
             return Ok(());
         }
-        let bucket: &Bucket = self.item(R::INDEX, Bucket::number(key, buckets), check)?;
+        let bucket: &Bucket = self.item(R::INDEX, Bucket::number(key, buckets))?;
         let first = bucket.first.get() as usize;
         if usize::from(bucket.count) > 2 * Bucket::TAGS {
-            return self.search(key, first, check, &mut visit);
+            return self.search(key, first, &mut visit);
         }
         if bucket.is_crowded() {
             let untagged =
                 first.saturating_add(Bucket::TAGS)..first.saturating_add(bucket.count.into());
-            self.items(R::SECTION, untagged, check)?.iter().for_each(&mut visit);
+            self.items(R::SECTION, untagged)?.iter().for_each(&mut visit);
         }
         let mut matches = bucket.matches(key);
         while matches != 0 {
-            visit(self.item(
-                R::SECTION,
-                first.saturating_add(matches.trailing_zeros() as usize / 8),
-                check,
-            )?);
+            visit(
+                self.item(R::SECTION, first.saturating_add(matches.trailing_zeros() as usize / 8))?,
+            );
             matches &= matches - 1;
         }
         Ok(())
@@ -185,19 +178,18 @@ impl Table {
         &'a self,
         key: u64,
         first: usize,
-        check: Check,
         visit: &mut dyn FnMut(&'a R),
     ) -> Result<()> {
         let count = self.count::<R>(R::SECTION);
         let mut reach = 2 * Bucket::TAGS;
         while reach < count.saturating_sub(first)
-            && self.item::<R>(R::SECTION, first + reach, check)?.key() < key
+            && self.item::<R>(R::SECTION, first + reach)?.key() < key
         {
             reach *= 2;
         }
         let within = first..count.min(first.saturating_add(reach));
-        for at in self.partition_point(within, check, |record: &R| record.key() < key)?..count {
-            let record: &R = self.item(R::SECTION, at, check)?;
+        for at in self.partition_point(within, |record: &R| record.key() < key)?..count {
+            let record: &R = self.item(R::SECTION, at)?;
             if record.key() != key {
                 break;
             }
@@ -210,12 +202,11 @@ impl Table {
     fn partition_point<R: Record>(
         &self,
         mut within: Range<usize>,
-        check: Check,
         before: impl Fn(&R) -> bool,
     ) -> Result<usize> {
         while !within.is_empty() {
             let middle = within.start.midpoint(within.end);
-            if before(self.item(R::SECTION, middle, check)?) {
+            if before(self.item(R::SECTION, middle)?) {
                 within.start = middle + 1;
             } else {
                 within.end = middle;
@@ -233,8 +224,7 @@ impl Table {
     pub fn headers(&self, heights: Range<u64>) -> Result<impl Iterator<Item = Header>> {
         let first = self.header_heights().start;
         let positions = (heights.start - first) as usize..(heights.end - first) as usize;
-        let headers: &[[u8; Header::SIZE]] =
-            self.items(Section::Headers, positions, Check::Always)?;
+        let headers: &[[u8; Header::SIZE]] = self.items(Section::Headers, positions)?;
         Ok(headers.iter().map(|bytes| {
             bitcoin::consensus::deserialize(bytes).expect("any 80 bytes are a header")
         }))
@@ -242,21 +232,21 @@ impl Table {
 
     /// Checks every page.
     pub fn scrub(&self) -> Result<()> {
-        self.pages.read(0..self.pages.body_bytes(), Check::Always).map(drop)
+        self.pages.read(0..self.pages.body_bytes()).map(drop)
     }
 
-    /// A whole section. Nothing in it counts until it has passed [`Table::ensure`].
+    /// A whole section. Nothing in it counts until its page has been checked.
     fn unchecked<T: FromBytes + zerocopy::Immutable>(&self, section: Section) -> &[T] {
         let bytes = &self.pages.raw()[self.section(section)];
         <[T]>::ref_from_prefix_with_elems(bytes, self.count::<T>(section))
             .map_or(&[], |(all, _)| all)
     }
 
-    /// Checks the pages under an item of [`Table::unchecked`], unless that was done before.
+    /// Where an item of [`Table::unchecked`] lies in the body.
     #[inline]
-    fn ensure<T>(&self, item: &T) -> Result<()> {
+    fn place_of<T>(&self, item: &T) -> Range<usize> {
         let start = std::ptr::from_ref(item).addr() - self.pages.raw().as_ptr().addr();
-        self.pages.check(start..start + size_of::<T>(), Check::Once)
+        start..start + size_of::<T>()
     }
 
     #[inline]
@@ -275,14 +265,13 @@ impl Table {
         &self,
         section: Section,
         positions: Range<usize>,
-        check: Check,
     ) -> Result<&[T]> {
         let outside = || self.pages.report("it points outside a section");
         if positions.start > positions.end || positions.end > self.count::<T>(section) {
             return Err(outside());
         }
         let offset = |position| self.section(section).start + position * size_of::<T>();
-        let bytes = self.pages.read(offset(positions.start)..offset(positions.end), check)?;
+        let bytes = self.pages.read(offset(positions.start)..offset(positions.end))?;
         <[T]>::ref_from_bytes_with_elems(bytes, positions.len()).map_err(|_| outside())
     }
 
@@ -291,8 +280,7 @@ impl Table {
         &self,
         section: Section,
         position: usize,
-        check: Check,
     ) -> Result<&T> {
-        Ok(&self.items(section, position..position.wrapping_add(1), check)?[0])
+        Ok(&self.items(section, position..position.wrapping_add(1))?[0])
     }
 }

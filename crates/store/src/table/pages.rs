@@ -4,7 +4,7 @@
 //! pages, then by a trailer with the footer's hash. That one hash vouches for every byte.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -43,15 +43,6 @@ impl SumKind {
     pub fn of_pages(self, bytes: &[u8]) -> impl Iterator<Item = Sum> {
         bytes.chunks(PAGE_BYTES).map(move |page| self.of(page))
     }
-}
-
-/// How much a read trusts an earlier check of the same page.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Check {
-    /// For replay, whose results are compared with the providers' ledger hashes anyway.
-    Once,
-    /// For answers and copies: a page may have been evicted and read back wrong since.
-    Always,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -150,6 +141,9 @@ struct Seal {
     hash: [u8; 32],
     checked_body: Bits,
     checked_sums: Bits,
+    /// A quick sum of each page that has passed its [`SumKind::Secure`] one, and otherwise zero.
+    /// It is enough to tell that the page has not gone bad since.
+    quick_sums: Box<[AtomicU32]>,
 }
 
 impl Pages {
@@ -158,9 +152,15 @@ impl Pages {
         if start != footer.sums().end {
             return Err(Error::damaged(name, "it has the wrong length"));
         }
-        let checked_body = Bits::new(footer.body().len().div_ceil(PAGE_BYTES));
-        let checked_sums = Bits::new(footer.sums_of_sums.len());
-        let seal = Some(Seal { footer, hash, checked_body, checked_sums });
+        let pages = footer.body().len().div_ceil(PAGE_BYTES);
+        let secure_pages = if footer.kind == SumKind::Secure { pages } else { 0 };
+        let seal = Some(Seal {
+            checked_body: Bits::new(pages),
+            checked_sums: Bits::new(footer.sums_of_sums.len()),
+            quick_sums: (0..secure_pages).map(|_| AtomicU32::new(0)).collect(),
+            footer,
+            hash,
+        });
         Ok(Pages { name: name.to_owned(), bytes, seal, damaged: AtomicBool::new(false) })
     }
 
@@ -205,35 +205,22 @@ impl Pages {
         Error::damaged(&self.name, cause)
     }
 
-    /// Checked bytes of the body.
+    /// Bytes of the body, checked at every call: a page may have been evicted and read back wrong.
     #[inline]
-    pub fn read(&self, range: Range<usize>, check: Check) -> Result<&[u8]> {
+    pub fn read(&self, range: Range<usize>) -> Result<&[u8]> {
         let body = &self.bytes[..self.body_bytes()];
         let bytes =
             body.get(range.clone()).ok_or_else(|| self.report("it points outside itself"))?;
-        self.check(range, check).map(|()| bytes)
+        let Some(seal) = &self.seal else { return Ok(bytes) };
+        pages_under(range).try_for_each(|page| self.check_page(seal, page)).map(|()| bytes)
     }
 
-    /// Checks the pages under a range that lies in the body.
+    /// Checks the pages under a range of the body, unless that was done before. This is only for
+    /// bytes in which the reader can see later damage by itself.
     #[inline(always)]
-    pub fn check(&self, range: Range<usize>, check: Check) -> Result<()> {
+    pub fn check_once(&self, range: Range<usize>) -> Result<()> {
         let Some(seal) = &self.seal else { return Ok(()) };
-        let pages = pages_under(range);
-        let short = check == Check::Once && (1..=2).contains(&pages.len());
-        if short && seal.checked_body.get(pages.start) && seal.checked_body.get(pages.end - 1) {
-            return Ok(());
-        }
-        self.check_pages(seal, pages, check)
-    }
-
-    /// Whether [`Check::Once`] has nothing left to do under a range that lies in the body.
-    pub fn is_checked(&self, range: Range<usize>) -> bool {
-        self.seal.as_ref().is_none_or(|seal| seal.checked_body.all(pages_under(range)))
-    }
-
-    #[inline(never)]
-    fn check_pages(&self, seal: &Seal, pages: Range<usize>, check: Check) -> Result<()> {
-        let mut due = pages.filter(|&page| check == Check::Always || !seal.checked_body.get(page));
+        let mut due = pages_under(range).filter(|&page| !seal.checked_body.get(page));
         due.try_for_each(|page| self.check_page(seal, page))
     }
 
@@ -245,8 +232,15 @@ impl Pages {
             .for_each(|bits| bits.store(u64::MAX, Relaxed));
     }
 
+    #[inline(never)]
     fn check_page(&self, seal: &Seal, page: usize) -> Result<()> {
         let (body, sums) = (&self.bytes[seal.footer.body()], &self.bytes[seal.footer.sums()]);
+        let bytes = nth_page(body, page);
+        let quick = seal.quick_sums.get(page);
+        let quick = quick.map(|known| (known, twox_hash::XxHash3_64::oneshot(bytes) as u32));
+        if quick.is_some_and(|(known, sum)| sum != 0 && known.load(Relaxed) == sum) {
+            return Ok(());
+        }
         // A sum that rots after this check can only fail a good page, so once is enough.
         let sums_page = page * SUM_BYTES / PAGE_BYTES;
         if !seal.checked_sums.get(sums_page) {
@@ -255,10 +249,13 @@ impl Pages {
             }
             seal.checked_sums.set(sums_page);
         }
-        if !seal.footer.accepts(sums, page, nth_page(body, page)) {
+        if !seal.footer.accepts(sums, page, bytes) {
             return Err(self.report("a page fails its checksum"));
         }
         seal.checked_body.set(page);
+        if let Some((known, sum)) = quick {
+            known.store(sum, Relaxed);
+        }
         Ok(())
     }
 }
@@ -284,32 +281,7 @@ impl Bits {
         self.0[bit / 64].load(Relaxed) >> (bit % 64) & 1 == 1
     }
 
-    fn all(&self, bits: Range<usize>) -> bool {
-        let is_full = |word: &AtomicU64| word.load(Relaxed) == u64::MAX;
-        let mut bit = bits.start;
-        while bit < bits.end && self.get(bit) {
-            bit += if bit.is_multiple_of(64) && is_full(&self.0[bit / 64]) { 64 } else { 1 };
-        }
-        bit >= bits.end
-    }
-
     fn set(&self, bit: usize) {
         self.0[bit / 64].fetch_or(1 << (bit % 64), Relaxed);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_range_of_bits_is_all_set_unless_it_has_the_gap() {
-        for gap in [0, 1, 63, 64, 100, 127, 128, 199] {
-            let bits = Bits::new(200);
-            (0..200).filter(|&bit| bit != gap).for_each(|bit| bits.set(bit));
-            for range in (0..=200).flat_map(|start| (start..=200).map(move |end| start..end)) {
-                assert_eq!(bits.all(range.clone()), !range.contains(&gap), "{range:?}");
-            }
-        }
     }
 }

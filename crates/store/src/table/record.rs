@@ -82,8 +82,7 @@ pub struct Row {
     txid: [u8; 32],
     vout: U32,
     entry: [u8; Entry::BYTES],
-    /// Replay checks a page only once, and the ledger hash would not show a spent entry whose
-    /// owner had been misread since.
+    /// It spares replay a check of the whole page for each row that it finds.
     entry_sum: U32,
     pub weight: i8,
 }

@@ -9,7 +9,7 @@ use zerocopy::IntoBytes;
 
 use super::record::{Balance, Bucket, Indexed, SECTIONS, Section};
 use super::sort::{Keyed, add_totals, for_each_key};
-use super::{Check, Contents, Footer, Merge, Pages, Posting, Record, Row, Span, SumKind, Table};
+use super::{Contents, Footer, Merge, Pages, Posting, Record, Row, Span, SumKind, Table};
 use crate::disk::{Appender, Disk};
 use crate::error::{During, Result};
 use crate::limits::{HUGE_PAGE_BYTES, PIECE_BYTES};
@@ -157,7 +157,7 @@ impl<'a> Writer<'a> {
 
     fn write_from(&mut self, table: &Table, bytes: Range<usize>) -> Result<()> {
         bytes.clone().step_by(PIECE_BYTES).try_for_each(|start| {
-            self.write(table.pages.read(start..bytes.end.min(start + PIECE_BYTES), Check::Always)?)
+            self.write(table.pages.read(start..bytes.end.min(start + PIECE_BYTES))?)
         })
     }
 

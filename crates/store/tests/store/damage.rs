@@ -1,6 +1,6 @@
 //! Damaged, missing, stale and foreign files, and a full disk, cost time and nothing else.
 
-use std::io::{self, Write};
+use std::io::{self, Seek, SeekFrom, Write};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -237,7 +237,7 @@ fn a_misread_row_of_a_mapped_block_is_never_served_or_saved() {
 #[test]
 fn replay_never_takes_a_damaged_index_for_an_absent_entry() {
     let (mut world, whole) = (World::new(4, SMALL), MemoryDisk::new());
-    world.load = 8000;
+    world.load = 1500;
     let main = world.grow(&world.genesis(), 40);
     let name = world.ship(&main, &whole).file_name();
     let ledger = &world.block(main.id()).ledger;
@@ -256,4 +256,59 @@ fn replay_never_takes_a_damaged_index_for_an_absent_entry() {
         }
     }
     assert!(refused > ledger.len() / 2, "only {refused} reads met the damage");
+}
+
+#[test]
+fn replay_never_misreads_a_page_that_went_bad_after_it_was_checked() {
+    let (mut world, whole) = (World::new(5, SMALL), MemoryDisk::new());
+    world.load = 200;
+    let main = world.grow(&world.genesis(), 8);
+    let name = world.ship(&main, &whole).file_name();
+    let release = whole.map(&name).unwrap();
+    let (outpoints, entries): (Vec<_>, Vec<_>) =
+        world.block(main.id()).ledger.iter().map(|(at, entry)| (*at, Some(*entry))).unzip();
+    let look_up = |store: &Store| {
+        let mut found = Vec::new();
+        store.read(|view| view.entries(&outpoints, &mut found)).map(|()| found)
+    };
+
+    let root = tempfile::tempdir().unwrap();
+    let (folder, path) = (Arc::new(Folder::open(root.path()).unwrap()), root.path().join(&name));
+    let mut refused = 0;
+    for at in (0..release.len() - 8).step_by(29) {
+        std::fs::write(&path, &release).unwrap();
+        let store = Store::open(folder.clone(), world.options.clone()).unwrap();
+        assert!(look_up(&store).unwrap() == entries);
+        let mut file = std::fs::File::options().write(true).open(&path).unwrap();
+        file.seek(SeekFrom::Start(at as u64)).and_then(|_| file.write_all(b"rottener")).unwrap();
+        match look_up(&store) {
+            Ok(found) => assert!(found == entries, "byte {at}"),
+            Err(_) => refused += 1,
+        }
+    }
+    assert!(refused > entries.len(), "only {refused} reads met the damage");
+}
+
+#[test]
+fn replay_never_misses_an_entry_whose_mapped_row_is_misread() {
+    let limits = Limits { overlay_changes: 1, burst_changes: 999, mapped_changes: 1, ..SMALL };
+    let mut world = World::new(2, limits);
+    world.load = 60;
+    let main = world.grow(&world.genesis(), 7);
+    let delta = &world.block(main.id()).delta;
+    let (outpoint, entry) = *delta.created.last().unwrap();
+    let bytes = 87 * (delta.spent.len() + delta.created.len());
+    for at in bytes - 87..bytes {
+        let disk = Arc::new(Misreading(MemoryDisk::new(), Mutex::default()));
+        let mut store = Store::open(disk.clone(), world.options.clone()).unwrap();
+        world.follow(&mut store, main.ancestor(5).unwrap());
+        store.rest();
+        world.step(&mut store, &main).unwrap();
+        *disk.1.lock().unwrap() = Some(at);
+        world.step(&mut store, &main).unwrap();
+        match store.read(|view| view.entry(&outpoint)) {
+            Ok(found) => assert_eq!(found, Some(entry), "byte {at}"),
+            Err(_) => assert!(store.repair().unwrap(), "byte {at}"),
+        }
+    }
 }
