@@ -69,11 +69,11 @@ class Faults:
     async def _strike(self, host: Host) -> None:
         faults: list[Fault] = [*[self._restart] * 6, *[self._pause] * 2]
         if host.hooked:
-            faults.append(self._fill_disk)
+            faults += [self._fill_disk] * 2
         if host.hooked and not host.post:
             faults.append(self._set_clock)
         if host in self._fleet.damageable:
-            faults.append(self._spoil_open_table)
+            faults += [self._spoil_open_table] * 3
         async with host.turn:
             await self._dice.choice(faults)(host)
 
