@@ -102,6 +102,21 @@ Found by reading, each with a test:
 | A sold offer read as open after a restart | It was guessed from the transactions found so far | The ledger's answer is saved |
 | Tokens that had come to a coin address read as 0, and a void payload as a receipt | The payload was trusted by the key's branch alone | The first is unknown. The second needs a transfer or a recovery to have spent it |
 
+## Blocks that the wallet missed
+
+"Whatever was missed is found again by filters" left a few seconds in which the history stood at the tip without a final transfer. The
+independent check saw that twice, each time after a full disk: the failed save threw away the replayed blocks with the wallet, and the wallet that
+was read again moved to the tip regardless. A ledger that resumes ahead of the wallet's file does the same with no failed write.
+
+| Option | Verdict |
+|---|---|
+| Keep the blocks with news until they are saved, up to 16 MB | Chosen. It cures the failed save, but not a crash |
+| Save the wallet before each ledger write | A full disk would stop the ledger, and a release snapshot still skips blocks |
+| Refuse the history until the search ends | That can take hours, and hides swaps that were already final |
+| Note each move over an unobserved block, and say so until most providers are searched | Chosen for the rest |
+
+The note errs on the safe side. The position is saved only now and then, so most restarts raise it until the first search ends.
+
 ## Opening faster
 
 A profile showed no single cost but lookups in three large trees, and each coin counted in and out twice. Those maps are now hash tables

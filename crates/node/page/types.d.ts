@@ -99,6 +99,7 @@ interface Activity {
 
 interface Activities {
   block: Block | null;
+  incomplete_from: number | null;
   items: Activity[];
   next: number | null;
 }

@@ -348,6 +348,9 @@ pub struct History {
     /// The block from which depths are counted.
     #[schema(value_type = Option<Block>)]
     pub block: Option<BlockId>,
+    /// Set while the wallet searches blocks that it may have missed. What was mined from this
+    /// height on may be absent, or listed as not yet mined.
+    pub incomplete_from: Option<u32>,
     /// The number of the last event that this reply reflects.
     pub event: u64,
     /// Newest first.

@@ -44,7 +44,8 @@ pub(crate) struct Seen {
 
 impl Wallet {
     /// Reads a block that the node has applied, on any branch. Blocks may be missed or repeated.
-    pub fn observe(&mut self, block: BlockId, bundle: &Bundle, delta: &Delta) {
+    /// Says whether it holds a transaction of the wallet's.
+    pub fn observe(&mut self, block: BlockId, bundle: &Bundle, delta: &Delta) -> bool {
         let mut relevant = Vec::new();
         for tx in bundle.marked() {
             if self.concerns(tx) {
@@ -82,6 +83,16 @@ impl Wallet {
         if self.seen.len() > MAX_SEEN_BLOCKS {
             self.seen.pop_first();
         }
+        has_news
+    }
+
+    /// Whether `block` and all of its ancestors above height `after` have been observed.
+    fn has_seen(&self, after: u32, mut block: BlockId) -> bool {
+        while block.height > after {
+            let Some(seen) = self.seen.get(&block) else { return false };
+            block = BlockId { height: block.height - 1, hash: seen.parent };
+        }
+        true
     }
 
     /// Whether the wallet was made here, and has handed out no address.
@@ -189,6 +200,8 @@ impl Wallet {
         }
         self.read_entries(ledger);
         if self.position.tip() == Some(shown) {
+            let read = fork.or(tip.map(|tip| tip.height)).unwrap_or(self.position.scanned);
+            self.has_missed |= !self.has_seen(read, shown);
             self.settle(ledger);
         } else {
             self.restate_unsettled();

@@ -21,7 +21,15 @@ impl Wallet {
         let items: Vec<_> =
             ids.by_ref().take(limit).filter_map(|id| self.activity(id).ok()).collect();
         let next = ids.next().map(|id| id + 1);
-        History { block: self.position.tip(), event: self.last_event(), items, next }
+        let is_partial = self.has_missed || self.position.rescanning_from.is_some();
+        let incomplete_from = is_partial.then(|| self.searched_by_most().saturating_add(1));
+        History {
+            block: self.position.tip(),
+            incomplete_from,
+            event: self.last_event(),
+            items,
+            next,
+        }
     }
 
     /// The standing offers that buyers can take now, and that the trader wants listed.

@@ -43,6 +43,8 @@ pub(crate) const MAX_COIN: u64 = 1 << 53;
 
 /// Observed blocks remembered until the node shows them.
 pub(crate) const MAX_SEEN_BLOCKS: usize = 4_096;
+/// Bundles with news that are kept until they are saved. A failed save leaves any others to the search.
+pub const UNSAVED_BUNDLE_BYTES: usize = 16_000_000;
 /// Filters whose matches are remembered, so that one download serves for all providers that agree.
 pub(crate) const MAX_MATCHED_FILTERS: usize = 2_048;
 /// Blocks between writes of the wallet's position, while nothing else changes.

@@ -95,6 +95,8 @@ pub(crate) enum Record {
         id: u64,
         is_live: bool,
     },
+    /// Whether the position that is saved with this lies past blocks that are yet to be read.
+    Missed(bool),
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

@@ -303,6 +303,7 @@ impl Wallet {
         let caught_up = |tip: BlockId| scanned >= tip.height;
         if self.entries_at.and(self.position.tip()).is_some_and(caught_up) {
             self.position.rescanning_from = None;
+            self.has_missed &= self.searched_by_most() < scanned;
         }
         (lead > scanned).then_some(lead)
     }

@@ -37,6 +37,10 @@ pub struct Wallet {
     pub(crate) graph: Graph,
     pub(crate) activities: Activities,
     pub(crate) position: Position,
+    /// The position has passed blocks that were not observed, and the search has yet to catch up.
+    pub(crate) has_missed: bool,
+    /// The same as the file has it.
+    saved_missed: bool,
     /// How many providers there are. Zero until the driver has said.
     pub(crate) providers: usize,
     /// Evidence of each spend that detached tokens, for their recovery.
@@ -130,6 +134,8 @@ impl Wallet {
             graph: Graph::default(),
             activities: Activities::default(),
             position: Position::default(),
+            has_missed: false,
+            saved_missed: false,
             providers: 0,
             proofs: BTreeMap::new(),
             keyed: BTreeMap::new(),
@@ -154,6 +160,9 @@ impl Wallet {
             && (!self.unsaved.is_empty() || self.position.is_far_from(&self.saved))
         {
             self.record(Record::Followed(self.position.clone()));
+        }
+        if !self.unsaved.is_empty() && self.has_missed != self.saved_missed {
+            self.record(Record::Missed(self.has_missed));
         }
         if !self.unsaved.is_empty() {
             write(&record::encode(&self.unsaved))?;
@@ -208,6 +217,7 @@ impl Wallet {
             Record::Followed(position) => {
                 (self.saved, self.position) = (position.clone(), position)
             }
+            Record::Missed(missed) => (self.saved_missed, self.has_missed) = (missed, missed),
             Record::Opened { kind, time, to } => {
                 self.activities.open(Activity::new(kind, time, to))
             }

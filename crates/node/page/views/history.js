@@ -3,7 +3,7 @@
 import { getText } from "../api.js";
 import { openDialog } from "../dialog.js";
 import { h, saveFile } from "../dom.js";
-import { amount, change, count, dateTime } from "../format.js";
+import { amount, change, count, dateTime, grouped } from "../format.js";
 import { reviewOrder } from "../orders.js";
 import { canTrade, feeds, state } from "../state.js";
 import {
@@ -73,9 +73,9 @@ export function fullHistory() {
 /** @param {HistoryFeed} feed */
 function items(feed) {
   if (!feed.value) return unknown(feed);
-  const { block, items } = feed.value;
+  const { block, incomplete_from: from, items } = feed.value;
   if (items.length === 0) {
-    const searching = feeds.wallet.value?.rescanning_from !== null;
+    const searching = from !== null || feeds.wallet.value?.rescanning_from !== null;
     return h("p.empty", {}, searching ? "Nothing found so far." : "Nothing here yet.");
   }
   const headings = ["Item", "Time", ">Tokens", ">Base coin", "State", "Depth"];
@@ -88,6 +88,9 @@ function items(feed) {
       items.map((item) => line(feed, item)),
     ),
     block && h("p.hint", {}, "As of ", blockTag(block)),
+    from === null
+      ? null
+      : h("p.hint", {}, `Still searching. Items from block ${grouped(from)} on may be missing.`),
   );
 }
 

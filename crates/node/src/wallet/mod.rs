@@ -120,7 +120,8 @@ impl Purse {
         self.with_file(|purse, file| {
             let Shared { parcels, progress, .. } = &*purse.0;
             let result = purse.with_ledger(|ledger| {
-                purse.catch_up(file.wallet()?);
+                file.wallet()?;
+                purse.catch_up(file);
                 file.run(ledger, |wallet| work(wallet, ledger), |parcel| drop(parcels.send(parcel)))
             });
             if let Some(event) = file.loaded().map(|wallet| wallet.last_event()) {
@@ -195,15 +196,16 @@ impl Purse {
         self.0.unread.lock().expect("nothing panics under this lock")
     }
 
-    fn catch_up(&self, wallet: &mut Wallet) {
+    /// Empties the queue into the wallet, or drops it if the file could not be read.
+    fn catch_up(&self, file: &mut WalletFile) {
         let Unread { blocks, .. } = std::mem::take(&mut *self.unread());
-        blocks.iter().for_each(|(block, bundle, delta)| wallet.observe(*block, bundle, delta));
+        blocks.iter().for_each(|(block, bundle, delta)| file.observe(*block, bundle, delta));
     }
 
     /// A file that can't be read leaves the node running, and the wallet's routes say why.
     fn open(&self, file: &mut WalletFile) {
         match file.wallet() {
-            Ok(wallet) => self.catch_up(wallet),
+            Ok(_) => self.catch_up(file),
             Err(Error::NoWallet) => {
                 self.0.exists.store(false, Ordering::Release);
                 return *self.unread() = Unread::default();
@@ -270,20 +272,19 @@ impl Observer for Purse {
             return;
         }
         if let Ok(mut file) = self.0.file.try_lock()
-            && let Some(wallet) = file.loaded()
+            && file.loaded().is_some()
         {
-            self.catch_up(wallet);
-            return wallet.observe(view.block(), bundle, delta);
+            self.catch_up(&mut file);
+            return file.observe(view.block(), bundle, delta);
         }
         let mut unread = self.unread();
         unread.blocks.push((view.block(), bundle.clone(), delta.clone()));
         unread.bundle_bytes += bundle.plain_len();
         if unread.bundle_bytes > UNREAD_BUNDLE_BYTES {
             drop(unread);
-            match self.file().wallet() {
-                Ok(wallet) => self.catch_up(wallet),
-                Err(_) => *self.unread() = Unread::default(),
-            }
+            let mut file = self.file();
+            let _ = file.wallet();
+            self.catch_up(&mut file);
         }
     }
 

@@ -4,6 +4,7 @@ mod cheat;
 mod cheating;
 mod copies;
 mod crashes;
+mod missing;
 mod payments;
 mod quotes;
 mod random;

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use kestrel_chain::Bundle;
+use kestrel_chain::{BlockId, Bundle};
 use kestrel_ledger::Delta;
 use kestrel_store::{Disk, FileInfo, Journal, LedgerView};
+use kestrel_wallet::limits::UNSAVED_BUNDLE_BYTES;
 use kestrel_wallet::{Error, Network, Parcel, Signer, Wallet};
 
 use super::Shown;
@@ -23,6 +24,9 @@ pub struct WalletFile {
     failed: bool,
     /// The keys of a discarded wallet, so that a fault does not also lock it.
     signer: Option<Signer>,
+    /// The blocks with news since the last save. The ledger will not apply them again, so the
+    /// wallet that replaces a discarded one reads them from here.
+    unsaved: Vec<(BlockId, Bundle, Delta)>,
 }
 
 fn storage(error: kestrel_store::Error) -> Error {
@@ -31,7 +35,16 @@ fn storage(error: kestrel_store::Error) -> Error {
 
 impl WalletFile {
     pub fn new(disk: Arc<dyn Disk>, network: Network) -> Self {
-        Self { disk, network, journal: None, wallet: None, saved: 0, failed: false, signer: None }
+        Self {
+            disk,
+            network,
+            journal: None,
+            wallet: None,
+            saved: 0,
+            failed: false,
+            signer: None,
+            unsaved: Vec::new(),
+        }
     }
 
     /// False only if there is no wallet. It reads no file.
@@ -47,6 +60,9 @@ impl WalletFile {
             if let Some(signer) = self.signer.take() {
                 wallet.unlock(signer)?;
             }
+            for (block, bundle, delta) in &self.unsaved {
+                wallet.observe(*block, bundle, delta);
+            }
             self.wallet = Some(wallet);
         }
         self.loaded().ok_or(Error::NoWallet)
@@ -54,6 +70,16 @@ impl WalletFile {
 
     pub fn loaded(&mut self) -> Option<&mut Wallet> {
         self.wallet.as_mut()
+    }
+
+    /// Shows the wallet an applied block, if it is loaded.
+    pub fn observe(&mut self, block: BlockId, bundle: &Bundle, delta: &Delta) {
+        if self.loaded().is_some_and(|wallet| wallet.observe(block, bundle, delta)) {
+            let kept: usize = self.unsaved.iter().map(|(_, bundle, _)| bundle.plain_len()).sum();
+            if kept < UNSAVED_BUNDLE_BYTES {
+                self.unsaved.push((block, bundle.clone(), delta.clone()));
+            }
+        }
     }
 
     /// Every saved write.
@@ -83,6 +109,7 @@ impl WalletFile {
             self.discard();
             return Err(storage(error));
         }
+        self.unsaved.clear();
         self.wallet()
     }
 
@@ -112,7 +139,7 @@ impl WalletFile {
         self.wallet.iter_mut().for_each(Wallet::lock);
     }
 
-    /// Forgets what is unsaved. The next use reads the file again.
+    /// Forgets what is unsaved, but for blocks. The next use reads the file again.
     pub fn discard(&mut self) {
         if let Some(wallet) = self.wallet.take() {
             self.signer = wallet.into_signer();
@@ -141,7 +168,7 @@ impl WalletFile {
 /// It writes nothing, so that no block waits for the disk. What a crash loses, filters find again.
 impl Observer for WalletFile {
     fn applied(&mut self, view: &LedgerView, bundle: &Bundle, delta: &Delta) {
-        self.wallet.iter_mut().for_each(|wallet| wallet.observe(view.block(), bundle, delta));
+        self.observe(view.block(), bundle, delta);
     }
 
     fn rewound(&mut self, _: &LedgerView) {}
