@@ -37,7 +37,7 @@ impl Units {
     /// with or without the asset's name after. It never guesses what `1,234` means, and never rounds.
     pub fn parse(text: &str, asset: Asset) -> Result<Self, Error> {
         let Asset { name: unit, decimals } = asset;
-        let bad = |cause: &str| Error::BadAmount(format!("{:.40?} {cause}", text.trim()));
+        let bad = |cause: &str| Error::BadAmount(format!("{:?} {cause}", excerpt(text)));
         let lower =
             kestrel_ledger::unpaste(text).to_lowercase().replace(['_', '\'', '\u{2019}'], "");
         let number = lower.strip_suffix(&unit.to_lowercase()).unwrap_or(&lower);
@@ -72,6 +72,11 @@ impl Units {
     }
 }
 
+/// As much of a bad value as an error repeats.
+pub(crate) fn excerpt(text: &str) -> String {
+    format!("{:.40}", text.trim())
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -80,6 +85,12 @@ mod tests {
 
     fn kst(decimals: u8) -> Asset {
         Asset { decimals, ..Asset::TOKEN }
+    }
+
+    #[test]
+    fn an_error_repeats_only_the_start_of_a_long_value() {
+        let error = Units::parse(&"é".repeat(1000), kst(2)).unwrap_err().to_string();
+        assert_eq!(error.matches('é').count(), 40);
     }
 
     #[test]

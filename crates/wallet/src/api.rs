@@ -8,6 +8,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 use zeroize::Zeroizing;
 
+use crate::amount::excerpt;
+
 /// A whole number of the smallest unit, as a string. It is negative for what leaves the wallet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, ToSchema)]
 #[schema(value_type = String, example = "150000")]
@@ -28,7 +30,7 @@ impl Serialize for Units {
 impl<'de> Deserialize<'de> for Units {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let text = String::deserialize(from)?;
-        let cause = |_| format!("{text:.40?} is not a whole number of the smallest unit");
+        let cause = |_| format!("{:?} is not a whole number of the smallest unit", excerpt(&text));
         text.trim().parse().map(Self).map_err(cause).map_err(serde::de::Error::custom)
     }
 }
@@ -322,13 +324,13 @@ pub struct Activity {
     pub tokens: Option<Units>,
     /// The base-coin leg, without the fee.
     pub coin: Option<Units>,
-    /// What this wallet has paid, or is about to pay, in fees. Null if it is part of `coin`.
+    /// What this wallet has paid, or is about to pay, in fees. Null if it is part of `coin`, or if that is null.
     pub fee: Option<Units>,
     pub to: Option<String>,
     pub offer: Option<Listed>,
     /// When a live quote ends, in Unix seconds.
     pub expires: Option<u64>,
-    /// Why most providers refuse the transaction, in the words of one.
+    /// Why most providers that have answered refuse the transaction, in the words of one.
     pub rejected: Option<String>,
 }
 

@@ -59,7 +59,7 @@ export function describeState({ state, offer, rejected }) {
       tone: "bad",
       label: "Refused",
       meaning:
-        "Most providers refuse its transaction, but it could still confirm until you cancel it.",
+        "Most providers that answered refuse its transaction, but it could confirm until you cancel it.",
     };
   }
   if (state !== "signed" || !offer) return STATES[state];
