@@ -139,6 +139,7 @@ FORGERIES: dict[str, list[Forgery]] = {
         item(2, tokens=None),
         lambda story: story.item("copy's last history", 2).update(tokens=None),
     ],
+    "histories_end_complete": [reply("last history", incomplete_from=9)],
     "nothing_is_left_under_way": [item(7, state="pending")],
     "acknowledged_orders_survive": [lose(2), lose(4), item(2, to=address(BANK))],
     "offer_texts_survive": [item(3, offer=None)],

@@ -45,7 +45,8 @@ def token_legs_are_right(case: Case) -> Iterator[Check]:
 def final_transfers_are_listed(case: Case) -> Iterator[Check]:
     """A history lists every payment and swap of tokens that is final at its block.
 
-    A restored wallet owes those that its finished search had reached.
+    A restored wallet owes those that its finished search had reached. Unlike the manual, this
+    makes no allowance for `incomplete_from`, so that a run shows when that limit bites.
     """
     for purse, view in _views(case):
         listed = _by_txid(view)
@@ -55,7 +56,9 @@ def final_transfers_are_listed(case: Case) -> Iterator[Check]:
         ]
         if owed:
             missing = [txid for txid in owed if txid not in listed]
-            yield Check(not missing, view.call, (purse.wallet.origin, view.tip.height, missing))
+            admitted = view.call.reply.get("incomplete_from")
+            facts = (purse.wallet.origin, view.tip.height, admitted, missing)
+            yield Check(not missing, view.call, facts)
 
 
 def final_items_stay(case: Case) -> Iterator[Check]:
@@ -122,6 +125,13 @@ def histories_add_up(case: Case) -> Iterator[Check]:
         fees = sum(int(item["fee"] or 0) for item in view.items.values())
         found, true = (tokens, coin - fees), (view.held.tokens, view.held.coin)
         yield Check(found == true, view.call, (purse.wallet.origin, found, true))
+
+
+def histories_end_complete(case: Case) -> Iterator[Check]:
+    """At the end, no history says that it may lack items."""
+    for _, view in _last_views(case):
+        admitted = view.call.reply.get("incomplete_from")
+        yield Check(admitted is None, view.call, admitted)
 
 
 def nothing_is_left_under_way(case: Case) -> Iterator[Check]:
