@@ -7,12 +7,38 @@ use kestrel_chain::OutPoint;
 use kestrel_ledger::Entry;
 
 use super::record::{Bucket, Section};
-use super::{Row, Table, Watch, entry_key};
+use super::{Row, Table, entry_key};
 use crate::error::Result;
+use crate::limits::PAGE_BYTES;
 
 /// Few enough that the lines fetched in one step are still in the cache for the next.
 pub const BATCH: usize = 256;
 const WORD_BITS: usize = u64::BITS as usize;
+
+/// The pages of one table's row index that have been checked for the block at hand.
+///
+/// An index that has gone bad makes an entry look absent, which nothing else would show. So each
+/// block checks the pages that it uses again.
+#[derive(Clone, Default)]
+pub struct IndexChecks(Vec<bool>);
+
+impl IndexChecks {
+    fn check<'a>(
+        &mut self,
+        table: &Table,
+        buckets: impl Iterator<Item = &'a Bucket>,
+    ) -> Result<()> {
+        let index = table.section(Section::RowIndex);
+        let first = index.start / PAGE_BYTES;
+        self.0.resize(index.end.div_ceil(PAGE_BYTES) - first, false);
+        for place in buckets.map(|bucket| table.place_of(bucket)) {
+            if !std::mem::replace(&mut self.0[place.start / PAGE_BYTES - first], true) {
+                table.pages.read(place)?;
+            }
+        }
+        Ok(())
+    }
+}
 
 /// Outpoints that no layer has mentioned so far.
 pub struct Batch<'a> {
@@ -50,19 +76,15 @@ impl<'a> Batch<'a> {
     }
 
     /// Settles the outpoints that `table` mentions. Tables must come newest first.
-    pub fn search(&mut self, table: &Table) -> Result<()> {
+    pub fn search(&mut self, table: &Table, checks: &mut IndexChecks) -> Result<()> {
         let index = table.unchecked::<Bucket>(Section::RowIndex);
         if index.is_empty() {
             return Ok(());
         }
         let bucket = |key| &index[Bucket::number(key, index.len())];
         black_box(self.open.iter().fold(0, |sum, &(key, _)| sum ^ bucket(key).count));
-        // A bucket that has gone bad makes an entry look absent, which nothing else would show.
         if table.pages.footer().is_some() {
-            let watch =
-                table.index_watch.get_or_init(|| Watch::new(table.section(Section::RowIndex)));
-            let mut places = self.open.iter().map(|&(key, _)| table.place_of(bucket(key)));
-            places.try_for_each(|place| watch.check(&table.pages, place.start))?;
+            checks.check(table, self.open.iter().map(|&(key, _)| bucket(key)))?;
         }
 
         // Most keys are absent, and a bit for each passes over those with no branch.

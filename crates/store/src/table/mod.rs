@@ -6,11 +6,9 @@ mod merge;
 mod pages;
 mod record;
 mod sort;
-mod watch;
 mod write;
 
 use std::ops::Range;
-use std::sync::OnceLock;
 
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Checkpoint, Header, OutPoint};
@@ -19,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 
 pub use changes::Changes;
-pub use lookup::{BATCH, Batch};
+pub use lookup::{BATCH, Batch, IndexChecks};
 pub use merge::Merge;
 pub use pages::{Footer, Pages, SumKind};
 pub use record::{Posting, Record, Row, entry_key};
@@ -28,7 +26,6 @@ pub use write::{Source, build_in_memory, write_file};
 use crate::error::{Error, Result};
 use crate::limits::{MARK_BLOCKS, MARKS_PER_TABLE};
 use record::{Balance, Bucket, Indexed, SECTIONS, Section, owner_key};
-use watch::Watch;
 
 /// Which blocks a table covers, and where the ledger stands after them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,20 +95,14 @@ impl Contents {
 pub struct Table {
     contents: Contents,
     pages: Pages,
-    /// Over the row index, once replay has used it.
-    index_watch: OnceLock<Watch>,
 }
 
 impl Table {
-    fn new(contents: Contents, pages: Pages) -> Table {
-        Table { contents, pages, index_watch: OnceLock::new() }
-    }
-
     /// Reads the footer and nothing else.
     pub fn open(name: &str, bytes: Bytes) -> Result<Table> {
         let pages = Pages::open(name, bytes)?;
         let contents = Contents::decode(name, pages.footer().expect("a file has a footer"))?;
-        Ok(Table::new(contents, pages))
+        Ok(Table { contents, pages })
     }
 
     pub fn span(&self) -> &Span {

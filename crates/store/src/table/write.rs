@@ -48,7 +48,7 @@ pub fn write_file(
 pub fn build_in_memory(span: &Span, source: &Source) -> Result<Table> {
     let mut writer = Writer::new(None);
     let contents = writer.write_body(span, source)?;
-    Ok(Table::new(contents, Pages::in_memory(writer.pending.into_boxed_slice().into())))
+    Ok(Table { contents, pages: Pages::in_memory(writer.pending.into_boxed_slice().into()) })
 }
 
 struct FileSink<'a> {
