@@ -70,7 +70,7 @@ as the node does, with one allocator arena and a thread for each task. Before, f
 ## What went wrong
 
 - The first plan checked each page once. But the ledger hash covers only the outpoint of a spent entry, so an owner misread later would have moved the wrong
-  balance unseen. Rows got a sum of their own, and replies check their pages every time.
+  balance unseen. Rows got a sum of their own, and replies check their pages every time. That was [still not enough](late-damage.md).
 - The route property found that compaction could merge across the undo window when snapshots were close together. An undo then cost every snapshot. The default
   limits could not reach it, but the simulator's can.
 - With snapshots only at round heights, a restart after 99 full blocks took 1.1 to 1.3 s. Heavy traffic now gets snapshots in between.
