@@ -126,12 +126,13 @@ The run was made once more, on `8b125cc`, with the same file, size and seed, and
 machines differed: one core and 70 nodes each, so that no disk filled. 2,308 nodes were cut off instead of 1,976, 699 and 3 providers lost
 power instead of 741 and 2, and about 560 nodes and 2 providers were destroyed instead of 494 and 2.
 
-It passed, but **the slow return is not cured**. The slowest cut-off node took 106 s from the healing, and on the slower machines nodes
+It passed, but the return was still slow. The slowest cut-off node took 106 s from the healing, and on the slower machines nodes
 again showed no new block for over a minute, with the core at 100%. Machines that were not cut off followed the same blocks at about 70%.
 We have no profile from those machines, but arithmetic is enough to explain it: 7 missed blocks are about 49 s of work for a core that has 3 s
 to spare in every 10. The same partition on loopback, with 190 cut-off nodes on one core, took 28 s at the median and 56 s at worst.
-Handshakes that time out after 5 s on a starved core, and are then paid for again, may add to it; we did not measure that. A run with about
-20 nodes to a core would tell whether anything is left once the CPU is there.
+
+That explanation was only half right. Starved nodes also fetched each block two or three times, which [catch-up.md](catch-up.md) describes and
+fixes. The fix was measured on one machine only.
 
 ## Faults in the lab that only size showed
 
