@@ -6,7 +6,7 @@ use crate::{Block, Hash, Millis};
 
 /// A node may trail the best chain by this many blocks, counted from the fork point.
 const MAX_LAG_BLOCKS: u32 = 2;
-/// An invalid branch that leads by this many blocks overrules every dissent.
+/// An invalid branch overrules every dissent once this many of its blocks outweigh the best chain.
 const OVERPOWERING_LEAD_BLOCKS: u32 = 6;
 
 /// A block's place in the [`Tree`].
@@ -67,9 +67,10 @@ impl Tree {
 
         if let Some(invalid) = tainted_by {
             self.most_invalid_work = self.most_invalid_work.max(total_work);
-            let best_height = self.best().map_or(0, |best| self[best].height);
-            self.blocks[invalid].overpowering |=
-                block.height >= best_height + OVERPOWERING_LEAD_BLOCKS;
+            // Heights tell nothing where two branches differ in difficulty.
+            let height = (block.height + 1).saturating_sub(OVERPOWERING_LEAD_BLOCKS);
+            let is_ahead = self[self.ancestor(this, height)].total_work > self.best_work();
+            self.blocks[invalid].overpowering |= is_ahead;
         } else if total_work >= self.best_work() {
             self.tips.push(this);
         }

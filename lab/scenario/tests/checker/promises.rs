@@ -181,6 +181,22 @@ fn an_invalid_block_is_shown_only_where_the_manual_admits_it() {
 }
 
 #[test]
+fn an_invalid_branchs_lead_is_counted_in_work_and_not_in_height() {
+    let heavy = || Stage::new().mine_with(TIP, ('a', 101), |block| block.work = 3);
+    let shown = |stage: Stage, parent, tip| {
+        let stage = stage.liars(1, Lie::InvalidBlocks).at(5.0);
+        stage.mine_with(parent, tip, |block| block.valid = false).shows(tip)
+    };
+    // Seven blocks higher than the best chain, but only five of them outweigh it.
+    shown(heavy(), TIP, ('x', 108)).breaks(Conflict, "invalid block");
+    shown(heavy(), TIP, ('x', 109)).passes();
+    // A taller chain of equal work takes nothing from the lead.
+    let tied = || heavy().mine(TIP, ('b', 103));
+    shown(tied(), ('a', 101), ('x', 106)).breaks(Conflict, "invalid block");
+    shown(tied(), ('a', 101), ('x', 107)).passes();
+}
+
+#[test]
 fn a_repaired_provider_counts_against_an_invalid_block_once_its_blame_must_have_lapsed() {
     let shown = |lied_until, mined_at| {
         let repaired = Stage::new().liars(3, Lie::Omit).at(lied_until).providers(3, Honest {});
