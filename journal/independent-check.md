@@ -1,7 +1,8 @@
 # An independent check of the promises
 
-The lab's checker and the product grew up together, and could share a blind spot. This check was made by a model that wrote
-none of the product, with a client and a ledger of its own. Its verdicts and its sorting of failures are model-labelled.
+The lab's checker and the product grew up together, and could share a blind spot. So the promises were checked three times by a model
+that wrote none of the product, with a client and a ledger of its own. Its verdicts and its sorting of failures are model-labelled.
+The first two checks were scripts that are lost. [The third](#the-third-check-an-audit-that-stays) is [`audit/`](../audit/README.md).
 
 ## What a client is promised
 
@@ -35,7 +36,7 @@ cancelled throughout, over HTTP and the command line. Then only liars were left,
 three wallets were restored from their words.
 
 A second script computed the ledger, its hash and each wallet's base coin on every fork, from raw blocks and `docs/protocol.md`
-alone, and judged the record. The *probe* is a fixed walk through the rest on a quiet network. None of the three is in the repository.
+alone, and judged the record. The *probe* is a fixed walk through the rest on a quiet network.
 
 | Commit | Replies | Kills | Swaps mined | Five promises | Wrong answers |
 |---|---|---|---|---|---|
@@ -170,8 +171,75 @@ with one provider and no relay must wait out its rationing of new blocks.
 | The scripted provider refuses slices with `NoSlices`; tests share their helpers | As strict |
 | d728b54 spreads the arrivals in `whole-fleet` over 240 s, not 150 | An easier workload |
 
+## The third check: an audit that stays
+
+Nobody could repeat the first two, so this one was written to be kept. Its 48 rules, in `audit/kestrel_audit/judge/rules/`, are the list of
+promises, and each fails on a forged record. New here are a new roster, an archive, a full node that restarts or hangs, sleeping providers,
+mobile lines, old backups and folders, late restores, and events held against the history.
+
+Each row has a new seed, 7 providers and 60 nodes, on 6 cores of a busy machine. From b716fef on, two runs shared those cores.
+An arrow is an upgrade in the middle of the run. Kills include power cuts and those that end the run.
+
+| Commit | Calls | Kills | Orders acknowledged | Findings |
+|---|---|---|---|---|
+| 5050cda | 185,270 | 604 | 1,510 | 1 |
+| 5050cda → 83e376a | 192,454 | 671 | 1,400 | 1, 2 |
+| 5050cda | 202,257 | 656 | 1,424 | 1, 3, 4, and live quotes that a backup revived (fixed by then, in 83e376a) |
+| 5050cda → fd16328 | 281,059 | 715 | 1,653 | 3; 1 before the upgrade |
+| 25a2e93 | 265,383 | 691 | 1,643 | 3, 4 |
+| b716fef | 226,855 | 734 | 1,649 | 5, 6 |
+| b716fef | 255,836 | 728 | 1,889 | 5, 6 |
+| 557e1e6 | 199,432 | 677 | 1,620 | None, though 5 and 6 were still there |
+| 557e1e6 | 204,602 | 768 | 1,614 | The same |
+| **0a1dc4f** | 222,921 | 678 | 1,873 | None |
+| **0a1dc4f** | 216,526 | 685 | 1,778 | None |
+| 5050cda → **0a1dc4f**, 30 nodes | 155,811 | 576 | 1,692 | None after the upgrade; 1 and 7 before it |
+
+No confirmed token balance was wrong in any run, no invalid block was confirmed, no acknowledged order or cancellation was lost, and no key paid twice.
+
+### What it found
+
+| | Fault | Fixed in |
+|---|---|---|
+| 1 | Right after a pause, a provider's own API said `synced` up to 18 blocks behind | d1b927c |
+| 2 | While providers withheld proofs, a restore listed final items with wrong token legs, such as 18,524 for −277 | ec2cd0e |
+| 3 | A node on a 5 Mbit/s line, 300 blocks behind, fetched 33 MB to apply 1.7 and stayed unsynced for minutes, with no liar about. It now takes 19 to 23 s | fae34e3 |
+| 4 | A restored item changed state with no event, or before its event | 5e72ec0 |
+| 5 | [Damage to a table under a running node](late-damage.md) gave a wrong ledger. A node saved it and gave its hash as `last_verified`, and a provider signed it. That broke promise 1 | 7cd126c |
+| 6 | After a full disk, a history lacked a final sale for some seconds. That broke promise 5 | 7614ef4 |
+| 7 | A data folder that was copied before its wallet's first address, and put back later, skipped the search and gave a wrong base-coin total until a rescan | Partly |
+
+**The rest of 7 is open at 0a1dc4f.** It still happens if the wallet was made while the node was not synced, and the copy was taken before it
+first synced. A short script showed that; the audit makes its wallets on synced nodes.
+
+Two clean runs prove little about a rare fault: 5 and 6 passed both runs of 557e1e6. Their causes are now drawn two to three times as often,
+and a short script that showed each on 557e1e6 passes on 0a1dc4f.
+
+### Rules that changed after they failed
+
+All three are looser than they were, and each was checked by a model that had not written it.
+
+| Rule | It now allows | Because |
+|---|---|---|
+| `wallets_always_open` | A 507 while that host's disk is full | It is a refusal, and no wrong answer |
+| `histories_add_up` | An unknown token leg in a restored wallet that reports gaps | The API allows null |
+| `wallet_coin_is_right` | A wrong total whose reply counts every honest provider as possibly unheard, unless the node too has been up for 55 s | The manual promises no more. One wallet, restarted every few seconds, was half a coin too high for 20 s |
+
+`final_transfers_are_listed` was left stricter than the manual, which since 7614ef4 excuses a history that gives `incomplete_from`.
+
+### The product's tests, from 5050cda to ae7e177
+
+None lost an assertion, but for two that went with the code that they tested. No scenario got easier.
+
+| Change | Verdict |
+|---|---|
+| 8cb072b judges a long poll as of its arrival; ae7e177 counts an invalid branch's lead in work; 557e1e6 counts an unmined swap whose price equals its fee | Each accepts a case that failed, and each corrects the check |
+| 6ec553b bounds the ration's wait at 6 to 15 s, not 30 to 90 | Sound: the product's limit changed, and new tests pin it |
+| 7cd126c has 1,500 transfers a block in one damage test, not 8,000 | A smaller workload for a test that passed. A new sweep covers more |
+| 27babef, 8fd3c8c, `no-good-relay`, the hashing sweeps, the wallet's copies and the token check | Stricter |
+
 ### What it does not cover
 
-Separate machines, real line speeds and real power cuts; partitions that divide providers or relays, or that drop packets without a word; a
-provider that replays for over 20 s while liars back an invalid block; a device that fails a read; rosters, archives, a full node's restart,
-the page, and every speed figure. Lost writes, clocks and partitions came from the lab's own hooks. `scripts/planted-faults.sh` was not run.
+Separate machines, real lines and real power cuts; partitions that divide providers or relays; a provider that replays for over 20 s while liars
+back an invalid block; a majority of liars beside a live honest provider, other than in one act; reorganisations of over 25 blocks; a device that
+fails a read; a real full node; the page; and every speed figure. Lost writes, clocks and cut lines come from the lab's own hooks.
