@@ -223,7 +223,7 @@ All three are looser than they were, and each was checked by a model that had no
 |---|---|---|
 | `wallets_always_open` | A 507 while that host's disk is full | It is a refusal, and no wrong answer |
 | `histories_add_up` | An unknown token leg in a restored wallet that reports gaps | The API allows null |
-| `wallet_coin_is_right` | A wrong total whose reply counts every honest provider as possibly unheard, unless the node too has been up for 55 s | The manual promises no more. One wallet, restarted every few seconds, was half a coin too high for 20 s |
+| `wallet_coin_is_right` | A wrong total whose reply counts every honest provider as possibly unheard, unless the node too has been up for 55 s | The manual promises no more. One wallet, restarted every few seconds, was up to half a coin too high for 20 s |
 
 `final_transfers_are_listed` was left stricter than the manual, which since 7614ef4 excuses a history that gives `incomplete_from`.
 
