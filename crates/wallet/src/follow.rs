@@ -195,7 +195,7 @@ impl Wallet {
             self.resend();
         }
         // Only at first: from then on a copy of the wallet may have handed out addresses.
-        if tip.is_none() && self.is_unused() {
+        if self.is_original && tip.is_none() && self.is_unused() {
             self.position.scanned = shown.height;
         }
         self.read_entries(ledger);

@@ -37,6 +37,8 @@ pub struct Wallet {
     pub(crate) graph: Graph,
     pub(crate) activities: Activities,
     pub(crate) position: Position,
+    /// It was made here, and not read from a file, which could be an old copy.
+    pub(crate) is_original: bool,
     /// The position has passed blocks that were not observed, and the search has yet to catch up.
     pub(crate) has_missed: bool,
     /// The same as the file has it.
@@ -71,7 +73,7 @@ impl Wallet {
     pub fn create(network: Network, vault: Vault, signer: Signer, origin: Origin) -> Self {
         let birth = Birth { network: network.id, vault, public: signer.public() };
         let mut wallet = Self::born(network, &birth);
-        wallet.signer = Some(signer);
+        (wallet.signer, wallet.is_original) = (Some(signer), true);
         wallet.unsaved.push(Record::Born(birth.into()));
         wallet.derive();
         wallet.record(Record::Followed(match origin {
@@ -134,6 +136,7 @@ impl Wallet {
             graph: Graph::default(),
             activities: Activities::default(),
             position: Position::default(),
+            is_original: false,
             has_missed: false,
             saved_missed: false,
             providers: 0,

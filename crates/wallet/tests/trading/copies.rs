@@ -2,7 +2,7 @@
 
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Kind, State, Units};
-use kestrel_wallet::{Action, Ledger, Side, Terms};
+use kestrel_wallet::{Action, Ledger, Origin, Side, Terms};
 
 use crate::cheat::{Cheat, build, output, payload, prevout};
 use crate::trader::{HONEST, Trader, market, send};
@@ -22,6 +22,23 @@ fn a_backup_from_before_the_first_address_finds_later_deposits_to_it() {
         found.audit(&mut world);
         assert_eq!(found.balance(&world).coin.total, Units(deposits * 5_000));
     }
+}
+
+#[test]
+fn a_file_from_before_the_first_sync_finds_later_deposits() {
+    let (mut world, mut payer, _) = market();
+    let mut trader = Trader::with(&world, 3, Origin::New { height: 0 });
+    trader.save();
+    let old_file = trader.writes.clone();
+    trader.sync(&mut world);
+    let to = trader.wallet.receive(false).coin_address;
+    payer.place(&mut world, send(&to, 5_000));
+    world.mine(1);
+
+    trader.writes = old_file;
+    trader.restart(&world);
+    trader.sync(&mut world);
+    assert_eq!(trader.balance(&world).coin.total, Units(5_000));
 }
 
 #[test]

@@ -95,7 +95,7 @@ impl Trader {
         Seed::from_entropy([self.number; 16])
     }
 
-    fn with(world: &World, number: u8, origin: Origin) -> Self {
+    pub fn with(world: &World, number: u8, origin: Origin) -> Self {
         let seed = Seed::from_entropy([number; 16]);
         let vault = Vault::seal(&seed, "", 0, [number; 24]).unwrap();
         let wallet = Wallet::create(world.network, vault, Signer::new(&seed, 1), origin);
