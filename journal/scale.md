@@ -110,6 +110,7 @@ reorganisation now keeps a machine busy for about 85 ms a node and a full block 
   provider sent 190 copies of one block, against a limit of 20. With 50,000 nodes at 158 to a core it was 444, but
   that may be a liar's: the five that served bad contents sent four times the bytes of an honest provider. Not fixed.
 - It has no TCP. The real machines did, with BBR, but with packets of up to 60,000 bytes, which hides slow start.
+- It was right about the day-old release storm. With 300 real nodes on one machine, p99 was within 3% of the model's on each of three seeds.
 
 ## The run that failed
 
@@ -143,3 +144,5 @@ fixes. The fix was measured on one machine only.
   1,000 nodes to make the set-up slow enough. They are now checked for their content alone.
 - On many machines the first counters were stamped just after zero, so the replay at start-up counted as bundles
   received, and the bytes ratio came out at 0.3.
+- One of 30,000 random seeds, 8012899, seemed to break promise 3. The checker measured an invalid branch's lead by height, against a taller
+  chain that only tied in work. It now counts work, as the specification does, and the same 30,000 pass.
