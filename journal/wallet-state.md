@@ -92,6 +92,12 @@ The independent check then showed that the amounts were still wrong *meanwhile*,
 hidden read as a purchase of its change. An input with no known parent can't be told from a stranger's. Waiting for every provider would leave
 amounts unknown for as long as one is down, so they wait for most. Change with no input to come from is unknown while any is unheard.
 
+A swap was the last exception, since the other side's inputs are always unknown. After a restore from too late a height, a purchase for
+16,500 read as one for 7,500, and the manual only warned of it. Leaving every such swap unknown would punish the usual restore, whose height is right.
+Instead the known inputs must account for what the swap's first two outputs show: the price for a buyer, and the tokens for a seller. They must also lie
+together at one end, which catches a missing coin smaller than the fee. The tests restore from every height between seven deposits, in seven
+orders, and fail without any one of the three conditions.
+
 Found by reading, each with a test:
 
 | Wrong answer | Cause | Now |

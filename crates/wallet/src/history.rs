@@ -192,7 +192,7 @@ impl Wallet {
         let unfound =
             self.entries.keys().filter(|outpoint| self.graph.output(outpoint).is_none()).count();
         if from > self.network.genesis_height {
-            gaps.push(format!("Blocks before {from} were not searched, so base coin and history from then are missing, and an item that spent such coin may have the wrong kind and amounts."));
+            gaps.push(format!("Blocks before {from} were not searched, so base coin and history from then are missing, and an item that spent such coin has unknown amounts and may have the wrong kind."));
         }
         let counted = [
             (

@@ -51,23 +51,6 @@ impl Wallet {
         matches!(payload, Ok(Payload::Transfer { amounts, .. }) if amounts.iter().all(|(vout, _)| *vout > 0))
     }
 
-    /// Whether a transaction that was not signed here may have inputs or outputs of the wallet's that
-    /// the search has not turned up. Any sum over the known ones could then be wrong.
-    pub(crate) fn is_in_doubt(&self, known: &Known) -> bool {
-        let Some(block) = known.block.filter(|_| known.made.is_none()) else { return false };
-        let mut others = known.spends().filter(|from| !self.activities.listed.contains_key(from));
-        let (spends, has_change) =
-            (others.any(|from| self.own_key(&from).is_some()), self.pays_inner_key(known));
-        let is_partial = self.position.searched_from > Some(self.network.genesis_height)
-            || self.position.rescanning_from.is_some()
-            || self.position.unheard_providers() > 0;
-        // Change comes from the wallet's own inputs, and outside a swap it has no others.
-        let lacks_inputs =
-            has_change && !self.is_all_own(known) && !(spends && Self::is_swap(known));
-        is_partial && lacks_inputs
-            || (spends || has_change) && block.height > self.searched_by_most()
-    }
-
     /// The wallet's key on the output that an offer's signature would cover.
     pub(crate) fn payee(&self, spender: &Known, lot: &OutPoint) -> Option<KeyId> {
         self.keys.owner(&spender.tx.output.get(spender.input_of(lot)?)?.script_pubkey)

@@ -13,6 +13,7 @@ pub mod backup;
 mod balance;
 mod check;
 mod digest;
+mod doubt;
 mod draft;
 mod error;
 mod export;

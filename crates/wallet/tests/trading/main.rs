@@ -4,6 +4,7 @@ mod cheat;
 mod cheating;
 mod copies;
 mod crashes;
+mod late;
 mod missing;
 mod payments;
 mod quotes;

@@ -26,7 +26,7 @@ fn share(
 }
 
 /// Trades part of a quote, mines it, and gives the taker's fee.
-fn fill(
+pub fn fill(
     world: &mut World,
     maker: &mut Trader,
     taker: &mut Trader,
