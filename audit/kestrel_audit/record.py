@@ -86,6 +86,8 @@ class Call:
     command: list[str] | None = None
     # For a call whose outcome the manual fixes: "ok", "refused" or the refusal's code.
     expect: str | None = None
+    # The end of the API token that an HTTP request carried.
+    token: str = ""
 
     @property
     def ok(self) -> bool:

@@ -189,7 +189,11 @@ class Story:
     def _restore(self) -> None:
         """Another host gets the wallet from a backup, and has searched the chain by the end."""
         self.lines.append(record.Wallet(200, "copy", WORDS, "backup"))
-        self.change(200, "copy", "start", "up")
+        self.change(200, "copy", "new_folder", "start")
+        self.change(201, "copy", "up")
+        self.call(
+            "no token yet", 200, "/v1/wallet/history", {"code": "bad_token"}, 401
+        ).host = "copy"
         info: Json = {"block": self.ids[TIP], "scanned": TIP, "rescanning_from": None, "gaps": []}
         self.call("copy's search", 210, "/v1/wallet", info).host = "copy"
         self.lines += [

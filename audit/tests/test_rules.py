@@ -172,7 +172,12 @@ FORGERIES: dict[str, list[Forgery]] = {
     "events_tell_the_history": [item(7, state="pending"), reply("last history", event=8)],
     "stated_outcomes_hold": [answer("guard", 200, {}), reply("guard", code="bad_host")],
     "refusals_have_codes": [answer("guard", 401, "no"), answer("guard", 500, {"code": "oops"})],
+    "api_tokens_last": [
+        answer("receive", 401, {"code": "bad_token"}),
+        lambda story: vars(story.calls["wallet"]).update(token="another"),
+    ],
     "wallets_always_open": [
+        answer("history", 401, {"code": "bad_token"}),
         answer("history", 422, {"code": "bad_file"}),
         answer("history", 507, {"code": "storage"}),
         answer("history", 404, {"code": "no_wallet"}),

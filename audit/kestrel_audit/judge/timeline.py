@@ -42,6 +42,8 @@ class Life:
         self.lies = self._spells(["lie"], ["honest"])
         self.full_disk = self._spells(["fill_disk"], ["free_disk"])
         self.lost_full_node = self._spells(["lose_full_node"], ["regain_full_node"])
+        # Until it is up, a folder that was replaced may have no API token.
+        self.new_folder = self._spells(["new_folder"], ["up"])
         # When it may not have been at work.
         self.troubles = [
             unborn,

@@ -13,6 +13,7 @@ from .process import spawn
 
 # A command's exit code says only that it failed.
 _COMMAND_REFUSED = 400
+_TOKEN_DIGITS = 8
 
 
 class Client:
@@ -34,14 +35,11 @@ class Client:
         expect: str | None = None,
         headers: Mapping[str, str] = {},
     ) -> Call:
-        token = self.authorization()
-        fields = token | ({"Idempotency-Key": key} if key else {}) | dict(headers)
+        fields = self.authorization() | ({"Idempotency-Key": key} if key else {}) | dict(headers)
         sent = time.time()
         status, reply = await fetch(self.host.api_port, path, body, fields)
-        if status == 401 and token != self.authorization():
-            # A new folder got its token while the call was on its way.
-            return await self.call(path, body, key=key, expect=expect, headers=headers)
         call = Call(self.host.name, sent, time.time(), path, status, reply, body, key, None, expect)
+        call.token = fields.get("Authorization", "")[-_TOKEN_DIGITS:]
         return self._noted(call)
 
     async def command(

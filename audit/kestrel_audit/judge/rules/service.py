@@ -24,18 +24,31 @@ def refusals_have_codes(case: Case) -> Iterator[Check]:
             )
 
 
+def api_tokens_last(case: Case) -> Iterator[Check]:
+    """A folder's API token is never refused, and stays the same through every restart."""
+    first: dict[tuple[str, float], str] = {}
+    for call in case.calls:
+        life = case.timeline.lives[call.host]
+        is_guarded = call.route.startswith(("/v1/wallet", "/v1/market")) and not call.expect
+        if is_guarded and call.status and not touched(life.new_folder, call.sent, call.got):
+            folder = (call.host, life.last(["new_folder"], call.sent))
+            is_same = bool(call.command) or first.setdefault(folder, call.token) == call.token
+            yield Check(is_same and call.code != "bad_token", call, (call.token, call.code))
+
+
 def wallets_always_open(case: Case) -> Iterator[Check]:
     """A wallet gives its whole history after every fault, even with one copy damaged.
 
     It may refuse while its disk is full, and a restored one until it first exists.
     """
     for purse in case.purses:
-        full_disk = case.timeline.lives[purse.wallet.host].full_disk
+        life = case.timeline.lives[purse.wallet.host]
         exists = purse.views[0].call.got if purse.views else case.settled
         for call in purse.calls:
             if call.route == "/v1/wallet/history" and "open=" not in call.path:
                 excuses = {
-                    "storage": touched(full_disk, call.sent - LAG_S, call.got),
+                    "storage": touched(life.full_disk, call.sent - LAG_S, call.got),
+                    "bad_token": touched(life.new_folder, call.sent, call.got),
                     "no_wallet": not purse.is_original and call.sent < exists,
                 }
                 is_excused = excuses.get(call.code or "", False)
