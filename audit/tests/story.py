@@ -1,7 +1,7 @@
 """A short record in which every promise is put to the test and kept. Its times are whole seconds.
 
 One wallet is paid, pays, lists an offer, buys, and has a quote filled. Then a liar backs an invalid
-block, the node is killed and paused, and all providers go away for a while.
+block, the node is killed and paused, and all providers go away. The liar is the first to return.
 """
 
 from copy import deepcopy
@@ -19,7 +19,7 @@ from .toy_chain import MARK, ToyChain
 
 WORDS = "any words will do"
 PROVIDERS = ["p0", "p1", "liar"]
-TIP, INVALID = 13, 95
+TIP, INVALID, UNSHARED = 13, 95, 375
 BANK, PAYEE = (b"\x51\x20" + bytes([byte] * 32) for byte in (1, 2))
 OURS = [output_script(key) for key in islice(output_keys(WORDS, TOKEN_RECEIVING), 11)]
 
@@ -105,6 +105,7 @@ class Story:
         for at in range(7, TIP + 1):
             chain.mine(at)
         chain.mine(INVALID, parent=TIP, valid=False)
+        chain.mine(UNSHARED, parent=TIP - 1)
         offer = {"text": "kstoffer1", "open": True, "outpoint": f"{listed}:0"}
         rows: list[tuple[str, str, int, int, int, Json]] = [
             ("receive", "final", 1000, 100_330, 0, {"txid": paid, **self._mined(2)}),
@@ -184,7 +185,9 @@ class Story:
         self.change(165, "node", "resume")
         for host in PROVIDERS:
             self.change(300, host, "kill", "down")
-            self.change(400, host, "start", "up")
+            self.change(370 if host == "liar" else 400, host, "start", "up")
+        self.change(365, "liar", "lie", detail=("wrong-ledger-hash",))
+        self.change(400, "liar", "honest")
 
     def _restore(self) -> None:
         """Another host gets the wallet from a backup, and has searched the chain by the end."""
@@ -209,7 +212,7 @@ class Story:
         tip = self.ids[TIP]
         for name, at in (("served", 100), ("quiet", 235), ("unserved", 310), ("last", 501)):
             self.balances(name, at)
-        for name, at in (("woken", 161), ("catching up", 290), ("lonely", 360)):
+        for name, at in (("woken", 161), ("catching up", 290), ("lonely", 360), ("tempted", 380)):
             self.balances(name, at, None)
         for name, at, resumed in (("status", 140, None), ("resumed", 152, self.figures(10))):
             status = {"state": "synced", "block": tip, "snapshot": self.ids[10], "resumed": resumed}

@@ -10,7 +10,7 @@ from kestrel_audit.judge.rules import RULES
 from kestrel_audit.judge.verdict import report
 from kestrel_audit.record import Event
 
-from .story import BANK, INVALID, PAYEE, Story, address
+from .story import BANK, INVALID, PAYEE, UNSHARED, Story, address
 
 Forgery = Callable[[Story], object]
 
@@ -109,7 +109,13 @@ FORGERIES: dict[str, list[Forgery]] = {
     "served_nodes_get_synced": [lambda story: story.balances("forged", 296, None)],
     "all_end_at_the_tip": [confirm(502, 12), answer("wallet", 503, {"code": "rescanning"})],
     "only_synced_nodes_confirm": [reply("served", state="conflict"), reply("lonely", block=None)],
-    "unshared_hashes_are_not_confirmed": [confirm_a_block_that_nobody_signed],
+    "unshared_hashes_are_not_confirmed": [
+        confirm_a_block_that_nobody_signed,
+        confirm(380, UNSHARED),
+        lambda story: story.call(
+            "forged", 380, "/v1/status", {"state": "synced", "block": story.ids[UNSHARED]}
+        ),
+    ],
     "invalid_blocks_are_not_confirmed": [confirm(100, INVALID), confirm(235, INVALID)],
     "restarts_keep_the_newest_snapshot": [
         reply("resumed", resumed=None),
@@ -203,9 +209,10 @@ class Rules(unittest.TestCase):
         self.assertFalse(*passes(story))
 
     def test_a_record_that_leaves_a_rule_untested_fails(self) -> None:
-        story = Story()
-        story.lines.remove(story.calls["trades"])
-        self.assertFalse(*passes(story))
+        for call in ("trades", "tempted"):
+            story = Story()
+            story.lines.remove(story.calls[call])
+            self.assertFalse(*passes(story))
 
     def test_every_rule_catches_its_forgeries(self) -> None:
         self.assertEqual(set(FORGERIES), {rule.__name__ for rule in RULES})

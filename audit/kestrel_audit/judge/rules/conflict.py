@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from ...record import Call
 from ..case import Case
 from ..rule import Check
 from ..timeline import SILENCE_S
@@ -19,12 +20,16 @@ def only_synced_nodes_confirm(case: Case) -> Iterator[Check]:
 
 
 def unshared_hashes_are_not_confirmed(case: Case) -> Iterator[Check]:
-    """No block is confirmed for which every provider has signed a false ledger hash, or none."""
+    """No block is confirmed for which every provider has signed a false ledger hash, or none.
+
+    A refusal tests this only while a liar is there to offer such a block.
+    """
+    for call, link in case.confirmations():
+        if _all_deny(case, link.at, call.got):
+            yield Check(False, call, call.reply)
     for call in case.calls:
-        is_asked = call.status and call.route in ("/v1/balances", "/v1/wallet/balance")
-        if is_asked and _all_deny(case, call.sent, call.got):
-            link = case.tree.find(call.reply["block"]) if call.ok else None
-            yield Check(not (link and _all_deny(case, link.at, call.got)), call, call.reply)
+        if call.route == "/v1/balances" and call.status == 503 and _is_tempted(case, call):
+            yield Check(True, call)
 
 
 def invalid_blocks_are_not_confirmed(case: Case) -> Iterator[Check]:
@@ -43,6 +48,14 @@ def invalid_blocks_are_not_confirmed(case: Case) -> Iterator[Check]:
         was_cut = any(cut.touches(since, call.got) for cut in case.timeline.lives[call.host].cuts)
         if (backers or not link.valid) and honest > backers and not was_cut:
             yield Check(link.valid, call, call.reply["block"])
+
+
+def _is_tempted(case: Case, call: Call) -> bool:
+    return (
+        _all_deny(case, call.sent, call.got)
+        and not all(provider.is_gone(call.sent, call.got) for provider in case.timeline.providers)
+        and any(_all_deny(case, tip.at, call.got) for tip in case.tree.best(call.sent, call.sent))
+    )
 
 
 def _all_deny(case: Case, since: float, until: float) -> bool:
