@@ -49,7 +49,8 @@ class Wallet:
 
 What = Literal[
     "start", "up", "stop", "kill", "power_cut", "died", "down", "pause", "frozen", "resume",
-    "damage", "wipe", "new_folder", "damage_wallet", "fill_disk", "free_disk", "clock",
+    "damage", "wipe", "copy_folder", "new_folder", "old_folder", "damage_wallet",
+    "fill_disk", "free_disk", "clock",
     "cut", "heal", "lie", "honest", "lose_full_node", "hang_full_node", "regain_full_node",
 ]  # fmt: skip
 

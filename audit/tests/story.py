@@ -230,7 +230,7 @@ class Story:
         trade = {"block": self.ids[5], "txid": self.items[3]["txid"]}
         self.call("trades", 100, "/v1/market/trades", {"block": tip, "trades": [trade]})
         self.call("roster", 100, "/v1/roster", {"roster": 2})
-        for name, at in (("providers", 120), ("later providers", 130), ("last providers", 501)):
+        for name, at in (("providers", 120), ("later providers", 290), ("last providers", 501)):
             entries = [{"blame": None}, {"blame": None}, {"blame": "an invalid block"}]
             self.call(name, at, "/v1/providers", {"roster": 2, "providers": entries})
         self.call("guard", 100, "/v1/wallet", {"code": "bad_token"}, 401).expect = "bad_token"

@@ -76,6 +76,12 @@ def skip_an_event(story: Story) -> None:
     story.lines.remove([line for line in story.lines if isinstance(line, Event)][3])
 
 
+def forget_the_roster_of_a_copied_folder(story: Story) -> None:
+    story.change(150, "node", "copy_folder")
+    story.change(150.5, "node", "old_folder")
+    reply("later providers", roster=1)(story)
+
+
 def close_an_offer(story: Story) -> None:
     story.item("last history", 3)["offer"]["open"] = False
 
@@ -189,7 +195,12 @@ FORGERIES: dict[str, list[Forgery]] = {
         answer("history", 404, {"code": "no_wallet"}),
     ],
     "honest_providers_are_never_blamed": [reply("providers", "providers", 1, blame="late")],
-    "rosters_only_rise": [reply("later providers", roster=1), reply("roster", roster=3)],
+    "rosters_only_rise": [
+        reply("later providers", roster=1),
+        reply("roster", roster=3),
+        forget_the_roster_of_a_copied_folder,
+    ],
+    "new_rosters_spread": [reply("later providers", roster=1)],
     "no_process_dies_by_itself": [lambda story: story.change(200, "p0", "died")],
 }
 

@@ -11,6 +11,7 @@ from ..record import Change, What
 SILENCE_S = 55
 # How long an order to a hooked process may take to act.
 LAG_S = 1
+FOLDER_CHANGES: tuple[What, ...] = ("new_folder", "old_folder")
 _ENDINGS: tuple[What, ...] = ("stop", "kill", "power_cut", "died")
 
 
@@ -42,8 +43,8 @@ class Life:
         self.lies = self._spells(["lie"], ["honest"])
         self.full_disk = self._spells(["fill_disk"], ["free_disk"])
         self.lost_full_node = self._spells(["lose_full_node"], ["regain_full_node"])
-        # Until it is up, a folder that was replaced may have no API token.
-        self.new_folder = self._spells(["new_folder"], ["up"])
+        # Until it is up, a client may have the API token of the folder before, or none.
+        self.changing_folder = self._spells(FOLDER_CHANGES, ["up"])
         # When it may not have been at work.
         self.troubles = [
             unborn,

@@ -45,6 +45,7 @@ class Owner:
             self._backups.append(call.reply["backup"])
         async with self.host.turn:
             await self.host.stop("stop")
+            self.host.note("copy_folder")
             shutil.rmtree(self._saved_folder, ignore_errors=True)
             shutil.copytree(self.host.folder, self._saved_folder)
             await self.host.start()
@@ -73,7 +74,7 @@ class Owner:
     def _clear_folder(self, origin: Origin) -> None:
         if origin == "old_folder":
             self.host.note("damage")
-            self.host.note("new_folder")
+            self.host.note("old_folder")
             shutil.rmtree(self.host.folder)
             shutil.copytree(self._saved_folder, self.host.folder)
         elif self._dice.random() < 0.5:

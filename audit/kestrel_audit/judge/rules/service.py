@@ -1,10 +1,14 @@
 """The API's manners, the providers' standing, and the processes themselves."""
 
+from collections import Counter
 from collections.abc import Iterator
 
+from ...record import Call, Change
 from ..case import Case, is_whole_history
 from ..rule import Check
-from ..timeline import LAG_S, touched
+from ..timeline import FOLDER_CHANGES, LAG_S, touched
+
+_ROSTER_S = 120
 
 
 def stated_outcomes_hold(case: Case) -> Iterator[Check]:
@@ -30,8 +34,8 @@ def api_tokens_last(case: Case) -> Iterator[Check]:
     for call in case.calls:
         life = case.timeline.lives[call.host]
         is_guarded = call.route.startswith(("/v1/wallet", "/v1/market")) and not call.expect
-        if is_guarded and call.status and not touched(life.new_folder, call.sent, call.got):
-            folder = (call.host, life.last(["new_folder"], call.sent))
+        if is_guarded and call.status and not touched(life.changing_folder, call.sent, call.got):
+            folder = (call.host, life.last(FOLDER_CHANGES, call.sent))
             is_same = bool(call.command) or first.setdefault(folder, call.token) == call.token
             yield Check(is_same and call.code != "bad_token", call, (call.token, call.code))
 
@@ -48,7 +52,7 @@ def wallets_always_open(case: Case) -> Iterator[Check]:
             if call.route == "/v1/wallet/history" and "open=" not in call.path:
                 excuses = {
                     "storage": touched(life.full_disk, call.sent - LAG_S, call.got),
-                    "bad_token": touched(life.new_folder, call.sent, call.got),
+                    "bad_token": touched(life.changing_folder, call.sent, call.got),
                     "no_wallet": not purse.is_original and call.sent < exists,
                 }
                 is_excused = excuses.get(call.code or "", False)
@@ -64,14 +68,36 @@ def honest_providers_are_never_blamed(case: Case) -> Iterator[Check]:
 
 
 def rosters_only_rise(case: Case) -> Iterator[Check]:
-    """A node never returns to an older roster unless its folder does, and all end on the newest."""
+    """A node never has an older roster than its folder once had, and all end on the newest."""
     newest = max((call.reply["roster"] for call in case.answers("/v1/roster")), default=1)
-    seen: dict[tuple[str, float], int] = {}
-    for call in case.answers("/v1/providers"):
-        folder = (call.host, case.timeline.lives[call.host].last(["new_folder"], call.got))
-        least = newest if call.sent >= case.settled else seen.get(folder, 0)
-        yield Check(call.reply["roster"] >= least, call, (least, call.reply["roster"]))
-        seen[folder] = call.reply["roster"]
+    steps: list[tuple[float, Call | Change]] = [(c.sent, c) for c in case.answers("/v1/providers")]
+    steps += [(c.at, c) for life in case.timeline.lives.values() for c in life.changes]
+    held: Counter[str] = Counter()
+    copied: Counter[str] = Counter()
+    for _, step in sorted(steps, key=lambda pair: pair[0]):
+        host = step.host
+        if isinstance(step, Call):
+            least = newest if step.sent >= case.settled else held[host]
+            yield Check(step.reply["roster"] >= least, step, (least, step.reply["roster"]))
+            held[host] = max(held[host], step.reply["roster"])
+        elif step.what == "copy_folder":
+            copied[host] = held[host]
+        elif step.what in FOLDER_CHANGES:
+            held[host] = copied[host] if step.what == "old_folder" else 0
+
+
+def new_rosters_spread(case: Case) -> Iterator[Check]:
+    """A node at work beside an honest provider has a new roster within two minutes."""
+    for published in case.answers("/v1/roster"):
+        for call in case.answers("/v1/providers"):
+            since = call.sent - _ROSTER_S
+            if (
+                since >= published.got
+                and not touched(case.timeline.lives[call.host].troubles, since, call.got)
+                and case.timeline.is_served(call.host, since, call.got)
+            ):
+                roster = call.reply["roster"]
+                yield Check(roster >= published.reply["roster"], call, roster)
 
 
 def no_process_dies_by_itself(case: Case) -> Iterator[Check]:
