@@ -11,7 +11,7 @@ from ..record import Change, What
 SILENCE_S = 55
 # How long an order to a hooked process may take to act.
 LAG_S = 1
-FOLDER_CHANGES: tuple[What, ...] = ("new_folder", "old_folder")
+TOKEN_LOSSES: tuple[What, ...] = ("new_folder", "old_folder", "power_cut")
 _ENDINGS: tuple[What, ...] = ("stop", "kill", "power_cut", "died")
 
 
@@ -43,8 +43,8 @@ class Life:
         self.lies = self._spells(["lie"], ["honest"])
         self.full_disk = self._spells(["fill_disk"], ["free_disk"])
         self.lost_full_node = self._spells(["lose_full_node"], ["regain_full_node"])
-        # Until it is up, a client may have the API token of the folder before, or none.
-        self.changing_folder = self._spells(FOLDER_CHANGES, ["up"])
+        # Until it is up, a client may have the API token from before, or none.
+        self.changing_token = self._spells(TOKEN_LOSSES, ["up"])
         # When it may not have been at work.
         self.troubles = [
             unborn,

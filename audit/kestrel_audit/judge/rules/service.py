@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from ...record import Call, Change
 from ..case import Case, is_whole_history
 from ..rule import Check
-from ..timeline import FOLDER_CHANGES, LAG_S, touched
+from ..timeline import LAG_S, TOKEN_LOSSES, touched
 
 _ROSTER_S = 120
 
@@ -29,14 +29,14 @@ def refusals_have_codes(case: Case) -> Iterator[Check]:
 
 
 def api_tokens_last(case: Case) -> Iterator[Check]:
-    """A folder's API token is never refused, and stays the same through every restart."""
+    """A folder's API token is never refused, and changes at no restart but after a power cut."""
     first: dict[tuple[str, float], str] = {}
     for call in case.calls:
         life = case.timeline.lives[call.host]
         is_guarded = call.route.startswith(("/v1/wallet", "/v1/market")) and not call.expect
-        if is_guarded and call.status and not touched(life.changing_folder, call.sent, call.got):
-            folder = (call.host, life.last(FOLDER_CHANGES, call.sent))
-            is_same = bool(call.command) or first.setdefault(folder, call.token) == call.token
+        if is_guarded and call.status and not touched(life.changing_token, call.sent, call.got):
+            spell = (call.host, life.last(TOKEN_LOSSES, call.sent))
+            is_same = bool(call.command) or first.setdefault(spell, call.token) == call.token
             yield Check(is_same and call.code != "bad_token", call, (call.token, call.code))
 
 
@@ -52,7 +52,7 @@ def wallets_always_open(case: Case) -> Iterator[Check]:
             if call.route == "/v1/wallet/history" and "open=" not in call.path:
                 excuses = {
                     "storage": touched(life.full_disk, call.sent - LAG_S, call.got),
-                    "bad_token": touched(life.changing_folder, call.sent, call.got),
+                    "bad_token": touched(life.changing_token, call.sent, call.got),
                     "no_wallet": not purse.is_original and call.sent < exists,
                 }
                 is_excused = excuses.get(call.code or "", False)
@@ -82,7 +82,7 @@ def rosters_only_rise(case: Case) -> Iterator[Check]:
             held[host] = max(held[host], step.reply["roster"])
         elif step.what == "copy_folder":
             copied[host] = held[host]
-        elif step.what in FOLDER_CHANGES:
+        elif step.what in ("new_folder", "old_folder"):
             held[host] = copied[host] if step.what == "old_folder" else 0
 
 
