@@ -33,7 +33,7 @@ class Block:
     valid: bool
 
 
-# The manual promises little of a restore that began too late, so `late_words` is not judged.
+# `late_words` is a restore from after the wallet was first paid, until its rescan has ended.
 Origin = Literal["new", "words", "late_words", "backup", "old_folder"]
 
 
@@ -45,6 +45,7 @@ class Wallet:
     host: str
     words: str
     origin: Origin
+    from_height: int = 0
 
 
 What = Literal[

@@ -20,7 +20,7 @@ from .toy_chain import MARK, ToyChain
 WORDS = "any words will do"
 PROVIDERS = ["p0", "p1", "liar"]
 TIP, INVALID, UNSHARED = 13, 95, 375
-BANK, PAYEE = (b"\x51\x20" + bytes([byte] * 32) for byte in (1, 2))
+BANK, PAYEE, DEALER = (b"\x51\x20" + bytes([byte] * 32) for byte in (1, 2, 3))
 OURS = [output_script(key) for key in islice(output_keys(WORDS, TOKEN_RECEIVING), 11)]
 
 
@@ -36,6 +36,7 @@ class Story:
         # The calls that forgeries change.
         self.calls: dict[str, Call] = {}
         self.items = self._trade()
+        self.late_wallet = record.Wallet(230, "late", WORDS, "late_words", from_height=5)
         genesis = {"vout": 0, "amount": "10000", "owner": address(BANK)}
         network = {
             "mark": f"{MARK:x}",
@@ -49,6 +50,7 @@ class Story:
         self._fail()
         self._look()
         self._restore()
+        self._restore_late()
 
     def item(self, call: str, number: int) -> Json:
         return next(item for item in self.calls[call].reply["items"] if item["id"] == number)
@@ -99,9 +101,14 @@ class Story:
             4, [(sent, 1), (sent, 2)], 100, {OURS[4]: dust, OURS[5]: dust, OURS[6]: 99_000}
         )
         bought = chain.transfer(
-            5, [(paid, 1), (listed, 2)], 50, {OURS[7]: dust, BANK: dust, OURS[8]: 96_500}
+            5,
+            [(paid, 1), (listed, 2)],
+            50,
+            {OURS[7]: dust, BANK: dust, OURS[8]: 96_500, DEALER: 2000},
         )
-        sold = chain.transfer(6, [(bought, 0)], 20, {BANK: dust, OURS[9]: dust, OURS[10]: 1000})
+        sold = chain.transfer(
+            6, [(bought, 0), (bought, 3)], 20, {BANK: dust, OURS[9]: dust, OURS[10]: 1000}
+        )
         for at in range(7, TIP + 1):
             chain.mine(at)
         chain.mine(INVALID, parent=TIP, valid=False)
@@ -144,7 +151,7 @@ class Story:
             "buy": (
                 "/v1/market/buy",
                 {"tokens": "100", "limit": "4000"},
-                {"tokens": "50", "fills": [{"item": buy}]},
+                {"tokens": "50", "price": "2000", "fills": [{"item": buy}]},
             ),
             "quote": (
                 "/v1/market/quotes",
@@ -171,6 +178,7 @@ class Story:
                 "type": "activity",
                 "id": item["id"],
                 "state": item["state"],
+                "block": self.ids[TIP],
             }
             self.lines.append(Event("node", 2, 21, data))
 
@@ -199,6 +207,10 @@ class Story:
         ).host = "copy"
         info: Json = {"block": self.ids[TIP], "scanned": TIP, "rescanning_from": None, "gaps": []}
         self.call("copy's search", 210, "/v1/wallet", info).host = "copy"
+        offer = self.calls["sell"]
+        self.call(
+            "copy's offer", 205, offer.path, offer.reply, 200, offer.body, "again"
+        ).host = "copy"
         self.lines += [
             replace(line, host="copy", opened=200, got=210)
             for line in self.lines
@@ -207,6 +219,18 @@ class Story:
         for name, at in (("history", 220), ("last history", 501), ("wallet", 501)):
             original = self.calls[name]
             self.call(f"copy's {name}", at, original.path, original.reply).host = "copy"
+
+    def _restore_late(self) -> None:
+        """A third host searches from the purchase on, and so misses the coin that paid for it."""
+        self.lines += [self.late_wallet, record.Wallet(250, "late", WORDS, "words")]
+        self.change(230, "late", "start", "up")
+        bought, sold = self.items[3:5]
+        items = [bought | {"coin": None, "fee": None}, sold]
+        history = {"block": self.ids[TIP], "event": 2, "items": items, "next": None}
+        self.call("late history", 240, "/v1/wallet/history", history).host = "late"
+        self.call(
+            "late wallet", 501, "/v1/wallet/balance", self.calls["wallet"].reply
+        ).host = "late"
 
     def _look(self) -> None:
         tip = self.ids[TIP]
@@ -226,8 +250,15 @@ class Story:
         addresses = {"token_address": address(OURS[0]), "coin_address": address(OURS[1])}
         self.call("receive", 100, "/v1/wallet/receive", addresses)
         ask = {"offer": "kstoffer1", "tokens": "100", "price": "5000"}
-        self.call("book", 100, "/v1/market/book", {"block": tip, "synced": True, "asks": [ask]})
-        trade = {"block": self.ids[5], "txid": self.items[3]["txid"]}
+        asks = [ask, {"offer": None, "tokens": "10", "price": "600"}]
+        book = {"block": tip, "synced": True, "asks": asks, "bids": []}
+        self.call("book", 100, "/v1/market/book", book)
+        trade = {
+            "block": self.ids[5],
+            "txid": self.items[3]["txid"],
+            "tokens": "50",
+            "price": "330",
+        }
         self.call("trades", 100, "/v1/market/trades", {"block": tip, "trades": [trade]})
         self.call("roster", 100, "/v1/roster", {"roster": 2})
         for name, at in (("providers", 120), ("later providers", 290), ("last providers", 501)):

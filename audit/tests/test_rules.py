@@ -7,6 +7,7 @@ from contextlib import redirect_stdout
 
 from kestrel_audit.judge.case import Case
 from kestrel_audit.judge.rules import RULES
+from kestrel_audit.judge.rules.amounts import late_restores_give_no_wrong_amounts
 from kestrel_audit.judge.verdict import report
 from kestrel_audit.record import Event
 
@@ -27,6 +28,10 @@ def reply(call: str, *path: str | int, **fields: object) -> Forgery:
 
 def item(number: int, **fields: object) -> Forgery:
     return lambda story: story.item("last history", number).update(fields)
+
+
+def late_item(number: int, **fields: object) -> Forgery:
+    return lambda story: story.item("late history", number).update(fields)
 
 
 def answer(call: str, status: int, body: object) -> Forgery:
@@ -82,6 +87,15 @@ def forget_the_roster_of_a_copied_folder(story: Story) -> None:
     reply("later providers", roster=1)(story)
 
 
+def first_event(**fields: object) -> Forgery:
+    return lambda story: next(e for e in story.lines if isinstance(e, Event)).data.update(fields)
+
+
+def post_nine_quotes(story: Story) -> None:
+    quotes = [story.items[5] | {"id": number, "state": "negotiating"} for number in range(10, 19)]
+    story.calls["history"].reply["items"] += quotes
+
+
 def close_an_offer(story: Story) -> None:
     story.item("last history", 3)["offer"]["open"] = False
 
@@ -134,6 +148,20 @@ FORGERIES: dict[str, list[Forgery]] = {
         item(4, block=None),
     ],
     "token_legs_are_right": [item(4, tokens="0"), item(4, kind="sell")],
+    "coin_legs_are_right": [
+        item(1, coin="100000"),
+        item(2, coin="-331", fee="169"),
+        item(2, coin=None, fee="0"),
+        item(4, fee=None),
+    ],
+    "late_restores_give_no_wrong_amounts": [
+        late_item(4, coin="96830"),
+        late_item(4, kind="receive", coin="96830", fee="0"),
+        late_item(4, tokens="0"),
+        late_item(4, fee="1"),
+        late_item(5, coin="1330"),
+    ],
+    "unsold_offers_have_their_amounts": [item(3, tokens="-99"), item(3, fee="0")],
     "final_transfers_are_listed": [
         lose(1),
         item(5, state="pending"),
@@ -159,6 +187,7 @@ FORGERIES: dict[str, list[Forgery]] = {
     "backups_revive_no_quotes": [
         lambda story: story.item("copy's history", 6).update(state="negotiating")
     ],
+    "restores_sign_nothing_early": [reply("copy's search", rescanning_from=1)],
     "keys_give_the_same_items": [
         reply("send again", id=8),
         answer("send again", 409, {"code": "key_reused"}),
@@ -169,6 +198,16 @@ FORGERIES: dict[str, list[Forgery]] = {
     "fills_keep_to_the_limit": [
         reply("buy", "fills", 0, "item", coin="-2001"),
         reply("buy", tokens="101"),
+    ],
+    "fills_add_up": [
+        reply("buy", price="1999"),
+        reply("buy", "fills", 0, "item", state="cancelled"),
+    ],
+    "quotes_are_few": [post_nine_quotes],
+    "books_list_the_best_first": [reply("book", "asks", 1, price="490")],
+    "listed_trades_have_their_terms": [
+        reply("trades", "trades", 0, tokens="51"),
+        reply("trades", "trades", 0, price="331"),
     ],
     "swaps_are_mined_as_agreed": [item(4, coin="-2001")],
     "other_swaps_fill_quotes": [item(5, coin="999"), item(5, tokens="-21", coin="9000")],
@@ -181,9 +220,19 @@ FORGERIES: dict[str, list[Forgery]] = {
         lambda story: story.calls["trades"].reply.update(block=story.ids[4]),
     ],
     "event_numbers_rise_by_one": [skip_an_event],
+    "event_blocks_are_real": [
+        first_event(block={"hash": "00" * 32, "height": 1}),
+        lambda story: first_event(type="reorganisation", to=story.ids[9], **{"from": story.ids[8]})(
+            story
+        ),
+    ],
     "events_tell_the_history": [item(7, state="pending"), reply("last history", event=8)],
     "stated_outcomes_hold": [answer("guard", 200, {}), reply("guard", code="bad_host")],
     "refusals_have_codes": [answer("guard", 401, "no"), answer("guard", 500, {"code": "oops"})],
+    "codes_are_those_of_the_manual": [
+        reply("lonely", code="current"),
+        answer("guard", 403, {"code": "bad_token"}),
+    ],
     "api_tokens_last": [
         answer("receive", 401, {"code": "bad_token"}),
         lambda story: vars(story.calls["wallet"]).update(token="another"),
@@ -224,6 +273,16 @@ class Rules(unittest.TestCase):
             story = Story()
             story.lines.remove(story.calls[call])
             self.assertFalse(*passes(story))
+
+    def test_a_late_restore_may_take_its_own_move_for_a_receipt(self) -> None:
+        for from_height, coin, holds in ((5, 99_660, True), (5, 99_000, False), (3, 99_660, False)):
+            with self.subTest(from_height=from_height, coin=coin):
+                story = Story()
+                story.late_wallet.from_height = from_height
+                txid = story.items[2]["offer"]["outpoint"].partition(":")[0]
+                late_item(4, txid=txid, kind="receive", tokens=None, coin=str(coin), fee="0")(story)
+                checks = late_restores_give_no_wrong_amounts(Case(story.lines))
+                self.assertEqual(all(check.holds for check in checks), holds)
 
     def test_every_rule_catches_its_forgeries(self) -> None:
         self.assertEqual(set(FORGERIES), {rule.__name__ for rule in RULES})

@@ -16,6 +16,13 @@ _Kind = TypeVar("_Kind")
 
 MINED = ("confirmed", "final")
 FINAL_DEPTH = 6
+SIGNING = (
+    "/v1/wallet/send",
+    "/v1/wallet/sell",
+    "/v1/wallet/take",
+    "/v1/market/buy",
+    "/v1/market/sell",
+)
 
 
 @dataclass
@@ -29,6 +36,13 @@ class View:
 
     def mined(self) -> Iterator[Json]:
         return (item for item in self.items.values() if item["state"] in MINED)
+
+    def by_txid(self) -> dict[str, list[Json]]:
+        """The mined items. One transaction may take several offers."""
+        found = defaultdict(list)
+        for item in self.mined():
+            found[item["txid"]].append(item)
+        return found
 
 
 @dataclass
@@ -45,6 +59,10 @@ class Purse:
     @property
     def is_original(self) -> bool:
         return self.wallet.origin == "new"
+
+    @property
+    def is_late(self) -> bool:
+        return self.wallet.origin == "late_words"
 
     def answers(self, route: str) -> Iterator[Call]:
         return (call for call in self.calls if call.ok and call.route == route)
@@ -77,7 +95,6 @@ class Case:
         self._purses_on = defaultdict(list)
         for purse in self.purses:
             self._purses_on[purse.wallet.host].append(purse)
-        self.purses = [purse for purse in self.purses if purse.wallet.origin != "late_words"]
         for call in self.calls:
             self._file(call)
         for event in of(Event):

@@ -10,7 +10,7 @@ from ..record import Block, Json
 
 @dataclass(eq=False)
 class Link:
-    raw: RawBlock
+    raw: RawBlock = field(repr=False)
     at: float
     valid: bool
     # Its chain, from height 0 to itself.

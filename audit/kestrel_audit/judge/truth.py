@@ -15,18 +15,30 @@ from .tree import Link, Tree
 _KEY_GAP = 300
 
 
+class Coin(NamedTuple):
+    value: int
+    height: int
+
+
 class Move(NamedTuple):
     """What a mined transaction gave to a wallet, or took from it."""
 
     block: Link
     tokens: int
     coin: int
+    # The whole transaction's.
+    fee: int
+    # The wallet's inputs, and whether there are others.
+    spent: list[Coin]
+    is_shared: bool
+    # The tokens on each of the wallet's outputs.
+    lots: dict[int, int]
 
 
 @dataclass
 class Holdings:
     entries: Entries = field(default_factory=dict)
-    coins: dict[Outpoint, int] = field(default_factory=dict)
+    coins: dict[Outpoint, Coin] = field(default_factory=dict)
     moves: dict[str, Move] = field(default_factory=dict)
 
     @property
@@ -35,7 +47,7 @@ class Holdings:
 
     @property
     def coin(self) -> int:
-        return sum(self.coins.values())
+        return sum(coin.value for coin in self.coins.values())
 
     @property
     def detached(self) -> int:
@@ -56,7 +68,8 @@ class Truth:
     def __init__(
         self, tree: Tree, network: Json, watched: set[bytes], seeds: Iterable[str]
     ) -> None:
-        paid = {o.script for link in tree.links.values() for tx in link.raw.txs for o in tx.outputs}
+        self.txs = {tx.txid: tx for link in tree.links.values() for tx in link.raw.txs}
+        paid = {output.script for tx in self.txs.values() for output in tx.outputs}
         self._watched = watched
         self.words_of = {script: words for words in seeds for script in _scripts(words, paid)}
         self._coin_owners: dict[Outpoint, str] = {}
@@ -111,18 +124,26 @@ class Truth:
         spent = {spend.outpoint for spend in tx.inputs}
         new = Holdings(
             {at: entry for at, entry in old.entries.items() if at not in effect.removed},
-            {at: value for at, value in old.coins.items() if at not in spent},
+            {at: coin for at, coin in old.coins.items() if at not in spent},
         )
         for vout, output in enumerate(tx.outputs):
             if self.words_of.get(output.script) == words:
                 outpoint = (tx.txid, vout)
                 self._coin_owners[outpoint] = words
-                new.coins[outpoint] = output.value
+                new.coins[outpoint] = Coin(output.value, link.height)
                 if outpoint in effect.created:
                     new.entries[outpoint] = effect.created[outpoint]
-        move = Move(link, new.tokens - old.tokens, new.coin - old.coin)
+        own = [old.coins[at] for at in spent if at in old.coins]
+        lots = {vout: e.amount for (txid, vout), e in new.entries.items() if txid == tx.txid}
+        legs = (new.tokens - old.tokens, new.coin - old.coin, self._fee(tx))
+        move = Move(link, *legs, own, len(own) < len(spent), lots)
         new.moves = old.moves | {shown(tx.txid): move}
         return new
+
+    def _fee(self, tx: Tx) -> int:
+        parents = [(self.txs.get(txid), vout) for (txid, vout), _ in tx.inputs]
+        spent = sum(parent.outputs[vout].value for parent, vout in parents if parent)
+        return spent - sum(output.value for output in tx.outputs)
 
 
 def _scripts(words: str, paid: set[bytes]) -> Iterator[bytes]:

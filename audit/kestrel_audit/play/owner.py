@@ -12,8 +12,8 @@ from .watch import follow_events
 
 _SECRET = {"passphrase": PASSPHRASE, "kdf_memory_mib": 8}
 _PATIENCE_S = 240
-# Just after the wallets are first paid.
-_LATE_HEIGHTS = (166, 190)
+# Long enough for the watcher to read a late restore's history a few times.
+_LINGER_S = 4
 
 
 class Owner:
@@ -50,7 +50,7 @@ class Owner:
             shutil.copytree(self.host.folder, self._saved_folder)
             await self.host.start()
 
-    async def restore(self, origin: Origin) -> None:
+    async def restore(self, origin: Origin, from_height: int = 0) -> None:
         """Throws the wallet away and brings it back. Faults may hit the search that follows."""
         async with self.host.turn:
             self.stop_following()
@@ -59,10 +59,13 @@ class Owner:
             began = time.time()
             await self.host.start()
             if origin != "old_folder":
-                await self._insist("/v1/wallet/restore", self._source(origin) | _SECRET)
-            self._begin(origin, began)
+                await self._insist(
+                    "/v1/wallet/restore", self._source(origin, from_height) | _SECRET
+                )
+            self._begin(origin, began, from_height)
         if origin == "late_words":
             await until(self._has_searched, _PATIENCE_S)
+            await asyncio.sleep(_LINGER_S)
             await self._insist("/v1/wallet/rescan", {})
             await until(self._has_searched, _PATIENCE_S)
             self._begin("words", time.time())
@@ -85,11 +88,11 @@ class Owner:
             self.host.note("new_folder")
             shutil.rmtree(self.host.folder)
 
-    def _source(self, origin: Origin) -> Json:
+    def _source(self, origin: Origin, from_height: int) -> Json:
         if origin == "backup":
             return {"backup": self._dice.choice(self._backups)}
         if origin == "late_words":
-            return {"words": self.words, "from_height": self._dice.randint(*_LATE_HEIGHTS)}
+            return {"words": self.words, "from_height": from_height}
         return {"words": self.words}
 
     async def _insist(self, path: str, body: Json) -> None:
@@ -102,7 +105,7 @@ class Owner:
         call = await self.client.call("/v1/wallet")
         return call.ok and call.reply["rescanning_from"] is None
 
-    def _begin(self, origin: Origin, at: float) -> None:
-        self.host.world.recorder.add(Wallet(at, self.host.name, self.words, origin))
+    def _begin(self, origin: Origin, at: float, from_height: int = 0) -> None:
+        self.host.world.recorder.add(Wallet(at, self.host.name, self.words, origin, from_height))
         self.stop_following()
         self._events = self._tasks.create_task(follow_events(self.host))

@@ -27,6 +27,8 @@ from .world import World
 RECORD_FILE = "record.jsonl.gz"
 # Blame doubles each time, and a blamed provider's silence can cost a node a minute.
 _SETTLE_S = 150
+# Just after the wallets are first paid. Half of the late restores begin anywhere up to the tip.
+_LATE_HEIGHTS = (166, 190)
 
 
 class PlayError(Exception):
@@ -172,7 +174,12 @@ class _Run:
         dice = self._world.dice(f"copyist {owner.host.name}")
         while not calm.is_set():
             owner.words = dice.choice(self._traders).owner.words
-            await owner.restore("late_words" if dice.random() < 0.3 else "words")
+            if dice.random() < 0.3:
+                tip = await self._chain.main.call("getblockcount")
+                latest = dice.choice([_LATE_HEIGHTS[1], max(tip, _LATE_HEIGHTS[1])])
+                await owner.restore("late_words", dice.randint(_LATE_HEIGHTS[0], latest))
+            else:
+                await owner.restore("words")
             await until(lambda: asyncio.sleep(0, calm.is_set()), dice.uniform(10, 60))
 
     async def _drain_mempool(self) -> None:

@@ -3,11 +3,34 @@
 import inspect
 
 from ..rule import Rule
-from . import balances, conflict, crashes, events, freshness, history, market, orders, service
+from . import (
+    amounts,
+    balances,
+    conflict,
+    crashes,
+    events,
+    freshness,
+    history,
+    market,
+    orders,
+    service,
+)
 
+_MODULES = (
+    balances,
+    freshness,
+    conflict,
+    crashes,
+    history,
+    amounts,
+    orders,
+    market,
+    events,
+    service,
+)
 RULES: list[Rule] = [
     member
-    for module in (balances, freshness, conflict, crashes, history, orders, market, events, service)
+    for module in _MODULES
     for name, member in vars(module).items()
     if inspect.isfunction(member) and member.__module__ == module.__name__ and name[0] != "_"
 ]

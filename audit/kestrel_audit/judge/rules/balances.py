@@ -77,8 +77,9 @@ def _searched(case: Case) -> Iterator[tuple[Purse, Call, Link]]:
     """Balances that rest on an honest provider's filters, which cover no invalid block.
 
     Either the reply says so, or the node has been at work beside such a provider for 55 s.
+    A restore that began too late may lack older coin.
     """
-    for purse in case.purses:
+    for purse in (purse for purse in case.purses if not purse.is_late):
         troubles = case.timeline.lives[purse.wallet.host].troubles
         for call in purse.answers("/v1/wallet/balance"):
             coin = call.reply["coin"]

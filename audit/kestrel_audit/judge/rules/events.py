@@ -15,6 +15,18 @@ def event_numbers_rise_by_one(case: Case) -> Iterator[Check]:
             )
 
 
+def event_blocks_are_real(case: Case) -> Iterator[Check]:
+    """An event names real blocks, and a reorganisation leaves the block that it comes from."""
+    for purse in case.purses:
+        for event in purse.events:
+            data = event.data
+            if data["type"] == "reorganisation":
+                old, new = case.tree.find(data["from"]), case.tree.find(data["to"])
+                yield Check(bool(old and new and not new.holds(old)), event, data)
+            elif data["block"]:
+                yield Check(case.tree.find(data["block"]) is not None, event, data)
+
+
 def events_tell_the_history(case: Case) -> Iterator[Check]:
     """A client that applies the events up to a history's `event` has that history's states."""
     for purse in case.purses:

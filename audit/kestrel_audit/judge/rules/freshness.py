@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from ...record import Call
-from ..case import Case, is_confirmation
+from ..case import SIGNING, Case, is_confirmation
 from ..rule import Check
 from ..timeline import SILENCE_S, Spell, touched
 from ..tree import Link
@@ -15,13 +15,6 @@ _SLEEP_S = 3
 # The manual leaves this to each scenario. It allows for a lapsed silence and a deep replay.
 _GIVE_UP_S = 60
 _LIES_ABOUT_THE_TIP = ("stale", "frozen", "replay-statements", "invalid-blocks")
-_SIGNING = (
-    "/v1/wallet/send",
-    "/v1/wallet/sell",
-    "/v1/wallet/take",
-    "/v1/market/buy",
-    "/v1/market/sell",
-)
 
 
 def served_nodes_are_current(case: Case) -> Iterator[Check]:
@@ -62,9 +55,7 @@ def lonely_nodes_sign_nothing(case: Case) -> Iterator[Check]:
     """Nor does it take a new payment or swap."""
     for purse in case.purses:
         for first, *_ in purse.orders.values():
-            if first.route in _SIGNING and case.timeline.is_alone(
-                first.host, first.sent, first.got
-            ):
+            if first.route in SIGNING and case.timeline.is_alone(first.host, first.sent, first.got):
                 yield Check(not first.ok, first, first.reply)
 
 

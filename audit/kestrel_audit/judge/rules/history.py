@@ -1,6 +1,5 @@
 """Promise 5, and the rest of a wallet's history."""
 
-from collections import defaultdict
 from collections.abc import Iterator
 
 from ...bitcoin import unshown
@@ -31,30 +30,20 @@ def mined_items_are_in_their_blocks(case: Case) -> Iterator[Check]:
                 )
 
 
-def token_legs_are_right(case: Case) -> Iterator[Check]:
-    """The token legs of a mined transaction are unknown, or add up to what it moved."""
-    for _, view in _views(case):
-        for txid, items in _by_txid(view).items():
-            if (move := view.held.moves.get(txid)) and all(item["tokens"] for item in items):
-                moved = sum(int(item["tokens"]) for item in items)
-                signs = [(item["kind"], int(item["tokens"])) for item in items]
-                fit = all(n > 0 if k == "buy" else n < 0 for k, n in signs if k in ("buy", "sell"))
-                yield Check(moved == move.tokens and fit, view.call, (move.tokens, items))
-
-
 def final_transfers_are_listed(case: Case) -> Iterator[Check]:
     """A history lists every payment and swap of tokens that is final at its block.
 
-    A restored wallet owes those that its finished search had reached. Unlike the manual, this
-    makes no allowance for `incomplete_from`, so that a run shows when that limit bites.
+    A restored wallet owes those that its finished search had reached, unless it began too late.
+    Unlike the manual, this makes no allowance for `incomplete_from`, so that a run shows when that
+    limit bites.
     """
     for purse, view in _views(case):
-        listed = _by_txid(view)
+        listed = view.by_txid()
         reach = min(view.tip.height - FINAL_DEPTH, _searched_height(case, purse, view))
         owed = [
             t for t, move in view.held.moves.items() if move.tokens and move.block.height <= reach
         ]
-        if owed:
+        if owed and not purse.is_late:
             missing = [txid for txid in owed if txid not in listed]
             admitted = view.call.reply.get("incomplete_from")
             facts = (purse.wallet.origin, view.tip.height, admitted, missing)
@@ -87,7 +76,7 @@ def final_items_stay(case: Case) -> Iterator[Check]:
 def failed_items_moved_nothing(case: Case) -> Iterator[Check]:
     """The transaction of a conflicted item is not mined, and a cancellation moves no tokens."""
     for _, view in _views(case):
-        mined = _by_txid(view)
+        mined = view.by_txid()
         for item in view.items.values():
             move = view.held.moves.get(item["txid"])
             if item["state"] == "conflicted":
@@ -118,7 +107,7 @@ def histories_add_up(case: Case) -> Iterator[Check]:
             view.held.moves[txid].tokens
             if has_gaps and not purse.is_original and not all(item["tokens"] for item in items)
             else sum(int(item["tokens"] or 0) for item in items)
-            for txid, items in _by_txid(view).items()
+            for txid, items in view.by_txid().items()
             if txid in view.held.moves
         )
         coin = sum(int(item["coin"] or 0) for item in view.mined())
@@ -147,13 +136,6 @@ def _views(case: Case) -> Iterator[tuple[Purse, View]]:
 
 def _last_views(case: Case) -> Iterator[tuple[Purse, View]]:
     return ((purse, view) for purse, view in _views(case) if view.call.sent >= case.settled)
-
-
-def _by_txid(view: View) -> dict[str, list[Json]]:
-    found = defaultdict(list)
-    for item in view.mined():
-        found[item["txid"]].append(item)
-    return found
 
 
 def _searched_height(case: Case, purse: Purse, view: View) -> int:

@@ -1,11 +1,16 @@
 """The terms of swaps, the book and the list of trades."""
 
 from collections.abc import Iterator
+from itertools import pairwise
 
 from ...bitcoin import shown, unshown
 from ...record import Json
 from ..case import MINED, Case, placed_items
 from ..rule import Check
+
+_MOST_FILLS = 8
+_MOST_QUOTES = 8
+_DUST = 330
 
 
 def fills_keep_to_the_limit(case: Case) -> Iterator[Check]:
@@ -17,6 +22,27 @@ def fills_keep_to_the_limit(case: Case) -> Iterator[Check]:
                 _is_fair(item, side, tokens, int(call.body["limit"])) for item in placed_items(call)
             )
             yield Check(fair and int(call.reply["tokens"]) <= tokens, call, (call.body, call.reply))
+
+
+def fills_add_up(case: Case) -> Iterator[Check]:
+    """An order makes at most 8 swaps. Its sums are those of the fills that have not failed."""
+    for call in case.calls:
+        if call.ok and call.route in ("/v1/market/buy", "/v1/market/sell"):
+            items = placed_items(call)
+            legs = [
+                _legs(item) for item in items if item["state"] in (*MINED, "pending", "reorged")
+            ]
+            sums = [sum(abs(leg[side]) for leg in legs) for side in (0, 1)]
+            stated = [int(call.reply["tokens"]), int(call.reply["price"])]
+            yield Check(len(items) <= _MOST_FILLS and stated == sums, call, call.reply)
+
+
+def quotes_are_few(case: Case) -> Iterator[Check]:
+    """A wallet has at most 8 live quotes open."""
+    for purse in case.purses:
+        for view in purse.views:
+            live = sum(item["state"] == "negotiating" for item in view.items.values())
+            yield Check(live <= _MOST_QUOTES, view.call, live)
 
 
 def swaps_are_mined_as_agreed(case: Case) -> Iterator[Check]:
@@ -72,6 +98,28 @@ def listed_offers_are_backed(case: Case) -> Iterator[Check]:
                 yield Check(
                     backed and _legs(item) == (-int(row["tokens"]), int(row["price"])), call, row
                 )
+
+
+def books_list_the_best_first(case: Case) -> Iterator[Check]:
+    """Asks rise in price and bids fall, but for the rounding of a row's price to a base unit."""
+    for call in case.answers("/v1/market/book"):
+        for rows in (call.reply["asks"], call.reply["bids"][::-1]):
+            terms = [(int(row["tokens"]), int(row["price"])) for row in rows]
+            for (tokens, price), (next_tokens, next_price) in pairwise(terms):
+                yield Check((price - 1) * next_tokens <= (next_price + 1) * tokens, call, terms)
+
+
+def listed_trades_have_their_terms(case: Case) -> Iterator[Check]:
+    """A trader's purchase is listed with its tokens, at the price that output 0 gives."""
+    for call in case.answers("/v1/market/trades"):
+        for trade in call.reply["trades"]:
+            link = case.tree.find(trade["block"])
+            wallets = case.truth.states[link].wallets.values() if link else ()
+            for move in filter(None, (wallet.moves.get(trade["txid"]) for wallet in wallets)):
+                if move.tokens > 0:
+                    paid = case.truth.txs[unshown(trade["txid"])].outputs[0].value
+                    is_priced = int(trade["price"]) in (paid, paid - _DUST)
+                    yield Check(is_priced and int(trade["tokens"]) == move.tokens, call, trade)
 
 
 def listed_trades_are_on_the_chain(case: Case) -> Iterator[Check]:

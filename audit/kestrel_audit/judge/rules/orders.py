@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from ...address import script_of
 from ...record import PASSING_CODES, UNSURE_CODES, Call
-from ..case import MINED, Case, placed_items
+from ..case import MINED, SIGNING, Case, placed_items
 from ..rule import Check
 
 _BEFORE_A_CANCELLATION = ("negotiating", "signed", "pending")
@@ -52,6 +52,16 @@ def backups_revive_no_quotes(case: Case) -> Iterator[Check]:
         for view in purse.views if purse.wallet.origin == "backup" else ():
             live = [item for item in view.items.values() if item["state"] == "negotiating"]
             yield Check(all(item["id"] in posted for item in live), view.call, live)
+
+
+def restores_sign_nothing_early(case: Case) -> Iterator[Check]:
+    """Once a restored wallet has signed, it never says that its search is still under way."""
+    for purse in case.purses:
+        signed = [call.got for call in purse.acknowledged() if call.route in SIGNING]
+        if signed and purse.wallet.origin in ("words", "backup"):
+            for call in purse.answers("/v1/wallet"):
+                if call.sent > min(signed):
+                    yield Check(call.reply["rescanning_from"] is None, call, call.reply)
 
 
 def keys_give_the_same_items(case: Case) -> Iterator[Check]:

@@ -9,6 +9,24 @@ from ..rule import Check
 from ..timeline import LAG_S, TOKEN_LOSSES, touched
 
 _ROSTER_S = 120
+_STATES = {
+    "synced": "current",
+    "unsynced": "starting catching_up no_provider no_current_provider awaiting_providers "
+    "chain_quiet upgrade local_fault no_full_node",
+    "conflict": "ledger_mismatch disputed_branch",
+}
+_ERRORS = {
+    400: "bad_request bad_amount bad_address bad_seed bad_offer",
+    401: "bad_token",
+    403: "bad_host bad_origin locked wrong_passphrase",
+    404: "no_wallet not_found",
+    409: "wallet_exists key_reused wrong_state in_progress",
+    410: "events_expired",
+    422: "insufficient_tokens insufficient_coin too_many_inputs offer_unknown unsafe bad_file "
+    "no_match",
+    503: "unsynced rescanning",
+    507: "storage",
+}
 
 
 def stated_outcomes_hold(case: Case) -> Iterator[Check]:
@@ -26,6 +44,14 @@ def refusals_have_codes(case: Case) -> Iterator[Check]:
             yield Check(
                 call.code is not None and call.status != 500, call, (call.status, call.reply)
             )
+
+
+def codes_are_those_of_the_manual(case: Case) -> Iterator[Check]:
+    """Each code over HTTP is one that docs/api.md gives for that state, or for that status."""
+    for call in case.calls:
+        if call.code and not call.command:
+            codes = _STATES.get(call.reply.get("state")) or _ERRORS.get(call.status, "")
+            yield Check(call.code in codes.split(), call, (call.status, call.reply))
 
 
 def api_tokens_last(case: Case) -> Iterator[Check]:

@@ -1,0 +1,116 @@
+"""The amounts in a history, whether the wallet made its transactions or found them."""
+
+from collections.abc import Iterator
+
+from ...record import Json
+from ..case import Case, Purse, View
+from ..rule import Check
+from ..truth import Move
+
+# The manual's "no larger than about its fee".
+_ABOUT = 2
+
+
+def token_legs_are_right(case: Case) -> Iterator[Check]:
+    """The token legs of a mined transaction are unknown, or add up to what it moved."""
+    for purse, view, move, items in _mined(case):
+        if not purse.is_late and all(item["tokens"] for item in items):
+            signs = [(item["kind"], int(item["tokens"])) for item in items]
+            fit = all(n > 0 if k == "buy" else n < 0 for k, n in signs if k in ("buy", "sell"))
+            yield Check(_sum(items, "tokens") == move.tokens and fit, view.call, (move, items))
+
+
+def coin_legs_are_right(case: Case) -> Iterator[Check]:
+    """So are its coin legs and fees. An offer's fee includes that of its first transaction."""
+    for purse, view, move, items in _mined(case):
+        if not purse.is_late and any(item["coin"] or item["fee"] for item in items):
+            yield Check(
+                _has_coin(view, move, items, move.coin),
+                view.call,
+                (purse.wallet.origin, move, items),
+            )
+
+
+def late_restores_give_no_wrong_amounts(case: Case) -> Iterator[Check]:
+    """After a restore from too late a height each amount is unknown or right, but in two cases.
+
+    Only an item that spent older coin tests this. Any item can break it.
+    """
+    for purse, view, move, items in _mined(case):
+        if purse.is_late:
+            older = [c.value for c in move.spent if c.height < purse.wallet.from_height]
+            holds = _has_tokens(items, move.tokens) and (
+                _has_coin(view, move, items, move.coin)
+                or (
+                    _is_small_purchase(move)
+                    and _has_coin(view, move, items, move.coin + sum(older))
+                )
+            )
+            holds = holds or (
+                len(older) == len(move.spent) and _is_receipt_from_itself(move, items)
+            )
+            if older or not holds:
+                yield Check(holds, view.call, (purse.wallet.from_height, move, items))
+
+
+def unsold_offers_have_their_amounts(case: Case) -> Iterator[Check]:
+    """An offer that is open or cancelled has its true lot and fees, or unknown ones."""
+    for purse in case.purses:
+        for view in purse.views:
+            for item in view.items.values():
+                offer = item["offer"]
+                listing = offer and _listing(view, item)
+                if not listing or item["state"] not in ("signed", "cancelled"):
+                    continue
+                lot = listing.lots.get(int(offer["outpoint"].partition(":")[2]), 0)
+                ending = view.held.moves.get(item["txid"])
+                fees = listing.fee + (ending.fee if ending else 0)
+                holds = _has_tokens([item], -lot) and item["fee"] in (None, str(fees))
+                yield Check(holds, view.call, (purse.wallet.origin, lot, fees, item))
+
+
+def _mined(case: Case) -> Iterator[tuple[Purse, View, Move, list[Json]]]:
+    for purse in case.purses:
+        for view in purse.views:
+            for txid, items in view.by_txid().items():
+                if move := view.held.moves.get(txid):
+                    yield purse, view, move, items
+
+
+def _sum(items: list[Json], name: str) -> int | None:
+    return sum(int(item[name]) for item in items) if all(item[name] for item in items) else None
+
+
+def _listing(view: View, item: Json) -> Move | None:
+    return view.held.moves.get(item["offer"]["outpoint"].partition(":")[0])
+
+
+def _has_tokens(items: list[Json], moved: int) -> bool:
+    return _sum(items, "tokens") in (None, moved)
+
+
+def _has_coin(view: View, move: Move, items: list[Json], moved: int) -> bool:
+    """In a swap either side may have paid the fee. A fee that is null is in the coin leg."""
+    listings = [_listing(view, item) for item in items if item["offer"]]
+    earlier = sum(listing.fee for listing in listings if listing)
+    shares = [move.fee] * bool(move.spent) + [0] * move.is_shared
+    coin, fee = _sum(items, "coin"), _sum(items, "fee")
+    if fee is None:
+        return coin in (None, moved, moved - earlier)
+    return fee - earlier in shares and coin in (None, moved + fee - earlier)
+
+
+def _is_receipt_from_itself(move: Move, items: list[Json]) -> bool:
+    """All that it spent came back but the fee, and the item gives just what came back."""
+    received = move.coin + sum(coin.value for coin in move.spent)
+    return (
+        not move.is_shared
+        and (move.tokens, move.coin) == (0, -move.fee)
+        and all(item["kind"] == "receive" for item in items)
+        and _sum(items, "coin") == received
+        and _has_tokens(items, sum(move.lots.values()))
+    )
+
+
+def _is_small_purchase(move: Move) -> bool:
+    return move.tokens > 0 and all(coin.value <= _ABOUT * move.fee for coin in move.spent)
