@@ -173,7 +173,7 @@ with one provider and no relay must wait out its rationing of new blocks.
 
 ## The third check: an audit that stays
 
-Nobody could repeat the first two, so this one was written to be kept. Its 48 rules, in `audit/kestrel_audit/judge/rules/`, are the list of
+Nobody could repeat the first two, so this one was written to be kept. Its 60 rules, in `audit/kestrel_audit/judge/rules/`, are the list of
 promises, and each fails on a forged record. New here are a new roster, an archive, a full node that restarts or hangs, sleeping providers,
 mobile lines, old backups and folders, late restores, and events held against the history.
 
@@ -207,10 +207,14 @@ No confirmed token balance was wrong in any run, no invalid block was confirmed,
 | 4 | A restored item changed state with no event, or before its event | 5e72ec0 |
 | 5 | [Damage to a table under a running node](late-damage.md) gave a wrong ledger. A node saved it and gave its hash as `last_verified`, and a provider signed it. That broke promise 1 | 7cd126c |
 | 6 | After a full disk, a history lacked a final sale for some seconds. That broke promise 5 | 7614ef4 |
-| 7 | A data folder that was copied before its wallet's first address, and put back later, skipped the search and gave a wrong base-coin total until a rescan | Partly |
+| 7 | A data folder that was copied before its wallet's first address, and put back later, skipped the search and gave a wrong base-coin total until a rescan | 0c638b8 |
+| 8 | A restore from a height by which the wallet had used over 40 keys of a chain did not know its later keys. It showed 0 KST for 955, and gave a payment of 1,000,000 as 4,999,686, since it took the change for another's. `gaps` named neither. A rescan mended both | Open at 7fef983 |
 
-**The rest of 7 is open at 0a1dc4f.** It still happens if the wallet was made while the node was not synced, and the copy was taken before it
-first synced. A short script showed that; the audit makes its wallets on synced nodes.
+At 0a1dc4f, 7 still happened if the wallet was made while the node was not synced, and the copy was taken before it first synced. The audit
+makes its wallets on synced nodes, so a short script checks that case. On 7fef983 the copy finds the deposit.
+
+8 came from the first record in which late restores were judged: three traders on a quiet network, restored from every 20th height. Of 24 late
+restores one had a wrong token total, and 48 items had wrong coin legs. A wallet that has made 45 token payments shows it, and one with 30 does not.
 
 Two clean runs prove little about a rare fault: 5 and 6 passed both runs of 557e1e6. Their causes are now drawn two to three times as often,
 and a short script that showed each on 557e1e6 passes on 0a1dc4f.
@@ -227,6 +231,23 @@ All three are looser than they were, and each was checked by a model that had no
 
 `final_transfers_are_listed` was left stricter than the manual, which since 7614ef4 excuses a history that gives `incomplete_from`.
 
+### A review of the audit
+
+Another model read three changes that nobody had checked. Each could hide a violation, and each now has a forgery.
+
+| Change | What it could hide | Now |
+|---|---|---|
+| The client repeated a call that met a new API token | Any such refusal, and a token that changed at a restart | It is recorded. A token may change only with its folder, or at a power cut |
+| 25a2e93 counted refusals as tests of the rule on unshared hashes | A `synced` status, which it no longer read. And refusals with no provider running passed for tests | Status is read again. A refusal counts only while a liar offers such a block |
+| The roster rule forgot all when a folder was replaced | A copied folder that came back with an older roster than it had | The copy is held to its roster |
+
+The same review added rules for late restores, each coin leg and fee, unsold offers, signing during a restore, a roster's two minutes, the
+documented codes, events' blocks, an order's sums, the number of quotes, the book's order and the terms of listed trades. Late restores now
+begin anywhere up to the tip, and owe all that other wallets do but their older coin and items. These rules have not yet met a run with faults.
+
+The tests in `late.rs` assert what they say, for one transaction and under 40 keys. They compare with the wallet's own full restore, pass if
+the item is missing, and read no balance. The test in 0c638b8 is sound.
+
 ### The product's tests, from 5050cda to ae7e177
 
 None lost an assertion, but for two that went with the code that they tested. No scenario got easier.
@@ -242,4 +263,4 @@ None lost an assertion, but for two that went with the code that they tested. No
 
 Separate machines, real lines and real power cuts; partitions that divide providers or relays; a provider that replays for over 20 s while liars
 back an invalid block; a majority of liars beside a live honest provider, other than in one act; reorganisations of over 25 blocks; a device that
-fails a read; a real full node; the page; and every speed figure. Lost writes, clocks and cut lines come from the lab's own hooks.
+fails a read; a real full node; long polls, dry runs and the CSV; `spendable`, `pending` and `offered`; a quiet chain; the page; and every speed figure. Lost writes, clocks and cut lines come from the lab's own hooks.
