@@ -108,6 +108,23 @@ Found by reading, each with a test:
 | A sold offer read as open after a restart | It was guessed from the transactions found so far | The ledger's answer is saved |
 | Tokens that had come to a coin address read as 0, and a void payload as a receipt | The payload was trusted by the key's branch alone | The first is unknown. The second needs a transfer or a recovery to have spent it |
 
+## Keys that no transaction leads to
+
+Each swap uses new keys, and a restore found them by following its transactions with a lookahead of 40. We had written that the KST balance
+never depends on the search. The independent check restored a wallet of 45 payments from too late a height, and got 0 for 955. A payment of
+1,000,000 read as 4,999,686, since its change went to an unknown key. Liars that hid everything did the same to a restore from the genesis.
+Earlier tests stayed under 40 keys or searched from the start, and the audit played late restores without judging them.
+
+| Option | Verdict |
+|---|---|
+| Ask the ledger about far keys once, and forget them | It misses emptied keys, so amounts stay wrong, and it misses tokens that come later |
+| Call an item unknown when it seems to lack change | An offer's split on an unknown key looks just like a payment |
+| Reuse keys in a ring, so that their number is bounded | The only cure with no limit. But an offer is told from a stranger's payment by its key being new, and existing wallets have no ring |
+| Search the filters for far keys too | Each key adds false matches to every block |
+| **Keep 10,000 far keys on each chain, for all but the filters** | Chosen. The code that reads the ledger and transactions needed no change |
+
+The first four were not built. A wallet that was made here pays nothing for it until it is rescanned.
+
 ## Blocks that the wallet missed
 
 "Whatever was missed is found again by filters" left a few seconds in which the history stood at the tip without a final transfer. The

@@ -5,7 +5,7 @@ use bitcoin::OutPoint;
 use kestrel_ledger::Payload;
 
 use crate::Wallet;
-use crate::graph::Known;
+use crate::graph::{Known, is_recovery};
 
 impl Wallet {
     /// Whether a transaction that was not signed here may have inputs or outputs of the wallet's that
@@ -14,8 +14,8 @@ impl Wallet {
         let Some(block) = known.block.filter(|_| known.made.is_none()) else { return false };
         let mut others = known.spends().filter(|from| !self.activities.listed.contains_key(from));
         let spends = others.any(|from| self.own_key(&from).is_some());
-        // Change comes from the wallet's own inputs.
-        if !spends && !self.pays_inner_key(known) {
+        // Change comes from the wallet's own inputs, and so does the fee of its recoveries.
+        if !spends && !self.pays_inner_key(known) && !is_recovery(&known.tx) {
             return false;
         }
         let is_partial = self.position.searched_from > Some(self.network.genesis_height)

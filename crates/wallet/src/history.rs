@@ -192,7 +192,7 @@ impl Wallet {
         let unfound =
             self.entries.keys().filter(|outpoint| self.graph.output(outpoint).is_none()).count();
         if from > self.network.genesis_height {
-            gaps.push(format!("Blocks before {from} were not searched, so base coin and history from then are missing, and an item that spent such coin has unknown amounts and may have the wrong kind."));
+            gaps.push(format!("Blocks before {from} were not searched, so base coin and history may be missing, and an item that spent such coin has unknown amounts and may have the wrong kind. Tokens are missing only if the wallet had used over {} addresses of a kind by then.", self.keys.far));
         }
         let counted = [
             (

@@ -106,17 +106,20 @@ impl Extent {
     }
 }
 
-/// Every script that the wallet watches.
+/// Every script that the wallet knows as its own.
 pub(crate) struct Keychain {
     public: [Xpub; 5],
     branches: [Keys; 5],
     /// In the order of their deriving.
     owners: Table<OutputKey, KeyId>,
+    /// How many keys each branch has past its lookahead. They are looked for in the ledger and in
+    /// transactions, but not in filters, where each would add false matches.
+    pub far: u32,
 }
 
 impl Keychain {
     pub fn new(public: [Xpub; 5]) -> Self {
-        Self { public, branches: Default::default(), owners: Table::default() }
+        Self { public, branches: Default::default(), owners: Table::default(), far: 0 }
     }
 
     pub fn owner(&self, script: &Script) -> Option<KeyId> {
@@ -137,8 +140,10 @@ impl Keychain {
         script(&self.branches[key.branch as usize].derived[key.index as usize])
     }
 
-    pub fn scripts(&self) -> impl Iterator<Item = ScriptBuf> {
-        self.owners.keys().map(script)
+    /// The scripts to look for in filters.
+    pub fn watched(&self) -> impl Iterator<Item = ScriptBuf> {
+        let near = |keys: &Keys| keys.derived.len().saturating_sub(self.far as usize);
+        self.branches.iter().flat_map(move |keys| &keys.derived[..near(keys)]).map(script)
     }
 
     pub fn extent(&self) -> Extent {
@@ -213,7 +218,7 @@ impl Keychain {
             let internal = child.expect("odds of 2^-127").to_x_only_pub();
             internal.tap_tweak(&SECP, None).0.serialize()
         };
-        (keys.derived.len() as u32..keys.used + LOOKAHEAD).map(derive).collect()
+        (keys.derived.len() as u32..keys.used + LOOKAHEAD + self.far).map(derive).collect()
     }
 
     pub fn extend(&mut self, branch: Branch, more: &[OutputKey]) {

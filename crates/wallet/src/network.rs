@@ -6,6 +6,7 @@ use bitcoin::{PubkeyHash, Script, ScriptBuf, ScriptHash, WitnessProgram, Witness
 use kestrel_ledger::{Address, AddressError, Owner, unpaste};
 
 use crate::Error;
+use crate::limits::FAR_KEYS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Network {
@@ -18,6 +19,8 @@ pub struct Network {
     pub coin_type: u32,
     /// The least that full nodes relay in a taproot output, and so what a token output holds.
     pub dust: u64,
+    /// How many keys of each branch a restored wallet knows past those that it watches.
+    pub far_keys: u32,
     prefix: Hrp,
     /// The first bytes of Base58 addresses: for a key hash, and for a script hash.
     legacy: [u8; 2],
@@ -49,7 +52,7 @@ impl Network {
         let prefix = prefix.ok_or_else(|| {
             Error::BadRequest("the network file's coin_prefix is not valid".into())
         })?;
-        Ok(Self { id, mark, genesis_height, coin_type, dust, prefix, legacy })
+        Ok(Self { id, mark, genesis_height, coin_type, dust, far_keys: FAR_KEYS, prefix, legacy })
     }
 
     /// The least that full nodes relay in an output with this script.

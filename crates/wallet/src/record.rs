@@ -97,6 +97,8 @@ pub(crate) enum Record {
     },
     /// Whether the position that is saved with this lies past blocks that are yet to be read.
     Missed(bool),
+    /// From here on the wallet keeps far keys.
+    ReachedFar,
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

@@ -127,9 +127,9 @@ impl Wallet {
         position.rescanning_from = Some(position.scanned + 1);
         position.searched_from = position.searched_from.min(Some(from_height));
         position.cursors.clear();
-        self.matched.clear();
-        self.distrust_seen();
+        self.forget_all_matches();
         self.record(Record::Followed(self.position.clone()));
+        self.reach_far();
     }
 
     /// Whether there are blocks to search with `provider`. [`Wallet::conclude`] may bring more.
@@ -200,7 +200,7 @@ impl Wallet {
         let read = self.seen.get(&block).is_some_and(|seen| seen.thorough);
         let mut items = Vec::new();
         for &marked in if read { &[false][..] } else { &[false, true] } {
-            items.extend(self.keys.scripts().map(|script| script_item(marked, &script)));
+            items.extend(self.keys.watched().map(|script| script_item(marked, &script)));
             items.extend(self.graph.coins.keys().map(|outpoint| spend_item(marked, outpoint)));
         }
         // A rival for another party's input may be in a block that was read before there was a swap.
@@ -265,6 +265,11 @@ impl Wallet {
     /// New keys and coins may match filters that have been read.
     fn forget_matches_from(&mut self, block: BlockId) {
         self.matched.retain(|(read, _), _| read.height < block.height);
+    }
+
+    pub(crate) fn forget_all_matches(&mut self) {
+        self.matched.clear();
+        self.distrust_seen();
     }
 
     fn distrust_seen(&mut self) {

@@ -12,6 +12,7 @@ use crate::filter::{FilterHash, Tag};
 use crate::follow::Seen;
 use crate::graph::Graph;
 use crate::keys::{Branch, KeyId, Keychain, owner};
+use crate::limits::LOOKAHEAD;
 use crate::outbox::Outbox;
 use crate::record::{self, Birth, Record};
 use crate::scan::{Position, ProviderKey};
@@ -82,6 +83,7 @@ impl Wallet {
                 Position::restored(from_height.max(network.genesis_height))
             }
         }));
+        wallet.reach_far_if_restored();
         wallet
     }
 
@@ -107,6 +109,7 @@ impl Wallet {
             }
         }
         wallet.derive();
+        wallet.reach_far_if_restored();
         wallet.reread_all();
         wallet.graph.bury();
         wallet.activities.unsettle_all();
@@ -221,6 +224,7 @@ impl Wallet {
                 (self.saved, self.position) = (position.clone(), position)
             }
             Record::Missed(missed) => (self.saved_missed, self.has_missed) = (missed, missed),
+            Record::ReachedFar => self.keys.far = self.network.far_keys,
             Record::Opened { kind, time, to } => {
                 self.activities.open(Activity::new(kind, time, to))
             }
@@ -257,11 +261,29 @@ impl Wallet {
         let before = self.unsaved.len();
         for branch in Branch::ALL {
             let keys = self.keys.missing(branch);
+            if keys.len() > LOOKAHEAD as usize {
+                // A far key has been used, so the filters were read without those up to it.
+                self.forget_all_matches();
+            }
             if !keys.is_empty() {
                 self.record(Record::Derived { branch, keys });
             }
         }
         self.unsaved.len() > before
+    }
+
+    /// Derives the keys that a copy of the wallet may have come to, in blocks that the search misses.
+    pub(crate) fn reach_far(&mut self) {
+        if self.keys.far == 0 {
+            self.record(Record::ReachedFar);
+            self.derive();
+        }
+    }
+
+    fn reach_far_if_restored(&mut self) {
+        if self.position.searched_from.is_some() {
+            self.reach_far();
+        }
     }
 
     pub(crate) fn issue(&mut self, key: KeyId) {

@@ -1,11 +1,11 @@
-//! Restores from a height after some, but not all, of the outputs that a transaction spent.
+//! Restores that miss the wallet's early transactions, and so some inputs and the use of some keys.
 
 use kestrel_ledger::Tokens;
-use kestrel_wallet::api::Activity;
+use kestrel_wallet::api::{Activity, Kind};
 use kestrel_wallet::{Action, Side, Terms};
 
 use crate::quotes::fill;
-use crate::trader::{Trader, market};
+use crate::trader::{HONEST, LIAR, Trader, market, send};
 use crate::world::World;
 
 /// The deposits, as base units and tokens. Each trade below needs several of them, and the last is
@@ -35,9 +35,13 @@ fn states_no_wrong_amount(trade: impl Fn(&mut World, &mut Trader, &mut Trader)) 
         let whole = lost.restored(&mut world, 0);
         assert_eq!(lost.restored(&mut world, born).facts(), whole.facts(), "it is not too late");
         let truth = whole.items().remove(0);
+        let has_change = truth.kind != Kind::Send;
         for from in born + 1..=truth.block.unwrap().height {
             let items = lost.restored(&mut world, from).items();
-            let Some(item) = items.iter().find(|item| item.txid == truth.txid) else { continue };
+            let Some(item) = items.iter().find(|item| item.txid == truth.txid) else {
+                assert!(!has_change, "deposit {first} first, from {from}: it is not listed");
+                continue;
+            };
             for (stated, right) in amounts(item).into_iter().zip(amounts(&truth)) {
                 assert_eq!(stated.or(right), right, "deposit {first} first, from {from}: {item:?}");
             }
@@ -84,4 +88,67 @@ fn a_payment_without_change() {
         let to = other.wallet.receive(false).coin_address;
         lost.place(world, Action::Send { to, amount: None });
     });
+}
+
+/// A wallet that has used more keys of each branch than a search watches, and a backup from before.
+fn busy() -> (World, Trader, Trader, Trader) {
+    let (mut world, mut lost, mut other) = market();
+    world.network.far_keys = 200;
+    let backup = lost.backed_up(&world);
+    let to = other.wallet.receive(false).token_address;
+    for _ in 0..45 {
+        world.pay(&lost.wallet.receive(true).token_script, 546, 2);
+        let (id, _) = lost.list(&mut world, 3, 1_000);
+        lost.place(&mut world, Action::Cancel(id));
+        lost.place(&mut world, send(&to, 1));
+        world.mine(1);
+        lost.sync(&mut world);
+    }
+    (world, lost, other, backup)
+}
+
+#[test]
+fn the_token_balance_needs_neither_the_right_height_nor_an_honest_provider() {
+    let (mut world, mut lost, _, backup) = busy();
+    let (total, tip) = (lost.balance(&world).tokens.total, world.base.tip().height());
+    let mut late = lost.restored(&mut world, tip);
+    assert_eq!(late.balance(&world).tokens.total, total);
+    for mut misled in [lost.restored_unsynced(&world, 0), backup] {
+        misled.wallet.follow(&world.shown());
+        misled.search(&world, LIAR, false);
+        misled.wallet.conclude(&[LIAR, HONEST], &[], &[LIAR], 0);
+        assert_eq!(misled.balance(&world).tokens.total, total);
+        misled.sync(&mut world);
+        assert_eq!(misled.balance(&world), lost.balance(&world));
+    }
+
+    // An address that the lost wallet handed out is paid while the new one is off.
+    world.pay(&lost.wallet.receive(true).token_script, 546, 7);
+    world.mine(1);
+    late.restart(&world);
+    late.skip(&world);
+    late.sync(&mut world);
+    assert_eq!(late.balance(&world).tokens.total.0, total.0 + 7);
+}
+
+#[test]
+fn change_on_a_far_key_is_the_wallets_own() {
+    let (mut world, mut lost, mut other, _) = busy();
+    let from = world.base.tip().height() + 1;
+    let mut early = lost.restored(&mut world, from);
+    world.pay(&lost.wallet.receive(false).coin_script, 5_000_000, 0);
+    world.mine(1);
+    lost.sync(&mut world);
+    let to = other.wallet.receive(false).coin_address;
+    let paid = [2_000_000, 1_500_000].map(|amount| {
+        let id = lost.place(&mut world, send(&to, amount)).id;
+        world.mine(1);
+        lost.sync(&mut world);
+        lost.wallet.activity(id).unwrap()
+    });
+    early.sync(&mut world);
+    for found in [early, lost.restored(&mut world, from)] {
+        let items = found.items();
+        assert_eq!([&items[1], &items[0]].map(amounts), paid.each_ref().map(amounts));
+    }
 }

@@ -77,9 +77,12 @@ impl World {
         let (params, end_time) = (Params::simulated(63, 2016), 1_800_000_000);
         let history =
             History { seed: 1, params, mark: MARK, live_outputs: 20, end_time, phases: vec![] };
+        let mut network = Network::new([7; 32], "bcrt", MARK, 1).unwrap();
+        // These tests restore thousands of times, and deriving keys would be most of their work.
+        network.far_keys = 20;
         let mut world = Self {
             base: FullNode::new(&history),
-            network: Network::new([7; 32], "bcrt", MARK, 1).unwrap(),
+            network,
             blocks: BTreeMap::new(),
             builder: kestrel_traffic::World::new(&history),
             sent: Vec::new(),
