@@ -135,6 +135,17 @@ fn ctrl_c_leaves_no_process_no_data_and_no_report() {
 }
 
 #[test]
+fn a_run_that_needs_too_many_open_files_is_refused_before_it_starts() {
+    let folder = scenario("[[step]]\nat_s = 0\ndo = 'mine'");
+    let run = lab(folder.path(), "run test.toml --out out --nodes 100");
+    let mut limited = Command::new("sh");
+    limited.args(["-c", r#"ulimit -n 300 && exec "$@""#, "sh"]).current_dir(folder.path());
+    let output = limited.arg(run.get_program()).args(run.get_args()).output().unwrap();
+    let refusal = "100 nodes need 600 open files, and the limit is 300";
+    assert!(!output.status.success() && said(&output).contains(refusal), "{}", said(&output));
+}
+
+#[test]
 fn a_run_never_clears_a_folder_of_someone_else() {
     let folder = scenario("[[step]]\nat_s = 0\ndo = 'mine'");
     let output = lab(folder.path(), "run test.toml --out out --work .").output().unwrap();

@@ -37,7 +37,8 @@ pub fn limit_unsent(_: &TcpStream, _: u32) -> std::io::Result<()> {
 }
 
 /// Raises the limit on open files as far as allowed. The usual 1,024 is too few for a provider in a storm.
-pub fn allow_many_files() {
+/// Gives the limit that then holds, if there is one.
+pub fn allow_many_files() -> Option<u64> {
     #[cfg(unix)]
     {
         use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -47,7 +48,10 @@ pub fn allow_many_files() {
         // With the old limit the node still works, and accepts fewer callers at once.
         let _ =
             setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(FALLBACK)), maximum });
+        getrlimit(Resource::Nofile).current
     }
+    #[cfg(not(unix))]
+    None
 }
 
 /// Resolves at Ctrl-C, or when a service manager asks the process to end.

@@ -25,6 +25,9 @@ use crate::{product, tunnel};
 
 /// How long a host may take to get synced before time zero.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// The files and sockets that the runner holds open for each node, and for all else.
+const FILES_PER_NODE: u64 = 4;
+const OTHER_FILES: u64 = 200;
 /// Marks a folder as made by a run, and so as safe to clear.
 const MARKER: &str = ".kestrel-lab";
 
@@ -62,10 +65,21 @@ pub fn fresh_folder(path: &Path) -> Result<()> {
     made.with_context(|| format!("cannot write to {}", path.display()))
 }
 
+/// Refuses at once a run that would otherwise fail minutes in, when its last nodes start.
+fn allow_files_for(nodes: u64) -> Result<()> {
+    let limit = kestrel_node::allow_many_files().unwrap_or(u64::MAX);
+    let needed = nodes * FILES_PER_NODE + OTHER_FILES;
+    ensure!(
+        needed <= limit,
+        "{nodes} nodes need {needed} open files, and the limit is {limit}: run fewer, or raise `ulimit -Hn`"
+    );
+    Ok(())
+}
+
 impl Venue {
     /// Prepares the world. No process runs yet.
     pub async fn into_stage(self, timeline: &Timeline, recorder: Recorder) -> Result<Arc<Stage>> {
-        kestrel_node::allow_many_files();
+        allow_files_for(self.layout.my_nodes().len() as u64)?;
         let recipe = Recipe::new(timeline, self.end_time);
         let cached = recipe.ensure(&self.binary, &self.cache).await?;
         let world = Prepared::install(recipe, &cached, self.work.join("world"))?;
