@@ -228,6 +228,8 @@ class Story:
         items = [bought | {"coin": None, "fee": None}, sold]
         history = {"block": self.ids[TIP], "event": 2, "items": items, "next": None}
         self.call("late history", 240, "/v1/wallet/history", history).host = "late"
+        balance = self.call("late balance", 240, "/v1/wallet/balance", self.calls["wallet"].reply)
+        balance.host, balance.reply["coin"]["total"] = "late", "0"
         self.call(
             "late wallet", 501, "/v1/wallet/balance", self.calls["wallet"].reply
         ).host = "late"

@@ -119,6 +119,7 @@ FORGERIES: dict[str, list[Forgery]] = {
         reply("wallet", "coin", total="98160"),
         reply("wallet", "coin", total="0", unheard_providers=2),
     ],
+    "late_restores_count_no_spent_coin": [reply("late balance", "coin", total="98491")],
     "detached_tokens_are_right": [reply("wallet", "tokens", detached="30")],
     "addresses_come_from_the_words": [reply("receive", coin_address=address(BANK))],
     "served_nodes_are_current": [confirm(100, 10), confirm_an_old_block_after_a_start],

@@ -56,6 +56,14 @@ def wallet_coin_is_right(case: Case) -> Iterator[Check]:
         yield Check(int(call.reply["coin"]["total"]) == true, call, (true, call.reply))
 
 
+def late_restores_count_no_spent_coin(case: Case) -> Iterator[Check]:
+    """After a restore from too late a height that total may be too low, but not too high."""
+    for purse, call, link in _searched(case, late=True):
+        true = case.held(purse, link).coin
+        facts = (purse.wallet.from_height, true, call.reply["coin"])
+        yield Check(int(call.reply["coin"]["total"]) <= true, call, facts)
+
+
 def detached_tokens_are_right(case: Case) -> Iterator[Check]:
     """So are the tokens on spent outputs, once the search has reached the ledger's block."""
     for purse, call, link in _searched(case):
@@ -73,13 +81,13 @@ def addresses_come_from_the_words(case: Case) -> Iterator[Check]:
                 yield Check(words == purse.wallet.words, call, call.reply)
 
 
-def _searched(case: Case) -> Iterator[tuple[Purse, Call, Link]]:
+def _searched(case: Case, *, late: bool = False) -> Iterator[tuple[Purse, Call, Link]]:
     """Balances that rest on an honest provider's filters, which cover no invalid block.
 
     Either the reply says so, or the node has been at work beside such a provider for 55 s.
-    A restore that began too late may lack older coin.
+    A restore that began too late may lack older coin, so those are kept apart.
     """
-    for purse in (purse for purse in case.purses if not purse.is_late):
+    for purse in (purse for purse in case.purses if purse.is_late == late):
         troubles = case.timeline.lives[purse.wallet.host].troubles
         for call in purse.answers("/v1/wallet/balance"):
             coin = call.reply["coin"]
