@@ -233,6 +233,8 @@ FORGERIES: dict[str, list[Forgery]] = {
     "codes_are_those_of_the_manual": [
         reply("lonely", code="current"),
         answer("guard", 403, {"code": "bad_token"}),
+        answer("guard", 400, {"code": "too_many_addresses"}),
+        answer("lonely", 400, {"code": "bad_seed"}),
     ],
     "api_tokens_last": [
         answer("receive", 401, {"code": "bad_token"}),

@@ -27,6 +27,8 @@ _ERRORS = {
     503: "unsynced rescanning",
     507: "storage",
 }
+# docs/api.md leaves these to the OpenAPI description.
+_BAD_BALANCE_QUERY = "bad_address no_address too_many_addresses bad_wait"
 
 
 def stated_outcomes_hold(case: Case) -> Iterator[Check]:
@@ -47,10 +49,12 @@ def refusals_have_codes(case: Case) -> Iterator[Check]:
 
 
 def codes_are_those_of_the_manual(case: Case) -> Iterator[Check]:
-    """Each code over HTTP is one that docs/api.md gives for that state, or for that status."""
+    """Each code over HTTP is one that the manual gives for that state, or for that status."""
     for call in case.calls:
         if call.code and not call.command:
             codes = _STATES.get(call.reply.get("state")) or _ERRORS.get(call.status, "")
+            if (call.route, call.status) == ("/v1/balances", 400):
+                codes = _BAD_BALANCE_QUERY
             yield Check(call.code in codes.split(), call, (call.status, call.reply))
 
 
