@@ -173,11 +173,11 @@ with one provider and no relay must wait out its rationing of new blocks.
 
 ## The third check: an audit that stays
 
-Nobody could repeat the first two, so this one was written to be kept. Its 60 rules, in `audit/kestrel_audit/judge/rules/`, are the list of
+Nobody could repeat the first two, so this one was written to be kept. Its 61 rules, in `audit/kestrel_audit/judge/rules/`, are the list of
 promises, and each fails on a forged record. New here are a new roster, an archive, a full node that restarts or hangs, sleeping providers,
 mobile lines, old backups and folders, late restores, and events held against the history.
 
-Each row has a new seed, 7 providers and 60 nodes, on 6 cores of a busy machine. From b716fef on, two runs shared those cores.
+Each row has a new seed, 7 providers and 60 nodes, on 6 cores of a busy machine. From b716fef on, two runs shared those cores, and at b09afa5 three shared 22.
 An arrow is an upgrade in the middle of the run. Kills include power cuts and those that end the run.
 
 | Commit | Calls | Kills | Orders acknowledged | Findings |
@@ -191,11 +191,16 @@ An arrow is an upgrade in the middle of the run. Kills include power cuts and th
 | b716fef | 255,836 | 728 | 1,889 | 5, 6 |
 | 557e1e6 | 199,432 | 677 | 1,620 | None, though 5 and 6 were still there |
 | 557e1e6 | 204,602 | 768 | 1,614 | The same |
-| **0a1dc4f** | 222,921 | 678 | 1,873 | None |
-| **0a1dc4f** | 216,526 | 685 | 1,778 | None |
-| 5050cda → **0a1dc4f**, 30 nodes | 155,811 | 576 | 1,692 | None after the upgrade; 1 and 7 before it |
+| 0a1dc4f | 222,921 | 678 | 1,873 | None |
+| 0a1dc4f | 216,526 | 685 | 1,778 | None |
+| 5050cda → 0a1dc4f, 30 nodes | 155,811 | 576 | 1,692 | None after the upgrade; 1 and 7 before it |
+| **b09afa5**, seed 146424 | 227,998 | 662 | 1,562 | 9, 10 |
+| **b09afa5**, seed 286863 | 234,614 | 677 | 1,854 | 9, 10 |
+| 5050cda → **b09afa5**, seed 3372 | 238,316 | 665 | 1,658 | 9, 10; before the upgrade also 1 and 5, and a late restore's wrong amounts (7fef983) |
 
-No confirmed token balance was wrong in any run, no invalid block was confirmed, no acknowledged order or cancellation was lost, and no key paid twice.
+Only the last three rows were judged by all 61 rules. One confirmed token balance was wrong: a provider's on 5050cda, in the last run, where 5 and 1 met.
+That build's wrong signatures also kept two honest providers blamed after the upgrade. In no run was an invalid block confirmed, an acknowledged order
+or cancellation lost, or a key paid twice.
 
 ### What it found
 
@@ -208,7 +213,9 @@ No confirmed token balance was wrong in any run, no invalid block was confirmed,
 | 5 | [Damage to a table under a running node](late-damage.md) gave a wrong ledger. A node saved it and gave its hash as `last_verified`, and a provider signed it. That broke promise 1 | 7cd126c |
 | 6 | After a full disk, a history lacked a final sale for some seconds. That broke promise 5 | 7614ef4 |
 | 7 | A data folder that was copied before its wallet's first address, and put back later, skipped the search and gave a wrong base-coin total until a rescan | 0c638b8 |
-| 8 | A restore from a height by which the wallet had used over 40 keys of a chain did not know its later keys. It showed 0 KST for 955, and gave a payment of 1,000,000 as 4,999,686, since it took the change for another's. `gaps` named neither. A rescan mended both | Open at 7fef983 |
+| 8 | A restore from a height by which the wallet had used over 40 keys of a chain did not know its later keys. It showed 0 KST for 955, and gave a payment of 1,000,000 as 4,999,686, since it took the change for another's. `gaps` named neither. A rescan mended both | 631f39c |
+| 9 | After a late restore the base-coin total counts coin that was spent before the height. It showed 4,999,652 for 999,338 as spendable, and signed a payment that no full node took. `gaps` says only that coin may be missing. A rescan mends it | Open at b09afa5 |
+| 10 | An offer that another copy of the wallet cancelled reads `cancelled` with the fee of its first transaction alone, such as 564 for 1,036, until the search reaches the cancellation. The manual promises an unknown amount | Open at b09afa5 |
 
 At 0a1dc4f, 7 still happened if the wallet was made while the node was not synced, and the copy was taken before it first synced. The audit
 makes its wallets on synced nodes, so a short script checks that case. On 7fef983 the copy finds the deposit.
@@ -216,18 +223,29 @@ makes its wallets on synced nodes, so a short script checks that case. On 7fef98
 8 came from the first record in which late restores were judged: three traders on a quiet network, restored from every 20th height. Of 24 late
 restores one had a wrong token total, and 48 items had wrong coin legs. A wallet that has made 45 token payments shows it, and one with 30 does not.
 
+On b09afa5, wallets of 45 and of 150 payments have the right tokens and amounts after a late restore. One that an older build had restored finds its
+tokens at its next start. Its coin is too high, 4,159,108 for 3,658,794, until the rescan that the changelog asks for. A reattachment that older coin
+paid for has unknown amounts, where it had a fee of 0.
+
+9 is in the release too, and no rule read a late restore's coin total until a short script showed it. Pay tokens, pay coin from that change, restore
+from a later height, and restart the node, or restore before it has synced. The replay of token transactions shows the change, and no search shows its
+spender. Four of the 37 late restores in the last three runs had it on b09afa5, each too high by just such outputs, and by up to half a coin.
+
+10 lasts 6 ms on a quiet network. Under faults it touched 41 items, one of them for 67 s, and some in histories that gave no `incomplete_from`.
+
 Two clean runs prove little about a rare fault: 5 and 6 passed both runs of 557e1e6. Their causes are now drawn two to three times as often,
 and a short script that showed each on 557e1e6 passes on 0a1dc4f.
 
 ### Rules that changed after they failed
 
-All three are looser than they were, and each was checked by a model that had not written it.
+All four are looser than they were. A model that had not written them checked the first three.
 
 | Rule | It now allows | Because |
 |---|---|---|
 | `wallets_always_open` | A 507 while that host's disk is full | It is a refusal, and no wrong answer |
 | `histories_add_up` | An unknown token leg in a restored wallet that reports gaps | The API allows null |
 | `wallet_coin_is_right` | A wrong total whose reply counts every honest provider as possibly unheard, unless the node too has been up for 55 s | The manual promises no more. One wallet, restarted every few seconds, was up to half a coin too high for 20 s |
+| `codes_are_those_of_the_manual` | For a 400 from `/v1/balances`, the four codes of its OpenAPI description, and no others | `docs/api.md` refers to that description, and does not itself list `too_many_addresses`. That one reply failed each of the last three runs |
 
 `final_transfers_are_listed` was left stricter than the manual, which since 7614ef4 excuses a history that gives `incomplete_from`.
 
@@ -243,10 +261,17 @@ Another model read three changes that nobody had checked. Each could hide a viol
 
 The same review added rules for late restores, each coin leg and fee, unsold offers, signing during a restore, a roster's two minutes, the
 documented codes, events' blocks, an order's sums, the number of quotes, the book's order and the terms of listed trades. Late restores now
-begin anywhere up to the tip, and owe all that other wallets do but their older coin and items. These rules have not yet met a run with faults.
+begin anywhere up to the tip, and owe all that other wallets do but their older coin and items.
 
-The tests in `late.rs` assert what they say, for one transaction and under 40 keys. They compare with the wallet's own full restore, pass if
-the item is missing, and read no balance. The test in 0c638b8 is sound.
+The tests in `late.rs` assert what they say, and so does the one in 0c638b8. The two on far keys fail without those keys, and one fails if a rescan
+derives none. They use 200 far keys and the other trading tests 20, which hides nothing from tests that were written for none. But all of the wallet's
+tests still pass with any one of these parts of 631f39c undone:
+
+- `FAR_KEYS` above 0.
+- Far keys for a wallet that an older build restored.
+- Far keys left out of the filters.
+- Filters read again once a far key is used.
+- Unknown amounts for a recovery whose inputs are unknown.
 
 ### The product's tests, from 5050cda to ae7e177
 
@@ -263,4 +288,4 @@ None lost an assertion, but for two that went with the code that they tested. No
 
 Separate machines, real lines and real power cuts; partitions that divide providers or relays; a provider that replays for over 20 s while liars
 back an invalid block; a majority of liars beside a live honest provider, other than in one act; reorganisations of over 25 blocks; a device that
-fails a read; a real full node; long polls, dry runs and the CSV; `spendable`, `pending` and `offered`; a quiet chain; the page; and every speed figure. Lost writes, clocks and cut lines come from the lab's own hooks.
+fails a read; a real full node; a late restore's coin total that is too low, or whose excess is hidden by missing coin; a search that misses 10,000 keys; long polls, dry runs and the CSV; `spendable`, `pending` and `offered`; a quiet chain; the page; and every speed figure. Lost writes, clocks and cut lines come from the lab's own hooks.
