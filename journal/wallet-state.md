@@ -125,6 +125,10 @@ Earlier tests stayed under 40 keys or searched from the start, and the audit pla
 
 The first four were not built. A wallet that was made here pays nothing for it until it is rescanned.
 
+The next check found that a late restore's base coin could be too *high*: 4,999,652 for 999,338. A replay of blocks below the search's start showed
+token transactions and their change, and nothing showed the plain payments that had spent it. Such coin no longer counts. Starting the search
+lower by itself would find more, but could cost gigabytes that the trader had chosen not to spend.
+
 ## Blocks that the wallet missed
 
 "Whatever was missed is found again by filters" left a few seconds in which the history stood at the tip without a final transfer. The

@@ -104,11 +104,12 @@ impl Wallet {
     /// The confirmed base coin after the block at `height`. Later blocks are only partly known
     /// until they are searched, so their transactions are left out.
     fn coin_at(&self, height: u32) -> Units {
-        let unspent = self.graph.coins.values().filter(|coin| coin.height <= height);
+        let counts = |mined| mined <= height && self.position.covers(mined);
+        let unspent = self.graph.coins.values().filter(|coin| counts(coin.height));
         let later = self.graph.placed_above(height).flat_map(|(_, contents)| &contents.txids);
         let spent_later = later.flat_map(|txid| self.graph.txs[txid].spends()).filter_map(|from| {
             self.own_key(&from)?;
-            self.graph.txs.get(&from.txid)?.block.filter(|block| block.height <= height)?;
+            self.graph.txs.get(&from.txid)?.block.filter(|block| counts(block.height))?;
             Some(self.graph.output(&from)?.value.to_sat())
         });
         sum(unspent.map(|coin| coin.value).chain(spent_later))
@@ -126,7 +127,9 @@ impl Wallet {
             joined(&self.graph.coins, &self.entries).filter(|(outpoint, ..)| free(outpoint))
         {
             let ripe = coin.height + if coin.coinbase { COINBASE_MATURITY_BLOCKS } else { 0 };
-            if ripe <= height && entry.is_none_or(|entry| is_mature(entry, height)) {
+            let is_usable =
+                entry.map_or(self.position.covers(coin.height), |it| is_mature(it, height));
+            if ripe <= height && is_usable {
                 funds.add(Spendable {
                     outpoint,
                     key: coin.key,

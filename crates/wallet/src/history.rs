@@ -55,6 +55,9 @@ impl Wallet {
             let (_, known) = self.version(activity, role)?;
             (known.block.is_some() || !self.graph.is_replaced(known)).then(|| self.fee(known))
         });
+        // Another copy's cancellation shows before the search has come to it and linked it.
+        let lacks_fee = matches!(state, State::Cancelling | State::Cancelled)
+            && txid.is_some_and(|txid| self.graph.txs[&txid].activity.is_none());
         let legs = match (listing, deal, &activity.negotiation) {
             (Some((outpoint, offer)), ..) => self.sale_legs(outpoint, offer.as_ref()),
             (_, Some(txid), _) => self.deal_legs(txid),
@@ -78,7 +81,7 @@ impl Wallet {
             txid: txid.filter(|_| listing.is_none() || state != State::Signed),
             tokens: legs.tokens.map(Units),
             coin: legs.coin.map(Units),
-            fee: fees.sum::<Option<i128>>().map(Units),
+            fee: fees.sum::<Option<i128>>().filter(|_| !lacks_fee).map(Units),
             to: activity.to.clone(),
             offer: listing.map(|(outpoint, offer)| Listed {
                 text: offer.as_ref().map(Offer::to_string),

@@ -104,6 +104,13 @@ impl Position {
         for height in self.cursors.values_mut().chain([&mut self.scanned]) {
             *height = fork.unwrap_or(u32::MAX).min(*height);
         }
+        self.searched_from = self.searched_from.min(Some(self.scanned.saturating_add(1)));
+    }
+
+    /// Whether the search covers what happens to an output of this height. A replay also shows
+    /// older ones, but not that plain transactions have spent them.
+    pub fn covers(&self, height: u32) -> bool {
+        self.searched_from <= Some(height)
     }
 
     fn cursor(&self, provider: &ProviderKey) -> u32 {

@@ -109,8 +109,17 @@ impl Wallet {
             }
         }
         wallet.derive();
+        let far = wallet.keys.far;
         wallet.reach_far_if_restored();
+        let keys = wallet.keys.count();
         wallet.reread_all();
+        if let Some(from) = wallet.position.searched_from
+            && wallet.keys.far > far
+            && wallet.keys.count() > keys
+        {
+            // It was searched without far keys, and so for none of the coin that has turned up on them.
+            wallet.rescan(from);
+        }
         wallet.graph.bury();
         wallet.activities.unsettle_all();
         wallet.restate();
@@ -274,7 +283,7 @@ impl Wallet {
 
     /// Derives the keys that a copy of the wallet may have come to, in blocks that the search misses.
     pub(crate) fn reach_far(&mut self) {
-        if self.keys.far == 0 {
+        if self.keys.far < self.network.far_keys {
             self.record(Record::ReachedFar);
             self.derive();
         }

@@ -164,3 +164,20 @@ fn what_a_replay_adds_to_a_known_block_is_announced_before_the_node_is_synced() 
     assert_eq!(seller.state(id), State::Confirmed);
     seller.audit_events();
 }
+
+#[test]
+fn an_offer_that_another_copy_cancelled_has_no_fee_until_the_search_reaches_that() {
+    let (mut world, mut seller, _) = market();
+    let (id, _) = seller.list(&mut world, 176, 9_000);
+    let mut copy = seller.backed_up(&world);
+    copy.sync(&mut world);
+    seller.place(&mut world, Action::Cancel(id));
+    world.mine(1);
+    seller.sync(&mut world);
+    copy.observe(&world, &world.shown());
+    copy.wallet.follow(&world.shown());
+    let item = copy.wallet.activity(id).unwrap();
+    assert_eq!((item.state, item.fee), (State::Cancelled, None));
+    copy.sync(&mut world);
+    assert_eq!(copy.wallet.activity(id).unwrap().fee, seller.wallet.activity(id).unwrap().fee);
+}

@@ -1,12 +1,13 @@
 //! Restores that miss the wallet's early transactions, and so some inputs and the use of some keys.
 
 use kestrel_ledger::Tokens;
-use kestrel_wallet::api::{Activity, Kind};
-use kestrel_wallet::{Action, Side, Terms};
+use kestrel_wallet::api::{Activity, Kind, Units};
+use kestrel_wallet::{Action, Error, Network, Side, Terms};
 
+use crate::cheat::Cheat;
 use crate::quotes::fill;
 use crate::trader::{HONEST, LIAR, Trader, market, send};
-use crate::world::World;
+use crate::world::{MARK, World};
 
 /// The deposits, as base units and tokens. Each trade below needs several of them, and the last is
 /// less than a swap's fee.
@@ -90,10 +91,11 @@ fn a_payment_without_change() {
     });
 }
 
-/// A wallet that has used more keys of each branch than a search watches, and a backup from before.
+/// A wallet that has used more keys than a search watches, on every branch but that of coin
+/// addresses, and a backup from before.
 fn busy() -> (World, Trader, Trader, Trader) {
     let (mut world, mut lost, mut other) = market();
-    world.network.far_keys = 200;
+    world.network.far_keys = Network::new([0; 32], "bcrt", MARK, 1).unwrap().far_keys;
     let backup = lost.backed_up(&world);
     let to = other.wallet.receive(false).token_address;
     for _ in 0..45 {
@@ -151,4 +153,111 @@ fn change_on_a_far_key_is_the_wallets_own() {
         let items = found.items();
         assert_eq!([&items[1], &items[0]].map(amounts), paid.each_ref().map(amounts));
     }
+}
+
+#[test]
+fn a_restore_from_before_far_keys_mends_itself() {
+    let (mut world, mut lost, mut other, _) = busy();
+    let from = world.base.tip().height() + 1;
+    let before = lost.balance(&world).coin.total.0;
+    world.pay(&lost.wallet.receive(false).coin_script, 5_000_000, 0);
+    let to = other.wallet.receive(false).coin_address;
+    for amount in [2_000_000, 1_500_000] {
+        world.mine(1);
+        lost.sync(&mut world);
+        lost.place(&mut world, send(&to, amount));
+    }
+    world.mine(1);
+    lost.sync(&mut world);
+    let far_keys = std::mem::take(&mut world.network.far_keys);
+    let mut old = lost.restored(&mut world, from);
+    world.network.far_keys = far_keys;
+    old.restart(&world);
+    old.sync(&mut world);
+    let (found, whole) = (old.balance(&world), lost.balance(&world));
+    assert_eq!(
+        (found.tokens.total, found.coin.total.0),
+        (whole.tokens.total, whole.coin.total.0 - before)
+    );
+}
+
+#[test]
+fn a_far_key_that_turns_up_is_searched_for_with_the_providers_that_are_behind() {
+    let (mut world, mut lost, mut other) = market();
+    world.network.far_keys = 200;
+    for _ in 0..45 {
+        world.pay(&lost.wallet.receive(true).coin_script, 1_000, 0);
+        world.mine(1);
+        lost.sync(&mut world);
+    }
+    let mut late = lost.restored_unsynced(&world, world.base.tip().height() + 1);
+    late.skip(&world);
+    let to = lost.wallet.receive(true);
+    other.sync(&mut world);
+    other.place(&mut world, send(&to.coin_address, 7_000));
+    world.mine(1);
+    late.observe(&world, &world.shown());
+    late.wallet.follow(&world.shown());
+    late.search(&world, LIAR, true);
+    late.wallet.conclude(&[LIAR, HONEST], &[], &[LIAR], 0);
+    assert_eq!(late.balance(&world).coin.total, Units(0), "filters are not read for far keys");
+    world.pay(&to.coin_script, 546, 5);
+    world.mine(1);
+    late.sync(&mut world);
+    assert_eq!(late.balance(&world).coin.total, Units(7_546));
+}
+
+#[test]
+fn a_recovery_that_was_paid_with_older_coin_has_no_amounts() {
+    let (mut world, mut lost, mut other) = market();
+    let cheat = Cheat::new(&lost);
+    let (tokens, coin) = (cheat.tokens(&world), cheat.coin(&world));
+    cheat.spend_plainly(&mut world, tokens, coin);
+    let to = other.wallet.receive(false).coin_address;
+    for _ in 0..70 {
+        world.mine(2);
+        lost.sync(&mut world);
+        lost.place(&mut world, send(&to, 1_000));
+    }
+    world.mine(1);
+    lost.sync(&mut world);
+    lost.place(&mut world, Action::Reattach);
+    world.mine(1);
+    // Its change lies beyond even the far keys, so it looks like one that has none.
+    let from = world.base.tip().height();
+    let item = lost.restored(&mut world, from).items().remove(0);
+    assert_eq!((item.kind, item.coin, item.fee), (Kind::Reattach, None, None));
+}
+
+#[test]
+fn coin_from_a_replayed_block_before_the_search_is_neither_counted_nor_spent() {
+    let (mut world, mut lost, mut other) = market();
+    let to = other.wallet.receive(false);
+    let mut late = lost.restored_unsynced(&world, world.base.tip().height() + 3);
+    // A replay shows the first payment's change, and only a search would show that it was spent.
+    for order in [send(&to.token_address, 1), send(&to.coin_address, 900_000)] {
+        lost.place(&mut world, order);
+        world.mine(1);
+        lost.sync(&mut world);
+    }
+    world.pay(&lost.wallet.receive(false).coin_script, 5_000, 0);
+    world.mine(1);
+    late.sync(&mut world);
+    let coin = late.balance(&world).coin;
+    assert_eq!((coin.total, coin.spendable), (Units(5_000), Units(5_000)));
+    let refusal = late.order(&mut world, send(&to.coin_address, 500_000));
+    assert!(matches!(refusal, Err(Error::InsufficientCoin { .. })), "{refusal:?}");
+    late.wallet.rescan(0);
+    assert_eq!(late.audit(&mut world), lost.audit(&mut world));
+}
+
+#[test]
+fn a_restore_from_a_height_to_come_counts_coin_from_the_tip_on() {
+    let (mut world, mut lost, _) = market();
+    let mut late = lost.restored(&mut world, u32::MAX);
+    world.pay(&lost.wallet.receive(false).coin_script, 5_000, 0);
+    world.mine(1);
+    late.sync(&mut world);
+    late.restart(&world);
+    assert_eq!(late.balance(&world).coin.total, Units(5_000));
 }
