@@ -214,8 +214,9 @@ or cancellation lost, or a key paid twice.
 | 6 | After a full disk, a history lacked a final sale for some seconds. That broke promise 5 | 7614ef4 |
 | 7 | A data folder that was copied before its wallet's first address, and put back later, skipped the search and gave a wrong base-coin total until a rescan | 0c638b8 |
 | 8 | A restore from a height by which the wallet had used over 40 keys of a chain did not know its later keys. It showed 0 KST for 955, and gave a payment of 1,000,000 as 4,999,686, since it took the change for another's. `gaps` named neither. A rescan mended both | 631f39c |
-| 9 | After a late restore the base-coin total counts coin that was spent before the height. It showed 4,999,652 for 999,338 as spendable, and signed a payment that no full node took. `gaps` says only that coin may be missing. A rescan mends it | Open at b09afa5 |
-| 10 | An offer that another copy of the wallet cancelled reads `cancelled` with the fee of its first transaction alone, such as 564 for 1,036, until the search reaches the cancellation. The manual promises an unknown amount | Open at b09afa5 |
+| 9 | After a late restore the base-coin total counts coin that was spent before the height. It showed 4,999,652 for 999,338 as spendable, and signed a payment that no full node took. `gaps` says only that coin may be missing. A rescan mends it | f82a2d3, but see 11 |
+| 10 | An offer that another copy of the wallet cancelled reads `cancelled` with the fee of its first transaction alone, such as 564 for 1,036, until the search reaches the cancellation. The manual promises an unknown amount | f82a2d3 |
+| 11 | After a late restore the base-coin total counts change on a far key that was made and spent *after* the height. It showed 4,959,512 for 959,198 as spendable, and signed a payment that no full node took. A rescan from the same height mends it | Open at f82a2d3 |
 
 At 0a1dc4f, 7 still happened if the wallet was made while the node was not synced, and the copy was taken before it first synced. The audit
 makes its wallets on synced nodes, so a short script checks that case. On 7fef983 the copy finds the deposit.
@@ -224,7 +225,7 @@ makes its wallets on synced nodes, so a short script checks that case. On 7fef98
 restores one had a wrong token total, and 48 items had wrong coin legs. A wallet that has made 45 token payments shows it, and one with 30 does not.
 
 On b09afa5, wallets of 45 and of 150 payments have the right tokens and amounts after a late restore. One that an older build had restored finds its
-tokens at its next start. Its coin is too high, 4,159,108 for 3,658,794, until the rescan that the changelog asks for. A reattachment that older coin
+tokens at its next start. Its coin was too high, 4,159,108 for 3,658,794, and on f82a2d3 is right with no command. A reattachment that older coin
 paid for has unknown amounts, where it had a fee of 0.
 
 9 is in the release too, and no rule read a late restore's coin total until a short script showed it. Pay tokens, pay coin from that change, restore
@@ -232,6 +233,13 @@ from a later height, and restart the node, or restore before it has synced. The 
 spender. Four of the 37 late restores in the last three runs had it on b09afa5, each too high by just such outputs, and by up to half a coin.
 
 10 lasts 6 ms on a quiet network. Under faults it touched 41 items, one of them for 67 s, and some in histories that gave no `incomplete_from`.
+
+On f82a2d3 the scripts for 9 show no older coin and sign nothing, and the one for 10 shows an unknown fee and then the right one.
+
+11 came from reading that fix. Make 45 token payments and note the height. Then pay away all tokens, pay coin from that change, restore from the
+height on a synced node, and restart it. The search watches no far key, so it passes both payments. The replay then shows the first one's change, and
+nothing searches again for its spender. With 30 payments the total is right. So it is if a token stays on a change key, which leads the search to the
+payment. That does not save a wallet that 5050cda restored: it knew neither payment, so f82a2d3 sees no cause to search again.
 
 Two clean runs prove little about a rare fault: 5 and 6 passed both runs of 557e1e6. Their causes are now drawn two to three times as often,
 and a short script that showed each on 557e1e6 passes on 0a1dc4f.
