@@ -7,7 +7,10 @@ from contextlib import redirect_stdout
 
 from kestrel_audit.judge.case import Case
 from kestrel_audit.judge.rules import RULES
-from kestrel_audit.judge.rules.amounts import late_restores_give_no_wrong_amounts
+from kestrel_audit.judge.rules.amounts import (
+    late_restores_give_no_wrong_amounts,
+    unsold_offers_have_their_amounts,
+)
 from kestrel_audit.judge.verdict import report
 from kestrel_audit.record import Event
 
@@ -286,6 +289,27 @@ class Rules(unittest.TestCase):
                 late_item(4, txid=txid, kind="receive", tokens=None, coin=str(coin), fee="0")(story)
                 checks = late_restores_give_no_wrong_amounts(Case(story.lines))
                 self.assertEqual(all(check.holds for check in checks), holds)
+
+    def test_the_fee_of_what_ended_an_offer_counts_once(self) -> None:
+        offer, payment = Story().items[2:4]
+        first, last = int(offer["fee"]), int(payment["fee"])
+        relisted = offer | {"id": 4, "tokens": None, "fee": str(last)}
+        relisted["offer"] = offer["offer"] | {"outpoint": payment["txid"] + ":0"}
+        others: list[tuple[dict[str, object], int]] = [
+            ({"txid": None}, first + last),
+            ({"state": "cancelled", "fee": "0"}, first + last),
+            ({"state": "cancelled"}, first),
+            ({"state": "final"}, first),
+            (relisted, first),
+        ]
+        for other, due in others:
+            for fee in (first, first + last):
+                with self.subTest(other=other, fee=fee):
+                    story = Story()
+                    item(3, state="cancelled", txid=payment["txid"], fee=str(fee))(story)
+                    story.item("last history", 4).update(other)
+                    checks = unsold_offers_have_their_amounts(Case(story.lines))
+                    self.assertEqual(all(check.holds for check in checks), fee == due)
 
     def test_every_rule_catches_its_forgeries(self) -> None:
         self.assertEqual(set(FORGERIES), {rule.__name__ for rule in RULES})

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from ...record import Json
-from ..case import Case, Purse, View
+from ..case import MINED, Case, Purse, View
 from ..rule import Check
 from ..truth import Move
 
@@ -54,7 +54,10 @@ def late_restores_give_no_wrong_amounts(case: Case) -> Iterator[Check]:
 
 
 def unsold_offers_have_their_amounts(case: Case) -> Iterator[Check]:
-    """An offer that is open or cancelled has its true lot and fees, or unknown ones."""
+    """An offer that is open or cancelled has its true lot and fees, or unknown ones.
+
+    The fee of the transaction that ended it counts once: here, or in that one's own item.
+    """
     for purse in case.purses:
         for view in purse.views:
             for item in view.items.values():
@@ -64,7 +67,9 @@ def unsold_offers_have_their_amounts(case: Case) -> Iterator[Check]:
                     continue
                 lot = listing.lots.get(int(offer["outpoint"].partition(":")[2]), 0)
                 ending = view.held.moves.get(item["txid"])
-                fees = listing.fee + (ending.fee if ending else 0)
+                fees = listing.fee
+                if ending and not _is_charged_elsewhere(view, item, ending):
+                    fees += ending.fee
                 holds = _has_tokens([item], -lot) and item["fee"] in (None, str(fees))
                 yield Check(holds, view.call, (purse.wallet.origin, lot, fees, item))
 
@@ -83,6 +88,22 @@ def _sum(items: list[Json], name: str) -> int | None:
 
 def _listing(view: View, item: Json) -> Move | None:
     return view.held.moves.get(item["offer"]["outpoint"].partition(":")[0])
+
+
+def _is_charged_elsewhere(view: View, item: Json, ending: Move) -> bool:
+    """A copy that knew of no offer may have given the lot's spender an item of its own.
+
+    The rules on coin legs judge the fee of a mined item, and the caller that of an offer.
+    """
+    for other in view.items.values():
+        if other["offer"]:
+            if _listing(view, other) is ending:
+                return True
+        elif other["txid"] == item["txid"] and (
+            other["state"] in MINED or other["fee"] == str(ending.fee)
+        ):
+            return True
+    return False
 
 
 def _has_tokens(items: list[Json], moved: int) -> bool:
