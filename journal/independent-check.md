@@ -177,7 +177,7 @@ Nobody could repeat the first two, so this one was written to be kept. Its 61 ru
 promises, and each fails on a forged record. New here are a new roster, an archive, a full node that restarts or hangs, sleeping providers,
 mobile lines, old backups and folders, late restores, and events held against the history.
 
-Each row has a new seed, 7 providers and 60 nodes, on 6 cores of a busy machine. From b716fef on, two runs shared those cores, and at b09afa5 three shared 22.
+Each row has a new seed, but for 146424, and 7 providers and 60 nodes, on 6 cores of a busy machine. From b716fef on, two runs shared those cores, and from b09afa5 on three shared 22.
 An arrow is an upgrade in the middle of the run. Kills include power cuts and those that end the run.
 
 | Commit | Calls | Kills | Orders acknowledged | Findings |
@@ -194,11 +194,14 @@ An arrow is an upgrade in the middle of the run. Kills include power cuts and th
 | 0a1dc4f | 222,921 | 678 | 1,873 | None |
 | 0a1dc4f | 216,526 | 685 | 1,778 | None |
 | 5050cda → 0a1dc4f, 30 nodes | 155,811 | 576 | 1,692 | None after the upgrade; 1 and 7 before it |
-| **b09afa5**, seed 146424 | 227,998 | 662 | 1,562 | 9, 10 |
-| **b09afa5**, seed 286863 | 234,614 | 677 | 1,854 | 9, 10 |
-| 5050cda → **b09afa5**, seed 3372 | 238,316 | 665 | 1,658 | 9, 10; before the upgrade also 1 and 5, and a late restore's wrong amounts (7fef983) |
+| b09afa5, seed 146424 | 227,998 | 662 | 1,562 | 9, 10 |
+| b09afa5, seed 286863 | 234,614 | 677 | 1,854 | 9, 10 |
+| 5050cda → b09afa5, seed 3372 | 238,316 | 665 | 1,658 | 9, 10; before the upgrade also 1 and 5, and a late restore's wrong amounts (7fef983) |
+| **f82a2d3**, seed 146424 | 224,874 | 658 | 1,716 | None, once a rule on offers' fees was corrected. 11 is still there |
+| **f82a2d3**, seed 327479 | 223,328 | 661 | 1,751 | The same, and it passed before the correction too |
+| 5050cda → **f82a2d3**, seed 299686 | 231,679 | 674 | 1,917 | Before the upgrade 1, 9, 10, and wrong amounts after a late restore and in an old folder. That folder kept its one wrong item for 29 s after it |
 
-Only the last three rows were judged by all 61 rules. One confirmed token balance was wrong: a provider's on 5050cda, in the last run, where 5 and 1 met.
+Only the last six rows were judged by all 61 rules. One confirmed token balance was wrong: a provider's on 5050cda, with seed 3372, where 5 and 1 met.
 That build's wrong signatures also kept two honest providers blamed after the upgrade. In no run was an invalid block confirmed, an acknowledged order
 or cancellation lost, or a key paid twice.
 
@@ -230,7 +233,7 @@ paid for has unknown amounts, where it had a fee of 0.
 
 9 is in the release too, and no rule read a late restore's coin total until a short script showed it. Pay tokens, pay coin from that change, restore
 from a later height, and restart the node, or restore before it has synced. The replay of token transactions shows the change, and no search shows its
-spender. Four of the 37 late restores in the last three runs had it on b09afa5, each too high by just such outputs, and by up to half a coin.
+spender. Four of the 37 late restores in the runs of b09afa5 had it, each too high by just such outputs, and by up to half a coin.
 
 10 lasts 6 ms on a quiet network. Under faults it touched 41 items, one of them for 67 s, and some in histories that gave no `incomplete_from`.
 
@@ -246,14 +249,15 @@ and a short script that showed each on 557e1e6 passes on 0a1dc4f.
 
 ### Rules that changed after they failed
 
-All four are looser than they were. A model that had not written them checked the first three.
+All five accept something that they refused. A model that had not written them checked the first three.
 
 | Rule | It now allows | Because |
 |---|---|---|
 | `wallets_always_open` | A 507 while that host's disk is full | It is a refusal, and no wrong answer |
 | `histories_add_up` | An unknown token leg in a restored wallet that reports gaps | The API allows null |
 | `wallet_coin_is_right` | A wrong total whose reply counts every honest provider as possibly unheard, unless the node too has been up for 55 s | The manual promises no more. One wallet, restarted every few seconds, was up to half a coin too high for 20 s |
-| `codes_are_those_of_the_manual` | For a 400 from `/v1/balances`, the four codes of its OpenAPI description, and no others | `docs/api.md` refers to that description, and does not itself list `too_many_addresses`. That one reply failed each of the last three runs |
+| `codes_are_those_of_the_manual` | For a 400 from `/v1/balances`, the four codes of its OpenAPI description, and no others | `docs/api.md` refers to that description, and does not itself list `too_many_addresses`. That one reply failed each run of b09afa5 |
+| `unsold_offers_have_their_amounts` | An offer without the fee of the transaction that ended it, if that has an item of its own. It then refuses that fee in the offer | It asked for one fee twice. Two old folders on seed 146424 spent a lot before they knew of its offer, and 5050cda left such items after late restores. It still finds 10 in that seed's record of b09afa5 |
 
 `final_transfers_are_listed` was left stricter than the manual, which since 7614ef4 excuses a history that gives `incomplete_from`.
 
@@ -271,15 +275,9 @@ The same review added rules for late restores, each coin leg and fee, unsold off
 documented codes, events' blocks, an order's sums, the number of quotes, the book's order and the terms of listed trades. Late restores now
 begin anywhere up to the tip, and owe all that other wallets do but their older coin and items.
 
-The tests in `late.rs` assert what they say, and so does the one in 0c638b8. The two on far keys fail without those keys, and one fails if a rescan
-derives none. They use 200 far keys and the other trading tests 20, which hides nothing from tests that were written for none. But all of the wallet's
-tests still pass with any one of these parts of 631f39c undone:
-
-- `FAR_KEYS` above 0.
-- Far keys for a wallet that an older build restored.
-- Far keys left out of the filters.
-- Filters read again once a far key is used.
-- Unknown amounts for a recovery whose inputs are unknown.
+The tests in `late.rs` assert what they say, and so does the one in 0c638b8. f82a2d3 weakened none, and gave the busy wallet the product's 10,000 far keys.
+Of 11 parts of 631f39c and f82a2d3 that were undone in turn, the tests in `late.rs` and `copies.rs` caught 10. They miss older coin being counted
+when a block ahead of the search spends it. Neither they nor the runs show 11.
 
 ### The product's tests, from 5050cda to ae7e177
 
