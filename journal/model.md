@@ -143,6 +143,10 @@ withdrawn. The other three, 1310083, 3027788 and 3085504, were the checker missi
 a partition. The last 100,000 were not run again after those two corrections, which only excuse; the two seeds were, and pass.
 [cross-check.md](cross-check.md#providers-that-come-back) has them, and what `--contested` found.
 
+Seed 9102475 left two nodes unsynced until a long blame would have lapsed. One provider signed the truth and withheld every block, and the other had
+been repaired. Parole needs there to be no current provider, so it never came. Extending it to a starved node would give proven liars their
+vote back. Instead such a node only fetches from them, since a bundle proves itself.
+
 **A wrong guess.** I expected the store's recovery to give most failures. It gave two. Nearly all were in who counts as
 current, and in what happens when the set of heard providers changes.
 

@@ -89,6 +89,8 @@ pub const FIRST_BLAME: Duration = secs(60);
 pub const LONGEST_BLAME: Duration = secs(3_600);
 /// With no current provider left, blame lapses this soon, because one may have been repaired.
 pub const PAROLE: Duration = secs(15);
+/// A node that has waited this long for a block asks blamed providers for it too.
+pub const STARVED_AFTER: Duration = secs(30);
 /// A node that can't get a block which most providers signed is unsynced after this long.
 pub const STALLED_AFTER: Duration = secs(10);
 /// Blocks between revalidations.

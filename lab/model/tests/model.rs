@@ -97,7 +97,8 @@ fn reports_of(mix: Mix, seeds: impl ParallelIterator<Item = u64>) -> Vec<Report>
 
 #[test]
 fn every_promise_holds_under_random_faults_and_every_node_recovers() {
-    let reports = reports_of(Mix::Broad, (0..SEEDS).into_par_iter());
+    // In the last, one provider withholds every block, and the other is repaired but still blamed.
+    let reports = reports_of(Mix::Broad, (0..SEEDS).into_par_iter().chain([9_102_475]));
     use Promise::{Balance, Conflict, Freshness, History, Recovery};
     for promise in [Balance, Freshness, Conflict, Recovery, History] {
         let checks: u64 =

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 
+use crate::check::watch::Watch;
 use crate::limits::{
     ASK_DIRECTLY, ASK_FOR_HEADER, FIRST_RETRY, KEPT_PROVIDERS, LONGEST_RETRY, SLOW_DIAL,
 };
@@ -127,21 +128,23 @@ impl Machine {
         }
     }
 
-    /// Visits a few providers at random, preferring those that have signed the most work.
+    /// Visits a few providers at random, preferring the unblamed that have signed the most work.
     pub(crate) fn call_on_providers(&mut self, count: usize, errand: Errand) {
         let engaged = |provider| {
             let mut open = self.dialled().filter(|(_, peer)| peer.provider() == Some(provider));
             open.any(|(_, peer)| peer.supplies() || peer.nonce.is_some())
         };
+        // The others may all be withholding, and a blamed one repaired. Its blocks prove themselves.
+        let is_starved = self.is_starved();
         let usable = self.roster.iter().filter(|(id, watch)| {
-            watch.blamed.is_none() && watch.is_heard(self.out.now) && !engaged(*id)
+            (is_starved || watch.blamed.is_none()) && watch.is_heard(self.out.now) && !engaged(*id)
         });
         let reach =
             |tip: &kestrel_chain::Chain| self.target.fork_point(tip).map(|fork| fork.height());
-        let mut ranked: Vec<_> =
-            usable.map(|(id, watch)| (watch.tip.as_ref().and_then(reach), id)).collect();
+        let rank = |watch: &Watch| (watch.blamed.is_none(), watch.tip.as_ref().and_then(reach));
+        let mut ranked: Vec<_> = usable.map(|(id, watch)| (rank(watch), id)).collect();
         ranked.shuffle(&mut self.out.rng);
-        ranked.sort_by_key(|(height, _)| std::cmp::Reverse(*height));
+        ranked.sort_by_key(|(rank, _)| std::cmp::Reverse(*rank));
         for (_, provider) in ranked.into_iter().take(count) {
             self.visit(Target::Provider(provider), errand);
         }

@@ -18,7 +18,9 @@ use kestrel_chain::{BlockId, Chain};
 pub(crate) use self::slices::Spread;
 use self::supplier::{Item, Request, Supplier};
 use super::peer::Kind;
-use crate::limits::{FAR_BEHIND_BLOCKS, FRESH_BLOCKS, MAX_STRIKES, POOL_BLOCKS, POOL_TIME};
+use crate::limits::{
+    FAR_BEHIND_BLOCKS, FRESH_BLOCKS, MAX_STRIKES, POOL_BLOCKS, POOL_TIME, STARVED_AFTER,
+};
 use crate::sync::tree::blocks_after;
 use crate::{Evidence, Job, Machine, Message, PeerId, Piece, Verdict};
 
@@ -168,6 +170,11 @@ impl Machine {
         let signed =
             self.roster.credible_tips(self.out.now).any(|tip| tip.contains(self.target.id()));
         self.downloads.starved_since.or((!signed).then_some(self.showing.last_block_at))
+    }
+
+    /// Whether nothing of the next block has come for long, from any peer.
+    pub(crate) fn is_starved(&self) -> bool {
+        self.downloads.starved_since.is_some_and(|since| self.out.now >= since + STARVED_AFTER)
     }
 
     pub(crate) fn on_holds(&mut self, id: PeerId, from: u32, to: BlockId) {
