@@ -127,7 +127,8 @@ The first four were not built. A wallet that was made here pays nothing for it u
 
 The next check found that a late restore's base coin could be too *high*: 4,999,652 for 999,338. A replay of blocks below the search's start showed
 token transactions and their change, and nothing showed the plain payments that had spent it. Such coin no longer counts. Starting the search
-lower by itself would find more, but could cost gigabytes that the trader had chosen not to spend.
+lower by itself would find more, but could cost gigabytes that the trader had chosen not to spend. The check after that found the same
+above the start, where the search had passed a transaction on far keys and a replay after a restart showed it. The search now goes back to such a block.
 
 ## Blocks that the wallet missed
 

@@ -70,6 +70,7 @@ impl Wallet {
             if !self.graph.holds(block, txid) {
                 let proof = detaches.then(|| SpendProof::new(block.height, bundle, &transaction));
                 let time = bundle.header().time;
+                self.search_again_from(block);
                 self.record(Record::Mined { block, time, txid, proof: proof.flatten() });
             }
         }

@@ -101,10 +101,15 @@ impl Position {
         self.trail = heights
             .filter_map(|height| Some(BlockId { height, hash: ledger.hash_at(height)? }))
             .collect();
-        for height in self.cursors.values_mut().chain([&mut self.scanned]) {
-            *height = fork.unwrap_or(u32::MAX).min(*height);
-        }
+        self.fall_back(fork.unwrap_or(u32::MAX));
         self.searched_from = self.searched_from.min(Some(self.scanned.saturating_add(1)));
+    }
+
+    /// Counts nothing above `last` as searched.
+    fn fall_back(&mut self, last: u32) {
+        for height in self.cursors.values_mut().chain([&mut self.scanned]) {
+            *height = last.min(*height);
+        }
     }
 
     /// Whether the search covers what happens to an output of this height. A replay also shows
@@ -137,6 +142,15 @@ impl Wallet {
         self.forget_all_matches();
         self.record(Record::Followed(self.position.clone()));
         self.reach_far();
+    }
+
+    /// A replay has shown a transaction that was not known in this block. If the search passed it for
+    /// being on far keys, it has also passed whatever spent its outputs.
+    pub(crate) fn search_again_from(&mut self, block: BlockId) {
+        if self.keys.far > 0 && self.position.covers(block.height) {
+            self.position.fall_back(block.height.saturating_sub(1));
+            self.forget_matches_from(block);
+        }
     }
 
     /// Whether there are blocks to search with `provider`. [`Wallet::conclude`] may bring more.

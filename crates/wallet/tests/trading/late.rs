@@ -261,3 +261,28 @@ fn a_restore_from_a_height_to_come_counts_coin_from_the_tip_on() {
     late.restart(&world);
     assert_eq!(late.balance(&world).coin.total, Units(5_000));
 }
+
+#[test]
+fn coin_that_a_replay_shows_in_a_searched_block_is_searched_for_again() {
+    let (mut world, mut lost, mut other, _) = busy();
+    let (from, to) = (world.base.tip().height() + 1, other.wallet.receive(false));
+    let mut late = lost.restored_unsynced(&world, from);
+    let before = lost.balance(&world).coin.total.0;
+    // Both pay only far keys, which no filter is read for. The second spends the first's change.
+    let all_tokens = Action::Send { to: to.token_address, amount: None };
+    for order in [all_tokens, send(&to.coin_address, before as u64 - 5_000)] {
+        lost.place(&mut world, order);
+        world.mine(1);
+        lost.sync(&mut world);
+    }
+    late.wallet.follow(&world.shown());
+    late.search(&world, HONEST, true);
+    late.wallet.conclude(&[HONEST], &[], &[HONEST], 0);
+    late.observe(&world, &world.shown());
+    late.wallet.follow(&world.shown());
+    assert_eq!(late.balance(&world).coin.total, Units(0));
+    late.save();
+    late.restart(&world);
+    late.sync(&mut world);
+    assert_eq!(late.balance(&world).coin.total, lost.balance(&world).coin.total);
+}
