@@ -147,6 +147,9 @@ Seed 9102475 left two nodes unsynced until a long blame would have lapsed. One p
 been repaired. Parole needs there to be no current provider, so it never came. Extending it to a starved node would give proven liars their
 vote back. Instead such a node only fetches from them, since a bundle proves itself.
 
+Seed 9140123 was the checker again. The only provider signed an invalid block and turned honest, and a third of a second later a relay carried its
+word across a partition. The promise counts both a word that still stands and one that is carried, but the checker did not count one that was both.
+
 **A wrong guess.** I expected the store's recovery to give most failures. It gave two. Nearly all were in who counts as
 current, and in what happens when the set of heard providers changes.
 

@@ -96,10 +96,12 @@ impl Roster {
     /// A host that changes sides passes on the last word of the backers that it has left.
     fn bring_backers_word(&mut self, from: u8, to: u8, at: Millis) {
         for (index, (provider, _)) in self.providers.iter().enumerate() {
-            if provider.side == from && backs_invalid_blocks(provider) {
+            let backs = provider.side == from && backs_invalid_blocks(provider);
+            let lingers = self.backing_until.get(&(index, from)).copied();
+            if let Some(stands) = backs.then_some(Millis::MAX).or(lingers).filter(|end| *end > at) {
                 // That word is only of the blocks that there are so far.
                 let until = self.backing_until.entry((index, to)).or_default();
-                *until = (at + ONSET_MS).max(*until);
+                *until = (at + ONSET_MS).min(stands).max(*until);
             }
         }
     }

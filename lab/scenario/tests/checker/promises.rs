@@ -333,6 +333,22 @@ fn a_node_that_changes_sides_brings_the_word_of_the_backers_that_it_left() {
 }
 
 #[test]
+fn a_node_brings_the_word_of_a_backer_that_has_turned_honest_only_while_it_stands() {
+    let shown = |crossed_at, mined_at| {
+        let apart = Stage::of(2, Mode::Real).node(Partition { side: 1 });
+        let retracted = apart.liars(1, Lie::InvalidBlocks).at(5.0).providers(1, Honest {});
+        let go = Action::Host(Host::Node(1), Partition { side: 1 });
+        let crossed = retracted.at(crossed_at).step(go, None).at(mined_at);
+        crossed.mine_with(TIP, ('x', 101), |block| block.valid = false).shows(('x', 101))
+    };
+    shown(6.0, 6.9).passes();
+    shown(6.0, 7.1).breaks(Conflict, "invalid block");
+    shown(24.5, 24.9).passes();
+    shown(24.5, 25.1).breaks(Conflict, "invalid block");
+    shown(25.1, 25.2).breaks(Conflict, "invalid block");
+}
+
+#[test]
 fn a_node_that_changes_sides_brings_only_what_it_could_have_heard() {
     let synced = |left_side, at| {
         let go = |side| Action::Host(Host::Node(1), Partition { side });
