@@ -197,11 +197,14 @@ An arrow is an upgrade in the middle of the run. Kills include power cuts and th
 | b09afa5, seed 146424 | 227,998 | 662 | 1,562 | 9, 10 |
 | b09afa5, seed 286863 | 234,614 | 677 | 1,854 | 9, 10 |
 | 5050cda → b09afa5, seed 3372 | 238,316 | 665 | 1,658 | 9, 10; before the upgrade also 1 and 5, and a late restore's wrong amounts (7fef983) |
-| **f82a2d3**, seed 146424 | 224,874 | 658 | 1,716 | None, once a rule on offers' fees was corrected. 11 is still there |
-| **f82a2d3**, seed 327479 | 223,328 | 661 | 1,751 | The same, and it passed before the correction too |
-| 5050cda → **f82a2d3**, seed 299686 | 231,679 | 674 | 1,917 | Before the upgrade 1, 9, 10, and wrong amounts after a late restore and in an old folder. That folder kept its one wrong item for 29 s after it |
+| f82a2d3, seed 146424 | 224,874 | 658 | 1,716 | None, once a rule on offers' fees was corrected. 11 is still there |
+| f82a2d3, seed 327479 | 223,328 | 661 | 1,751 | The same, and it passed before the correction too |
+| 5050cda → f82a2d3, seed 299686 | 231,679 | 674 | 1,917 | Before the upgrade 1, 9, 10, and wrong amounts after a late restore and in an old folder. That folder kept its one wrong item for 29 s after it |
+| **d3857e7**, seed 900060 | 229,367 | 659 | 1,958 | None |
+| **d3857e7**, seed 727664 | 221,153 | 664 | 1,777 | Failed two rules: 12, and a cancelled offer (below) |
+| **d3857e7**, seed 341289 | 217,552 | 632 | 1,783 | None |
 
-Only the last six rows were judged by all 61 rules. One confirmed token balance was wrong: a provider's on 5050cda, with seed 3372, where 5 and 1 met.
+Only the last nine rows were judged by all 61 rules. One confirmed token balance was wrong: a provider's on 5050cda, with seed 3372, where 5 and 1 met.
 That build's wrong signatures also kept two honest providers blamed after the upgrade. In no run was an invalid block confirmed, an acknowledged order
 or cancellation lost, or a key paid twice.
 
@@ -219,7 +222,8 @@ or cancellation lost, or a key paid twice.
 | 8 | A restore from a height by which the wallet had used over 40 keys of a chain did not know its later keys. It showed 0 KST for 955, and gave a payment of 1,000,000 as 4,999,686, since it took the change for another's. `gaps` named neither. A rescan mended both | 631f39c |
 | 9 | After a late restore the base-coin total counts coin that was spent before the height. It showed 4,999,652 for 999,338 as spendable, and signed a payment that no full node took. `gaps` says only that coin may be missing. A rescan mends it | f82a2d3, but see 11 |
 | 10 | An offer that another copy of the wallet cancelled reads `cancelled` with the fee of its first transaction alone, such as 564 for 1,036, until the search reaches the cancellation. The manual promises an unknown amount | f82a2d3 |
-| 11 | After a late restore the base-coin total counts change on a far key that was made and spent *after* the height. It showed 4,959,512 for 959,198 as spendable, and signed a payment that no full node took. A rescan from the same height mends it | Open at f82a2d3 |
+| 11 | After a late restore the base-coin total counts change on a far key that was made and spent *after* the height. It showed 4,959,512 for 959,198 as spendable, and signed a payment that no full node took. A rescan from the same height mends it | db7a9db, but not for a wallet that already shows it |
+| 12 | While a node caught up and one of its tables was damaged under it, one call for the history waited 1 s and got 503 `unsynced`. The API promises the history while unsynced. The next call, 0.15 s later, got it | Open; cause not traced |
 
 At 0a1dc4f, 7 still happened if the wallet was made while the node was not synced, and the copy was taken before it first synced. The audit
 makes its wallets on synced nodes, so a short script checks that case. On 7fef983 the copy finds the deposit.
@@ -244,12 +248,20 @@ height on a synced node, and restart it. The search watches no far key, so it pa
 nothing searches again for its spender. With 30 payments the total is right. So it is if a token stays on a change key, which leads the search to the
 payment. That does not save a wallet that 5050cda restored: it knew neither payment, so f82a2d3 sees no cause to search again.
 
+On d3857e7 the total is right after the restart and the payment is refused, also if 5050cda made the restore. But if 5050cda or f82a2d3 also did the restart,
+the wallet has recorded the first payment, and nothing prompts a search. It stays too high, and signs, until a rescan. The changelog does not ask for one.
+
+Seed 727664 also failed `failed_items_moved_nothing`, in 928 checks. In the six that were read, an old folder paid 209 KST from a lot of 247 before it knew of
+the lot's offer. The payment has a right item of its own, and the offer reads `cancelled` by that transaction. The rule takes every cancellation to move
+no tokens, so it is probably too narrow. It is unchanged, and the run stands as failed.
+
 Two clean runs prove little about a rare fault: 5 and 6 passed both runs of 557e1e6. Their causes are now drawn two to three times as often,
 and a short script that showed each on 557e1e6 passes on 0a1dc4f.
 
 ### Rules that changed after they failed
 
-All five accept something that they refused. A model that had not written them checked the first three.
+All five accept something that they refused. A model that had not written them checked the first three. One also read the change to
+`unsold_offers_have_their_amounts`, and found that it requires the fee exactly once.
 
 | Rule | It now allows | Because |
 |---|---|---|
@@ -277,7 +289,7 @@ begin anywhere up to the tip, and owe all that other wallets do but their older 
 
 The tests in `late.rs` assert what they say, and so does the one in 0c638b8. f82a2d3 weakened none, and gave the busy wallet the product's 10,000 far keys.
 Of 11 parts of 631f39c and f82a2d3 that were undone in turn, the tests in `late.rs` and `copies.rs` caught 10. They miss older coin being counted
-when a block ahead of the search spends it. Neither they nor the runs show 11.
+when a block ahead of the search spends it. Neither they nor the runs showed 11, which has a test since db7a9db.
 
 ### The product's tests, from 5050cda to ae7e177
 
@@ -289,6 +301,17 @@ None lost an assertion, but for two that went with the code that they tested. No
 | 6ec553b bounds the ration's wait at 6 to 15 s, not 30 to 90 | Sound: the product's limit changed, and new tests pin it |
 | 7cd126c has 1,500 transfers a block in one damage test, not 8,000 | A smaller workload for a test that passed. A new sweep covers more |
 | 27babef, 8fd3c8c, `no-good-relay`, the hashing sweeps, the wallet's copies and the token check | Stricter |
+
+### The lab's checker, at d3857e7
+
+`kestrel lab faults --seed 9140123` failed promise 3, and the checker was wrong. The only provider signed an invalid branch at 46.9 s and turned honest at 50.9 s.
+Relays crossed at 51.3 s, before its next statement. Node 2 got the signed branch from them, could not dial the provider, and confirmed at 61.3 s, within
+the promise's 20 s. Its trace is the same before and after the change.
+
+The new check still refuses a word that has lapsed, that a leaf or a stopped node carries, or that honest providers outnumber. A second crossing does not prolong it.
+**It is looser than the promise in one case**, which the old check refused. A backer leaves side 1 for side 0 and turns honest at 3 s. Its word stands
+on side 1 for 55 s, and a relay brings it to side 0 at 40 s. That excuses an invalid block of 35 s for a node that has heard the provider be honest for over 20 s.
+Carrying no such word to the provider's own side closes the case, and passes the checker's tests.
 
 ### What it does not cover
 
