@@ -97,7 +97,9 @@ impl Roster {
     fn bring_backers_word(&mut self, from: u8, to: u8, at: Millis) {
         for (index, (provider, _)) in self.providers.iter().enumerate() {
             let backs = provider.side == from && backs_invalid_blocks(provider);
-            let lingers = self.backing_until.get(&(index, from)).copied();
+            // Where the provider is itself, its own later word has replaced that.
+            let lingers =
+                self.backing_until.get(&(index, from)).copied().filter(|_| provider.side != to);
             if let Some(stands) = backs.then_some(Millis::MAX).or(lingers).filter(|end| *end > at) {
                 // That word is only of the blocks that there are so far.
                 let until = self.backing_until.entry((index, to)).or_default();

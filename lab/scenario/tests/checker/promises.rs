@@ -504,3 +504,25 @@ fn a_provider_is_blamed_only_after_a_lie_that_leaves_proof() {
         stage.breaks(Scenario, "no such lie");
     }
 }
+
+#[test]
+fn a_carried_word_does_not_count_where_its_signer_has_long_been_honest() {
+    let provider = |index, event| Action::Host(Host::Provider(index), event);
+    let relay = |side| Action::Host(Host::Node(1), Partition { side });
+    let steps =
+        [provider(1, Kill {}), provider(2, Kill {}), relay(1), provider(0, Partition { side: 1 })];
+    let apart = steps.into_iter().fold(Stage::of(2, Mode::Real), |stage, it| stage.step(it, None));
+    let back = apart
+        .at(1.0)
+        .liars(1, Lie::InvalidBlocks)
+        .at(2.0)
+        .step(provider(0, Partition { side: 0 }), None);
+    let honest = back.at(3.0).step(provider(0, Honest {}), None);
+    let mined = honest.at(35.0).mine_with(TIP, ('x', 101), |block| block.valid = false);
+    mined
+        .at(40.0)
+        .step(relay(0), None)
+        .at(41.0)
+        .shows(('x', 101))
+        .breaks(Conflict, "invalid block");
+}
