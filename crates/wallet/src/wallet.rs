@@ -111,13 +111,12 @@ impl Wallet {
         wallet.derive();
         let far = wallet.keys.far;
         wallet.reach_far_if_restored();
-        let keys = wallet.keys.count();
         wallet.reread_all();
         if let Some(from) = wallet.position.searched_from
             && wallet.keys.far > far
-            && wallet.keys.count() > keys
+            && from > network.genesis_height
         {
-            // It was searched without far keys, and so for none of the coin that has turned up on them.
+            // It was searched without far keys, so it may hold coin whose spending it never looked for.
             wallet.rescan(from);
         }
         wallet.graph.bury();

@@ -143,6 +143,17 @@ impl Purse {
         result
     }
 
+    /// The same for an answer that needs no ledger, and so is given even if that one proves damaged.
+    pub(crate) async fn recall<T: Send + 'static>(
+        &self,
+        read: impl Fn(&Wallet) -> Result<T, Error> + Copy + Send + 'static,
+    ) -> Result<T, Error> {
+        match self.serve(move |wallet, _| read(wallet)).await {
+            Err(Error::Unsynced) => self.with_file(move |_, file| read(file.saved()?)).await,
+            result => result,
+        }
+    }
+
     /// Runs `work` on the ledger that the node shows, and has any damage that it meets repaired.
     pub(crate) fn with_ledger<T>(&self, work: impl FnOnce(&Shown<'_>) -> T) -> T {
         let (handle, view) = (&self.0.handle, self.0.handle.view());

@@ -135,7 +135,7 @@ async fn bump(desk: Desk, id: Id, Body(body): Body<Options>) -> Reply<Outcome> {
     responses((status = OK, body = Activity), Refusal))]
 async fn item(State(purse): State<Purse>, id: Id) -> Reply<Activity> {
     let Path(id) = id.map_err(bad_request)?;
-    purse.reply(move |wallet, _| wallet.activity(id)).await
+    Ok(Json(purse.recall(move |wallet| wallet.activity(id)).await?))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -160,13 +160,13 @@ async fn history(
 ) -> Reply<History> {
     let Query(Page { before, limit, open }) = page.map_err(bad_request)?;
     let limit = limit.unwrap_or(HISTORY_PAGE).clamp(1, LONGEST_HISTORY_PAGE);
-    purse.reply(move |wallet, _| Ok(wallet.history(before, limit, open))).await
+    Ok(Json(purse.recall(move |wallet| Ok(wallet.history(before, limit, open))).await?))
 }
 
 /// The whole history at one block, oldest first, in whole tokens and coins.
 #[utoipa::path(get, path = "/v1/wallet/history.csv", tag = "wallet", security(("token" = [])),
     responses((status = OK, body = String, content_type = "text/csv"), Refusal))]
 async fn history_csv(State(purse): State<Purse>) -> Result<Response, ApiError> {
-    let Json(csv) = purse.reply(|wallet, _| Ok(wallet.csv())).await?;
+    let csv = purse.recall(|wallet| Ok(wallet.csv())).await?;
     Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], csv).into_response())
 }

@@ -134,6 +134,12 @@ impl WalletFile {
         result
     }
 
+    /// The wallet as it is saved. This needs no ledger, so it answers while that one is damaged.
+    pub fn saved(&mut self) -> Result<&Wallet, Error> {
+        self.wallet()?;
+        self.save().map(|wallet| &*wallet)
+    }
+
     pub fn lock(&mut self) {
         self.signer = None;
         self.wallet.iter_mut().for_each(Wallet::lock);
