@@ -11,6 +11,7 @@ from kestrel_audit.judge.rules.amounts import (
     late_restores_give_no_wrong_amounts,
     unsold_offers_have_their_amounts,
 )
+from kestrel_audit.judge.rules.history import failed_items_moved_nothing
 from kestrel_audit.judge.verdict import report
 from kestrel_audit.record import Event
 
@@ -310,6 +311,37 @@ class Rules(unittest.TestCase):
                     story.item("last history", 4).update(other)
                     checks = unsold_offers_have_their_amounts(Case(story.lines))
                     self.assertEqual(all(check.holds for check in checks), fee == due)
+
+    def test_a_payment_from_a_lot_cancels_its_offer_only_beside_its_own_item(self) -> None:
+        receipt, payment, offer, purchase = Story().items[:4]
+        lot = offer["offer"] | {"outpoint": receipt["txid"] + ":0"}
+
+        def gain_tokens(story: Story) -> None:
+            item(2, txid=purchase["txid"], tokens=None)(story)
+            item(3, txid=purchase["txid"], offer=lot | {"outpoint": receipt["txid"] + ":1"})(story)
+            lose(4)(story)
+
+        changes: list[tuple[Forgery, bool]] = [
+            (item(2), True),
+            (item(2, tokens=None), True),
+            (lose(2), False),
+            (item(2, tokens="-39"), False),
+            (item(2, state="pending"), False),
+            (item(2, state="cancelled"), False),
+            (item(2, kind="sell"), False),
+            (item(2, txid=purchase["txid"]), False),
+            (item(4, **(payment | {"id": 4})), False),
+            (item(3, offer=None), False),
+            (item(3, offer=offer["offer"]), False),
+            (gain_tokens, False),
+        ]
+        for number, (change, holds) in enumerate(changes):
+            with self.subTest(change=number):
+                story = Story()
+                item(3, state="cancelled", txid=payment["txid"], offer=lot)(story)
+                change(story)
+                checks = failed_items_moved_nothing(Case(story.lines))
+                self.assertEqual(all(check.holds for check in checks), holds)
 
     def test_every_rule_catches_its_forgeries(self) -> None:
         self.assertEqual(set(FORGERIES), {rule.__name__ for rule in RULES})

@@ -74,7 +74,10 @@ def final_items_stay(case: Case) -> Iterator[Check]:
 
 
 def failed_items_moved_nothing(case: Case) -> Iterator[Check]:
-    """The transaction of a conflicted item is not mined, and a cancellation moves no tokens."""
+    """The transaction of a conflicted item is not mined, and a cancellation moves no tokens.
+
+    A payment from an offer's lot also cancels the offer. That payment must have its own item.
+    """
     for _, view in _views(case):
         mined = view.by_txid()
         for item in view.items.values():
@@ -82,7 +85,22 @@ def failed_items_moved_nothing(case: Case) -> Iterator[Check]:
             if item["state"] == "conflicted":
                 yield Check(not move or item["txid"] in mined, view.call, item)
             elif item["state"] == "cancelled" and move:
-                yield Check(not move.tokens, view.call, item)
+                yield Check(not move.tokens or _is_paid_from(case, view, item), view.call, item)
+
+
+def _is_paid_from(case: Case, view: View, item: Json) -> bool:
+    """The item's transaction spent its lot, and is listed as a payment of that or unknown size."""
+    if not item["offer"]:
+        return False
+    txid, vout = item["offer"]["outpoint"].split(":")
+    spent = [spend.outpoint for spend in case.truth.txs[unshown(item["txid"])].inputs]
+    moved = view.held.moves[item["txid"]].tokens
+    listed = [(other["kind"], other["tokens"]) for other in view.by_txid().get(item["txid"], [])]
+    return (
+        (unshown(txid), int(vout)) in spent
+        and moved < 0
+        and listed in ([("send", str(moved))], [("send", None)])
+    )
 
 
 def open_offers_are_in_the_ledger(case: Case) -> Iterator[Check]:
