@@ -177,7 +177,7 @@ Nobody could repeat the first two, so this one was written to be kept. Its 61 ru
 promises, and each fails on a forged record. New here are a new roster, an archive, a full node that restarts or hangs, sleeping providers,
 mobile lines, old backups and folders, late restores, and events held against the history.
 
-Each row has a new seed, but for 146424, and 7 providers and 60 nodes, on 6 cores of a busy machine. From b716fef on, two runs shared those cores, and from b09afa5 on three shared 22.
+Each row has a new seed, but for 146424 and 727664, and 7 providers and 60 nodes, on 6 cores of a busy machine. From b716fef on, two runs shared those cores, and from b09afa5 on three shared 22.
 An arrow is an upgrade in the middle of the run. Kills include power cuts and those that end the run.
 
 | Commit | Calls | Kills | Orders acknowledged | Findings |
@@ -200,11 +200,14 @@ An arrow is an upgrade in the middle of the run. Kills include power cuts and th
 | f82a2d3, seed 146424 | 224,874 | 658 | 1,716 | None, once a rule on offers' fees was corrected. 11 is still there |
 | f82a2d3, seed 327479 | 223,328 | 661 | 1,751 | The same, and it passed before the correction too |
 | 5050cda → f82a2d3, seed 299686 | 231,679 | 674 | 1,917 | Before the upgrade 1, 9, 10, and wrong amounts after a late restore and in an old folder. That folder kept its one wrong item for 29 s after it |
-| **d3857e7**, seed 900060 | 229,367 | 659 | 1,958 | None |
-| **d3857e7**, seed 727664 | 221,153 | 664 | 1,777 | Failed two rules: 12, and a cancelled offer (below) |
-| **d3857e7**, seed 341289 | 217,552 | 632 | 1,783 | None |
+| d3857e7, seed 900060 | 229,367 | 659 | 1,958 | None |
+| d3857e7, seed 727664 | 221,153 | 664 | 1,777 | Failed two rules: 12, and a cancelled offer (below) |
+| d3857e7, seed 341289 | 217,552 | 632 | 1,783 | None |
+| **9a6e0f0**, seed 727664 | 226,736 | 686 | 1,920 | None |
+| **9a6e0f0**, seed 176074 | 230,492 | 690 | 1,903 | None |
+| **9a6e0f0**, seed 704275 | 236,457 | 687 | 1,759 | None |
 
-Only the last nine rows were judged by all 61 rules. One confirmed token balance was wrong: a provider's on 5050cda, with seed 3372, where 5 and 1 met.
+Only the last twelve rows were judged by all 61 rules. One confirmed token balance was wrong: a provider's on 5050cda, with seed 3372, where 5 and 1 met.
 That build's wrong signatures also kept two honest providers blamed after the upgrade. In no run was an invalid block confirmed, an acknowledged order
 or cancellation lost, or a key paid twice.
 
@@ -222,8 +225,8 @@ or cancellation lost, or a key paid twice.
 | 8 | A restore from a height by which the wallet had used over 40 keys of a chain did not know its later keys. It showed 0 KST for 955, and gave a payment of 1,000,000 as 4,999,686, since it took the change for another's. `gaps` named neither. A rescan mended both | 631f39c |
 | 9 | After a late restore the base-coin total counts coin that was spent before the height. It showed 4,999,652 for 999,338 as spendable, and signed a payment that no full node took. `gaps` says only that coin may be missing. A rescan mends it | f82a2d3, but see 11 |
 | 10 | An offer that another copy of the wallet cancelled reads `cancelled` with the fee of its first transaction alone, such as 564 for 1,036, until the search reaches the cancellation. The manual promises an unknown amount | f82a2d3 |
-| 11 | After a late restore the base-coin total counts change on a far key that was made and spent *after* the height. It showed 4,959,512 for 959,198 as spendable, and signed a payment that no full node took. A rescan from the same height mends it | db7a9db, but not for a wallet that already shows it |
-| 12 | While a node caught up and one of its tables was damaged under it, one call for the history waited 1 s and got 503 `unsynced`. The API promises the history while unsynced. The next call, 0.15 s later, got it | Open; cause not traced |
+| 11 | After a late restore the base-coin total counts change on a far key that was made and spent *after* the height. It showed 4,959,512 for 959,198 as spendable, and signed a payment that no full node took. A rescan from the same height mends it | db7a9db and 9a6e0f0, but see below |
+| 12 | While a node caught up and one of its tables was damaged under it, one call for the history waited 1 s and got 503 `unsynced`. The API promises the history while unsynced. The next call, 0.15 s later, got it | 9a6e0f0 |
 
 At 0a1dc4f, 7 still happened if the wallet was made while the node was not synced, and the copy was taken before it first synced. The audit
 makes its wallets on synced nodes, so a short script checks that case. On 7fef983 the copy finds the deposit.
@@ -248,20 +251,24 @@ height on a synced node, and restart it. The search watches no far key, so it pa
 nothing searches again for its spender. With 30 payments the total is right. So it is if a token stays on a change key, which leads the search to the
 payment. That does not save a wallet that 5050cda restored: it knew neither payment, so f82a2d3 sees no cause to search again.
 
-On d3857e7 the total is right after the restart and the payment is refused, also if 5050cda made the restore. But if 5050cda or f82a2d3 also did the restart,
-the wallet has recorded the first payment, and nothing prompts a search. It stays too high, and signs, until a rescan. The changelog does not ask for one.
+On d3857e7 the total is right after the restart and the payment is refused, unless an older build also did the restart. 9a6e0f0 mends that too for 5050cda,
+the release. **It does not mend a wallet that already has its far keys:** one that f82a2d3 restored and restarted, or that d3857e7 opened after 5050cda
+had done both. Such a wallet stays too high, and signs, until a rescan. Neither build was released.
 
-Seed 727664 also failed `failed_items_moved_nothing`, in 928 checks. In the six that were read, an old folder paid 209 KST from a lot of 247 before it knew of
-the lot's offer. The payment has a right item of its own, and the offer reads `cancelled` by that transaction. The rule takes every cancellation to move
-no tokens, so it is probably too narrow. It is unchanged, and the run stands as failed.
+12 comes when the call itself meets the damage. A short script overwrites a running node's tables, orders a rescan and polls the history. In each of 8 runs
+d3857e7 refused one call for the history, an item or the CSV. In 8 runs 9a6e0f0 refused none, and its items stayed the same. No test in the repository covers it.
+
+On d3857e7, seed 727664 also failed `failed_items_moved_nothing`, in 928 checks. All are of two offers whose lots an old folder spent in payments before it knew
+of them. Each offer reads `cancelled`, and each payment has its own item, with the right amount or, in 22 checks during a restore, an unknown one.
+The rule was too narrow. With it corrected, that record fails only by 12.
 
 Two clean runs prove little about a rare fault: 5 and 6 passed both runs of 557e1e6. Their causes are now drawn two to three times as often,
 and a short script that showed each on 557e1e6 passes on 0a1dc4f.
 
 ### Rules that changed after they failed
 
-All five accept something that they refused. A model that had not written them checked the first three. One also read the change to
-`unsold_offers_have_their_amounts`, and found that it requires the fee exactly once.
+All six accept something that they refused. A model that had not written them checked the first three. One also read the change to
+`unsold_offers_have_their_amounts`, and found that it requires the fee exactly once. The change to `failed_items_moved_nothing` awaits such a reading.
 
 | Rule | It now allows | Because |
 |---|---|---|
@@ -270,6 +277,7 @@ All five accept something that they refused. A model that had not written them c
 | `wallet_coin_is_right` | A wrong total whose reply counts every honest provider as possibly unheard, unless the node too has been up for 55 s | The manual promises no more. One wallet, restarted every few seconds, was up to half a coin too high for 20 s |
 | `codes_are_those_of_the_manual` | For a 400 from `/v1/balances`, the four codes of its OpenAPI description, and no others | `docs/api.md` refers to that description, and does not itself list `too_many_addresses`. That one reply failed each run of b09afa5 |
 | `unsold_offers_have_their_amounts` | An offer without the fee of the transaction that ended it, if that has an item of its own. It then refuses that fee in the offer | It asked for one fee twice. Two old folders on seed 146424 spent a lot before they knew of its offer, and 5050cda left such items after late restores. It still finds 10 in that seed's record of b09afa5 |
+| `failed_items_moved_nothing` | A cancelled offer whose lot was spent by a payment, if that is listed once as a mined `send` of the right or an unknown amount | The manual says so since 9a6e0f0 |
 
 `final_transfers_are_listed` was left stricter than the manual, which since 7614ef4 excuses a history that gives `incomplete_from`.
 
@@ -309,9 +317,9 @@ Relays crossed at 51.3 s, before its next statement. Node 2 got the signed branc
 the promise's 20 s. Its trace is the same before and after the change.
 
 The new check still refuses a word that has lapsed, that a leaf or a stopped node carries, or that honest providers outnumber. A second crossing does not prolong it.
-**It is looser than the promise in one case**, which the old check refused. A backer leaves side 1 for side 0 and turns honest at 3 s. Its word stands
-on side 1 for 55 s, and a relay brings it to side 0 at 40 s. That excuses an invalid block of 35 s for a node that has heard the provider be honest for over 20 s.
-Carrying no such word to the provider's own side closes the case, and passes the checker's tests.
+It was looser than the promise in one case, which the old check refused. A backer leaves side 1 for side 0 and turns honest at 3 s. Its word stands
+on side 1 for 55 s, and a relay brings it to side 0 at 40 s. That excused an invalid block of 35 s for a node that has heard the provider be honest for over 20 s.
+6a0c3a9 closes the case: its test fails without the change, and seed 9140123 still passes.
 
 ### What it does not cover
 
