@@ -26,6 +26,9 @@ Both of the last two also check a row's page whenever the row is not the one sou
 We expected the small sums to cost next to nothing. They were no better with full blocks, perhaps because new tables come often and each
 needs its sums made. So we kept the simpler one. It makes the whole check and replay about a third slower, with full blocks and with mean ones.
 
+Among 2,000 real nodes, with the two commits taking turns on an idle machine, the p99 of `reorg-storm-full` was 5.63, 5.66 and 6.10 s before (557e1e6) and
+6.04, 6.05 and 6.21 s after (7fef983). The ranges overlap, but it now misses its 6 s more often than not. `full-block` had a median of 2.17 s on both.
+
 A release snapshot's sums are BLAKE3, which is too slow to repeat. So a page that has passed gets a 32-bit XXH3 in memory, about 230 KB
 for 2,000,000 outputs, and later reads compare that.
 

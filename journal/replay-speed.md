@@ -2,7 +2,7 @@
 
 The targets: on one core, checking and applying full blocks takes at most 1.5 times as long as hashing their txids
 and trees with `sha2`; and eight cores are four times as fast as one. **The first is missed, at 4 to 5.** The second
-is met in two runs of three. Current figures are in `docs/performance.md`.
+is met narrowly, and some runs have missed it. Current figures are in `docs/performance.md`.
 
 `kestrel lab bench replay` drives the node's own worker and store, on a real folder, from a peer's bytes to the
 last block's balances, which it checks against the reference validator. Figures here are nanoseconds for each
