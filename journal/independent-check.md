@@ -268,7 +268,8 @@ and a short script that showed each on 557e1e6 passes on 0a1dc4f.
 ### Rules that changed after they failed
 
 All six accept something that they refused. A model that had not written them checked the first three. One also read the change to
-`unsold_offers_have_their_amounts`, and found that it requires the fee exactly once. The change to `failed_items_moved_nothing` awaits such a reading.
+`unsold_offers_have_their_amounts`, and found that it requires the fee exactly once. Another read the change to `failed_items_moved_nothing`, and found that it
+excuses only a payment that spent the lot and has its own item.
 
 | Rule | It now allows | Because |
 |---|---|---|

@@ -28,6 +28,7 @@ needs its sums made. So we kept the simpler one. It makes the whole check and re
 
 Among 2,000 real nodes, with the two commits taking turns on an idle machine, the p99 of `reorg-storm-full` was 5.63, 5.66 and 6.10 s before (557e1e6) and
 6.04, 6.05 and 6.21 s after (7fef983). The ranges overlap, but it now misses its 6 s more often than not. `full-block` had a median of 2.17 s on both.
+Three runs of it at 3.0 to 3.2 s looked like a regression, but taking turns on that same machine later gave 2.08 to 2.18 s before and 2.11 to 2.21 s after.
 
 A release snapshot's sums are BLAKE3, which is too slow to repeat. So a page that has passed gets a 32-bit XXH3 in memory, about 230 KB
 for 2,000,000 outputs, and later reads compare that.

@@ -108,7 +108,8 @@ reorganisation now keeps a machine busy for about 85 ms a node and a full block 
   Nor can they refute them. A fair comparison needs about 5 nodes to a core.
 - It never showed **nodes falling back on providers when their relays are short of CPU**. In `reorg-storm-full` a
   provider sent 190 copies of one block, against a limit of 20. With 50,000 nodes at 158 to a core it was 444, but
-  that may be a liar's: the five that served bad contents sent four times the bytes of an honest provider. Not fixed.
+  that may be a liar's: the five that served bad contents sent four times the bytes of an honest provider. After the
+  [work on catch-up](catch-up.md), the same scenario had 14.4 with 3,500 nodes on one machine, at 109 to a core. It has not been repeated on many.
 - It has no TCP. The real machines did, with BBR, but with packets of up to 60,000 bytes, which hides slow start.
 - It was right about the day-old release storm. With 300 real nodes on one machine, p99 was within 3% of the model's on each of three seeds.
 
