@@ -112,7 +112,7 @@ Found by reading, each with a test:
 
 Each swap uses new keys, and a restore found them by following its transactions with a lookahead of 40. We had written that the KST balance
 never depends on the search. The independent check restored a wallet of 45 payments from too late a height, and got 0 for 955. A payment of
-1,000,000 read as 4,999,686, since its change went to an unknown key. Liars that hid everything did the same to a restore from the genesis.
+1,000,000 read as 4,999,686, since its change went to an unknown key. Liars that hid everything could do the same to a restore from the genesis.
 Earlier tests stayed under 40 keys or searched from the start, and the audit played late restores without judging them.
 
 | Option | Verdict |
