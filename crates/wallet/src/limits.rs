@@ -12,7 +12,7 @@ pub(crate) const GAP: u32 = 20;
 /// Keys watched past the last paid one. More than the gap, since a reorganisation can undo a payment.
 pub(crate) const LOOKAHEAD: u32 = 2 * GAP;
 /// Keys past those that a restored or rescanned wallet still knows as its own. Its search may have
-/// missed the transactions that lead there. Deriving them takes about 2 s, once.
+/// missed the transactions that lead there. Deriving them takes a few seconds, once.
 pub(crate) const FAR_KEYS: u32 = 10_000;
 
 /// Argon2id's default cost: the second setting that RFC 9106 recommends.
