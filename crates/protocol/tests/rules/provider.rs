@@ -23,6 +23,8 @@ pub struct Provider {
     /// The full node's tip, which it repeats as time passes unless it hangs.
     full_node: Option<String>,
     pub is_hung: bool,
+    /// The next request for a block fails, which closes the link to the full node.
+    pub fails_once: bool,
     pub source: Option<PeerId>,
     inputs: VecDeque<Input>,
     /// While this is `Some`, the ledger's answers wait in it.
@@ -53,6 +55,7 @@ impl Provider {
             now: START,
             full_node: None,
             is_hung: false,
+            fails_once: false,
             source: None,
             inputs: VecDeque::new(),
             held_up: None,
@@ -166,6 +169,10 @@ impl Provider {
             Output::Dial { peer, .. } => self.inputs.push_back(Input::Connected { peer }),
             Output::Status(status) => self.reason = status.reason,
             Output::Close { peer } => self.closed.push(peer),
+            Output::Send { peer, message: Message::GetBundle { .. }, .. } if self.fails_once => {
+                self.fails_once = false;
+                self.inputs.push_back(Input::Closed { peer });
+            }
             Output::Send { peer, message, confirm } => {
                 self.inputs.extend(confirm.then_some(Input::Flushed { peer }));
                 let reply = self.reply(message);
@@ -208,4 +215,14 @@ impl Provider {
         }
         None
     }
+}
+
+#[test]
+fn a_block_that_the_full_node_failed_to_give_is_fetched_again_before_the_next() {
+    let mut provider = Provider::new();
+    provider.fails_once = true;
+    provider.full_node_reaches("a2");
+    assert!(!provider.fails_once);
+    provider.wait(3);
+    assert_eq!(provider.ask(), Some(brief("a2", true, &[])));
 }

@@ -96,6 +96,8 @@ impl Machine {
         let Some(peer) = self.peers.get(&id) else { return };
         if peer.is_source() == self.signer.is_some() && self.downloads.supplier(id).is_none() {
             self.downloads.suppliers.push(Supplier::new(id, peer));
+            // A full node sends no `Holds`, so nothing else would ask it for what its last link owed.
+            self.alarms.download.ring();
         }
     }
 
