@@ -1,9 +1,8 @@
 //! The base chains that a token can live on, and what a launch reads from one.
 
 use anyhow::{Context as _, bail};
-use bitcoin::consensus::deserialize;
-use bitcoin::{Amount, Block, OutPoint, Work};
-use kestrel_chain::{BlockHash, BlockId, Checkpoint, Params};
+use bitcoin::{Amount, OutPoint, Work};
+use kestrel_chain::{BlockHash, BlockId, Checkpoint, Params, RawBlock};
 use kestrel_ledger::Genesis;
 use kestrel_provider::BaseNode;
 use serde::Deserialize;
@@ -136,16 +135,15 @@ pub fn progress(base: &BaseNode, terms: &Terms, tip: u32) -> anyhow::Result<Prog
     let mut deposits = Vec::new();
     for height in terms.from_height..=tip {
         let id = BlockId { height, hash: hash_at(base, height)? };
-        let block: Block = deserialize(&base.raw_block(id.hash)?).with_context(|| {
-            format!("block {height} is unreadable; on Litecoin, set rpcserialversion=1")
-        })?;
-        for tx in &block.txdata {
+        let block = RawBlock::read(&base.raw_block(id.hash)?)
+            .with_context(|| format!("block {height} is unreadable"))?;
+        for tx in block.transactions().map(|tx| tx.to_transaction()) {
             let before = deposits.len();
             deposits.retain(|(deposit, _)| {
                 tx.input.iter().all(|input| input.previous_output != *deposit)
             });
             if deposits.len() < before
-                && let Ok(genesis) = Genesis::from_transaction(id, tx)
+                && let Ok(genesis) = Genesis::from_transaction(id, &tx)
             {
                 return Ok(Progress::Mined(genesis));
             }

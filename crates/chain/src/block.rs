@@ -4,15 +4,42 @@ use bitcoin::block::Header;
 use bitcoin::consensus::deserialize;
 
 use crate::list::List;
-use crate::{BundleError, MAX_LEAVES, Reader, tx};
+use crate::{Bundle, BundleError, Leaf, MAX_LEAVES, Reader, Tx, is_marked, tx};
 
 const WITNESS_FLAG: u8 = 1;
 /// Litecoin sets this on a block's last transaction when an MWEB extension block follows it. The
 /// header's Merkle root covers nothing in the extension.
 const MWEB_FLAG: u8 = 8;
 
-/// A block's header, and all of its transactions.
-pub(crate) fn read(raw: &[u8]) -> Result<(Header, List), BundleError> {
+/// A block's header, and all of its transactions without their witnesses.
+///
+/// Every raw block is read through this type, because the `bitcoin` crate refuses Litecoin's.
+pub struct RawBlock {
+    header: Header,
+    all: List,
+}
+
+impl RawBlock {
+    /// It checks only the layout. [`RawBlock::bundle`] checks the transactions against the header.
+    pub fn read(raw: &[u8]) -> Result<Self, BundleError> {
+        read(raw).map(|(header, all)| Self { header, all })
+    }
+
+    pub fn transactions(&self) -> impl Iterator<Item = Tx<'_>> {
+        self.all.full()
+    }
+
+    pub fn bundle(&self, mark: u8) -> Result<Bundle, BundleError> {
+        let leaf = |(position, tx): (usize, _)| match Tx::txid(&tx) {
+            txid if position == 0 || is_marked(txid, mark) => Leaf::Full(tx),
+            txid => Leaf::Bare(txid),
+        };
+        let leaves: Vec<_> = self.transactions().enumerate().map(leaf).collect();
+        Bundle::from_leaves(&self.header, mark, &leaves)
+    }
+}
+
+fn read(raw: &[u8]) -> Result<(Header, List), BundleError> {
     use BundleError::{Malformed, TooLarge};
     let mut reader = Reader::new(raw);
     let header =

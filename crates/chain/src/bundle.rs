@@ -14,7 +14,7 @@ use crate::list::List;
 use crate::outline::{self, Outline};
 use crate::run::{self, Pooled, Run};
 use crate::slice::{self, Slice};
-use crate::{BundleError, Leaf, Pool, Reader, Tx, block, is_marked, merkle, write_varint};
+use crate::{BundleError, Leaf, Pool, RawBlock, Reader, Tx, merkle, write_varint};
 use crate::{MAX_BLOCK_BYTES, MAX_LEAVES, SLICE_DEPTH, SLICE_LEAVES};
 
 /// Every transaction of a block in order: the coinbase and the marked ones in full, the others as
@@ -86,12 +86,7 @@ fn within_size(
 impl Bundle {
     /// Builds and checks the bundle of a raw block.
     pub fn from_block(raw: &[u8], mark: u8) -> Result<Self, BundleError> {
-        let (header, all) = block::read(raw)?;
-        let leaf = |(position, tx): (usize, _)| match Tx::txid(&tx) {
-            txid if position == 0 || is_marked(txid, mark) => Leaf::Full(tx),
-            txid => Leaf::Bare(txid),
-        };
-        Self::from_leaves(&header, mark, &all.full().enumerate().map(leaf).collect::<Vec<_>>())
+        RawBlock::read(raw)?.bundle(mark)
     }
 
     /// Checks a list of leaves against a header.

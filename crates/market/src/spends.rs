@@ -1,7 +1,7 @@
 //! Finding the listed offers that a block spends as plain coin. Only a provider has whole blocks.
 
-use bitcoin::{Block, Transaction};
-use kestrel_chain::Bundle;
+use bitcoin::Transaction;
+use kestrel_chain::{Bundle, RawBlock};
 use kestrel_ledger::SpendProof;
 
 use crate::{Book, Listing};
@@ -15,9 +15,9 @@ pub struct WholeBlock {
 impl WholeBlock {
     /// None unless `raw` is a block that matches its own header.
     pub fn new(raw: &[u8], height: u32, mark: u8) -> Option<Self> {
-        let bundle = Bundle::from_block(raw, mark).ok()?;
-        let (block, _) = bitcoin::consensus::deserialize_partial::<Block>(raw).ok()?;
-        Some(Self { height, bundle, transactions: block.txdata })
+        let block = RawBlock::read(raw).ok()?;
+        let transactions = block.transactions().map(|tx| tx.to_transaction()).collect();
+        Some(Self { height, bundle: block.bundle(mark).ok()?, transactions })
     }
 }
 

@@ -8,8 +8,8 @@
 use bitcoin::bip158::{GcsFilterReader, GcsFilterWriter};
 use bitcoin::consensus::Decodable;
 use bitcoin::hashes::{Hash, siphash24};
-use bitcoin::{Block, BlockHash, OutPoint, Script, Transaction, VarInt};
-use kestrel_chain::{Bundle, Header, is_marked};
+use bitcoin::{BlockHash, OutPoint, Script, Transaction, VarInt};
+use kestrel_chain::{Bundle, Header, RawBlock, is_marked};
 use kestrel_ledger::SpendProof;
 
 use crate::limits::REPLY_BYTES;
@@ -110,18 +110,17 @@ pub struct Indexed {
 impl Indexed {
     /// None unless `raw` is a block that matches its own header.
     pub fn new(raw: &[u8], mark: u8) -> Option<Self> {
-        let bundle = Bundle::from_block(raw, mark).ok()?;
-        let (block, _) = bitcoin::consensus::deserialize_partial::<Block>(raw).ok()?;
-        let keys = keys(block.block_hash());
+        let block = RawBlock::read(raw).ok()?;
+        let bundle = block.bundle(mark).ok()?;
+        let keys = keys(bundle.block_hash());
         let mut filter = Vec::new();
         let mut writer = GcsFilterWriter::new(&mut filter, keys.0, keys.1, GOLOMB_M, GOLOMB_P);
-        let index = |mut transaction: Transaction| {
-            transaction.input.iter_mut().for_each(|input| input.witness = Default::default());
+        let index = |transaction: Transaction| {
             let items = items(&transaction, mark).inspect(|item| writer.add_element(item));
             let tags = items.map(|item| tag(keys, &item)).collect();
             (transaction, tags)
         };
-        let transactions = block.txdata.into_iter().map(index).collect();
+        let transactions = block.transactions().map(|tx| tx.to_transaction()).map(index).collect();
         writer.finish().ok()?;
         Some(Self { bundle, filter, transactions })
     }
