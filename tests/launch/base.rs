@@ -16,10 +16,11 @@ use crate::programs::{Running, eventually, free_address};
 
 /// Regtest enforces relative locks from this height, and by then has coins to spend.
 const FIRST_BLOCKS: u32 = 432;
+const NO_MWEB: &str = "-vbparams=mweb:-2:0";
 
 enum Kind {
     Simulated { _process: Process },
-    Litecoin { _process: Running, _folder: tempfile::TempDir },
+    Litecoin { process: Running, folder: tempfile::TempDir },
 }
 
 pub struct Base {
@@ -49,14 +50,14 @@ impl Base {
     }
 
     pub fn litecoind() -> Self {
-        let base = Self::start_litecoind("-vbparams=mweb:-2:0");
+        let base = Self::start_litecoind(tempfile::tempdir().unwrap(), &[NO_MWEB]);
         base.mine(FIRST_BLOCKS);
         base
     }
 
     /// Like Litecoin's main chain, where every block ends in a transaction for the MWEB extension.
     pub fn litecoind_with_mweb() -> Self {
-        let base = Self::start_litecoind("-rpcserialversion=1");
+        let base = Self::start_litecoind(tempfile::tempdir().unwrap(), &[]);
         base.mine(FIRST_BLOCKS - 1);
         // The first block with the extension needs a payment into it.
         let address: String = base.call("getnewaddress", json!(["", "mweb"]));
@@ -66,10 +67,22 @@ impl Base {
         base
     }
 
-    fn start_litecoind(option: &str) -> Self {
-        let (folder, address) = (tempfile::tempdir().unwrap(), free_address());
+    /// Restarts a `litecoind` without MWEB. `options` override the settings of the provider's guide.
+    pub fn restarted_with(self, options: &[&str]) -> Self {
+        self.call::<Value>("stop", json!([]));
+        let Self { kind: Kind::Litecoin { mut process, folder }, client, .. } = self else {
+            panic!("only litecoind takes options");
+        };
+        // It waits for idle connections to close.
+        drop(client);
+        process.0.wait().unwrap();
+        Self::start_litecoind(folder, &[&[NO_MWEB], options].concat())
+    }
+
+    fn start_litecoind(folder: tempfile::TempDir, options: &[&str]) -> Self {
+        let address = free_address();
         let process = Command::new("litecoind")
-            .args(["-regtest", "-listen=0", "-connect=0", "-dnsseed=0", "-upnp=0", option])
+            .args(["-regtest", "-listen=0", "-connect=0", "-dnsseed=0", "-upnp=0"])
             .args([
                 "-rpcbind=127.0.0.1",
                 "-rpcallowip=127.0.0.1",
@@ -79,10 +92,11 @@ impl Base {
             .args([
                 "-fallbackfee=0.0001",
                 "-mempoolreplacement=1",
-                "-datacarriersize=10000",
+                "-datacarriersize=100000",
                 "-keypool=10",
                 "-rpcthreads=16",
             ])
+            .args(options)
             .arg(format!("-datadir={}", folder.path().display()))
             .arg(format!("-rpcport={}", address.port()))
             // Debian's wrapper makes ~/.litecoin, and exits if another start has just done so.
@@ -91,7 +105,7 @@ impl Base {
             .spawn()
             .expect("these tests need litecoind, which ./test.sh installs");
         let client = Client::new(address, &Credentials::default());
-        let kind = Kind::Litecoin { _process: Running(process), _folder: folder };
+        let kind = Kind::Litecoin { process: Running(process), folder };
         let base = Self {
             chain: "litecoin-regtest",
             params: Params::litecoin_regtest(),
@@ -99,7 +113,8 @@ impl Base {
             address,
             kind,
         };
-        eventually(|| base.client.call::<Value>("createwallet", json!(["miner"])));
+        let open = |method| base.client.call::<Value>(method, json!(["miner"]));
+        eventually(|| open("loadwallet").or_else(|_| open("createwallet")));
         base
     }
 

@@ -3,6 +3,7 @@
 #![cfg(all(unix, feature = "lab"))]
 
 mod base;
+mod check;
 mod issue;
 #[path = "../programs/mod.rs"]
 mod programs;

@@ -6,6 +6,7 @@ use bitcoin::consensus::encode::deserialize_hex;
 use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut, Txid};
 use kestrel_chain::{BlockHash, BlockId, Header};
 use kestrel_network::Network;
+use kestrel_wallet::limits::FALLBACK_FEE_KVB;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -44,6 +45,13 @@ impl ChainInfo {
     }
 }
 
+/// The fields of `getblockheader` that say where a block lies.
+#[derive(Deserialize)]
+struct Place {
+    height: u32,
+    confirmations: i64,
+}
+
 /// Why a provider can't follow its full node yet.
 #[derive(Debug, thiserror::Error)]
 pub enum Unready {
@@ -79,8 +87,8 @@ const UNDECIDED: [&str; 7] = [
     "prev-blk-not-found",
 ];
 
-/// Parts of the reasons that concern Litecoin's MWEB data. A block's id does not cover that, and providers
-/// pass blocks on without it.
+/// Parts of the reasons that concern Litecoin's MWEB data. A block's id does not cover that, and a
+/// full node with `rpcserialversion=1` gives blocks without it.
 const MWEB: [&str; 3] = ["mweb", "hogex", "bad-blk-mw"];
 
 fn is_undecided(reason: &str) -> bool {
@@ -129,14 +137,35 @@ impl BaseNode {
 
     /// Base units for 1,000 virtual bytes, to be mined within `blocks`. A full node that has seen
     /// few blocks has no estimate.
+    ///
+    /// Releases before 23 may estimate less than their own mempool takes, so the rate is raised to that.
     pub fn estimate_fee(&self, blocks: u32) -> Result<Option<u64>, RpcError> {
         #[derive(Deserialize)]
         struct Estimate {
-            /// In whole coins.
             feerate: Option<f64>,
         }
         let Estimate { feerate } = self.rpc.call("estimatesmartfee", json!([blocks]))?;
-        Ok(feerate.map(|coins| (coins * 1e8).round() as u64))
+        let estimate = feerate.map(base_units);
+        // An `rpcwhitelist` that was written for an earlier Kestrel may forbid this call.
+        let floor =
+            self.fee_floor().ok().filter(|floor| *floor > estimate.unwrap_or(FALLBACK_FEE_KVB));
+        Ok(floor.or(estimate))
+    }
+
+    /// The least rate that the mempool takes now, in base units for 1,000 virtual bytes.
+    pub fn fee_floor(&self) -> Result<u64, RpcError> {
+        #[derive(Deserialize)]
+        struct Mempool {
+            mempoolminfee: f64,
+        }
+        let Mempool { mempoolminfee } = self.rpc.call("getmempoolinfo", json!([]))?;
+        Ok(base_units(mempoolminfee))
+    }
+
+    /// The first height that the full node still has, if it has pruned `block`.
+    pub fn pruned_below(&self, block: BlockHash) -> Result<Option<u32>, RpcError> {
+        let Some(first) = self.chain_info()?.pruneheight else { return Ok(None) };
+        Ok(self.place(block)?.filter(|place| place.height < first).map(|_| first))
     }
 
     /// Succeeds if the full node is up, has caught up, and follows this network's base chain.
@@ -215,13 +244,11 @@ impl BaseNode {
 
     /// How many blocks, itself included, lie between a block and the tip. `None` if it is not on the main chain.
     pub fn confirmations(&self, hash: BlockHash) -> Result<Option<i64>, RpcError> {
-        #[derive(Deserialize)]
-        struct Described {
-            confirmations: i64,
-        }
-        let described: Option<Described> =
-            found(self.rpc.call("getblockheader", json!([hash, true])))?;
-        Ok(described.map(|header| header.confirmations).filter(|count| *count > 0))
+        Ok(self.place(hash)?.map(|place| place.confirmations).filter(|count| *count > 0))
+    }
+
+    fn place(&self, hash: BlockHash) -> Result<Option<Place>, RpcError> {
+        found(self.rpc.call("getblockheader", json!([hash, true])))
     }
 
     pub fn raw_block(&self, hash: BlockHash) -> Result<Vec<u8>, RpcError> {
@@ -250,6 +277,11 @@ impl BaseNode {
             Some(reason) => Submitted::Invalid(reason),
         })
     }
+}
+
+/// The RPC gives amounts in whole coins.
+fn base_units(coins: f64) -> u64 {
+    (coins * 1e8).round() as u64
 }
 
 fn found<T>(result: Result<T, RpcError>) -> Result<Option<T>, RpcError> {

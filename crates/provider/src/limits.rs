@@ -6,6 +6,8 @@ use std::time::Duration;
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A full node can hold its main lock for a long time while it flushes its coin database.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// Between two tries of a call that got no verdict.
+pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// A 4 MB block is 8 MB in hex.
 pub const MAX_REPLY_BYTES: u64 = 32 << 20;
 
@@ -14,10 +16,13 @@ pub const PARALLEL_FETCHES: usize = 3;
 /// Other providers get whole blocks only this close to the tip.
 pub const SERVED_BLOCK_DEPTH: i64 = 100;
 
-/// Bitcoin Core 0.21, the first release with taproot's code.
-pub const OLDEST_VERSION: u32 = 210_000;
-/// The OP_RETURN bytes that a recovery may need.
-pub const RECOVERY_DATA_BYTES: u64 = 2_000;
+/// Bitcoin Core 0.21.1, the first release that enforces taproot on the main chain.
+pub const OLDEST_VERSION: u32 = 210_100;
+/// The `datacarriersize` that lets every recovery through, and Bitcoin Core 30's default. A recovery
+/// carries the whole transaction that detached the tokens, and that block's coinbase.
+pub const RECOVERY_DATA_BYTES: usize = 100_000;
+/// Mempool transactions that the check looks through for one that it can offer a rival to.
+pub const SAMPLED_TRANSACTIONS: usize = 200;
 /// A greater difference between the clocks of the full node and its peers is reported.
 pub const CLOCK_SLACK_S: u64 = 60;
 

@@ -1,10 +1,12 @@
 //! Watches whole blocks for offers whose outputs are spent as plain coin, which no bundle shows.
 
+use kestrel_chain::BlockId;
 use kestrel_market::WholeBlock;
 use kestrel_node::{Setup, blocking};
+use tokio::time::sleep;
 
-use crate::BaseNode;
-use crate::limits::WATCHED_BLOCKS;
+use crate::limits::{RETRY_PAUSE, WATCHED_BLOCKS};
+use crate::{BaseNode, RpcError};
 
 pub fn attach(setup: &mut Setup, base: BaseNode) {
     let (handle, market) = (setup.handle(), setup.market());
@@ -18,14 +20,22 @@ pub fn attach(setup: &mut Setup, base: BaseNode) {
             for block in
                 new.take(WATCHED_BLOCKS).take_while(|_| market.listings() > 0).collect::<Vec<_>>()
             {
-                let (base, mark) = (base.clone(), handle.network().mark);
-                let read = blocking(move || {
-                    WholeBlock::new(&base.raw_block(block.hash).ok()?, block.height, mark)
-                });
-                if let Some(whole) = read.await {
+                if let Some(whole) = read(&base, block, handle.network().mark).await {
                     market.read_block(whole).await;
                 }
             }
         }
     });
+}
+
+/// Waits out a full node that is busy or restarting, since no later block shows this one's spends.
+async fn read(base: &BaseNode, block: BlockId, mark: u8) -> Option<WholeBlock> {
+    loop {
+        let base = base.clone();
+        let read = move || Ok(WholeBlock::new(&base.raw_block(block.hash)?, block.height, mark));
+        match blocking(read).await {
+            Err(error) if RpcError::is_transient(&error) => sleep(RETRY_PAUSE).await,
+            read => return read.ok()?,
+        }
+    }
 }

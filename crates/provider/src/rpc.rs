@@ -19,6 +19,9 @@ const RPC_INVALID_PARAMETER: i64 = -8;
 const RPC_DESERIALIZATION_ERROR: i64 = -22;
 const RPC_VERIFY_ALREADY_IN_CHAIN: i64 = -27;
 const RPC_IN_WARMUP: i64 = -28;
+const RPC_METHOD_NOT_FOUND: i64 = -32601;
+/// The body of a reply from a full RPC queue. Release 0.21 gives it status 500, and later ones 503.
+const FULL_WORK_QUEUE: &[u8] = b"Work queue depth exceeded";
 
 /// How to log in to the full node.
 #[derive(Clone, PartialEq, Eq)]
@@ -76,6 +79,15 @@ impl RpcError {
     /// The full node could not read the block or transaction that it was given.
     pub fn is_undecodable(&self) -> bool {
         matches!(self, Self::Refused { code: RPC_DESERIALIZATION_ERROR, .. })
+    }
+
+    pub fn is_unknown_method(&self) -> bool {
+        matches!(self, Self::Refused { code: RPC_METHOD_NOT_FOUND, .. })
+    }
+
+    /// The full node gave no verdict on the call, so the same call may succeed later.
+    pub fn is_transient(&self) -> bool {
+        !matches!(self, Self::Refused { .. })
     }
 
     pub fn is_already_mined(&self) -> bool {
@@ -198,17 +210,18 @@ impl Rpc {
         let request = agent.post(&self.url).header("authorization", self.authorisation()?);
         let mut reply =
             request.content_type("application/json").send(body.to_string()).map_err(unreachable)?;
-        match reply.status().as_u16() {
-            401 => Err(RpcError::Unauthorised(self.login.clone())),
-            403 => Err(RpcError::Forbidden),
-            503 => Err(RpcError::Busy),
-            // JSON-RPC 1.0 errors come with status 400, 404 or 500, and their cause in the body.
-            _ => reply
-                .body_mut()
-                .with_config()
-                .limit(MAX_REPLY_BYTES)
-                .read_to_vec()
-                .map_err(unreachable),
+        let status = reply.status().as_u16();
+        match status {
+            401 => return Err(RpcError::Unauthorised(self.login.clone())),
+            403 => return Err(RpcError::Forbidden),
+            503 => return Err(RpcError::Busy),
+            _ => {}
+        }
+        // JSON-RPC 1.0 errors come with status 400, 404 or 500, and their cause in the body.
+        let body = reply.body_mut().with_config().limit(MAX_REPLY_BYTES);
+        match body.read_to_vec().map_err(unreachable)? {
+            body if status == 500 && body == FULL_WORK_QUEUE => Err(RpcError::Busy),
+            body => Ok(body),
         }
     }
 

@@ -88,8 +88,13 @@ impl Desk {
             Query::Submit(transactions) => self.submit(transactions).await,
             Query::Unspent(outputs) => self.unspent(outputs).await,
             Query::Hashes(blocks) => {
-                let hashes =
-                    self.filters(blocks).await.into_iter().map(|filter| filter.hash).collect();
+                let oldest = blocks.first().copied();
+                let hashes: Vec<_> = self.filters(blocks).await.iter().map(|it| it.hash).collect();
+                if let Some(block) = oldest.filter(|_| hashes.is_empty())
+                    && let Some(first) = self.pruned_below(block).await
+                {
+                    return Some(Answer::Pruned { first });
+                }
                 Some(Answer::Hashes { hashes, fee_rate: self.fee_rate().await })
             }
             Query::Digest { block, .. } => Some(Answer::Digest(self.digest(block).await)),
@@ -178,6 +183,11 @@ impl Desk {
             blocking(move || Indexed::new(&base.raw_block(hash).ok()?, mark).map(Arc::new)).await
         };
         self.blocks.get(hash, make).await
+    }
+
+    async fn pruned_below(&self, block: BlockHash) -> Option<u32> {
+        let (_turn, base) = (self.indexing.acquire().await, self.base.clone());
+        blocking(move || base.pruned_below(block)).await.ok()?
     }
 
     async fn fee_rate(&self) -> Option<u64> {

@@ -5,6 +5,8 @@ use std::net::TcpListener;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use bitcoin::BlockHash;
+use bitcoin::hashes::Hash;
 use kestrel_provider::{BaseNode, Login, Rpc, RpcError, Submitted};
 use serde_json::json;
 
@@ -50,6 +52,7 @@ fn each_refusal_names_its_cause_and_never_the_password() {
         ((401, String::new()), "refused the password of user user"),
         ((403, String::new()), "rpcallowip"),
         ((503, "Work queue depth exceeded".into()), "rpcworkqueue"),
+        ((500, "Work queue depth exceeded".into()), "rpcworkqueue"),
         ((200, "<html>".into()), "is not Bitcoin Core's"),
         (result(json!("seven")), "is not Bitcoin Core's"),
     ] {
@@ -88,4 +91,31 @@ fn an_altered_copy_of_a_block_is_never_taken_for_an_invalid_block() {
     }
     assert!(matches!(submit(fault(-22)), Submitted::Undecided(_)));
     assert!(matches!(submit(result(json!("bad-cb-amount"))), Submitted::Invalid(_)));
+}
+
+#[test]
+fn a_fee_estimate_is_never_below_what_the_mempool_takes() {
+    for (estimate, floor, rate) in [
+        (Some(0.000_05), 0.000_01, Some(5_000)),
+        (Some(0.000_05), 0.000_09, Some(9_000)),
+        (None, 0.000_01, None),
+        (None, 0.000_09, Some(9_000)),
+    ] {
+        let replies = [json!({ "feerate": estimate }), json!({ "mempoolminfee": floor })];
+        let base = BaseNode::new(full_node(replies.map(result).into()).0);
+        assert_eq!(base.estimate_fee(2).unwrap(), rate);
+    }
+}
+
+#[test]
+fn only_a_block_below_the_first_that_is_kept_counts_as_pruned() {
+    for (height, first) in [(699, Some(700)), (700, None)] {
+        let chain = json!({
+            "chain": "main", "blocks": 999, "headers": 999, "pruneheight": 700,
+            "bestblockhash": BlockHash::all_zeros(),
+        });
+        let replies = [chain, json!({ "height": height, "confirmations": 1 })];
+        let base = BaseNode::new(full_node(replies.map(result).into()).0);
+        assert_eq!(base.pruned_below(BlockHash::all_zeros()).unwrap(), first);
+    }
 }

@@ -23,9 +23,9 @@ pub(crate) const KDF_PASSES: u32 = 3;
 /// Fee rates that a trader may name, in base units for 1,000 virtual bytes.
 pub(crate) const FEE_RATE_KVB: RangeInclusive<u64> = 1_000..=2_000_000;
 /// The most that providers' estimates can make the wallet pay, since all of them may lie.
-pub(crate) const MAX_ESTIMATE_KVB: u64 = 100_000;
+pub const MAX_ESTIMATE_KVB: u64 = 100_000;
 /// The rate while no provider has an estimate.
-pub(crate) const FALLBACK_FEE_KVB: u64 = 2_000;
+pub const FALLBACK_FEE_KVB: u64 = 2_000;
 
 /// Inputs of each kind in one transaction. Twice this stays within the standard 100,000 vbytes.
 pub(crate) const MAX_INPUTS: usize = 700;
@@ -34,7 +34,7 @@ pub const MAX_SHARE_INPUTS: usize = 12;
 /// Token outputs that are weighed when rows are chosen for a sale.
 pub(crate) const PLANNED_LOTS: usize = 32;
 /// The longest OP_RETURN script that every full node relays.
-pub(crate) const MAX_PAYLOAD_BYTES: usize = 83;
+pub const MAX_PAYLOAD_BYTES: usize = 83;
 /// Live quotes that a wallet may have open, and how long each may last.
 pub const MAX_QUOTES: usize = 8;
 pub const QUOTE_SECONDS: RangeInclusive<u32> = 1..=86_400;

@@ -54,6 +54,10 @@ pub enum Answer {
     Unspent(bool),
     /// None if the provider lacks the block.
     Digest(Option<Digest>),
+    /// The provider's full node has deleted the first block asked for, and all others below `first`.
+    Pruned {
+        first: u32,
+    },
 }
 
 /// The bytes of a [`Query`] or an [`Answer`].

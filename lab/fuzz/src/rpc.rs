@@ -82,12 +82,16 @@ fn seeds() -> Vec<Vec<u8>> {
     let errands: [Vec<Value>; 9] = [
         vec![
             software,
-            one(json!({ "maxdatacarriersize": 83 })),
             chain.clone(),
             batch(&[json!(FIXTURE.genesis.block.hash)]),
             block.clone(),
             one(json!({})),
             chain.clone(),
+            block.clone(),
+            one(json!([{ "reject-reason": "missing-inputs" }])),
+            one(json!([{ "reject-reason": "scriptpubkey" }])),
+            one(json!({ "mempoolminfee": 0.000_01 })),
+            one(json!([])),
         ],
         vec![
             batch(&[json!(older.hash())]),
@@ -96,7 +100,7 @@ fn seeds() -> Vec<Vec<u8>> {
         ],
         vec![block],
         vec![batch(&[output, Value::Null])],
-        vec![one(json!({ "confirmations": 1 })), chain],
+        vec![one(json!({ "height": 9, "confirmations": 1 })), chain],
         vec![unknown],
         vec![one(json!("bad-txnmrklroot"))],
         vec![one(json!({ "feerate": 0.000_01, "blocks": 2 }))],

@@ -1,5 +1,7 @@
 //! Tells an operator whether the full node and the key are fit for a provider, and what to change if not.
 
+mod policy;
+
 use std::time::Duration;
 
 use kestrel_chain::Bundle;
@@ -9,7 +11,7 @@ use serde_json::json;
 
 use crate::BaseNode;
 use crate::base::ChainInfo;
-use crate::limits::{CLOCK_SLACK_S, OLDEST_VERSION, RECOVERY_DATA_BYTES};
+use crate::limits::{CLOCK_SLACK_S, OLDEST_VERSION};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -73,14 +75,18 @@ pub fn check(
         check_address(&mut findings, network, listed);
     }
     match base.rpc().call("getnetworkinfo", json!([])) {
-        Ok(info) => check_software(&mut findings, base, &info),
+        Ok(info) => check_software(&mut findings, &info),
         Err(error) => {
             findings.add("rpc", Grade::Failed, error);
             return findings.0;
         }
     }
     match base.ready(network) {
-        Ok(info) => check_blocks(&mut findings, base, network, &info),
+        Ok(info) => {
+            check_blocks(&mut findings, base, network, &info);
+            check_history(&mut findings, base, network, &info);
+            policy::check(&mut findings, base, network);
+        }
         Err(cause) => findings.add("chain", Grade::Failed, cause),
     }
     findings.0
@@ -106,13 +112,13 @@ fn check_address(findings: &mut Findings, network: &Network, listed: &Provider) 
     }
 }
 
-fn check_software(findings: &mut Findings, base: &BaseNode, info: &NetworkInfo) {
+fn check_software(findings: &mut Findings, info: &NetworkInfo) {
     let name = info.subversion.trim_matches('/').escape_debug();
     if info.version < OLDEST_VERSION {
         findings.add(
             "rpc",
             Grade::Failed,
-            format!("{name} is too old; Kestrel needs release 0.21 or later"),
+            format!("{name} is too old; Kestrel needs release 0.21.1 or later"),
         );
     } else {
         findings.add("rpc", Grade::Ok, format!("logged in to {name}"));
@@ -138,49 +144,41 @@ fn check_software(findings: &mut Findings, base: &BaseNode, info: &NetworkInfo) 
             format!("the full node's clock differs from its peers' by {offset} s"),
         );
     }
-
-    #[derive(Deserialize)]
-    struct MempoolInfo {
-        maxdatacarriersize: Option<u64>,
-    }
-    // Only Bitcoin Core 30 and later report the setting.
-    let mempool = base.rpc().call::<MempoolInfo>("getmempoolinfo", json!([]));
-    if let Some(bytes) = mempool
-        .ok()
-        .and_then(|it| it.maxdatacarriersize)
-        .filter(|bytes| *bytes < RECOVERY_DATA_BYTES)
-    {
-        let message = format!(
-            "datacarriersize={bytes} refuses recoveries; set it to {RECOVERY_DATA_BYTES} or more"
-        );
-        findings.add("relay", Grade::Warning, message);
-    }
 }
 
 fn check_blocks(findings: &mut Findings, base: &BaseNode, network: &Network, info: &ChainInfo) {
     let message = format!("{:?} at block {}, with the token's genesis", info.chain, info.blocks);
     findings.add("chain", Grade::Ok, message);
 
-    let start = network.release.map_or(network.genesis.block, |release| release.block).height;
-    if let Some(first) = info.pruneheight.filter(|first| *first > start + 1) {
-        let message = format!(
-            "pruned below block {first}, and a new provider needs every block after {start}"
-        );
-        findings.add("history", Grade::Warning, message);
-    }
     match base.raw_block(info.bestblockhash).map(|raw| Bundle::from_block(&raw, network.mark)) {
         Ok(Ok(bundle)) => {
             let message = format!("the newest gives a bundle of {} bytes", bundle.wire().len());
             findings.add("blocks", Grade::Ok, message);
         }
         Ok(Err(error)) => {
-            let message =
-                format!("the newest is unreadable ({error}); on Litecoin, set rpcserialversion=1");
-            findings.add("blocks", Grade::Failed, message);
+            findings.add("blocks", Grade::Failed, format!("the newest is unreadable ({error})"));
         }
         Err(error) => findings.add("blocks", Grade::Failed, error),
     }
     if let Err(error) = base.tip_after(0, Duration::from_millis(1)) {
         findings.add("long poll", Grade::Failed, error);
     }
+}
+
+/// A restored wallet searches whole blocks from the token's genesis on, so the full node needs them all.
+fn check_history(findings: &mut Findings, base: &BaseNode, network: &Network, info: &ChainInfo) {
+    let genesis = network.genesis.block;
+    let lack = match (base.raw_block(genesis.hash), info.pruneheight) {
+        (Ok(_), None) => {
+            return findings.add("history", Grade::Ok, "it has every block since the genesis");
+        }
+        (Ok(_), Some(_)) => "it is set to prune old blocks".to_owned(),
+        (Err(_), Some(first)) => format!("it has pruned the blocks below {first}"),
+        // A node that started from an AssumeUTXO snapshot fetches the older blocks afterwards.
+        (Err(error), None) => format!("it lacks block {} ({error})", genesis.height),
+    };
+    let message = format!(
+        "{lack}, and can't help to restore a wallet that is older than its blocks; set prune=0, and let it download them all"
+    );
+    findings.add("history", Grade::Warning, message);
 }
