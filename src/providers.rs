@@ -41,7 +41,10 @@ fn row(provider: &ProviderEntry) -> [String; 5] {
         provider.name.clone(),
         tip,
         heard,
-        format!("{:?}", provider.standing).to_lowercase(),
+        match provider.checking {
+            true => "checking".into(),
+            false => format!("{:?}", provider.standing).to_lowercase(),
+        },
         notes.join("; "),
     ]
 }

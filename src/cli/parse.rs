@@ -28,12 +28,6 @@ pub fn under_home(path: &Path) -> Option<PathBuf> {
     Some(std::env::home_dir()?.join(path.strip_prefix("~").ok()?))
 }
 
-/// JSON has only finite numbers. Any other would reach the node as null, which asks for the default.
-pub fn fee_rate(text: &str) -> Result<f64> {
-    let rate = text.trim().parse().ok().filter(|rate: &f64| rate.is_finite());
-    rate.context("a fee rate is a number, such as 2 or 1.5")
-}
-
 /// It travels as an HTTP header.
 pub fn idempotency_key(text: &str) -> Result<String> {
     let fits = |byte: u8| byte.is_ascii_graphic() || b" \t".contains(&byte);

@@ -39,7 +39,7 @@ pub struct Args {
     #[arg(long, value_name = "HEX", value_parser = parse::mark)]
     mark: Option<u8>,
     /// Satoshis per virtual byte. It replaces a pending genesis [default: the full node's estimate]
-    #[arg(long, value_name = "RATE", value_parser = parse::fee_rate)]
+    #[arg(long, value_name = "RATE", value_parser = kestrel_wallet::typed::fee_rate)]
     fee_rate: Option<f64>,
     /// A simulated chain's time between blocks
     #[arg(long, value_name = "N", default_value_t = 63)]

@@ -16,7 +16,7 @@ const UNLOCK_S: u32 = 60;
 #[derive(clap::Args)]
 pub struct Consent {
     /// Base units for a virtual byte [default: the providers' estimate]
-    #[arg(long, value_name = "RATE", value_parser = parse::fee_rate)]
+    #[arg(long, value_name = "RATE", value_parser = kestrel_wallet::typed::fee_rate)]
     pub fee_rate: Option<f64>,
     /// Show the preview, and sign nothing
     #[arg(long)]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context as _, ensure};
 use kestrel_node::api::StatusReply;
 use kestrel_wallet::api::{Backup, Create, Created, Info, Rescan, Restore, Reveal, Unlock};
-use kestrel_wallet::{Error, backup};
+use kestrel_wallet::{Error, backup, typed};
 use serde_json::json;
 use zeroize::Zeroizing;
 
@@ -36,7 +36,7 @@ pub enum Command {
     /// Search the chain again
     Rescan {
         /// The first block to search [default: the token's genesis]
-        #[arg(long, value_name = "HEIGHT")]
+        #[arg(long, value_name = "HEIGHT", value_parser = typed::height)]
         from_height: Option<u32>,
         #[command(flatten)]
         waiting: Waiting,
@@ -61,7 +61,7 @@ pub struct RestoreArgs {
     #[arg(hide = true)]
     more: Vec<String>,
     /// With words: a block from before the wallet's first use [default: the token's genesis]
-    #[arg(long, value_name = "HEIGHT")]
+    #[arg(long, value_name = "HEIGHT", value_parser = typed::height)]
     from_height: Option<u32>,
     /// With words: ask for the BIP39 passphrase that another wallet made them with
     #[arg(long)]
@@ -87,7 +87,7 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         Command::Backup { file: Some(file), .. } => return write_backup(&file, &client, context),
         Command::Backup { file: None, .. } => {
             let reveal = Reveal { passphrase: own_passphrase(&client)? };
-            return context.show(&client.post("/v1/wallet/words", &reveal)?, words);
+            return hand_over(&client.post("/v1/wallet/words", &reveal)?, &client, context);
         }
         Command::Rescan { from_height, waiting } => {
             waiting.search(&client, client.post("/v1/wallet/rescan", &Rescan { from_height })?)?
@@ -104,8 +104,14 @@ fn create(protection: &Protection, client: &Client, context: &Context) -> anyhow
     require_no_wallet(client)?;
     let create = Create { passphrase: protection.new_passphrase()?, kdf_memory_mib: None };
     let created: Created = client.post("/v1/wallet", &create)?;
-    context.show(&created, words)?;
+    hand_over(&created, client, context)?;
     client.post::<Info>("/v1/wallet/lock", &()).map(drop)
+}
+
+/// The node reminds the owner of the words until they have been printed.
+fn hand_over(seed: &Created, client: &Client, context: &Context) -> anyhow::Result<()> {
+    context.show(seed, words)?;
+    client.post::<Info>("/v1/wallet/words/backed-up", &()).map(drop)
 }
 
 fn restore(args: RestoreArgs, client: &Client) -> anyhow::Result<Info> {
@@ -187,14 +193,17 @@ fn words(Created { words, from_height }: &Created) -> String {
 }
 
 fn describe(info: &Info) -> String {
-    let lock = match (info.encrypted, info.locked) {
-        (false, _) => "not encrypted",
-        (true, true) => "locked",
-        (true, false) => "unlocked",
+    let lock = match (info.encrypted, info.locked, info.locks_at) {
+        (false, ..) => "not encrypted".into(),
+        (true, true, _) => "locked".into(),
+        (true, false, Some(time)) => format!("unlocked until {}", kestrel_wallet::utc(time)),
+        (true, false, None) => "unlocked until the node stops".into(),
     };
+    let reminder = "not written down yet; `kestrel wallet backup --words` shows them";
     let searching = if info.rescanning_from.is_some() { ", and still searching" } else { "" };
     let lines = [
-        ("seed", Some(lock.to_owned())),
+        ("seed", Some(lock)),
+        ("words", (!info.words_backed_up).then(|| reminder.into())),
         ("followed", info.block.map(text::block)),
         ("searched", Some(format!("up to block {}{searching}", info.scanned))),
         ("fee rate", Some(format!("{} units a virtual byte", info.fee_rate))),

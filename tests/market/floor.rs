@@ -63,13 +63,19 @@ impl Floor {
         Self { bench, _carriers: carriers }
     }
 
+    /// Its node has no wallet.
+    pub fn newcomer(&self, name: &'static str) -> Trader<'_> {
+        let hearing = Arc::new(AtomicUsize::new(usize::MAX));
+        let mut trader =
+            Trader { bench: &self.bench, name, disk: MemoryDisk::new(), node: None, hearing };
+        trader.start();
+        trader
+    }
+
     /// Each has its tokens and its coin in two outputs.
     pub fn traders<const N: usize>(&self, names: [&'static str; N]) -> [Trader<'_>; N] {
         let traders = names.map(|name| {
-            let hearing = Arc::new(AtomicUsize::new(usize::MAX));
-            let mut trader =
-                Trader { bench: &self.bench, name, disk: MemoryDisk::new(), node: None, hearing };
-            trader.start();
+            let trader = self.newcomer(name);
             trader.run::<Value>("wallet create --no-passphrase");
             let to: Addresses = trader.run("receive");
             let coin = Payment { script: to.coin_script, sats: 5_000_000 - 216, tokens: 0 };
@@ -137,6 +143,14 @@ impl Trader<'_> {
         let token = format!("Bearer {}", kestrel_node::folder::read_token(&self.folder()).unwrap());
         let (_, body) = call(self.node.as_ref().unwrap(), path, &[("authorization", &token)]);
         serde_json::from_value(body.clone()).map_err(|_| body.to_string())
+    }
+
+    pub fn post<T: DeserializeOwned>(&self, path: &str, body: Value) -> T {
+        let token = format!("Bearer {}", kestrel_node::folder::read_token(&self.folder()).unwrap());
+        let address = kestrel_node::folder::read_address(&self.folder()).unwrap();
+        let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+        let request = agent.post(format!("http://{address}{path}")).header("authorization", token);
+        request.send_json(body).unwrap().body_mut().read_json().unwrap()
     }
 
     /// Its tokens and coin, once it has reached the tip.

@@ -7,5 +7,6 @@ mod bench;
 mod floor;
 #[path = "../programs/mod.rs"]
 mod programs;
+mod seeds;
 mod slips;
 mod trading;

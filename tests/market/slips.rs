@@ -21,6 +21,8 @@ fn a_slip_signs_nothing_and_its_refusal_says_what_to_do() {
         (format!("send 5 {to} --yes"), "the address comes first"),
         (format!("send {to} 5 --yes --fee-rate NaN"), "a fee rate is a number"),
         (format!("send {to} 5 --yes --fee-rate inf"), "a fee rate is a number"),
+        (format!("send {to} 5 --yes --fee-rate 1,500"), "can be read two ways"),
+        (format!("send {to} 1'5 --yes"), "odd places"),
         (format!("send {to} 5 --yes --key März"), "ASCII"),
         (format!("send {to} 5 --yes --api {others}"), "--data-dir"),
         // These come before any question for a secret.

@@ -26,6 +26,8 @@ pub enum AddressError {
     NotAnAddress,
     #[error("this token address is mistyped or cut short")]
     Mistyped,
+    #[error("this address mixes upper and lower case; write it all in lower case")]
+    MixedCase,
     #[error("this address names a kind of script that can't hold tokens")]
     UnfitScript,
 }
@@ -56,19 +58,27 @@ fn is_blank(c: char) -> bool {
     c.is_whitespace() || matches!(c, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}')
 }
 
-/// Text without its blanks and surrounding quotes.
+/// Text without the blanks and quotes around it.
+pub fn trim_paste(text: &str) -> &str {
+    text.trim_matches(|c| is_blank(c) || "\"'`“”‘’<>".contains(c))
+}
+
+/// Text without any of its blanks, and without surrounding quotes.
 pub fn unpaste(text: &str) -> String {
-    text.replace(is_blank, "")
-        .trim_matches(['"', '\'', '`', '“', '”', '‘', '’', '<', '>'])
-        .to_owned()
+    trim_paste(text).replace(is_blank, "")
+}
+
+/// BIP173 requires that such text is refused as an address.
+pub fn is_mixed_case(text: &str) -> bool {
+    text.contains(char::is_lowercase) && text.contains(char::is_uppercase)
 }
 
 impl FromStr for Address {
     type Err = AddressError;
 
-    /// Ignores case, blanks and surrounding quotes. The checksum still guards every character.
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let text = &unpaste(text).to_ascii_lowercase();
+    /// Ignores blanks and surrounding quotes. The checksum still guards every character.
+    fn from_str(typed: &str) -> Result<Self, Self::Err> {
+        let text = &unpaste(typed).to_ascii_lowercase();
         let (prefix, version, program) = segwit::decode(text).map_err(|_| {
             if text.starts_with("kst1") {
                 AddressError::Mistyped
@@ -78,6 +88,9 @@ impl FromStr for Address {
         })?;
         if prefix != PREFIX {
             return Err(AddressError::OtherPrefix);
+        }
+        if is_mixed_case(typed) {
+            return Err(AddressError::MixedCase);
         }
         let opcode = if version == Fe32::Q { 0 } else { OP_NUMBER_BASE + version.to_u8() };
         let script = [&[opcode, program.len() as u8], &program[..]].concat();

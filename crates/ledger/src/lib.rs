@@ -14,7 +14,7 @@ mod view;
 
 pub use kestrel_chain::OutPoint;
 
-pub use address::{Address, AddressError, unpaste};
+pub use address::{Address, AddressError, is_mixed_case, trim_paste, unpaste};
 pub use delta::{Delta, LedgerHash};
 pub use entry::{Entry, Owner, Tokens};
 pub use genesis::{Allocation, Genesis, GenesisError};

@@ -8,8 +8,8 @@ use axum::extract::{Path, Query};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
-use kestrel_wallet::Asset;
 use kestrel_wallet::api::Units;
+use kestrel_wallet::{Asset, typed};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
@@ -64,6 +64,7 @@ pub fn link(api: SocketAddr, token: &str) -> String {
 pub(crate) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(amount))
+        .routes(routes!(number))
         .route("/", get(async || serve("index.html", INDEX)))
         .route("/page/{*name}", get(file))
 }
@@ -111,12 +112,50 @@ struct Amount {
     (status = 200, description = "In the smallest unit", body = Amount),
     (status = 400, description = "`bad_amount` or `bad_request`", body = ErrorBody),
 ))]
-async fn amount(typed: Result<Query<Typed>, QueryRejection>) -> Result<Json<Amount>, ApiError> {
+async fn amount(query: Result<Query<Typed>, QueryRejection>) -> Result<Json<Amount>, ApiError> {
     let Query(Typed { text, asset }) =
-        typed.map_err(|cause| ApiError::bad_request("bad_request", cause))?;
+        query.map_err(|cause| ApiError::bad_request("bad_request", cause))?;
     let asset = match asset {
         AssetName::Token => Asset::TOKEN,
         AssetName::Coin => Asset::COIN,
     };
     Ok(Json(Amount { units: Units::parse(&text, asset)? }))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum NumberKind {
+    FeeRate,
+    Height,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct TypedNumber {
+    /// Such as `1,5` or `850 000`.
+    text: String,
+    #[param(inline)]
+    kind: NumberKind,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Number {
+    number: f64,
+}
+
+/// Reads a fee rate or a block's height as a person typed it, by the rules that the commands use.
+#[utoipa::path(get, path = "/v1/number", tag = "node", params(TypedNumber), responses(
+    (status = 200, description = "The number", body = Number),
+    (status = 400, description = "`bad_amount` or `bad_request`", body = ErrorBody),
+))]
+async fn number(
+    query: Result<Query<TypedNumber>, QueryRejection>,
+) -> Result<Json<Number>, ApiError> {
+    let Query(TypedNumber { text, kind }) =
+        query.map_err(|cause| ApiError::bad_request("bad_request", cause))?;
+    let number = match kind {
+        NumberKind::FeeRate => typed::fee_rate(&text)?,
+        NumberKind::Height => typed::height(&text)?.into(),
+    };
+    Ok(Json(Number { number }))
 }

@@ -2,6 +2,7 @@
 
 use crate::Error;
 use crate::api::Units;
+use crate::typed::{Flaw, Number, refusal};
 
 /// How people count one of the two things that a wallet holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,37 +38,22 @@ impl Units {
     /// with or without the asset's name after. It never guesses what `1,234` means, and never rounds.
     pub fn parse(text: &str, asset: Asset) -> Result<Self, Error> {
         let Asset { name: unit, decimals } = asset;
-        let bad = |cause: &str| Error::BadAmount(format!("{:?} {cause}", excerpt(text)));
-        let lower =
-            kestrel_ledger::unpaste(text).to_lowercase().replace(['_', '\'', '\u{2019}'], "");
-        let number = lower.strip_suffix(&unit.to_lowercase()).unwrap_or(&lower);
-        let number = number.strip_prefix('+').unwrap_or(number);
-        if !number.chars().all(|c| matches!(c, '0'..='9' | '.' | ','))
-            || !number.contains(|c: char| c.is_ascii_digit())
-        {
-            return Err(bad(&format!("is not an amount of {unit}")));
+        let bad = |cause: &str| refusal(text, cause);
+        let number = Number::read(text, unit).map_err(|flaw| match flaw {
+            Flaw::NotANumber => bad(&format!("is not an amount of {unit}")),
+            Flaw::OddSeparators => {
+                bad("has spaces or separators in odd places; write it like 1234.5")
+            }
+        })?;
+        if number.doubtful_mark.is_some() {
+            return Err(bad(&number.two_ways(decimals >= 3)));
         }
-        // The last mark is the decimal one, unless it is repeated.
-        let last = number.rfind(['.', ',']).map(|at| (at, number.as_bytes()[at] as char));
-        let point = last.filter(|&(_, mark)| number.matches(mark).count() == 1);
-        let (whole, fraction) =
-            point.map_or((number, ""), |(at, _)| (&number[..at], &number[at + 1..]));
-        let groups: Vec<&str> = whole.split(['.', ',']).collect();
-        let could_lead = (1..=3).contains(&groups[0].len()) && !groups[0].starts_with('0');
-        let grouped = could_lead && groups[1..].iter().all(|group| group.len() == 3);
-        if groups.len() > 1 && (!grouped || (whole.contains('.') && whole.contains(','))) {
-            return Err(bad("has its separators in odd places; write it like 1234.5"));
-        }
-        if point.is_some() && groups.len() == 1 && could_lead && fraction.len() == 3 {
-            let small =
-                if decimals >= 3 { format!(" or {whole}.{fraction}0") } else { String::new() };
-            return Err(bad(&format!("can be read two ways; write {whole}{fraction}{small}")));
-        }
+        let Number { whole, fraction, .. } = number;
         let (fraction, places) = (fraction.trim_end_matches('0'), usize::from(decimals));
         if fraction.len() > places {
             return Err(bad(&format!("is too fine: {unit} has {decimals} decimal places")));
         }
-        let units = format!("0{}{fraction:0<places$}", groups.concat()).parse::<u64>();
+        let units = format!("0{whole}{fraction:0<places$}").parse::<u64>();
         units.map(Self::from).map_err(|_| bad("is more than there can be"))
     }
 }
@@ -104,6 +90,7 @@ mod tests {
             "+1_234.500 kst",
             "\"1234.5KST\"\r\n",
             "1\u{a0}234.5",
+            "1 234.500 00",
         ];
         for text in forms {
             assert_eq!(Units::parse(text, kst(2)), Ok(Units(123_450)), "{text}");
@@ -123,6 +110,16 @@ mod tests {
             ("1.2345", "too fine"),
             ("1,23,4", "odd places"),
             ("1.2.3", "odd places"),
+            ("1 5", "odd places"),
+            ("1\u{202f}5", "odd places"),
+            ("1'5", "odd places"),
+            ("1_5", "odd places"),
+            ("1, 5", "odd places"),
+            ("0.1 5", "odd places"),
+            ("12 3456", "odd places"),
+            ("1 234,567.5", "odd places"),
+            ("100\n200", "not an amount"),
+            ("100\t200", "not an amount"),
             ("-5", "not an amount"),
             ("1e3", "not an amount"),
             ("5 BTC", "not an amount"),

@@ -113,6 +113,10 @@ pub struct Rescan {
 pub struct Info {
     pub encrypted: bool,
     pub locked: bool,
+    /// When the wallet locks itself, in Unix seconds. Null if it is locked, or has no such timer.
+    pub locks_at: Option<u64>,
+    /// False until the owner is known to have the seed's words. Remind them until then.
+    pub words_backed_up: bool,
     /// The newest block that the wallet has followed.
     #[schema(value_type = Option<Block>)]
     pub block: Option<BlockId>,

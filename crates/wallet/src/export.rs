@@ -42,8 +42,12 @@ impl Wallet {
 impl Activity {
     /// The item's time, as RFC 3339.
     pub fn utc(&self) -> String {
-        let time =
-            i64::try_from(self.time).ok().and_then(|time| jiff::Timestamp::from_second(time).ok());
-        time.map(|time| time.to_string()).unwrap_or_default()
+        utc(self.time)
     }
+}
+
+/// Unix seconds as RFC 3339.
+pub fn utc(time: u64) -> String {
+    let time = i64::try_from(time).ok().and_then(|time| jiff::Timestamp::from_second(time).ok());
+    time.map(|time| time.to_string()).unwrap_or_default()
 }

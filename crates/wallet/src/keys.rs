@@ -232,7 +232,7 @@ impl Keychain {
 
     /// Output descriptors for the branches, with which other software can watch the wallet.
     pub fn descriptors(&self) -> Vec<String> {
-        self.public.iter().map(|xpub| format!("tr({xpub}/*)")).collect()
+        self.public.iter().map(crate::descriptor::taproot).collect()
     }
 }
 

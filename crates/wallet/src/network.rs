@@ -3,10 +3,13 @@
 use bitcoin::bech32::{Hrp, segwit};
 use bitcoin::hashes::Hash;
 use bitcoin::{PubkeyHash, Script, ScriptBuf, ScriptHash, WitnessProgram, WitnessVersion, base58};
-use kestrel_ledger::{Address, AddressError, Owner, unpaste};
+use kestrel_ledger::{Address, AddressError, Owner, is_mixed_case, unpaste};
 
 use crate::Error;
 use crate::limits::FAR_KEYS;
+
+const MWEB_PREFIXES: [&str; 2] = ["ltcmweb1", "tmweb1"];
+const UNGUARDED: &str = "anyone could spend what is sent to this kind of address";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Network {
@@ -22,8 +25,9 @@ pub struct Network {
     /// How many keys of each branch a restored wallet knows past those that it watches.
     pub far_keys: u32,
     prefix: Hrp,
-    /// The first bytes of Base58 addresses: for a key hash, and for a script hash.
-    legacy: [u8; 2],
+    /// The first bytes of Base58 addresses: for a key hash, for a script hash, and for a script hash
+    /// in the older form that Litecoin shares with Bitcoin.
+    legacy: [u8; 3],
 }
 
 /// Where a payment goes. The kind of address decides what is paid.
@@ -43,10 +47,10 @@ impl Network {
         genesis_height: u32,
     ) -> Result<Self, Error> {
         let (legacy, coin_type, dust) = match coin_prefix {
-            "bc" => ([0, 5], 0, 330),
-            "ltc" => ([48, 50], 2, 3_300),
-            "tltc" | "rltc" => ([111, 58], 1, 3_300),
-            _ => ([111, 196], 1, 330),
+            "bc" => ([0, 5, 5], 0, 330),
+            "ltc" => ([48, 50, 5], 2, 3_300),
+            "tltc" | "rltc" => ([111, 58, 196], 1, 3_300),
+            _ => ([111, 196, 196], 1, 330),
         };
         let prefix = Hrp::parse(coin_prefix).ok().filter(|prefix| prefix.len() <= 16);
         let prefix = prefix.ok_or_else(|| {
@@ -68,7 +72,8 @@ impl Network {
     pub fn destination(&self, text: &str) -> Result<Destination, Error> {
         let bad = |cause: &dyn ToString| Err(Error::BadAddress(cause.to_string()));
         match text.parse::<Address>() {
-            Ok(address) => return Ok(Destination::Tokens(address.owner())),
+            Ok(Address(owner)) if !needs_signature(owner.script()) => return bad(&UNGUARDED),
+            Ok(Address(owner)) => return Ok(Destination::Tokens(owner)),
             Err(AddressError::OtherPrefix | AddressError::NotAnAddress) => {}
             Err(cause) => return bad(&cause),
         }
@@ -78,15 +83,21 @@ impl Network {
         }
         let other_chain =
             format!("this address is for another chain; here they start {}1", self.prefix);
-        if let Ok((prefix, version, program)) = segwit::decode(&text.to_ascii_lowercase()) {
+        let lower = text.to_ascii_lowercase();
+        if MWEB_PREFIXES.iter().any(|prefix| lower.starts_with(prefix)) {
+            return bad(&format!(
+                "this wallet can't pay Litecoin's MWEB addresses; ask for one that starts {}1",
+                self.prefix
+            ));
+        }
+        if let Ok((prefix, version, program)) = segwit::decode(&lower) {
             let version = WitnessVersion::try_from(version).ok();
             let program = version.and_then(|version| WitnessProgram::new(version, &program).ok());
             return match program.as_ref().map(ScriptBuf::new_witness_program) {
                 _ if prefix != self.prefix => bad(&other_chain),
-                Some(script) if script.is_p2tr() || script.is_p2wpkh() || script.is_p2wsh() => {
-                    Ok(Destination::Coin(script))
-                }
-                _ => bad(&"anyone could spend what is sent to this kind of address"),
+                _ if is_mixed_case(&text) => bad(&AddressError::MixedCase),
+                Some(script) if needs_signature(&script) => Ok(Destination::Coin(script)),
+                _ => bad(&UNGUARDED),
             };
         }
         let decoded =
@@ -95,7 +106,7 @@ impl Network {
             Some([kind, hash @ ..]) if kind == self.legacy[0] => {
                 Ok(Destination::Coin(ScriptBuf::new_p2pkh(&PubkeyHash::from_byte_array(hash))))
             }
-            Some([kind, hash @ ..]) if kind == self.legacy[1] => {
+            Some([kind, hash @ ..]) if self.legacy[1..].contains(&kind) => {
                 Ok(Destination::Coin(ScriptBuf::new_p2sh(&ScriptHash::from_byte_array(hash))))
             }
             Some(_) => bad(&other_chain),
@@ -105,6 +116,11 @@ impl Network {
             )),
         }
     }
+}
+
+/// Whether the base chain's rules guard this witness program. Later versions have no rules yet.
+fn needs_signature(script: &Script) -> bool {
+    script.is_p2tr() || script.is_p2wpkh() || script.is_p2wsh()
 }
 
 /// An address without what a paste adds, and in lower case unless its case matters.
@@ -143,5 +159,40 @@ mod tests {
         assert!(cause("tb1qw508d6qejxtdg4y5r3zarvary0c5xw7kxpjzsx").contains("another chain"));
         assert!(cause("bc1sw50qgdz25j").contains("anyone could spend"));
         assert!(cause(&format!("bitcoin:{TAPROOT}?amount=1")).contains("payment link"));
+    }
+
+    #[test]
+    fn tokens_go_only_to_scripts_that_need_a_signature() {
+        let hrp = Hrp::parse_unchecked("kst");
+        for (version, bytes) in (0..=16u8).flat_map(|version| [(version, 20), (version, 32)]) {
+            let text = segwit::encode(hrp, version.try_into().unwrap(), &vec![7; bytes]).unwrap();
+            let is_known = version == 0 || (version, bytes) == (1, 32);
+            let refusal = read(&text).err();
+            assert_eq!(refusal.is_none(), is_known, "{text}");
+            assert!(refusal.is_none_or(|cause| cause.contains("anyone could spend")));
+        }
+    }
+
+    #[test]
+    fn mixed_case_is_refused_as_bip173_requires() {
+        let tokens = segwit::encode_v1(Hrp::parse_unchecked("kst"), &[7; 32]).unwrap();
+        for text in [TAPROOT, &tokens] {
+            let capitalised = text[..1].to_uppercase() + &text[1..];
+            assert!(read(&capitalised).unwrap_err().contains("upper and lower case"), "{text}");
+        }
+    }
+
+    #[test]
+    fn litecoin_has_two_forms_of_p2sh_address_and_its_mweb_ones_are_named() {
+        for (prefix, kinds, mweb) in [("ltc", [50, 5], "ltcmweb"), ("rltc", [58, 196], "tmweb")] {
+            let network = Network::new([0; 32], prefix, 0x4b, 0).unwrap();
+            let script = ScriptBuf::new_p2sh(&ScriptHash::from_byte_array([7; 20]));
+            for kind in kinds {
+                let text = base58::encode_check(&[&[kind], &[7; 20][..]].concat());
+                assert_eq!(network.destination(&text), Ok(Destination::Coin(script.clone())));
+            }
+            let refusal = network.destination(&format!("{mweb}1qq{}", "x".repeat(110)));
+            assert!(refusal.unwrap_err().to_string().contains("MWEB"));
+        }
     }
 }

@@ -99,6 +99,8 @@ pub(crate) enum Record {
     Missed(bool),
     /// From here on the wallet keeps far keys.
     ReachedFar,
+    /// The owner has the seed's words.
+    WordsBackedUp,
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

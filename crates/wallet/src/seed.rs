@@ -24,11 +24,24 @@ impl Seed {
         Self { entropy: entropy.to_vec().into(), extension: Zeroizing::default() }
     }
 
-    /// Reads words as people keep them: in any case, numbered or not, with any separators, and cut
-    /// to four letters as on metal backups.
+    /// Reads words as people keep them: in any case, numbered or not, with any separators, cut to
+    /// four letters as on metal backups, and among labels and notes as `wallet create` prints them.
     pub fn from_words(text: &str, extension: &str) -> Result<Self, Error> {
         let text = Zeroizing::new(text.nfkd().collect::<String>().to_lowercase());
-        let typed = text.split(|c: char| !c.is_alphabetic()).filter(|word| !word.is_empty());
+        let seed = Self::from_typed(typed_words(&text)).or_else(|cause| {
+            let lines = text.lines().map(unlabelled).filter(|line| !is_note(line));
+            let mut rest = lines.flat_map(typed_words).peekable();
+            if rest.peek().is_some() { Self::from_typed(rest) } else { Err(cause) }
+        })?;
+        Ok(seed.with_extension(extension))
+    }
+
+    /// The same words with another BIP39 passphrase, which makes them another wallet.
+    pub fn with_extension(self, extension: &str) -> Self {
+        Self { extension: extension.to_owned().into(), ..self }
+    }
+
+    fn from_typed<'a>(typed: impl Iterator<Item = &'a str>) -> Result<Self, Error> {
         let mut words = Vec::new();
         for (index, word) in typed.enumerate() {
             words.push(complete(word).ok_or_else(|| {
@@ -45,7 +58,7 @@ impl Seed {
                     _ => "its checksum fails, so a word is wrong or out of order".into(),
                 })
             })?;
-        Ok(Self { entropy: mnemonic.to_entropy().into(), extension: extension.to_owned().into() })
+        Ok(Self { entropy: mnemonic.to_entropy().into(), extension: Zeroizing::default() })
     }
 
     pub fn words(&self) -> Zeroizing<String> {
@@ -60,6 +73,26 @@ impl Seed {
     fn mnemonic(&self) -> Mnemonic {
         Mnemonic::from_entropy(&self.entropy).expect("every constructor checks the length")
     }
+}
+
+fn typed_words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|c: char| !c.is_alphabetic()).filter(|word| !word.is_empty())
+}
+
+/// What follows a label such as `Seed:`. Under `--json`, the commands also print a height.
+fn unlabelled(line: &str) -> &str {
+    match line.split_once(':') {
+        Some((label, _)) if label.contains("from_height") => "",
+        Some((_, rest)) => rest,
+        None => line,
+    }
+}
+
+/// Whether a line is prose. A line of the seed with a slip or two must not pass for that, since
+/// the remaining lines could be a shorter seed, and so another wallet.
+fn is_note(line: &str) -> bool {
+    let strange = typed_words(line).filter(|word| complete(word).is_none()).count();
+    strange >= 3 && 3 * strange >= typed_words(line).count()
 }
 
 /// The list's word that `typed` is or, given four letters, begins.
@@ -148,6 +181,24 @@ mod tests {
         for text in [numbered, stamped, pasted, WORDS.to_uppercase()] {
             assert_eq!(*Seed::from_words(&text, "").unwrap().words(), WORDS, "{text}");
         }
+    }
+
+    #[test]
+    fn labels_and_notes_around_the_words_are_passed_over() {
+        let labelled: String =
+            WORDS.split(' ').zip(1..).map(|(word, n)| format!("Word {n}: {word}\n")).collect();
+        let noted = format!("These are the words of my Kestrel wallet.\n\nSeed: {WORDS}\n");
+        let json = format!("{{\n  \"words\": \"{WORDS}\",\n  \"from_height\": null\n}}\n");
+        for text in [labelled, noted, json] {
+            assert_eq!(*Seed::from_words(&text, "").unwrap().words(), WORDS, "{text}");
+        }
+    }
+
+    #[test]
+    fn a_mistyped_line_is_not_taken_for_a_note() {
+        // The first twelve of these 24 words are a seed by themselves.
+        let text = format!("Seed:\n{WORDS}\n{}.", WORDS.replace("legal", "leagl"));
+        assert!(Seed::from_words(&text, "").err().unwrap().to_string().contains("word 13 is not"));
     }
 
     #[test]

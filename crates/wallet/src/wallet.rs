@@ -33,6 +33,7 @@ pub enum Origin {
 pub struct Wallet {
     pub(crate) network: Network,
     vault: Vault,
+    words_backed_up: bool,
     pub(crate) signer: Option<Signer>,
     pub(crate) keys: Keychain,
     pub(crate) graph: Graph,
@@ -142,6 +143,7 @@ impl Wallet {
         Self {
             network,
             vault: birth.vault.clone(),
+            words_backed_up: false,
             signer: None,
             keys: Keychain::new(birth.public),
             graph: Graph::default(),
@@ -200,6 +202,7 @@ impl Wallet {
     fn apply(&mut self, record: Record) -> Option<()> {
         match record {
             Record::Born(_) => return None,
+            Record::WordsBackedUp => self.words_backed_up = true,
             Record::Derived { branch, keys } => self.keys.extend(branch, &keys),
             Record::Issued(key) => self.keys.mark_issued(key)?,
             Record::Transaction { tx, made } => {
@@ -324,6 +327,13 @@ impl Wallet {
         &self.vault
     }
 
+    /// Notes for good that the owner has the seed's words.
+    pub fn mark_words_backed_up(&mut self) {
+        if !self.words_backed_up {
+            self.record(Record::WordsBackedUp);
+        }
+    }
+
     pub fn unlock(&mut self, signer: Signer) -> Result<(), Error> {
         if !self.keys.belongs_to(&signer) {
             return Err(Error::BadFile("its seed does not match its public keys".into()));
@@ -346,6 +356,8 @@ impl Wallet {
         Info {
             encrypted: self.vault.is_encrypted(),
             locked: self.signer.is_none(),
+            locks_at: None,
+            words_backed_up: self.words_backed_up,
             block: self.position.tip(),
             scanned: self.position.scanned,
             rescanning_from: self.position.rescanning_from,

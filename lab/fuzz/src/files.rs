@@ -124,6 +124,7 @@ pub const TEXT: Target = Target {
         let _ = Seed::from_words(text, "");
         let _ = kestrel_wallet::backup::vault(text);
         let _ = kestrel_wallet::Network::new([0; 32], "bc", MARK, 0).unwrap().destination(text);
+        let _ = (kestrel_wallet::typed::fee_rate(text), kestrel_wallet::typed::height(text));
         for asset in [Asset::TOKEN, Asset::COIN] {
             let _ = Units::parse(text, asset).map(|units| units.decimal(asset));
         }

@@ -5,7 +5,8 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use kestrel_network::Provider;
-use kestrel_protocol::{ProviderReport, Standing};
+use kestrel_protocol::limits::MAX_LAG;
+use kestrel_protocol::{ProviderReport, Reason, Standing};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -32,12 +33,26 @@ async fn providers(State(handle): State<Handle>) -> Result<Json<ProvidersReply>,
         target: view.target.into(),
         roster: newest.number,
         providers: entries
-            .map(|(report, listed)| entry(report, newest.find(&listed.key).unwrap_or(listed)))
+            .map(|(report, listed)| {
+                let checking = is_being_checked(&report, view.reason, view.target.height);
+                entry(report, newest.find(&listed.key).unwrap_or(listed), checking)
+            })
             .collect(),
     }))
 }
 
-fn entry(report: ProviderReport, listed: &Provider) -> ProviderEntry {
+/// A provider far from the best chain stays `Current` while it may yet dissent, and every provider
+/// is `Silent` until it has had the time to answer. Neither is a finding to show as one.
+fn is_being_checked(report: &ProviderReport, reason: Reason, best_height: u32) -> bool {
+    let is_far = report.fork_height.is_none_or(|shared| shared + MAX_LAG < best_height);
+    match report.standing {
+        Standing::Current | Standing::Silent if reason == Reason::Starting => true,
+        Standing::Current => is_far && report.dissents.is_empty(),
+        _ => false,
+    }
+}
+
+fn entry(report: ProviderReport, listed: &Provider, checking: bool) -> ProviderEntry {
     let blame = report.blame.map(|blame| BlameEntry {
         reason: blame.evidence.to_string(),
         evidence: blame.evidence,
@@ -50,7 +65,9 @@ fn entry(report: ProviderReport, listed: &Provider) -> ProviderEntry {
         key: listed.key.to_string(),
         addresses: listed.addresses.iter().map(ToString::to_string).collect(),
         standing: report.standing,
+        checking,
         reason: match &blame {
+            _ if checking => "still being checked".to_owned(),
             Some(blame) if report.standing == Standing::Blamed => blame.reason.clone(),
             _ if report.standing == Standing::Current && report.replaying => {
                 "has the best chain, and is still replaying it".to_owned()
@@ -73,4 +90,36 @@ fn entry(report: ProviderReport, listed: &Provider) -> ProviderEntry {
 async fn metrics(State(handle): State<Handle>) -> Result<impl IntoResponse, ApiError> {
     let report = handle.report().await.ok_or_else(ApiError::stopping)?;
     Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], handle.0.metrics.render(&handle.view(), &report)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_provider_is_not_called_up_to_date_before_that_is_known() {
+        for (standing, shared, reason, expected) in [
+            (Standing::Current, 200, Reason::Current, false),
+            (Standing::Current, 198, Reason::Current, false),
+            (Standing::Current, 197, Reason::Current, true),
+            (Standing::Current, 50, Reason::CatchingUp, true),
+            (Standing::Current, 200, Reason::Starting, true),
+            (Standing::Silent, 200, Reason::Starting, true),
+            (Standing::Behind, 50, Reason::Current, false),
+            (Standing::Blamed, 200, Reason::Starting, false),
+        ] {
+            let report = ProviderReport {
+                provider: 0,
+                standing,
+                tip: None,
+                replaying: false,
+                fork_height: Some(shared),
+                heard_ms_ago: None,
+                dissents: Vec::new(),
+                overruled: false,
+                blame: None,
+            };
+            assert_eq!(is_being_checked(&report, reason, 200), expected, "{report:?} {reason:?}");
+        }
+    }
 }

@@ -159,6 +159,8 @@ pub struct ProviderEntry {
     /// `current`, or why its word does not count.
     #[schema(value_type = String, example = "current")]
     pub standing: Standing,
+    /// The node has yet to judge it, so `standing` is likely to change.
+    pub checking: bool,
     /// The standing, for people.
     pub reason: String,
     /// The block that it last signed.

@@ -22,6 +22,7 @@ pub(super) fn routes() -> OpenApiRouter<Purse> {
         .routes(routes!(info, create))
         .routes(routes!(export))
         .routes(routes!(words))
+        .routes(routes!(words_backed_up))
         .routes(routes!(rescan))
         .routes(routes!(unlock))
         .routes(routes!(lock))
@@ -67,7 +68,19 @@ impl Purse {
     }
 
     async fn info(&self) -> Reply<Info> {
-        self.reply(|wallet, _| Ok(wallet.info())).await
+        self.info_after(|_| Ok(())).await
+    }
+
+    /// Changes the wallet, and describes it with the time at which this node will lock it.
+    async fn info_after(
+        &self,
+        change: impl FnOnce(&mut Wallet) -> Result<(), Error> + Send + 'static,
+    ) -> Reply<Info> {
+        let mut info = self.reply(|wallet, _| change(wallet).map(|()| wallet.info())).await?;
+        let due = self.0.lock_due.borrow().filter(|_| info.encrypted && !info.locked);
+        let left = due.map(|due| due.saturating_sub(self.0.handle.clock().elapsed()));
+        info.locks_at = left.map(|left| (self.0.handle.unix_time() + left).as_secs());
+        Ok(info)
     }
 }
 
@@ -102,10 +115,10 @@ async fn restore(State(purse): State<Purse>, Body(body): Body<Restore>) -> Reply
         if let Some(words) = &body.words {
             let seed = Seed::from_words(words, body.extension.as_ref().map_or("", |text| text))?;
             let origin = Origin::Restored { from_height: body.from_height.unwrap_or(0) };
-            return Ok((
-                from_seed(network, &seed, &body.passphrase, body.kdf_memory_mib, origin)?,
-                Vec::new(),
-            ));
+            let mut wallet =
+                from_seed(network, &seed, &body.passphrase, body.kdf_memory_mib, origin)?;
+            wallet.mark_words_backed_up();
+            return Ok((wallet, Vec::new()));
         }
         let writes = backup::decode(&body.backup.unwrap_or_default())?;
         let mut wallet = Wallet::restore(network, &writes)?;
@@ -140,13 +153,24 @@ async fn words(
     }))
 }
 
+/// Notes that the owner has written the words down, which ends the reminders.
+#[utoipa::path(post, path = "/v1/wallet/words/backed-up", tag = "wallet", security(("token" = [])),
+    responses((status = OK, body = Info), Refusal))]
+async fn words_backed_up(State(purse): State<Purse>) -> Reply<Info> {
+    let mark = purse.info_after(|wallet| {
+        wallet.mark_words_backed_up();
+        Ok(())
+    });
+    mark.await
+}
+
 /// Searches the chain again. Follow its progress at `GET /v1/wallet`.
 #[utoipa::path(post, path = "/v1/wallet/rescan", tag = "wallet", request_body = Rescan, security(("token" = [])),
     responses((status = OK, body = Info), Refusal))]
 async fn rescan(State(purse): State<Purse>, Body(body): Body<Rescan>) -> Reply<Info> {
-    let rescan = purse.reply(move |wallet, _| {
+    let rescan = purse.info_after(move |wallet| {
         wallet.rescan(body.from_height.unwrap_or(0));
-        Ok(wallet.info())
+        Ok(())
     });
     rescan.await
 }
@@ -160,19 +184,20 @@ async fn unlock(
 ) -> Reply<Info> {
     let vault = purse.serve(|wallet, _| Ok(wallet.vault().clone())).await?;
     let signer = purse.stretch(move |network| open_vault(network, &vault, &passphrase)).await?;
-    let unlocking = purse.0.unlockings.fetch_add(1, Ordering::AcqRel) + 1;
-    if let Some(seconds) = seconds {
-        tokio::spawn(lock_later(purse.clone(), unlocking, Duration::from_secs(seconds.into())));
+    let now = purse.0.handle.clock().elapsed();
+    let due = seconds.map(|seconds| now + Duration::from_secs(seconds.into()));
+    purse.0.lock_due.send_replace(due);
+    if let Some(due) = due {
+        tokio::spawn(lock_later(purse.clone(), due));
     }
-    purse.reply(|wallet, _| wallet.unlock(signer).map(|()| wallet.info())).await
+    purse.info_after(|wallet| wallet.unlock(signer)).await
 }
 
 /// Goes by the node's clock, which counts the time that a laptop sleeps.
-async fn lock_later(purse: Purse, unlocking: u64, after: Duration) {
-    let due = purse.0.handle.clock().elapsed() + after;
+async fn lock_later(purse: Purse, due: Duration) {
     loop {
         tokio::time::sleep(PULSE).await;
-        if purse.0.unlockings.load(Ordering::Acquire) != unlocking {
+        if *purse.0.lock_due.borrow() != Some(due) {
             return;
         }
         if purse.0.handle.clock().elapsed() >= due {

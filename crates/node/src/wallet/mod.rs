@@ -53,8 +53,8 @@ struct Shared {
     scanned: watch::Sender<u32>,
     /// When a client last asked about the wallet, in seconds of elapsed time.
     attended: AtomicU64,
-    /// Counts unlockings, so that the timer of one does not end the next.
-    unlockings: AtomicU64,
+    /// When the latest unlocking ends, in elapsed time. An earlier one's timer stops when this changes.
+    lock_due: watch::Sender<Option<Duration>>,
     /// Lets one passphrase at a time be stretched, which bounds the memory that takes.
     stretching: tokio::sync::Mutex<()>,
 }
@@ -89,7 +89,7 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
         parcels,
         search: Notify::new(),
         scanned: watch::Sender::new(0),
-        unlockings: 0.into(),
+        lock_due: watch::Sender::new(None),
         stretching: Default::default(),
     }));
     setup.private_routes(

@@ -322,8 +322,9 @@ impl Trader {
             let xpub: Xpub = descriptor
                 .strip_prefix("tr(")
                 .unwrap()
-                .strip_suffix("/*)")
+                .split_once("/*)#")
                 .unwrap()
+                .0
                 .parse()
                 .unwrap();
             let key = move |secp: &Secp256k1<_>, index| {
