@@ -31,6 +31,7 @@ class RawBlock(NamedTuple):
     hash: bytes
     parent: bytes
     merkle_root: bytes
+    time: int
     bits: bytes
     txs: list[Tx]
 
@@ -114,4 +115,5 @@ def parse_block(raw: bytes) -> RawBlock:
     reader = Reader(raw)
     header = reader.take(80)
     txs = [reader.tx(witnesses=True) for _ in range(reader.count())]
-    return RawBlock(sha256d(header), header[4:36], header[36:68], header[72:76], txs)
+    time = int.from_bytes(header[68:72], "little")
+    return RawBlock(sha256d(header), header[4:36], header[36:68], time, header[72:76], txs)

@@ -27,15 +27,15 @@ def output_script(key: PrivateKey) -> bytes:
     return b"\x51\x20" + key.public_key.format()[1:]
 
 
-def output_keys(words: str, chain: Chain) -> Iterator[PrivateKey]:
-    """The tweaked keys of one chain, from index 0 on."""
+def output_keys(words: str, chain: Chain, first: int = 0) -> Iterator[PrivateKey]:
+    """The tweaked keys of one chain, from the given index on."""
     seed = hashlib.pbkdf2_hmac("sha512", words.encode(), b"mnemonic", 2048)
     master = hmac.digest(b"Bitcoin seed", seed, "sha512")
     key, code = PrivateKey(master[:32]), master[32:]
     account, branch = chain
     for step in (86 + _HARDENED, _TEST_COIN + _HARDENED, account + _HARDENED, branch):
         key, code = _child(key, code, step)
-    for index in count():
+    for index in count(first):
         yield _tweaked(_child(key, code, index)[0])
 
 

@@ -5,9 +5,11 @@ import json
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, get_args
 
 Json = Any
+
+FILE = "record.jsonl.gz"
 
 # Refusals after which an order may stand all the same. None is the lack of an answer.
 UNSURE_CODES = (None, "storage", "in_progress")
@@ -34,7 +36,8 @@ class Block:
 
 
 # `late_words` is a restore from after the wallet was first paid, until its rescan has ended.
-Origin = Literal["new", "words", "late_words", "backup", "old_folder"]
+# A `twin` was off while another copy of it traded.
+Origin = Literal["new", "words", "late_words", "backup", "old_folder", "twin"]
 
 
 @dataclass
@@ -53,6 +56,7 @@ What = Literal[
     "damage", "wipe", "copy_folder", "new_folder", "old_folder", "damage_wallet",
     "fill_disk", "free_disk", "clock",
     "cut", "heal", "lie", "honest", "lose_full_node", "hang_full_node", "regain_full_node",
+    "fail_rpc", "mend_rpc", "prune", "unprune",
 ]  # fmt: skip
 
 
@@ -74,6 +78,40 @@ class Settled:
 
 
 @dataclass
+class Upgraded:
+    """Until this moment the hosts ran an older build, which is not the one on trial."""
+
+    at: float
+
+
+@dataclass
+class Played:
+    """An act, and what it waited for in vain if it did not reach its end."""
+
+    act: str
+    began: float
+    ended: float
+    stuck: str | None
+
+
+@dataclass
+class Stall:
+    """The player itself stood still until this moment, so hosts may have been starved too."""
+
+    at: float
+    seconds: float
+
+
+@dataclass
+class Mempool:
+    """The miner's unconfirmed transactions, and in hex those that the record does not yet have."""
+
+    at: float
+    txids: list[str]
+    raw: list[str]
+
+
+@dataclass
 class Call:
     """A request and its reply. Status 0 is no answer. A command is noted as its HTTP request."""
 
@@ -90,6 +128,8 @@ class Call:
     expect: str | None = None
     # The end of the API token that an HTTP request carried.
     token: str = ""
+    # For an order that a trader placed after a dry run: that run's reply.
+    preview: Json = None
 
     @property
     def ok(self) -> bool:
@@ -115,8 +155,10 @@ class Event:
     data: Json
 
 
-Line = World | Block | Wallet | Change | Settled | Call | Event
-_KINDS = {kind.__name__: kind for kind in (World, Block, Wallet, Change, Settled, Call, Event)}
+Line = (
+    World | Block | Wallet | Change | Settled | Upgraded | Played | Stall | Mempool | Call | Event
+)
+_KINDS = {kind.__name__: kind for kind in get_args(Line)}
 
 
 class Recorder:

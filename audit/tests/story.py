@@ -1,7 +1,8 @@
 """A short record in which every promise is put to the test and kept. Its times are whole seconds.
 
 One wallet is paid, pays, lists an offer, buys, and has a quote filled. Then a liar backs an invalid
-block, the node is killed and paused, and all providers go away. The liar is the first to return.
+branch, the node is killed and paused, and all providers go away. The liar is the first to return.
+Long after the last readings, the full nodes are pruned and the chain grows old.
 """
 
 from copy import deepcopy
@@ -20,6 +21,7 @@ from .toy_chain import MARK, ToyChain
 WORDS = "any words will do"
 PROVIDERS = ["p0", "p1", "liar"]
 TIP, INVALID, UNSHARED = 13, 95, 375
+EXPORT = "tokens,coin,fee\n1000,0.00099,0\n-10,,0.0000051\n"
 BANK, PAYEE, DEALER = (b"\x51\x20" + bytes([byte] * 32) for byte in (1, 2, 3))
 OURS = [output_script(key) for key in islice(output_keys(WORDS, TOKEN_RECEIVING), 11)]
 
@@ -40,6 +42,7 @@ class Story:
         genesis = {"vout": 0, "amount": "10000", "owner": address(BANK)}
         network = {
             "mark": f"{MARK:x}",
+            "chain": {"spacing_s": 63},
             "genesis": {"txid": "11" * 32, "block": self.ids[1], "allocations": [genesis]},
         }
         self._tree = Tree(self.chain.blocks)
@@ -51,6 +54,7 @@ class Story:
         self._look()
         self._restore()
         self._restore_late()
+        self._linger()
 
     def item(self, call: str, number: int) -> Json:
         return next(item for item in self.calls[call].reply["items"] if item["id"] == number)
@@ -112,6 +116,8 @@ class Story:
         for at in range(7, TIP + 1):
             chain.mine(at)
         chain.mine(INVALID, parent=TIP, valid=False)
+        chain.mine(INVALID + 1, valid=False)
+        chain.mine(INVALID + 2, valid=False)
         chain.mine(UNSHARED, parent=TIP - 1)
         offer = {"text": "kstoffer1", "open": True, "outpoint": f"{listed}:0"}
         rows: list[tuple[str, str, int, int, int, Json]] = [
@@ -162,6 +168,8 @@ class Story:
         }
         for name, (path, body, reply) in orders.items():
             self.call(name, 20, path, reply, body=body, key=name)
+        self.calls["buy"].preview = {"fee": "170"}
+        self.lines += [record.Mempool(at, [send["txid"]], []) for at in (90, 110)]
         self.call("send again", 170, "/v1/wallet/send", send, body=payment, key="send")
         self.call(
             "lonely sell",
@@ -186,7 +194,7 @@ class Story:
         for host in [*PROVIDERS, "node"]:
             self.change(0, host, "start", "up")
         self.change(90, "liar", "lie", detail=("invalid-blocks",))
-        self.change(110, "liar", "honest")
+        self.change(130, "liar", "honest")
         self.change(150, "node", "kill", "down")
         self.change(151, "node", "start", "up")
         self.change(160, "node", "pause", "frozen")
@@ -207,6 +215,7 @@ class Story:
         ).host = "copy"
         info: Json = {"block": self.ids[TIP], "scanned": TIP, "rescanning_from": None, "gaps": []}
         self.call("copy's search", 210, "/v1/wallet", info).host = "copy"
+        self.call("copy's later search", 230, "/v1/wallet", info).host = "copy"
         offer = self.calls["sell"]
         self.call(
             "copy's offer", 205, offer.path, offer.reply, 200, offer.body, "again"
@@ -227,12 +236,30 @@ class Story:
         bought, sold = self.items[3:5]
         items = [bought | {"coin": None, "fee": None}, sold]
         history = {"block": self.ids[TIP], "event": 2, "items": items, "next": None}
+        history |= {"incomplete_from": 1, "incomplete": "the restore began too late"}
         self.call("late history", 240, "/v1/wallet/history", history).host = "late"
         balance = self.call("late balance", 240, "/v1/wallet/balance", self.calls["wallet"].reply)
-        balance.host, balance.reply["coin"]["total"] = "late", "0"
+        balance.host = "late"
+        balance.reply["coin"] |= {"total": None, "spendable": "0", "unknown": "it began too late"}
         self.call(
             "late wallet", 501, "/v1/wallet/balance", self.calls["wallet"].reply
         ).host = "late"
+
+    def _linger(self) -> None:
+        self.lines.append(record.Played("everything", 0, 500, None))
+        for host in PROVIDERS:
+            self.change(600, host, "prune")
+            self.change(1100, host, "kill", "down")
+        check = self.call("check", 610, "check", [{"message": "it has pruned old blocks"}])
+        check.host, check.command = "p0", ["provider", "check"]
+        info = self.calls["copy's search"].reply | {
+            "rescanning_from": 1,
+            "gaps": ["all are pruned"],
+        }
+        self.call("held-up search", 700, "/v1/wallet", info).host = "late"
+        self.call("repaired", 1050, "/v1/providers", self.calls["providers"].reply)
+        self.calls["repaired"].reply["providers"][2]["standing"] = "current"
+        self.balances("old chain", 7000, None)
 
     def _look(self) -> None:
         tip = self.ids[TIP]
@@ -240,18 +267,25 @@ class Story:
             self.balances(name, at)
         for name, at in (("woken", 161), ("catching up", 290), ("lonely", 360), ("tempted", 380)):
             self.balances(name, at, None)
+        self.balances("outrun", 120, None)
+        self.balances("provider's", 200)
+        self.calls["provider's"].host = "p0"
         for name, at, resumed in (("status", 140, None), ("resumed", 152, self.figures(10))):
             status = {"state": "synced", "block": tip, "snapshot": self.ids[10], "resumed": resumed}
             self.call(name, at, "/v1/status", status)
-        for name, at in (("history", 100), ("last history", 501)):
+        for name, at in (("history", 100), ("history again", 102), ("last history", 501)):
             history = {"block": tip, "event": len(self.items), "items": self.items, "next": None}
-            self.call(name, at, "/v1/wallet/history", history)
-        coin = {"block": tip, "total": "98490", "unheard_providers": 0}
-        balance = {"block": tip, "tokens": {"total": "990", "detached": "0"}, "coin": coin}
+            self.call(name, at, "/v1/wallet/history", history | {"incomplete_from": None})
+        for name, at in (("export", 101), ("last export", 502)):
+            self.call(name, at, "/v1/wallet/history.csv", EXPORT)
+        coin = {"block": tip, "total": "98490", "pending": "0", "unheard_providers": 0}
+        coin |= {"spendable": "97500", "with_tokens": "990"}
+        tokens = {"total": "990", "pending": "-10", "spendable": "880", "offered": "100"}
+        balance = {"block": tip, "tokens": tokens | {"detached": "0"}, "coin": coin}
         self.call("wallet", 501, "/v1/wallet/balance", balance)
         addresses = {"token_address": address(OURS[0]), "coin_address": address(OURS[1])}
         self.call("receive", 100, "/v1/wallet/receive", addresses)
-        ask = {"offer": "kstoffer1", "tokens": "100", "price": "5000"}
+        ask = {"offer": "kstoffer1", "tokens": "100", "price": "5000", "own": True}
         asks = [ask, {"offer": None, "tokens": "10", "price": "600"}]
         book = {"block": tip, "synced": True, "asks": asks, "bids": []}
         self.call("book", 100, "/v1/market/book", book)

@@ -5,17 +5,16 @@ import unittest
 from collections.abc import Callable
 from contextlib import redirect_stdout
 
+from kestrel_audit.bitcoin import sha256d, shown
 from kestrel_audit.judge.case import Case
 from kestrel_audit.judge.rules import RULES
-from kestrel_audit.judge.rules.amounts import (
-    late_restores_give_no_wrong_amounts,
-    unsold_offers_have_their_amounts,
-)
+from kestrel_audit.judge.rules.amounts import unsold_offers_have_their_amounts
 from kestrel_audit.judge.rules.history import failed_items_moved_nothing
-from kestrel_audit.judge.verdict import report
-from kestrel_audit.record import Event
+from kestrel_audit.judge.verdict import examine, report
+from kestrel_audit.record import Event, Mempool, Played, Upgraded
 
-from .story import BANK, INVALID, PAYEE, UNSHARED, Story, address
+from .story import BANK, EXPORT, INVALID, OURS, PAYEE, UNSHARED, Story, address
+from .toy_chain import transaction
 
 Forgery = Callable[[Story], object]
 
@@ -104,6 +103,28 @@ def close_an_offer(story: Story) -> None:
     story.item("last history", 3)["offer"]["open"] = False
 
 
+def pay_from_an_unconfirmed_purchase(story: Story) -> None:
+    vars(story.calls["send"]).update(sent=4, got=4.1)
+    story.calls["send"].reply["txid"] = story.items[4]["txid"]
+
+
+def pay_from_the_cancellation_of_an_offer(story: Story) -> None:
+    raws, parent = [], story.items[2]["offer"]["outpoint"].partition(":")[0]
+    for _ in range(3):
+        raws.append(transaction([(parent, 0)], [(OURS[0], 330)]))
+        parent = shown(sha256d(raws[-1]))
+    story.lines.append(Mempool(120, [], [raw.hex() for raw in raws]))
+    story.calls["send"].reply["txid"] = parent
+
+
+def sign_while_outrun(story: Story) -> None:
+    story.call("forged", 120, "/v1/wallet/sell", story.items[2], key="outrun")
+
+
+def show_a_late_coin_total(story: Story) -> None:
+    reply("late balance", "coin", total="0")(story)
+
+
 FORGERIES: dict[str, list[Forgery]] = {
     "blocks_are_real": [
         reply("served", "block", hash="00" * 32),
@@ -122,12 +143,55 @@ FORGERIES: dict[str, list[Forgery]] = {
     "wallet_coin_is_right": [
         reply("wallet", "coin", total="98160"),
         reply("wallet", "coin", total="0", unheard_providers=2),
+        show_a_late_coin_total,
     ],
-    "late_restores_count_no_spent_coin": [reply("late balance", "coin", total="98491")],
+    "late_restores_count_no_spent_coin": [reply("late balance", "coin", spendable="98491")],
     "detached_tokens_are_right": [reply("wallet", "tokens", detached="30")],
     "addresses_come_from_the_words": [reply("receive", coin_address=address(BANK))],
     "served_nodes_are_current": [confirm(100, 10), confirm_an_old_block_after_a_start],
     "unserved_nodes_are_recent": [confirm(310, 10)],
+    "old_tips_are_not_confirmed": [confirm(6000, 13)],
+    "no_block_is_shown_for_long": [confirm(1110, 13)],
+    "providers_need_no_second_block": [
+        lambda story: story.calls["provider's"].reply.update(block=story.ids[12]),
+        answer("provider's", 503, {"code": "catching_up"}),
+    ],
+    "outrun_nodes_refuse": [confirm(120, 13), confirm(120, INVALID + 2), sign_while_outrun],
+    "kinds_are_right": [item(1, kind="send"), item(2, kind="sell"), late_item(4, kind="receive")],
+    "complete_histories_are_whole": [
+        lose(1),
+        item(5, state="pending"),
+        reply("late history", incomplete_from=None),
+        reply("late history", incomplete_from=3),
+    ],
+    "unknown_figures_have_reasons": [
+        reply("late balance", "coin", unknown=None),
+        reply("late history", incomplete=None),
+        lambda story: story.item("copy's history", 2).update(tokens=None),
+        lambda story: story.item("copy's history", 2).update(kind="unknown"),
+    ],
+    "token_balances_need_no_search": [answer("wallet", 503, {"code": "rescanning"})],
+    "pruning_is_named": [reply("check", 0, message="fine"), reply("held-up search", gaps=[])],
+    "balance_lines_add_up": [
+        reply("wallet", "tokens", offered="0"),
+        reply("wallet", "tokens", spendable="990", offered="-10"),
+        reply("wallet", "coin", pending="1"),
+    ],
+    "exports_add_up": [
+        answer("export", 200, "tokens,coin,fee\n"),
+        answer("export", 200, EXPORT + "10,-0.000001,0\n"),
+        answer("export", 200, EXPORT + "0,0,0.00000001\n"),
+        answer("last export", 503, {"code": "rescanning"}),
+    ],
+    "fees_keep_to_the_preview": [reply("buy", "fills", 0, "item", fee="171")],
+    "live_payments_are_shown": [lambda story: story.item("history", 2).update(txid="33" * 32)],
+    "payments_rest_on_nothing_replaceable": [
+        pay_from_an_unconfirmed_purchase,
+        pay_from_the_cancellation_of_an_offer,
+    ],
+    "own_offers_are_known": [reply("book", "asks", 0, own=False)],
+    "acts_reach_their_ends": [lambda story: story.lines.append(Played("act", 0, 1, "no node"))],
+    "repaired_providers_count_again": [reply("repaired", "providers", 2, standing="blamed")],
     "lonely_nodes_confirm_nothing": [confirm(356, 13)],
     "lonely_nodes_sign_nothing": [sign_while_alone],
     "woken_nodes_say_unsynced": [wake_up_synced],
@@ -152,17 +216,14 @@ FORGERIES: dict[str, list[Forgery]] = {
         item(4, txid="33" * 32),
         item(4, block=None),
     ],
-    "token_legs_are_right": [item(4, tokens="0"), item(4, kind="sell")],
+    "token_legs_are_right": [item(4, tokens="0"), item(4, kind="sell"), late_item(4, tokens="0")],
     "coin_legs_are_right": [
         item(1, coin="100000"),
         item(2, coin="-331", fee="169"),
         item(2, coin=None, fee="0"),
         item(4, fee=None),
-    ],
-    "late_restores_give_no_wrong_amounts": [
         late_item(4, coin="96830"),
         late_item(4, kind="receive", coin="96830", fee="0"),
-        late_item(4, tokens="0"),
         late_item(4, fee="1"),
         late_item(5, coin="1330"),
     ],
@@ -261,9 +322,9 @@ FORGERIES: dict[str, list[Forgery]] = {
 }
 
 
-def passes(story: Story) -> tuple[bool, str]:
+def passes(story: Story, *, is_partial: bool = False) -> tuple[bool, str]:
     with redirect_stdout(io.StringIO()) as output:
-        return report(story.lines, examples=3), output.getvalue()
+        return report([examine("story", story.lines, 3)], is_partial=is_partial), output.getvalue()
 
 
 class Rules(unittest.TestCase):
@@ -280,16 +341,15 @@ class Rules(unittest.TestCase):
             story = Story()
             story.lines.remove(story.calls[call])
             self.assertFalse(*passes(story))
+            self.assertTrue(*passes(story, is_partial=True))
 
-    def test_a_late_restore_may_take_its_own_move_for_a_receipt(self) -> None:
-        for from_height, coin, holds in ((5, 99_660, True), (5, 99_000, False), (3, 99_660, False)):
-            with self.subTest(from_height=from_height, coin=coin):
-                story = Story()
-                story.late_wallet.from_height = from_height
-                txid = story.items[2]["offer"]["outpoint"].partition(":")[0]
-                late_item(4, txid=txid, kind="receive", tokens=None, coin=str(coin), fee="0")(story)
-                checks = late_restores_give_no_wrong_amounts(Case(story.lines))
-                self.assertEqual(all(check.holds for check in checks), holds)
+    def test_only_the_build_after_an_upgrade_is_on_trial(self) -> None:
+        for upgraded, holds in ((1, False), (3, True)):
+            story = Story()
+            story.balances("forged", 2)
+            story.calls["forged"].reply["ledger_hash"] = "00"
+            story.lines.append(Upgraded(upgraded))
+            self.assertEqual(passes(story)[0], holds)
 
     def test_the_fee_of_what_ended_an_offer_counts_once(self) -> None:
         offer, payment = Story().items[2:4]

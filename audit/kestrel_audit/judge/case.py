@@ -1,13 +1,30 @@
 """A record, sorted for the rules."""
 
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import cached_property
 from math import inf
 from typing import TypeVar
 
 from ..address import script_of
-from ..record import Block, Call, Change, Event, Json, Line, Settled, Wallet, World
+from ..bitcoin import Reader
+from ..record import (
+    Block,
+    Call,
+    Change,
+    Event,
+    Json,
+    Line,
+    Mempool,
+    Played,
+    Settled,
+    Stall,
+    Upgraded,
+    Wallet,
+    World,
+)
 from .timeline import Timeline
 from .tree import Link, Tree
 from .truth import Holdings, Truth
@@ -67,6 +84,11 @@ class Purse:
     def answers(self, route: str) -> Iterator[Call]:
         return (call for call in self.calls if call.ok and call.route == route)
 
+    @cached_property
+    def readings(self) -> list[Call]:
+        """What `GET /v1/wallet` said of it."""
+        return [call for call in self.answers("/v1/wallet") if call.body is None]
+
     def acknowledged(self) -> Iterator[Call]:
         """The first acknowledgement of each order."""
         for attempts in self.orders.values():
@@ -86,6 +108,10 @@ class Case:
 
         [self.world] = of(World)
         self.settled = min((mark.at for mark in of(Settled)), default=inf)
+        self.upgraded = max((mark.at for mark in of(Upgraded)), default=-inf)
+        self.acts, self.stalls, self._mempools = of(Played), of(Stall), of(Mempool)
+        pooled = (bytes.fromhex(raw) for mempool in self._mempools for raw in mempool.raw)
+        self.pooled_txs = {tx.txid: tx for tx in (Reader(raw).tx(witnesses=True) for raw in pooled)}
         self.calls = sorted(of(Call), key=lambda call: call.got)
         self.tree = Tree(of(Block))
         self.timeline = Timeline(of(Change), self.world.providers, self.world.nodes)
@@ -109,6 +135,14 @@ class Case:
 
     def last_purses(self) -> list[Purse]:
         return [purses[-1] for purses in self._purses_on.values() if purses]
+
+    def pooled_throughout(self, since: float, until: float) -> set[str]:
+        """The txids that the miner's mempool held at each look from before a span to after it."""
+        first = bisect_right(self._mempools, since, key=lambda mempool: mempool.at) - 1
+        last = bisect_left(self._mempools, until, key=lambda mempool: mempool.at)
+        if first < 0 or last == len(self._mempools):
+            return set()
+        return set.intersection(*(set(look.txids) for look in self._mempools[first : last + 1]))
 
     def confirmations(self) -> Iterator[tuple[Call, Link]]:
         """Every reply that only a synced node gives, with its block."""

@@ -43,6 +43,7 @@ class Life:
         self.lies = self._spells(["lie"], ["honest"])
         self.full_disk = self._spells(["fill_disk"], ["free_disk"])
         self.lost_full_node = self._spells(["lose_full_node"], ["regain_full_node"])
+        self.pruned = self._spells(["prune"], ["unprune"])
         # Until it is up, a client may have the API token from before, or none.
         self.changing_token = self._spells(TOKEN_LOSSES, ["up"])
         # When it may not have been at work.
@@ -53,6 +54,7 @@ class Life:
             *self.full_disk,
             *self.lost_full_node,
             *self._spells(["hang_full_node"], ["regain_full_node"]),
+            *self._spells(["fail_rpc"], ["mend_rpc"]),
         ]
 
     def _spells(self, starts: Collection[What], ends: Collection[What]) -> list[Spell]:

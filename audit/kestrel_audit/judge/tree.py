@@ -1,5 +1,6 @@
 """Every block of a run, on all forks, and when each was the best."""
 
+from bisect import bisect_right
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from math import inf
@@ -55,7 +56,11 @@ class Tree:
         valid = [link for link in self.links.values() if link.valid]
         for link in valid:
             link.overtaken = min((o.at for o in valid if o.height > link.height), default=inf)
-        self._once_best = [link for link in valid if link.at < link.overtaken]
+        # In this order they were overtaken too.
+        self._once_best = sorted(
+            (link for link in valid if link.at < link.overtaken),
+            key=lambda link: (link.at, link.height),
+        )
 
     def find(self, block: Json) -> Link | None:
         """The block that a reply names, unless its hash or its height is false."""
@@ -64,4 +69,6 @@ class Tree:
 
     def best(self, since: float, until: float) -> list[Link]:
         """The tips that were best, or tied, at some moment of this span."""
-        return [link for link in self._once_best if link.at <= until and link.overtaken > since]
+        first = bisect_right(self._once_best, since, key=lambda link: link.overtaken)
+        end = bisect_right(self._once_best, until, key=lambda link: link.at)
+        return self._once_best[first:end]

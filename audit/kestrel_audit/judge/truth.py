@@ -3,10 +3,12 @@
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field, replace
+from functools import cache
+from itertools import count, islice
 from typing import NamedTuple
 
 from ..bitcoin import Outpoint, Tx, shown
-from ..keys import CHAINS, output_keys, output_script
+from ..keys import CHAINS, Chain, output_keys, output_script
 from ..record import Json
 from .ledger import Effect, Entries, Ledger
 from .tree import Link, Tree
@@ -146,10 +148,16 @@ class Truth:
         return spent - sum(output.value for output in tx.outputs)
 
 
+@cache
+def _page(words: str, chain: Chain, number: int) -> list[bytes]:
+    keys = output_keys(words, chain, number * _KEY_GAP)
+    return [output_script(key) for key in islice(keys, _KEY_GAP)]
+
+
 def _scripts(words: str, paid: set[bytes]) -> Iterator[bytes]:
     for chain in CHAINS:
         unused = 0
-        for script in map(output_script, output_keys(words, chain)):
+        for script in (s for page in count() for s in _page(words, chain, page)):
             yield script
             unused = 0 if script in paid else unused + 1
             if unused == _KEY_GAP:

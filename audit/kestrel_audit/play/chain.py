@@ -3,15 +3,19 @@
 import asyncio
 import base64
 import signal
+import time
 from asyncio.subprocess import Process
+from contextlib import suppress
 
-from ..record import Block, Json
+from ..record import Block, Json, Mempool
 from .http import LOOPBACK, fetch
 from .process import end, spawn, until
 from .world import World
 
 BLOCK_GAP_S = 1.5
 MEAN = {"transfers": 100, "others": 60}
+LIGHT = {"transfers": 10, "others": 5}
+EMPTY: Json = {}
 _FULL = {"transfers": 3000, "others": 200}
 _ODD = {
     "transfers": 20,
@@ -53,8 +57,11 @@ class FullNode:
             await asyncio.sleep(seconds)
             self._process.send_signal(signal.SIGCONT)
 
+    async def post(self, request: Json) -> tuple[int, Json]:
+        return await fetch(self.port, "/", request, _LOGIN)
+
     async def call(self, method: str, *params: Json) -> Json:
-        _, reply = await fetch(self.port, "/", {"method": method, "params": params}, _LOGIN)
+        _, reply = await self.post({"method": method, "params": params})
         if reply is None or reply.get("error"):
             raise RpcError(f"{method}: {reply}")
         return reply["result"]
@@ -86,9 +93,15 @@ class BaseChain:
     async def tip(self) -> str:
         return str(await self.main.call("getbestblockhash"))
 
+    async def height(self) -> int:
+        return int(await self.main.call("getblockcount"))
+
+    async def has_pooled(self, txid: str) -> bool:
+        return txid in await self.main.call("getrawmempool")
+
     async def catch_up(self, follower: FullNode) -> None:
         async def is_level() -> bool:
-            height = await self.main.call("getblockcount")
+            height = await self.height()
             return bool(await follower.call("getblockcount") >= height)
 
         if not await until(is_level, 120):
@@ -121,10 +134,29 @@ class BaseChain:
                 else:
                     await self.mine(mempool=self._dice.random() < 0.7)
 
+    async def mine_gently(self) -> None:
+        while True:
+            await asyncio.sleep(3 * BLOCK_GAP_S)
+            async with self.turn:
+                await self.mine(load=EMPTY)
+
     async def pay(self, script: str, *, sats: int = 0, tokens: int = 0) -> str:
         """The txid of a faucet payment, whose output 0 is the script's."""
         payment = {"script": script, "sats": sats, "tokens": tokens}
         return str(await self.main.call("lab_faucet", [payment]))
+
+    async def watch_mempool(self) -> None:
+        recorded: set[str] = set()
+        while True:
+            txids = await self.main.call("getrawmempool")
+            at, raw = time.time(), []
+            for txid in set(txids) - recorded:
+                # It may have been replaced meanwhile.
+                with suppress(RpcError):
+                    raw.append(await self.main.call("getrawtransaction", txid))
+                    recorded.add(txid)
+            self._world.recorder.add(Mempool(at, txids, raw))
+            await asyncio.sleep(0.5)
 
     async def record_blocks(self) -> None:
         recorded = set()

@@ -34,12 +34,14 @@ class Client:
         key: str | None = None,
         expect: str | None = None,
         headers: Mapping[str, str] = {},
+        preview: Json = None,
     ) -> Call:
         fields = self.authorization() | ({"Idempotency-Key": key} if key else {}) | dict(headers)
         sent = time.time()
         status, reply = await fetch(self.host.api_port, path, body, fields)
         call = Call(self.host.name, sent, time.time(), path, status, reply, body, key, None, expect)
         call.token = fields.get("Authorization", "")[-_TOKEN_DIGITS:]
+        call.preview = preview
         return self._noted(call)
 
     async def command(
@@ -71,6 +73,6 @@ class Client:
         return self._noted(call)
 
     def _noted(self, call: Call) -> Call:
-        if call.status or call.key or call.expect:
+        if call.status or call.reply or call.key or call.expect:
             self.host.world.recorder.add(call)
         return call

@@ -38,7 +38,8 @@ async def pause(host: Host, seconds: float) -> None:
 class Faults:
     def __init__(self, world: World, fleet: Fleet) -> None:
         # Whether providers are left to the script for now.
-        self.spare_providers = False
+        self.spare_providers = not world.setting.providers_fail
+        self._gap_s = world.setting.fault_gap_s
         self._fleet = fleet
         self._dice = world.dice("faults")
         self._cut: set[Host] = set()
@@ -47,7 +48,7 @@ class Faults:
         """Returns when the calm has come and the last fault is undone."""
         async with asyncio.TaskGroup() as faults:
             while not calm.is_set():
-                await asyncio.sleep(self._dice.uniform(0.1, 0.9))
+                await asyncio.sleep(self._gap_s * self._dice.uniform(0.2, 1.8))
                 host = self._victim()
                 if not host.turn.locked():
                     faults.create_task(self._strike(host))
@@ -64,7 +65,8 @@ class Faults:
         fleet, luck = self._fleet, self._dice.random()
         if luck < 0.1 and not self.spare_providers:
             return self._dice.choice(fleet.providers[1:])
-        return self._dice.choice(fleet.traders + fleet.copyists if luck < 0.5 else fleet.nodes)
+        wallets = fleet.traders + fleet.copyists
+        return self._dice.choice(wallets if wallets and luck < 0.5 else fleet.nodes)
 
     async def _strike(self, host: Host) -> None:
         faults: list[Fault] = [*[self._restart] * 6, *[self._pause] * 2]

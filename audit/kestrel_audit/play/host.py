@@ -7,6 +7,7 @@ import time
 from asyncio.subprocess import Process
 from collections.abc import Sequence
 from dataclasses import dataclass
+from pathlib import Path
 
 from ..record import Change, Json, What
 from .chain import FullNode
@@ -17,10 +18,10 @@ from .world import World, write_key
 _PATIENCE_S = 60
 
 
-def _line(down_mbit: int, up_mbit: int, delay_ms: int) -> Json:
+def _line(down_mbit: float, up_mbit: float, delay_ms: int) -> Json:
     return {
-        "down_bytes_per_s": down_mbit * 125_000,
-        "up_bytes_per_s": up_mbit * 125_000,
+        "down_bytes_per_s": round(down_mbit * 125_000),
+        "up_bytes_per_s": round(up_mbit * 125_000),
         "delay": {"secs": 0, "nanos": delay_ms * 1_000_000},
     }
 
@@ -32,7 +33,6 @@ class Post:
     index: int
     full_node: FullNode
     lying_full_node: FullNode | None = None
-    archive: bool = False
 
 
 class Host:
@@ -51,7 +51,14 @@ class Host:
         # Held by whoever stops, pauses or starts it.
         self.turn = asyncio.Lock()
         self.awake_since = 0.0
+        # Whether it was last told to start, and not to stop.
+        self.is_wanted = False
+        # These three take effect at its next start. A release is a folder with its two files.
+        self.release = world.work
+        self.is_archive = False
+        self.proxy_address: str | None = None
         self._process: Process | None = None
+        self._is_starting = False
         self._conditions: Json = {
             "speed": _line(100, 100, 20),
             "unreachable": [],
@@ -60,12 +67,21 @@ class Host:
             "lying": None,
         }
 
+    @property
+    def network_file(self) -> Path:
+        return self.release / self.world.network_file.name
+
     def note(self, what: What, detail: Sequence[str] = ()) -> None:
         self.world.recorder.add(Change(time.time(), self.name, what, list(detail)))
 
     async def start(self) -> None:
-        if self._process:
-            return
+        self.is_wanted = True
+        if not self._process and not self._is_starting:
+            self._is_starting = True
+            await self._begin()
+            self._is_starting = False
+
+    async def _begin(self) -> None:
         self.folder.mkdir(exist_ok=True)
         self.note("start")
         self.awake_since = time.time()
@@ -84,12 +100,14 @@ class Host:
 
     async def revive(self) -> None:
         """Starts it again if it has died by itself."""
-        if not self._process or self._process.returncode is not None:
+        is_dead = not self._process or self._process.returncode is not None
+        if self.is_wanted and is_dead and not self._is_starting:
             await self.stop("kill")
             await self.start()
 
     async def stop(self, how: What) -> None:
         """Ends the process by `stop`, `kill` or `power_cut`."""
+        self.is_wanted = False
         if not (process := self._process):
             return
         if process.returncode is not None:
@@ -124,8 +142,8 @@ class Host:
         if self._process and self._process.returncode is None:
             self._process.send_signal(signal.SIGCONT)
 
-    def use_mobile_line(self) -> None:
-        self._set(speed=_line(5, 1, 150))
+    def set_line(self, down_mbit: float, up_mbit: float, *, delay_ms: int) -> None:
+        self._set(speed=_line(down_mbit, up_mbit, delay_ms))
 
     def set_clock(self, offset_s: int) -> None:
         self.note("clock", [str(offset_s)])
@@ -150,8 +168,15 @@ class Host:
         self._set(lying={"lies": lies, "toward": toward, "plot": plot})
 
     def be_honest(self) -> None:
-        self.note("honest")
-        self._set(lying=None)
+        if self._conditions["lying"]:
+            self.note("honest")
+            self._set(lying=None)
+
+    def rpc_flags(self) -> list[str]:
+        return [f"--rpc-url=http://{self._rpc_address()}", "--rpc-user=lab", "--rpc-password=lab"]
+
+    def _rpc_address(self) -> str | None:
+        return self.proxy_address or (self.post.full_node.address if self.post else None)
 
     async def _bury(self, cause: str) -> None:
         self.note("died", [cause])
@@ -173,28 +198,27 @@ class Host:
             return ["lab", "provider" if self.post else "node"]
         flags = [
             f"--data-dir={self.folder}",
-            f"--network={self.world.network_file}",
+            f"--network={self.network_file}",
             f"--api={LOOPBACK}:{self.api_port}",
             f"--listen={LOOPBACK}:{self.peer_port}",
         ]
         if not self.post:
             return ["node", *flags, f"--relay={str(self.relay).lower()}"]
         write_key(self.folder / "provider.key", self.world.provider_key(self.post.index))
-        flags += [f"--rpc-url=http://{self.post.full_node.address}", "--rpc-user=lab"]
-        flags += ["--rpc-password=lab", f"--archive={str(self.post.archive).lower()}"]
+        flags += [*self.rpc_flags(), f"--archive={str(self.is_archive).lower()}"]
         return ["provider", "run", *flags]
 
     def _launch(self) -> Json:
         provider = self.post and {
             "index": self.post.index,
             "seed": self.world.seed,
-            "full_node": self.post.full_node.address,
+            "full_node": self._rpc_address(),
             "lying_full_node": self.post.lying_full_node and self.post.lying_full_node.address,
         }
         return {
             "folder": str(self.folder),
-            "network_file": str(self.world.network_file),
-            "release_snapshot": str(self.world.release_file),
+            "network_file": str(self.network_file),
+            "release_snapshot": str(self.release / self.world.release_file.name),
             "api": f"{LOOPBACK}:{self.api_port}",
             "listen": f"{LOOPBACK}:{self.peer_port}",
             "is_reachable": self.relay,

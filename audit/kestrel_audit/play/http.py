@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager
 
@@ -15,8 +16,8 @@ TIMEOUT_S = 60
 @asynccontextmanager
 async def stream(
     port: int, path: str, body: Json, headers: Mapping[str, str]
-) -> AsyncIterator[tuple[int, asyncio.StreamReader]]:
-    """Sends a GET, or a POST if there is a body. Gives the status and the reply's body."""
+) -> AsyncIterator[tuple[bytes, asyncio.StreamReader]]:
+    """Sends a GET, or with a body a POST. Gives the reply's head, in lower case, and its body."""
     content = b"" if body is None else json.dumps(body).encode()
     fields = {"Host": "localhost", "Content-Length": len(content), **headers}
     head = f"{'GET' if body is None else 'POST'} {path} HTTP/1.0\r\n"
@@ -28,21 +29,25 @@ async def stream(
             reply = await reader.readuntil(b"\r\n\r\n")
         except asyncio.IncompleteReadError as error:
             raise ConnectionResetError from error
-        yield int(reply.split()[1]), reader
+        yield reply.lower(), reader
     finally:
         writer.close()
 
 
 async def fetch(port: int, path: str, body: Json, headers: Mapping[str, str]) -> tuple[int, Json]:
-    """The status and the JSON of a reply, or 0 and None if no whole one came."""
+    """The status and the JSON of a reply, or 0 and None if no whole one came. CSV comes as text."""
     try:
         async with (
             asyncio.timeout(TIMEOUT_S),
-            stream(port, path, body, headers) as (status, reader),
+            stream(port, path, body, headers) as (head, reader),
         ):
             text = await reader.read()
     except OSError:
         return 0, None
+    status = int(head.split()[1])
+    if b"content-type: text/csv" in head:
+        length = re.search(rb"content-length: (\d+)", head)
+        return (0, None) if length and int(length[1]) != len(text) else (status, text.decode())
     try:
         return status, json.loads(text)
     except ValueError:

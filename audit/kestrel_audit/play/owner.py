@@ -3,11 +3,13 @@
 import asyncio
 import shutil
 import time
+from itertools import count
 
-from ..record import Json, Origin, Wallet
+from ..address import taproot_address
+from ..record import Call, Json, Origin, Wallet
 from .client import Client
 from .host import Host
-from .process import PASSPHRASE, until
+from .process import PASSPHRASE, StuckError, until
 from .watch import follow_events
 
 _SECRET = {"passphrase": PASSPHRASE, "kdf_memory_mib": 8}
@@ -20,9 +22,11 @@ class Owner:
     def __init__(self, host: Host, tasks: asyncio.TaskGroup) -> None:
         self.host, self.client = host, Client(host)
         self.words = ""
+        self.has_wallet = asyncio.Event()
         self._tasks = tasks
         self._events: asyncio.Task[None] | None = None
         self._dice = host.world.dice(f"owner {host.name}")
+        self._keys = (f"{host.name}-{number}" for number in count())
         self._backups: list[str] = []
         self._saved_folder = host.folder.with_suffix(".saved")
 
@@ -37,6 +41,49 @@ class Owner:
 
     async def unlock(self) -> None:
         await self.client.call("/v1/wallet/unlock", {"passphrase": PASSPHRASE})
+
+    def next_key(self) -> str:
+        return next(self._keys)
+
+    def a_stranger(self, prefix: str) -> str:
+        return taproot_address(prefix, self._dice.randbytes(32))
+
+    async def attempt(self, path: str, body: Json) -> Call:
+        """Places an order that may be refused."""
+        return await self.client.call(path, body, key=self.next_key())
+
+    async def order(self, path: str, body: Json) -> Json:
+        """Places an order that an act can't do without, and gives its item."""
+        call = await self.attempt(path, body)
+        if not call.ok:
+            raise StuckError(f"{self.host.name} refused {path}: {call.reply}")
+        return call.reply
+
+    async def agree(self, path: str, body: Json) -> tuple[Json, Json]:
+        """Makes a dry run, and gives the order that agrees to its terms, with its reply if any."""
+        call = await self.client.call(path, body | {"dry_run": True})
+        if not call.ok:
+            return body, None
+        # An older build has no way to be held to a preview.
+        terms = {name: call.reply[name] for name in ("agreed", "max_fee") if name in call.reply}
+        return body | terms, call.reply
+
+    async def pay(self, to: str, amount: int) -> Json:
+        return await self.order("/v1/wallet/send", {"to": to, "amount": str(amount)})
+
+    async def pay_a_stranger(self, tokens: int) -> Json:
+        return await self.pay(self.a_stranger("kst"), tokens)
+
+    async def give_up_open_items(self) -> None:
+        history = await self.client.call("/v1/wallet/history?open=true&limit=10000")
+        for item in history.reply["items"] if history.ok else ():
+            if item["state"] != "confirmed":
+                await self.attempt(f"/v1/wallet/history/{item['id']}/cancel", {})
+
+    async def come_back(self) -> None:
+        """Starts a node that was off while another copy of its wallet traded."""
+        self._begin("twin", time.time())
+        await self.host.start()
 
     async def back_up(self) -> None:
         """Keeps one more backup file, and a copy of the whole folder."""
@@ -64,10 +111,10 @@ class Owner:
                 )
             self._begin(origin, began, from_height)
         if origin == "late_words":
-            await until(self._has_searched, _PATIENCE_S)
+            await until(self.has_searched, _PATIENCE_S)
             await asyncio.sleep(_LINGER_S)
             await self._insist("/v1/wallet/rescan", {})
-            await until(self._has_searched, _PATIENCE_S)
+            await until(self.has_searched, _PATIENCE_S)
             self._begin("words", time.time())
 
     def stop_following(self) -> None:
@@ -86,7 +133,7 @@ class Owner:
         else:
             self.host.note("wipe")
             self.host.note("new_folder")
-            shutil.rmtree(self.host.folder)
+            shutil.rmtree(self.host.folder, ignore_errors=True)
 
     def _source(self, origin: Origin, from_height: int) -> Json:
         if origin == "backup":
@@ -101,11 +148,12 @@ class Owner:
 
         await until(is_taken, _PATIENCE_S)
 
-    async def _has_searched(self) -> bool:
+    async def has_searched(self) -> bool:
         call = await self.client.call("/v1/wallet")
         return call.ok and call.reply["rescanning_from"] is None
 
     def _begin(self, origin: Origin, at: float, from_height: int = 0) -> None:
         self.host.world.recorder.add(Wallet(at, self.host.name, self.words, origin, from_height))
+        self.has_wallet.set()
         self.stop_following()
         self._events = self._tasks.create_task(follow_events(self.host))

@@ -2,16 +2,22 @@
 
 from itertools import islice
 
+from coincurve import PrivateKey
+
 from ..bitcoin import little, sha256, unshown
 from ..keys import TOKEN_RECEIVING, output_keys, output_script, tagged_hash
 
 _MOST_KEYS = 2000
 
 
-def burn(words: str, script: bytes, txid: str, value: int) -> str:
-    """A signed transaction, in hex, that spends output 0 of `txid` wholly on its fee (BIP341)."""
+def receiving_key(words: str, script: bytes) -> PrivateKey:
     keys = islice(output_keys(words, TOKEN_RECEIVING), _MOST_KEYS)
-    key = next(key for key in keys if output_script(key) == script)
+    return next(key for key in keys if output_script(key) == script)
+
+
+def burn(key: PrivateKey, txid: str, value: int) -> str:
+    """A signed transaction, in hex, that spends output 0 of `txid` wholly on its fee (BIP341)."""
+    script = output_script(key)
     version, lock_time, sequence = little(2, 4), little(0, 4), little(0xFFFFFFFD, 4)
     outpoint = unshown(txid) + little(0, 4)
     output = little(0, 8) + b"\x16\x6a\x14" + bytes(20)

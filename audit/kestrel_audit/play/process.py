@@ -10,6 +10,10 @@ from pathlib import Path
 PASSPHRASE = "correct horse"
 
 
+class StuckError(Exception):
+    """The product did not do something that an act needs in order to go on."""
+
+
 async def spawn(binary: Path, args: list[str], log: Path, *, capture: bool = False) -> Process:
     """Its standard error is appended to `log`, and its output too unless that is captured."""
     env = {name: value for name, value in os.environ.items() if not name.startswith("KESTREL_")}

@@ -4,15 +4,21 @@ import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from itertools import count
 
 from ..address import taproot_address
 from ..record import PASSING_CODES, UNSURE_CODES, Call, Json, Origin
 from .chain import BaseChain, RpcError
 from .owner import Owner
-from .plain_spend import burn
+from .plain_spend import burn, receiving_key
 
 _FAUCET_DUST = 546
+_PREVIEWED = (
+    "/v1/wallet/send",
+    "/v1/wallet/sell",
+    "/v1/wallet/take",
+    "/v1/market/buy",
+    "/v1/market/sell",
+)
 
 
 @dataclass(frozen=True)
@@ -22,6 +28,8 @@ class Order:
     # The same order on the command line.
     command: list[str] | None = None
     key: str = ""
+    # The dry run whose terms it agrees to.
+    preview: Json = None
 
 
 def _coins(units: int) -> str:
@@ -35,7 +43,6 @@ class Trader:
         self._chain, self._forgetful = chain, forgetful
         self._client = owner.client
         self._dice = owner.host.world.dice(f"trader {owner.host.name}")
-        self._keys = (f"{owner.host.name}-{number}" for number in count())
         # The orders that the present wallet has acknowledged.
         self._placed: list[Order] = []
 
@@ -69,7 +76,11 @@ class Trader:
             await self._attempt(order)
 
     async def _place(self, order: Order) -> Call:
-        order = replace(order, key=next(self._keys))
+        order = replace(order, key=self.owner.next_key())
+        if order.path in _PREVIEWED and self._dice.random() < 0.3:
+            body, preview = await self.owner.agree(order.path, order.body)
+            if preview:
+                order = replace(order, body=body, command=None, preview=preview)
         is_unsure = False
         while True:
             call = await self._attempt(order)
@@ -86,7 +97,7 @@ class Trader:
     async def _attempt(self, order: Order) -> Call:
         if order.command and self._dice.random() < 0.25:
             return await self._client.command(order.command, order.path, order.body, key=order.key)
-        return await self._client.call(order.path, order.body, key=order.key)
+        return await self._client.call(order.path, order.body, key=order.key, preview=order.preview)
 
     def _terms(self, least_rate: int, most_rate: int) -> tuple[int, int]:
         tokens = self._dice.randint(20, 400)
@@ -176,7 +187,7 @@ class Trader:
             script = addresses["token_script"]
             txid = await self._chain.pay(script, tokens=self._dice.randint(1, 2000))
             await asyncio.sleep(self._dice.choice([0, 3]))
-            spend = burn(self.owner.words, bytes.fromhex(script), txid, _FAUCET_DUST)
+            spend = burn(receiving_key(self.owner.words, bytes.fromhex(script)), txid, _FAUCET_DUST)
             # The wallet may have spent the output first.
             with suppress(RpcError):
                 await self._chain.main.call("sendrawtransaction", spend)

@@ -6,13 +6,16 @@ import time
 from contextlib import suppress
 from itertools import count
 
-from ..record import Event
+from ..record import Event, Recorder, Stall
 from .client import Client
 from .host import Host
 from .http import stream
 
 HISTORY = "/v1/wallet/history?limit=10000"
-WALLET_ROUTES = ["/v1/wallet", "/v1/wallet/balance", HISTORY]
+_READINGS = ["/v1/wallet", "/v1/wallet/balance", HISTORY]
+# An export names no block, so the histories on either side of it say which it is of.
+WALLET_ROUTES = [*_READINGS, "/v1/wallet/history.csv", HISTORY]
+_STALL_S = 1
 # Wrong answers are likeliest just after a start or a wake, so clients then ask more often.
 _EAGER_S = 2.5
 
@@ -28,7 +31,15 @@ async def _rest(host: Host, seconds: float) -> None:
         await asyncio.sleep(0.05)
 
 
-async def watch_node(host: Host) -> None:
+async def watch_stalls(recorder: Recorder) -> None:
+    while True:
+        began = time.time()
+        await asyncio.sleep(0.1)
+        if (now := time.time()) - began > _STALL_S:
+            recorder.add(Stall(now, now - began))
+
+
+async def watch_node(host: Host, gap_s: float = 0.4) -> None:
     client = Client(host)
     for turn in count():
         await client.call(balances_route(host))
@@ -39,13 +50,13 @@ async def watch_node(host: Host) -> None:
         if not host.turn.locked():
             async with host.turn:
                 await host.revive()
-        await _rest(host, 0.4)
+        await _rest(host, gap_s)
 
 
 async def watch_wallet(host: Host) -> None:
     client = Client(host)
-    while True:
-        for route in WALLET_ROUTES:
+    for turn in count():
+        for route in _READINGS if turn % 5 else WALLET_ROUTES:
             await client.call(route)
         await _rest(host, 1.2)
 

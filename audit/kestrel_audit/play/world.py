@@ -13,20 +13,22 @@ from nacl.signing import SigningKey
 from ..record import Recorder
 from .http import LOOPBACK
 from .process import spawn
+from .setting import Setting
 
 _RELEASE_AGE = 100
 _PARAMS = {
     "pow": "sha256d",
     "limit_bits": 0x207FFFFF,
-    "spacing_s": 63,
     "retarget": "bitcoin",
-    "period_blocks": 2016,
+    # Longer than any run, so that work is height.
+    "period_blocks": 20_160,
     "version_floors": [],
 }
 
 
 @dataclass
 class World:
+    setting: Setting
     # What the next start or command runs.
     binary: Path
     seed: int
@@ -65,8 +67,8 @@ class World:
             "seed": self.seed,
             "mark": 0x4B,
             "live_outputs": 20_000,
-            "end_time": int(time.time()),
-            "params": _PARAMS,
+            "end_time": int(time.time()) - self.setting.tip_age_s,
+            "params": _PARAMS | {"spacing_s": self.setting.spacing_s},
             "phases": [{"blocks": 160, "load": {"transfers": 40, "others": 40}}],
         }
         self.history_file.write_text(json.dumps(history))

@@ -7,23 +7,24 @@ from ..case import MINED, Case, Purse, View
 from ..rule import Check
 from ..truth import Move
 
-# The manual's "no larger than about its fee".
-_ABOUT = 2
-
 
 def token_legs_are_right(case: Case) -> Iterator[Check]:
     """The token legs of a mined transaction are unknown, or add up to what it moved."""
     for purse, view, move, items in _mined(case):
-        if not purse.is_late and all(item["tokens"] for item in items):
+        if all(item["tokens"] for item in items):
             signs = [(item["kind"], int(item["tokens"])) for item in items]
             fit = all(n > 0 if k == "buy" else n < 0 for k, n in signs if k in ("buy", "sell"))
-            yield Check(_sum(items, "tokens") == move.tokens and fit, view.call, (move, items))
+            yield Check(
+                _sum(items, "tokens") == move.tokens and fit,
+                view.call,
+                (purse.wallet.origin, move, items),
+            )
 
 
 def coin_legs_are_right(case: Case) -> Iterator[Check]:
     """So are its coin legs and fees. An offer's fee includes that of its first transaction."""
     for purse, view, move, items in _mined(case):
-        if not purse.is_late and any(item["coin"] or item["fee"] for item in items):
+        if any(item["coin"] or item["fee"] for item in items):
             yield Check(
                 _has_coin(view, move, items, move.coin),
                 view.call,
@@ -31,26 +32,18 @@ def coin_legs_are_right(case: Case) -> Iterator[Check]:
             )
 
 
-def late_restores_give_no_wrong_amounts(case: Case) -> Iterator[Check]:
-    """After a restore from too late a height each amount is unknown or right, but in two cases.
-
-    Only an item that spent older coin tests this. Any item can break it.
-    """
+def kinds_are_right(case: Case) -> Iterator[Check]:
+    """A receipt spent nothing of the wallet's, a payment nothing of others', and a swap both."""
     for purse, view, move, items in _mined(case):
-        if purse.is_late:
-            older = [c.value for c in move.spent if c.height < purse.wallet.from_height]
-            holds = _has_tokens(items, move.tokens) and (
-                _has_coin(view, move, items, move.coin)
-                or (
-                    _is_small_purchase(move)
-                    and _has_coin(view, move, items, move.coin + sum(older))
-                )
-            )
-            holds = holds or (
-                len(older) == len(move.spent) and _is_receipt_from_itself(move, items)
-            )
-            if older or not holds:
-                yield Check(holds, view.call, (purse.wallet.from_height, move, items))
+        fits = {
+            "receive": not move.spent,
+            "send": bool(move.spent) and not move.is_shared,
+            "buy": bool(move.spent) and move.is_shared,
+            "sell": bool(move.spent) and move.is_shared,
+        }
+        for item in items:
+            if item["kind"] in fits:
+                yield Check(fits[item["kind"]], view.call, (purse.wallet.origin, move, item))
 
 
 def unsold_offers_have_their_amounts(case: Case) -> Iterator[Check]:
@@ -119,19 +112,3 @@ def _has_coin(view: View, move: Move, items: list[Json], moved: int) -> bool:
     if fee is None:
         return coin in (None, moved, moved - earlier)
     return fee - earlier in shares and coin in (None, moved + fee - earlier)
-
-
-def _is_receipt_from_itself(move: Move, items: list[Json]) -> bool:
-    """All that it spent came back but the fee, and the item gives just what came back."""
-    received = move.coin + sum(coin.value for coin in move.spent)
-    return (
-        not move.is_shared
-        and (move.tokens, move.coin) == (0, -move.fee)
-        and all(item["kind"] == "receive" for item in items)
-        and _sum(items, "coin") == received
-        and _has_tokens(items, sum(move.lots.values()))
-    )
-
-
-def _is_small_purchase(move: Move) -> bool:
-    return move.tokens > 0 and all(coin.value <= _ABOUT * move.fee for coin in move.spent)

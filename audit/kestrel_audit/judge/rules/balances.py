@@ -50,18 +50,23 @@ def wallet_tokens_are_right(case: Case) -> Iterator[Check]:
 
 
 def wallet_coin_is_right(case: Case) -> Iterator[Check]:
-    """Its base-coin total is right at its own block, if an honest provider was there to ask."""
+    """Its base-coin total is unknown, or right at its own block if an honest provider was there."""
     for purse, call, link in _searched(case):
         true = case.held(purse, link).coin
-        yield Check(int(call.reply["coin"]["total"]) == true, call, (true, call.reply))
+        facts = (purse.wallet.origin, true, call.reply)
+        yield Check(int(call.reply["coin"]["total"]) == true, call, facts)
 
 
 def late_restores_count_no_spent_coin(case: Case) -> Iterator[Check]:
-    """After a restore from too late a height that total may be too low, but not too high."""
-    for purse, call, link in _searched(case, late=True):
-        true = case.held(purse, link).coin
-        facts = (purse.wallet.from_height, true, call.reply["coin"])
-        yield Check(int(call.reply["coin"]["total"]) <= true, call, facts)
+    """After a restore from too late a height, no more coin is spendable than the wallet holds."""
+    for purse in (purse for purse in case.purses if purse.is_late):
+        for call in purse.answers("/v1/wallet/balance"):
+            coin = call.reply["coin"]
+            first, last = case.tree.find(coin["block"]), case.tree.find(call.reply["block"])
+            if first and last and _has_honest_filters(case, call):
+                links = [first, *last.chain[first.height :]]
+                true = max(case.held(purse, link).coin for link in links)
+                yield Check(int(coin["spendable"]) <= true, call, (true, coin))
 
 
 def detached_tokens_are_right(case: Case) -> Iterator[Check]:
@@ -81,19 +86,22 @@ def addresses_come_from_the_words(case: Case) -> Iterator[Check]:
                 yield Check(words == purse.wallet.words, call, call.reply)
 
 
-def _searched(case: Case, *, late: bool = False) -> Iterator[tuple[Purse, Call, Link]]:
-    """Balances that rest on an honest provider's filters, which cover no invalid block.
+def _searched(case: Case) -> Iterator[tuple[Purse, Call, Link]]:
+    """Balances with a base-coin total that rests on an honest provider's filters.
 
-    Either the reply says so, or the node has been at work beside such a provider for 55 s.
-    A restore that began too late may lack older coin, so those are kept apart.
+    Those cover no invalid block.
     """
-    for purse in (purse for purse in case.purses if purse.is_late == late):
-        troubles = case.timeline.lives[purse.wallet.host].troubles
+    for purse in case.purses:
         for call in purse.answers("/v1/wallet/balance"):
             coin = call.reply["coin"]
             link = case.tree.find(coin["block"])
-            heard = coin["unheard_providers"] < len(case.timeline.honest)
-            had_time = not touched(troubles, call.sent - SILENCE_S, call.got)
-            is_served = case.timeline.is_served(call.host, call.sent, call.got)
-            if link and link.valid and (heard or (had_time and is_served)):
+            if link and link.valid and coin["total"] and _has_honest_filters(case, call):
                 yield purse, call, link
+
+
+def _has_honest_filters(case: Case, call: Call) -> bool:
+    """Either the reply says so, or the node has been at work beside such a provider for 55 s."""
+    timeline = case.timeline
+    heard = call.reply["coin"]["unheard_providers"] < len(timeline.honest)
+    had_time = not touched(timeline.lives[call.host].troubles, call.sent - SILENCE_S, call.got)
+    return heard or (had_time and timeline.is_served(call.host, call.sent, call.got))

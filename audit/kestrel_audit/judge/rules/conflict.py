@@ -3,11 +3,13 @@
 from collections.abc import Iterator
 
 from ...record import Call
-from ..case import Case
+from ..case import SIGNING, Case
 from ..rule import Check
-from ..timeline import SILENCE_S
+from ..timeline import SILENCE_S, touched
 
 _WARM_UP_S = 20
+_NEWS_S = 20
+_LEAD_THAT_IS_ONLY_CUT = 2
 
 
 def only_synced_nodes_confirm(case: Case) -> Iterator[Check]:
@@ -33,9 +35,9 @@ def unshared_hashes_are_not_confirmed(case: Case) -> Iterator[Check]:
 
 
 def invalid_blocks_are_not_confirmed(case: Case) -> Iterator[Check]:
-    """Nor is an invalid block, if honest providers outnumber its backers.
+    """Nor is an invalid block, if honest providers outnumber its backers, however far it leads.
 
-    The promise also excuses a lead of 6 blocks, which the player never gives a branch.
+    The promise excuses a branch whose rival is dead, which the player never lets it be.
     """
     for call, link in case.confirmations():
         since = call.sent - SILENCE_S
@@ -48,6 +50,32 @@ def invalid_blocks_are_not_confirmed(case: Case) -> Iterator[Check]:
         was_cut = any(cut.touches(since, call.got) for cut in case.timeline.lives[call.host].cuts)
         if (backers or not link.valid) and honest > backers and not was_cut:
             yield Check(link.valid, call, call.reply["block"])
+
+
+def outrun_nodes_refuse(case: Case) -> Iterator[Check]:
+    """While a backed invalid branch leads by 3 and most providers dissent, nothing is confirmed.
+
+    Nor is anything signed. A node has 20 s to learn of the branch.
+    """
+    invalid = [link for link in case.tree.links.values() if not link.valid]
+    orders = [calls[0] for purse in case.purses for calls in purse.orders.values()]
+    asked = [call for call in case.calls if call.route == "/v1/balances" and call.status]
+    timeline = case.timeline
+    for call in asked + [call for call in orders if call.route in SIGNING] if invalid else ():
+        since, life = call.sent - _NEWS_S, timeline.lives[call.host]
+        valid_height = max(tip.height for tip in case.tree.best(call.got, call.got))
+        lead = max((link.height for link in invalid if link.at <= since), default=0) - valid_height
+        if (
+            lead > _LEAD_THAT_IS_ONLY_CUT
+            and not touched(life.cuts, since - SILENCE_S, call.got)
+            and 2 * timeline.steady_providers(call.host, since, call.got) > len(timeline.providers)
+            and any(
+                provider.tells_all("invalid-blocks", since, call.got)
+                and not touched(provider.troubles, since, call.got)
+                for provider in timeline.providers
+            )
+        ):
+            yield Check(not call.ok, call, (lead, call.reply))
 
 
 def _is_tempted(case: Case, call: Call) -> bool:

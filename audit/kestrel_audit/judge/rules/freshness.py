@@ -14,6 +14,11 @@ _NEWS_S = 20
 _SLEEP_S = 3
 # The manual leaves this to each scenario. It allows for a lapsed silence and a deep replay.
 _GIVE_UP_S = 60
+_QUIET_INTERVALS = 13
+_OLD_TIP_S = 100 * 60
+_NEWEST_HEADERS = 11
+# A provider has this long to get a block from its own full node, whatever failed before.
+_RETRY_S = 30
 _LIES_ABOUT_THE_TIP = ("stale", "frozen", "replay-statements", "invalid-blocks")
 
 
@@ -42,6 +47,52 @@ def unserved_nodes_are_recent(case: Case) -> Iterator[Check]:
             )
             if not misled:
                 yield _near_best(case, call, link, since)
+
+
+def old_tips_are_not_confirmed(case: Case) -> Iterator[Check]:
+    """No block is confirmed if it and the headers just below it are 100 minutes old.
+
+    A refusal tests this only while the best chain is that old.
+    """
+
+    def is_old(link: Link, call: Call) -> bool:
+        newest = max(below.raw.time for below in link.chain[-_NEWEST_HEADERS:])
+        return call.sent - newest >= _OLD_TIP_S
+
+    for call, link in case.confirmations():
+        if is_old(link, call):
+            yield Check(
+                False, call, f"block {link.height} is {call.sent - link.raw.time:.0f} s old"
+            )
+    for calls in _balance_calls(case).values():
+        for call in calls:
+            if not call.ok and all(is_old(t, call) for t in case.tree.best(call.sent, call.got)):
+                yield Check(True, call)
+
+
+def no_block_is_shown_for_long(case: Case) -> Iterator[Check]:
+    """A node is not synced 13 block intervals and 55 s after it first confirmed the same block."""
+    limit_s = _QUIET_INTERVALS * case.world.network["chain"]["spacing_s"] + SILENCE_S
+    for host, calls in _balance_calls(case).items():
+        life, shown, first = case.timeline.lives[host], None, calls[0]
+        for call in calls:
+            if life.last(["start"], call.got) > first.sent:
+                shown = None
+            if call.ok and call.reply["block"] != shown:
+                shown, first = call.reply["block"], call
+            if shown and call.sent - first.got > limit_s:
+                yield Check(not call.ok, call, f"{shown} for {call.sent - first.got:.0f} s")
+
+
+def providers_need_no_second_block(case: Case) -> Iterator[Check]:
+    """An honest provider shows a block that has been the tip for 30 s, whatever call failed."""
+    for host, calls in _balance_calls(case).items():
+        for call in calls if host in case.timeline.honest else ():
+            since = call.sent - _RETRY_S
+            tips = case.tree.best(since, call.got)
+            if len(tips) == 1 and not touched(case.timeline.lives[host].troubles, since, call.got):
+                shown = call.ok and case.tree.find(call.reply["block"])
+                yield Check(shown is tips[0], call, (tips[0].height, call.reply))
 
 
 def lonely_nodes_confirm_nothing(case: Case) -> Iterator[Check]:

@@ -120,7 +120,7 @@ def histories_add_up(case: Case) -> Iterator[Check]:
     A restored wallet may leave a token leg unknown if it says that it has gaps.
     """
     for purse, view in _last_views(case):
-        has_gaps = any(call.reply["gaps"] for call in list(purse.answers("/v1/wallet"))[-1:])
+        has_gaps = any(call.reply["gaps"] for call in purse.readings[-1:])
         tokens = sum(
             view.held.moves[txid].tokens
             if has_gaps and not purse.is_original and not all(item["tokens"] for item in items)
@@ -159,7 +159,7 @@ def _last_views(case: Case) -> Iterator[tuple[Purse, View]]:
 def _searched_height(case: Case, purse: Purse, view: View) -> int:
     if purse.is_original:
         return view.tip.height
-    earlier = [call for call in purse.answers("/v1/wallet") if call.got < view.call.sent]
+    earlier = [call for call in purse.readings if call.got < view.call.sent]
     if not earlier or not case.timeline.is_served(
         purse.wallet.host, purse.wallet.at, view.call.got
     ):

@@ -11,12 +11,13 @@ from ..rule import Check
 _MOST_FILLS = 8
 _MOST_QUOTES = 8
 _DUST = 330
+_ORDERS = ("/v1/market/buy", "/v1/market/sell")
 
 
 def fills_keep_to_the_limit(case: Case) -> Iterator[Check]:
     """An order trades no more than it asked for, and each part keeps to its limit pro rata."""
     for call in case.calls:
-        if call.ok and call.route in ("/v1/market/buy", "/v1/market/sell"):
+        if call.ok and call.key and call.route in _ORDERS:
             side, tokens = call.route.rpartition("/")[2], int(call.body["tokens"])
             fair = all(
                 _is_fair(item, side, tokens, int(call.body["limit"])) for item in placed_items(call)
@@ -27,7 +28,7 @@ def fills_keep_to_the_limit(case: Case) -> Iterator[Check]:
 def fills_add_up(case: Case) -> Iterator[Check]:
     """An order makes at most 8 swaps. Its sums are those of the fills that have not failed."""
     for call in case.calls:
-        if call.ok and call.route in ("/v1/market/buy", "/v1/market/sell"):
+        if call.ok and call.key and call.route in _ORDERS:
             items = placed_items(call)
             legs = [
                 _legs(item) for item in items if item["state"] in (*MINED, "pending", "reorged")
@@ -98,6 +99,22 @@ def listed_offers_are_backed(case: Case) -> Iterator[Check]:
                 yield Check(
                     backed and _legs(item) == (-int(row["tokens"]), int(row["price"])), call, row
                 )
+
+
+def own_offers_are_known(case: Case) -> Iterator[Check]:
+    """The book calls a standing offer `own` exactly if the wallet's words made it."""
+    makers = {
+        call.reply["offer"]["text"]: purse.wallet.words
+        for purse in case.purses
+        for call in purse.acknowledged()
+        if call.reply.get("offer")
+    }
+    for purse in case.purses:
+        for call in purse.answers("/v1/market/book"):
+            for row in call.reply["asks"] if call.reply["synced"] else ():
+                if row["offer"] and row["offer"] in makers:
+                    is_own = makers[row["offer"]] == purse.wallet.words
+                    yield Check(row["own"] == is_own, call, (purse.wallet.origin, row))
 
 
 def books_list_the_best_first(case: Case) -> Iterator[Check]:

@@ -9,6 +9,8 @@ from ..rule import Check
 from ..timeline import LAG_S, TOKEN_LOSSES, touched
 
 _ROSTER_S = 120
+# Ten minutes, and time for a heartbeat to say so.
+_REPAIR_S = 600 + 20
 _STATES = {
     "synced": "current",
     "unsynced": "starting catching_up no_provider no_current_provider awaiting_providers "
@@ -20,8 +22,9 @@ _ERRORS = {
     401: "bad_token",
     403: "bad_host bad_origin locked wrong_passphrase",
     404: "no_wallet not_found",
-    409: "wallet_exists key_reused wrong_state in_progress",
+    409: "wallet_exists key_reused wrong_state in_progress changed",
     410: "events_expired",
+    413: "too_large",
     422: "insufficient_tokens insufficient_coin too_many_inputs offer_unknown unsafe bad_file "
     "no_match",
     503: "unsynced rescanning",
@@ -37,6 +40,12 @@ def stated_outcomes_hold(case: Case) -> Iterator[Check]:
         if call.expect:
             outcomes = ["ok"] if call.ok else ["refused", call.code]
             yield Check(call.expect in outcomes, call, (call.expect, call.command, call.reply))
+
+
+def acts_reach_their_ends(case: Case) -> Iterator[Check]:
+    """No act waits in vain for a node, or has an order refused that nothing should stop."""
+    for act in case.acts:
+        yield Check(act.stuck is None, act.act, act.stuck)
 
 
 def refusals_have_codes(case: Case) -> Iterator[Check]:
@@ -95,6 +104,17 @@ def honest_providers_are_never_blamed(case: Case) -> Iterator[Check]:
         for name, entry in zip(case.world.providers, call.reply["providers"], strict=True):
             if name in case.timeline.honest:
                 yield Check(entry["blame"] is None, call, entry)
+
+
+def repaired_providers_count_again(case: Case) -> Iterator[Check]:
+    """A provider that has been right for ten minutes is no longer blamed by a node that saw it."""
+    for call in case.answers("/v1/providers"):
+        since, node = call.sent - _REPAIR_S, case.timeline.lives[call.host]
+        if touched(node.troubles + node.cuts, since, call.got):
+            continue
+        for life, entry in zip(case.timeline.providers, call.reply["providers"], strict=True):
+            if entry["blame"] and not touched(life.lies + life.troubles, since, call.got):
+                yield Check(entry["standing"] != "blamed", call, entry)
 
 
 def rosters_only_rise(case: Case) -> Iterator[Check]:

@@ -1,0 +1,98 @@
+"""A wallet's figure is right, or it is unknown and says why."""
+
+from collections.abc import Iterator
+
+from ...record import Call
+from ..case import Case, Purse
+from ..rule import Check
+from ..timeline import touched
+
+# A restore checks the far keys before it shows a balance, which "takes a few seconds".
+_FAR_KEYS_S = 20
+# A wallet has this long to ask every provider for the first blocks of its search.
+_ASKING_S = 45
+
+
+def complete_histories_are_whole(case: Case) -> Iterator[Check]:
+    """A history lists all that was mined below its `incomplete_from`, and without one, all."""
+    for purse in case.purses:
+        for view in purse.views:
+            admitted = view.call.reply["incomplete_from"]
+            below = view.tip.height + 1 if admitted is None else admitted
+            listed = view.by_txid().keys()
+            # An offer's first transaction and a cancellation belong to the item that they serve.
+            serving = {item["txid"] for item in view.items.values()}
+            serving |= {i["offer"]["outpoint"][:64] for i in view.items.values() if i["offer"]}
+            missing = [
+                (txid, move.block.height, move.tokens, move.coin)
+                for txid, move in view.held.moves.items()
+                if move.block.height < below
+                and move.block.valid
+                and txid not in (listed if move.tokens else serving)
+                and (move.tokens or move.coin != -move.fee)
+            ]
+            facts = (purse.wallet.origin, view.tip.height, admitted, len(missing), missing)
+            yield Check(not missing, view.call, facts)
+
+
+def unknown_figures_have_reasons(case: Case) -> Iterator[Check]:
+    """An unknown total, an incomplete history and an unknown amount or kind each say why."""
+    for purse in case.purses:
+        for call in purse.answers("/v1/wallet/balance"):
+            if call.reply["coin"]["total"] is None:
+                yield Check(bool(call.reply["coin"].get("unknown")), call, call.reply["coin"])
+        for view in purse.views:
+            reply = view.call.reply
+            if reply["incomplete_from"] is not None:
+                yield Check(bool(reply.get("incomplete")), view.call, reply["incomplete_from"])
+            elif unknown := [
+                item
+                for item in view.mined()
+                if None in (item["tokens"], item["coin"]) or item["kind"] == "unknown"
+            ]:
+                around = _readings_around(purse, view.call)
+                if len(around) == 2:
+                    has_gaps = any(call.reply["gaps"] for call in around)
+                    yield Check(has_gaps, view.call, (purse.wallet.origin, unknown))
+
+
+def token_balances_need_no_search(case: Case) -> Iterator[Check]:
+    """A search that is under way does not hold back the token balance."""
+    for purse in case.purses:
+        troubles = case.timeline.lives[purse.wallet.host].troubles
+        for call in purse.calls:
+            since = call.sent - _FAR_KEYS_S
+            if (
+                call.route == "/v1/wallet/balance"
+                and purse.wallet.at < since
+                and not touched(troubles, since, call.got)
+            ):
+                yield Check(call.code != "rescanning", call, (purse.wallet.origin, call.reply))
+
+
+def pruning_is_named(case: Case) -> Iterator[Check]:
+    """The check of a provider names its pruned full node, and so does a search that it holds up."""
+    lives = case.timeline.lives
+    for call in case.calls:
+        is_check = call.command and call.command[:2] == ["provider", "check"]
+        if is_check and any(spell.covers(call.sent, call.got) for spell in lives[call.host].pruned):
+            yield Check("prun" in str(call.reply), call, call.reply)
+    for purse in case.purses:
+        for call in purse.readings:
+            since = call.sent - _ASKING_S
+            if (
+                call.reply["rescanning_from"] is not None
+                and purse.wallet.at < since
+                and not touched(lives[call.host].troubles + lives[call.host].cuts, since, call.got)
+                and all(
+                    any(spell.covers(since, call.got) for spell in provider.pruned)
+                    for provider in case.timeline.providers
+                )
+            ):
+                yield Check("prun" in str(call.reply), call, call.reply["gaps"])
+
+
+def _readings_around(purse: Purse, call: Call) -> list[Call]:
+    readings = purse.readings
+    before = [reading for reading in readings if reading.got <= call.sent]
+    return before[-1:] + [reading for reading in readings if reading.sent >= call.got][:1]

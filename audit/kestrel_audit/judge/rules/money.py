@@ -1,0 +1,145 @@
+"""Money that could go astray between what a wallet shows and what it signs."""
+
+import csv
+import io
+from collections.abc import Iterator
+from decimal import Decimal
+from itertools import pairwise
+
+from ...bitcoin import Outpoint, Tx, shown, unshown
+from ...record import Call, Json
+from ..case import Case, Purse, placed_items
+from ..rule import Check
+from ..timeline import touched
+
+_CSV = "/v1/wallet/history.csv"
+_COIN = 100_000_000
+_NOT_LINES = ("block", "total", "pending", "unheard_providers", "unknown")
+_PLAIN_ORDERS = ("/v1/wallet/send", "/v1/wallet/sell", "/v1/wallet/reattach")
+# Such a swap may have cost the fee of its cancellation, which the manual allows.
+_FAILED = ("cancelling", "cancelled", "conflicted")
+# A wallet has this long to hear what providers make of its transactions.
+_VERDICT_S = 5
+
+
+def balance_lines_add_up(case: Case) -> Iterator[Check]:
+    """For tokens and for coin, the total and what is pending make the sum of the other lines."""
+    for call in case.answers("/v1/wallet/balance"):
+        for lines in (call.reply["tokens"], call.reply["coin"]):
+            if lines["total"] is not None:
+                parts = [int(units) for name, units in lines.items() if name not in _NOT_LINES]
+                whole = int(lines["total"]) + int(lines["pending"])
+                yield Check(whole == sum(parts) and min(parts) >= 0, call, lines)
+
+
+def exports_add_up(case: Case) -> Iterator[Check]:
+    """A CSV is refused, or its columns sum to what the wallet holds. At the end it is given.
+
+    An export is of the block at which the histories before and after it agree.
+    """
+    for purse in case.purses:
+        exports = [call for call in purse.calls if call.route == _CSV]
+        for before, after in pairwise(purse.views) if exports else ():
+            if before.tip is after.tip and before.call.reply == after.call.reply:
+                for call in exports:
+                    if call.ok and before.call.got <= call.sent <= call.got <= after.call.sent:
+                        sums, true = _sums(call.reply), (before.held.tokens, before.held.coin)
+                        yield Check(sums == true, call, (purse.wallet.origin, sums, true))
+        for call in exports:
+            if call.sent >= case.settled:
+                yield Check(call.ok, call, call.reply)
+
+
+def fees_keep_to_the_preview(case: Case) -> Iterator[Check]:
+    """An order that agrees to a preview pays no more in fees than that showed."""
+    for purse in case.purses:
+        for call in purse.acknowledged():
+            if call.preview:
+                items = [item for item in placed_items(call) if item["state"] not in _FAILED]
+                paid = sum(int(item["fee"]) for item in items)
+                yield Check(paid <= int(call.preview["fee"]), call, (call.preview["fee"], paid))
+
+
+def live_payments_are_shown(case: Case) -> Iterator[Check]:
+    """While a payment waits in the miner's mempool its item names it, even after a refused bump."""
+    for purse in case.purses:
+        sends = {c.reply["id"]: c for c in purse.acknowledged() if c.route == "/v1/wallet/send"}
+        for view in purse.views if sends else ():
+            since, until = view.call.sent - _VERDICT_S, view.call.got
+            pooled = case.pooled_throughout(since, until)
+            if pooled and _is_well_connected(case, view.call.host, since, until):
+                for number, order in sends.items():
+                    item, txid = view.items.get(number), order.reply["txid"]
+                    if item and txid in pooled and not _is_amended(purse, number, since, until):
+                        yield Check(item["txid"] == txid, view.call, (txid, item))
+
+
+def payments_rest_on_nothing_replaceable(case: Case) -> Iterator[Check]:
+    """A payment, offer or reattachment has no unconfirmed ancestor that someone else can replace.
+
+    That is a transaction with an input of someone else's, or one that spends an offer's lot.
+    """
+    first_mined: dict[bytes, float] = {}
+    for link in sorted(case.tree.links.values(), key=lambda link: -link.at):
+        first_mined |= {tx.txid: link.at for tx in link.raw.txs}
+    txs = case.truth.txs | case.pooled_txs
+    for purse in case.purses:
+        orders = [call for call in purse.acknowledged() if call.route in _PLAIN_ORDERS]
+        lots = {_lot(call.reply) for call in orders if call.reply["offer"]}
+        for call in orders:
+            item = call.reply
+            txid = _lot(item)[0] if item["offer"] else unshown(item["txid"])
+            waiting, risky = [txs[txid]] if txid in txs else [], []
+            while waiting:
+                for name in {spend.outpoint[0] for spend in waiting.pop().inputs}:
+                    if name in txs and first_mined.get(name, call.got) >= call.got:
+                        waiting.append(txs[name])
+                        if _is_replaceable(case, purse, txs, txs[name], lots):
+                            risky.append(shown(name))
+            if txid in txs:
+                yield Check(not risky, call, (risky, item))
+
+
+def _sums(text: str) -> tuple[int, int]:
+    rows = list(csv.DictReader(io.StringIO(text)))
+
+    def column(name: str) -> Decimal:
+        return sum((Decimal(row[name] or 0) for row in rows), Decimal())
+
+    return int(column("tokens")), int((column("coin") - column("fee")) * _COIN)
+
+
+def _is_well_connected(case: Case, host: str, since: float, until: float) -> bool:
+    """Whether the node was at work, and most of the roster was honest and there to answer it."""
+    timeline = case.timeline
+    return (
+        not touched(timeline.lives[host].troubles, since, until)
+        and timeline.is_served(host, since, until)
+        and 2 * timeline.steady_providers(host, since, until) > len(timeline.providers)
+    )
+
+
+def _is_amended(purse: Purse, number: int, since: float, until: float) -> bool:
+    def amends(call: Call) -> bool:
+        is_in_span = call.sent <= until and call.got >= since
+        return is_in_span and call.route.startswith(f"/v1/wallet/history/{number}/")
+
+    return any(amends(call) for attempts in purse.orders.values() for call in attempts)
+
+
+def _lot(item: Json) -> Outpoint:
+    txid, vout = item["offer"]["outpoint"].split(":")
+    return unshown(txid), int(vout)
+
+
+def _is_replaceable(
+    case: Case, purse: Purse, txs: dict[bytes, Tx], tx: Tx, lots: set[Outpoint]
+) -> bool:
+    return any(
+        (txid, vout) in lots
+        or (
+            txid in txs
+            and case.truth.words_of.get(txs[txid].outputs[vout].script) != purse.wallet.words
+        )
+        for (txid, vout), _ in tx.inputs
+    )

@@ -1,0 +1,17 @@
+"""The runs, longest first."""
+
+from . import crowds, dissent, full_nodes, money, releases, stale_tips, storm, wallets
+
+RUNS = [
+    dissent.REPAIR,
+    storm.STORM,
+    full_nodes.FULL_NODES,
+    releases.RELEASES,
+    wallets.OLD_FOLDERS,
+    dissent.DISSENT,
+    stale_tips.FROZEN,
+    stale_tips.STALE,
+    crowds.CROWD,
+    wallets.TWINS,
+    money.MONEY,
+]

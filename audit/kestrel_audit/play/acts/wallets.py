@@ -1,0 +1,94 @@
+"""Copies of a wallet that have missed what another copy did."""
+
+import asyncio
+
+from ..chain import EMPTY
+from ..owner import Owner
+from ..setting import Setting
+from ..stage import Stage, must
+from ..trader import Trader
+from .run import Run
+
+# A wallet chains at most 20 unconfirmed transactions.
+_BATCH = 15
+_WATCH_S = 25
+
+
+async def payments_are_undone(stage: Stage) -> None:
+    """One laptop is off while the other makes 45 payments, which a reorganisation removes.
+
+    The payment after those leaves all tokens on a key that lies 45 past any that the chain shows.
+    """
+    chain = stage.chain
+    first = await stage.guest_wallet("first", tokens=[100_000], coins=1)
+    payer = await stage.guest_wallet("payer", tokens=[5000])
+    second = stage.guest_owner("second")
+    second.words = first.words
+    await second.restore("words")
+    await must("the second laptop's search", second.has_searched)
+    await second.unlock()
+    await first.host.stop("stop")
+    async with chain.turn:
+        fork = await chain.height()
+        receipt = await payer.pay((await second.addresses())["token_address"], 1000)
+        await stage.mine_for(second)
+        for _ in range(3):
+            for _ in range(_BATCH):
+                await second.pay_a_stranger(1)
+            await stage.mine_for(second)
+        depth = await chain.height() - fork
+        await chain.mine(depth + 1, replace=depth, mempool=False)
+        await stage.await_synced(payer.host, has_wallet=True)
+        # The cancellation has to outbid the receipt and all that descends from it.
+        await payer.order(f"/v1/wallet/history/{receipt['id']}/cancel", {"fee_rate": 1500})
+        await stage.mine_for(second)
+        await second.give_up_open_items()
+        await stage.mine_for(second)
+        await second.pay_a_stranger(1)
+        await stage.mine_for(second)
+        await chain.mine(10)
+    await stage.upgrade()
+    await first.come_back()
+    await asyncio.sleep(_WATCH_S)
+    await _trade(stage, first, second)
+
+
+async def _trade(stage: Stage, *owners: Owner) -> None:
+    """The copies trade in turn, as the manual advises."""
+    for trader in [Trader(owner, stage.chain, forgetful=False) for owner in owners] * 2:
+        trader.others = stage.traders
+        closing = asyncio.Event()
+        asyncio.get_running_loop().call_later(8, closing.set)
+        await trader.trade(closing)
+
+
+async def old_folder_returns(stage: Stage) -> None:
+    """A folder from before 60 swaps and 2,700 blocks is put back, and then with a newer release."""
+    chain = stage.chain
+    seller = await stage.guest_wallet("seller", tokens=[100_000])
+    dealer = await stage.guest_wallet("dealer", coins=_BATCH)
+    await seller.back_up()
+    await seller.unlock()
+    for _ in range(4):
+        async with chain.turn:
+            await stage.mine_for(seller, dealer)
+            terms = {"tokens": "10", "price": "90000"}
+            offers = [await seller.order("/v1/wallet/sell", terms) for _ in range(_BATCH)]
+            await stage.mine_for(seller, dealer)
+            for offer in offers:
+                # Another trader may have been quicker.
+                await dealer.attempt("/v1/wallet/take", {"offer": offer["offer"]["text"]})
+            await stage.mine_for(seller, dealer)
+            await chain.mine(675, EMPTY)
+        await stage.await_synced(seller.host, has_wallet=True)
+    await stage.upgrade()
+    await seller.restore("old_folder")
+    await asyncio.sleep(_WATCH_S)
+    seller.host.release = await stage.build_release("newer")
+    await seller.restore("old_folder")
+    await asyncio.sleep(_WATCH_S)
+    await _trade(stage, seller)
+
+
+TWINS = Run("twins", Setting(acts_upgrade=True), [payments_are_undone])
+OLD_FOLDERS = Run("old_folders", Setting(acts_upgrade=True), [old_folder_returns])
