@@ -10,6 +10,7 @@ use kestrel_ledger::LedgerHash;
 use kestrel_protocol::{Claim, Message, NetworkId, ProviderId, Statement};
 use kestrel_scenario::Lie;
 
+use crate::babble::Babbler;
 use crate::cover_up::Books;
 use crate::plot::Plot;
 
@@ -37,6 +38,13 @@ impl Claims {
     /// Its network, and its key if it is a provider.
     pub fn identity(&self) -> (&NetworkId, Option<&SigningKey>) {
         (&self.network, self.signer.as_ref().map(|(_, key)| key))
+    }
+
+    /// A babbler that signs in this host's name, and knows where its ledger stands.
+    pub fn babbler(&self, plot: &Plot) -> Babbler {
+        let mut babbler = Babbler::new(plot, self.network, self.signer.clone());
+        self.trail.iter().for_each(|&(block, ledger)| babbler.reached(block, ledger));
+        babbler
     }
 
     /// The machine's ledger has moved to `block`.

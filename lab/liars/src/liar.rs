@@ -6,12 +6,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use kestrel_chain::BlockId;
+use kestrel_ledger::LedgerHash;
 use kestrel_protocol::{
     Command, Done, Event, Input, Machine, Message, NetworkId, Now, Output, PeerId, Piece,
     ProviderId, Service, Tap, Target,
 };
 use kestrel_scenario::{Lie, Lying};
 
+use crate::babble::Babbler;
 use crate::claims::Claims;
 use crate::contents::Contents;
 use crate::cover_up::Replayed;
@@ -56,6 +58,7 @@ pub struct Liar {
     claims: Claims,
     contents: Contents,
     false_branch: Option<FalseBranch>,
+    babbler: Option<Box<Babbler>>,
     flooded: u64,
     flood_at: Duration,
 }
@@ -73,6 +76,7 @@ impl Liar {
             claims: Claims::new(network, signer),
             contents: Contents::new(mark),
             false_branch: None,
+            babbler: None,
             flooded: 0,
             flood_at: Duration::ZERO,
         }
@@ -106,13 +110,35 @@ impl Liar {
             self.claims.start_over();
             self.contents.start_over();
             self.false_branch = None;
+            let babbles = self.plot.as_ref().filter(|plot| plot.tells(Lie::Babble));
+            self.babbler = babbles.map(|plot| Box::new(self.claims.babbler(plot)));
+        }
+    }
+
+    fn reached(&mut self, block: BlockId, ledger: LedgerHash) {
+        self.claims.reached(block, ledger);
+        self.babbler.iter_mut().for_each(|babbler| babbler.reached(block, ledger));
+    }
+
+    /// The babbler, if this peer is one that it babbles to.
+    fn babbler_for(&mut self, peer: PeerId) -> Option<&mut Babbler> {
+        let is_target = self.plot.as_ref()?.targets(peer) && self.source != Some(peer);
+        self.babbler.as_deref_mut().filter(|_| is_target)
+    }
+
+    fn babble(&mut self, now: Now) {
+        let (Some(plot), Some(babbler)) = (&self.plot, &mut self.babbler) else { return };
+        while let Some((peer, message)) =
+            babbler.poll(now, || self.post.peers().filter(|&peer| plot.targets(peer)).collect())
+        {
+            self.post.send(peer, message, None, now.elapsed, Duration::ZERO);
         }
     }
 
     fn watch(&mut self, done: &Done) {
         match done {
             Done::Applied { block, ledger, .. } => {
-                self.claims.reached(*block, *ledger);
+                self.reached(*block, *ledger);
                 if let (Some(plot), Some(records)) = (&self.plot, &self.records)
                     && plot.tells(Lie::CoverUp)
                 {
@@ -120,7 +146,7 @@ impl Liar {
                 }
             }
             Done::Rewound { tip, ledger, .. } => {
-                self.claims.reached(tip.id(), *ledger);
+                self.reached(tip.id(), *ledger);
                 self.claims.books.rewind(tip);
             }
             Done::Read { block, piece: Piece::Bundle, bytes: Some(wire) } => {
@@ -155,6 +181,11 @@ impl Liar {
 
     /// Posts what the plot makes of one of the machine's messages. False if that is nothing.
     fn send(&mut self, now: Now, peer: PeerId, message: Message, waiter: Option<Waiter>) -> bool {
+        let kept = match self.babbler_for(peer) {
+            Some(babbler) => babbler.intercept(now, peer, message),
+            None => Some(message),
+        };
+        let Some(message) = kept else { return false };
         let Some(plot) = self.plot.as_ref().filter(|plot| plot.targets(peer)) else {
             self.post.send(peer, message, waiter, now.elapsed, Duration::ZERO);
             return true;
@@ -193,6 +224,11 @@ impl Liar {
 impl Tap for Liar {
     fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
         self.follow_switch();
+        if let Input::Received { peer, message } = &input
+            && let Some(babbler) = self.babbler_for(*peer)
+        {
+            babbler.hear(now, *peer, message);
+        }
         match &input {
             Input::Connected { peer } | Input::Accepted { peer, .. }
                 if self.source != Some(*peer) =>
@@ -225,6 +261,7 @@ impl Tap for Liar {
             self.flood(now);
         }
         loop {
+            self.babble(now);
             if let Some(output) = self.post.poll(now.elapsed) {
                 return Some(output);
             }
@@ -255,6 +292,10 @@ impl Tap for Liar {
 
     fn deadline(&self, machine: &Machine) -> Duration {
         let flood_at = self.tells(Lie::Flood).then_some(self.flood_at);
-        [self.post.next_due(), flood_at].into_iter().flatten().fold(machine.deadline(), Ord::min)
+        let babble_at = self.babbler.as_ref().and_then(|babbler| babbler.deadline());
+        [self.post.next_due(), flood_at, babble_at]
+            .into_iter()
+            .flatten()
+            .fold(machine.deadline(), Ord::min)
     }
 }

@@ -6,6 +6,7 @@
 //!
 //! `Lie::InvalidBlocks` is not told here: the player gives that provider a full node that accepts them.
 
+mod babble;
 mod claims;
 mod contents;
 mod cover_up;

@@ -145,6 +145,9 @@ impl Computer {
             HostEvent::Swap {} if self.frozen.is_none() => {
                 self.on_work(Work::Errand(Errand::Swap), context)
             }
+            HostEvent::FailRpc(fault) => {
+                self.process.iter_mut().for_each(|process| process.rpc_fault = Some(fault));
+            }
             HostEvent::Honest {} => self.set_lying(None, context),
             // The director moves hosts between sides, and the checker does the expecting.
             _ => {}

@@ -69,7 +69,7 @@ fn slow_processors_lengthen_waits_until_the_step_is_undone() {
 
 #[test]
 fn only_a_host_of_the_scenario_can_be_traced() {
-    let mut trial = Trial::new(Mix::Broad, 0);
+    let mut trial = Trial::new(Mix::BROAD, 0);
     trial.settings.trace = Some(Host::Provider(trial.timeline.providers.len() as u32));
     assert!(trial.run().0.concat().contains("to trace"));
 }
@@ -77,7 +77,7 @@ fn only_a_host_of_the_scenario_can_be_traced() {
 #[test]
 fn a_seed_repeats_its_run() {
     let run = |seed| {
-        let outcome = Trial::new(Mix::Broad, seed).run().1.unwrap();
+        let outcome = Trial::new(Mix::BROAD, seed).run().1.unwrap();
         (outcome.events, outcome.hosts)
     };
     assert_eq!(run(1), run(1));
@@ -98,7 +98,7 @@ fn reports_of(mix: Mix, seeds: impl ParallelIterator<Item = u64>) -> Vec<Report>
 #[test]
 fn every_promise_holds_under_random_faults_and_every_node_recovers() {
     // In the last, one provider withholds every block, and the other is repaired but still blamed.
-    let reports = reports_of(Mix::Broad, (0..SEEDS).into_par_iter().chain([9_102_475]));
+    let reports = reports_of(Mix::BROAD, (0..SEEDS).into_par_iter().chain([9_102_475]));
     use Promise::{Balance, Conflict, Freshness, History, Recovery};
     for promise in [Balance, Freshness, Conflict, Recovery, History] {
         let checks: u64 =
@@ -109,13 +109,13 @@ fn every_promise_holds_under_random_faults_and_every_node_recovers() {
 
 #[test]
 fn a_minority_gets_no_invalid_block_shown_under_random_faults() {
-    reports_of(Mix::Contested, (0..SEEDS).into_par_iter());
+    reports_of(Mix::CONTESTED, (0..SEEDS).into_par_iter());
 }
 
 #[test]
 fn every_promise_holds_under_random_faults_when_nodes_depend_on_relays() {
     // In the last three, a provider has a block only whole, and is first asked for its slices.
-    reports_of(Mix::Swarm, (0..SEEDS / 4).into_par_iter().chain([406, 7513, 9696]));
+    reports_of(Mix::SWARM, (0..SEEDS / 4).into_par_iter().chain([406, 7513, 9696]));
 }
 
 #[test]

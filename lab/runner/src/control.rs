@@ -5,7 +5,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use kestrel_scenario::{Counters, Hash, Lying};
+use kestrel_scenario::{Counters, Hash, Lying, RpcFault};
 use serde::{Deserialize, Serialize};
 
 use crate::line::{Speed, Traffic};
@@ -39,6 +39,9 @@ pub struct ProviderLaunch {
     pub full_node: SocketAddr,
     /// The full node that it follows while it lies with invalid blocks, if it ever does.
     pub lying_full_node: Option<SocketAddr>,
+    /// Whether it will be given [`Order::FailRpc`].
+    #[serde(default)]
+    pub fragile_rpc: bool,
 }
 
 /// The world as one process finds it.
@@ -64,6 +67,7 @@ pub enum Order {
     LosePower {
         seed: u64,
     },
+    FailRpc(RpcFault),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -180,6 +180,7 @@ impl Actor {
                 let (folder, backup) = (&self.role.launch.folder, self.role.backup());
                 folders::damage(folder, &backup, how, files, &mut self.rng)?;
             }
+            FailRpc(fault) => self.order(Order::FailRpc(fault)).await?,
             Expect { .. } if running && !self.paused => self.ask_afresh().await,
             event => {
                 if self.role.note(&event, &self.stage) {

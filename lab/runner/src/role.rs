@@ -56,6 +56,9 @@ impl Role {
                     seed: stage.seed,
                     full_node: stage.layout.full_node_address(index % full_nodes.honest),
                     lying_full_node: full_nodes.lying().map(|i| stage.layout.full_node_address(i)),
+                    fragile_rpc: timeline.steps.iter().any(|step| {
+                        matches!(step.action, Action::Host(it, HostEvent::FailRpc(_)) if it == host)
+                    }),
                 };
                 (timeline.providers[index as usize], true, Start::Following, Some(provider))
             }

@@ -38,7 +38,7 @@ pub async fn open_all(stage: &Stage) -> Result<JoinSet<()>> {
 }
 
 /// Joins a caller to `target` until either hangs up.
-pub async fn forward(mut caller: TcpStream, target: SocketAddr) -> io::Result<()> {
+async fn forward(mut caller: TcpStream, target: SocketAddr) -> io::Result<()> {
     let mut callee = TcpStream::connect(target).await?;
     caller.set_nodelay(true)?;
     callee.set_nodelay(true)?;

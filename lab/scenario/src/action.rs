@@ -165,6 +165,49 @@ pub enum HostEvent {
     Expect {
         state: State,
     },
+    /// Makes a running provider's next calls to its full node fail. The provider still counts as
+    /// honest, because it has only to call again.
+    FailRpc(RpcFault),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RpcFault {
+    /// How many calls fail.
+    #[serde(default = "one")]
+    pub calls: u32,
+    #[serde(default)]
+    pub of: RpcCall,
+    #[serde(default)]
+    pub how: RpcFailure,
+}
+
+impl RpcFault {
+    /// How this call fails, if it is one of those that do.
+    pub fn strike(&mut self, call: RpcCall) -> Option<RpcFailure> {
+        self.calls = self.calls.checked_sub(1).filter(|_| call == self.of)?;
+        Some(self.how)
+    }
+}
+
+/// What a provider asks of its full node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum RpcCall {
+    #[default]
+    Block,
+    Header,
+    Tip,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum RpcFailure {
+    /// Status 503, as from a full node whose work queue is full.
+    #[default]
+    Busy,
+    /// An error in the reply, as for a block that is pruned.
+    Refused,
 }
 
 fn far_side() -> u8 {

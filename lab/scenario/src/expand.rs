@@ -150,6 +150,9 @@ fn check(step: &Planned, world: &World) -> Result<(), Mistake> {
         What::Host(HostEvent::Expect { .. }) => {
             require(schedule.nodes.is_some(), "`expect` needs `nodes`")
         }
+        What::Host(HostEvent::FailRpc(_)) => {
+            require(schedule.providers.is_some(), "`fail-rpc` needs `providers`")
+        }
         What::Host(_) => Ok(()),
     }
 }

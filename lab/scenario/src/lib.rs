@@ -18,7 +18,10 @@ mod timeline;
 mod trading;
 mod waits;
 
-pub use action::{Action, BlockShape, BlockSize, ChainEvent, Damage, Files, Host, HostEvent};
+pub use action::{
+    Action, BlockShape, BlockSize, ChainEvent, Damage, Files, Host, HostEvent, RpcCall, RpcFailure,
+    RpcFault,
+};
 pub use check::{Checker, Truth};
 pub use file::ScenarioError;
 pub use lie::{Lie, Lying};

@@ -47,6 +47,16 @@ pub enum Lie {
     FalseDissent,
     /// Follows, signs and serves the branch of the invalid miner, when that has the most work.
     InvalidBlocks,
+    /// Sends arbitrary well-formed, well-signed messages, and drops, delays or repeats its honest
+    /// ones. The plot decides which, and when.
+    Babble,
+}
+
+impl Lie {
+    /// Whether telling this lie can amount to telling `other`.
+    pub fn may_include(self, other: Lie) -> bool {
+        self == other || self == Lie::Babble
+    }
 }
 
 /// What one host lies about from now on. It replaces the host's earlier lies.

@@ -11,7 +11,7 @@ use kestrel_liars::Liar;
 use kestrel_protocol::{
     Blame, Done, Input, Job, Machine, Now, PeerId, ProviderReport, Standing, State, Status, Tap,
 };
-use kestrel_scenario::{Counters, Host, Seen};
+use kestrel_scenario::{Counters, Host, RpcFault, Seen};
 use rand::rngs::SmallRng;
 
 use crate::computer::{Context, Note};
@@ -81,6 +81,7 @@ pub struct Process {
     source: Option<(PeerId, Nanos)>,
     /// When the full node next names its tip, if that has not changed.
     poll_at: Nanos,
+    pub rpc_fault: Option<RpcFault>,
     status: Option<Status>,
     /// What the last reply said: its state, and its block if that was confirmed.
     replied: Option<(State, Option<BlockId>)>,
@@ -101,6 +102,7 @@ impl Process {
             tick_at: now,
             source: None,
             poll_at: NEVER,
+            rpc_fault: None,
             status: None,
             replied: None,
             marks: Marks::default(),

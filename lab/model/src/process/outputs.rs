@@ -2,7 +2,7 @@
 
 use kestrel_protocol::limits::SOURCE_POLL;
 use kestrel_protocol::{Command, Event, Input, Job, Message, Output, Service, Target};
-use kestrel_scenario::Seen;
+use kestrel_scenario::{RpcCall, RpcFailure, Seen};
 use kestrel_wallet::query::{self, Answer, Query};
 use rand::Rng;
 
@@ -140,10 +140,27 @@ impl Process {
         host: &Hardware,
         context: &mut Context,
     ) {
-        if let Some((peer, free_at)) = &mut self.source {
-            *free_at = context.now.max(*free_at) + cost;
-            let input = Input::Received { peer: *peer, message };
-            host.sockets.later(*free_at, Work::Input(input), context);
-        }
+        let Some((peer, free_at)) = self.source else { return };
+        let at = context.now.max(free_at) + cost;
+        self.source = Some((peer, at));
+        let (call, block) = match message {
+            Message::Bundle { block, .. } | Message::NotHeld { block } => {
+                (RpcCall::Block, Some(block))
+            }
+            Message::Headers { .. } => (RpcCall::Header, None),
+            _ => (RpcCall::Tip, None),
+        };
+        // As in the provider's driver, any failure but the refusal of a block closes the link.
+        let input = match (self.rpc_fault.as_mut().and_then(|fault| fault.strike(call)), block) {
+            (None, _) => Input::Received { peer, message },
+            (Some(RpcFailure::Refused), Some(block)) => {
+                Input::Received { peer, message: Message::NotHeld { block } }
+            }
+            (Some(_), _) => {
+                self.source = None;
+                Input::Closed { peer }
+            }
+        };
+        host.sockets.later(at, Work::Input(input), context);
     }
 }

@@ -3,6 +3,10 @@
 //! The world is tiny and the store's limits are shrunk, so that a run of a few minutes crosses
 //! snapshots, retargets and the log's cap, and still costs only milliseconds.
 
+mod crowds;
+mod general;
+mod mix;
+mod providers;
 mod storm;
 
 use std::fmt;
@@ -13,36 +17,15 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Outcome, Settings, Stores, play};
+pub use self::mix::Mix;
+use self::storm::Storm;
+use crate::{Outcome, Settings, play};
 
 /// The event whose waits begin when all faults have ended.
 const HEALED: &str = "healed";
 
 /// Deeper than the store can undo in memory.
 const HISTORY_BLOCKS: u32 = 20;
-
-/// Which faults a seed is spent on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Mix {
-    /// Every kind. Liars are often so many that promise 3 lets a node show their invalid blocks.
-    Broad,
-    /// Just under half of the providers back invalid blocks throughout, so one lost vote shows.
-    Contested,
-    /// Every kind, while providers admit so few nodes that most depend on relays.
-    Swarm,
-}
-
-impl Mix {
-    /// The command that plays one seed.
-    pub fn command(self, seed: u64) -> String {
-        let flag = match self {
-            Self::Broad => "",
-            Self::Contested => " --contested",
-            Self::Swarm => " --swarm",
-        };
-        format!("kestrel lab faults{flag} --seed {seed}")
-    }
-}
 
 /// A scenario and the settings to play it with.
 pub struct Trial {
@@ -54,16 +37,10 @@ impl Trial {
     pub fn new(mix: Mix, seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut timeline = fleet(seed, &mut rng);
-        if mix == Mix::Contested {
-            let providers = *[3, 4, 5, 7].choose(&mut rng).expect("it is not empty");
-            timeline.providers.resize_with(providers, || line(&mut rng));
-        }
-        if mix == Mix::Swarm {
-            crowd(&mut timeline, &mut rng);
-        }
+        let tuning = (mix.shape)(&mut timeline, &mut rng);
         let settings = Settings {
-            provider_places: (mix == Mix::Swarm).then(|| rng.random_range(1..=2)),
-            stores: Stores::Own,
+            provider_places: tuning.provider_places,
+            stores: tuning.stores,
             limits: kestrel_store::Limits {
                 snapshot_blocks: rng.random_range(3..=12),
                 overlay_changes: rng.random_range(10..200),
@@ -73,10 +50,12 @@ impl Trial {
                 ..Default::default()
             },
             log_bytes: 1 << rng.random_range(13..22),
-            erratic: rng.random_bool(0.5),
+            erratic: rng.random_bool(0.5) && tuning.may_be_erratic,
             ..Settings::new(&timeline)
         };
-        timeline.steps = storm::plan(&timeline, mix, rng);
+        let mut storm = Storm::new(&timeline, rng);
+        (mix.plan)(&mut storm);
+        timeline.steps = storm.into_steps();
         Self { timeline, settings }
     }
 
@@ -114,13 +93,9 @@ impl fmt::Display for Trial {
     }
 }
 
-/// More nodes, and blocks of several slices.
-fn crowd(timeline: &mut Timeline, rng: &mut ChaCha8Rng) {
-    timeline.world.other_transactions = *[0, 200, 700].choose(rng).expect("it is not empty");
-    for _ in 0..rng.random_range(6..16) {
-        let like = *timeline.nodes.choose(rng).expect("there are nodes");
-        timeline.nodes.push(NodeSpec { line: line(rng), reachable: rng.random_bool(0.5), ..like });
-    }
+fn resize_roster(timeline: &mut Timeline, sizes: &[usize], rng: &mut ChaCha8Rng) {
+    let providers = *sizes.choose(rng).expect("it is not empty");
+    timeline.providers.resize_with(providers, || line(rng));
 }
 
 fn fleet(seed: u64, rng: &mut ChaCha8Rng) -> Timeline {

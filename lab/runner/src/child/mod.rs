@@ -79,7 +79,9 @@ pub fn run() -> Result<()> {
             None => tell(&Notice::Snapshot { block }),
         }
     };
-    let detour = launch.provider.as_ref().and_then(|p| Some((p.full_node, p.lying_full_node?)));
+    let detour = launch.provider.as_ref().and_then(|p| {
+        Some((p.full_node, p.lying_full_node.or(p.fragile_rpc.then_some(p.full_node))?))
+    });
     let mut controls = Controls {
         line: Line::new(launch.conditions.speed),
         clock: Arc::default(),
@@ -148,6 +150,7 @@ impl Controls {
                 Order::Set(conditions) => self.set(conditions),
                 Order::BreakConnections => self.line.break_connections(),
                 Order::Count => tell(&Notice::Tally(self.tally())),
+                Order::FailRpc(fault) => self.switchboard.iter().for_each(|it| it.fail(fault)),
                 Order::Stop => node.stop(),
                 Order::LosePower { seed } => {
                     let _frozen = self.disk.lose_power(seed)?;

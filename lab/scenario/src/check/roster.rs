@@ -138,10 +138,9 @@ impl Roster {
     }
 
     pub fn most_dissent_falsely(&self) -> bool {
-        let dissenters = self
-            .providers
-            .iter()
-            .filter(|(provider, _)| provider.lies().contains(&Lie::FalseDissent));
+        let dissenters = self.providers.iter().filter(|(provider, _)| {
+            provider.lies().iter().any(|lie| lie.may_include(Lie::FalseDissent))
+        });
         dissenters.count() * 2 > self.providers.len()
     }
 
@@ -192,14 +191,21 @@ impl Roster {
 fn backs_invalid_blocks(provider: &Condition) -> bool {
     provider.power == Power::On
         && !provider.tells_everyone(Lie::Silent)
-        && provider.lies().contains(&Lie::InvalidBlocks)
+        && provider.lies().iter().any(|lie| lie.may_include(Lie::InvalidBlocks))
 }
 
 pub(super) fn is_provable(lie: &Lie) -> bool {
     use Lie::*;
     matches!(
         lie,
-        Omit | CoverUp | Invent | Reorder | Truncate | Corrupt | WrongLedgerHash | LowWorkHeaders
+        Omit | CoverUp
+            | Invent
+            | Reorder
+            | Truncate
+            | Corrupt
+            | WrongLedgerHash
+            | LowWorkHeaders
+            | Babble
     )
 }
 

@@ -1,0 +1,69 @@
+//! The families that mix every kind of fault.
+
+use kestrel_scenario::{ChainEvent, Lie, NodeSpec, Timeline};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+
+use super::mix::{Mix, Tuning};
+use super::storm::Storm;
+use super::{line, resize_roster};
+
+/// Liars are often so many that promise 3 lets a node show their invalid blocks.
+pub const BROAD: Mix = Mix { name: "broad", shape: |_, _| Tuning::USUAL, plan: broad };
+
+/// Just under half of the providers back invalid blocks throughout, so one lost vote shows.
+pub const CONTESTED: Mix = Mix {
+    name: "contested",
+    shape: |timeline, rng| {
+        resize_roster(timeline, &[3, 4, 5, 7], rng);
+        Tuning::USUAL
+    },
+    plan: contested,
+};
+
+/// Providers admit so few nodes that most depend on relays.
+pub const SWARM: Mix = Mix { name: "swarm", shape: swarm, plan: broad };
+
+/// More nodes, and blocks of several slices.
+pub fn swarm(timeline: &mut Timeline, rng: &mut ChaCha8Rng) -> Tuning {
+    timeline.world.other_transactions = *[0, 200, 700].choose(rng).expect("it is not empty");
+    for _ in 0..rng.random_range(6..16) {
+        let like = *timeline.nodes.choose(rng).expect("there are nodes");
+        timeline.nodes.push(NodeSpec { line: line(rng), reachable: rng.random_bool(0.5), ..like });
+    }
+    Tuning { provider_places: Some(rng.random_range(1..=2)), ..Tuning::USUAL }
+}
+
+fn broad(storm: &mut Storm) {
+    storm.rage(&[
+        Storm::fork,
+        Storm::mine_invalid,
+        Storm::crash,
+        Storm::freeze,
+        Storm::partition,
+        Storm::disturb,
+        Storm::lie,
+        Storm::lie,
+    ]);
+    storm.go_about_business();
+    storm.aside(1, 0.2, |storm, at| storm.tell(at, vec![Lie::CoverUp], 1.0));
+    storm.aside(2, 0.2, |storm, at| storm.tell(at, vec![Lie::NoLedgerHash], 1.0));
+    storm.heal();
+}
+
+/// No other provider lies, so the honest ones keep their majority and promise 3 its force.
+fn contested(storm: &mut Storm) {
+    for host in storm.providers().take(storm.largest_minority()) {
+        storm.tell_all(0, host, Lie::InvalidBlocks, 0);
+    }
+    storm.rage(&[Storm::fork, Storm::crash, Storm::freeze, Storm::partition, Storm::disturb]);
+    for _ in 0..storm.rng.random_range(1..6) {
+        let (at, blocks) = (storm.moment(), storm.pick(&[1, 1, 2, 3, 4, 5]));
+        storm.chain(at, ChainEvent::MineInvalid { blocks });
+    }
+    storm.go_about_business();
+    storm.aside(1, 0.2, |storm, at| storm.tell(at, vec![Lie::CoverUp], 1.0));
+    storm.aside(2, 0.4, |storm, at| storm.lie_among(at, 0.0));
+    storm.heal();
+}
