@@ -125,8 +125,13 @@ pub const UNREAD_BUNDLE_BYTES: usize = 16 << 20;
 /// Items in a page of the history unless told, and at most.
 pub const HISTORY_PAGE: usize = 100;
 pub const LONGEST_HISTORY_PAGE: usize = 10_000;
-/// The largest backup that can be restored.
-pub const BACKUP_BYTES: usize = 1 << 30;
+/// The largest request to restore a backup: about 350,000 swaps.
+pub const BACKUP_BYTES: usize = 256 << 20;
+/// The body of any other request to the API.
+pub const API_BODY_BYTES: usize = 256 << 10;
+/// A request's line and headers. A query for 500 balances takes 36 KB.
+pub const API_HEAD_BYTES: usize = 64 << 10;
+pub const API_CONNECTIONS: usize = 512;
 
 /// What a block costs to fetch, for choosing between replay and the release snapshot.
 pub const MEAN_BUNDLE_BYTES: u64 = 100_000;

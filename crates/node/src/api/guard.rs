@@ -9,6 +9,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
 use super::ApiError;
+use super::server::Caller;
 
 /// Refuses requests that a foreign web page could have made, and marks replies as not to be kept.
 pub async fn local(request: Request, next: Next) -> Response {
@@ -65,6 +66,7 @@ pub async fn token(State(token): State<Token>, request: Request, next: Next) -> 
         Some((scheme, offered))
             if scheme.eq_ignore_ascii_case("bearer") && Token::new(offered) == token =>
         {
+            request.extensions().get().into_iter().for_each(Caller::trust);
             next.run(request).await
         }
         _ => {

@@ -1,14 +1,14 @@
-//! The HTTP API: the server, its guards, and the routes that every node has. `docs/api.md` is its manual.
+//! The HTTP API: its server, its guards, and the routes that every node has. `docs/api.md` is its manual.
 
 mod error;
 mod guard;
 mod ledger;
 mod providers;
+mod server;
 mod types;
 
 use axum::http::{StatusCode, header};
 use axum::routing::get;
-use axum::serve::ListenerExt;
 use axum::{Router, middleware};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Info, OpenApi, RefOr};
@@ -34,8 +34,7 @@ pub(crate) struct Sections {
 
 pub(crate) async fn serve(socket: Bound, sections: Sections, handle: Handle, token: String) {
     let listener = socket.listen().expect("the runtime takes a listening socket");
-    let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
-    let _ = axum::serve(listener, router(sections, handle, &token).into_make_service()).await;
+    server::serve(listener, router(sections, handle, &token)).await;
 }
 
 pub(crate) fn router(sections: Sections, handle: Handle, token: &str) -> Router {

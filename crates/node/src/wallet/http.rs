@@ -1,15 +1,17 @@
 //! What the wallet's and the market's routes share: bodies, idempotency keys and refusals.
 
 use axum::Json;
-use axum::body::Bytes;
+use axum::body::HttpBody;
 use axum::extract::{FromRequest, Request};
 use axum::http::{HeaderMap, StatusCode};
+use futures_util::TryStreamExt;
 use kestrel_wallet::{Error, Ledger, Wallet};
 use serde::de::DeserializeOwned;
 use utoipa::{IntoParams, IntoResponses};
 
 use super::Purse;
 use crate::api::{ApiError, ErrorBody};
+use crate::limits::API_BODY_BYTES;
 
 pub(crate) type Reply<T> = Result<Json<T>, ApiError>;
 
@@ -49,19 +51,34 @@ pub enum Refusal {
     Server(ErrorBody),
 }
 
-/// A JSON body, whose faults are refused like all others. An empty one counts as `{}`.
-pub struct Body<T>(pub T);
+/// A JSON body of at most `LIMIT` bytes, whose faults are refused like all others. An empty one counts as `{}`.
+pub struct Body<T, const LIMIT: usize = API_BODY_BYTES>(pub T);
 
-impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
+impl<T: DeserializeOwned, S: Send + Sync, const LIMIT: usize> FromRequest<S> for Body<T, LIMIT> {
     type Rejection = ApiError;
 
-    async fn from_request(request: Request, state: &S) -> Result<Self, ApiError> {
-        let bytes = Bytes::from_request(request, state).await.map_err(bad_request)?;
+    async fn from_request(request: Request, _: &S) -> Result<Self, ApiError> {
+        let bytes = read(request.into_body(), LIMIT).await?;
         let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).trim_ascii();
         serde_json::from_slice(if json.is_empty() { b"{}" } else { json })
             .map(Self)
             .map_err(bad_request)
     }
+}
+
+/// A body that announces too many bytes is refused before any of them is read.
+async fn read(body: axum::body::Body, limit: usize) -> Result<Vec<u8>, ApiError> {
+    let within_limit = |bytes: u64| match bytes <= limit as u64 {
+        true => Ok(bytes as usize),
+        false => Err(ApiError::too_large("this route takes a body", limit)),
+    };
+    let mut bytes = Vec::with_capacity(within_limit(body.size_hint().lower())?);
+    let mut chunks = body.into_data_stream();
+    while let Some(chunk) = chunks.try_next().await.map_err(bad_request)? {
+        within_limit((bytes.len() + chunk.len()) as u64)?;
+        bytes.extend_from_slice(&chunk);
+    }
+    Ok(bytes)
 }
 
 pub(crate) fn bad_request(cause: impl ToString) -> ApiError {

@@ -4,10 +4,11 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::{DefaultBodyLimit, State};
+use axum::extract::State;
 use kestrel_wallet::api::{Backup, Create, Created, Info, Rescan, Restore, Reveal, Unlock};
 use kestrel_wallet::limits::{DEFAULT_KDF_MEMORY_MIB, FINAL_DEPTH};
 use kestrel_wallet::{Error, Network, Origin, Seed, Signer, Vault, Wallet, backup};
+use tower::limit::GlobalConcurrencyLimitLayer;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -18,7 +19,8 @@ use crate::limits::{BACKUP_BYTES, PULSE};
 pub(super) fn routes() -> OpenApiRouter<Purse> {
     OpenApiRouter::new()
         .routes(routes!(restore))
-        .layer(DefaultBodyLimit::max(BACKUP_BYTES))
+        // A backup takes several times its size in memory, so only one is read at a time.
+        .layer(GlobalConcurrencyLimitLayer::new(1))
         .routes(routes!(info, create))
         .routes(routes!(export))
         .routes(routes!(words))
@@ -107,7 +109,10 @@ async fn create(State(purse): State<Purse>, Body(body): Body<Create>) -> Reply<C
 /// Restores a wallet from its words or from a backup, and starts to search the chain.
 #[utoipa::path(post, path = "/v1/wallet/restore", tag = "wallet", request_body = Restore, security(("token" = [])),
     responses((status = OK, body = Info), Refusal))]
-async fn restore(State(purse): State<Purse>, Body(body): Body<Restore>) -> Reply<Info> {
+async fn restore(
+    State(purse): State<Purse>,
+    Body(body): Body<Restore, BACKUP_BYTES>,
+) -> Reply<Info> {
     if body.words.is_some() == body.backup.is_some() {
         return Err(bad_request("give either `words` or `backup`"));
     }

@@ -1,5 +1,8 @@
 //! The API and the data folder, as clients and operators meet them.
 
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
+
 use kestrel_basechain::Order;
 use kestrel_node::api::{Routes, StatusReply};
 use kestrel_node::{Config, Error, Node, folder};
@@ -120,4 +123,59 @@ fn the_openapi_document_describes_every_response_and_every_schema_that_it_names(
         let pointer = rest.split('"').next().unwrap();
         assert!(document.pointer(pointer).is_some(), "{pointer}");
     }
+}
+
+fn send(node: &Node, request: &str) -> TcpStream {
+    let mut stream = TcpStream::connect(node.api_address().unwrap()).unwrap();
+    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    // The node may refuse a request before all of it is sent.
+    let _ = stream.write_all(request.as_bytes());
+    stream
+}
+
+/// The first line of the next reply, which is empty if the node has hung up.
+fn status_line(stream: &TcpStream) -> String {
+    let mut reply = [0; 4_096];
+    match { stream }.read(&mut reply) {
+        Ok(len) => String::from_utf8_lossy(&reply[..len]).lines().take(1).collect(),
+        Err(error) if error.kind() == ErrorKind::ConnectionReset => String::new(),
+        Err(error) => panic!("the node neither answers nor hangs up: {error}"),
+    }
+}
+
+fn with_token(node: &Node, line: &str) -> String {
+    let token = folder::read_token(&node.handle().config().folder).unwrap();
+    format!("{line} HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {token}\r\n")
+}
+
+#[test]
+fn unfinished_requests_push_out_each_other_and_never_the_owner() {
+    let bench = Bench::new(1);
+    let node = bench.node("trader");
+    let request = with_token(&node, "GET /v1/wallet") + "\r\n";
+    let mut owner = send(&node, &request);
+    assert_eq!(status_line(&owner), "HTTP/1.1 404 Not Found");
+
+    let unfinished = format!("GET /v1/status HTTP/1.1\r\nX: {}", "x".repeat(1_000));
+    let strangers: Vec<_> = (0..520).map(|_| send(&node, &unfinished)).collect();
+    assert_eq!(status_line(&strangers[0]), "");
+    assert_eq!(call(&node, "/v1/status", &[]).0, 200);
+    owner.write_all(request.as_bytes()).unwrap();
+    assert_eq!(status_line(&owner), "HTTP/1.1 404 Not Found");
+}
+
+#[test]
+fn a_request_past_a_limit_is_refused_before_it_has_all_come() {
+    let bench = Bench::new(1);
+    let node = bench.node("trader");
+    let head = format!("GET /v1/status HTTP/1.1\r\nX: {}", "x".repeat(70_000));
+    assert!(status_line(&send(&node, &head)).starts_with("HTTP/1.1 431"));
+    for (route, bytes) in [("restore", 600 << 20), ("send", 1 << 20)] {
+        let head = with_token(&node, &format!("POST /v1/wallet/{route}"));
+        let stream = send(&node, &format!("{head}Content-Length: {bytes}\r\n\r\n"));
+        assert!(status_line(&stream).starts_with("HTTP/1.1 413"), "{route}");
+    }
+    let head = with_token(&node, "POST /v1/wallet/send") + "Transfer-Encoding: chunked\r\n\r\n";
+    let stream = send(&node, &format!("{head}100000\r\n{}", " ".repeat(300_000)));
+    assert!(status_line(&stream).starts_with("HTTP/1.1 413"));
 }

@@ -23,7 +23,7 @@ use tempfile::TempDir;
 pub const LOAD: Load = Load::new(20, 200);
 const ANY_PORT: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 /// Only a hang takes this long.
-const PATIENCE: Duration = Duration::from_secs(90);
+pub const PATIENCE: Duration = Duration::from_secs(90);
 
 pub struct Bench {
     pub history: History,
