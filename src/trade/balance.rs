@@ -31,7 +31,7 @@ pub fn run(Args { addresses }: Args, context: &Context) -> anyhow::Result<()> {
     })
 }
 
-fn describe(Balance { block, tokens, coin }: &Balance) -> String {
+fn describe(Balance { block, tokens, coin, outside_ring }: &Balance) -> String {
     let some = |units: Units| Some(units).filter(|units| units.0 != 0);
     let part = |units, note: &str| some(units).map(|units| units.named(Asset::TOKEN) + note);
     let token_parts = text::table([
@@ -48,11 +48,17 @@ fn describe(Balance { block, tokens, coin }: &Balance) -> String {
         ("spendable", Some(coin.spendable.named(Asset::COIN))),
         ("pending", some(coin.pending).map(|units| text::change(Some(units), Asset::COIN))),
     ]);
+    let coin_total = match coin.total {
+        Some(total) => format!("{} at {}", total.named(Asset::COIN), text::block(coin.block)),
+        None => format!("Base coin: unknown. {}", coin.unknown.as_deref().unwrap_or_default()),
+    };
+    let migration = (*outside_ring > 0).then(|| {
+        format!("{outside_ring} outputs are on keys that a restore may miss; `kestrel wallet migrate` moves them.\n")
+    });
     format!(
-        "{} at {}\n{token_parts}{} at {}\n{coin_parts}",
+        "{} at {}\n{token_parts}{coin_total}\n{coin_parts}{}",
         tokens.total.named(Asset::TOKEN),
         text::block(*block),
-        coin.total.named(Asset::COIN),
-        text::block(coin.block),
+        migration.unwrap_or_default(),
     )
 }

@@ -43,7 +43,7 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     context.show(&client.get("/v1/wallet/history", &query)?, describe)
 }
 
-fn describe(History { block, incomplete_from, items, next, .. }: &History) -> String {
+fn describe(History { block, incomplete_from, incomplete, items, next, .. }: &History) -> String {
     let row = |[id, time, kind, tokens, coin, fee, state]: [&str; 7]| {
         format!("{id:>5}  {time:<20}  {kind:<8}  {tokens:>16}  {coin:>18}  {fee:>10}  {state}\n")
     };
@@ -63,8 +63,8 @@ fn describe(History { block, incomplete_from, items, next, .. }: &History) -> St
         ]);
     }
     lines.extend(next.map(|id| format!("older items: --before {id}\n")));
-    let partial = |from| format!("still searching: items from block {from} on may be missing\n");
-    lines.extend(incomplete_from.map(partial));
+    let partial = |(from, why)| format!("Items from block {from} on may be missing. {why}\n");
+    lines.extend(incomplete_from.zip(incomplete.as_ref()).map(partial));
     lines.extend(block.map(|block| format!("as of {}", text::block(block))));
     lines
 }

@@ -6,11 +6,14 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use kestrel_node::api::StatusReply;
-use kestrel_wallet::api::{Backup, Create, Created, Info, Rescan, Restore, Reveal, Unlock};
+use kestrel_wallet::api::{
+    Backup, Create, Created, Info, Options, Rescan, Restore, Reveal, Unlock,
+};
 use kestrel_wallet::{Error, backup, typed};
 use serde_json::json;
 use zeroize::Zeroizing;
 
+use super::order::Consent;
 use super::secret::{self, Protection};
 use super::text;
 use crate::cli::{BLOCKS_BAR, Client, Context, progress_bar};
@@ -41,6 +44,8 @@ pub enum Command {
         #[command(flatten)]
         waiting: Waiting,
     },
+    /// Move what an older release left on keys outside the wallet's rings into them
+    Migrate(Consent),
     /// Show the lock, the search's progress and any gaps
     Info,
     /// Keep the wallet ready to sign, as a bot needs
@@ -91,6 +96,10 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         }
         Command::Rescan { from_height, waiting } => {
             waiting.search(&client, client.post("/v1/wallet/rescan", &Rescan { from_height })?)?
+        }
+        Command::Migrate(consent) => {
+            let body = |fee_rate, dry_run| Options { fee_rate, dry_run };
+            return consent.place(context, "/v1/wallet/migrate", body);
         }
         Command::Info => client.get("/v1/wallet", &[])?,
         Command::Unlock { seconds } => client

@@ -157,9 +157,9 @@ impl Trader<'_> {
     pub fn holdings(&self) -> (i128, i128) {
         let tip = self.bench.tip();
         eventually(|| {
-            let Balance { block, tokens, coin } = self.get("/v1/wallet/balance")?;
+            let Balance { block, tokens, coin, .. } = self.get("/v1/wallet/balance")?;
             ((block, coin.block) == (tip, tip))
-                .then_some((tokens.total.0, coin.total.0))
+                .then_some((tokens.total.0, coin.total.ok_or("the coin is unknown")?.0))
                 .ok_or(format!("at {block}"))
         })
     }

@@ -99,7 +99,9 @@ pub const SUBMIT_PAUSES: [Duration; 4] =
 pub const IDLE_SEARCH: Duration = Duration::from_secs(600);
 /// How long the base-coin balance waits for slower providers before it moves on without them.
 pub const SEARCH_GRACE: Duration = Duration::from_secs(5);
-/// How long a call for the wallet's balance waits for the search to reach the newest block.
+/// How long an order waits for a search that an absence has left far behind.
+pub const ORDER_SEARCH_WAIT: Duration = Duration::from_secs(20);
+/// How long a call for the wallet's balance or history waits for the search to reach the newest block.
 pub const BALANCE_PATIENCE: Duration = Duration::from_millis(1_500);
 /// The first and the longest pause before a provider whose search failed is tried again.
 pub const SEARCH_BACKOFF: std::ops::Range<Duration> =

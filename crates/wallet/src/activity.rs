@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{Change, Event, Kind, State};
 use crate::graph::Known;
-use crate::keys::KeyId;
 use crate::limits::{FINAL_DEPTH, MAX_EVENTS};
 use crate::quote::Quoted;
 use crate::record::Record;
@@ -58,8 +57,6 @@ pub(crate) struct Activities {
     /// Ids count from 1.
     items: Vec<Activity>,
     pub listed: BTreeMap<OutPoint, u64>,
-    /// The keys of those outputs.
-    pub offer_keys: BTreeSet<KeyId>,
     /// Items whose state can change without a reorganisation.
     pub unsettled: BTreeSet<u64>,
     stale: BTreeSet<u64>,
@@ -91,6 +88,18 @@ impl Activities {
         activity.offers.push((outpoint, offer));
         self.listed.insert(outpoint, id);
         Some(())
+    }
+
+    /// Turns an offer into a plain item for the transaction that seemed to open it. Returns the
+    /// item's other transactions, which it gives up.
+    pub fn unlist(&mut self, id: u64) -> Option<Vec<Txid>> {
+        self.listed.retain(|_, item| *item != id);
+        let activity = self.edit(id)?;
+        let (opening, others): (Vec<_>, Vec<_>) =
+            activity.txs.iter().partition(|(_, role)| *role == Role::Split);
+        activity.txs = opening.into_iter().map(|(txid, _)| (txid, Role::Deal)).collect();
+        (activity.kind, activity.offers) = (None, Vec::new());
+        Some(others.into_iter().map(|(txid, _)| txid).collect())
     }
 
     pub fn unsettle_all(&mut self) {
@@ -159,7 +168,7 @@ impl Wallet {
             let is_live = is_live.map(|(lot, _)| self.entries.contains_key(lot));
             let is_live = is_live.filter(|&is_live| activity.is_live != Some(is_live));
             if activity.state != Some(state) {
-                self.record(Record::Changed { id, state, block: self.position.tip() });
+                self.record(Record::Changed { id, state, block: self.search.tip() });
             }
             if let Some(is_live) = is_live {
                 self.record(Record::Stocked { id, is_live });
@@ -175,7 +184,7 @@ impl Wallet {
     }
 
     pub(crate) fn depth(&self, block: BlockId) -> u32 {
-        self.position.tip().map_or(0, |tip| tip.height.saturating_sub(block.height))
+        self.search.tip().map_or(0, |tip| tip.height.saturating_sub(block.height))
     }
 
     /// The transaction of `role` that is mined, or else the newest that still can be.
@@ -192,11 +201,7 @@ impl Wallet {
         let spenders = activity.offers.iter().flat_map(|(lot, _)| {
             let mined =
                 self.graph.spenders(lot).filter(|(_, known)| !known.dead && known.was_mined);
-            // Until the search has led to the key that it pays, a sale looks like a cancellation.
-            let told = mined.filter(move |(_, known)| {
-                self.payee(known, lot).is_some() || !self.awaits_search(known)
-            });
-            told.map(move |spender| (spender, self.takes(spender.1, lot)))
+            mined.map(move |spender| (spender, self.takes(spender.1, lot)))
         });
         let (withdrawn, sold) = match spenders.max_by_key(|((_, known), _)| known.block.is_some()) {
             Some((spender, true)) => (None, Some(spender)),

@@ -15,22 +15,13 @@ use crate::keys::Branch;
 use crate::record::Record;
 
 impl Wallet {
-    /// Whether a transaction may spend outputs of the wallet's that the search has yet to find.
-    pub(crate) fn awaits_search(&self, known: &Known) -> bool {
-        let spends_own = || {
-            known.moved.as_ref().is_some_and(|moved| !moved.spent.is_empty())
-                || known.spends().any(|from| self.own_key(&from).is_some())
-                || self.pays_inner_key(known)
-        };
-        known.activity.is_none()
-            && known.block.is_some_and(|block| block.height > self.position.scanned)
-            && (self.position.rescanning_from.is_some() || spends_own())
-    }
-
-    /// Whether it pays a key that no other payer is ever given.
-    pub(crate) fn pays_inner_key(&self, known: &Known) -> bool {
-        let mut keys = known.tx.output.iter().filter_map(|to| self.keys.owner(&to.script_pubkey));
-        keys.any(|key| !matches!(key.branch, Branch::Coin | Branch::Token))
+    /// Whether an entry may be in a standing offer. One on the offer branch is, until its
+    /// transaction has been found and has shown otherwise.
+    pub(crate) fn is_offered(&self, outpoint: &OutPoint) -> bool {
+        let is_unread =
+            || self.graph.txs.get(&outpoint.txid).is_none_or(|it| it.activity.is_none());
+        self.activities.listed.contains_key(outpoint)
+            || is_unread() && self.own_key(outpoint).is_some_and(|key| key.branch == Branch::Offer)
     }
 
     /// Adopts all that is in the blocks above height `after` and up to `searched`, oldest first.
@@ -39,14 +30,19 @@ impl Wallet {
         blocks.collect::<Vec<_>>().into_iter().for_each(|block| self.adopt(block, true));
     }
 
-    /// Gives an item to each transaction in a placed block that has none.
+    /// Gives an item to each transaction in a placed block that has none. During a restore, a block
+    /// that was only replayed waits for the search, so that the items come in the chain's order.
     pub(crate) fn adopt(&mut self, block: BlockId, is_searched: bool) {
+        let is_early = self.search.rescanning_from().is_some()
+            && !is_searched
+            && block.height > self.search.front();
         let contents = &self.graph.blocks[&block];
         let time = contents.time.into();
         for txid in contents.txids.clone() {
             self.unsettle(txid);
+            self.unlist_if_foreign(txid);
             let known = &self.graph.txs[&txid];
-            if known.activity.is_some() || !is_searched && self.awaits_search(known) {
+            if known.activity.is_some() || is_early {
                 continue;
             }
             let cancelled = known.spends().find_map(|lot| {
@@ -69,13 +65,36 @@ impl Wallet {
 
     /// The output that a transaction sets apart for an offer.
     fn lot_in(&self, txid: Txid, known: &Known) -> Option<OutPoint> {
-        let (vout, key) = (0..).zip(&known.tx.output).find_map(|(vout, to)| {
+        let vout = (0..).zip(&known.tx.output).find_map(|(vout, to)| {
             let key = self.keys.owner(&to.script_pubkey)?;
-            (key.branch == Branch::Offer).then_some((vout, key))
+            (key.branch == Branch::Offer).then_some(vout)
         })?;
-        // Its inputs may be unknown yet. But strangers know only the keys of earlier offers.
-        let is_own = self.is_all_own(known) || !self.activities.offer_keys.contains(&key);
-        (is_own && self.is_to_self(known)).then_some(OutPoint::new(txid, vout))
+        (self.is_to_self(known) && !self.is_foreign(known)).then_some(OutPoint::new(txid, vout))
+    }
+
+    /// Whether a transaction is shown not to be the wallet's alone. Strangers know the keys of
+    /// earlier offers, which come round again, so only its inputs can show that.
+    fn is_foreign(&self, known: &Known) -> bool {
+        if let Some(moved) = &known.moved {
+            return moved.spent.is_empty();
+        }
+        let coverage = self.coverage();
+        let is_seen =
+            |block: BlockId| coverage.gap.is_none() && block.height <= coverage.seen_by_all;
+        !self.is_all_own(known) && known.block.is_some_and(is_seen)
+    }
+
+    /// Takes back an offer's item if a stranger has turned out to have made its output.
+    fn unlist_if_foreign(&mut self, txid: Txid) {
+        let known = &self.graph.txs[&txid];
+        let listed = known.outpoints(txid).find_map(|lot| self.activities.listed.get(&lot));
+        let Some(&id) = listed.filter(|_| known.made.is_none() && self.is_foreign(known)) else {
+            return;
+        };
+        let spenders = known.outpoints(txid).filter_map(|lot| self.graph.mined_spender(&lot));
+        let later: Vec<_> = spenders.filter_map(|(_, spender)| spender.block).collect();
+        self.record(Record::Unlisted { id });
+        later.into_iter().for_each(|block| self.adopt(block, true));
     }
 
     /// If the offer's sale or cancellation was found first, its item becomes the offer's.

@@ -157,6 +157,8 @@ pub struct Balance {
     pub block: BlockId,
     pub tokens: TokenBalance,
     pub coin: CoinBalance,
+    /// Outputs that release 5b2e521 left on keys outside the wallet's rings. `migrate` moves them in.
+    pub outside_ring: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -180,8 +182,10 @@ pub struct CoinBalance {
     /// The block at which `total` holds. Filters are searched in the background, so it may lag.
     #[schema(value_type = Block)]
     pub block: BlockId,
-    /// All confirmed base coin, with the little that carries tokens.
-    pub total: Units,
+    /// All confirmed base coin, with the little that carries tokens. Null if it is unknown.
+    pub total: Option<Units>,
+    /// Why `total` is null.
+    pub unknown: Option<String>,
     pub spendable: Units,
     /// What the wallet's unconfirmed transactions, and those found after `block`, add or take away.
     pub pending: Units,
@@ -272,6 +276,8 @@ pub enum Kind {
     Reattach,
     /// Other software spent a token output as plain coin.
     Detach,
+    /// It was not signed here, and which of its inputs are the wallet's can't be told yet.
+    Unknown,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -354,9 +360,11 @@ pub struct History {
     /// The block from which depths are counted.
     #[schema(value_type = Option<Block>)]
     pub block: Option<BlockId>,
-    /// Set while the wallet searches blocks that it may have missed. What was mined from this
-    /// height on may be absent, or listed as not yet mined.
+    /// Set unless the wallet has seen everything up to `block`. What was mined from this height on
+    /// may be absent, or listed as not yet mined.
     pub incomplete_from: Option<u32>,
+    /// Why `incomplete_from` is set.
+    pub incomplete: Option<String>,
     /// The number of the last event that this reply reflects.
     pub event: u64,
     /// Newest first.

@@ -6,6 +6,7 @@ use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::{Entry, RECOVERY_BLOCKS};
 
 use crate::api::{Balance, CoinBalance, TokenBalance, Units};
+use crate::coverage::Coverage;
 use crate::graph::Known;
 use crate::keys::KeyId;
 use crate::limits::{COINBASE_MATURITY_BLOCKS, MAX_ANCESTORS};
@@ -40,22 +41,28 @@ impl Funds {
 }
 
 impl Wallet {
-    /// Refuses unless the node is synced and the wallet has followed it and finished any rescan.
-    pub(crate) fn ready(&mut self, ledger: &dyn Ledger) -> Result<(), Error> {
+    /// Refuses unless the node is synced and the wallet has followed it.
+    fn current(&mut self, ledger: &dyn Ledger) -> Result<Coverage, Error> {
         self.follow(ledger);
-        if !ledger.is_synced() || self.entries_at != Some(ledger.block()) {
-            return Err(Error::Unsynced);
+        let is_current = ledger.is_synced() && self.entries_at == Some(ledger.block());
+        is_current.then(|| self.coverage()).ok_or(Error::Unsynced)
+    }
+
+    /// Also refuses while the search is so far behind that the wallet's coins may have been spent.
+    pub(crate) fn ready(&mut self, ledger: &dyn Ledger) -> Result<(), Error> {
+        if self.current(ledger)?.is_far_behind() {
+            return Err(Error::Rescanning(self.scanned()));
         }
-        match self.position.rescanning_from {
-            Some(_) => Err(Error::Rescanning(self.position.scanned)),
-            None => Ok(()),
-        }
+        Ok(())
     }
 
     pub fn balance(&mut self, ledger: &dyn Ledger) -> Result<Balance, Error> {
-        self.ready(ledger)?;
+        let coverage = self.current(ledger)?;
+        if self.may_lack_keys() {
+            return Err(Error::Rescanning(self.scanned()));
+        }
         let block = ledger.block();
-        let funds = self.funds();
+        let funds = if coverage.is_far_behind() { Funds::default() } else { self.funds() };
         let mut tokens = TokenBalance {
             spendable: sum(funds.tokens.iter().map(|o| o.tokens)),
             ..Default::default()
@@ -64,7 +71,7 @@ impl Wallet {
         for (outpoint, entry, coin) in joined(&self.entries, &self.graph.coins) {
             let part = if coin.is_none() && self.is_detached(outpoint) {
                 &mut tokens.detached
-            } else if self.activities.listed.contains_key(outpoint) {
+            } else if self.is_offered(outpoint) {
                 &mut tokens.offered
             } else if !is_mature(entry, block.height) {
                 &mut tokens.maturing
@@ -73,16 +80,18 @@ impl Wallet {
             };
             part.0 += i128::from(entry.amount.0);
         }
-        let searched = self.position.searched_block(ledger).ok_or(Error::Unsynced)?;
+        let searched = self.search.shared_block(ledger, coverage.seen).ok_or(Error::Unsynced)?;
+        let (found, unknown) = (self.coin_at(searched.height), coverage.why_no_total());
         let mut coin = CoinBalance {
             block: searched,
-            total: self.coin_at(searched.height),
-            unheard_providers: self.position.unheard_providers(),
+            total: unknown.is_none().then_some(found),
+            unknown,
+            unheard_providers: self.search.unheard_providers(searched.height),
             spendable: sum(funds.coin.iter().map(|output| output.value)),
             pending: Units(0),
         };
-        if searched != block {
-            coin.pending = Units(self.coin_at(block.height).0 - coin.total.0);
+        if searched != block && !coverage.is_far_behind() {
+            coin.pending = Units(self.coin_at(block.height).0 - found.0);
         }
         for (txid, _) in
             self.graph.pending().iter().filter(|(_, known)| !self.graph.is_replaced(known))
@@ -91,7 +100,7 @@ impl Wallet {
             tokens.pending.0 += legs.tokens.unwrap_or(0);
             coin.pending.0 += legs.coin.unwrap_or(0);
         }
-        Ok(Balance { block, tokens, coin })
+        Ok(Balance { block, tokens, coin, outside_ring: self.outside_ring().count() as u32 })
     }
 
     /// Whether the output of one of the ledger's entries has been spent.
@@ -104,7 +113,7 @@ impl Wallet {
     /// The confirmed base coin after the block at `height`. Later blocks are only partly known
     /// until they are searched, so their transactions are left out.
     fn coin_at(&self, height: u32) -> Units {
-        let counts = |mined| mined <= height && self.position.covers(mined);
+        let counts = |mined| mined <= height && self.search.covers(mined);
         let unspent = self.graph.coins.values().filter(|coin| counts(coin.height));
         let later = self.graph.placed_above(height).flat_map(|(_, contents)| &contents.txids);
         let spent_later = later.flat_map(|txid| self.graph.txs[txid].spends()).filter_map(|from| {
@@ -128,7 +137,7 @@ impl Wallet {
         {
             let ripe = coin.height + if coin.coinbase { COINBASE_MATURITY_BLOCKS } else { 0 };
             let is_usable =
-                entry.map_or(self.position.covers(coin.height), |it| is_mature(it, height));
+                entry.map_or(self.search.covers(coin.height), |it| is_mature(it, height));
             if ripe <= height && is_usable {
                 funds.add(Spendable {
                     outpoint,

@@ -1,12 +1,15 @@
 //! The history as CSV.
 
-use crate::api::{Activity, Units};
-use crate::{Asset, Wallet};
+use crate::api::{Activity, State, Units};
+use crate::{Asset, Error, Wallet};
 
 impl Wallet {
-    /// One row for each item, oldest first, with amounts in whole tokens and coins. An unknown amount is left empty.
+    /// One row for each item, oldest first, with amounts in whole tokens and coins. It is refused
+    /// unless the history is whole. The amounts are what has moved on the chain, so the tokens sum to
+    /// the token balance, and the coin less the fees to the coin balance. An unknown one is left empty.
     /// No cell holds text from another party, so none can be a spreadsheet formula.
-    pub fn csv(&self) -> String {
+    pub fn csv(&self) -> Result<String, Error> {
+        self.require_whole_history()?;
         let mut writer = ::csv::Writer::from_writer(Vec::new());
         let mut row =
             |cells: &[String]| writer.write_record(cells).expect("memory takes every write");
@@ -19,13 +22,15 @@ impl Wallet {
             let cell = |value: Option<String>| value.unwrap_or_default();
             let amount =
                 |units: Option<Units>, asset| cell(units.map(|units| units.decimal(asset)));
+            let has_moved = matches!(item.state, State::Confirmed | State::Final);
+            let moved = |leg| if has_moved { leg } else { Some(Units(0)) };
             row(&[
                 item.id.to_string(),
                 item.utc(),
                 item.kind.to_string(),
-                amount(item.tokens, Asset::TOKEN),
-                amount(item.coin, Asset::COIN),
-                amount(item.fee, Asset::COIN),
+                amount(moved(item.tokens), Asset::TOKEN),
+                amount(moved(item.coin), Asset::COIN),
+                amount(self.mined_fees(item.id), Asset::COIN),
                 item.state.to_string(),
                 cell(item.depth.map(|depth| depth.to_string())),
                 cell(item.block.map(|block| block.height.to_string())),
@@ -34,8 +39,15 @@ impl Wallet {
                 cell(item.to.clone()),
             ]);
         }
-        String::from_utf8(writer.into_inner().expect("memory takes every write"))
-            .expect("made of strings")
+        let bytes = writer.into_inner().expect("memory takes every write");
+        Ok(String::from_utf8(bytes).expect("made of strings"))
+    }
+
+    /// The fees of an item's transactions that are on the chain. None if they are part of its coin leg.
+    fn mined_fees(&self, id: u64) -> Option<Units> {
+        let txs = self.activities.get(id).ok()?.txs.iter().map(|(txid, _)| &self.graph.txs[txid]);
+        let fees = txs.filter(|known| known.block.is_some()).map(|known| self.fee(known));
+        fees.sum::<Option<i128>>().map(Units)
     }
 }
 

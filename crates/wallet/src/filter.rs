@@ -8,7 +8,7 @@
 use bitcoin::bip158::{GcsFilterReader, GcsFilterWriter};
 use bitcoin::consensus::Decodable;
 use bitcoin::hashes::{Hash, siphash24};
-use bitcoin::{BlockHash, OutPoint, Script, Transaction, VarInt};
+use bitcoin::{BlockHash, OutPoint, Transaction, VarInt};
 use kestrel_chain::{Bundle, Header, RawBlock, is_marked};
 use kestrel_ledger::SpendProof;
 
@@ -35,10 +35,11 @@ pub(crate) fn spend_item(marked: bool, outpoint: &OutPoint) -> Item {
     item
 }
 
-pub(crate) fn script_item(marked: bool, taproot: &Script) -> Item {
+/// The item of the taproot script for `key`.
+pub(crate) fn script_item(marked: bool, key: &[u8; 32]) -> Item {
     let mut item = [0; 37];
-    item[0] = 2 + u8::from(marked);
-    item[1..35].copy_from_slice(taproot.as_bytes());
+    item[..3].copy_from_slice(&[2 + u8::from(marked), 0x51, 32]);
+    item[3..35].copy_from_slice(key);
     item
 }
 
@@ -48,9 +49,8 @@ fn items(transaction: &Transaction, mark: u8) -> impl Iterator<Item = Item> {
     let spends =
         transaction.input.iter().map(move |input| spend_item(marked, &input.previous_output));
     let scripts = transaction.output.iter().map(|output| &output.script_pubkey);
-    spends.chain(
-        scripts.filter(|script| script.is_p2tr()).map(move |script| script_item(marked, script)),
-    )
+    let keys = scripts.filter(|script| script.is_p2tr()).flat_map(|it| it.as_bytes().last_chunk());
+    spends.chain(keys.map(move |key| script_item(marked, key)))
 }
 
 fn keys(block: BlockHash) -> (u64, u64) {

@@ -1,14 +1,13 @@
 //! Following the chain: reading blocks as the node applies them, and settling on the chain that it
 //! shows. The two are apart because a node also applies blocks that it never comes to show.
 
-use std::collections::BTreeSet;
-
 use bitcoin::{BlockHash, OutPoint, Script, Transaction, Txid};
 use kestrel_chain::{BlockId, Bundle, Header, Tx};
 use kestrel_ledger::{Delta, Entry, Owner, SpendProof, Tokens, View};
 
 use crate::Wallet;
 use crate::graph::Moved;
+use crate::keys::{Branch, Extent};
 use crate::limits::{FINAL_DEPTH, MAX_SEEN_BLOCKS};
 use crate::record::Record;
 
@@ -36,8 +35,6 @@ pub(crate) struct Seen {
     parent: BlockHash,
     /// The wallet's entries that it made or removed.
     touched: Vec<OutPoint>,
-    /// How many keys the wallet had then.
-    keys: usize,
     /// False once the wallet has learnt of keys or coins that it did not look for then.
     pub thorough: bool,
 }
@@ -46,7 +43,7 @@ impl Wallet {
     /// Reads a block that the node has applied, on any branch. Blocks may be missed or repeated.
     /// Says whether it holds a transaction of the wallet's.
     pub fn observe(&mut self, block: BlockId, bundle: &Bundle, delta: &Delta) -> bool {
-        let mut relevant = Vec::new();
+        let (mut relevant, watched) = (Vec::new(), self.keys.watched_extent());
         for tx in bundle.marked() {
             if self.concerns(tx) {
                 let transaction = tx.to_transaction();
@@ -70,36 +67,31 @@ impl Wallet {
             if !self.graph.holds(block, txid) {
                 let proof = detaches.then(|| SpendProof::new(block.height, bundle, &transaction));
                 let time = bundle.header().time;
-                self.search_again_from(block);
+                // A search that passed this transaction has also passed whatever spent its outputs.
+                self.search.repeat_from(block.height);
                 self.record(Record::Mined { block, time, txid, proof: proof.flatten() });
             }
         }
-        if has_news {
-            // The block may be on the wallet's chain already, or have led to the key that a sale pays.
-            self.restate_unsettled();
-        }
         let touched = spent.into_keys().chain(created.into_keys()).collect();
         let parent = bundle.header().prev_blockhash;
-        self.seen.insert(block, Seen { parent, touched, keys: self.keys.count(), thorough: true });
+        self.seen.insert(block, Seen { parent, touched, thorough: true });
         if self.seen.len() > MAX_SEEN_BLOCKS {
             self.seen.pop_first();
+        }
+        if has_news {
+            self.widen(watched);
+            if self.graph.blocks[&block].placed {
+                self.adopt(block, false);
+            }
+            self.restate_unsettled();
         }
         has_news
     }
 
-    /// Whether `block` and all of its ancestors above height `after` have been observed.
-    fn has_seen(&self, after: u32, mut block: BlockId) -> bool {
-        while block.height > after {
-            let Some(seen) = self.seen.get(&block) else { return false };
-            block = BlockId { height: block.height - 1, hash: seen.parent };
-        }
-        true
-    }
-
     /// Whether the wallet was made here, and has handed out no address.
     fn is_unused(&self) -> bool {
-        self.position.searched_from.is_none()
-            && self.position.rescanning_from.is_none()
+        self.search.first().is_none()
+            && self.search.rescanning_from().is_none()
             && !self.keys.any_issued()
     }
 
@@ -116,50 +108,61 @@ impl Wallet {
         if !self.graph.txs.contains_key(&txid) {
             self.record(Record::Transaction { tx: transaction.clone(), made: None });
         }
-        self.widen(txid);
     }
 
-    /// Widens the watch past every key that a mined transaction pays.
-    fn widen(&mut self, txid: Txid) {
-        self.keys.mark_paid(&self.graph.txs[&txid].tx);
-        while self.derive() {
-            self.keys.mark_paid(&self.graph.txs[&txid].tx);
+    /// Follows release 5b2e521 further past the ring, if the keys that were `watched` no longer reach.
+    pub(crate) fn widen(&mut self, watched: Extent) {
+        if self.keys.watched_extent() != watched {
+            self.search.forget_matches_above(0);
+            self.distrust_seen();
+            self.derive();
         }
     }
 
-    /// Reads the chain's known transactions above height `after` and up to `last` again, with the
-    /// keys that the wallet has now. One that was replayed ahead of the search may pay or spend keys
-    /// that only the search has led to. Says whether that gave new keys or coins.
-    pub(crate) fn reread(&mut self, after: u32, last: u32) -> bool {
-        let before = (self.keys.count(), self.graph.coins.len());
-        for txid in self.graph.mined_between(after, last) {
-            self.widen(txid);
-            self.graph.recount(txid, &self.keys);
-            self.forget_partial_reading(txid);
+    /// Derives the keys that the wallet lacks, and takes back all that it concluded without them.
+    /// Only a wallet with far keys ever lacks any after its birth.
+    pub(crate) fn derive(&mut self) {
+        loop {
+            let before = self.keys.extent();
+            for branch in Branch::ALL {
+                let keys = self.keys.missing(branch);
+                if !keys.is_empty() {
+                    self.record(Record::Derived { branch, keys });
+                }
+            }
+            if self.keys.extent() == before {
+                return;
+            }
+            for known in self.graph.txs.values() {
+                if let Some(block) = known.block
+                    && self.keys.paid_by(&known.tx).any(|key| !before.covers(key))
+                {
+                    self.search.repeat_from(block.height);
+                }
+            }
+            self.recount_all();
+            self.seen.clear();
+            self.entries_at = None;
         }
-        before != (self.keys.count(), self.graph.coins.len())
     }
 
-    /// The same for the whole chain at a start. Sorting the coins once is far quicker than
-    /// counting each transaction's in and out.
-    pub(crate) fn reread_all(&mut self) {
-        let (keys, mut coins) = (self.keys.count(), Vec::new());
+    /// Reads the chain's known transactions again, with the keys that the wallet has now. Sorting
+    /// the coins once is far quicker than counting each transaction's in and out.
+    pub(crate) fn recount_all(&mut self) {
+        let (mut coins, mut paid) = (Vec::new(), Vec::new());
         for txid in self.graph.mined_between(0, u32::MAX) {
-            self.widen(txid);
+            paid.extend(self.keys.paid_by(&self.graph.txs[&txid].tx));
             self.forget_partial_reading(txid);
             coins.extend(self.graph.coins_of(txid, &self.keys));
         }
+        paid.into_iter().for_each(|key| self.keys.mark_used(key));
         self.graph.coins = coins.into_iter().collect();
-        if self.keys.count() > keys {
-            // An earlier transaction may pay one of the new keys.
-            self.reread(0, u32::MAX);
-        }
     }
 
     /// Drops what a replay told of a transaction, if that was before one of its keys was derived.
     fn forget_partial_reading(&mut self, txid: Txid) {
         let known = &self.graph.txs[&txid];
-        let paid = known.tx.output.iter().filter_map(|to| self.keys.owner(&to.script_pubkey));
+        let paid = self.keys.paid_by(&known.tx);
         let keys = paid.chain(known.spends().filter_map(|from| self.own_key(&from)));
         if known.moved.is_some() && !{ keys }.all(|key| known.moved_with.covers(key)) {
             self.graph.txs[&txid].moved = None;
@@ -178,36 +181,33 @@ impl Wallet {
     /// rollback nor a rebuilt ledger touches the history.
     pub fn follow(&mut self, ledger: &dyn Ledger) {
         let shown = ledger.block();
-        let tip = self.position.tip();
+        let tip = self.search.tip();
         // A ledger that is rebuilt comes back to the same block, by way of some that were missed.
         let is_current = self.entries_at == Some(shown)
-            && self.entries_keys == self.keys.count()
             && self.unplaced.iter().all(|&block| ledger.contains(block) != Some(true));
         if !ledger.is_synced() || is_current {
             return;
         }
-        let fork = self.position.fork_height(ledger);
+        let fork = self.search.fork_height(ledger);
         if let Some((fork, from)) = fork.zip(tip) {
             self.record(Record::Reorganised { from, to: shown });
             self.unplace(ledger, fork);
         }
         if fork.is_some() || tip.is_none_or(|tip| tip.height < shown.height) {
-            self.position.move_to(ledger, fork);
+            self.search.move_to(ledger, fork);
             self.resend();
         }
         // Only at first: from then on a copy of the wallet may have handed out addresses.
         if self.is_original && tip.is_none() && self.is_unused() {
-            self.position.scanned = shown.height;
+            self.search.skip_to(shown.height);
         }
         self.read_entries(ledger);
-        if self.position.tip() == Some(shown) {
-            let read = fork.or(tip.map(|tip| tip.height)).unwrap_or(self.position.scanned);
-            self.has_missed |= !self.has_seen(read, shown);
+        if self.search.tip() == Some(shown) {
             self.settle(ledger);
         } else {
             self.restate_unsettled();
         }
-        let oldest = self.position.scanned.min(shown.height).saturating_sub(2 * FINAL_DEPTH);
+        let oldest = self.search.front().min(shown.height).saturating_sub(2 * FINAL_DEPTH);
         self.seen.retain(|block, _| block.height >= oldest);
     }
 
@@ -220,7 +220,7 @@ impl Wallet {
     /// False after a start until the node is synced, and while it shows a lower block. The copy of
     /// the entries then says nothing about what is unspent at the history's block.
     pub(crate) fn has_entries_at_tip(&self) -> bool {
-        self.entries_at.is_some() && self.entries_at == self.position.tip()
+        self.entries_at.is_some() && self.entries_at == self.search.tip()
     }
 
     fn unplace(&mut self, ledger: &dyn Ledger, fork: u32) {
@@ -236,7 +236,7 @@ impl Wallet {
         let known = self.graph.blocks.iter().rev().take_while(|(block, _)| block.height > fork);
         self.unplaced
             .extend(known.filter(|(_, contents)| !contents.placed).map(|(block, _)| block));
-        self.matched.clear();
+        self.search.forget_matches_above(0);
         for txid in self.graph.revive() {
             self.unsettle(txid);
         }
@@ -262,49 +262,46 @@ impl Wallet {
 
     /// Brings the copy of the wallet's entries to the ledger's block.
     pub(crate) fn read_entries(&mut self, ledger: &dyn Ledger) {
-        let (touched, covered) = self.changes_since_read(ledger.block()).unwrap_or_default();
-        if covered == 0 {
-            self.entries.clear();
-        } else if covered < self.entries_keys {
-            let newer = (covered..).map_while(|place| self.keys.nth(place));
-            let doubtful: BTreeSet<_> = newer.map(|(_, owner)| owner).collect();
-            self.entries.retain(|_, entry| !doubtful.contains(&entry.owner));
-        }
-        for outpoint in touched {
-            match ledger.entry(&outpoint) {
-                Some(entry) => self.entries.insert(outpoint, entry),
-                None => self.entries.remove(&outpoint),
-            };
-        }
-        (self.entries_at, self.entries_keys) = (Some(ledger.block()), covered);
-        let mut found = Vec::new();
-        while let Some((key, owner)) = self.keys.nth(self.entries_keys) {
-            let entries = ledger.entries_of(&owner);
-            if !entries.is_empty() && self.keys.mark_used(key) {
-                self.derive();
+        match self.changes_since_read(ledger.block()) {
+            Some(touched) => {
+                for outpoint in touched {
+                    match ledger.entry(&outpoint) {
+                        Some(entry) => self.entries.insert(outpoint, entry),
+                        None => self.entries.remove(&outpoint),
+                    };
+                }
+                self.entries_at = Some(ledger.block());
             }
-            found.extend(entries);
-            self.entries_keys += 1;
-        }
-        if self.entries.is_empty() {
-            self.entries = found.into_iter().collect();
-        } else {
-            self.entries.extend(found);
+            None => self.look_up_every_key(ledger),
         }
     }
 
-    /// The entries that differ between the copy's block and `block`, and for how many keys that
-    /// list is whole. None unless the wallet has seen every block on the way.
-    fn changes_since_read(&self, block: BlockId) -> Option<(Vec<OutPoint>, usize)> {
-        let (mut touched, mut covered) = (Vec::new(), self.entries_keys);
-        let mut ends = [self.entries_at?, block];
+    fn look_up_every_key(&mut self, ledger: &dyn Ledger) {
+        self.entries_at = None;
+        // An entry on a far key may lead to more keys, which voids the lookup.
+        while self.entries_at.is_none() {
+            let (watched, mut entries, mut paid) = (self.keys.watched_extent(), vec![], vec![]);
+            for (key, owner) in self.keys.owners() {
+                let held = ledger.entries_of(&owner);
+                paid.extend(held.first().map(|_| key));
+                entries.extend(held);
+            }
+            paid.into_iter().for_each(|key| self.keys.mark_used(key));
+            (self.entries, self.entries_at) = (entries.into_iter().collect(), Some(ledger.block()));
+            self.widen(watched);
+        }
+    }
+
+    /// The entries that differ between the copy's block and `block`. None unless the wallet has
+    /// seen every block on the way.
+    fn changes_since_read(&self, block: BlockId) -> Option<Vec<OutPoint>> {
+        let (mut touched, mut ends) = (Vec::new(), [self.entries_at?, block]);
         while ends[0] != ends[1] {
             let higher = ends.iter_mut().max()?;
             let seen = self.seen.get(higher)?;
             touched.extend(&seen.touched);
-            covered = covered.min(seen.keys);
             *higher = BlockId { height: higher.height.checked_sub(1)?, hash: seen.parent };
         }
-        Some((touched, covered))
+        Some(touched)
     }
 }

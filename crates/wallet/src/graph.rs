@@ -134,6 +134,8 @@ pub(crate) struct Graph {
     pub open: BTreeSet<Txid>,
     /// The outputs that some known recovery names.
     pub recovered: BTreeSet<OutPoint>,
+    /// Rises whenever a transaction joins or leaves the chain.
+    pub revision: u64,
     dead: BTreeSet<Txid>,
     /// By their places in `txs`.
     spenders: Table<OutPoint, SmallVec<[usize; 2]>>,
@@ -195,12 +197,14 @@ impl Graph {
         (known.block, known.was_mined, known.dead) = (Some(block), true, false);
         self.open.remove(&txid);
         self.dead.remove(&txid);
+        self.revision += 1;
     }
 
     fn disconnect(&mut self, txid: Txid) {
         let Some(known) = self.txs.get_mut(&txid) else { return };
         known.block = None;
         self.open.insert(txid);
+        self.revision += 1;
     }
 
     /// Brings `coins` up to date for a transaction's inputs and outputs.

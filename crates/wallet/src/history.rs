@@ -1,7 +1,7 @@
 //! The history as traders read it.
 
 use bitcoin::{OutPoint, Txid};
-use kestrel_ledger::Tokens;
+use kestrel_ledger::{Payload, Tokens};
 
 use crate::activity::{Activity, Role};
 use crate::api::{self, History, Kind, Listed, State, Units};
@@ -21,11 +21,12 @@ impl Wallet {
         let items: Vec<_> =
             ids.by_ref().take(limit).filter_map(|id| self.activity(id).ok()).collect();
         let next = ids.next().map(|id| id + 1);
-        let is_partial = self.has_missed || self.position.rescanning_from.is_some();
-        let incomplete_from = is_partial.then(|| self.searched_by_most().saturating_add(1));
+        let (incomplete_from, incomplete) =
+            self.coverage().incomplete(self.network.genesis_height).unzip();
         History {
-            block: self.position.tip(),
+            block: self.search.tip(),
             incomplete_from,
+            incomplete,
             event: self.last_event(),
             items,
             next,
@@ -104,7 +105,7 @@ impl Wallet {
             return is_live;
         }
         // Release 0.1.0 did not save that. Its search may have yet to find the sale.
-        let is_searched = self.position.rescanning_from.is_none();
+        let is_searched = self.search.rescanning_from().is_none();
         self.graph.coins.contains_key(lot)
             && self.amount_on(lot).map_or(is_searched, |amount| amount > Tokens::ZERO)
     }
@@ -119,9 +120,7 @@ impl Wallet {
     }
 
     fn sale_legs(&self, outpoint: &OutPoint, offer: Option<&Offer>) -> Legs {
-        match self.graph.mined_spender(outpoint).filter(|(_, known)| {
-            self.takes(known, outpoint) && self.payee(known, outpoint).is_some()
-        }) {
+        match self.graph.mined_spender(outpoint).filter(|(_, known)| self.takes(known, outpoint)) {
             Some((txid, known)) => self.legs(txid, |at| Some(at) == known.input_of(outpoint)),
             None => Legs {
                 tokens: self.amount_on(outpoint).map(|amount| -i128::from(amount.0)),
@@ -132,27 +131,46 @@ impl Wallet {
 
     fn deal_legs(&self, txid: Txid) -> Legs {
         let known = &self.graph.txs[&txid];
-        if self.is_in_doubt(known) {
-            return Legs::default();
-        }
         let sales = self.sales_in(known);
+        if self.may_lack_inputs(known) {
+            return Legs { tokens: self.tokens_without_parents(txid, &sales), coin: None };
+        }
         let legs = self.legs(txid, |at| !sales.contains(&at));
         Legs { coin: legs.coin.map(|coin| coin + self.fee(known).unwrap_or(0)), ..legs }
     }
 
+    /// The token leg, apart from `sales`, where it can be told without knowing whose the inputs are.
+    fn tokens_without_parents(&self, txid: Txid, sales: &[usize]) -> Option<i128> {
+        let known = &self.graph.txs[&txid];
+        if is_recovery(&known.tx) || Payload::from_transaction(&known.tx).is_err() {
+            return Some(0);
+        }
+        let sold = self.legs(txid, |at| sales.contains(&at)).tokens?;
+        Some(known.moved.as_ref()?.net() - sold)
+    }
+
     fn kind_of(&self, txid: Txid, legs: Legs) -> Kind {
         let known = &self.graph.txs[&txid];
-        let spends = known.spends().any(|from| self.own_key(&from).is_some());
+        // A swap's first output always pays the seller.
+        let is_sale = || Self::is_swap(known) && self.own_key(&OutPoint::new(txid, 0)).is_some();
+        // Only other software could pay the wallet's own address with coin that it has not seen yet.
+        let is_receipt = || {
+            let coverage = self.coverage();
+            coverage.gap.is_none() && !coverage.is_far_behind() && !self.looks_own(known)
+        };
+        let spends = self.spends_own(known);
         match (legs.tokens.map(i128::signum), legs.coin.map(i128::signum)) {
             _ if is_recovery(&known.tx) => Kind::Reattach,
             _ if self.detaches(txid) => Kind::Detach,
-            _ if !spends && !self.is_in_doubt(known) => Kind::Receive,
+            (Some(-1), _) if is_sale() => Kind::Sell,
+            (Some(1), _) if spends => Kind::Buy,
+            (Some(1), _) if is_receipt() => Kind::Receive,
+            _ if self.may_lack_inputs(known) => Kind::Unknown,
+            _ if !spends => Kind::Receive,
             _ if self.is_all_own(known) => Kind::Send,
             (Some(-1), _) => Kind::Sell,
-            (Some(1), _) => Kind::Buy,
             (None, _) if !Self::is_swap(known) => Kind::Send,
-            // A fee can outweigh a price, but a swap's first output always pays the seller.
-            (None, _) if self.own_key(&OutPoint::new(txid, 0)).is_some() => Kind::Sell,
+            (None, _) if is_sale() => Kind::Sell,
             (None, _) => Kind::Buy,
             (_, Some(1)) => Kind::Receive,
             _ => Kind::Send,
@@ -172,16 +190,14 @@ impl Wallet {
 
     /// What a restore has not been able to find out, in sentences.
     pub(crate) fn gaps(&self) -> Vec<String> {
-        let mut gaps = Vec::new();
-        let heard = self.searched_by_most();
-        let mut later = self.graph.placed_above(heard).flat_map(|(_, contents)| &contents.txids);
-        let is_unknown = |txid: &Txid| {
-            self.graph.txs[txid].activity.is_some() && self.deal_legs(*txid).tokens.is_none()
-        };
-        if heard < self.position.scanned && later.any(is_unknown) {
+        let coverage = self.coverage();
+        let mut gaps = Vec::from_iter(coverage.why_no_total().filter(|_| !coverage.is_rescanning));
+        gaps.extend(coverage.pruned_below.map(|_| coverage.searching()));
+        if self.waits_for_most_providers() {
+            let heard = coverage.seen_by_most;
             gaps.push(format!("Most providers have been searched only up to block {heard}, so some later amounts are unknown."));
         }
-        let Some(from) = self.position.searched_from else { return gaps };
+        let Some(first) = coverage.first else { return gaps };
         let items = (1..=self.activities.last_id()).filter_map(|id| self.activities.get(id).ok());
         let (mut unpriced, mut unknown) = (0, 0);
         for activity in items {
@@ -194,8 +210,8 @@ impl Wallet {
         }
         let unfound =
             self.entries.keys().filter(|outpoint| self.graph.output(outpoint).is_none()).count();
-        if from > self.network.genesis_height {
-            gaps.push(format!("Blocks before {from} were not searched, so base coin and history may be missing, and an item that spent such coin has unknown amounts and may have the wrong kind. Tokens are missing only if the wallet had used over {} addresses of a kind by then.", self.keys.far));
+        if first > self.network.genesis_height && coverage.gap.is_none() {
+            gaps.push(format!("Blocks before {first} were not searched. The later ones begin with the wallet's first deposit, and show no sign of earlier use."));
         }
         let counted = [
             (

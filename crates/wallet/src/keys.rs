@@ -1,4 +1,8 @@
 //! Taproot key branches. Watching needs only public keys, so a locked wallet still follows the chain.
+//!
+//! Each branch is a fixed ring of keys, which every copy of a wallet knows whole. So no copy depends
+//! on a search to learn which outputs are its own. Release 5b2e521 had no ring, so a wallet whose
+//! seed it may have used also knows *far keys*: a long run past the last key that it has seen paid.
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
@@ -10,8 +14,10 @@ use bitcoin::secp256k1::{All, Secp256k1};
 use bitcoin::{OutPoint, Script, ScriptBuf, Transaction, WitnessProgram, WitnessVersion};
 use kestrel_ledger::{Entry, Owner, Tokens};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use crate::limits::{GAP, LOOKAHEAD, TOKEN_ACCOUNT};
+use crate::limits::{LOOKAHEAD, TOKEN_ACCOUNT};
+use crate::ring::Ring;
 use crate::{Seed, Table};
 
 pub(crate) static SECP: LazyLock<Secp256k1<All>> = LazyLock::new(Secp256k1::new);
@@ -87,17 +93,15 @@ impl Drop for Signer {
     }
 }
 
-#[derive(Default)]
 struct Keys {
     derived: Vec<OutputKey>,
-    /// One past the highest index seen in a block.
-    used: u32,
-    /// One past the highest index handed out.
-    issued: u32,
+    ring: Ring,
+    /// One past the highest index that is known to have been paid or handed out.
+    top: u32,
 }
 
 /// How many keys each branch had at some moment.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Extent([u32; 5]);
 
 impl Extent {
@@ -110,16 +114,20 @@ impl Extent {
 pub(crate) struct Keychain {
     public: [Xpub; 5],
     branches: [Keys; 5],
-    /// In the order of their deriving.
     owners: Table<OutputKey, KeyId>,
-    /// How many keys each branch has past its lookahead. They are looked for in the ledger and in
-    /// transactions, but not in filters, where each would add false matches.
-    pub far: u32,
+    /// How many far keys each branch has. They are looked for in the ledger and in transactions, but
+    /// not in filters, where each would add false matches. None if the seed began with a ring.
+    far: Option<u32>,
 }
 
 impl Keychain {
-    pub fn new(public: [Xpub; 5]) -> Self {
-        Self { public, branches: Default::default(), owners: Table::default(), far: 0 }
+    pub fn new(public: [Xpub; 5], ring: u32) -> Self {
+        let keys = |_| Keys { derived: Vec::new(), ring: Ring::new(ring), top: 0 };
+        Self { public, branches: Branch::ALL.map(keys), owners: Table::default(), far: None }
+    }
+
+    pub fn keep_far_keys(&mut self, count: u32) {
+        self.far = Some(count);
     }
 
     pub fn owner(&self, script: &Script) -> Option<KeyId> {
@@ -140,41 +148,55 @@ impl Keychain {
         script(&self.branches[key.branch as usize].derived[key.index as usize])
     }
 
-    /// The scripts to look for in filters.
-    pub fn watched(&self) -> impl Iterator<Item = ScriptBuf> {
-        let near = |keys: &Keys| keys.derived.len().saturating_sub(self.far as usize);
-        self.branches.iter().flat_map(move |keys| &keys.derived[..near(keys)]).map(script)
+    pub fn is_in_ring(&self, key: KeyId) -> bool {
+        key.index < self.branches[key.branch as usize].ring.size()
+    }
+
+    /// Whether release 5b2e521 is known to have gone past the ring with this seed.
+    pub fn has_left_ring(&self) -> bool {
+        self.branches.iter().any(|keys| keys.top > keys.ring.size())
+    }
+
+    fn watched_in(&self, keys: &Keys) -> u32 {
+        keys.ring.size().max(self.far.map_or(0, |_| keys.top + LOOKAHEAD))
+    }
+
+    /// How many keys of each branch are looked for in filters.
+    pub fn watched_extent(&self) -> Extent {
+        Extent(self.branches.each_ref().map(|keys| self.watched_in(keys)))
+    }
+
+    /// The keys to look for in filters.
+    pub fn watched(&self) -> impl Iterator<Item = &OutputKey> {
+        self.branches.iter().flat_map(|it| it.derived.iter().take(self.watched_in(it) as usize))
     }
 
     pub fn extent(&self) -> Extent {
         Extent(self.branches.each_ref().map(|keys| keys.derived.len() as u32))
     }
 
-    pub fn count(&self) -> usize {
-        self.owners.len()
+    /// Every key, as the ledger names it.
+    pub fn owners(&self) -> impl Iterator<Item = (KeyId, Owner)> {
+        self.owners.iter().map(|(key, id)| (*id, owner(&script(key))))
     }
 
-    /// A key and the ledger's name for it, by its place among all in the order of their deriving.
-    pub fn nth(&self, place: usize) -> Option<(KeyId, Owner)> {
-        let (key, id) = self.owners.get_index(place)?;
-        Some((*id, owner(&script(key))))
+    /// The keys that a transaction pays.
+    pub fn paid_by<'a>(&'a self, tx: &'a Transaction) -> impl Iterator<Item = KeyId> + use<'a> {
+        tx.output.iter().filter_map(|output| self.owner(&output.script_pubkey))
     }
 
-    /// The key to hand out next. Once `GAP` unused keys are out, the last is handed out again: a
-    /// restore stops looking after such a run, and would miss whatever lay past it.
+    /// The key to hand out next.
     pub fn next(&self, branch: Branch) -> KeyId {
-        let keys = &self.branches[branch as usize];
-        KeyId { branch, index: keys.issued.max(keys.used).min(keys.used + GAP - 1) }
+        KeyId { branch, index: self.branches[branch as usize].ring.next() }
     }
 
     /// The newest key handed out if nothing has paid it yet, and otherwise the next.
     pub fn unpaid(&self, branch: Branch) -> KeyId {
-        let keys = &self.branches[branch as usize];
-        KeyId { branch, index: keys.issued.saturating_sub(1).max(keys.used) }
+        KeyId { branch, index: self.branches[branch as usize].ring.unpaid() }
     }
 
     pub fn is_issued(&self, key: KeyId) -> bool {
-        key.index < self.branches[key.branch as usize].issued
+        self.branches[key.branch as usize].ring.is_issued(key.index)
     }
 
     pub fn belongs_to(&self, signer: &Signer) -> bool {
@@ -182,35 +204,35 @@ impl Keychain {
     }
 
     pub fn any_issued(&self) -> bool {
-        self.branches.iter().any(|keys| keys.issued > 0)
+        self.branches.iter().any(|keys| keys.ring.any_issued())
     }
 
     /// None for a key that has not been derived.
     pub fn mark_issued(&mut self, key: KeyId) -> Option<()> {
         let keys = &mut self.branches[key.branch as usize];
         keys.derived.get(key.index as usize)?;
-        keys.issued = keys.issued.max(key.index + 1);
+        keys.ring.mark_issued(key.index);
+        keys.top = keys.top.max(key.index + 1);
         Some(())
     }
 
+    /// Notes a transaction that has just been found in a block.
     pub fn mark_paid(&mut self, transaction: &Transaction) {
-        for output in &transaction.output {
-            if let Some(key) = self.owner(&output.script_pubkey) {
-                self.mark_used(key);
-            }
+        for key in self.paid_by(transaction).collect::<SmallVec<[_; 4]>>() {
+            self.branches[key.branch as usize].ring.mark_paid(key.index);
+            self.mark_used(key);
         }
     }
 
-    /// Says whether that is news.
-    pub fn mark_used(&mut self, key: KeyId) -> bool {
+    /// Notes that a key was paid at some time. Doing so again changes nothing.
+    pub fn mark_used(&mut self, key: KeyId) {
         let keys = &mut self.branches[key.branch as usize];
-        let news = key.index >= keys.used;
-        keys.used = keys.used.max(key.index + 1);
-        news
+        keys.ring.mark_paid_once(key.index);
+        keys.top = keys.top.max(key.index + 1);
     }
 
-    /// Derives the keys that `branch` lacks for its lookahead. They are stored, because deriving
-    /// them again would cost a large wallet seconds at every start.
+    /// Derives the keys that `branch` lacks, a ring's worth at a time. They are stored, because
+    /// deriving them again would delay every start.
     pub fn missing(&self, branch: Branch) -> Vec<OutputKey> {
         let keys = &self.branches[branch as usize];
         let derive = |index| {
@@ -218,7 +240,8 @@ impl Keychain {
             let internal = child.expect("odds of 2^-127").to_x_only_pub();
             internal.tap_tweak(&SECP, None).0.serialize()
         };
-        (keys.derived.len() as u32..keys.used + LOOKAHEAD + self.far).map(derive).collect()
+        let wanted = self.watched_in(keys) + self.far.unwrap_or(0);
+        (keys.derived.len() as u32..wanted.next_multiple_of(keys.ring.size())).map(derive).collect()
     }
 
     pub fn extend(&mut self, branch: Branch, more: &[OutputKey]) {
@@ -251,7 +274,7 @@ mod tests {
     use super::*;
 
     fn keychain() -> Keychain {
-        let mut keychain = Keychain::new(Signer::new(&Seed::from_entropy([0; 16]), 0).public());
+        let mut keychain = Keychain::new(Signer::new(&Seed::from_entropy([0; 16]), 0).public(), 50);
         for branch in Branch::ALL {
             keychain.extend(branch, &keychain.missing(branch));
         }
@@ -264,16 +287,5 @@ mod tests {
         let receive = "5120a60869f0dbcf1dc659c9cecbaf8050135ea9e8cdc487053f1dc6880949dc684c";
         let change = "5120882d74e5d0572d5a816cef0041a96b6c1de832f6f9676d9605c44d5e9a97d3dc";
         assert_eq!([script(Branch::Coin), script(Branch::CoinChange)], [receive, change]);
-    }
-
-    #[test]
-    fn no_key_is_handed_out_past_the_gap() {
-        let mut keychain = keychain();
-        for _ in 0..3 * GAP {
-            keychain.mark_issued(keychain.next(Branch::Token)).unwrap();
-        }
-        assert_eq!(keychain.next(Branch::Token).index, GAP - 1);
-        keychain.mark_used(KeyId { branch: Branch::Token, index: 4 });
-        assert_eq!(keychain.next(Branch::Token).index, GAP);
     }
 }

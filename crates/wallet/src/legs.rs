@@ -33,6 +33,12 @@ impl Wallet {
         known.spends().all(|from| self.own_key(&from).is_some())
     }
 
+    /// Whether a replay or a known parent shows that one of its inputs is the wallet's.
+    pub(crate) fn spends_own(&self, known: &Known) -> bool {
+        known.moved.as_ref().is_some_and(|moved| !moved.spent.is_empty())
+            || known.spends().any(|from| self.own_key(&from).is_some())
+    }
+
     pub(crate) fn is_to_self(&self, known: &Known) -> bool {
         let mut paid = known.tx.output.iter().filter(|output| !output.script_pubkey.is_op_return());
         paid.all(|output| self.keys.owner(&output.script_pubkey).is_some())
@@ -59,7 +65,7 @@ impl Wallet {
     /// Whether the spender of an offer's output buys it. A cancellation puts tokens where the price
     /// would go, which tells it even while its other inputs are unknown.
     pub(crate) fn takes(&self, spender: &Known, lot: &OutPoint) -> bool {
-        self.payee(spender, lot).is_none_or(|key| key.branch == Branch::CoinChange)
+        self.payee(spender, lot).is_some_and(|key| key.branch == Branch::CoinChange)
             && !self.is_all_own(spender)
     }
 
@@ -144,10 +150,9 @@ impl Wallet {
             return claimed;
         }
         // Its tokens may have gone in a block that the search has yet to reach, or that liars hid.
-        self.position
-            .tip()
-            .filter(|tip| self.searched_by_most() >= tip.height)
-            .map(|_| Tokens::ZERO)
+        let coverage = self.coverage();
+        let is_seen = |tip: &u32| coverage.is_whole_at(*tip) && *tip <= coverage.seen_by_most;
+        coverage.tip.filter(is_seen).map(|_| Tokens::ZERO)
     }
 
     /// None if the wallet lacks the transaction that made the output.
@@ -200,7 +205,7 @@ impl Wallet {
             && !self.is_all_own(known)
         {
             let is_sale = !self.has_own_part(known, &self.sales_in(known));
-            return (is_sale || !self.is_in_doubt(known)).then_some(0);
+            return (is_sale || !self.may_lack_inputs(known)).then_some(0);
         }
         let value = |output: &bitcoin::TxOut| i128::from(output.value.to_sat());
         let spent: Option<i128> =

@@ -9,10 +9,12 @@ pub const FINAL_DEPTH: u32 = 6;
 pub const TOKEN_ACCOUNT: u32 = 0x4b_53_54;
 /// Unpaid keys that a branch hands out in a row. It is BIP44's figure, so other wallets cope.
 pub(crate) const GAP: u32 = 20;
-/// Keys watched past the last paid one. More than the gap, since a reorganisation can undo a payment.
+/// Keys in each chain's ring. Every copy of a wallet must agree on it, so it can never shrink or grow.
+/// `journal/key-ring.md` has the measurements behind it.
+pub(crate) const RING_KEYS: u32 = 500;
+/// Release 5b2e521 had no ring. Filters are read for this many keys past the last that it used.
 pub(crate) const LOOKAHEAD: u32 = 2 * GAP;
-/// Keys past those that a restored or rescanned wallet still knows as its own. Its search may have
-/// missed the transactions that lead there. Deriving them takes a few seconds, once.
+/// A wallet that that release may have used knows this many more as its own, as that release did.
 pub(crate) const FAR_KEYS: u32 = 10_000;
 
 /// Argon2id's default cost: the second setting that RFC 9106 recommends.
@@ -52,9 +54,11 @@ pub const UNSAVED_BUNDLE_BYTES: usize = 16_000_000;
 pub(crate) const MAX_MATCHED_FILTERS: usize = 2_048;
 /// Blocks between writes of the wallet's position, while nothing else changes.
 pub(crate) const QUIET_SAVE_BLOCKS: u32 = 50;
-/// How far a provider is searched past the base-coin balance's block. One that hides all has nothing
+/// How far a provider is searched past the search's front. One that hides all has nothing
 /// to send, and would otherwise reach the tip while the others had hardly begun.
 pub(crate) const MAX_LEAD_BLOCKS: u32 = 128;
+/// How far the search may lag while the wallet still signs. It always lags just after a block.
+pub(crate) const MAX_SIGNING_LAG_BLOCKS: u32 = 128;
 /// How far behind most providers one that is away may fall. It is not asked about older blocks.
 pub(crate) const MAX_AUDIT_BLOCKS: u32 = 10_000;
 

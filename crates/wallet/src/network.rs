@@ -6,7 +6,7 @@ use bitcoin::{PubkeyHash, Script, ScriptBuf, ScriptHash, WitnessProgram, Witness
 use kestrel_ledger::{Address, AddressError, Owner, is_mixed_case, unpaste};
 
 use crate::Error;
-use crate::limits::FAR_KEYS;
+use crate::limits::{FAR_KEYS, RING_KEYS};
 
 const MWEB_PREFIXES: [&str; 2] = ["ltcmweb1", "tmweb1"];
 const UNGUARDED: &str = "anyone could spend what is sent to this kind of address";
@@ -22,7 +22,9 @@ pub struct Network {
     pub coin_type: u32,
     /// The least that full nodes relay in a taproot output, and so what a token output holds.
     pub dust: u64,
-    /// How many keys of each branch a restored wallet knows past those that it watches.
+    /// How many keys each branch has in its ring. Only tests change it, and never to under 50.
+    pub ring_keys: u32,
+    /// How many more a wallet knows if release 5b2e521 may have used its seed.
     pub far_keys: u32,
     prefix: Hrp,
     /// The first bytes of Base58 addresses: for a key hash, for a script hash, and for a script hash
@@ -56,7 +58,17 @@ impl Network {
         let prefix = prefix.ok_or_else(|| {
             Error::BadRequest("the network file's coin_prefix is not valid".into())
         })?;
-        Ok(Self { id, mark, genesis_height, coin_type, dust, far_keys: FAR_KEYS, prefix, legacy })
+        Ok(Self {
+            id,
+            mark,
+            genesis_height,
+            coin_type,
+            dust,
+            ring_keys: RING_KEYS,
+            far_keys: FAR_KEYS,
+            prefix,
+            legacy,
+        })
     }
 
     /// The least that full nodes relay in an output with this script.

@@ -36,6 +36,8 @@ pub enum Action {
     Reattach,
     Cancel(u64),
     Bump(u64),
+    /// Moves what release 5b2e521 left outside the rings of keys into them.
+    Migrate,
 }
 
 impl Action {

@@ -24,7 +24,7 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
-    fn new(kind: Kind, to: Option<String>, funded: Funded, tokens: i128, coin: i128) -> Self {
+    pub fn new(kind: Kind, to: Option<String>, funded: Funded, tokens: i128, coin: i128) -> Self {
         let (item, least) = (Item::New { kind, to }, Net { tokens, coin });
         Self { item, role: Role::Deal, funded, least, offer: None }
     }
@@ -49,6 +49,7 @@ impl Wallet {
             Action::Take(offer) => self.plan_take(ledger, offer, fee),
             Action::Reattach => self.plan_reattach(ledger, fee),
             Action::Cancel(id) => self.plan_cancel(*id, rate),
+            Action::Migrate => self.plan_migrate(fee),
             Action::Bump(id) => self.plan_bump(ledger, *id, rate),
         }
     }

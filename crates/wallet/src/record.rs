@@ -10,7 +10,7 @@ use crate::activity::{Negotiation, Role};
 use crate::api::{Kind, State};
 use crate::graph::{Made, Moved};
 use crate::keys::{Branch, KeyId, OutputKey};
-use crate::scan::Position;
+use crate::search::{Findings, Position};
 use crate::{Error, Offer, Vault};
 
 const VERSION: u8 = 1;
@@ -95,12 +95,20 @@ pub(crate) enum Record {
         id: u64,
         is_live: bool,
     },
-    /// Whether the position that is saved with this lies past blocks that are yet to be read.
+    /// Only release 5b2e521 wrote this. The position says as much.
     Missed(bool),
     /// From here on the wallet keeps far keys.
     ReachedFar,
     /// The owner has the seed's words.
     WordsBackedUp,
+    /// From here on the wallet hands out only the keys of its rings. Release 5b2e521 can't read
+    /// this, and so can't take the wallet past them.
+    Ringed,
+    Reviewed(Findings),
+    /// What looked like an offer has turned out to be a stranger's payment.
+    Unlisted {
+        id: u64,
+    },
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

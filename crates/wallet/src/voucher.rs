@@ -34,9 +34,10 @@ impl Voucher {
 impl Wallet {
     /// The entry to vouch with: `last` while that will do, and otherwise the largest.
     pub fn stake(&self, last: Option<OutPoint>) -> Option<OutPoint> {
-        let free = self.entries.iter().filter(|(outpoint, _)| {
-            !self.activities.listed.contains_key(outpoint) && !self.is_detached(outpoint)
-        });
+        let free = self
+            .entries
+            .iter()
+            .filter(|(outpoint, _)| !self.is_offered(outpoint) && !self.is_detached(outpoint));
         free.max_by_key(|(outpoint, entry)| (Some(**outpoint) == last, entry.amount))
             .map(|(outpoint, _)| *outpoint)
     }

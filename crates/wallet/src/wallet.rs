@@ -8,14 +8,12 @@ use kestrel_ledger::{Entry, SpendProof};
 
 use crate::activity::{Activities, Activity};
 use crate::api::{Addresses, Change, Info};
-use crate::filter::{FilterHash, Tag};
 use crate::follow::Seen;
 use crate::graph::Graph;
 use crate::keys::{Branch, KeyId, Keychain, owner};
-use crate::limits::LOOKAHEAD;
 use crate::outbox::Outbox;
 use crate::record::{self, Birth, Record};
-use crate::scan::{Position, ProviderKey};
+use crate::search::{ProviderKey, Search};
 use crate::{Error, Network, Signer, Vault};
 
 /// Where a wallet's seed comes from, and so where its search of the chain begins.
@@ -38,15 +36,13 @@ pub struct Wallet {
     pub(crate) keys: Keychain,
     pub(crate) graph: Graph,
     pub(crate) activities: Activities,
-    pub(crate) position: Position,
+    pub(crate) search: Search,
+    /// The tip, the search's height and the graph's revision when gaps were last looked for.
+    pub(crate) reviewed: Option<(BlockId, u32, u64)>,
     /// It was made here, and not read from a file, which could be an old copy.
     pub(crate) is_original: bool,
-    /// The position has passed blocks that were not observed, and the search has yet to catch up.
-    pub(crate) has_missed: bool,
-    /// The same as the file has it.
-    saved_missed: bool,
-    /// How many providers there are. Zero until the driver has said.
-    pub(crate) providers: usize,
+    /// False only while a file that release 5b2e521 wrote is being opened.
+    is_ringed: bool,
     /// Evidence of each spend that detached tokens, for their recovery.
     pub(crate) proofs: BTreeMap<(BlockId, Txid), SpendProof>,
     /// Each idempotency key's request, and the item that it made.
@@ -56,17 +52,11 @@ pub struct Wallet {
     /// read from the ledger, so that the wallet can't come to another balance than the node.
     pub(crate) entries: BTreeMap<OutPoint, Entry>,
     pub(crate) entries_at: Option<BlockId>,
-    /// How many keys the copy covers.
-    pub(crate) entries_keys: usize,
     pub(crate) seen: BTreeMap<BlockId, Seen>,
     /// Blocks with contents that have yet to be looked for on the chain.
     pub(crate) unplaced: BTreeSet<BlockId>,
-    /// The tags that each filter read so far has matched.
-    pub(crate) matched: BTreeMap<(BlockId, FilterHash), Vec<Tag>>,
     pub(crate) fee_rates: BTreeMap<ProviderKey, u64>,
     pub(crate) outbox: Outbox,
-    /// The position as the file has it.
-    pub(crate) saved: Position,
     pub(crate) unsaved: Vec<Record>,
 }
 
@@ -77,14 +67,17 @@ impl Wallet {
         let mut wallet = Self::born(network, &birth);
         (wallet.signer, wallet.is_original) = (Some(signer), true);
         wallet.unsaved.push(Record::Born(birth.into()));
-        wallet.derive();
-        wallet.record(Record::Followed(match origin {
-            Origin::New { height } => Position::new(height),
+        wallet.record(Record::Ringed);
+        let genesis = network.genesis_height;
+        wallet.search = match origin {
+            Origin::New { height } => Search::after(height),
             Origin::Restored { from_height } => {
-                Position::restored(from_height.max(network.genesis_height))
+                // Words don't say which release has used them.
+                wallet.record(Record::ReachedFar);
+                Search::restoring(from_height.max(genesis), genesis)
             }
-        }));
-        wallet.reach_far_if_restored();
+        };
+        wallet.derive();
         wallet
     }
 
@@ -109,17 +102,11 @@ impl Wallet {
                     .ok_or_else(|| Error::BadFile("its records disagree".into()))?;
             }
         }
-        wallet.derive();
-        let far = wallet.keys.far;
-        wallet.reach_far_if_restored();
-        wallet.reread_all();
-        if let Some(from) = wallet.position.searched_from
-            && wallet.keys.far > far
-            && from > network.genesis_height
-        {
-            // It was searched without far keys, so it may hold coin whose spending it never looked for.
-            wallet.rescan(from);
+        wallet.recount_all();
+        if !wallet.is_ringed {
+            wallet.upgrade();
         }
+        wallet.derive();
         wallet.graph.bury();
         wallet.activities.unsettle_all();
         wallet.restate();
@@ -128,6 +115,14 @@ impl Wallet {
         }
         wallet.resend();
         Ok(wallet)
+    }
+
+    /// Takes over a wallet of release 5b2e521. It may be an old copy of one that went past the ring.
+    fn upgrade(&mut self) {
+        self.record(Record::Ringed);
+        self.record(Record::ReachedFar);
+        self.derive();
+        self.search.presume(self.find_gap());
     }
 
     /// Opens a backup. The wallet may have been used since, so it signs nothing until it has caught up.
@@ -145,25 +140,21 @@ impl Wallet {
             vault: birth.vault.clone(),
             words_backed_up: false,
             signer: None,
-            keys: Keychain::new(birth.public),
+            keys: Keychain::new(birth.public, network.ring_keys),
             graph: Graph::default(),
             activities: Activities::default(),
-            position: Position::default(),
+            search: Search::default(),
+            reviewed: None,
             is_original: false,
-            has_missed: false,
-            saved_missed: false,
-            providers: 0,
+            is_ringed: false,
             proofs: BTreeMap::new(),
             keyed: BTreeMap::new(),
             entries: BTreeMap::new(),
             entries_at: None,
-            entries_keys: 0,
             seen: BTreeMap::new(),
             unplaced: BTreeSet::new(),
-            matched: BTreeMap::new(),
             fee_rates: BTreeMap::new(),
             outbox: Outbox::default(),
-            saved: Position::default(),
             unsaved: Vec::new(),
         }
     }
@@ -172,13 +163,8 @@ impl Wallet {
     /// atomic step and sync them. If it fails, drop this wallet and open the file again: what the
     /// trader was told had failed must not be saved and sent later.
     pub fn save<E>(&mut self, write: impl FnOnce(&[u8]) -> Result<(), E>) -> Result<(), E> {
-        if self.position != self.saved
-            && (!self.unsaved.is_empty() || self.position.is_far_from(&self.saved))
-        {
-            self.record(Record::Followed(self.position.clone()));
-        }
-        if !self.unsaved.is_empty() && self.has_missed != self.saved_missed {
-            self.record(Record::Missed(self.has_missed));
+        for record in self.search.unsaved(!self.unsaved.is_empty()) {
+            self.record(record);
         }
         if !self.unsaved.is_empty() {
             write(&record::encode(&self.unsaved))?;
@@ -231,11 +217,11 @@ impl Wallet {
                     self.unplaced.insert(block)
                 };
             }
-            Record::Followed(position) => {
-                (self.saved, self.position) = (position.clone(), position)
-            }
-            Record::Missed(missed) => (self.saved_missed, self.has_missed) = (missed, missed),
-            Record::ReachedFar => self.keys.far = self.network.far_keys,
+            Record::Followed(position) => self.search.load_position(position),
+            Record::Reviewed(findings) => self.search.load_findings(findings),
+            Record::Missed(_) => {}
+            Record::ReachedFar => self.keys.keep_far_keys(self.network.far_keys),
+            Record::Ringed => self.is_ringed = true,
             Record::Opened { kind, time, to } => {
                 self.activities.open(Activity::new(kind, time, to))
             }
@@ -246,9 +232,13 @@ impl Wallet {
                 txs.push((txid, role));
             }
             Record::Listed { id, outpoint, offer } => {
-                let key = self.keys.owner(&self.graph.output(&outpoint)?.script_pubkey);
-                self.activities.offer_keys.extend(key);
+                self.graph.output(&outpoint)?;
                 self.activities.list(id, outpoint, offer)?;
+            }
+            Record::Unlisted { id } => {
+                for txid in self.activities.unlist(id)? {
+                    self.graph.txs.get_mut(&txid)?.activity = None;
+                }
             }
             Record::Agreed { id, negotiation } => {
                 self.activities.edit(id)?.negotiation = Some(negotiation.into());
@@ -265,36 +255,6 @@ impl Wallet {
             }
         }
         Some(())
-    }
-
-    /// Tops up every branch's lookahead, and says whether that added keys.
-    pub(crate) fn derive(&mut self) -> bool {
-        let before = self.unsaved.len();
-        for branch in Branch::ALL {
-            let keys = self.keys.missing(branch);
-            if keys.len() > LOOKAHEAD as usize {
-                // A far key has been used, so the filters were read without those up to it.
-                self.forget_all_matches();
-            }
-            if !keys.is_empty() {
-                self.record(Record::Derived { branch, keys });
-            }
-        }
-        self.unsaved.len() > before
-    }
-
-    /// Derives the keys that a copy of the wallet may have come to, in blocks that the search misses.
-    pub(crate) fn reach_far(&mut self) {
-        if self.keys.far < self.network.far_keys {
-            self.record(Record::ReachedFar);
-            self.derive();
-        }
-    }
-
-    fn reach_far_if_restored(&mut self) {
-        if self.position.searched_from.is_some() {
-            self.reach_far();
-        }
     }
 
     pub(crate) fn issue(&mut self, key: KeyId) {
@@ -358,9 +318,9 @@ impl Wallet {
             locked: self.signer.is_none(),
             locks_at: None,
             words_backed_up: self.words_backed_up,
-            block: self.position.tip(),
-            scanned: self.position.scanned,
-            rescanning_from: self.position.rescanning_from,
+            block: self.search.tip(),
+            scanned: self.search.searched(),
+            rescanning_from: self.search.rescanning_from(),
             gaps: self.gaps(),
             fee_rate: self.fee_estimate() as f64 / 1000.0,
             descriptors: self.keys.descriptors(),

@@ -206,7 +206,7 @@ pub fn wallet(swaps: u32, rounds: usize) -> Result<WalletReport> {
         times.of("receive", || t.wallet.receive(true));
         times.of("info", || t.wallet.info());
         times.of("history, 100 items", || t.wallet.history(None, 100, false));
-        let rows = times.of("history as CSV", || t.wallet.csv()).lines().count();
+        let rows = times.of("history as CSV", || t.wallet.csv())?.lines().count();
         ensure!(rows > t.swaps as usize, "the history lacks swaps");
         times.of("send tokens", || {
             t.place(Action::Send { to: to.clone(), amount: Some((LOT * 3).into()) })

@@ -131,6 +131,7 @@ async fn quote(
     let (key, time) = (idempotency_key(&headers)?, market.0.purse.time());
     let terms = Terms::new(quote.side, quote.tokens, quote.price)?;
     let least = Tokens(quote.least.map_or(1, |least| least.0.try_into().unwrap_or(0)));
+    market.0.purse.let_search_catch_up().await;
     let post = market.0.purse.reply(move |wallet, ledger| {
         let id = match wallet.recall(key.as_deref(), &quote)? {
             Some(id) => id,

@@ -92,6 +92,7 @@ impl Market {
         let keyed = KeyedOrder { side, key: key.filter(|_| !order.dry_run), order, made: 0 };
         let _claim = keyed.key.clone().map(|key| self.claim(key)).transpose()?;
         let request = keyed.clone();
+        self.0.purse.let_search_catch_up().await;
         let start = self.0.purse.reply(move |wallet, ledger| {
             let fills = request.recall(wallet)?;
             let wish = fills

@@ -27,8 +27,9 @@ use kestrel_wallet::{Error, Ledger, Network, Parcel, ProviderKey, Wallet};
 use kestrel_worker::Observer;
 use kestrel_worker::wallet::{Shown, WalletFile};
 use tokio::sync::{Notify, mpsc, watch};
+use tokio::time::timeout;
 
-use crate::limits::UNREAD_BUNDLE_BYTES;
+use crate::limits::{BALANCE_PATIENCE, ORDER_SEARCH_WAIT, UNREAD_BUNDLE_BYTES};
 use crate::{Handle, Peer, Setup};
 pub(crate) use http::{Body, Keyed, Refusal, Reply, bad_request, idempotency_key};
 
@@ -143,11 +144,36 @@ impl Purse {
         result
     }
 
-    /// The same for an answer that needs no ledger, and so is given even if that one proves damaged.
+    /// Waits a moment for the search to reach the newest block. Most calls come just after a block,
+    /// when the search of it is about to end.
+    pub(crate) async fn let_search_finish(&self, patience: Duration) {
+        self.await_search(Wallet::nearly_searched, patience).await
+    }
+
+    /// Waits for the search after a long absence, so that the first order need not be repeated.
+    pub(crate) async fn let_search_catch_up(&self) {
+        self.await_search(Wallet::signs_from, ORDER_SEARCH_WAIT).await
+    }
+
+    async fn await_search(&self, goal: fn(&Wallet) -> Option<u32>, patience: Duration) {
+        let scanned = self.0.scanned.clone();
+        let goal = self.serve(move |wallet, ledger| {
+            // A reorganisation may just have set the search back.
+            scanned.send_replace(wallet.scanned());
+            Ok(goal(wallet).filter(|_| ledger.is_synced()))
+        });
+        if let Ok(Some(goal)) = goal.await {
+            let mut scanned = self.0.scanned.subscribe();
+            let _ = timeout(patience, scanned.wait_for(|&height| height >= goal)).await.is_ok();
+        }
+    }
+
+    /// Reads the history. That needs no ledger, and so works even if that one proves damaged.
     pub(crate) async fn recall<T: Send + 'static>(
         &self,
         read: impl Fn(&Wallet) -> Result<T, Error> + Copy + Send + 'static,
     ) -> Result<T, Error> {
+        self.let_search_finish(BALANCE_PATIENCE).await;
         match self.serve(move |wallet, _| read(wallet)).await {
             Err(Error::Unsynced) => self.with_file(move |_, file| read(file.saved()?)).await,
             result => result,

@@ -18,7 +18,7 @@ use utoipa_axum::routes;
 use super::Purse;
 use super::http::{Body, Keyed, Refusal, Reply, bad_request, idempotency_key};
 use crate::api::ApiError;
-use crate::limits::{BALANCE_PATIENCE, HISTORY_PAGE, LONGEST_HISTORY_PAGE};
+use crate::limits::{BALANCE_PATIENCE, HISTORY_PAGE, LONGEST_HISTORY_PAGE, SEARCH_GRACE};
 
 pub(super) fn routes() -> OpenApiRouter<Purse> {
     OpenApiRouter::new()
@@ -28,6 +28,7 @@ pub(super) fn routes() -> OpenApiRouter<Purse> {
         .routes(routes!(sell))
         .routes(routes!(take))
         .routes(routes!(reattach))
+        .routes(routes!(migrate))
         .routes(routes!(history))
         .routes(routes!(history_csv))
         .routes(routes!(item))
@@ -51,6 +52,7 @@ impl FromRequestParts<Purse> for Desk {
 
 impl Desk {
     async fn place(self, action: Action, fee_rate: Option<f64>, dry_run: bool) -> Reply<Outcome> {
+        self.purse.let_search_catch_up().await;
         let (order, time) = (Order { action, fee_rate, dry_run, key: self.key }, self.purse.time());
         self.purse.reply(move |wallet, ledger| wallet.place(ledger, time, &order)).await
     }
@@ -70,16 +72,8 @@ async fn receive(
 #[utoipa::path(get, path = "/v1/wallet/balance", tag = "wallet", security(("token" = [])),
     responses((status = OK, body = Balance), Refusal))]
 async fn balance(State(purse): State<Purse>) -> Reply<Balance> {
-    let read = || purse.reply(|wallet, ledger| wallet.balance(ledger));
-    let first = read().await?;
-    if first.coin.block == first.block {
-        return Ok(first);
-    }
-    // Most calls come just after a block, when the search of it is about to end.
-    let mut scanned = purse.0.scanned.subscribe();
-    let searched = scanned.wait_for(|&height| height >= first.block.height);
-    let _ = tokio::time::timeout(BALANCE_PATIENCE, searched).await.is_ok();
-    read().await
+    purse.let_search_finish(BALANCE_PATIENCE).await;
+    purse.reply(|wallet, ledger| wallet.balance(ledger)).await
 }
 
 /// Pays tokens or base coin.
@@ -112,6 +106,13 @@ async fn take(desk: Desk, Body(body): Body<Take>) -> Reply<Outcome> {
     responses((status = OK, body = Outcome), Refusal))]
 async fn reattach(desk: Desk, Body(body): Body<Options>) -> Reply<Outcome> {
     desk.place(Action::Reattach, body.fee_rate, body.dry_run).await
+}
+
+/// Moves what release 5b2e521 left on keys outside the wallet's rings into them.
+#[utoipa::path(post, path = "/v1/wallet/migrate", tag = "wallet", request_body = Options, params(Keyed), security(("token" = [])),
+    responses((status = OK, body = Outcome), Refusal))]
+async fn migrate(desk: Desk, Body(body): Body<Options>) -> Reply<Outcome> {
+    desk.place(Action::Migrate, body.fee_rate, body.dry_run).await
 }
 
 type Id = Result<Path<u64>, PathRejection>;
@@ -163,10 +164,11 @@ async fn history(
     Ok(Json(purse.recall(move |wallet| Ok(wallet.history(before, limit, open))).await?))
 }
 
-/// The whole history at one block, oldest first, in whole tokens and coins.
+/// The whole history at one block, oldest first, in whole tokens and coins. Refused unless it is whole.
 #[utoipa::path(get, path = "/v1/wallet/history.csv", tag = "wallet", security(("token" = [])),
     responses((status = OK, body = String, content_type = "text/csv"), Refusal))]
 async fn history_csv(State(purse): State<Purse>) -> Result<Response, ApiError> {
-    let csv = purse.recall(|wallet| Ok(wallet.csv())).await?;
+    purse.let_search_finish(SEARCH_GRACE).await;
+    let csv = purse.recall(|wallet| wallet.csv()).await?;
     Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], csv).into_response())
 }

@@ -29,6 +29,7 @@ pub(super) async fn run(purse: Purse) {
     let mut running = BTreeSet::<ProviderKey>::new();
     let mut tried = BTreeSet::<ProviderKey>::new();
     let mut failing = BTreeMap::<ProviderKey, Failing>::new();
+    let mut just_failed = Vec::new();
     // A height that some provider has reached, and when the others have had their time to.
     let mut lead: Option<(u32, Instant)> = None;
     let mut last_round = Instant::now();
@@ -55,7 +56,9 @@ pub(super) async fn run(purse: Purse) {
             keys.iter().filter(|key| !failing.contains_key(*key)).copied().collect();
         let overdue = lead.take_if(|(_, due)| *due <= now).map_or(0, |(height, _)| height);
         let scanned = purse.0.scanned.clone();
+        let failed = std::mem::take(&mut just_failed);
         let survey = purse.with(move |wallet, ledger| {
+            failed.into_iter().for_each(|key| wallet.search_failed(key));
             let reached = wallet.conclude(&keys, &blamed, &awaited, overdue);
             scanned.send_replace(wallet.scanned());
             let behind = keys.into_iter().filter(|key| wallet.is_unsearched(ledger, key));
@@ -102,6 +105,7 @@ pub(super) async fn run(purse: Purse) {
                     running.remove(&key);
                     let times = failing.remove(&key).map_or(0, |failing| failing.times);
                     if outcome.is_none() {
+                        just_failed.push(key);
                         let pause = SEARCH_BACKOFF.start.saturating_mul(2u32.saturating_pow(times));
                         let until = Instant::now() + pause.min(SEARCH_BACKOFF.end);
                         failing.insert(key, Failing { since: Instant::now(), times: times + 1, until });

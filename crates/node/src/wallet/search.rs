@@ -66,8 +66,14 @@ impl Search {
     async fn direct(&self, blocks: &[BlockId]) -> Option<(Vec<FilterHash>, Option<u64>)> {
         let query = Query::Hashes(blocks.iter().map(|block| block.hash).collect());
         for _ in 0..LAGGARD_TRIES {
-            let Answer::Hashes { hashes, fee_rate } = self.ask(&query).await? else {
-                return None;
+            let (hashes, fee_rate) = match self.ask(&query).await? {
+                Answer::Hashes { hashes, fee_rate } => (hashes, fee_rate),
+                Answer::Pruned { first } => {
+                    let key = self.key;
+                    let note = self.purse.with(move |wallet, _| Ok(wallet.pruned(key, first)));
+                    return note.await.ok()?.map(|()| (Vec::new(), None));
+                }
+                _ => return None,
             };
             if !hashes.is_empty() || blocks.is_empty() {
                 return Some((hashes, fee_rate));

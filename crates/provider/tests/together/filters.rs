@@ -123,7 +123,7 @@ fn a_deposit_is_found_in_spite_of(trick: Trick) {
     let to = payee.addresses().coin_address;
     payer.balance();
     payer.confirm(&payer.ok("/send", json!({ "to": to, "amount": (COIN / 2).to_string() })));
-    payee.expect(|balance| balance.coin.total == (COIN / 2).into());
+    payee.expect(|balance| balance.coin.total == Some((COIN / 2).into()));
     assert!(asked.load(Ordering::SeqCst) > 0);
 }
 

@@ -278,7 +278,7 @@ fn a_node_syncs_while_its_wallet_is_being_read_and_the_wallet_misses_no_block() 
     bench.mine(Order::extend(20, LOAD));
     bench.expect_current(&trader.node);
     drop(shut);
-    assert_eq!(trader.balance().coin.total, Units(1_000));
+    assert_eq!(trader.balance().coin.total, Some(Units(1_000)));
     assert_eq!(proofs.load(Ordering::SeqCst), 0, "only a missed block needs a search");
 }
 

@@ -2,9 +2,10 @@
 
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Kind, State, Units};
-use kestrel_wallet::{Action, Ledger, Origin, Side, Terms};
+use kestrel_wallet::{Action, Error, Ledger, Origin, Side, Terms};
 
 use crate::cheat::{Cheat, build, output, payload, prevout};
+use crate::quotes::fill;
 use crate::trader::{HONEST, Trader, market, send};
 use crate::world::World;
 
@@ -20,7 +21,7 @@ fn a_backup_from_before_the_first_address_finds_later_deposits_to_it() {
         world.mine(1);
         payer.sync(&mut world);
         found.audit(&mut world);
-        assert_eq!(found.balance(&world).coin.total, Units(deposits * 5_000));
+        assert_eq!(found.balance(&world).coin.total, Some(Units(deposits * 5_000)));
     }
 }
 
@@ -38,7 +39,7 @@ fn a_file_from_before_the_first_sync_finds_later_deposits() {
     trader.writes = old_file;
     trader.restart(&world);
     trader.sync(&mut world);
-    assert_eq!(trader.balance(&world).coin.total, Units(5_000));
+    assert_eq!(trader.balance(&world).coin.total, Some(Units(5_000)));
 }
 
 #[test]
@@ -166,7 +167,7 @@ fn what_a_replay_adds_to_a_known_block_is_announced_before_the_node_is_synced() 
 }
 
 #[test]
-fn an_offer_that_another_copy_cancelled_has_no_fee_until_the_search_reaches_that() {
+fn an_offer_that_another_copy_cancelled_has_the_whole_fee_or_none() {
     let (mut world, mut seller, _) = market();
     let (id, _) = seller.list(&mut world, 176, 9_000);
     let mut copy = seller.backed_up(&world);
@@ -174,10 +175,93 @@ fn an_offer_that_another_copy_cancelled_has_no_fee_until_the_search_reaches_that
     seller.place(&mut world, Action::Cancel(id));
     world.mine(1);
     seller.sync(&mut world);
-    copy.observe(&world, &world.shown());
-    copy.wallet.follow(&world.shown());
-    let item = copy.wallet.activity(id).unwrap();
-    assert_eq!((item.state, item.fee), (State::Cancelled, None));
-    copy.sync(&mut world);
-    assert_eq!(copy.wallet.activity(id).unwrap().fee, seller.wallet.activity(id).unwrap().fee);
+    let fee = seller.wallet.activity(id).unwrap().fee;
+    // During a rescan, a replayed cancellation is not linked to its offer until the search reaches it.
+    let mut rescanning = copy.copied(&world);
+    rescanning.wallet.rescan(0);
+    for (mut copy, early) in [(copy, fee), (rescanning, None)] {
+        copy.observe(&world, &world.shown());
+        copy.wallet.follow(&world.shown());
+        let item = copy.wallet.activity(id).unwrap();
+        assert_eq!((item.state, item.fee), (State::Cancelled, early));
+        copy.sync(&mut world);
+        assert_eq!(copy.wallet.activity(id).unwrap().fee, fee);
+    }
+}
+
+#[test]
+fn keys_that_only_a_dead_fork_led_to_are_known_to_a_copy_that_was_off() {
+    let (mut world, mut second, mut payer) = market();
+    let mut first = second.copied(&world);
+    world.pay(&payer.wallet.receive(false).token_script, 546, 100_000);
+    world.mine(1);
+    payer.sync(&mut world);
+    let (own, other) = (second.wallet.receive(false), payer.wallet.receive(false).token_address);
+    second.place(&mut world, Action::Send { to: other.clone(), amount: None });
+    world.mine(1);
+    payer.sync(&mut world);
+    let receipt = payer.place(&mut world, send(&own.token_address, 50_000)).id;
+    let cancellation = payer.copied(&world).cancellation(&world, receipt);
+    world.mine(1);
+    for _ in 0..3 {
+        second.sync(&mut world);
+        (0..15).for_each(|_| drop(second.place(&mut world, send(&other, 1))));
+        world.mine(1);
+    }
+    second.sync(&mut world);
+    world.reorganise(4, vec![cancellation]);
+    world.pay(&own.token_script, 546, 100_000);
+    world.mine(1);
+    second.sync(&mut world);
+    second.place(&mut world, send(&other, 1));
+    world.mine(7);
+
+    assert_eq!(first.audit(&mut world).0, 99_999);
+    assert_eq!(first.items()[0].tokens, Some(Units(-1)));
+}
+
+/// A copy of a wallet from before it sold 60 tokens, one at a time, and the wallet as it is now.
+fn old_folder() -> (World, Trader, Trader) {
+    let (mut world, mut trader, mut other) = market();
+    let old = trader.copied(&world);
+    for _ in 0..60 {
+        let terms = Terms { side: Side::Buy, tokens: Tokens(1), price: 1_000 };
+        other.sync(&mut world);
+        let quote = other.wallet.quote(&world.shown(), 0, terms, Tokens(1), 60).unwrap();
+        fill(&mut world, &mut other, &mut trader, quote, 1);
+        world.mine(3);
+        trader.sync(&mut world);
+    }
+    (world, old, trader)
+}
+
+#[test]
+fn an_old_folder_lists_the_swaps_that_it_replays_and_says_what_it_has_yet_to_search() {
+    let (mut world, mut old, mut trader) = old_folder();
+    let copied_at = old.wallet.info().block.unwrap().height;
+    old.observe(&world, &world.shown());
+    old.wallet.follow(&world.shown());
+    let history = old.wallet.history(None, usize::MAX, false);
+    assert!(history.incomplete_from.is_some_and(|from| from <= copied_at + 1), "{history:?}");
+    let sales =
+        history.items.iter().filter(|it| (it.kind, it.tokens) == (Kind::Sell, Some(Units(-1))));
+    assert_eq!(sales.count(), 60);
+    assert_eq!(old.audit(&mut world), trader.audit(&mut world));
+}
+
+#[test]
+fn an_old_folder_that_skips_to_a_newer_release_has_its_tokens_at_once() {
+    let (mut world, mut old, mut trader) = old_folder();
+    old.skip(&world);
+    assert_eq!(old.balance(&world).tokens.total, Units(940));
+    assert!(old.wallet.history(None, 1, false).incomplete_from.is_some());
+    let refusal = old.order(&mut world, send(&trader.wallet.receive(false).coin_address, 1_000));
+    assert!(matches!(refusal, Err(Error::Rescanning(_))), "{refusal:?}");
+    assert_eq!(old.audit(&mut world), trader.audit(&mut world));
+}
+
+#[test]
+fn a_search_under_way_does_not_hold_back_the_token_balance() {
+    let (world, lost, _) = market();
+    assert_eq!(lost.restored_unsynced(&world, 0).balance(&world).tokens.total, Units(1_000));
 }

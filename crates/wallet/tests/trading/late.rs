@@ -2,12 +2,12 @@
 
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, Kind, Units};
-use kestrel_wallet::{Action, Error, Network, Side, Terms};
+use kestrel_wallet::{Action, Error, Side, Terms};
 
 use crate::cheat::Cheat;
 use crate::quotes::fill;
 use crate::trader::{HONEST, LIAR, Trader, market, send};
-use crate::world::{MARK, World};
+use crate::world::World;
 
 /// The deposits, as base units and tokens. Each trade below needs several of them, and the last is
 /// less than a swap's fee.
@@ -33,16 +33,21 @@ fn states_no_wrong_amount(trade: impl Fn(&mut World, &mut Trader, &mut Trader)) 
         trade(&mut world, &mut lost, &mut other);
         world.mine(1);
 
-        let whole = lost.restored(&mut world, 0);
-        assert_eq!(lost.restored(&mut world, born).facts(), whole.facts(), "it is not too late");
+        let [mut whole, mut timely] = [0, born].map(|from| lost.restored(&mut world, from));
+        let whole_total = whole.balance(&world).coin.total;
+        assert_eq!(timely.facts(), whole.facts(), "it is not too late");
+        assert_eq!(timely.audit(&mut world), whole.audit(&mut world));
         let truth = whole.items().remove(0);
         let has_change = truth.kind != Kind::Send;
         for from in born + 1..=truth.block.unwrap().height {
-            let items = lost.restored(&mut world, from).items();
+            let mut late = lost.restored(&mut world, from);
+            let (total, items) = (late.balance(&world).coin.total, late.items());
+            assert_eq!(total.or(whole_total), whole_total, "deposit {first} first, from {from}");
             let Some(item) = items.iter().find(|item| item.txid == truth.txid) else {
                 assert!(!has_change, "deposit {first} first, from {from}: it is not listed");
                 continue;
             };
+            assert!([truth.kind, Kind::Unknown].contains(&item.kind), "from {from}: {item:?}");
             for (stated, right) in amounts(item).into_iter().zip(amounts(&truth)) {
                 assert_eq!(stated.or(right), right, "deposit {first} first, from {from}: {item:?}");
             }
@@ -91,14 +96,13 @@ fn a_payment_without_change() {
     });
 }
 
-/// A wallet that has used more keys than a search watches, on every branch but that of coin
-/// addresses, and a backup from before.
+/// A wallet that has come round its rings, on every branch but that of coin addresses, and a backup
+/// from before.
 fn busy() -> (World, Trader, Trader, Trader) {
     let (mut world, mut lost, mut other) = market();
-    world.network.far_keys = Network::new([0; 32], "bcrt", MARK, 1).unwrap().far_keys;
     let backup = lost.backed_up(&world);
     let to = other.wallet.receive(false).token_address;
-    for _ in 0..45 {
+    for _ in 0..60 {
         world.pay(&lost.wallet.receive(true).token_script, 546, 2);
         let (id, _) = lost.list(&mut world, 3, 1_000);
         lost.place(&mut world, Action::Cancel(id));
@@ -134,7 +138,7 @@ fn the_token_balance_needs_neither_the_right_height_nor_an_honest_provider() {
 }
 
 #[test]
-fn change_on_a_far_key_is_the_wallets_own() {
+fn change_is_the_wallets_own_wherever_it_is_in_the_ring() {
     let (mut world, mut lost, mut other, _) = busy();
     let from = world.base.tip().height() + 1;
     let mut early = lost.restored(&mut world, from);
@@ -156,74 +160,69 @@ fn change_on_a_far_key_is_the_wallets_own() {
 }
 
 #[test]
-fn a_restore_from_before_far_keys_mends_itself() {
-    let (mut world, mut lost, mut other, _) = busy();
-    let from = world.base.tip().height() + 1;
-    let before = lost.balance(&world).coin.total.0;
-    world.pay(&lost.wallet.receive(false).coin_script, 5_000_000, 0);
-    let to = other.wallet.receive(false).coin_address;
-    for amount in [2_000_000, 1_500_000] {
-        world.mine(1);
-        lost.sync(&mut world);
-        lost.place(&mut world, send(&to, amount));
-    }
-    world.mine(1);
-    lost.sync(&mut world);
-    let far_keys = std::mem::take(&mut world.network.far_keys);
-    let mut old = lost.restored(&mut world, from);
-    world.network.far_keys = far_keys;
-    old.restart(&world);
-    old.sync(&mut world);
-    let (found, whole) = (old.balance(&world), lost.balance(&world));
-    assert_eq!(
-        (found.tokens.total, found.coin.total.0),
-        (whole.tokens.total, whole.coin.total.0 - before)
-    );
-}
-
-#[test]
-fn a_far_key_that_turns_up_is_searched_for_with_the_providers_that_are_behind() {
-    let (mut world, mut lost, mut other) = market();
-    world.network.far_keys = 200;
+fn a_late_restore_finds_a_deposit_however_many_addresses_were_used_before() {
+    let (mut world, mut lost, _) = market();
     for _ in 0..45 {
         world.pay(&lost.wallet.receive(true).coin_script, 1_000, 0);
         world.mine(1);
         lost.sync(&mut world);
     }
-    let mut late = lost.restored_unsynced(&world, world.base.tip().height() + 1);
-    late.skip(&world);
-    let to = lost.wallet.receive(true);
-    other.sync(&mut world);
-    other.place(&mut world, send(&to.coin_address, 7_000));
+    let from = world.base.tip().height() + 1;
+    world.pay(&lost.wallet.receive(true).coin_script, 7_000, 0);
     world.mine(1);
-    late.observe(&world, &world.shown());
-    late.wallet.follow(&world.shown());
-    late.search(&world, LIAR, true);
-    late.wallet.conclude(&[LIAR, HONEST], &[], &[LIAR], 0);
-    assert_eq!(late.balance(&world).coin.total, Units(0), "filters are not read for far keys");
-    world.pay(&to.coin_script, 546, 5);
+    let coin = lost.restored(&mut world, from).balance(&world).coin;
+    assert_eq!((coin.total, coin.spendable), (None, Units(7_000)));
+}
+
+#[test]
+fn coin_that_was_never_touched_is_unknown_after_a_late_restore_even_once_more_has_come() {
+    let mut world = World::new();
+    let mut lost = Trader::new(&mut world, 1);
+    world.pay(&lost.wallet.receive(false).coin_script, 9_000, 0);
+    world.mine(2);
+    let tip = world.base.tip().height();
+    let mut late = lost.restored(&mut world, tip);
+    for spendable in [0, 5_000] {
+        let coin = late.balance(&world).coin;
+        assert_eq!((coin.total, coin.spendable), (None, Units(spendable)));
+        assert!(coin.unknown.unwrap().contains(&format!("before {tip} were not searched")));
+        assert_eq!(late.wallet.history(None, 1, false).incomplete_from, Some(1));
+        assert!(matches!(late.wallet.csv(), Err(Error::WrongState(_))));
+        // It gives out the first address again.
+        world.pay(&late.wallet.receive(false).coin_script, 5_000, 0);
+        world.mine(1);
+        late.restart(&world);
+        late.sync(&mut world);
+    }
+    late.wallet.rescan(0);
+    late.audit(&mut world);
+}
+
+#[test]
+fn moving_all_older_coin_to_the_wallets_own_address_is_no_receipt() {
+    let mut world = World::new();
+    let mut lost = Trader::new(&mut world, 1);
+    world.pay(&lost.wallet.receive(false).coin_script, 9_000, 0);
     world.mine(1);
-    late.sync(&mut world);
-    assert_eq!(late.balance(&world).coin.total, Units(7_546));
+    lost.sync(&mut world);
+    let to = lost.wallet.receive(false).coin_address;
+    lost.place(&mut world, Action::Send { to, amount: None });
+    world.mine(1);
+    let tip = world.base.tip().height();
+    let item = lost.restored(&mut world, tip).items().remove(0);
+    assert_eq!((item.kind, amounts(&item)), (Kind::Unknown, [Some(0), None, None]));
 }
 
 #[test]
 fn a_recovery_that_was_paid_with_older_coin_has_no_amounts() {
-    let (mut world, mut lost, mut other) = market();
+    let (mut world, mut lost, _) = market();
     let cheat = Cheat::new(&lost);
     let (tokens, coin) = (cheat.tokens(&world), cheat.coin(&world));
     cheat.spend_plainly(&mut world, tokens, coin);
-    let to = other.wallet.receive(false).coin_address;
-    for _ in 0..70 {
-        world.mine(2);
-        lost.sync(&mut world);
-        lost.place(&mut world, send(&to, 1_000));
-    }
-    world.mine(1);
+    world.mine(101);
     lost.sync(&mut world);
     lost.place(&mut world, Action::Reattach);
     world.mine(1);
-    // Its change lies beyond even the far keys, so it looks like one that has none.
     let from = world.base.tip().height();
     let item = lost.restored(&mut world, from).items().remove(0);
     assert_eq!((item.kind, item.coin, item.fee), (Kind::Reattach, None, None));
@@ -244,7 +243,7 @@ fn coin_from_a_replayed_block_before_the_search_is_neither_counted_nor_spent() {
     world.mine(1);
     late.sync(&mut world);
     let coin = late.balance(&world).coin;
-    assert_eq!((coin.total, coin.spendable), (Units(5_000), Units(5_000)));
+    assert_eq!((coin.total, coin.spendable), (None, Units(5_000)));
     let refusal = late.order(&mut world, send(&to.coin_address, 500_000));
     assert!(matches!(refusal, Err(Error::InsufficientCoin { .. })), "{refusal:?}");
     late.wallet.rescan(0);
@@ -252,37 +251,32 @@ fn coin_from_a_replayed_block_before_the_search_is_neither_counted_nor_spent() {
 }
 
 #[test]
-fn a_restore_from_a_height_to_come_counts_coin_from_the_tip_on() {
+fn a_restore_from_a_height_to_come_finds_coin_from_the_tip_on() {
     let (mut world, mut lost, _) = market();
     let mut late = lost.restored(&mut world, u32::MAX);
     world.pay(&lost.wallet.receive(false).coin_script, 5_000, 0);
     world.mine(1);
     late.sync(&mut world);
     late.restart(&world);
-    assert_eq!(late.balance(&world).coin.total, Units(5_000));
+    assert_eq!(late.balance(&world).coin.spendable, Units(5_000));
 }
 
 #[test]
 fn coin_that_a_replay_shows_in_a_searched_block_is_searched_for_again() {
-    let (mut world, mut lost, mut other, _) = busy();
-    let (from, to) = (world.base.tip().height() + 1, other.wallet.receive(false));
-    let mut late = lost.restored_unsynced(&world, from);
-    let before = lost.balance(&world).coin.total.0;
-    // Both pay only far keys, which no filter is read for. The second spends the first's change.
-    let all_tokens = Action::Send { to: to.token_address, amount: None };
-    for order in [all_tokens, send(&to.coin_address, before as u64 - 5_000)] {
+    let (mut world, mut lost, mut other) = market();
+    let (mut copy, to) = (lost.copied(&world), other.wallet.receive(false));
+    // The second spends the first's change.
+    for order in [send(&to.token_address, 1), send(&to.coin_address, 900_000)] {
         lost.place(&mut world, order);
         world.mine(1);
         lost.sync(&mut world);
     }
-    late.wallet.follow(&world.shown());
-    late.search(&world, HONEST, true);
-    late.wallet.conclude(&[HONEST], &[], &[HONEST], 0);
-    late.observe(&world, &world.shown());
-    late.wallet.follow(&world.shown());
-    assert_eq!(late.balance(&world).coin.total, Units(0));
-    late.save();
-    late.restart(&world);
-    late.sync(&mut world);
-    assert_eq!(late.balance(&world).coin.total, lost.balance(&world).coin.total);
+    copy.wallet.follow(&world.shown());
+    copy.search(&world, LIAR, false);
+    copy.wallet.conclude(&[LIAR], &[], &[LIAR], 0);
+    assert_eq!(copy.balance(&world).coin.total, None, "the ledger shows that something is hidden");
+    copy.observe(&world, &world.shown());
+    copy.save();
+    copy.restart(&world);
+    assert_eq!(copy.audit(&mut world), lost.audit(&mut world));
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kestrel_store::{Journal, MemoryDisk};
 use kestrel_wallet::api::{History, State};
-use kestrel_wallet::{Action, Ledger};
+use kestrel_wallet::{Action, Error, Ledger};
 use kestrel_worker::wallet::WalletFile;
 
 use crate::trader::{HONEST, LIAR, Trader, market};
@@ -78,11 +78,15 @@ fn a_history_says_that_it_is_incomplete_until_most_providers_were_searched_for_m
 }
 
 #[test]
-fn a_history_of_observed_blocks_is_complete_without_a_search() {
+fn a_history_has_replayed_swaps_at_once_and_is_complete_once_it_is_searched() {
     let (mut world, mut seller, id) = unseen_sale();
     for _ in 0..2 {
         seller.observe(&world, &world.shown());
         seller.wallet.follow(&world.shown());
+        let next = Some(seller.wallet.scanned() + 1);
+        assert_eq!((history(&seller).incomplete_from, seller.state(id)), (next, State::Final));
+        assert!(matches!(seller.wallet.csv(), Err(Error::Rescanning(_))));
+        seller.sync(&mut world);
         assert_eq!((history(&seller).incomplete_from, seller.state(id)), (None, State::Final));
         world.reorganise(2, Vec::new());
     }

@@ -370,11 +370,17 @@ fn the_csv_has_time_both_legs_fee_and_status() {
     let (_, offer) = seller.list(&mut world, 400, 50_000);
     buyer.sync(&mut world);
     let item = buyer.place(&mut world, Order { fee_rate: Some(2.0), ..Action::Take(offer).into() });
-    let (csv, txid) = (buyer.wallet.csv(), item.txid.unwrap());
+    let (csv, txid) = (buyer.wallet.csv().unwrap(), item.txid.unwrap());
     let fee = item.fee.unwrap().0 as f64 / 1e8;
     let rows: Vec<_> = csv.lines().collect();
     assert_eq!(rows[0], "id,time,kind,tokens,coin,fee,status,depth,height,block,txid,to");
-    assert_eq!(rows[3], format!("3,2027-01-15T08:00:00Z,buy,400,-0.0005,{fee},pending,,,,{txid},"));
+    assert_eq!(rows[3], format!("3,2027-01-15T08:00:00Z,buy,0,0,0,pending,,,,{txid},"));
+    world.mine(1);
+    buyer.sync(&mut world);
+    let block = buyer.items()[0].block.unwrap();
+    let mined =
+        format!("buy,400,-0.0005,{fee},confirmed,0,{},{},{txid},", block.height, block.hash);
+    assert!(buyer.wallet.csv().unwrap().ends_with(&format!("{mined}\n")));
 }
 
 #[test]

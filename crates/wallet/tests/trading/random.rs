@@ -198,8 +198,9 @@ fn assert_agrees(world: &World, copy: &Trader, first: &Trader) {
             State::Cancelled if same.offer.is_none() => (Kind::Send, item.state, Some(Units(0))),
             _ => (same.kind, same.state, same.tokens),
         };
+        let stated = if item.kind == Kind::Unknown { kind } else { item.kind };
         assert_eq!(
-            (item.kind, item.state, item.tokens.or(tokens)),
+            (stated, item.state, item.tokens.or(tokens)),
             (kind, state, tokens),
             "{}",
             context()

@@ -3,7 +3,7 @@
 use kestrel_wallet::api::{Activity, Kind, State, Units};
 use kestrel_wallet::{Action, Error, Network, Wallet, backup};
 
-use crate::trader::{HONEST, Trader, market, send};
+use crate::trader::{HONEST, Trader, market, sell, send};
 use crate::world::{MARK, World};
 
 /// A wallet that has bought, sold, cancelled and paid, and has one offer open.
@@ -69,10 +69,11 @@ fn a_restore_that_starts_too_late_names_the_gap_and_a_rescan_closes_it() {
     let mut found = lost.restored(&mut world, from);
     let (partial, whole) = (found.balance(&world), lost.balance(&world));
     assert_eq!((partial.tokens.total, partial.tokens.spendable), (whole.tokens.total, Units(0)));
+    assert_eq!((partial.coin.total, partial.tokens.offered), (None, whole.tokens.offered));
     assert_eq!(found.wallet.info().gaps.len(), 2);
 
     found.wallet.rescan(0);
-    assert_eq!(found.wallet.balance(&world.shown()), Err(Error::Rescanning(0)));
+    assert_eq!(found.order(&mut world, sell(1, 1_000)), Err(Error::Rescanning(0)));
     assert_eq!(found.audit(&mut world), lost.audit(&mut world));
     assert_eq!(found.wallet.info().gaps.len(), 1);
 }

@@ -4,7 +4,7 @@ use kestrel_wallet::api::{Kind, State, Units};
 use kestrel_wallet::{Error, Ledger};
 
 use crate::restoring::veteran;
-use crate::trader::{COIN, HONEST, LIAR, market, send};
+use crate::trader::{COIN, HONEST, LIAR, market, sell, send};
 
 #[test]
 fn a_quick_liar_does_not_end_a_restore_while_an_honest_provider_keeps_up() {
@@ -17,7 +17,8 @@ fn a_quick_liar_does_not_end_a_restore_while_an_honest_provider_keeps_up() {
     let lead = found.wallet.conclude(&both, &[], &both, 0).unwrap();
     // In the time that it is given, the honest one has yet to reach the deposit.
     found.wallet.conclude(&both, &[], &both, lead);
-    assert!(matches!(found.wallet.balance(&world.shown()), Err(Error::Rescanning(_))));
+    assert_eq!(found.balance(&world).coin.total, None);
+    assert!(matches!(found.order(&mut world, sell(1, 1_000)), Err(Error::Rescanning(_))));
     assert_eq!(found.audit(&mut world).1, COIN.into());
 }
 

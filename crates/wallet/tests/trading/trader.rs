@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 
 use bitcoin::bip32::{ChildNumber, Xpub};
 use bitcoin::secp256k1::Secp256k1;
-use bitcoin::{OutPoint, ScriptBuf};
+use bitcoin::{OutPoint, ScriptBuf, Transaction};
 use kestrel_chain::Chain;
 use kestrel_wallet::api::{Activity, Balance, Change, Kind, Outcome, State, Units};
 use kestrel_wallet::{
@@ -89,6 +89,24 @@ impl Trader {
         let mut copy = Self { wallet, writes, number: self.number, applied };
         copy.save();
         copy
+    }
+
+    /// A copy of its data folder, which nothing tells that it is one.
+    pub fn copied(&self, world: &World) -> Self {
+        let wallet = Wallet::open(world.network, &self.writes).unwrap();
+        Self {
+            wallet,
+            writes: self.writes.clone(),
+            number: self.number,
+            applied: self.applied.clone(),
+        }
+    }
+
+    /// The transaction that cancels an item. It is sent nowhere.
+    pub fn cancellation(mut self, world: &World, id: u64) -> Transaction {
+        self.wallet.place(&world.shown(), 0, &Action::Cancel(id).into()).unwrap();
+        self.save();
+        std::iter::from_fn(|| self.wallet.poll_send()).last().unwrap().transactions.pop().unwrap()
     }
 
     pub fn seed(&self) -> Seed {
@@ -270,7 +288,8 @@ impl Trader {
         self.sync(world);
         self.audit_events();
         let (shown, scripts) = (world.shown(), self.scripts());
-        let Balance { block, tokens, coin } = self.balance(world);
+        let Balance { block, tokens, coin, .. } = self.balance(world);
+        let coin_total = coin.total.unwrap_or_else(|| panic!("{:?}", coin.unknown));
         assert_eq!((block, coin.block), (shown.block(), shown.block()));
 
         let entries =
@@ -282,7 +301,7 @@ impl Trader {
             own.map(move |(vout, output)| (OutPoint::new(txid, vout), output.value.to_sat()))
         });
         let unspent = outpoints.filter(|(outpoint, _)| world.base.utxo(outpoint, false).is_some());
-        assert_eq!(coin.total, unspent.map(|(_, value)| value).sum::<u64>().into(), "base coin");
+        assert_eq!(coin_total, unspent.map(|(_, value)| value).sum::<u64>().into(), "base coin");
 
         let items = self.items();
         let done =
@@ -303,11 +322,11 @@ impl Trader {
             });
             assert_eq!(
                 Units(done().chain(unmined).map(|item| item.coin.unwrap().0).sum::<i128>() - fees),
-                coin.total,
+                coin_total,
                 "{items:#?}"
             );
         }
-        (tokens.total.0, coin.total.0 - i128::from(CARRIER))
+        (tokens.total.0, coin_total.0 - i128::from(CARRIER))
     }
 
     /// The wallet's scripts, derived from its descriptors without its help.

@@ -79,7 +79,7 @@ impl World {
             History { seed: 1, params, mark: MARK, live_outputs: 20, end_time, phases: vec![] };
         let mut network = Network::new([7; 32], "bcrt", MARK, 1).unwrap();
         // These tests restore thousands of times, and deriving keys would be most of their work.
-        network.far_keys = 20;
+        (network.ring_keys, network.far_keys) = (50, 20);
         let mut world = Self {
             base: FullNode::new(&history),
             network,

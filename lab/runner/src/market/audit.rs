@@ -142,7 +142,10 @@ impl Statement {
 
     fn books(&self, actual: Holdings) -> Result<Books> {
         let Balance { tokens, coin, .. } = &self.balance;
-        let shown = Holdings { tokens: tokens.total.0 as i64, coin: coin.total.0 as i64 };
+        let shown = Holdings {
+            tokens: tokens.total.0 as i64,
+            coin: coin.total.context("no coin total")?.0 as i64,
+        };
         let mut books = Books { actual, shown, items: Vec::new(), fees: 0 };
         for item in &self.items {
             let known = |figure: Option<_>| {

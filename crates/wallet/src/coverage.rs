@@ -1,0 +1,139 @@
+//! For which blocks the wallet has seen everything. Balances, the history, its export and signing
+//! all read this one fact, so that each figure is right, or is unknown and says why.
+//!
+//! A replay shows every token transaction, but only a search of filters shows plain ones. So it is
+//! the search that completes a block, and one of the providers that answer must be honest for that.
+
+use serde::{Deserialize, Serialize};
+
+use crate::graph::{Known, is_recovery};
+use crate::keys::Branch;
+use crate::limits::MAX_SIGNING_LAG_BLOCKS;
+use crate::{Error, Wallet};
+
+/// Why something may be missing from blocks that the search has left behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Gap {
+    /// A restore began after the genesis, and the wallet may have been in use by then.
+    LateStart,
+    /// What the wallet has found shows that there is more.
+    Unfound,
+    /// No provider had the blocks below this height.
+    Pruned { below: u32 },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Coverage {
+    pub tip: Option<u32>,
+    /// Unless there is a gap, the wallet has seen everything up to this height.
+    pub seen: u32,
+    /// Most of the roster has been searched up to here, and not only most of those that answer.
+    pub seen_by_most: u32,
+    pub seen_by_all: u32,
+    /// The first height searched for a restored seed.
+    pub first: Option<u32>,
+    pub gap: Option<Gap>,
+    /// The search stands still, because the providers that answer have no blocks below this height.
+    pub pruned_below: Option<u32>,
+    pub is_rescanning: bool,
+}
+
+impl Coverage {
+    /// Whether the wallet has seen everything up to and including the block at `height`.
+    pub fn is_whole_at(&self, height: u32) -> bool {
+        self.gap.is_none() && height <= self.seen
+    }
+
+    /// How many blocks lie between the last that is seen and the tip.
+    pub fn lag(&self) -> u32 {
+        self.tip.map_or(0, |tip| tip.saturating_sub(self.seen))
+    }
+
+    /// Whether the search has so far to go that the wallet can't tell which coins are still its own.
+    pub fn is_far_behind(&self) -> bool {
+        self.is_rescanning || self.lag() > MAX_SIGNING_LAG_BLOCKS
+    }
+
+    /// Why the sum of the coins that the wallet has found is no balance, at any block.
+    pub fn why_no_total(&self) -> Option<String> {
+        if self.is_rescanning {
+            return Some(self.searching());
+        }
+        Some(match self.gap? {
+            Gap::LateStart => format!(
+                "Blocks before {} were not searched, and the wallet may have been in use by then. Rescan from an earlier block.",
+                self.first.unwrap_or(0)
+            ),
+            Gap::Pruned { below } => format!(
+                "The providers' full nodes are pruned below block {below}, so older blocks were not searched. Rescan once a provider has them."
+            ),
+            Gap::Unfound => "The search has not found all of the wallet's transactions, so providers may be hiding some. If that lasts, rescan.".into(),
+        })
+    }
+
+    /// The height from which the history may lack something, and why.
+    pub fn incomplete(&self, genesis_height: u32) -> Option<(u32, String)> {
+        if self.gap.is_some() {
+            return Some((genesis_height, self.why_no_total()?));
+        }
+        (self.is_rescanning || self.lag() > 0).then(|| (self.seen + 1, self.searching()))
+    }
+
+    pub fn searching(&self) -> String {
+        match self.pruned_below {
+            Some(below) => format!(
+                "The search waits at block {} for more providers, because the full nodes of those that answer are pruned below block {below}.",
+                self.seen
+            ),
+            None => format!(
+                "The wallet is still searching the chain, and has reached block {}.",
+                self.seen
+            ),
+        }
+    }
+}
+
+impl Wallet {
+    pub(crate) fn coverage(&self) -> Coverage {
+        self.search.coverage()
+    }
+
+    /// Refuses unless the history has every item up to its block, with all that a search can tell of it.
+    pub(crate) fn require_whole_history(&self) -> Result<(), Error> {
+        let coverage = self.coverage();
+        if coverage.is_rescanning || coverage.lag() > 0 || self.waits_for_most_providers() {
+            return Err(Error::Rescanning(coverage.seen_by_most));
+        }
+        let refusal = |why| Error::WrongState(format!("the history is not whole. {why}"));
+        coverage.why_no_total().map(refusal).map_or(Ok(()), Err)
+    }
+
+    /// Whether some item has unknown amounts only because most providers are out of reach.
+    pub(crate) fn waits_for_most_providers(&self) -> bool {
+        let Coverage { seen, seen_by_most, gap, .. } = self.coverage();
+        let mut later = self.graph.mined_between(seen_by_most, seen).into_iter();
+        gap.is_none() && later.any(|txid| self.may_lack_inputs(&self.graph.txs[&txid]))
+    }
+
+    /// Whether an input of this transaction may be the wallet's without its knowing. An input whose
+    /// parent is unknown is a stranger's only if the wallet has seen everything before it.
+    pub(crate) fn may_lack_inputs(&self, known: &Known) -> bool {
+        if known.made.is_some() || known.spends().all(|from| self.graph.output(&from).is_some()) {
+            return false;
+        }
+        let coverage = self.coverage();
+        // The blocks of a dead fork are never searched, so an unmined transaction's parents may be there.
+        let is_corroborated = known.block.is_some_and(|it| it.height <= coverage.seen_by_most);
+        let height = known.block.map_or(coverage.seen, |block| block.height);
+        !coverage.is_whole_at(height) || !is_corroborated && self.looks_own(known)
+    }
+
+    /// Whether a transaction shows by itself that some copy of the wallet took part in it. Only the
+    /// wallet gives itself change, and pays for its recoveries.
+    pub(crate) fn looks_own(&self, known: &Known) -> bool {
+        let mut paid = self.keys.paid_by(&known.tx);
+        self.spends_own(known)
+            || paid.any(|key| !matches!(key.branch, Branch::Coin | Branch::Token))
+            || is_recovery(&known.tx)
+    }
+}

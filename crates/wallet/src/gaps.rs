@@ -1,0 +1,109 @@
+//! Telling from what the search has found that there is more. No lite node can prove that nothing
+//! was left out, but the ledger and the shape of the wallet's own transactions often prove the opposite.
+
+use bitcoin::OutPoint;
+use kestrel_ledger::Payload;
+
+use crate::Wallet;
+use crate::coverage::{Coverage, Gap};
+use crate::graph::Known;
+use crate::keys::Branch;
+
+impl Wallet {
+    /// Looks for a gap once the search has reached the tip, which also ends a restore or a rescan.
+    pub(crate) fn review(&mut self) {
+        let (coverage, searched) = (self.coverage(), self.search.searched());
+        let Some(tip) = self.search.tip().filter(|tip| tip.height <= searched) else { return };
+        let subject = Some((tip, coverage.seen_by_most, self.graph.revision));
+        if !self.has_entries_at_tip() || self.reviewed == subject && !coverage.is_rescanning {
+            return;
+        }
+        let gap = self.find_gap();
+        self.search.reviewed(gap);
+        self.reviewed = subject;
+        if gap != coverage.gap {
+            self.adopt_searched(0, tip.height);
+        }
+    }
+
+    pub(crate) fn find_gap(&self) -> Option<Gap> {
+        if let Some(below) = self.search.skipped_below() {
+            return Some(Gap::Pruned { below });
+        }
+        let Coverage { first, seen_by_most, .. } = self.coverage();
+        let lacks_parents = |after| {
+            let mined = self.graph.mined_between(after, u32::MAX);
+            mined.iter().any(|txid| self.lacks_parents(&self.graph.txs[txid]))
+        };
+        match first.filter(|&first| first > self.network.genesis_height) {
+            Some(first) => {
+                (!self.shows_first_use(first) || self.belies_ledger() || lacks_parents(0))
+                    .then_some(Gap::LateStart)
+            }
+            // Strangers can pay a change address too, so that alone must not outweigh most providers.
+            None => (self.belies_ledger() || lacks_parents(seen_by_most)).then_some(Gap::Unfound),
+        }
+    }
+
+    /// Whether the ledger has an entry that no known transaction made, or lacks one that none spent.
+    fn belies_ledger(&self) -> bool {
+        let parent = |txid| self.graph.txs.get(txid).filter(|known| known.block.is_some());
+        let mut gone = self.graph.coins.keys().filter(|coin| !self.entries.contains_key(coin));
+        self.has_entries_at_tip()
+            && (self.entries.keys().any(|entry| parent(&entry.txid).is_none())
+                || gone.any(|coin| {
+                    parent(&coin.txid)
+                        .and_then(|it| it.created(coin.vout))
+                        .is_some_and(|it| it.0 > 0)
+                }))
+    }
+
+    /// Whether a transaction looks like the wallet's own, and lacks inputs that such a one has.
+    /// Outside a swap, the wallet shares no transaction with others.
+    fn lacks_parents(&self, known: &Known) -> bool {
+        known.made.is_none()
+            && self.looks_own(known)
+            && !self.is_all_own(known)
+            && self.has_own_part(known, &self.sales_in(known))
+            && !self.is_whole_swap(known)
+    }
+
+    /// Whether it is a swap whose known inputs account for the wallet's side. Each side's inputs
+    /// lie together, output 0 pays the seller, and output 1 has the buyer's tokens.
+    fn is_whole_swap(&self, known: &Known) -> bool {
+        let Ok(Payload::Transfer { amounts, .. }) = Payload::from_transaction(&known.tx) else {
+            return false;
+        };
+        let own: Vec<_> = known.spends().map(|from| self.own_key(&from).is_some()).collect();
+        if !Self::is_swap(known) || own.chunk_by(|a, b| a == b).count() != 2 {
+            return false;
+        }
+        let txid = known.tx.compute_txid();
+        let legs = self.legs(txid, |_| true);
+        if self.own_key(&OutPoint::new(txid, 0)).is_some() {
+            let sold = amounts.iter().find(|(vout, _)| *vout == 1);
+            return sold.is_some_and(|(_, sold)| legs.tokens == Some(-i128::from(sold.0)));
+        }
+        // A seller with no token change gets the coin that carried its tokens back with the price.
+        let most_returned = if amounts.len() > 1 { 0 } else { 2 * self.network.dust - 1 };
+        let least_price = known.tx.output[0].value.to_sat().saturating_sub(most_returned);
+        legs.coin.is_some_and(|coin| -coin >= least_price.into())
+    }
+
+    /// Whether the blocks that a restore has searched begin as a new wallet's do: the first deposit
+    /// of each kind goes to the first address, which a wallet stops giving out once it is paid.
+    fn shows_first_use(&self, first: u32) -> bool {
+        // Later on, the restored wallet may have given that address out again itself.
+        let last = self.search.restored_at().unwrap_or(u32::MAX);
+        let first_paid = |branch| {
+            self.graph.placed_between(0, last).find_map(|block| {
+                let txids = self.graph.blocks[&block].txids.iter();
+                let paid = txids.flat_map(|txid| self.keys.paid_by(&self.graph.txs[txid].tx));
+                paid.filter(|key| key.branch == branch).map(|key| key.index).min()
+            })
+        };
+        first_paid(Branch::Coin) == Some(0)
+            && first_paid(Branch::Token).is_none_or(|index| index == 0)
+            && self.graph.placed_between(0, first - 1).next().is_none()
+    }
+}

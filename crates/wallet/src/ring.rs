@@ -1,0 +1,109 @@
+//! The order in which one chain's keys are handed out: from the first to the last, and round again.
+
+use crate::limits::GAP;
+
+/// A place is a count of keys since the wallet was made, so place `n` is key `n % size`. Nothing but
+/// privacy depends on the places, since every copy of a wallet looks up the whole ring.
+pub(crate) struct Ring {
+    size: u32,
+    /// One past the last place that a block has paid.
+    paid: u64,
+    /// One past the last place that was handed out.
+    issued: u64,
+}
+
+impl Ring {
+    pub fn new(size: u32) -> Self {
+        Self { size, paid: 0, issued: 0 }
+    }
+
+    pub fn size(&self) -> u32 {
+        self.size
+    }
+
+    /// The key to hand out next. Once `GAP` unpaid keys are out, the last is handed out again,
+    /// because other BIP86 wallets stop looking after such a run.
+    pub fn next(&self) -> u32 {
+        self.index(self.issued.max(self.paid).min(self.paid + u64::from(GAP) - 1))
+    }
+
+    /// The newest key handed out if nothing has paid it yet, and otherwise the next.
+    pub fn unpaid(&self) -> u32 {
+        self.index(self.issued.saturating_sub(1).max(self.paid))
+    }
+
+    pub fn is_issued(&self, index: u32) -> bool {
+        self.past(self.issued.max(self.paid), index).is_none()
+    }
+
+    pub fn any_issued(&self) -> bool {
+        self.issued > 0
+    }
+
+    pub fn mark_issued(&mut self, index: u32) {
+        self.issued = self.past(self.issued.max(self.paid), index).unwrap_or(self.issued);
+    }
+
+    /// Call it once for each payment, in roughly the order of the chain.
+    pub fn mark_paid(&mut self, index: u32) {
+        self.paid = self.past(self.paid, index).unwrap_or(self.paid);
+    }
+
+    /// Notes a payment whose time is unknown, and which so can't tell one lap from another.
+    pub fn mark_paid_once(&mut self, index: u32) {
+        self.paid = self.paid.max(u64::from(index.min(self.size - 1)) + 1);
+    }
+
+    fn index(&self, place: u64) -> u32 {
+        (place % u64::from(self.size)) as u32
+    }
+
+    /// The place after key `index`, if that key lies ahead of place `from`. After the first lap
+    /// every key is both ahead and behind, and only the next few count as ahead. A key outside the
+    /// ring ends the first lap.
+    fn past(&self, from: u64, index: u32) -> Option<u64> {
+        let (size, index) = (u64::from(self.size), u64::from(index));
+        if index >= from {
+            return Some(size.min(index + 1)).filter(|&place| place > from);
+        }
+        let steps = (index + size - from % size) % size;
+        (index < size && steps < u64::from(GAP)).then_some(from + steps + 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_come_round_in_order_whatever_old_ones_are_paid_again() {
+        let mut ring = Ring::new(100);
+        for place in 0..350 {
+            assert_eq!((ring.next(), ring.is_issued(place % 100)), (place % 100, false));
+            ring.mark_issued(place % 100);
+            assert_eq!((ring.unpaid(), ring.is_issued(place % 100)), (place % 100, true));
+            ring.mark_paid(place % 100);
+            ring.mark_paid(place.saturating_sub(30) % 100);
+        }
+    }
+
+    #[test]
+    fn no_key_is_handed_out_past_the_gap() {
+        let mut ring = Ring::new(100);
+        ring.mark_paid(89);
+        (0..3 * GAP).for_each(|_| ring.mark_issued(ring.next()));
+        assert_eq!(ring.next(), GAP - 11);
+        ring.mark_paid(94);
+        assert_eq!(ring.next(), GAP - 10);
+    }
+
+    #[test]
+    fn a_wallet_that_went_past_the_ring_goes_on_from_its_start() {
+        let mut ring = Ring::new(100);
+        for index in 0..250 {
+            ring.mark_issued(index);
+            ring.mark_paid(index);
+        }
+        assert_eq!((ring.next(), ring.unpaid()), (0, 0));
+    }
+}

@@ -1,0 +1,372 @@
+//! How far the chain has been searched with each provider. Each is searched on its own and what they
+//! turn up is pooled, so one honest provider is enough, even if it answers last or comes back later.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use kestrel_chain::BlockId;
+use serde::{Deserialize, Serialize};
+
+use crate::Ledger;
+use crate::coverage::{Coverage, Gap};
+use crate::filter::{FilterHash, Tag};
+use crate::limits::{
+    FINAL_DEPTH, MAX_AUDIT_BLOCKS, MAX_LEAD_BLOCKS, MAX_MATCHED_FILTERS, QUIET_SAVE_BLOCKS,
+};
+use crate::record::Record;
+
+/// Tells providers apart across restarts and rosters.
+pub type ProviderKey = [u8; 32];
+
+/// Where the wallet stands on the chain. It is saved, so its fields keep their order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Position {
+    /// The tip, then ever fewer of its ancestors, to find where a new chain forks from it.
+    trail: Vec<BlockId>,
+    /// The height that sets the pace. Every block up to it has been searched with some provider.
+    front: u32,
+    /// Providers that have been searched to another height than `front`.
+    cursors: BTreeMap<ProviderKey, u32>,
+    /// Where a restore or a rescan began, while it is under way.
+    rescanning_from: Option<u32>,
+    /// The first height searched for a restored seed. None if the seed was made here.
+    first: Option<u32>,
+}
+
+/// What the wallet has concluded about the blocks behind its position. It is saved too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Findings {
+    gap: Option<Gap>,
+    /// How far the wallet had seen before the rescan that is under way.
+    seen_before: u32,
+    /// The tip at which a restore from words first ended.
+    restored_at: Option<u32>,
+    /// The search has had to skip blocks below this height, because no provider had them.
+    skipped_below: Option<u32>,
+}
+
+#[derive(Default)]
+pub(crate) struct Search {
+    position: Position,
+    findings: Findings,
+    /// The same two as the file has them.
+    saved: (Position, Findings),
+    /// How many providers there are. Zero until the driver has said.
+    roster: usize,
+    /// The providers that answer and are not blamed.
+    answering: Vec<ProviderKey>,
+    /// Providers that have not moved on since a search with them failed.
+    failed: BTreeSet<ProviderKey>,
+    /// The first block that each pruned provider still has.
+    pruned: BTreeMap<ProviderKey, u32>,
+    /// The tags that each filter read so far has matched.
+    matched: BTreeMap<(BlockId, FilterHash), Vec<Tag>>,
+}
+
+impl Search {
+    /// For a new seed, which no block up to `height` can have paid.
+    pub fn after(height: u32) -> Self {
+        Self { position: Position { front: height, ..Position::default() }, ..Self::default() }
+    }
+
+    pub fn restoring(first: u32, genesis_height: u32) -> Self {
+        let mut search = Self::after(first.saturating_sub(1));
+        (search.position.first, search.position.rescanning_from) = (Some(first), Some(first));
+        search.findings.gap = (first > genesis_height).then_some(Gap::LateStart);
+        search
+    }
+
+    pub fn load_position(&mut self, position: Position) {
+        (self.saved.0, self.position) = (position.clone(), position);
+    }
+
+    pub fn load_findings(&mut self, findings: Findings) {
+        (self.saved.1, self.findings) = (findings, findings);
+    }
+
+    /// What to add to the next write. A small step is not worth a write by itself, since losing it
+    /// only repeats some search.
+    pub fn unsaved(&self, is_writing: bool) -> Vec<Record> {
+        let (now, (saved, findings)) = (&self.position, &self.saved);
+        let is_due = is_writing
+            || self.findings != *findings
+            || now.front.abs_diff(saved.front) >= QUIET_SAVE_BLOCKS
+            || now.rescanning_from != saved.rescanning_from
+            || saved.trail.is_empty() != now.trail.is_empty();
+        let position = (is_due && now != saved).then(|| Record::Followed(now.clone()));
+        let findings = (self.findings != *findings).then_some(Record::Reviewed(self.findings));
+        position.into_iter().chain(findings).collect()
+    }
+
+    pub fn tip(&self) -> Option<BlockId> {
+        self.position.trail.first().copied()
+    }
+
+    pub fn front(&self) -> u32 {
+        self.position.front
+    }
+
+    pub fn first(&self) -> Option<u32> {
+        self.position.first
+    }
+
+    pub fn rescanning_from(&self) -> Option<u32> {
+        self.position.rescanning_from
+    }
+
+    pub fn restored_at(&self) -> Option<u32> {
+        self.findings.restored_at
+    }
+
+    pub fn skipped_below(&self) -> Option<u32> {
+        self.findings.skipped_below
+    }
+
+    /// Whether the search covers what happens to an output of this height. A replay also shows
+    /// older ones, but not that plain transactions have spent them.
+    pub fn covers(&self, height: u32) -> bool {
+        self.position.first <= Some(height)
+    }
+
+    pub fn coverage(&self) -> Coverage {
+        let Findings { gap, seen_before, .. } = self.findings;
+        let seen = self.searched().max(seen_before);
+        Coverage {
+            tip: self.tip().map(|tip| tip.height),
+            seen,
+            seen_by_most: self.searched_by_most().max(seen_before).min(seen),
+            seen_by_all: self.behind().min().unwrap_or(self.position.front),
+            first: self.position.first,
+            gap,
+            pruned_below: self.pruned_below(&self.answering),
+            is_rescanning: self.position.rescanning_from.is_some(),
+        }
+    }
+
+    /// The height that most of the providers that answer have been searched to. The few that are
+    /// quickest can't raise it, and the few that are slowest can't hold it back for long.
+    pub fn searched(&self) -> u32 {
+        if self.answering.is_empty() {
+            return self.searched_by_most();
+        }
+        self.median(self.answering.iter().map(|key| self.cursor(key)), self.answering.len())
+    }
+
+    fn searched_by_most(&self) -> u32 {
+        self.median(self.behind(), self.roster)
+    }
+
+    /// The height, up to the front, that over half of `count` providers have reached. Those that
+    /// `cursors` leaves out are at the front.
+    fn median(&self, cursors: impl Iterator<Item = u32>, count: usize) -> u32 {
+        let mut behind: Vec<_> = cursors.filter(|&cursor| cursor < self.position.front).collect();
+        behind.sort_unstable();
+        behind.get(count.saturating_sub(1) / 2).copied().unwrap_or(self.position.front)
+    }
+
+    fn behind(&self) -> impl Iterator<Item = u32> {
+        self.position.cursors.values().copied().filter(|&cursor| cursor < self.position.front)
+    }
+
+    /// How many providers have not been searched up to `height`.
+    pub fn unheard_providers(&self, height: u32) -> u32 {
+        self.behind().filter(|&cursor| cursor < height).count() as u32
+    }
+
+    /// The highest block up to `height` that both the trail and the ledger's chain are known to hold.
+    pub fn shared_block(&self, ledger: &dyn Ledger, height: u32) -> Option<BlockId> {
+        let shared = self.position.trail.iter().find(|&&it| ledger.contains(it) == Some(true));
+        let genesis = ledger.genesis_height();
+        let height = shared.map_or(genesis, |block| block.height).min(height).max(genesis);
+        Some(BlockId { height, hash: ledger.hash_at(height)? })
+    }
+
+    /// A height up to which the ledger's chain agrees with the trail. None if it contradicts none of it.
+    pub fn fork_height(&self, ledger: &dyn Ledger) -> Option<u32> {
+        let trail = self.position.trail.iter();
+        let mut verdicts = trail.filter_map(|&block| Some((block, ledger.contains(block)?)));
+        verdicts.next().filter(|(_, on_chain)| !on_chain)?;
+        let shared = verdicts.find(|(_, on_chain)| *on_chain);
+        Some(shared.map_or(ledger.genesis_height(), |(block, _)| block.height))
+    }
+
+    pub fn move_to(&mut self, ledger: &dyn Ledger, fork: Option<u32>) {
+        let (height, position) = (ledger.block().height, &mut self.position);
+        if position.trail.is_empty() {
+            position.front = position.front.min(height);
+            if position.first.is_none() {
+                // The block at which the wallet was made may since have been replaced.
+                let front = position.front.saturating_sub(FINAL_DEPTH);
+                position.front = front.max(ledger.genesis_height());
+            }
+        }
+        let depths = [0, 1, 2].into_iter().chain((1..16).map(|power| 1 << (2 * power)));
+        let heights = depths.filter_map(|depth| height.checked_sub(depth));
+        position.trail = heights
+            .filter_map(|height| Some(BlockId { height, hash: ledger.hash_at(height)? }))
+            .collect();
+        if let Some(fork) = fork {
+            self.fall_back(fork);
+        }
+        self.position.first = self.position.first.min(Some(self.position.front.saturating_add(1)));
+    }
+
+    /// Counts all up to `height` as searched, for a wallet that nobody can have paid yet.
+    pub fn skip_to(&mut self, height: u32) {
+        self.position.front = height;
+    }
+
+    /// Counts nothing above `last` as searched.
+    pub fn fall_back(&mut self, last: u32) {
+        let Position { cursors, front, .. } = &mut self.position;
+        for height in cursors.values_mut().chain([front, &mut self.findings.seen_before]) {
+            *height = last.min(*height);
+        }
+        self.forget_matches_above(last);
+    }
+
+    /// Has the block at `height` and all later ones searched again, unless it is older than the first.
+    pub fn repeat_from(&mut self, height: u32) {
+        if self.covers(height) {
+            self.fall_back(height.saturating_sub(1));
+        }
+    }
+
+    /// Starts every provider again at `height`, or at the first block that is not yet seen.
+    pub fn rescan(&mut self, height: u32) {
+        let Coverage { seen_by_most, .. } = self.coverage();
+        let position = &mut self.position;
+        self.findings.seen_before = seen_by_most;
+        self.findings.skipped_below.take_if(|below| height < *below);
+        position.front = height.saturating_sub(1).min(position.front).min(seen_by_most);
+        position.rescanning_from = Some(position.front + 1);
+        position.first = position.first.min(Some(height));
+        position.cursors.clear();
+        self.matched.clear();
+    }
+
+    /// Notes the outcome of a review at the tip, which ends a restore or a rescan.
+    pub fn reviewed(&mut self, gap: Option<Gap>) {
+        let restored_at = self.position.first.and(self.tip()).map(|tip| tip.height);
+        let restored_at = self.findings.restored_at.or(restored_at);
+        self.findings = Findings { gap, seen_before: 0, restored_at, ..self.findings };
+        self.position.rescanning_from = None;
+    }
+
+    /// For a file that release 5b2e521 wrote, which has no findings.
+    pub fn presume(&mut self, gap: Option<Gap>) {
+        self.findings.gap = gap;
+    }
+
+    pub fn cursor(&self, provider: &ProviderKey) -> u32 {
+        self.position.cursors.get(provider).copied().unwrap_or(self.position.front)
+    }
+
+    /// The heights that can be searched with `provider` now.
+    pub fn unsearched(&self, provider: &ProviderKey) -> RangeInclusive<u32> {
+        let tip = self.tip().map_or(0, |tip| tip.height);
+        let furthest = self.position.front.saturating_add(MAX_LEAD_BLOCKS);
+        let last = if self.lacks_next(provider) { 0 } else { tip.min(furthest) };
+        self.cursor(provider).saturating_add(1)..=last
+    }
+
+    pub fn passed(&mut self, provider: ProviderKey, height: u32) {
+        self.position.cursors.insert(provider, height);
+        self.failed.remove(&provider);
+    }
+
+    pub fn failed(&mut self, provider: ProviderKey) {
+        self.failed.insert(provider);
+    }
+
+    pub fn pruned(&mut self, provider: ProviderKey, first: u32) {
+        self.pruned.insert(provider, first);
+        self.failed.remove(&provider);
+    }
+
+    fn lacks_next(&self, provider: &ProviderKey) -> bool {
+        self.pruned.get(provider).is_some_and(|&first| first > self.cursor(provider) + 1)
+    }
+
+    /// The first block that any of `providers` has, if none has the block that it is to search next.
+    fn pruned_below(&self, providers: &[ProviderKey]) -> Option<u32> {
+        let first = |key| self.pruned.get(key).copied().filter(|_| self.lacks_next(key));
+        providers.iter().map(first).min()?
+    }
+
+    /// Moves each pruned provider on to its first block, once the others have been searched that
+    /// far. If most are pruned and no other answers, the search goes on without those blocks.
+    fn skip_pruned(&mut self, providers: &[ProviderKey], answering: &[ProviderKey]) {
+        let mut reached = self.searched();
+        let stuck: Vec<_> = providers.iter().filter(|key| self.lacks_next(key)).collect();
+        if let Some(below) = self.pruned_below(answering)
+            && 2 * stuck.len() > providers.len()
+        {
+            let Coverage { seen, gap, .. } = self.coverage();
+            if seen + 1 < below || gap.is_some() && self.findings.seen_before > 0 {
+                (self.findings.gap, self.findings.skipped_below) =
+                    (Some(Gap::Pruned { below }), Some(below));
+            }
+            if self.findings.restored_at.is_none() {
+                // Older coin that a replay shows may have been spent in the blocks that are skipped.
+                self.position.first = self.position.first.map(|first| first.max(below));
+            }
+            reached = reached.max(below - 1);
+        }
+        for key in stuck {
+            if self.pruned[key] - 1 <= reached {
+                self.position.cursors.insert(*key, self.pruned[key] - 1);
+            }
+        }
+    }
+
+    /// See [`crate::Wallet::conclude`].
+    pub fn advance(
+        &mut self,
+        providers: &[ProviderKey],
+        blamed: &[ProviderKey],
+        awaited: &[ProviderKey],
+        overdue: u32,
+    ) -> Option<u32> {
+        let credible = |provider: &&ProviderKey| !blamed.contains(provider);
+        let answering = awaited.iter().filter(credible).filter(|key| !self.failed.contains(*key));
+        let mut answering: Vec<_> = answering.copied().collect();
+        self.skip_pruned(providers, &answering);
+        if self.pruned_below(&answering).is_none() {
+            answering.retain(|key| !self.lacks_next(key));
+        }
+        // A laptop that loses its network must not forget whom it was waiting for.
+        if !answering.is_empty() {
+            self.answering = answering;
+        }
+        self.roster = providers.len();
+        let cursor = |provider| self.cursor(provider);
+        let lead = providers.iter().filter(credible).map(cursor).max()?;
+        let able = awaited.iter().filter(credible).filter(|key| !self.lacks_next(key));
+        let agreed = able.map(cursor).min().unwrap_or(0);
+        let front = agreed.max(overdue).min(lead).max(self.position.front);
+        let oldest = self.searched_by_most().saturating_sub(MAX_AUDIT_BLOCKS);
+        let cursors = providers.iter().map(|provider| {
+            (*provider, cursor(provider).max(if awaited.contains(provider) { 0 } else { oldest }))
+        });
+        self.position.cursors = cursors.filter(|&(_, cursor)| cursor != front).collect();
+        self.position.front = front;
+        (lead > front).then_some(lead)
+    }
+
+    pub fn matches(&self, block: BlockId, filter: FilterHash) -> Option<&[Tag]> {
+        self.matched.get(&(block, filter)).map(Vec::as_slice)
+    }
+
+    pub fn remember_matches(&mut self, block: BlockId, filter: FilterHash, tags: Vec<Tag>) {
+        if self.matched.len() >= MAX_MATCHED_FILTERS {
+            self.matched.pop_first();
+        }
+        self.matched.insert((block, filter), tags);
+    }
+
+    /// New keys and coins may match filters that have been read.
+    pub fn forget_matches_above(&mut self, height: u32) {
+        self.matched.retain(|(block, _), _| block.height <= height);
+    }
+}
