@@ -47,12 +47,18 @@ pub(crate) const SOURCE_SILENCE: Duration = secs(8);
 pub const ASK_DIRECTLY: Duration = secs(15);
 /// A provider not heard for this long counts for nothing.
 pub const SILENCE: Duration = secs(45);
-/// How long a start or a wake waits for providers that have not answered the nonce.
-pub const NONCE_DEADLINE: Duration = ms(1_500);
+/// How long a round waits for the rest, once most of the roster agree.
+pub const QUORUM_WAIT: Duration = ms(1_500);
+/// How long a round leaves it to relays to bring the answers, before it asks the providers.
+pub(crate) const RELAY_WAIT: Duration = secs(3);
+/// A provider that has not answered a round in this time has no vote until it is heard again.
+pub const ROUND_DEADLINE: Duration = secs(10);
 /// How far a statement may run ahead of its provider's anchored clock.
 pub(crate) const CLOCK_SLACK: Duration = secs(5);
 /// With no new block for this many intervals, the providers may all be frozen.
 pub const QUIET_INTERVALS: u32 = 13;
+/// How far the time in a new header may be from the true time.
+pub const MINER_CLOCK_SLACK: Duration = secs(60);
 /// After a sleep this long, every connection is taken for dead.
 pub(crate) const LONG_SLEEP: Duration = secs(60);
 /// A new expiry alone is published only once it is this much later.
@@ -62,18 +68,16 @@ pub(crate) const EXPIRY_STEP: Duration = secs(5);
 
 /// Blocks that the shown state may trail the best chain by, and that one dissent can hold back.
 pub const MAX_LAG: u32 = 2;
-/// With a lead of this many blocks, work settles every dispute.
+/// A minority that dissents from a branch with this lead is no longer current.
 pub const DECISIVE_LEAD: u32 = 6;
+/// Work overrules a majority's dissent after this many blocks in conflict...
+pub const DEAD_BRANCH_BLOCKS: u32 = 100;
+/// ...if the disputed branch gained over this many times the work that the dissenters' did.
+pub(crate) const DEAD_BRANCH_RATIO: u32 = 20;
 /// How long a provider may be more than `MAX_LAG` from the best chain without dissenting.
 pub const FAR_GRACE: Duration = secs(15);
 /// How long a provider takes to hear of a branch, try it on its full node and dissent.
 pub(crate) const DISSENT_TAKES: Duration = secs(4);
-/// A provider that works is heard within this time, directly if need be.
-pub(crate) const FRESH_FOR: Duration = secs(20);
-/// A provider that others have been heard this long after is absent: it was asked directly, and
-/// that visit has timed out.
-pub(crate) const OUTLASTED_AFTER: Duration =
-    ASK_DIRECTLY.saturating_add(ASK_JITTER).saturating_add(GREETING_TIMEOUT);
 /// A provider that signs a block this long after the first is late once.
 pub(crate) const LATE_AFTER: Duration = secs(3);
 /// A provider whose replay takes this long signs its full node's tip without a ledger hash.
@@ -82,11 +86,13 @@ pub(crate) const REPLAY_TAKES: Duration = secs(2);
 pub(crate) const HABITUALLY_LATE: u8 = 3;
 /// How long a signed block may go without a header before its signer counts for nothing.
 pub(crate) const UNPROVEN_AFTER: Duration = secs(5);
-/// Blocks after which an overruled dissenter has its say again.
+/// Blocks after which an overruled dissenter has its say again. For a provider that was
+/// overruled with a majority, it doubles each time.
 pub const CLEAN_RECORD_BLOCKS: u32 = 1_000;
 /// How long a first blame lasts. Each further one doubles it.
 pub const FIRST_BLAME: Duration = secs(60);
-pub const LONGEST_BLAME: Duration = secs(3_600);
+/// A provider that has been right for this long always counts again.
+pub const LONGEST_BLAME: Duration = secs(600);
 /// With no current provider left, blame lapses this soon, because one may have been repaired.
 pub const PAROLE: Duration = secs(15);
 /// A node that has waited this long for a block asks blamed providers for it too.

@@ -7,9 +7,7 @@ use std::time::Duration;
 
 use kestrel_chain::Chain;
 
-use crate::check::audit::Audit;
-use crate::check::roll_call::RollCall;
-use crate::check::roster::Roster;
+use crate::check::CrossCheck;
 use crate::limits::{LONG_SLEEP, MAX_PROVIDERS, MESSAGE_BURST, MESSAGE_INTERVAL};
 use crate::net::announce::Announcer;
 use crate::net::balance::Balancer;
@@ -27,12 +25,11 @@ use crate::net::upload::Uploads;
 use crate::outbox::Outbox;
 use crate::signer::Signer;
 use crate::sync::replay::Replay;
-use crate::sync::review::Showing;
 use crate::sync::tree::Tree;
 use crate::timing::Alarm;
 use crate::{
     Command, Config, Done, Event, Input, Message, Now, Output, PeerId, ProviderReport, Resume,
-    Role, Rules, Stats, Verifier,
+    Role, Rules, Stats, Status, Verifier,
 };
 
 /// One alarm for each part. An input rings those that it concerns, so that a batch of inputs runs
@@ -82,12 +79,10 @@ pub struct Machine {
     /// The best undisputed header, which the ledger moves towards.
     pub(crate) target: Chain,
     pub(crate) replay: Replay,
-    pub(crate) roster: Roster,
-    pub(crate) roll_call: RollCall,
-    pub(crate) audit: Audit,
-    pub(crate) showing: Showing,
+    pub(crate) check: CrossCheck,
+    /// The last status that was put out.
+    pub(crate) published: Option<Status>,
     pub(crate) signer: Option<Box<Signer>>,
-    pub(crate) met_newer_version: bool,
 
     pub(crate) peers: BTreeMap<PeerId, Box<Peer>>,
     /// `None` on a leaf.
@@ -123,16 +118,13 @@ impl Machine {
             stats: Stats::default(),
             tree: Tree::new(anchor, tip.clone()),
             target: tip.clone(),
-            roster: Roster::new(&out, rules.roster.len(), blame),
-            roll_call: RollCall::default(),
-            audit: Audit::new(tip.id(), ledger),
-            showing: Showing::new(tip.clone(), now.elapsed),
+            check: CrossCheck::new(now, &rules, blame, tip.clone(), ledger),
+            published: None,
             replay: Replay::new(tip, held_from),
             signer: match role {
                 Role::Provider { id, key } => Some(Box::new(Signer::new(id, key, &out))),
                 Role::Leaf | Role::Listener { .. } => None,
             },
-            met_newer_version: false,
             peers: BTreeMap::new(),
             host,
             listener,
@@ -173,6 +165,7 @@ impl Machine {
     pub fn poll(&mut self) -> Option<Output> {
         let now = self.out.now;
         while self.out.queue.is_empty() {
+            self.alarms.review.set(self.check.deadline());
             let due = PARTS.iter().find(|(alarm, _)| alarm(&mut self.alarms).take(now));
             let Some((_, run)) = due else {
                 self.out.lateness.expect(self.deadline());
@@ -191,7 +184,7 @@ impl Machine {
     }
 
     pub fn providers(&self) -> Vec<ProviderReport> {
-        self.roster.report(self.out.now, &self.target)
+        self.check.roster.report(self.out.now, &self.target)
     }
 
     pub fn stats(&self) -> Stats {
@@ -305,10 +298,8 @@ impl Machine {
     fn on_wake(&mut self, slept: Duration) {
         self.signer.iter_mut().for_each(|signer| signer.on_wake());
         self.drop_silent_source();
-        self.roster.on_wake();
-        self.roll_call = RollCall::default();
-        self.showing.on_wake(self.out.now);
         self.reconnect(slept >= LONG_SLEEP);
+        self.check.on_wake(self.out.now);
         if slept >= LONG_SLEEP {
             self.doubt_reach();
         }

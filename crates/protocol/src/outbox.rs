@@ -34,6 +34,10 @@ impl Outbox {
         }
     }
 
+    pub fn time(&self) -> Now {
+        Now { elapsed: self.now, unix: self.unix }
+    }
+
     /// Sends at once. Small messages skip the upload queue, but still count against the cap.
     pub fn send(&mut self, peer: PeerId, message: Message) {
         let bytes = message.wire_len();

@@ -12,8 +12,8 @@ use kestrel_chain::{BlockId, Chain};
 use kestrel_ledger::LedgerHash;
 
 use crate::limits::{
-    DISSENT_AFTER, DOUBT_AFTER, DOUBTED_BLOCKS, HEARTBEAT, MAX_DISSENTS, MAX_LAG, REPLAY_TAKES,
-    SOURCE_SILENCE,
+    ASK_DIRECTLY, DISSENT_AFTER, DOUBT_AFTER, DOUBTED_BLOCKS, HEARTBEAT, MAX_DISSENTS, MAX_LAG,
+    REPLAY_TAKES, SOURCE_SILENCE,
 };
 use crate::outbox::Outbox;
 use crate::sync::replay::Rewind;
@@ -141,22 +141,23 @@ impl Machine {
             self.replay.rewind(&mut self.out, why, target);
         }
         let arrived = tip.id() == announced && !self.replay.is_rewinding();
-        let near = distance(&self.showing.block, target) <= MAX_LAG
-            && announced.height <= self.showing.block.height() + MAX_LAG;
+        let near = distance(self.check.shown(), target) <= MAX_LAG
+            && announced.height <= self.check.shown().height() + MAX_LAG;
         let has_header = target.id() == announced;
         if arrived {
-            self.showing.block = tip;
+            self.check.show_own_tip(tip);
         }
         if has_header {
             self.review_doubts();
         }
+        let heartbeat = self.heartbeat();
         let Some(signer) = &mut self.signer else { return Reason::NoFullNode };
         let (now, alarm) = (self.out.now, &mut self.alarms.review);
         signer.ready = arrived || signer.ready && near;
         signer.admit_at = (!arrived).then(|| signer.admit_at.unwrap_or(now + REPLAY_TAKES));
         let is_slow = signer.admit_at.is_some_and(|at| alarm.reached(now, at));
         if arrived {
-            signer.word = Some((announced, Some(self.audit.tip().1)));
+            signer.word = Some((announced, Some(self.check.ledger_hash())));
         } else if !has_header {
             signer.word.take_if(|_| !signer.ready);
         } else if is_slow || !signer.ready || !signer.dissents.is_empty() {
@@ -168,7 +169,7 @@ impl Machine {
             Some((last, at)) => {
                 (arrived || is_slow) && Some((last.claim.block, last.claim.ledger)) != signer.word
                     || last.claim.dissents != signer.dissents
-                    || alarm.reached(now, *at + HEARTBEAT)
+                    || alarm.reached(now, *at + heartbeat)
             }
             None => arrived || is_slow,
         };
@@ -176,7 +177,7 @@ impl Machine {
         if due && let Some(statement) = self.sign(None) {
             let statement = Arc::new(statement);
             self.signer.iter_mut().for_each(|signer| signer.last = Some((statement.clone(), now)));
-            self.alarms.review.set(now + HEARTBEAT);
+            self.alarms.review.set(now + heartbeat);
             self.on_own_statement(statement);
         }
         match ready {
@@ -185,6 +186,18 @@ impl Machine {
             false if self.replay.is_faulty() => Reason::LocalFault,
             false => Reason::CatchingUp,
         }
+    }
+
+    /// How long it may go without signing. While most of the roster is not with it, nodes hold
+    /// rounds, and each needs a new statement to show that the node is not the one cut off.
+    fn heartbeat(&self) -> Duration {
+        let (now, roster) = (self.out.now, &self.check.roster);
+        let with_it = roster.iter().filter(|(provider, watch)| {
+            self.signer.as_ref().is_some_and(|signer| signer.id == *provider)
+                || watch.has_signed(self.target.id())
+                    && watch.heard.is_some_and(|heard| now < heard + ASK_DIRECTLY)
+        });
+        if roster.is_majority(with_it.count()) { HEARTBEAT } else { HEARTBEAT / 2 }
     }
 
     /// The answer to a node's nonce: its word, as of now.
@@ -236,7 +249,7 @@ impl Machine {
                 reported = true;
                 let on_branch = |tip: &Chain| tip.contains(first);
                 let signers =
-                    self.roster.iter().filter(|(_, watch)| watch.tip.iter().any(on_branch));
+                    self.check.roster.iter().filter(|(_, watch)| watch.tip.iter().any(on_branch));
                 let blocks = blocks_after(branch, fork, DOUBTED_BLOCKS);
                 self.out.event(Event::Doubt {
                     blocks: blocks.into_iter().cloned().collect(),

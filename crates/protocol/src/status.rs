@@ -33,7 +33,7 @@ pub enum Reason {
     NoCurrentProvider,
     #[error("waiting for the providers to confirm the newest blocks")]
     AwaitingProviders,
-    #[error("no block has come for 13 block intervals")]
+    #[error("the newest block is over 13 block intervals old, or this computer's clock is wrong")]
     ChainQuiet,
     #[error("the providers speak a newer protocol: upgrade Kestrel")]
     Upgrade,
@@ -84,7 +84,7 @@ impl Status {
 pub enum Standing {
     #[error("up to date")]
     Current,
-    #[error("not heard in the last 45 s")]
+    #[error("not heard lately")]
     Silent,
     #[error("more than 2 blocks from the best chain")]
     Behind,
@@ -100,7 +100,7 @@ pub enum Standing {
 pub struct Blame {
     pub provider: ProviderId,
     pub evidence: Evidence,
-    /// How often it has been blamed. Each time doubles how long the blame lasts.
+    /// How often it has been blamed. Each time doubles how long the blame lasts, up to 10 minutes.
     pub count: u32,
     /// When the blame lapses, in Unix seconds by this node's clock.
     pub until_unix: u64,

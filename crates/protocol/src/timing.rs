@@ -10,6 +10,10 @@ use crate::outbox::Outbox;
 pub(crate) struct Alarm(Duration);
 
 impl Alarm {
+    pub fn silent() -> Self {
+        Self(Duration::MAX)
+    }
+
     pub fn ring(&mut self) {
         self.0 = Duration::ZERO;
     }

@@ -6,26 +6,34 @@ use kestrel_chain::{BlockId, Chain};
 
 use super::roster::Roster;
 use crate::ProviderId;
-use crate::limits::{CLEAN_RECORD_BLOCKS, DECISIVE_LEAD, MAX_LAG};
+use crate::limits::{ASK_DIRECTLY, DECISIVE_LEAD, MAX_LAG};
 use crate::sync::tree::{Tree, distance, lead};
 
 pub(crate) struct Choice {
     /// The best undisputed header.
     pub target: Chain,
     /// Blocks that a dissent keeps the node off.
-    pub disputed: Vec<BlockId>,
+    disputed: Vec<BlockId>,
     /// Signed tips that would be the best chain if those dissents were false.
     contested: Vec<Chain>,
     /// Providers with a dissent that work has not settled. They stay current, however far back.
     pub dissenting: Vec<ProviderId>,
     /// Most of the roster dissents from a branch that leads by too much to ignore.
     pub conflict: bool,
+    /// Work would overrule a dissent from this branch, but providers that are not heard could yet
+    /// make the dissenters a majority.
+    pub to_poll: Option<Chain>,
 }
 
 impl Choice {
     pub fn undisputed(target: Chain) -> Self {
         let (disputed, contested, dissenting) = Default::default();
-        Self { target, disputed, contested, dissenting, conflict: false }
+        Self { target, disputed, contested, dissenting, conflict: false, to_poll: None }
+    }
+
+    /// Whether a dissent keeps the node off `chain`.
+    pub fn disputes(&self, chain: &Chain) -> bool {
+        self.disputed.iter().any(|block| chain.contains(*block))
     }
 
     /// How far `chain` is from the best chain, whichever side of a dispute is right.
@@ -38,48 +46,92 @@ impl Choice {
 struct Dissent {
     provider: ProviderId,
     block: BlockId,
-    /// Blocks by which the branch leads the dissenter's own.
+    /// The best chain that the dissenter accepts.
+    rival: Chain,
+    /// Blocks by which the branch leads that chain.
     lead: u32,
 }
 
-/// The dissents from this branch, of providers that have a say on it.
+/// The dissents from this branch, of providers whose word counts at all.
 fn dissents_from(branch: &Chain, roster: &Roster, now: Duration) -> Vec<Dissent> {
-    let credible = roster.iter().filter(|(_, watch)| watch.is_heard(now) && watch.blamed.is_none());
+    let credible = roster.iter().filter(|(_, it)| it.is_credible(now) && !it.record.is_barred());
     let dissents = credible.filter_map(|(provider, watch)| {
-        let has_say = |block: &BlockId| watch.overruled.is_none_or(|overruled| overruled == *block);
-        let block =
-            watch.dissents().filter(has_say).filter(|block| branch.contains(*block)).min()?;
+        let blocks = watch.dissents().filter(|block| branch.contains(*block));
+        let block = blocks.min_by_key(|block| (!watch.record.has_say_on(*block), *block))?;
         // A dissenter that is merely behind does not add to the lead of the block that it disputes.
         let parent = branch.ancestor(block.height)?.parent()?;
-        let rival = watch.tip.iter().chain([parent]).max_by_key(|chain| chain.work())?;
-        Some(Dissent { provider, block, lead: lead(branch, rival, DECISIVE_LEAD) })
+        let rival = watch.tip.iter().chain([parent]).max_by_key(|chain| chain.work())?.clone();
+        Some(Dissent { provider, block, lead: lead(branch, &rival, DECISIVE_LEAD), rival })
     });
     dissents.collect()
 }
 
-/// Also takes the say from dissenters that work has overruled, and gives it back when due.
-pub(crate) fn choose(tree: &Tree, roster: &mut Roster, applied: &Chain, now: Duration) -> Choice {
+/// Counts the blocks that a majority's dissent holds back, which may cost the dissenters their say.
+fn count_conflict(branch: &Chain, roster: &mut Roster, now: Duration) {
+    let mut dissents = dissents_from(branch, roster, now);
+    if !roster.is_majority(dissents.len()) {
+        return;
+    }
+    dissents.retain(|dissent| dissent.lead > MAX_LAG);
+    let rivals = dissents.iter().map(|dissent| &dissent.rival);
+    let Some(rival) = rivals.max_by_key(|rival| rival.work()) else { return };
+    for dissent in &dissents {
+        roster[dissent.provider].record.count_conflict(dissent.block, branch, rival);
+    }
+}
+
+/// Whether the providers that are not heard would make these dissenters a majority.
+fn could_be_most(dissents: &[Dissent], roster: &Roster, now: Duration) -> bool {
+    let possible = roster.iter().filter(|(provider, watch)| {
+        let is_unheard = watch.is_absent() || watch.heard.is_none_or(|at| now >= at + ASK_DIRECTLY);
+        dissents.iter().any(|dissent| dissent.provider == *provider)
+            || is_unheard && watch.blamed.is_none() && !watch.record.is_barred()
+    });
+    roster.is_majority(possible.count())
+}
+
+/// Also takes the say from dissenters that work has overruled, and gives it back when due. Every
+/// provider has been asked about the blocks of `polled`.
+pub(crate) fn choose(
+    tree: &Tree,
+    roster: &mut Roster,
+    applied: &Chain,
+    now: Duration,
+    polled: Option<&Chain>,
+) -> Choice {
+    count_conflict(tree.heaviest(), roster, now);
     let mut choice = Choice::undisputed(applied.clone());
     let mut candidates: Vec<&Chain> = Vec::new();
     let mut conflict_work = None;
     let mut dissenting = Vec::new();
     for branch in tree.tips() {
         let dissents = dissents_from(branch, roster, now);
-        let unsettled = dissents.iter().filter(|dissent| dissent.lead < DECISIVE_LEAD).count();
-        let most_dissent = 2 * unsettled > roster.len();
+        let most_dissent = roster.is_majority(dissents.len());
+        let most_may_dissent = !dissents.is_empty() && could_be_most(&dissents, roster, now);
         let mut end = branch.height();
-        for Dissent { provider, block, lead } in dissents {
-            if lead < DECISIVE_LEAD {
+        for Dissent { provider, block, lead, .. } in dissents {
+            let record = &mut roster[provider].record;
+            let is_conflict = most_dissent && lead > MAX_LAG;
+            if !is_conflict && !record.has_say_on(block) {
+                continue;
+            }
+            let awaits_poll = most_may_dissent
+                && !record.was_overruled_on(block)
+                && polled.is_none_or(|polled| !polled.contains(block));
+            let holds = is_conflict || lead <= MAX_LAG || awaits_poll;
+            if holds || lead < DECISIVE_LEAD {
                 dissenting.push((provider, block));
             }
-            if lead <= MAX_LAG || most_dissent && lead < DECISIVE_LEAD {
-                choice.disputed.push(block);
-                end = end.min(block.height - 1);
-                if lead > MAX_LAG {
-                    conflict_work = conflict_work.max(Some(branch.work()));
-                }
-            } else {
-                roster[provider].overruled = Some(block);
+            if !holds {
+                record.overrule(block);
+                continue;
+            }
+            choice.disputed.push(block);
+            end = end.min(block.height - 1);
+            if is_conflict {
+                conflict_work = conflict_work.max(Some(branch.work()));
+            } else if lead > MAX_LAG {
+                choice.to_poll.get_or_insert_with(|| branch.clone());
             }
         }
         candidates.extend(branch.ancestor(end));
@@ -98,9 +150,7 @@ pub(crate) fn choose(tree: &Tree, roster: &mut Roster, applied: &Chain, now: Dur
     choice.conflict = conflict_work > Some(choice.target.work());
 
     let target = &choice.target;
-    let is_contested = |tip: &&Chain| {
-        tip.work() >= target.work() && choice.disputed.iter().any(|block| tip.contains(*block))
-    };
+    let is_contested = |tip: &&Chain| tip.work() >= target.work() && choice.disputes(tip);
     choice.contested = roster.credible_tips(now).filter(is_contested).cloned().collect();
     // A dissent from a block above the target is no excuse for lacking the target itself.
     let is_excused = |&(provider, block): &(ProviderId, BlockId)| {
@@ -109,10 +159,7 @@ pub(crate) fn choose(tree: &Tree, roster: &mut Roster, applied: &Chain, now: Dur
     };
     choice.dissenting = dissenting.into_iter().filter(is_excused).map(|(id, _)| id).collect();
     for provider in roster.ids() {
-        roster[provider].overruled.take_if(|block| {
-            let branch_won = target.ancestor(block.height).is_some_and(|b| b.hash() != block.hash);
-            branch_won || target.height() >= block.height.saturating_add(CLEAN_RECORD_BLOCKS)
-        });
+        roster[provider].record.restore(target, tree.heaviest());
     }
     choice
 }

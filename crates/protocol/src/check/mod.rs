@@ -1,8 +1,318 @@
 //! Cross-checks the providers. Their word can make a node wait, and nothing more.
+//!
+//! [`CrossCheck`] takes statements and the results of the replay. After any change,
+//! [`CrossCheck::review`] works out the target, the shown block and the state afresh, so that no
+//! missed transition can leave a node synced. It sends nothing: it leaves [`CheckEvent`]s for the
+//! machine to act on.
 
-pub(crate) mod audit;
-pub(crate) mod choice;
-pub(crate) mod growth;
-pub(crate) mod roll_call;
-pub(crate) mod roster;
+mod age;
+mod audit;
+mod choice;
+mod dissent;
+mod growth;
+mod mismatch;
+mod roster;
+mod round;
+mod rounds;
+mod showing;
 pub(crate) mod watch;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_chain::{BlockId, Chain};
+use kestrel_ledger::LedgerHash;
+
+use self::audit::Audit;
+use self::choice::{Choice, choose};
+use self::mismatch::Mismatch;
+use self::roster::Roster;
+use self::rounds::Rounds;
+use self::showing::{Showing, Shown};
+use crate::limits::{QUIET_INTERVALS, SILENCE};
+use crate::sync::replay::Replay;
+use crate::sync::tree::Tree;
+use crate::timing::Alarm;
+use crate::{Blame, Evidence, Now, ProviderId, Reason, Rules, Statement};
+
+/// What a review reads of the node's other parts.
+pub(crate) struct View<'a> {
+    pub now: Now,
+    pub tree: &'a Tree,
+    pub replay: &'a Replay,
+    /// The target that the last review chose.
+    pub target: &'a Chain,
+}
+
+/// What a lite node's review decides.
+pub(crate) struct Verdict {
+    /// The best undisputed header, which the ledger should move towards.
+    pub target: Chain,
+    pub reason: Reason,
+    /// Until when [`Reason::Current`] holds without further news.
+    pub valid_until: Duration,
+}
+
+pub(crate) enum CheckEvent {
+    /// The header of the block in this provider's latest statement is now known.
+    Resolved(ProviderId),
+    /// This provider should be sent a new nonce.
+    Ask(ProviderId),
+    Blamed(Box<Blame>),
+    BlameLapsed,
+    /// Every current provider has contradicted the replay, from this block on.
+    Mismatch(BlockId),
+    /// The ledger should be replayed again from a snapshot.
+    Revalidate,
+    /// This block can be shown only after the ledger has gone back to it.
+    NeedsView(Chain),
+    /// A node that was following the chain now shows a new block, at this height.
+    Advanced(u32),
+}
+
+pub(crate) struct CrossCheck {
+    /// Other parts only read this.
+    pub roster: Roster,
+    audit: Audit,
+    rounds: Rounds,
+    mismatch: Mismatch,
+    showing: Showing,
+    /// When the target last gained work.
+    target_grew_at: Duration,
+    met_newer_version: bool,
+    events: VecDeque<CheckEvent>,
+    alarm: Alarm,
+}
+
+impl CrossCheck {
+    /// The node is taken to be sending every provider a nonce, as it does after each wake too.
+    pub fn new(now: Now, rules: &Rules, blame: Vec<Blame>, tip: Chain, ledger: LedgerHash) -> Self {
+        let quiet = Duration::from_secs(rules.params.spacing_s.into()) * QUIET_INTERVALS;
+        let roster = Roster::new(now, rules.roster.len(), blame);
+        Self {
+            audit: Audit::new(tip.id(), ledger),
+            rounds: Rounds::starting(now.elapsed, &roster),
+            mismatch: Mismatch::default(),
+            showing: Showing::new(tip, quiet),
+            target_grew_at: now.elapsed,
+            met_newer_version: false,
+            events: VecDeque::new(),
+            alarm: Alarm::default(),
+            roster,
+        }
+    }
+
+    /// The block shown when synced; otherwise the last one verified.
+    pub fn shown(&self) -> &Chain {
+        self.showing.block()
+    }
+
+    pub fn target_grew_at(&self) -> Duration {
+        self.target_grew_at
+    }
+
+    /// The ledger hash at the ledger's tip.
+    pub fn ledger_hash(&self) -> LedgerHash {
+        self.audit.tip().1
+    }
+
+    /// Whether a round is open, so that a heartbeat may decide something.
+    pub fn awaits_statements(&self) -> bool {
+        self.rounds.is_waiting()
+    }
+
+    /// When the next review is due.
+    pub fn deadline(&self) -> Duration {
+        self.alarm.at()
+    }
+
+    pub fn poll_event(&mut self) -> Option<CheckEvent> {
+        self.events.pop_front()
+    }
+
+    /// Takes a statement that is news, and whose signature has been checked.
+    pub fn on_statement(&mut self, now: Duration, statement: Arc<Statement>) {
+        let provider = statement.claim.provider;
+        self.audit.compare(&statement);
+        self.roster.accept(now, statement);
+        if self.roster[provider].unresolved_since.is_none() {
+            self.events.push_back(CheckEvent::Resolved(provider));
+        }
+        self.alarm.ring();
+    }
+
+    /// Takes the checked answer to a nonce that was sent at `asked_at`.
+    pub fn on_answer(&mut self, now: Duration, asked_at: Duration, answer: Statement) {
+        if self.roster[answer.claim.provider].anchor(now, asked_at, answer.claim.time_ms) {
+            self.on_statement(now, Arc::new(answer));
+        }
+        self.alarm.ring();
+    }
+
+    /// A provider lists its own word beside the others'.
+    pub fn on_own_statement(&mut self, now: Duration, statement: Arc<Statement>) {
+        self.roster.accept(now, statement);
+    }
+
+    /// A connection to this provider ended before it had answered its nonce.
+    pub fn on_visit_failed(&mut self, provider: ProviderId) {
+        self.rounds.on_visit_failed(provider);
+        self.alarm.ring();
+    }
+
+    pub fn on_newer_version(&mut self) {
+        self.met_newer_version = true;
+        self.alarm.ring();
+    }
+
+    /// A provider sent something that is provably wrong.
+    pub fn on_lie(&mut self, now: Now, provider: ProviderId, evidence: Evidence) {
+        self.events.extend(self.roster.blame(now, provider, evidence).map(CheckEvent::Blamed));
+        self.alarm.ring();
+    }
+
+    /// Returns whether a statement was waiting for this block.
+    pub fn on_applied(&mut self, block: BlockId, ledger: LedgerHash) -> bool {
+        self.audit.on_applied(block, ledger)
+    }
+
+    pub fn on_rewound(&mut self, block: BlockId, ledger: LedgerHash) {
+        self.audit.on_rewound(block, ledger);
+        for statement in self.roster.iter().filter_map(|(_, watch)| watch.latest.as_ref()) {
+            self.audit.compare(statement);
+        }
+        self.alarm.ring();
+    }
+
+    /// The store found damage, so the shown block must be replayed and agreed again.
+    pub fn on_damage(&mut self) {
+        self.showing.unconfirm();
+    }
+
+    /// The headers in memory were dropped, so every signed block must be looked up again.
+    pub fn on_headers_dropped(&mut self, now: Duration) {
+        self.roster.unresolve(now);
+        self.rounds.forget_tip();
+        self.alarm.ring();
+    }
+
+    /// Nothing said before a sleep is current after it.
+    pub fn on_wake(&mut self, now: Duration) {
+        self.roster.on_wake();
+        self.rounds = Rounds::starting(now, &self.roster);
+        self.alarm.ring();
+    }
+
+    /// A provider shows its full node's tip as soon as it has replayed it.
+    pub fn show_own_tip(&mut self, tip: Chain) {
+        self.showing.set(tip);
+    }
+
+    /// A provider's review. Its full node chooses the target, so it only audits the others.
+    pub fn review_as_provider(&mut self, view: &View, target: &Chain) {
+        self.begin_review(view);
+        let (now, choice) = (view.now.elapsed, Choice::undisputed(target.clone()));
+        self.roster.assess(now, &mut self.alarm, &choice, &view.replay.tip, view.target);
+        self.rounds.advance_without_asking(now, &mut self.alarm, &self.roster, target);
+        self.review_mismatch(view);
+    }
+
+    /// A lite node's review.
+    pub fn review(&mut self, view: &View) -> Verdict {
+        self.begin_review(view);
+        let (now, applied) = (view.now.elapsed, &view.replay.tip);
+        let mut previous = view.target.clone();
+        // The end of a round changes who has a vote, and may let work overrule a dissent.
+        let (choice, wanted) = loop {
+            let choice = choose(view.tree, &mut self.roster, applied, now, self.rounds.polled());
+            self.roster.assess(now, &mut self.alarm, &choice, applied, &previous);
+            previous = choice.target.clone();
+            let wanted = self.roster.reached_by_most(&choice.target, self.showing.block());
+            let (wanted, alarm) = (wanted.cloned(), &mut self.alarm);
+            let progress =
+                self.rounds.advance(now, alarm, &mut self.roster, &choice, wanted.as_ref());
+            self.events.extend(progress.ask.iter().map(CheckEvent::Ask));
+            if !progress.has_ended {
+                break (choice, wanted);
+            }
+        };
+        if choice.target.work() > view.target.work() {
+            self.target_grew_at = now;
+        }
+        // A block stays once it is shown, so the first to answer must not get to choose it.
+        let wanted = wanted.as_ref().filter(|_| self.rounds.knows_tip());
+        if !self.rounds.knows_tip() {
+            self.showing.fall_behind();
+        }
+        if self.review_mismatch(view) && view.replay.may_revalidate() {
+            self.events.push_back(CheckEvent::Revalidate);
+        } else if let Some(wanted) = wanted {
+            self.events.extend(self.showing.advance(
+                view,
+                &self.roster,
+                &self.audit,
+                &choice,
+                wanted,
+            ));
+        }
+        let shown = self.showing.judge(view, &mut self.alarm, &self.roster, &choice, wanted);
+        let (reason, valid_until) = self.state(view, &choice, shown);
+        Verdict { target: choice.target, reason, valid_until }
+    }
+
+    /// Takes in new headers, and settles blame.
+    fn begin_review(&mut self, view: &View) {
+        self.alarm = Alarm::silent();
+        self.events.extend(self.roster.resolve(view.tree).into_iter().map(CheckEvent::Resolved));
+        for (provider, blamed_at) in self.roster.lapse(view.now.elapsed) {
+            // A provider that has signed the same lie since is blamed again at once.
+            let watch = &self.roster[provider];
+            let signed_since = watch.latest.iter().filter(|_| watch.news_at > blamed_at);
+            signed_since.for_each(|latest| self.audit.compare(latest));
+            self.events.push_back(CheckEvent::BlameLapsed);
+        }
+        for (provider, evidence) in std::mem::take(&mut self.audit.lies) {
+            let blame = self.roster.blame(view.now, provider, evidence);
+            self.events.extend(blame.map(CheckEvent::Blamed));
+        }
+    }
+
+    /// Returns whether every provider that counts has contradicted the replay.
+    fn review_mismatch(&mut self, view: &View) -> bool {
+        let (now, alarm, applied) = (view.now.elapsed, &mut self.alarm, &view.replay.tip);
+        let refuted = self.mismatch.review(now, alarm, &self.roster, &self.audit, applied);
+        let Some(block) = refuted.filter(|_| self.rounds.knows_tip()) else { return false };
+        if self.mismatch.enter(block) {
+            self.events.push_back(CheckEvent::Mismatch(block));
+        }
+        true
+    }
+
+    /// The first reason that applies, and until when `Current` holds without further news.
+    fn state(&mut self, view: &View, choice: &Choice, shown: Shown) -> (Reason, Duration) {
+        let (now, replay) = (view.now.elapsed, view.replay);
+        let waiting = match replay.tip == choice.target {
+            _ if replay.is_faulty() => Reason::LocalFault,
+            true => Reason::AwaitingProviders,
+            false => Reason::CatchingUp,
+        };
+        let is_deserted =
+            !self.roster.is_any_heard(now) && !self.rounds.has_just_asked(now, &mut self.alarm);
+        let reason = match (self.roster.last_heard(), shown) {
+            _ if self.mismatch.holds() => Reason::LedgerMismatch,
+            _ if choice.conflict => Reason::DisputedBranch,
+            _ if is_deserted && self.met_newer_version => Reason::Upgrade,
+            _ if is_deserted => Reason::NoProvider,
+            _ if !self.rounds.knows_tip() && waiting != Reason::CatchingUp => Reason::Starting,
+            _ if !self.rounds.knows_tip() => waiting,
+            (None, _) if !self.roster.awaits_headers(now) => Reason::NoCurrentProvider,
+            (None, _) | (_, Shown::Trailing) => waiting,
+            (_, Shown::Old) => Reason::ChainQuiet,
+            (Some(heard), Shown::Recent { until }) => {
+                return (Reason::Current, until.min(heard + SILENCE));
+            }
+        };
+        (reason, now)
+    }
+}

@@ -1,6 +1,7 @@
 //! The providers together: who is current, who is blamed, and which block most have reached.
 
 use std::ops::{Index, IndexMut};
+use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
@@ -9,14 +10,13 @@ use super::choice::Choice;
 use super::growth::Growth;
 use super::watch::Watch;
 use crate::limits::{FIRST_BLAME, LONGEST_BLAME, PAROLE, SILENCE, UNPROVEN_AFTER};
-use crate::outbox::Outbox;
 use crate::sync::tree::Tree;
 use crate::timing::Alarm;
-use crate::{Blame, Event, Evidence, ProviderId, ProviderReport, Standing};
+use crate::{Blame, Evidence, Now, ProviderId, ProviderReport, Standing, Statement};
 
 pub(crate) struct Roster {
     watches: Vec<Watch>,
-    pub growth: Growth,
+    growth: Growth,
     /// When a long run of headers last moved on. Until it ends, an unknown block is no one's fault.
     headers_came_at: Duration,
 }
@@ -35,12 +35,13 @@ impl IndexMut<ProviderId> for Roster {
 }
 
 impl Roster {
-    pub fn new(out: &Outbox, size: usize, kept: Vec<Blame>) -> Self {
+    pub(super) fn new(now: Now, size: usize, kept: Vec<Blame>) -> Self {
         let mut watches: Vec<Watch> = (0..size).map(|_| Watch::new()).collect();
-        for blame in kept {
+        for mut blame in kept {
             let Some(watch) = watches.get_mut(usize::from(blame.provider)) else { continue };
-            let left = Duration::from_secs(blame.until_unix).saturating_sub(out.unix);
-            watch.blamed = (!left.is_zero()).then(|| (out.now, out.now + left.min(LONGEST_BLAME)));
+            blame.until_unix = blame.until_unix.min((now.unix + LONGEST_BLAME).as_secs());
+            let left = Duration::from_secs(blame.until_unix).saturating_sub(now.unix);
+            watch.blamed = (!left.is_zero()).then(|| (now.elapsed, now.elapsed + left));
             watch.blame = Some(Box::new(blame));
         }
         Self { watches, growth: Growth::default(), headers_came_at: Duration::ZERO }
@@ -48,6 +49,15 @@ impl Roster {
 
     pub fn len(&self) -> usize {
         self.watches.len()
+    }
+
+    /// Whether so many providers are most of the roster.
+    pub fn is_majority(&self, count: usize) -> bool {
+        2 * count > self.watches.len()
+    }
+
+    pub fn is_any_heard(&self, now: Duration) -> bool {
+        self.watches.iter().any(|watch| watch.is_heard(now))
     }
 
     pub fn ids(&self) -> std::ops::Range<ProviderId> {
@@ -64,7 +74,7 @@ impl Roster {
 
     /// The tips of the providers whose word counts at all.
     pub fn credible_tips(&self, now: Duration) -> impl Iterator<Item = &Chain> {
-        let credible = self.watches.iter().filter(move |w| w.is_heard(now) && w.blamed.is_none());
+        let credible = self.watches.iter().filter(move |watch| watch.is_credible(now));
         credible.filter_map(|watch| watch.tip.as_ref())
     }
 
@@ -80,37 +90,30 @@ impl Roster {
         self.current().filter_map(|watch| watch.heard).max()
     }
 
-    /// The current providers, less those that the others have outlasted.
-    fn voters(&self) -> impl Iterator<Item = &Watch> + Clone {
-        let last_heard = self.last_heard();
-        self.current().filter(move |watch| !watch.is_outlasted(last_heard))
-    }
-
-    /// The providers that have lost their say only because nothing came from them.
-    pub fn absent(&self) -> Vec<ProviderId> {
-        let last_heard = self.last_heard();
-        let is_absent = |watch: &Watch| match watch.standing {
-            Standing::Silent => true,
-            Standing::Current | Standing::Late => watch.is_outlasted(last_heard),
-            Standing::Unproven => self.may_be_cut_off_from(watch),
-            Standing::Behind | Standing::Blamed => false,
+    /// The current providers, and those that may be current for all that the node knows. Silence
+    /// costs a provider its vote only by a round, because it may come of the node being cut off.
+    pub(super) fn voters(&self) -> impl Iterator<Item = &Watch> {
+        let may_be_current = |watch: &&Watch| match watch.standing {
+            Standing::Silent => !watch.is_absent(),
+            Standing::Unproven => !watch.is_absent() && watch.pace == Standing::Current,
+            _ => false,
         };
-        self.iter().filter(|(_, watch)| is_absent(watch)).map(|(provider, _)| provider).collect()
+        self.current().chain(self.watches.iter().filter(may_be_current))
     }
 
-    /// Whether its header is missing, and no other provider has been heard since that was due.
-    fn may_be_cut_off_from(&self, watch: &Watch) -> bool {
-        watch.standing == Standing::Unproven
-            && watch.unresolved_since.map(|since| since + UNPROVEN_AFTER) > self.last_heard()
+    pub(super) fn accept(&mut self, now: Duration, statement: Arc<Statement>) {
+        let (provider, time_ms) = (statement.claim.provider, statement.claim.time_ms);
+        // The others' clocks keep a relay from passing old statements off as a return.
+        let seems_back = self[provider].is_absent()
+            && self[provider].clock(now).is_none()
+            && Duration::from_millis(time_ms).abs_diff(self.median_clock(now)) < SILENCE;
+        if seems_back {
+            self[provider].await_again();
+        }
+        self[provider].accept(now, statement);
     }
 
-    /// False while an absence may be this node's own, and nobody has been heard since `asked_at`.
-    pub fn rules_out_own_outage(&self, asked_at: Duration) -> bool {
-        !self.watches.iter().any(|watch| self.may_be_cut_off_from(watch))
-            || self.last_heard() >= Some(asked_at)
-    }
-
-    pub fn on_wake(&mut self) {
+    pub(super) fn on_wake(&mut self) {
         self.watches.iter_mut().for_each(Watch::on_wake);
     }
 
@@ -131,7 +134,7 @@ impl Roster {
     }
 
     /// Looks up the headers of newly signed blocks. Returns the providers for which it found one.
-    pub fn resolve(&mut self, tree: &Tree) -> Vec<ProviderId> {
+    pub(super) fn resolve(&mut self, tree: &Tree) -> Vec<ProviderId> {
         let mut resolved = Vec::new();
         for (provider, watch) in self.ids().zip(&mut self.watches) {
             let Some(latest) = watch.latest.as_ref().filter(|_| watch.unresolved_since.is_some())
@@ -153,7 +156,7 @@ impl Roster {
     }
 
     /// The headers in memory were dropped, so every signed block must be looked up again.
-    pub fn unresolve(&mut self, now: Duration) {
+    pub(super) fn unresolve(&mut self, now: Duration) {
         for watch in self.watches.iter_mut().filter(|watch| watch.latest.is_some()) {
             (watch.tip, watch.unresolved_since) = (None, Some(now));
         }
@@ -178,18 +181,24 @@ impl Roster {
         }
     }
 
-    /// Does nothing to a provider that is blamed already.
-    pub fn blame(&mut self, out: &mut Outbox, provider: ProviderId, evidence: Evidence) {
+    /// Returns `None` for a provider that is blamed already.
+    pub(super) fn blame(
+        &mut self,
+        now: Now,
+        provider: ProviderId,
+        evidence: Evidence,
+    ) -> Option<Box<Blame>> {
         let watch = &mut self[provider];
         if watch.blamed.is_some() {
-            return;
+            return None;
         }
         let count = watch.blame.as_ref().map_or(1, |earlier| earlier.count.saturating_add(1));
         let term = (FIRST_BLAME * (1 << (count - 1).min(12))).min(LONGEST_BLAME);
-        let blame = Blame { provider, evidence, count, until_unix: (out.unix + term).as_secs() };
-        watch.blame = Some(Box::new(blame.clone()));
-        (watch.blamed, watch.standing) = (Some((out.now, out.now + term)), Standing::Blamed);
-        out.event(Event::Blamed(Box::new(blame)));
+        let until_unix = (now.unix + term).as_secs();
+        watch.blame = Some(Box::new(Blame { provider, evidence, count, until_unix }));
+        (watch.blamed, watch.standing) =
+            (Some((now.elapsed, now.elapsed + term)), Standing::Blamed);
+        watch.blame.clone()
     }
 
     fn lapses_at(&self, watch: &Watch) -> Option<Duration> {
@@ -199,62 +208,66 @@ impl Roster {
     }
 
     /// Lifts blame that has run its term. Returns whose, and when it began.
-    pub fn lapse(&mut self, now: Duration) -> Vec<(ProviderId, Duration)> {
+    pub(super) fn lapse(&mut self, now: Duration) -> Vec<(ProviderId, Duration)> {
         let due =
             self.iter().filter(|(_, watch)| self.lapses_at(watch).is_some_and(|at| at <= now));
         let due: Vec<ProviderId> = due.map(|(provider, _)| provider).collect();
         due.into_iter().filter_map(|id| Some((id, self[id].blamed.take()?.0))).collect()
     }
 
-    /// Sets every provider's standing.
-    pub fn assess(&mut self, now: Duration, alarm: &mut Alarm, choice: &Choice, applied: &Chain) {
+    /// Sets every provider's standing. `previous` is the target of the last call.
+    pub(super) fn assess(
+        &mut self,
+        now: Duration,
+        alarm: &mut Alarm,
+        choice: &Choice,
+        applied: &Chain,
+        previous: &Chain,
+    ) {
         let target = &choice.target;
+        if target != previous {
+            self.growth.on_retarget(now, previous, target);
+        }
         let reached = |chain: &Chain| target.fork_point(chain).map(Chain::height);
         let signed = self.credible_tips(now).filter_map(reached).max();
         let reference = signed.min(reached(applied)).and_then(|height| target.ancestor(height));
         for provider in self.ids() {
             let unproven_at = self.unproven_at(&self[provider]);
             let watch = &mut self.watches[usize::from(provider)];
+            watch.notice_return();
+            let is_proven = watch.unresolved_since.is_none();
             watch.standing = if watch.blamed.is_some() {
                 Standing::Blamed
-            } else if watch.heard.is_none_or(|heard| alarm.reached(now, heard + SILENCE)) {
+            } else if watch.heard.is_none_or(|heard| alarm.reached(now, heard + SILENCE))
+                || watch.is_absent() && is_proven
+            {
                 Standing::Silent
-            } else if alarm.reached(now, unproven_at) {
-                Standing::Unproven
             } else {
                 let dissenting = choice.dissenting.contains(&provider);
-                watch.pace(now, alarm, choice, &self.growth, reference, dissenting)
+                watch.pace =
+                    watch.measure_pace(now, alarm, choice, &self.growth, reference, dissenting);
+                let is_unproven =
+                    alarm.reached(now, unproven_at) || watch.is_absent() || watch.tip.is_none();
+                if is_unproven { Standing::Unproven } else { watch.pace }
             };
         }
         self.watches.iter().filter_map(|watch| self.lapses_at(watch)).for_each(|at| alarm.set(at));
     }
 
-    /// The highest block of `target` that most voters have reached, and most of those
-    /// heard lately too. Otherwise old votes could win as the others fell silent one by one.
-    pub fn reached_by_most<'a>(&self, target: &'a Chain, now: Duration) -> Option<&'a Chain> {
-        let voters = self.voters();
-        let median = |counted: &dyn Fn(&&Watch) -> bool| {
-            let forks =
-                voters.clone().filter(counted).map(|it| target.fork_point(it.tip.as_ref()?));
-            let mut forks: Vec<Option<&Chain>> = forks.collect();
-            forks.sort_unstable_by_key(|fork| std::cmp::Reverse(fork.map(Chain::height)));
-            forks.get(forks.len() / 2).copied()
-        };
-        let all = median(&|_| true)??;
-        if voters.clone().all(|watch| watch.is_fresh(now)) {
-            return Some(all);
-        }
-        let fresh = median(&|watch| watch.is_fresh(now)).unwrap_or(Some(all))?;
-        Some(std::cmp::min_by_key(all, fresh, |block| block.height()))
-    }
-
-    /// By how many the providers that have reached that block outnumber the other voters.
-    pub fn margin(&self, target: &Chain, now: Duration) -> usize {
-        let Some(block) = self.reached_by_most(target, now) else { return 0 };
-        let voters = self.voters();
-        let has_it =
-            |watch: &&Watch| watch.tip.as_ref().is_some_and(|tip| tip.contains(block.id()));
-        (2 * voters.clone().filter(has_it).count()).saturating_sub(voters.count())
+    /// The highest block of `target` that most voters have reached. A voter that is not heard votes
+    /// for nothing beyond `shown`.
+    pub(super) fn reached_by_most<'a>(
+        &self,
+        target: &'a Chain,
+        shown: &Chain,
+    ) -> Option<&'a Chain> {
+        let votes = self.voters().map(|watch| {
+            let tip = watch.tip.as_ref().filter(|_| watch.standing != Standing::Silent);
+            target.fork_point(tip.unwrap_or(shown))
+        });
+        let mut votes: Vec<Option<&Chain>> = votes.collect();
+        votes.sort_unstable_by_key(|vote| std::cmp::Reverse(vote.map(Chain::height)));
+        votes.get(votes.len() / 2).copied()?
     }
 
     pub fn report(&self, now: Duration, target: &Chain) -> Vec<ProviderReport> {
@@ -270,7 +283,7 @@ impl Roster {
                 .map(Chain::height),
             heard_ms_ago: watch.heard.map(|heard| (now - heard).as_millis() as u64),
             dissents: watch.dissents().collect(),
-            overruled: watch.overruled.is_some(),
+            overruled: watch.record.is_overruled(),
             blame: watch.blame.as_deref().cloned(),
         };
         self.iter().map(report).collect()

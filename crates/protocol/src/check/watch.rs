@@ -6,10 +6,10 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain};
 
 use super::choice::Choice;
+use super::dissent::Record;
 use super::growth::Growth;
 use crate::limits::{
-    CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, FRESH_FOR, HABITUALLY_LATE, LATE_AFTER, MAX_LAG,
-    OUTLASTED_AFTER, SILENCE,
+    CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, HABITUALLY_LATE, LATE_AFTER, MAX_LAG, SILENCE,
 };
 use crate::timing::Alarm;
 use crate::{Blame, Standing, Statement};
@@ -48,8 +48,11 @@ pub(crate) struct Watch {
     /// Since when it has lacked the block at this height, which another provider signed.
     lacking: Option<(Duration, u32)>,
     lateness: u8,
-    /// A dissent of its own that work overruled.
-    pub overruled: Option<BlockId>,
+    /// How it keeps up, going by `tip`: current, late or behind.
+    pub(super) pace: Standing,
+    /// It missed the deadline of a round, and has proved no statement signed since this time.
+    absent_since: Option<Duration>,
+    pub(super) record: Record,
     pub blame: Option<Box<Blame>>,
     /// When the blame in force began, and when it lapses.
     pub blamed: Option<(Duration, Duration)>,
@@ -70,7 +73,9 @@ impl Watch {
             far_since: None,
             lacking: None,
             lateness: 0,
-            overruled: None,
+            pace: Standing::Current,
+            absent_since: None,
+            record: Record::default(),
             blame: None,
             blamed: None,
             standing: Standing::Silent,
@@ -78,23 +83,42 @@ impl Watch {
     }
 
     /// Nothing said before a sleep is current after it.
-    pub fn on_wake(&mut self) {
+    pub(super) fn on_wake(&mut self) {
         (self.anchor, self.heard, self.far_since, self.lacking) = (None, None, None, None);
         (self.unresolved_since, self.failed_to_prove) = (None, false);
+        self.absent_since = None;
     }
 
     pub fn is_heard(&self, now: Duration) -> bool {
         self.heard.is_some_and(|heard| now < heard + SILENCE)
     }
 
-    pub fn is_fresh(&self, now: Duration) -> bool {
-        self.heard.is_some_and(|heard| now < heard + FRESH_FOR)
+    /// Whether its word counts at all.
+    pub fn is_credible(&self, now: Duration) -> bool {
+        self.is_heard(now) && self.blamed.is_none()
     }
 
-    /// Whether another provider went on signing well after this one's last word. Unlike a silence
-    /// that the node times itself, that can't come of the node being cut off.
-    pub fn is_outlasted(&self, last_heard: Option<Duration>) -> bool {
-        self.heard.is_some_and(|heard| Some(heard + OUTLASTED_AFTER) <= last_heard)
+    pub fn has_signed(&self, block: BlockId) -> bool {
+        self.tip.as_ref().is_some_and(|tip| tip.contains(block))
+    }
+
+    pub fn is_absent(&self) -> bool {
+        self.absent_since.is_some()
+    }
+
+    /// It has no vote, and no round awaits it, until it proves a statement signed from `since` on.
+    pub(super) fn miss_deadline(&mut self, since: Duration) {
+        self.absent_since = Some(since);
+    }
+
+    /// Ends its absence if it has been heard again.
+    pub(super) fn notice_return(&mut self) {
+        self.absent_since.take_if(|at| self.heard >= Some(*at) && self.unresolved_since.is_none());
+    }
+
+    /// It seems to be back, though only a nonce can prove that, so the next round awaits it.
+    pub(super) fn await_again(&mut self) {
+        self.absent_since = None;
     }
 
     /// Whether it has named its full node's tip, and has yet to give the ledger hash there.
@@ -121,7 +145,7 @@ impl Watch {
     }
 
     /// Anchors its clock on the answer to a nonce. Returns whether that answer is the latest word.
-    pub fn anchor(&mut self, now: Duration, asked_at: Duration, time_ms: u64) -> bool {
+    pub(super) fn anchor(&mut self, now: Duration, asked_at: Duration, time_ms: u64) -> bool {
         self.anchor = Some(Anchor { time_ms, asked_at });
         let held = self.latest.as_ref().map(|latest| latest.claim.time_ms);
         match held.filter(|&held| held > time_ms && !self.runs_ahead(now, held)) {
@@ -136,7 +160,7 @@ impl Watch {
         self.heard = signed_at.map(|at| at.min(now));
     }
 
-    pub fn accept(&mut self, now: Duration, statement: Arc<Statement>) {
+    pub(super) fn accept(&mut self, now: Duration, statement: Arc<Statement>) {
         self.hear(now, statement.claim.time_ms);
         self.news_at = now;
         if statement.claim.ledger.is_none() {
@@ -158,7 +182,7 @@ impl Watch {
 
     /// Whether it keeps up with the target. `reference` is the highest block on it that another
     /// provider has signed and this node has applied.
-    pub fn pace(
+    pub(super) fn measure_pace(
         &mut self,
         now: Duration,
         alarm: &mut Alarm,
@@ -167,7 +191,7 @@ impl Watch {
         reference: Option<&Chain>,
         dissenting: bool,
     ) -> Standing {
-        let Some(tip) = &self.tip else { return Standing::Unproven };
+        let Some(tip) = &self.tip else { return Standing::Current };
         let target = &choice.target;
         if dissenting {
             (self.far_since, self.lacking) = (None, None);
@@ -201,7 +225,7 @@ impl Watch {
             let since = since.max(growth.outweighed(tip).unwrap_or_default());
             // Its latest word may be of a block whose header is still on its way.
             let is_understood = self.unresolved_since.is_none()
-                || self.standing == Standing::Behind
+                || self.pace == Standing::Behind
                 || alarm.reached(now, since + SILENCE);
             if alarm.reached(now, since + FAR_GRACE)
                 && self.heard >= Some(since + DISSENT_TAKES)
@@ -215,7 +239,7 @@ impl Watch {
     }
 
     /// It signed a block before this node could hold that against anyone.
-    pub fn was_prompt(&mut self) {
+    pub(super) fn was_prompt(&mut self) {
         if self.lacking.is_none() {
             self.lateness = self.lateness.saturating_sub(1);
         }

@@ -145,7 +145,7 @@ impl Machine {
     }
 
     fn has_relays_to_spare(&self) -> bool {
-        self.directory.listings.len() > self.max_members() * self.roster.len()
+        self.directory.listings.len() > self.max_members() * self.check.roster.len()
     }
 
     pub(crate) fn tend_directory(&mut self) {

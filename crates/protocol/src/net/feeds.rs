@@ -45,7 +45,7 @@ impl Machine {
             return;
         }
         let (now, feeds, alarm) = (self.out.now, &mut self.feeds, &mut self.alarms.review);
-        let waits = self.replay.tip == self.target && self.showing.block != self.target;
+        let waits = self.replay.tip == self.target && *self.check.shown() != self.target;
         let known = feeds.unconfirmed.filter(|(block, _)| *block == self.target.id());
         let fresh = (self.target.id(), Some(now + STATEMENTS_OVERDUE));
         feeds.unconfirmed = waits.then(|| known.unwrap_or(fresh));
@@ -54,7 +54,7 @@ impl Machine {
             .as_mut()
             .and_then(|(_, due)| due.take_if(|at| alarm.reached(now, *at)));
 
-        let credible = self.roster.iter().filter(|(_, watch)| watch.blamed.is_none());
+        let credible = self.check.roster.iter().filter(|(_, watch)| watch.blamed.is_none());
         let heard = credible.filter_map(|(_, watch)| watch.heard);
         let oldest = heard.filter(|heard| *heard > feeds.missed_until).min();
         let missed = oldest.is_some_and(|heard| alarm.reached(now, heard + HEARTBEAT_OVERDUE));
@@ -69,7 +69,7 @@ impl Machine {
         self.alarms.feeds.ring();
         // The block may be one that only this leaf was shown. Providers must hear of it to dissent.
         if due.is_some() && self.host.is_none() {
-            self.tell_tip(&self.showing.block.clone());
+            self.tell_tip(&self.check.shown().clone());
         }
         self.alarms.connections.ring();
     }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::peer::Kind;
-use crate::limits::{CHANGE_BURST, CHANGE_DELAY, CHANGE_GAP, CHANGE_INTERVAL, HEARTBEAT_DELAY};
+use crate::limits::{
+    ASK_DIRECTLY, CHANGE_BURST, CHANGE_DELAY, CHANGE_GAP, CHANGE_INTERVAL, HEARTBEAT_DELAY,
+};
 use crate::timing::{Alarm, Allowance};
 use crate::{Feed, Machine, Message, Nonce, PeerId, ProviderId, Statement};
 
@@ -47,18 +49,20 @@ impl Machine {
     pub(crate) fn on_statements(&mut self, from: PeerId, statements: Vec<Arc<Statement>>) {
         for statement in statements {
             let claim = &statement.claim;
-            if !self.roster.ids().contains(&claim.provider) {
+            if !self.check.roster.ids().contains(&claim.provider) {
                 return self.refuse_statement(from);
             }
             let is_own = self.signer.as_ref().is_some_and(|signer| signer.id == claim.provider);
-            if is_own || !self.roster[claim.provider].is_news(self.out.now, claim.time_ms) {
+            if is_own || !self.check.roster[claim.provider].is_news(self.out.now, claim.time_ms) {
                 continue;
             }
             if !self.verifier.is_signed(&self.rules, &statement) {
                 return self.refuse_statement(from);
             }
             self.peers.entry(from).and_modify(|peer| peer.feed.brought_news());
-            self.accept_statement(from, statement);
+            self.want_header(from, statement.claim.block);
+            self.check.on_statement(self.out.now, statement);
+            self.act_on_check();
         }
     }
 
@@ -76,12 +80,11 @@ impl Machine {
             return self.refuse_statement(from);
         }
         self.dialler.on_nonce_answered(provider);
-        let is_latest = self.roster[provider].anchor(self.out.now, asked_at, claim.time_ms);
-        if is_latest {
-            self.accept_statement(from, Arc::new(statement));
-        } else if let Some(block) = self.roster[provider].latest.as_ref().map(|s| s.claim.block) {
-            self.want_header(from, block);
+        self.check.on_answer(self.out.now, asked_at, statement);
+        if let Some(latest) = &self.check.roster[provider].latest {
+            self.want_header(from, latest.claim.block);
         }
+        self.act_on_check();
     }
 
     fn refuse_statement(&mut self, from: PeerId) {
@@ -90,20 +93,10 @@ impl Machine {
         }
     }
 
-    fn accept_statement(&mut self, from: PeerId, statement: Arc<Statement>) {
-        let provider = statement.claim.provider;
-        self.want_header(from, statement.claim.block);
-        self.audit.compare(&statement);
-        self.roster[provider].accept(self.out.now, statement);
-        if self.roster[provider].unresolved_since.is_none() {
-            self.on_statement_resolved(provider);
-        }
-        self.alarms.review.ring();
-    }
-
     /// Only a statement whose header is known is passed on, so a peer can always ask for it.
     pub(crate) fn on_statement_resolved(&mut self, provider: ProviderId) {
-        let Some(latest) = self.roster[provider].latest.clone().filter(|_| self.host.is_some())
+        let Some(latest) =
+            self.check.roster[provider].latest.clone().filter(|_| self.host.is_some())
         else {
             return;
         };
@@ -114,14 +107,18 @@ impl Machine {
             let old = &old.claim;
             (old.block, old.ledger, &old.dissents) != (new.block, new.ledger, &new.dissents)
         });
+        let ends_silence = outgoing.statement.as_ref().is_some_and(|old| {
+            Duration::from_millis(new.time_ms.saturating_sub(old.claim.time_ms)) > ASK_DIRECTLY
+        });
         // Every node that starts gets answers to its own nonces. Were those passed on, each start
-        // would flood the swarm.
-        if is_answer && is_change != Some(true) {
+        // would flood the swarm. The first word after a silence spares the peers a visit, though.
+        if is_answer && is_change != Some(true) && !ends_silence {
             outgoing.statement.get_or_insert(latest);
             return;
         }
         outgoing.statement = Some(latest);
-        let hurry = is_change != Some(false)
+        // A relay's peers wait for the same statements as it does.
+        let hurry = (is_change != Some(false) || ends_silence || self.check.awaits_statements())
             && outgoing.changes.take(now, 1, CHANGE_BURST, CHANGE_INTERVAL);
         for (class, due) in self.gossip.due.iter_mut().enumerate() {
             if hurry {
@@ -164,7 +161,7 @@ impl Machine {
     pub(crate) fn on_own_statement(&mut self, statement: Arc<Statement>) {
         let provider = statement.claim.provider;
         self.gossip.outgoing[usize::from(provider)].statement = Some(statement.clone());
-        self.roster[provider].accept(self.out.now, statement.clone());
+        self.check.on_own_statement(self.out.now, statement.clone());
         let batch = Message::Statements(vec![statement]);
         for (&id, _) in
             self.peers.iter().filter(|(_, peer)| peer.is_member() && peer.dialled.is_none())

@@ -73,7 +73,9 @@ impl Machine {
             (Message::Hello(hello), None) => self.on_hello(id, &hello),
             (Message::Welcome(welcome), Some(_)) => self.on_welcome(id, *welcome),
             (Message::WrongVersion { speaks }, Some(Target::Provider(_))) => {
-                self.met_newer_version |= speaks > VERSION;
+                if speaks > VERSION {
+                    self.check.on_newer_version();
+                }
                 self.close(id);
             }
             _ => self.expel(id),
@@ -153,7 +155,7 @@ impl Machine {
         let members = relays + self.admitted(Kind::Leaf).count();
         match kind {
             // They take no blocks, so they need no place among the members.
-            Kind::Provider if self.admitted(kind).count() < 2 * self.roster.len() => {
+            Kind::Provider if self.admitted(kind).count() < 2 * self.check.roster.len() => {
                 Admission::Admitted
             }
             Kind::Relay if relays < max => {
@@ -227,7 +229,7 @@ impl Machine {
         } else if errand == Errand::Rescue {
             self.enlist_visited(id);
             // A provider must hear of a branch before it can dissent from it.
-            self.out.send(id, self.tip_message(&self.showing.block));
+            self.out.send(id, self.tip_message(self.check.shown()));
             self.out.send(id, Message::Subscribe(Feed::Nothing));
             // It may have no more copies to give.
             self.fetch_from(&welcome.referrals[..welcome.referrals.len().min(RESCUE_RELAYS)]);
@@ -236,12 +238,8 @@ impl Machine {
         } else if errand == Errand::Call {
             self.peers.entry(id).and_modify(|peer| peer.expires += VISIT_LINGER);
         }
-        if let (Some(provider), Some(nonce)) = (provider, nonce) {
-            self.alarms.review.ring();
-            match welcome.fresh {
-                Some(fresh) => self.on_fresh_statement(id, provider, nonce, fresh),
-                None => self.dialler.on_nonce_declined(provider),
-            }
+        if let (Some(provider), Some(nonce), Some(fresh)) = (provider, nonce, welcome.fresh) {
+            self.on_fresh_statement(id, provider, nonce, fresh);
         }
     }
 
@@ -268,7 +266,7 @@ impl Machine {
         let alone = !self.dialler.knows_relays() && relays + providers < OUTBOUND_RELAYS;
         let wanted = peer.errand != Errand::Join || admission == Admission::Needed;
         self.signer.is_some()
-            || self.roster[provider].blamed.is_none()
+            || self.check.roster[provider].blamed.is_none()
                 && (wanted || alone || providers < KEPT_PROVIDERS)
     }
 

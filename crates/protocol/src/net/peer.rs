@@ -270,13 +270,13 @@ impl Machine {
         let provider = self.peers.get(&id).and_then(|peer| peer.provider());
         self.expel(id);
         if let Some(provider) = provider {
-            self.blame(provider, evidence);
+            self.check.on_lie(self.out.time(), provider, evidence);
+            self.act_on_check();
         }
     }
 
-    pub(crate) fn blame(&mut self, provider: ProviderId, evidence: Evidence) {
-        self.roster.blame(&mut self.out, provider, evidence);
-        self.alarms.review.ring();
+    /// Ends the connection to a provider that has just been blamed.
+    pub(crate) fn leave_provider(&mut self, provider: ProviderId) {
         // Providers keep listening to each other, to know whom to ask for a doubtful block.
         let kept = self.peers.iter().find(|(_, p)| p.provider() == Some(provider) && p.supplies());
         if let Some((&id, _)) = kept.filter(|_| self.signer.is_none()) {
@@ -301,6 +301,9 @@ impl Machine {
             self.alarms.connections.ring();
             self.dialler.turned_away |=
                 peer.kind == Kind::Relay && peer.errand == Errand::Join && !peer.is_member();
+        }
+        if let Some(provider) = peer.provider().filter(|_| peer.nonce.is_some()) {
+            self.check.on_visit_failed(provider);
         }
         if peer.headers.is_busy() {
             self.alarms.headers.ring();

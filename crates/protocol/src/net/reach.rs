@@ -44,8 +44,8 @@ impl Machine {
         if self.host.is_none() {
             self.host = Some(Host::new(listener.max_members));
             self.on_role_changed();
-            for provider in self.roster.ids() {
-                if self.roster[provider].unresolved_since.is_none() {
+            for provider in self.check.roster.ids() {
+                if self.check.roster[provider].unresolved_since.is_none() {
                     self.on_statement_resolved(provider);
                 }
             }

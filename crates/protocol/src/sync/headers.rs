@@ -95,7 +95,7 @@ impl Machine {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         if goes_on.is_some() {
             peer.headers.reached = goes_on;
-            self.roster.headers_are_coming(self.out.now);
+            self.check.roster.headers_are_coming(self.out.now);
         } else {
             self.give_up_header(id, want);
         }
@@ -104,7 +104,7 @@ impl Machine {
     /// Checks headers and adds them to the tree. Returns the last one, if all were good.
     fn accept_headers(&mut self, from: PeerId, parent: Chain, headers: &[Header]) -> Option<Chain> {
         // A wrong local clock must not keep the node off the real chain.
-        let clock = self.out.unix.max(self.roster.median_clock(self.out.now));
+        let clock = self.out.unix.max(self.check.roster.median_clock(self.out.now));
         // A provider's full node has judged the time already, by a clock that may be the better one.
         let latest_time = match self.peers.get(&from).is_some_and(|peer| peer.is_source()) {
             true => u64::MAX,
@@ -126,7 +126,7 @@ impl Machine {
         if count == 0 {
             return None;
         }
-        let (roster, applied, target) = (&self.roster, &self.replay.tip, &self.target);
+        let (roster, applied, target) = (&self.check.roster, &self.replay.tip, &self.target);
         let own = self.signer.as_ref().and_then(|signer| signer.source_tip.as_ref());
         let pins = || roster.tips().chain([applied, target, &branch]).chain(own);
         // A block that several branches share pins none of them.
@@ -142,7 +142,7 @@ impl Machine {
         peer.headers.wanted.retain(|other| *other != block);
         peer.headers.reached = None;
         if let Some(provider) = peer.provider().filter(|_| self.tree.find(block).is_none()) {
-            self.roster.failed_to_prove(provider, block);
+            self.check.roster.failed_to_prove(provider, block);
             self.alarms.review.ring();
         }
         self.alarms.connections.ring();
@@ -175,7 +175,7 @@ impl Machine {
         }
         if self.target.height() >= self.replay.tip.height() + HEADERS_AHEAD {
             // The ledger must catch up first. The providers owe nothing meanwhile.
-            self.roster.headers_are_coming(now);
+            self.check.roster.headers_are_coming(now);
             return self.alarms.headers.set(now + HEDGE_AFTER);
         }
 

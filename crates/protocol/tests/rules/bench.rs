@@ -1,6 +1,7 @@
 //! One lite node among scripted providers, with no delays.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,14 +10,14 @@ use kestrel_chain::Chain;
 use kestrel_ledger::LedgerHash;
 use kestrel_protocol::*;
 
-use crate::world::{Blocks, NETWORK, START, at, key, true_ledger};
+use crate::world::{Blocks, NETWORK, START, at, key, true_ledger, welcome};
 
 const TRUE_BUNDLE: &[u8] = b"true";
 
 #[derive(Clone, Default)]
 pub struct Script {
     pub tip: String,
-    pub dissent: Option<&'static str>,
+    pub dissent: Option<String>,
     pub wrong_ledger: bool,
     /// It signs its tip without a ledger hash.
     pub replaying: bool,
@@ -27,6 +28,12 @@ pub struct Script {
     pub full: bool,
     /// It offers no blocks.
     pub rations: bool,
+    /// It answers what it is asked, but its heartbeats and changes never arrive.
+    pub is_unrelayed: bool,
+    /// It speaks only through [`Bench::tease`], and never gives the header of its tip.
+    pub teases: bool,
+    pub dial_takes: Duration,
+    pub clock_error_s: i64,
 }
 
 pub struct Bench {
@@ -37,11 +44,17 @@ pub struct Bench {
     pub now: Duration,
     /// The node's own replay gives wrong hashes until it is revalidated.
     pub corrupt: bool,
+    pub clock_error_s: i64,
+    pub heartbeat: Duration,
     blocks: Blocks,
     ledger: Chain,
     links: BTreeMap<PeerId, ProviderId>,
     inputs: VecDeque<Input>,
     signed: u64,
+    /// Dials to providers, and when each will succeed.
+    dials: Vec<(Duration, PeerId, ProviderId)>,
+    /// Where providers refer the node to, and the node's connection to that relay.
+    relay: Option<(SocketAddr, Option<PeerId>)>,
 }
 
 impl Bench {
@@ -55,12 +68,30 @@ impl Bench {
             rollbacks: Vec::new(),
             now: START,
             corrupt: false,
+            clock_error_s: 0,
+            heartbeat: limits::HEARTBEAT,
+            dials: Vec::new(),
+            relay: None,
             ledger: blocks["a0"].clone(),
             blocks,
             links: BTreeMap::new(),
             inputs: VecDeque::new(),
             signed: 0,
         }
+    }
+
+    /// The same, long after the blocks were mined.
+    pub fn starting_after(providers: u8, seconds: u64) -> Self {
+        let now = START + Duration::from_secs(seconds);
+        let bench = Self::new(providers);
+        Self { machine: bench.blocks.machine_at(Role::Leaf, providers, now), now, ..bench }
+    }
+
+    /// Starts the node with a referral to one relay, which admits it and then says nothing.
+    pub fn meet_relay(&mut self) -> PeerId {
+        self.relay = Some((([11, 0, 0, 1], 7411).into(), None));
+        self.wait(1);
+        self.relay.and_then(|(_, peer)| peer).expect("the node has dialled it")
     }
 
     /// A node that is synced at `a1`.
@@ -73,6 +104,20 @@ impl Bench {
 
     pub fn fork(&mut self, branch: &str, parent: &str, count: u32) {
         self.blocks.fork(branch, parent, count);
+    }
+
+    /// Adds one block, with the present time in its header.
+    pub fn mine(&mut self, branch: &str, parent: &str) {
+        self.blocks.fork_at(branch, parent, 1, self.now);
+    }
+
+    /// In one message, the provider signs a block that the node knows and then its own tip.
+    pub fn tease(&mut self, provider: ProviderId) {
+        let tip = std::mem::replace(&mut self.providers[usize::from(provider)].tip, "a1".into());
+        let known = Arc::new(self.sign(provider, None));
+        self.providers[usize::from(provider)].tip = tip;
+        let unknown = Arc::new(self.sign(provider, None));
+        self.relay(provider, Message::Statements(vec![known, unknown]));
     }
 
     /// The block that a client would be shown, or why none is.
@@ -107,7 +152,7 @@ impl Bench {
         for _ in 0..10 * seconds {
             self.now += Duration::from_millis(100);
             self.inputs.push_back(Input::Tick);
-            if self.now.as_millis().is_multiple_of(limits::HEARTBEAT.as_millis()) {
+            if self.now.as_millis().is_multiple_of(self.heartbeat.as_millis()) {
                 (0..self.providers.len() as u8).for_each(|provider| self.speak(provider));
             }
             self.settle();
@@ -137,7 +182,8 @@ impl Bench {
         let ledger = Some(ledger).filter(|_| !script.replaying);
         let dissents = script.dissent.iter().map(|name| self.blocks[name].id()).collect();
         self.signed = (at(self.now).unix.as_millis() as u64).max(self.signed + 1);
-        let claim = Claim { provider, block, ledger, time_ms: self.signed, dissents, nonce };
+        let time_ms = self.signed.saturating_add_signed(1_000 * script.clock_error_s);
+        let claim = Claim { provider, block, ledger, time_ms, dissents, nonce };
         claim.sign(&NETWORK, &key(provider))
     }
 
@@ -154,7 +200,7 @@ impl Bench {
 
     fn speak(&mut self, provider: ProviderId) {
         let script = &self.providers[usize::from(provider)];
-        if !script.mute {
+        if !script.mute && !script.is_unrelayed && !script.teases {
             let holds = self.holds(script);
             let statement = Arc::new(self.sign(provider, None));
             self.send(provider, Message::Statements(vec![statement]));
@@ -164,8 +210,15 @@ impl Bench {
 
     fn settle(&mut self) {
         loop {
+            for (_, peer, provider) in self.dials.extract_if(.., |(at, ..)| *at <= self.now) {
+                self.links.insert(peer, provider);
+                self.inputs.push_back(Input::Connected { peer });
+            }
+            let (now, error) =
+                (at(self.now), Duration::from_secs(self.clock_error_s.unsigned_abs()));
+            let unix = if self.clock_error_s < 0 { now.unix - error } else { now.unix + error };
             while let Some(input) = self.inputs.pop_front() {
-                self.machine.handle(at(self.now), input);
+                self.machine.handle(Now { unix, ..now }, input);
             }
             match self.machine.poll() {
                 Some(output) => self.carry_out(output),
@@ -177,13 +230,21 @@ impl Bench {
     fn carry_out(&mut self, output: Output) {
         match output {
             Output::Dial { peer, target: Target::Provider(provider) } => {
-                if !self.providers[usize::from(provider)].mute {
-                    self.links.insert(peer, provider);
-                    self.inputs.push_back(Input::Connected { peer });
+                let script = &self.providers[usize::from(provider)];
+                if !script.mute {
+                    self.dials.push((self.now + script.dial_takes, peer, provider));
                 }
             }
-            Output::Dial { target, .. } => panic!("nobody referred the node to {target:?}"),
-            Output::Close { peer } => drop(self.links.remove(&peer)),
+            Output::Dial { peer, target } => {
+                let (_, link) = self.relay.as_mut().unwrap_or_else(|| panic!("dialled {target:?}"));
+                *link = Some(peer);
+                let message = welcome(Admission::Admitted, Vec::new());
+                self.inputs.extend([Input::Connected { peer }, Input::Received { peer, message }]);
+            }
+            Output::Close { peer } => {
+                self.links.remove(&peer);
+                self.dials.retain(|(_, other, _)| *other != peer);
+            }
             Output::Send { peer, message, .. } => {
                 let replies =
                     self.links.get(&peer).copied().map(|provider| self.reply(provider, message));
@@ -211,10 +272,11 @@ impl Bench {
                     roster_number: 0,
                     admission: if script.full { Admission::Visitor } else { Admission::Needed },
                     fresh,
-                    referrals: vec![],
+                    referrals: self.relay.iter().map(|(address, _)| *address).collect(),
                 };
                 vec![Message::Welcome(Box::new(welcome)), self.holds(&script)]
             }
+            Message::GetHeaders { .. } if script.teases => vec![],
             Message::GetHeaders { want, locator } => vec![self.blocks.headers(want, &locator)],
             Message::GetBundle { block, .. } if tip.contains(block) => {
                 let bytes =

@@ -1,20 +1,22 @@
-//! The protocol's rules, one to a test, with the cross-check's in this file.
+//! The protocol's rules, one to a test, with the cross-check's votes and blame in this file.
 //! `kestrel lab faults` tests them in combination.
 
+mod age;
 mod bench;
+mod dissent;
 mod joining;
 mod provider;
 mod reach;
+mod rounds;
 mod serving;
 mod signing;
 mod swarm;
 mod world;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bench::Bench;
-use kestrel_protocol::{Input, Message, Reason, RollbackCause, Standing};
+use kestrel_protocol::{Message, Reason, RollbackCause, Standing};
 
 #[test]
 fn a_block_is_shown_once_most_providers_have_reached_it() {
@@ -102,6 +104,17 @@ fn a_repaired_provider_is_used_again() {
 }
 
 #[test]
+fn a_provider_that_lied_for_long_counts_again_after_ten_minutes_of_being_right() {
+    let mut bench = Bench::synced(2);
+    bench.change(0..1, |script| script.wrong_ledger = true);
+    bench.wait(1_000);
+    assert_eq!(bench.standing(0), Standing::Blamed);
+    bench.change(0..1, |script| script.wrong_ledger = false);
+    bench.wait(600);
+    assert_eq!(bench.standing(0), Standing::Current);
+}
+
+#[test]
 fn the_most_work_wins_and_a_fork_is_no_lie() {
     let mut bench = Bench::synced(3);
     bench.fork("b", "a1", 7);
@@ -127,7 +140,7 @@ fn an_unsigned_heavier_branch_does_not_hide_that_the_providers_have_moved_on() {
         bench.announce(0, "a7");
         assert_eq!(bench.shows(), Ok("a5"));
         bench.fork("b", fork, count);
-        bench.change(2..3, |script| script.dissent = dissent);
+        bench.change(2..3, |script| script.dissent = dissent.map(Into::into));
         bench.reach(0..if dissent.is_some() { 2 } else { 3 }, "b6");
         assert_eq!(bench.shows(), shown, "from {fork}, with a dissent from {dissent:?}");
     }
@@ -153,35 +166,6 @@ fn a_provider_on_a_deep_fork_of_equal_work_keeps_its_say() {
         bench.wait(30);
         assert_eq!((bench.shows(), bench.standing(2)), (Ok("a5"), Standing::Current));
     }
-}
-
-#[test]
-fn one_dissent_holds_a_branch_back_until_it_leads_by_three() {
-    let mut bench = Bench::synced(5);
-    bench.change(0..1, |script| script.dissent = Some("a2"));
-    for (tip, shown) in [("a2", "a1"), ("a3", "a1"), ("a4", "a4")] {
-        bench.reach(1..5, tip);
-        assert_eq!(bench.shows(), Ok(shown), "with the others at {tip}");
-    }
-    // It was overruled, so its next dissent counts for nothing.
-    bench.change(0..1, |script| (script.tip, script.dissent) = ("a4".into(), Some("a5")));
-    bench.reach(1..5, "a5");
-    assert_eq!(bench.shows(), Ok("a5"));
-}
-
-#[test]
-fn dissent_by_most_of_the_roster_is_a_conflict_until_a_lead_of_six() {
-    let mut bench = Bench::synced(5);
-    bench.change(0..3, |script| script.dissent = Some("a2"));
-    for (tip, shown) in
-        [("a3", Ok("a1")), ("a4", Err(Reason::DisputedBranch)), ("a6", Err(Reason::DisputedBranch))]
-    {
-        bench.reach(3..5, tip);
-        assert_eq!(bench.shows(), shown, "with the others at {tip}");
-    }
-    bench.reach(3..5, "a7");
-    bench.wait(25);
-    assert_eq!(bench.shows(), Ok("a7"));
 }
 
 #[test]
@@ -242,80 +226,12 @@ fn a_provider_that_replays_for_ever_does_not_keep_a_repaired_one_blamed() {
 }
 
 #[test]
-fn silent_providers_that_could_outvote_a_block_are_asked_before_it_is_shown() {
-    for (are_back, shown) in [(true, "a1"), (false, "a2")] {
-        let mut bench = Bench::synced(5);
-        bench.change(0..3, |script| script.mute = true);
-        bench.wait(100);
-        assert_eq!(bench.standing(0), Standing::Silent);
-        bench.providers[..3].iter_mut().for_each(|script| script.mute = !are_back);
-        bench.reach(3..5, "a2");
-        bench.wait(2);
-        assert_eq!(bench.shows(), Ok(shown));
-    }
-}
-
-#[test]
-fn providers_that_vanish_hold_a_block_back_until_the_others_outlast_them() {
-    for (silence_s, shown) in [(20, "a1"), (25, "a2")] {
-        let mut bench = Bench::synced(5);
-        bench.change(0..5, |_| ());
-        bench.change(0..3, |script| script.mute = true);
-        bench.wait(silence_s + 1);
-        bench.reach(3..5, "a2");
-        assert_eq!(bench.shows(), Ok("a1"));
-        bench.wait(2);
-        assert_eq!(bench.shows(), Ok(shown), "after {silence_s} s");
-    }
-}
-
-#[test]
-fn a_minority_that_was_heard_last_does_not_win_by_the_nodes_own_outage() {
-    let mut bench = Bench::synced(5);
-    bench.change(0..3, |script| script.mute = true);
-    bench.wait(15);
-    bench.reach(3..5, "a2");
-    bench.change(3..5, |script| script.mute = true);
-    for _ in 0..60 {
-        bench.wait(1);
-        assert_ne!(bench.shows(), Ok("a2"));
-    }
-}
-
-#[test]
-fn a_silent_minority_delays_no_block() {
-    let mut bench = Bench::synced(5);
-    bench.change(0..2, |script| script.mute = true);
-    bench.wait(100);
-    bench.reach(2..5, "a2");
-    assert_eq!(bench.shows(), Ok("a2"));
-}
-
-#[test]
-fn headers_lost_in_the_nodes_own_outage_cost_no_provider_its_say() {
-    let mut bench = Bench::synced(3);
-    bench.fork("b", "a1", 1);
-    bench.reach(2..3, "b2");
-    bench.change(0..3, |script| script.mute = true);
-    for provider in 0..2 {
-        bench.providers[usize::from(provider)].tip = "a2".into();
-        let last_word = Arc::new(bench.sign(provider, None));
-        bench.relay(provider, Message::Statements(vec![last_word]));
-    }
-    bench.wait(9);
-    assert_eq!((bench.shows(), bench.standing(0)), (Ok("a1"), Standing::Unproven));
-    bench.change(2..3, |script| script.mute = false);
-    assert_eq!(bench.shows(), Ok("b2"));
-}
-
-#[test]
 fn a_provider_that_was_far_before_gets_time_to_dissent_from_new_blocks() {
     let mut bench = Bench::synced(3);
-    bench.change(0..2, |script| script.mute = true);
     bench.reach(2..3, "a5");
     bench.wait(14);
     bench.reach(2..3, "a9");
-    bench.change(0..2, |script| (script.tip, script.mute) = ("a5".into(), false));
+    bench.reach(0..2, "a5");
     bench.wait(14);
     assert_eq!(
         (bench.shows(), bench.standing(0)),
@@ -355,27 +271,6 @@ fn a_node_whose_peers_give_it_nothing_returns_to_a_provider_as_soon_as_the_ratio
 }
 
 #[test]
-fn a_start_waits_for_a_mute_provider_only_until_the_deadline() {
-    let mut bench = Bench::new(3);
-    bench.providers[2].mute = true;
-    bench.wait(1);
-    assert!(bench.shows().is_err());
-    bench.wait(1);
-    assert_eq!(bench.shows(), Ok("a1"));
-}
-
-#[test]
-fn a_wake_needs_fresh_answers() {
-    let mut bench = Bench::synced(3);
-    bench.change(0..3, |script| script.mute = true);
-    bench.now += Duration::from_secs(5);
-    bench.give(Input::Woke);
-    assert_eq!(bench.shows(), Err(Reason::Starting));
-    bench.wait(2);
-    assert_eq!(bench.shows(), Err(Reason::NoProvider));
-}
-
-#[test]
 fn old_heartbeats_that_are_dripped_keep_nobody_fresh() {
     let mut bench = Bench::synced(1);
     let hoard: Vec<_> = (0..6).map(|_| Arc::new(bench.sign(0, None))).collect();
@@ -398,15 +293,4 @@ fn a_forged_statement_is_not_believed() {
     forged.claim.provider = 1;
     bench.relay(0, Message::Statements(vec![Arc::new(forged)]));
     assert_eq!((bench.shows(), bench.machine.stats().peers_expelled), (Ok("a1"), 1));
-}
-
-#[test]
-fn thirteen_quiet_intervals_end_the_sync() {
-    let mut bench = Bench::synced(2);
-    bench.wait(13 * 63 - 2);
-    assert_eq!(bench.shows(), Ok("a1"));
-    bench.wait(2);
-    assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
-    bench.reach(0..2, "a2");
-    assert_eq!(bench.shows(), Ok("a2"));
 }

@@ -36,12 +36,12 @@ pub fn welcome(admission: Admission, referrals: Vec<SocketAddr>) -> Message {
     Message::Welcome(Box::new(Welcome { roster_number: 0, admission, fresh: None, referrals }))
 }
 
-fn header(params: &Params, parent: BlockHash, height: u32, name: &str) -> Header {
+fn header(params: &Params, parent: BlockHash, after_s: u32, name: &str) -> Header {
     let mut header = Header {
         version: Version::from_consensus(4),
         prev_blockhash: parent,
         merkle_root: TxMerkleNode::hash(name.as_bytes()),
-        time: EPOCH_S as u32 + height,
+        time: EPOCH_S as u32 + after_s,
         bits: params.limit(),
         nonce: 0,
     };
@@ -72,11 +72,20 @@ impl Blocks {
     }
 
     pub fn fork(&mut self, branch: &str, parent: &str, count: u32) {
+        self.fork_at(branch, parent, count, Duration::ZERO);
+    }
+
+    /// The same with blocks that were mined no earlier than this elapsed time.
+    pub fn fork_at(&mut self, branch: &str, parent: &str, count: u32, mined: Duration) {
         let mut tip = self[parent].clone();
         for height in tip.height() + 1..=tip.height() + count {
             let name = format!("{branch}{height}");
-            tip =
-                tip.extend(&self.params, &header(&self.params, tip.hash(), height, &name)).unwrap();
+            tip = tip
+                .extend(
+                    &self.params,
+                    &header(&self.params, tip.hash(), height.max(mined.as_secs() as u32), &name),
+                )
+                .unwrap();
             self.named.insert(name, tip.clone());
         }
     }
@@ -98,6 +107,10 @@ impl Blocks {
 
     /// A machine at `a0` that has not run yet.
     pub fn machine(&self, role: Role, providers: u8) -> Machine {
+        self.machine_at(role, providers, START)
+    }
+
+    pub fn machine_at(&self, role: Role, providers: u8, start: Duration) -> Machine {
         let rules = Rules {
             network: NETWORK,
             params: self.params.clone(),
@@ -120,6 +133,6 @@ impl Blocks {
             ledger: true_ledger(genesis.id()),
             held_from: 1,
         };
-        Machine::new(config, resume, Arc::new(DirectVerifier), at(START))
+        Machine::new(config, resume, Arc::new(DirectVerifier), at(start))
     }
 }

@@ -13,7 +13,7 @@ use rand::Rng;
 
 use super::address::may_dial;
 use super::peer::{Errand, Kind, Peer};
-use crate::limits::{ASK_DIRECTLY, ASK_JITTER, BOOK_SIZE, RESCUE_AFTER, SLOW_DIAL};
+use crate::limits::{ASK_DIRECTLY, ASK_JITTER, BOOK_SIZE, RESCUE_AFTER};
 use crate::outbox::Outbox;
 use crate::timing::{Allowance, Backoff};
 use crate::{Machine, PeerId, ProviderId, Target};
@@ -23,10 +23,6 @@ pub(crate) struct Dialler {
     /// The providers have yet to be sent the nonces of this start or wake.
     starting: bool,
     providers: Vec<Backoff>,
-    /// One bit for each provider that was reached but was not ready to sign.
-    not_ready: u64,
-    /// One bit for each that is being asked anew, after a time in which none was heard.
-    recalled: u64,
     source: Backoff,
     /// Addresses of relays, not tried yet.
     book: Vec<SocketAddr>,
@@ -50,8 +46,6 @@ impl Dialler {
         Self {
             dials: 0,
             starting: true,
-            not_ready: 0,
-            recalled: 0,
             providers: vec![Backoff::default(); providers],
             source: Backoff::default(),
             book: Vec::new(),
@@ -85,17 +79,6 @@ impl Dialler {
 
     pub fn on_nonce_answered(&mut self, provider: ProviderId) {
         self.providers[usize::from(provider)].succeeded();
-        self.not_ready &= !(1 << provider);
-        self.recalled &= !(1 << provider);
-    }
-
-    /// Whether the provider was reached, and has yet to be ready to sign.
-    pub fn has_declined(&self, provider: ProviderId) -> bool {
-        self.not_ready >> provider & 1 == 1
-    }
-
-    pub fn on_nonce_declined(&mut self, provider: ProviderId) {
-        self.not_ready |= 1 << provider;
     }
 }
 
@@ -122,7 +105,7 @@ impl Machine {
     /// A connection for calls: one that exists, or a new visit.
     pub(crate) fn connection_to(&mut self, target: Target) -> Option<PeerId> {
         let allowed = match target {
-            Target::Provider(provider) => self.roster.ids().contains(&provider),
+            Target::Provider(provider) => self.check.roster.ids().contains(&provider),
             Target::Relay(address) => may_dial(address, &self.rules),
             Target::Source => false,
         };
@@ -138,27 +121,13 @@ impl Machine {
             self.close(id);
         }
         let dialler = &mut self.dialler;
-        (dialler.starting, dialler.not_ready, dialler.turned_away) = (true, 0, false);
-        dialler.recalled = 0;
+        (dialler.starting, dialler.turned_away) = (true, false);
         (dialler.search, dialler.rescue) = Default::default();
         dialler.providers.fill(Backoff::default());
         dialler.shown = None;
         if all_dead {
             dialler.book.clear();
         }
-    }
-
-    /// Asks a provider anew and awaits its answer. A slow visit may have been lost in the outage
-    /// that has just ended, so it makes way.
-    pub(crate) fn recall(&mut self, provider: ProviderId) {
-        let is_lost = |peer: &Peer| peer.nonce.is_some() && self.out.now >= peer.since + SLOW_DIAL;
-        let lost = self.dialled().filter(|(_, it)| it.provider() == Some(provider) && is_lost(it));
-        for id in lost.map(|(id, _)| id).collect::<Vec<_>>() {
-            self.close(id);
-        }
-        self.dialler.providers[usize::from(provider)] = Backoff::default();
-        self.dialler.recalled |= 1 << provider;
-        self.alarms.connections.ring();
     }
 
     pub(crate) fn tend_connections(&mut self) {

@@ -12,23 +12,11 @@ use crate::net::peer::{Errand, Kind};
 use crate::{Machine, PeerId, ProviderId, Target};
 
 impl Machine {
-    /// When the newest visit began that still owes an answer to its nonce. Zero if none does.
-    pub(crate) fn last_nonce_sent(&self) -> Duration {
-        let owing = self.dialled().filter(|(_, peer)| peer.nonce.is_some());
-        owing.map(|(_, peer)| peer.since).max().unwrap_or_default()
-    }
-
-    pub(crate) fn awaits_nonces(&self) -> bool {
-        self.dialler.starting
-            || self.dialler.not_ready | self.dialler.recalled != 0
-            || self.dialled().any(|(_, peer)| peer.nonce.is_some())
-    }
-
     /// A provider with a free place asks this relay to take it.
     pub(crate) fn on_invitation(&mut self, provider: ProviderId) {
         if self.signer.is_none()
-            && self.roster.ids().contains(&provider)
-            && self.roster[provider].blamed.is_none()
+            && self.check.roster.ids().contains(&provider)
+            && self.check.roster[provider].blamed.is_none()
             && self.member_provider(provider).is_none()
             && self.outbound(Kind::Provider) < KEPT_PROVIDERS
             && self.out.now >= self.dialler.providers[usize::from(provider)].next
@@ -54,26 +42,32 @@ impl Machine {
 
     /// A visit that is still open may have been lost in an outage, so this one goes beside it.
     pub(crate) fn ask_anew(&mut self, provider: ProviderId) {
-        self.visit(Target::Provider(provider), Errand::Listen);
+        let has_just_asked = self.dialled().any(|(_, peer)| {
+            let asked = peer.nonce.filter(|_| peer.provider() == Some(provider));
+            asked.is_some_and(|(_, at)| self.out.now < at + SLOW_DIAL)
+        });
+        if !has_just_asked {
+            self.visit(Target::Provider(provider), Errand::Listen);
+        }
     }
 
     /// When relays will have failed to pass on this provider's heartbeat, or its block's header.
     fn visit_due(&self, provider: ProviderId) -> Duration {
-        let watch = &self.roster[provider];
+        let watch = &self.check.roster[provider];
         // A blamed one is asked too. It may be repaired, and the only one to know the best chain.
         if self.signer.as_ref().is_some_and(|signer| signer.id == provider) {
             return Duration::MAX;
         }
         let silent = watch.heard.map_or(Duration::ZERO, |heard| heard + self.dialler.ask_delay);
         let unproven = watch.unresolved_since.filter(|_| !watch.failed_to_prove);
-        let unproven =
-            unproven.map_or(Duration::MAX, |since| self.roster.owes_header(since) + ASK_FOR_HEADER);
+        let unproven = unproven
+            .map_or(Duration::MAX, |since| self.check.roster.owes_header(since) + ASK_FOR_HEADER);
         silent.min(unproven).max(self.dialler.providers[usize::from(provider)].next)
     }
 
     /// Sets the alarm for the next visit, after the providers' statements have changed.
     pub(crate) fn watch_providers(&mut self) {
-        for provider in self.roster.ids() {
+        for provider in self.check.roster.ids() {
             self.alarms.connections.set(self.visit_due(provider).max(self.out.now + SLOW_DIAL));
         }
     }
@@ -87,7 +81,7 @@ impl Machine {
             members |= u64::from(peer.is_member()) << provider;
         }
         let own = self.signer.as_ref().map(|signer| signer.id);
-        for provider in self.roster.ids().filter(|provider| Some(*provider) != own) {
+        for provider in self.check.roster.ids().filter(|provider| Some(*provider) != own) {
             let is_member = members >> provider & 1 == 1;
             // Providers stay connected to each other.
             let due = match own {
@@ -100,7 +94,7 @@ impl Machine {
                 && self.alarms.connections.reached(self.out.now, due)
             {
                 // A connection that has brought no heartbeat may be dead.
-                let silent = self.roster[provider]
+                let silent = self.check.roster[provider]
                     .heard
                     .is_some_and(|heard| self.out.now >= heard + ASK_DIRECTLY);
                 self.member_provider(provider)
@@ -109,9 +103,6 @@ impl Machine {
                     .for_each(|id| self.close(id));
                 self.visit_provider(provider, Errand::Listen);
             }
-        }
-        if starting {
-            self.alarms.review.ring();
         }
     }
 
@@ -136,7 +127,7 @@ impl Machine {
         };
         // The others may all be withholding, and a blamed one repaired. Its blocks prove themselves.
         let is_starved = self.is_starved();
-        let usable = self.roster.iter().filter(|(id, watch)| {
+        let usable = self.check.roster.iter().filter(|(id, watch)| {
             (is_starved || watch.blamed.is_none()) && watch.is_heard(self.out.now) && !engaged(*id)
         });
         let reach =

@@ -170,8 +170,8 @@ impl Machine {
     /// Since when the node has waited in vain for a block, or for any provider to sign it.
     pub(crate) fn stuck_since(&self) -> Option<Duration> {
         let signed =
-            self.roster.credible_tips(self.out.now).any(|tip| tip.contains(self.target.id()));
-        self.downloads.starved_since.or((!signed).then_some(self.showing.last_block_at))
+            self.check.roster.credible_tips(self.out.now).any(|tip| tip.contains(self.target.id()));
+        self.downloads.starved_since.or((!signed).then_some(self.check.target_grew_at()))
     }
 
     /// Whether nothing of the next block has come for long, from any peer.

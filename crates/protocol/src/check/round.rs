@@ -1,0 +1,123 @@
+//! One round: the node asks the providers that are missing, and then decides without the rest.
+//!
+//! A round ends when all have answered, after [`QUORUM_WAIT`] if most of the roster agree, and
+//! otherwise at its deadline. Each provider answers once, so nothing that it sends later can hold
+//! the round open. The deadline counts only if some provider was heard after the others were
+//! asked, because otherwise the silence may be the node's own.
+
+use std::time::Duration;
+
+use crate::ProviderId;
+use crate::limits::{MAX_PROVIDERS, QUORUM_WAIT, RELAY_WAIT, ROUND_DEADLINE};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ProviderSet(u64);
+
+const _: () = assert!(MAX_PROVIDERS <= u64::BITS as usize);
+
+impl ProviderSet {
+    pub fn iter(self) -> impl Iterator<Item = ProviderId> {
+        let end = (u64::BITS - self.0.leading_zeros()) as ProviderId;
+        (0..end).filter(move |provider| self.0 >> provider & 1 == 1)
+    }
+}
+
+impl FromIterator<ProviderId> for ProviderSet {
+    fn from_iter<I: IntoIterator<Item = ProviderId>>(providers: I) -> Self {
+        Self(providers.into_iter().fold(0, |set, provider| set | 1 << provider))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    /// Relays may yet bring the answers, which costs the providers nothing.
+    Listening,
+    /// The missing providers were sent a nonce at this time.
+    Asked(Duration),
+    /// A provider has been heard since, so the node is not cut off.
+    Closing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Round {
+    opened: Duration,
+    stage: Stage,
+    /// The providers that have yet to answer.
+    missing: ProviderSet,
+    /// The providers whose visit ended with no answer.
+    failed: ProviderSet,
+}
+
+/// What the providers have said so far.
+#[derive(Clone, Copy)]
+pub(super) struct Tally {
+    pub answered: ProviderSet,
+    pub most_agree: bool,
+    /// When the newest statement of any provider was signed.
+    pub last_signed: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Decision {
+    /// The round goes on. The node sends `ask` a nonce, and looks again by `until`.
+    Continue { round: Round, ask: ProviderSet, until: Duration },
+    /// The round is over, and these providers missed its deadline.
+    End { absent: ProviderSet },
+}
+
+impl Round {
+    /// A round that gives relays the first chance.
+    pub fn listening(now: Duration, missing: ProviderSet) -> Self {
+        Self { opened: now, stage: Stage::Listening, missing, failed: ProviderSet::default() }
+    }
+
+    /// A round whose nonces have just been sent.
+    pub fn asked(now: Duration, missing: ProviderSet) -> Self {
+        Self { stage: Stage::Asked(now), ..Self::listening(now, missing) }
+    }
+
+    /// When the nonces were sent, if no provider has been heard since.
+    pub fn unanswered_since(&self) -> Option<Duration> {
+        if let Stage::Asked(at) = self.stage { Some(at) } else { None }
+    }
+
+    pub fn on_visit_failed(&mut self, provider: ProviderId) {
+        self.failed.0 |= 1 << provider;
+    }
+
+    pub fn decide(mut self, now: Duration, tally: Tally) -> Decision {
+        self.missing.0 &= !tally.answered.0;
+        let mut ask = ProviderSet::default();
+        match self.stage {
+            Stage::Listening if now >= self.opened + RELAY_WAIT => {
+                (self.stage, ask) = (Stage::Asked(now), self.missing);
+            }
+            Stage::Asked(at) if tally.last_signed >= Some(at) => {
+                self.stage = Stage::Closing;
+                // The node was probably cut off when it asked, so the round begins only now.
+                if now > at + ROUND_DEADLINE / 2 {
+                    (self.opened, self.failed, ask) = (now, ProviderSet::default(), self.missing);
+                }
+            }
+            _ => {}
+        }
+
+        let quorum_at = match tally.most_agree {
+            true if self.missing.0 & !self.failed.0 == 0 => now,
+            true => self.opened + QUORUM_WAIT,
+            false => Duration::MAX,
+        };
+        let stage_ends = match self.stage {
+            Stage::Listening => self.opened + RELAY_WAIT,
+            Stage::Asked(_) => Duration::MAX,
+            Stage::Closing => self.opened + ROUND_DEADLINE,
+        };
+        if self.missing.0 == 0 || now >= quorum_at {
+            Decision::End { absent: ProviderSet::default() }
+        } else if now >= stage_ends {
+            Decision::End { absent: self.missing }
+        } else {
+            Decision::Continue { round: self, ask, until: quorum_at.min(stage_ends) }
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Which block a node shows, and whether that block is current.
+
+use std::time::Duration;
+
+use kestrel_chain::Chain;
+
+use super::age::TipAge;
+use super::audit::Audit;
+use super::choice::Choice;
+use super::roster::Roster;
+use super::{CheckEvent, View};
+use crate::limits::{MAX_LAG, SHOWN_DEPTH, STALLED_AFTER};
+use crate::sync::tree::distance;
+use crate::timing::Alarm;
+
+#[derive(Clone, Copy)]
+pub(super) enum Shown {
+    /// It is unconfirmed, disputed, or too far from the providers' block.
+    Trailing,
+    /// It is the providers' block, and was mined too long ago.
+    Old,
+    Recent {
+        until: Duration,
+    },
+}
+
+pub(super) struct Showing {
+    block: Chain,
+    /// A provider has agreed with the replay of that block.
+    confirmed: bool,
+    /// The node has shown the providers' block since it last had to ask where the chain stands.
+    is_following: bool,
+    /// Since when most providers have had a block that the node can't show.
+    trailing_since: Option<Duration>,
+    age: TipAge,
+}
+
+impl Showing {
+    pub fn new(block: Chain, quiet: Duration) -> Self {
+        let age = TipAge::new(quiet);
+        Self { block, confirmed: false, is_following: false, trailing_since: None, age }
+    }
+
+    pub fn block(&self) -> &Chain {
+        &self.block
+    }
+
+    pub fn set(&mut self, block: Chain) {
+        self.block = block;
+    }
+
+    pub fn unconfirm(&mut self) {
+        self.confirmed = false;
+    }
+
+    /// The node may have missed blocks, so it must reach the providers' block before it is current.
+    pub fn fall_behind(&mut self) {
+        self.is_following = false;
+    }
+
+    /// Moves the shown block as near to `wanted` as the replay and the audit allow.
+    pub fn advance(
+        &mut self,
+        view: &View,
+        roster: &Roster,
+        audit: &Audit,
+        choice: &Choice,
+        wanted: &Chain,
+    ) -> Option<CheckEvent> {
+        let replay = view.replay;
+        let viewable = replay.tip.height().saturating_sub(SHOWN_DEPTH).max(replay.rewound_to);
+        let lowest = audit.lowest().max(viewable);
+        // Providers that fall back or change sides don't take a verified block away.
+        let may_stay = self.confirmed && !choice.disputes(&self.block);
+        let covers = |block: &Chain| may_stay && self.block.contains(block.id());
+        if replay.is_rewinding() {
+            return None;
+        }
+        if wanted.height() < lowest && replay.tip.contains(wanted.id()) {
+            let is_needed = !covers(wanted) && distance(wanted, &choice.target) <= MAX_LAG;
+            return is_needed.then(|| CheckEvent::NeedsView(wanted.clone()));
+        }
+        let agreed = audit.agreed_height(wanted).filter(|height| *height >= lowest)?;
+        let block = wanted.ancestor(agreed).filter(|block| !covers(block))?;
+        self.age.on_shown(view.now.elapsed, block, roster, self.is_following);
+        (self.block, self.confirmed, self.trailing_since) = (block.clone(), true, None);
+        self.is_following.then(|| CheckEvent::Advanced(block.height()))
+    }
+
+    /// `wanted` is the block that most voters have reached, if the node knows it.
+    pub fn judge(
+        &mut self,
+        view: &View,
+        alarm: &mut Alarm,
+        roster: &Roster,
+        choice: &Choice,
+        wanted: Option<&Chain>,
+    ) -> Shown {
+        let (now, shown) = (view.now.elapsed, &self.block);
+        let trails = wanted.is_some_and(|wanted| !shown.contains(wanted.id()));
+        self.trailing_since = trails.then(|| self.trailing_since.unwrap_or(now));
+        let is_stalled = self
+            .trailing_since
+            .is_some_and(|since| !self.is_following || alarm.reached(now, since + STALLED_AFTER));
+        // The target may be a branch that nobody signs, beside the one that the providers follow.
+        let is_outrun = roster.current().filter_map(|watch| watch.tip.as_ref()).any(|tip| {
+            tip.work() > shown.work() && !choice.disputes(tip) && distance(tip, shown) > MAX_LAG
+        });
+        if wanted.is_none()
+            || !self.confirmed
+            || is_stalled
+            || is_outrun
+            || choice.lag(shown) > MAX_LAG
+            || choice.disputes(shown)
+        {
+            return Shown::Trailing;
+        }
+        self.is_following = true;
+        let until = self.age.recent_until(view.now, shown, roster);
+        if alarm.reached(now, until) { Shown::Old } else { Shown::Recent { until } }
+    }
+}

@@ -1,0 +1,90 @@
+//! An old tip is not current, however freshly it is signed.
+
+use kestrel_protocol::Reason;
+
+use crate::bench::Bench;
+
+const QUIET_S: u64 = 13 * 63;
+const DAY_S: i64 = 86_400;
+
+#[test]
+fn thirteen_quiet_intervals_end_the_sync() {
+    let mut bench = Bench::synced(2);
+    bench.wait(QUIET_S - 2);
+    assert_eq!(bench.shows(), Ok("a1"));
+    bench.wait(2);
+    assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
+    bench.mine("b", "a1");
+    bench.reach(0..2, "b2");
+    assert_eq!(bench.shows(), Ok("b2"));
+}
+
+#[test]
+fn a_start_does_not_make_an_old_tip_younger() {
+    for (age_s, shown) in [(QUIET_S, Ok("a1")), (QUIET_S + 60, Err(Reason::ChainQuiet))] {
+        let mut bench = Bench::starting_after(3, age_s);
+        bench.wait(1);
+        assert_eq!(bench.shows(), shown);
+    }
+}
+
+#[test]
+fn providers_that_set_their_clocks_back_do_not_make_an_old_tip_younger() {
+    let mut bench = Bench::starting_after(3, 6_000);
+    bench.providers.iter_mut().for_each(|script| script.clock_error_s = -6_000);
+    bench.wait(1);
+    assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
+}
+
+#[test]
+fn a_header_that_no_provider_confirms_does_not_make_the_tip_younger() {
+    let mut bench = Bench::synced(2);
+    bench.wait(QUIET_S - 100);
+    bench.mine("b", "a1");
+    bench.announce(0, "b2");
+    bench.wait(100);
+    assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
+}
+
+#[test]
+fn a_drip_of_old_blocks_does_not_make_the_tip_younger() {
+    let mut bench = Bench::synced(2);
+    for (tip, is_synced) in [("a2", true), ("a3", false), ("a4", false)] {
+        bench.wait(500);
+        bench.reach(0..2, tip);
+        assert_eq!(bench.shows(), if is_synced { Ok(tip) } else { Err(Reason::ChainQuiet) });
+    }
+}
+
+#[test]
+fn a_node_whose_clock_is_fast_recovers_at_the_next_block_that_most_providers_call_recent() {
+    for (fast_providers, shown) in [(1, Ok("a2")), (2, Err(Reason::ChainQuiet))] {
+        let mut bench = Bench::new(3);
+        bench.clock_error_s = DAY_S;
+        bench.providers[..fast_providers].iter_mut().for_each(|it| it.clock_error_s = DAY_S);
+        bench.wait(1);
+        assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
+        bench.reach(0..3, "a2");
+        assert_eq!(bench.shows(), shown);
+    }
+}
+
+#[test]
+fn a_node_whose_clock_is_slow_goes_by_the_providers_clocks() {
+    for (age_s, shown) in [(0, Ok("a1")), (6_000, Err(Reason::ChainQuiet))] {
+        let mut bench = Bench::starting_after(3, age_s);
+        bench.clock_error_s = -DAY_S;
+        bench.providers[1..].iter_mut().for_each(|script| script.clock_error_s = DAY_S);
+        bench.wait(1);
+        assert_eq!(bench.shows(), shown);
+    }
+}
+
+#[test]
+fn providers_whose_clocks_are_fast_do_not_make_a_new_tip_old() {
+    let mut bench = Bench::new(3);
+    bench.providers.iter_mut().for_each(|script| script.clock_error_s = DAY_S);
+    bench.wait(1);
+    bench.reach(0..3, "a2");
+    assert_eq!(bench.shows(), Ok("a2"));
+}

@@ -1,0 +1,127 @@
+//! What a dissent holds back, and when work overrules it.
+
+use kestrel_protocol::Reason;
+
+use crate::bench::Bench;
+
+const CONFLICT: Result<&str, Reason> = Err(Reason::DisputedBranch);
+
+/// Provider 0 follows the long branch `b`, and the other 13 dissent from its first block.
+fn one_against_thirteen() -> Bench {
+    let mut bench = Bench::synced(14);
+    bench.fork("b", "a1", 1_500);
+    bench.change(1..14, |script| script.dissent = Some("b2".into()));
+    bench
+}
+
+/// The majority follows `b` three blocks behind provider 0, and dissents from the next one.
+fn trail_with_dissent(bench: &mut Bench, height: u32) {
+    bench.reach(0..1, &format!("b{height}"));
+    bench.change(1..14, |script| {
+        (script.tip, script.dissent) =
+            (format!("b{}", height - 3), Some(format!("b{}", height - 2)));
+    });
+}
+
+#[test]
+fn one_dissent_holds_a_branch_back_until_it_leads_by_three() {
+    let mut bench = Bench::synced(5);
+    bench.change(0..1, |script| script.dissent = Some("a2".into()));
+    for (tip, shown) in [("a2", "a1"), ("a3", "a1"), ("a4", "a4")] {
+        bench.reach(1..5, tip);
+        assert_eq!(bench.shows(), Ok(shown), "with the others at {tip}");
+    }
+    // It was overruled, so its next dissent counts for nothing.
+    bench.change(0..1, |script| (script.tip, script.dissent) = ("a4".into(), Some("a5".into())));
+    bench.reach(1..5, "a5");
+    assert_eq!(bench.shows(), Ok("a5"));
+}
+
+#[test]
+fn a_majoritys_dissent_is_a_conflict_until_its_branch_has_been_dead_for_a_hundred_blocks() {
+    let mut bench = one_against_thirteen();
+    bench.reach(0..1, "b3");
+    assert_eq!(bench.shows(), Ok("a1"));
+    for height in 4..103 {
+        bench.reach(0..1, &format!("b{height}"));
+        bench.wait(if height % 8 == 0 { 25 } else { 0 });
+        assert_eq!(bench.shows(), CONFLICT, "at {height}");
+    }
+    bench.reach(0..1, "b103");
+    bench.wait(25);
+    assert_eq!(bench.shows(), Ok("b103"));
+}
+
+#[test]
+fn a_majority_whose_branch_gains_a_twentieth_of_the_work_is_never_overruled() {
+    for (every, is_overruled) in [(20, false), (25, true)] {
+        let mut bench = one_against_thirteen();
+        for height in 2..300 {
+            bench.reach(0..1, &format!("b{height}"));
+            if height % every == 0 {
+                bench.reach(1..14, &format!("a{}", 1 + height / every));
+            }
+        }
+        bench.wait(25);
+        assert_eq!(bench.shows(), if is_overruled { Ok("b299") } else { CONFLICT });
+    }
+}
+
+#[test]
+fn a_node_that_starts_late_counts_the_blocks_that_it_missed() {
+    for (tip, shown) in [("b102", CONFLICT), ("b103", Ok("b103"))] {
+        let mut bench = Bench::new(14);
+        bench.fork("b", "a1", 102);
+        bench.providers[0].tip = tip.into();
+        bench.providers[1..].iter_mut().for_each(|script| script.dissent = Some("b2".into()));
+        bench.wait(25);
+        assert_eq!(bench.shows(), shown);
+    }
+}
+
+#[test]
+fn liars_that_move_their_dissent_along_lose_their_say_for_ever_longer() {
+    let mut bench = Bench::synced(14);
+    bench.fork("b", "a1", 3_400);
+    let mut height = 4;
+    for term in [1_000, 2_000] {
+        let is_barred = |bench: &Bench| bench.machine.providers()[1].overruled;
+        for _ in 0..100 {
+            assert!(!is_barred(&bench));
+            height += 1;
+            trail_with_dissent(&mut bench, height);
+            assert!(is_barred(&bench) || bench.shows() == CONFLICT);
+        }
+        for (later, is_still_barred) in [(0, true), (term - 1, true), (1, false)] {
+            height += later;
+            bench.change(1..14, |script| script.dissent = None);
+            bench.reach(0..14, &format!("b{height}"));
+            assert_eq!(is_barred(&bench), is_still_barred);
+        }
+    }
+}
+
+#[test]
+fn a_majority_that_was_proved_right_starts_its_count_again() {
+    let mut bench = one_against_thirteen();
+    bench.fork("c", "a1", 100);
+    bench.fork("d", "c101", 60);
+    bench.reach(0..1, "b90");
+    bench.reach(0..14, "c101");
+    assert_eq!(bench.shows(), Ok("c101"));
+    bench.change(1..14, |script| script.dissent = Some("d102".into()));
+    bench.reach(0..1, "d161");
+    bench.wait(25);
+    assert_eq!(bench.shows(), CONFLICT);
+}
+
+#[test]
+fn providers_that_were_overruled_one_by_one_still_make_a_majority() {
+    let mut bench = Bench::synced(5);
+    bench.change(0..2, |script| script.dissent = Some("a2".into()));
+    bench.reach(2..5, "a4");
+    bench.change(0..3, |script| (script.tip, script.dissent) = ("a4".into(), Some("a5".into())));
+    bench.reach(3..5, "a12");
+    bench.wait(25);
+    assert_eq!(bench.shows(), CONFLICT);
+}

@@ -1,0 +1,249 @@
+//! The one round: whom a node waits for, and for how long.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_protocol::limits::HEARTBEAT;
+use kestrel_protocol::{Input, Message, Reason, Standing};
+
+use crate::bench::Bench;
+
+/// Of 14 providers, the last 11 have stopped answering. The rest sign as often as real ones then do.
+fn after_eleven_vanish() -> Bench {
+    let mut bench = Bench::synced(14);
+    bench.change(3..14, |script| script.mute = true);
+    bench.heartbeat = HEARTBEAT / 2;
+    bench
+}
+
+fn sleep(bench: &mut Bench, seconds: u64) {
+    bench.now += Duration::from_secs(seconds);
+    bench.give(Input::Woke);
+}
+
+#[test]
+fn a_start_waits_for_a_mute_provider_only_until_most_agree() {
+    let mut bench = Bench::new(3);
+    bench.providers[2].mute = true;
+    bench.wait(1);
+    assert!(bench.shows().is_err());
+    bench.wait(1);
+    assert_eq!(bench.shows(), Ok("a1"));
+}
+
+#[test]
+fn a_wake_needs_fresh_answers() {
+    let mut bench = Bench::synced(3);
+    bench.change(0..3, |script| script.mute = true);
+    sleep(&mut bench, 5);
+    assert_eq!(bench.shows(), Err(Reason::Starting));
+    bench.wait(2);
+    assert_eq!(bench.shows(), Err(Reason::NoProvider));
+}
+
+#[test]
+fn a_fast_minority_does_not_end_the_round_of_a_wake() {
+    let mut bench = Bench::synced(14);
+    for script in &mut bench.providers[2..] {
+        (script.tip, script.dial_takes) = ("a9".into(), Duration::from_secs(7));
+    }
+    sleep(&mut bench, 90);
+    for _ in 0..6 {
+        bench.wait(1);
+        assert!(bench.shows().is_err());
+    }
+    bench.wait(1);
+    assert_eq!(bench.shows(), Ok("a9"));
+}
+
+#[test]
+fn a_minority_is_believed_at_the_deadline() {
+    let mut bench = Bench::new(14);
+    bench.providers[1..].iter_mut().for_each(|script| script.mute = true);
+    bench.wait(9);
+    assert_eq!(bench.shows(), Err(Reason::Starting));
+    bench.wait(1);
+    assert_eq!(bench.shows(), Ok("a1"));
+}
+
+#[test]
+fn a_node_that_wakes_offline_gives_the_rest_a_whole_round_after_the_first_answer() {
+    let mut bench = Bench::synced(3);
+    bench.change(0..3, |script| script.mute = true);
+    sleep(&mut bench, 90);
+    bench.wait(7);
+    bench.providers[0].mute = false;
+    bench.wait(10);
+    assert_eq!((bench.shows(), bench.standing(0)), (Err(Reason::Starting), Standing::Current));
+    bench.wait(2);
+    assert_eq!(bench.shows(), Ok("a1"));
+}
+
+#[test]
+fn a_liar_that_keeps_naming_unknown_blocks_extends_no_round() {
+    for wakes in [false, true] {
+        let mut bench = if wakes { Bench::synced(14) } else { Bench::new(14) };
+        bench.fork("x", "a1", 1);
+        (bench.providers[0].tip, bench.providers[0].teases) = ("x2".into(), true);
+        if wakes {
+            sleep(&mut bench, 5);
+        }
+        bench.wait(1);
+        for _ in 0..30 {
+            bench.tease(0);
+            bench.wait(1);
+            assert_eq!(bench.shows(), Ok("a1"));
+        }
+    }
+}
+
+#[test]
+fn thirteen_such_liars_hold_a_node_back_for_a_bounded_time() {
+    let mut bench = Bench::synced(14);
+    bench.fork("x", "a1", 1);
+    bench.change(1..14, |script| (script.tip, script.teases) = ("x2".into(), true));
+    bench.reach(0..1, "a2");
+    for second in 0..50 {
+        (1..14).filter(|liar| liar % 7 == second % 7).for_each(|liar| bench.tease(liar));
+        bench.wait(1);
+    }
+    assert_eq!(bench.shows(), Ok("a2"));
+}
+
+#[test]
+fn providers_that_vanish_hold_back_one_block_for_one_round() {
+    let mut bench = after_eleven_vanish();
+    bench.reach(0..3, "a2");
+    bench.wait(9);
+    assert_eq!(bench.shows(), Ok("a1"));
+    bench.wait(1);
+    assert_eq!((bench.shows(), bench.standing(3)), (Ok("a2"), Standing::Silent));
+    for tip in ["a3", "a4"] {
+        bench.reach(0..3, tip);
+        assert_eq!(bench.shows(), Ok(tip));
+        bench.wait(60);
+    }
+}
+
+#[test]
+fn providers_that_vanish_between_blocks_hold_none_back() {
+    let mut bench = after_eleven_vanish();
+    bench.wait(25);
+    bench.reach(0..3, "a2");
+    assert_eq!(bench.shows(), Ok("a2"));
+}
+
+#[test]
+fn providers_that_could_outvote_a_block_are_asked_before_they_lose_their_vote() {
+    let mut bench = Bench::synced(5);
+    bench.heartbeat = HEARTBEAT / 2;
+    // Relays bring nothing from them, but they answer a nonce.
+    bench.change(0..3, |script| script.is_unrelayed = true);
+    bench.reach(3..5, "a2");
+    bench.wait(14);
+    assert_eq!((bench.shows(), bench.standing(0)), (Ok("a1"), Standing::Current));
+}
+
+#[test]
+fn a_provider_that_missed_a_deadline_has_its_vote_back_once_it_is_heard() {
+    let mut bench = after_eleven_vanish();
+    bench.wait(100);
+    for provider in 3..14 {
+        let heartbeat = Arc::new(bench.sign(provider, None));
+        bench.relay(0, Message::Statements(vec![heartbeat]));
+    }
+    bench.reach(0..3, "a2");
+    assert_eq!((bench.shows(), bench.standing(3)), (Ok("a1"), Standing::Current));
+}
+
+#[test]
+fn a_provider_that_never_answered_is_awaited_again_once_relays_bring_its_word() {
+    let mut bench = Bench::new(3);
+    bench.providers[1..].iter_mut().for_each(|script| script.mute = true);
+    bench.wait(60);
+    for provider in 1..3 {
+        bench.providers[usize::from(provider)].mute = false;
+        let heartbeat = Arc::new(bench.sign(provider, None));
+        bench.relay(0, Message::Statements(vec![heartbeat]));
+    }
+    bench.reach(0..1, "a2");
+    bench.wait(3);
+    assert_eq!((bench.shows(), bench.standing(1)), (Ok("a1"), Standing::Current));
+}
+
+#[test]
+fn providers_that_missed_a_deadline_are_asked_again_before_a_dissent_is_overruled() {
+    for (are_back, shown) in [(true, Err(Reason::DisputedBranch)), (false, Ok("a9"))] {
+        let mut bench = after_eleven_vanish();
+        bench.wait(100);
+        for script in &mut bench.providers[3..] {
+            (script.mute, script.dissent) = (!are_back, Some("a2".into()));
+        }
+        bench.change(0..1, |script| script.dissent = Some("a2".into()));
+        bench.reach(1..3, "a9");
+        for _ in 0..9 {
+            assert!(bench.shows().is_err());
+            bench.wait(1);
+        }
+        bench.wait(1);
+        assert_eq!(bench.shows(), shown);
+    }
+}
+
+#[test]
+fn after_an_outage_relayed_statements_answer_the_round_without_any_visit() {
+    let mut bench = Bench::new(14);
+    let relay = bench.meet_relay();
+    bench.change(0..14, |script| script.mute = true);
+    bench.wait(70);
+    assert_eq!(bench.shows(), Err(Reason::NoProvider));
+    let mut relay = |providers: std::ops::Range<u8>| {
+        let batch = providers.map(|provider| Arc::new(bench.sign(provider, None))).collect();
+        bench.give(Input::Received { peer: relay, message: Message::Statements(batch) });
+        bench.shows().map(str::to_owned)
+    };
+    assert_eq!(relay(0..2), Err(Reason::Starting));
+    assert_eq!(relay(2..14), Ok("a1".into()));
+}
+
+#[test]
+fn a_minority_that_was_heard_last_does_not_win_by_the_nodes_own_outage() {
+    let mut bench = Bench::synced(5);
+    bench.change(0..3, |script| script.mute = true);
+    bench.wait(15);
+    bench.reach(3..5, "a2");
+    bench.change(3..5, |script| script.mute = true);
+    for _ in 0..60 {
+        bench.wait(1);
+        assert_ne!(bench.shows(), Ok("a2"));
+    }
+}
+
+#[test]
+fn a_silent_minority_delays_no_block() {
+    let mut bench = Bench::synced(5);
+    bench.change(0..2, |script| script.mute = true);
+    bench.wait(100);
+    bench.reach(2..5, "a2");
+    assert_eq!(bench.shows(), Ok("a2"));
+}
+
+#[test]
+fn headers_lost_in_the_nodes_own_outage_cost_no_provider_its_say() {
+    let mut bench = Bench::synced(3);
+    bench.fork("b", "a1", 1);
+    bench.reach(2..3, "b2");
+    bench.change(0..3, |script| script.mute = true);
+    for provider in 0..2 {
+        bench.providers[usize::from(provider)].tip = "a2".into();
+        let last_word = Arc::new(bench.sign(provider, None));
+        bench.relay(provider, Message::Statements(vec![last_word]));
+    }
+    bench.wait(9);
+    assert_eq!((bench.shows(), bench.standing(0)), (Ok("a1"), Standing::Unproven));
+    bench.change(2..3, |script| script.mute = false);
+    bench.wait(9);
+    assert_eq!(bench.shows(), Ok("a1"));
+    bench.wait(1);
+    assert_eq!(bench.shows(), Ok("b2"));
+}
