@@ -14,6 +14,9 @@ _HARDENED = 1 << 31
 _TEST_COIN = 1
 _TOKEN_ACCOUNT = 4936532
 
+# Each chain hands out this many keys, round and round. Older builds went on past them.
+RING_KEYS = 500
+
 Chain = tuple[int, int]
 TOKEN_RECEIVING: Chain = (_TOKEN_ACCOUNT, 0)
 CHAINS: list[Chain] = [(0, 0), (0, 1), TOKEN_RECEIVING, (_TOKEN_ACCOUNT, 1), (_TOKEN_ACCOUNT, 2)]

@@ -56,7 +56,7 @@ What = Literal[
     "damage", "wipe", "copy_folder", "new_folder", "old_folder", "damage_wallet",
     "fill_disk", "free_disk", "clock",
     "cut", "heal", "lie", "honest", "lose_full_node", "hang_full_node", "regain_full_node",
-    "fail_rpc", "mend_rpc", "prune", "unprune",
+    "fail_rpc", "mend_rpc", "prune", "unprune", "memory",
 ]  # fmt: skip
 
 

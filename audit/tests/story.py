@@ -13,7 +13,7 @@ from kestrel_audit import record
 from kestrel_audit.address import taproot_address
 from kestrel_audit.judge.tree import Tree
 from kestrel_audit.judge.truth import Truth
-from kestrel_audit.keys import TOKEN_RECEIVING, output_keys, output_script
+from kestrel_audit.keys import RING_KEYS, TOKEN_RECEIVING, output_keys, output_script
 from kestrel_audit.record import Call, Change, Event, Json, Line, What
 
 from .toy_chain import MARK, ToyChain
@@ -24,6 +24,7 @@ TIP, INVALID, UNSHARED = 13, 95, 375
 EXPORT = "tokens,coin,fee\n1000,0.00099,0\n-10,,0.0000051\n"
 BANK, PAYEE, DEALER = (b"\x51\x20" + bytes([byte] * 32) for byte in (1, 2, 3))
 OURS = [output_script(key) for key in islice(output_keys(WORDS, TOKEN_RECEIVING), 11)]
+FAR = output_script(next(output_keys(WORDS, TOKEN_RECEIVING, RING_KEYS)))
 
 
 def address(script: bytes) -> str:
@@ -247,6 +248,7 @@ class Story:
 
     def _linger(self) -> None:
         self.lines.append(record.Played("everything", 0, 500, None))
+        self.change(510, "node", "memory", detail=("50000",))
         for host in PROVIDERS:
             self.change(600, host, "prune")
             self.change(1100, host, "kill", "down")

@@ -13,7 +13,7 @@ from kestrel_audit.judge.rules.history import failed_items_moved_nothing
 from kestrel_audit.judge.verdict import examine, report
 from kestrel_audit.record import Event, Mempool, Played, Upgraded
 
-from .story import BANK, EXPORT, INVALID, OURS, PAYEE, UNSHARED, Story, address
+from .story import BANK, EXPORT, FAR, INVALID, OURS, PAYEE, UNSHARED, Story, address
 from .toy_chain import transaction
 
 Forgery = Callable[[Story], object]
@@ -148,9 +148,13 @@ FORGERIES: dict[str, list[Forgery]] = {
     "late_restores_count_no_spent_coin": [reply("late balance", "coin", spendable="98491")],
     "detached_tokens_are_right": [reply("wallet", "tokens", detached="30")],
     "addresses_come_from_the_words": [reply("receive", coin_address=address(BANK))],
+    "keys_stay_in_the_ring": [
+        reply("receive", token_address=address(FAR)),
+        reply("wallet", outside_ring=1),
+    ],
     "served_nodes_are_current": [confirm(100, 10), confirm_an_old_block_after_a_start],
     "unserved_nodes_are_recent": [confirm(310, 10)],
-    "old_tips_are_not_confirmed": [confirm(6000, 13)],
+    "old_tips_are_not_confirmed": [confirm(890, 13)],
     "no_block_is_shown_for_long": [confirm(1110, 13)],
     "providers_need_no_second_block": [
         lambda story: story.calls["provider's"].reply.update(block=story.ids[12]),
@@ -318,6 +322,9 @@ FORGERIES: dict[str, list[Forgery]] = {
         forget_the_roster_of_a_copied_folder,
     ],
     "new_rosters_spread": [reply("later providers", roster=1)],
+    "callers_take_little_memory": [
+        lambda story: story.change(520, "node", "memory", detail=("300000",))
+    ],
     "no_process_dies_by_itself": [lambda story: story.change(200, "p0", "died")],
 }
 

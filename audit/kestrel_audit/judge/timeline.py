@@ -43,6 +43,7 @@ class Life:
         self.lies = self._spells(["lie"], ["honest"])
         self.full_disk = self._spells(["fill_disk"], ["free_disk"])
         self.lost_full_node = self._spells(["lose_full_node"], ["regain_full_node"])
+        self.clocks = self._spells(["clock"], [])
         self.pruned = self._spells(["prune"], ["unprune"])
         # Until it is up, a client may have the API token from before, or none.
         self.changing_token = self._spells(TOKEN_LOSSES, ["up"])

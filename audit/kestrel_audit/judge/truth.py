@@ -8,13 +8,10 @@ from itertools import count, islice
 from typing import NamedTuple
 
 from ..bitcoin import Outpoint, Tx, shown
-from ..keys import CHAINS, Chain, output_keys, output_script
+from ..keys import CHAINS, RING_KEYS, Chain, output_keys, output_script
 from ..record import Json
 from .ledger import Effect, Entries, Ledger
 from .tree import Link, Tree
-
-# Far more than the unused keys that a run's wallet leaves in a row.
-_KEY_GAP = 300
 
 
 class Coin(NamedTuple):
@@ -73,7 +70,11 @@ class Truth:
         self.txs = {tx.txid: tx for link in tree.links.values() for tx in link.raw.txs}
         paid = {output.script for tx in self.txs.values() for output in tx.outputs}
         self._watched = watched
-        self.words_of = {script: words for words in seeds for script in _scripts(words, paid)}
+        pages = [(words, *page) for words in seeds for page in _pages(words, paid)]
+        self.words_of = {script: words for words, _, scripts in pages for script in scripts}
+        self.outside_ring = {script for _, number, scripts in pages if number for script in scripts}
+        # The wallets that an older build took past the ring.
+        self.far_wallets = {self.words_of[script] for script in self.outside_ring & paid}
         self._coin_owners: dict[Outpoint, str] = {}
         self.states: dict[Link, State] = {}
 
@@ -150,15 +151,14 @@ class Truth:
 
 @cache
 def _page(words: str, chain: Chain, number: int) -> list[bytes]:
-    keys = output_keys(words, chain, number * _KEY_GAP)
-    return [output_script(key) for key in islice(keys, _KEY_GAP)]
+    keys = output_keys(words, chain, number * RING_KEYS)
+    return [output_script(key) for key in islice(keys, RING_KEYS)]
 
 
-def _scripts(words: str, paid: set[bytes]) -> Iterator[bytes]:
+def _pages(words: str, paid: set[bytes]) -> Iterator[tuple[int, list[bytes]]]:
+    """Each chain's ring, which is page 0, and further pages up to one that was never paid."""
     for chain in CHAINS:
-        unused = 0
-        for script in (s for page in count() for s in _page(words, chain, page)):
-            yield script
-            unused = 0 if script in paid else unused + 1
-            if unused == _KEY_GAP:
+        for number in count():
+            yield number, (scripts := _page(words, chain, number))
+            if paid.isdisjoint(scripts):
                 break

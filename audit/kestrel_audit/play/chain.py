@@ -66,6 +66,13 @@ class FullNode:
             raise RpcError(f"{method}: {reply}")
         return reply["result"]
 
+    async def copy_blocks(self, other: "FullNode") -> None:
+        """Takes the other's present chain, and none of its later blocks."""
+        first, last = await self.call("getblockcount"), await other.call("getblockcount")
+        for height in range(first + 1, last + 1):
+            name = await other.call("getblockhash", height)
+            await self.call("submitblock", await other.call("getblock", name, 0))
+
     async def hear(self, other: "FullNode") -> None:
         await self.call("lab_addpeer", {"address": other.address, "delay_ms": 20})
 

@@ -142,6 +142,15 @@ class Host:
         if self._process and self._process.returncode is None:
             self._process.send_signal(signal.SIGCONT)
 
+    def break_connections(self) -> None:
+        self._tell("BreakConnections")
+
+    def note_memory(self) -> None:
+        """Records the most that its process has had in memory, in kilobytes."""
+        if self._process and self._process.returncode is None:
+            status = Path(f"/proc/{self._process.pid}/status").read_text()
+            self.note("memory", status.partition("VmHWM:")[2].split()[:1])
+
     def set_line(self, down_mbit: float, up_mbit: float, *, delay_ms: int) -> None:
         self._set(speed=_line(down_mbit, up_mbit, delay_ms))
 

@@ -42,6 +42,7 @@ async def _bad_input(owner: Owner) -> None:
     await call(_SEND, payment | {"amount": "-1"}, expect="bad_amount")
     await call(_SEND, payment | {"amount": "9" * 15}, key="too much", expect="insufficient_tokens")
     await call("/v1/wallet/take", {"offer": "kstoffer1qqqq"}, expect="bad_offer")
+    await call("/v1/wallet/take", {"offer": "q" * 300_000}, expect="too_large")
     await call("/v1/wallet/history/999999", expect="not_found")
     await call("/v1/amount?text=1,234&asset=coin", expect="bad_amount")
     await call("/v1/amount?text=1.234,5&asset=coin", expect="ok")

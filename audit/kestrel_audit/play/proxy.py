@@ -1,4 +1,4 @@
-"""A proxy between a provider and its full node, which can fail calls and pretend to be pruned."""
+"""A proxy between a provider and its full node, which fails calls, prunes or rejects blocks."""
 
 import asyncio
 import json
@@ -23,6 +23,7 @@ class RpcProxy:
         # Decides from a request's methods whether it fails.
         self.failure: Callable[[set[str]], Failure | None] = lambda _: None
         self.pruned_below = 0
+        self.rejects_blocks = False
         self._port, self._full_node = port, full_node
 
     async def start(self) -> asyncio.Server:
@@ -42,6 +43,10 @@ class RpcProxy:
             return False
         if failure in ("busy", "queue_full"):
             writer.write(_response(503 if failure == "busy" else 500, _QUEUE_FULL))
+            return True
+        if self.rejects_blocks and calls[0]["method"] == "submitblock":
+            verdict = {"result": "bad-version", "error": None, "id": calls[0].get("id")}
+            writer.write(_response(200, json.dumps(verdict).encode()))
             return True
         status, reply = await self._full_node.post(request)
         if not status:

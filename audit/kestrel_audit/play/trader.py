@@ -1,6 +1,7 @@
 """A trader who places random orders, and repeats each with its key until the outcome is known."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
@@ -12,6 +13,8 @@ from .owner import Owner
 from .plain_spend import burn, receiving_key
 
 _FAUCET_DUST = 546
+# Longer than any outage that a run has. It lets a run end even if the network stops for good.
+_PATIENCE_S = 240
 _PREVIEWED = (
     "/v1/wallet/send",
     "/v1/wallet/sell",
@@ -81,7 +84,7 @@ class Trader:
             body, preview = await self.owner.agree(order.path, order.body)
             if preview:
                 order = replace(order, body=body, command=None, preview=preview)
-        is_unsure = False
+        is_unsure, deadline = False, time.time() + _PATIENCE_S
         while True:
             call = await self._attempt(order)
             if call.ok:
@@ -91,6 +94,8 @@ class Trader:
             if call.code == "locked":
                 await self.owner.unlock()
             elif call.code not in (*UNSURE_CODES, *(PASSING_CODES if is_unsure else ())):
+                return call
+            if time.time() > deadline:
                 return call
             await asyncio.sleep(0.3)
 

@@ -86,6 +86,20 @@ def addresses_come_from_the_words(case: Case) -> Iterator[Check]:
                 yield Check(words == purse.wallet.words, call, call.reply)
 
 
+def keys_stay_in_the_ring(case: Case) -> Iterator[Check]:
+    """Each new address lies in its ring. At the end a wallet knows what it holds outside."""
+    outside = case.truth.outside_ring
+    for purse in case.purses:
+        for call in purse.answers("/v1/wallet/receive"):
+            scripts = {script_of(call.reply[name]) for name in ("token_address", "coin_address")}
+            yield Check(outside.isdisjoint(scripts), call, call.reply)
+        for call in purse.answers("/v1/wallet/balance"):
+            if call.sent >= case.settled and (link := case.tree.find(call.reply["block"])):
+                coins = case.held(purse, link).coins
+                true = sum(case.truth.txs[t].outputs[v].script in outside for t, v in coins)
+                yield Check(call.reply.get("outside_ring", 0) == true, call, (true, call.reply))
+
+
 def _searched(case: Case) -> Iterator[tuple[Purse, Call, Link]]:
     """Balances with a base-coin total that rests on an honest provider's filters.
 

@@ -7,8 +7,6 @@ from ..case import Case, Purse
 from ..rule import Check
 from ..timeline import touched
 
-# A restore checks the far keys before it shows a balance, which "takes a few seconds".
-_FAR_KEYS_S = 20
 # A wallet has this long to ask every provider for the first blocks of its search.
 _ASKING_S = 45
 
@@ -57,16 +55,14 @@ def unknown_figures_have_reasons(case: Case) -> Iterator[Check]:
 
 
 def token_balances_need_no_search(case: Case) -> Iterator[Check]:
-    """A search that is under way does not hold back the token balance."""
+    """A search that is under way does not hold back the token balance.
+
+    It may if the wallet came from words that an older build took past the ring.
+    """
     for purse in case.purses:
-        troubles = case.timeline.lives[purse.wallet.host].troubles
-        for call in purse.calls:
-            since = call.sent - _FAR_KEYS_S
-            if (
-                call.route == "/v1/wallet/balance"
-                and purse.wallet.at < since
-                and not touched(troubles, since, call.got)
-            ):
+        is_far = purse.wallet.words in case.truth.far_wallets
+        for call in () if is_far and purse.wallet.origin.endswith("words") else purse.calls:
+            if call.route == "/v1/wallet/balance":
                 yield Check(call.code != "rescanning", call, (purse.wallet.origin, call.reply))
 
 

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from ...record import Call
 from ..case import SIGNING, Case, is_confirmation
 from ..rule import Check
-from ..timeline import SILENCE_S, Spell, touched
+from ..timeline import LAG_S, SILENCE_S, Spell, touched
 from ..tree import Link
 
 _MOST_BEHIND = 2
@@ -15,10 +15,11 @@ _SLEEP_S = 3
 # The manual leaves this to each scenario. It allows for a lapsed silence and a deep replay.
 _GIVE_UP_S = 60
 _QUIET_INTERVALS = 13
-_OLD_TIP_S = 100 * 60
-_NEWEST_HEADERS = 11
+# What miners' clocks explain, and a few seconds for the node to notice.
+_MINERS_CLOCKS_S = 60 + 5
+_NEWEST_HEADERS = 3
 # A provider has this long to get a block from its own full node, whatever failed before.
-_RETRY_S = 30
+_RETRY_S = 15
 _LIES_ABOUT_THE_TIP = ("stale", "frozen", "replay-statements", "invalid-blocks")
 
 
@@ -50,14 +51,19 @@ def unserved_nodes_are_recent(case: Case) -> Iterator[Check]:
 
 
 def old_tips_are_not_confirmed(case: Case) -> Iterator[Check]:
-    """No block is confirmed if it and the headers just below it are 100 minutes old.
+    """No block is confirmed whose newest 3 headers are older than 13 intervals and a minute.
 
-    A refusal tests this only while the best chain is that old.
+    A clock that is slow excuses that much more. A refusal tests this only while the chain is old.
     """
+    limit_s: int = _QUIET_INTERVALS * case.world.network["chain"]["spacing_s"] + _MINERS_CLOCKS_S
 
     def is_old(link: Link, call: Call) -> bool:
         newest = max(below.raw.time for below in link.chain[-_NEWEST_HEADERS:])
-        return call.sent - newest >= _OLD_TIP_S
+        if (age_s := call.sent - newest) <= limit_s:
+            return False
+        clocks = case.timeline.lives[call.host].clocks
+        offsets = [int(c.detail[0]) for c in clocks if c.touches(call.sent - LAG_S, call.got)]
+        return age_s + min([0, *offsets]) > limit_s
 
     for call, link in case.confirmations():
         if is_old(link, call):
@@ -85,7 +91,7 @@ def no_block_is_shown_for_long(case: Case) -> Iterator[Check]:
 
 
 def providers_need_no_second_block(case: Case) -> Iterator[Check]:
-    """An honest provider shows a block that has been the tip for 30 s, whatever call failed."""
+    """An honest provider shows a block that has been the tip for 15 s, whatever call failed."""
     for host, calls in _balance_calls(case).items():
         for call in calls if host in case.timeline.honest else ():
             since = call.sent - _RETRY_S

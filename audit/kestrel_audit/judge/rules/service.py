@@ -11,6 +11,8 @@ from ..timeline import LAG_S, TOKEN_LOSSES, touched
 _ROSTER_S = 120
 # Ten minutes, and time for a heartbeat to say so.
 _REPAIR_S = 600 + 20
+# A node at rest, and 512 connections that each fill a head and a body.
+_MOST_KB = 64 * 1024 + 512 * (64 + 256)
 _STATES = {
     "synced": "current",
     "unsynced": "starting catching_up no_provider no_current_provider awaiting_providers "
@@ -148,6 +150,14 @@ def new_rosters_spread(case: Case) -> Iterator[Check]:
             ):
                 roster = call.reply["roster"]
                 yield Check(roster >= published.reply["roster"], call, roster)
+
+
+def callers_take_little_memory(case: Case) -> Iterator[Check]:
+    """Callers with no token can't make a node hold much more than the stated limits allow."""
+    for life in case.timeline.lives.values():
+        for change in life.changes:
+            if change.what == "memory":
+                yield Check(int(change.detail[0]) <= _MOST_KB, change, f"{change.detail[0]} KB")
 
 
 def no_process_dies_by_itself(case: Case) -> Iterator[Check]:

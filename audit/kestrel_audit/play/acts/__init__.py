@@ -8,10 +8,12 @@ RUNS = [
     full_nodes.FULL_NODES,
     releases.RELEASES,
     wallets.OLD_FOLDERS,
+    dissent.LIARS,
     dissent.DISSENT,
     stale_tips.FROZEN,
     stale_tips.STALE,
     crowds.CROWD,
     wallets.TWINS,
+    wallets.RING,
     money.MONEY,
 ]

@@ -1,8 +1,10 @@
-"""More nodes at once than the providers' lines can greet."""
+"""More nodes than the providers' lines can greet, and more callers than a node's API can hold."""
 
 import asyncio
+from contextlib import suppress
 
 from ..fleet import start_all, stop_all
+from ..http import LOOPBACK
 from ..setting import Setting
 from ..stage import Stage
 from .run import Run
@@ -10,6 +12,9 @@ from .run import Run
 _CROWD = 150
 # Each node's share of a provider's uplink is that of 10,000 nodes on 5 Mbit/s.
 _UPLINK_MBIT = 5 * _CROWD / 10_000
+_CALLERS = 3000
+# Just under the stated limit, and far over it.
+_HEAD_BYTES = (60_000, 380_000)
 
 
 async def crowd_arrives(stage: Stage) -> None:
@@ -29,8 +34,24 @@ async def crowd_arrives(stage: Stage) -> None:
         provider.set_line(100, 100, delay_ms=20)
 
 
+async def callers_never_finish(stage: Stage) -> None:
+    """Thousands of requests with long headers and no token stay open on a node's own API."""
+    owner = await stage.guest_wallet("crowded")
+    writers = []
+    for number in range(_CALLERS):
+        with suppress(OSError):
+            _, writer = await asyncio.open_connection(LOOPBACK, owner.host.api_port)
+            writers.append(writer)
+            writer.write(b"GET /v1/status HTTP/1.1\r\nX: " + b"x" * _HEAD_BYTES[number % 2])
+            await writer.drain()
+    await owner.client.call("/v1/wallet/balance", expect="ok")
+    owner.host.note_memory()
+    for writer in writers:
+        writer.close()
+
+
 CROWD = Run(
     "crowd",
-    Setting(traders=0, copyists=0, guests=_CROWD, providers_hooked=True, rough_mining=False),
-    [crowd_arrives],
+    Setting(traders=0, copyists=0, guests=_CROWD + 1, providers_hooked=True, rough_mining=False),
+    [callers_never_finish, crowd_arrives],
 )

@@ -1,9 +1,10 @@
 """Full nodes whose RPC fails, or that have pruned old blocks."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager
 
+from ..chain import FullNode
 from ..client import Client
 from ..fleet import start_all, stop_all
 from ..host import Host
@@ -15,13 +16,13 @@ from .releases import next_release, start_afresh
 from .run import Run
 
 # Longer than a provider may take to show a block that no other follows.
-_LONE_BLOCK_S = 36
+_LONE_BLOCK_S = 30
 
 
 async def calls_fail(stage: Stage) -> None:
     """A fifth of all calls fail for a time. Then one `getblock` fails, and no block follows it."""
     dice = stage.world.dice("failing calls")
-    async with _behind_proxies(stage) as proxies:
+    async with behind_proxies(stage, stage.fleet.providers, stage.chain.main) as proxies:
         watchers = [stage.tasks.create_task(watch_node(provider)) for provider in proxies]
         for provider, proxy in proxies.items():
             provider.note("fail_rpc")
@@ -33,8 +34,10 @@ async def calls_fail(stage: Stage) -> None:
         await asyncio.sleep(12)
         async with stage.chain.turn:
             await asyncio.sleep(3)
-            for provider, proxy in proxies.items():
-                proxy.failure = _fail_once(provider, "busy")
+            # Providers fetch from each other too, so only one is left.
+            alone = stage.fleet.providers[1]
+            await stop_all([provider for provider in proxies if provider is not alone], "kill")
+            proxies[alone].failure = _fail_once(alone, "busy")
             await stage.chain.mine()
             await asyncio.sleep(_LONE_BLOCK_S)
         for watcher in watchers:
@@ -47,7 +50,7 @@ async def blocks_are_pruned(stage: Stage) -> None:
     A wallet that was paid before the release is restored from its words.
     """
     holder = await stage.guest_wallet("holder", tokens=[70])
-    async with _behind_proxies(stage) as proxies:
+    async with behind_proxies(stage, stage.fleet.providers, stage.chain.main) as proxies:
         async with stage.chain.turn:
             release, height = await next_release(stage, "pruned")
         for provider, proxy in proxies.items():
@@ -81,9 +84,11 @@ def _fail_once(provider: Host, failure: Failure) -> Callable[[set[str]], Failure
 
 
 @asynccontextmanager
-async def _behind_proxies(stage: Stage) -> AsyncIterator[dict[Host, RpcProxy]]:
-    providers = stage.fleet.providers
-    proxies = {host: RpcProxy(stage.world.take_port(), stage.chain.main) for host in providers}
+async def behind_proxies(
+    stage: Stage, providers: Sequence[Host], full_node: FullNode
+) -> AsyncIterator[dict[Host, RpcProxy]]:
+    """Restarts each provider behind a proxy of its own, and afterwards without it."""
+    proxies = {host: RpcProxy(stage.world.take_port(), full_node) for host in providers}
     async with AsyncExitStack() as stack:
         await stop_all(providers, "stop")
         for provider, proxy in proxies.items():

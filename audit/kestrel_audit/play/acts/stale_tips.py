@@ -38,17 +38,21 @@ async def stale_providers_answer_first(stage: Stage) -> None:
     fleet = stage.fleet
     stuck, far = fleet.providers[5:], fleet.providers[:5]
     laptops = [stage.guest(f"laptop{number}", hooked=True) for number in range(8)]
-    for laptop in laptops:
-        laptop.set_line(8, 1.5, delay_ms=175)
+    for number, laptop in enumerate(laptops):
+        laptop.set_line(8, 1.5, delay_ms=150 + 30 * number)
     await start_all(laptops)
     for provider in far:
-        provider.set_line(100, 100, delay_ms=150)
+        provider.set_line(100, 100, delay_ms=450)
     await stage.await_service()
     for absence_s, behind in ((12, 3400), (50, 40)):
         for provider in stuck:
             provider.lie([{"stale": {"blocks": behind}}])
-        await stop_all(laptops[:4], "kill")
-        sleeping = asyncio.gather(*(pause(laptop, absence_s) for laptop in laptops[4:]))
+        await stop_all(laptops[:2], "kill")
+        # A laptop that sleeps loses its connections, and so has no news waiting when it wakes.
+        for laptop in laptops[2:]:
+            laptop.break_connections()
+        await asyncio.sleep(0.3)
+        sleeping = asyncio.gather(*(pause(laptop, absence_s) for laptop in laptops[2:]))
         await asyncio.sleep(2)
         async with stage.chain.turn:
             await stage.chain.mine(8)

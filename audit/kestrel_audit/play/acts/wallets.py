@@ -1,7 +1,8 @@
-"""Copies of a wallet that have missed what another copy did."""
+"""Copies of a wallet that have missed what another copy did, and keys that they might not know."""
 
 import asyncio
 
+from ...keys import RING_KEYS
 from ..chain import EMPTY
 from ..owner import Owner
 from ..setting import Setting
@@ -53,6 +54,33 @@ async def payments_are_undone(stage: Stage) -> None:
     await _trade(stage, first, second)
 
 
+async def addresses_outlast_the_ring(stage: Stage) -> None:
+    """A merchant hands out more addresses than a ring has. An older build goes on past it."""
+    merchant = await stage.guest_wallet("merchant")
+    for number in range(1, 2 * RING_KEYS):
+        addresses = await merchant.addresses(fresh=True)
+        if number % 30 == 0:
+            await stage.chain.pay(addresses["coin_script"], sats=100_000)
+            await stage.chain.pay(addresses["token_script"], tokens=number)
+    await stage.chain.mine(10)
+    await stage.await_synced(merchant.host, has_wallet=True)
+    await stage.upgrade()
+    copy = stage.guest_owner("copy")
+    copy.words = merchant.words
+    await copy.restore("late_words", await stage.chain.height())
+    await merchant.unlock()
+
+    async def has_migrated() -> bool:
+        balance = await merchant.client.call("/v1/wallet/balance")
+        if balance.ok and balance.reply.get("outside_ring"):
+            await merchant.attempt("/v1/wallet/migrate", {})
+        return balance.ok and not balance.reply.get("outside_ring")
+
+    await must("the merchant's outputs to move into the ring", has_migrated)
+    await copy.restore("words")
+    await _trade(stage, merchant)
+
+
 async def _trade(stage: Stage, *owners: Owner) -> None:
     """The copies trade in turn, as the manual advises."""
     for trader in [Trader(owner, stage.chain, forgetful=False) for owner in owners] * 2:
@@ -91,4 +119,5 @@ async def old_folder_returns(stage: Stage) -> None:
 
 
 TWINS = Run("twins", Setting(acts_upgrade=True), [payments_are_undone])
+RING = Run("ring", Setting(acts_upgrade=True), [addresses_outlast_the_ring])
 OLD_FOLDERS = Run("old_folders", Setting(acts_upgrade=True), [old_folder_returns])
