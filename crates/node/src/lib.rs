@@ -14,6 +14,7 @@ mod clock;
 mod config;
 mod driver;
 mod error;
+pub mod fair;
 #[cfg(test)]
 mod fixtures;
 pub mod folder;

@@ -27,20 +27,17 @@ pub const LINGER: Duration = Duration::from_secs(2);
 /// The pause after a failed `accept`, which usually means that file descriptors have run out.
 pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-/// Callers at once, visitors and unfinished handshakes included. More wait in the listen queue.
-pub const RELAY_CALLERS: usize = 256;
-pub const PROVIDER_CALLERS: usize = 8_192;
-/// One public host may hold this fraction of those places.
-pub const HOSTS_TO_FILL: usize = 64;
+/// Callers that have sent nothing yet, or that are being closed. The protocol counts all others.
+pub const IDLE_SOCKETS: usize = 512;
 pub const LISTEN_BACKLOG: i32 = 4_096;
 
 /// The kernel's queue of bytes that it has not yet sent, for each socket.
 pub const UNSENT_BYTES: u32 = 16 << 10;
 /// A peer that lets more than this queue up is dropped.
 pub const OUTBOX_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
-/// Frames up to this size are read on demand. Callers' larger ones share [`CALLER_FRAME_BYTES`].
+/// A caller's socket may hold this many bytes of frames. Those that hold more share [`CALLER_FRAME_BYTES`].
 pub const SMALL_FRAME_BYTES: usize = 32 << 10;
-pub const CALLER_FRAME_BYTES: usize = 4 * MAX_MESSAGE_BYTES;
+pub const CALLER_FRAME_BYTES: usize = 12 * MAX_MESSAGE_BYTES;
 
 /// Checks of up to this many bytes take less time than a trip to another thread and back.
 pub const INLINE_JOB_BYTES: usize = 24 << 10;
@@ -57,11 +54,9 @@ pub const SERVICE_THREADS: usize = 16;
 
 /// Commands from services that wait for the driver.
 pub const COMMAND_QUEUE: usize = 1_024;
-/// Calls and notes that wait for one service. More are refused or dropped.
-pub const SERVICE_QUEUE: usize = 256;
-/// Mail above this size is taken only while less than [`LARGE_MAIL_QUEUE`] waits, which bounds a mailbox's bytes.
-pub const SMALL_MAIL_BYTES: usize = 16 << 10;
-pub const LARGE_MAIL_QUEUE: usize = 4;
+/// The bytes of calls and notes that may wait for one service, and the least that each counts for.
+pub const MAILBOX_BYTES: usize = 4 * MAX_MESSAGE_BYTES;
+pub const SMALL_MAIL_BYTES: usize = 32 << 10;
 /// Events kept for the slowest listener.
 pub const EVENT_QUEUE: usize = 32;
 /// Messages that wait between a provider's machine and its full node, each way.

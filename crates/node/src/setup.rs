@@ -6,14 +6,14 @@ use std::pin::Pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_protocol::{Message, PeerId, Service};
+use kestrel_protocol::{Message, Origin, PeerId, Service};
 use kestrel_store::Disk;
 use kestrel_worker::Observer;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::api::{Routes, Sections};
-use crate::limits::{LARGE_MAIL_QUEUE, SERVICE_QUEUE, SMALL_MAIL_BYTES, SOURCE_QUEUE};
-use crate::{Handle, Market};
+use crate::limits::{MAILBOX_BYTES, SMALL_MAIL_BYTES, SOURCE_QUEUE};
+use crate::{Handle, Market, fair};
 
 pub(crate) type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
 
@@ -24,7 +24,7 @@ pub struct Setup {
     pub(crate) routes: Sections,
     pub(crate) tasks: Vec<Task>,
     pub(crate) observers: Vec<Box<dyn Observer + Send>>,
-    pub(crate) mailboxes: BTreeMap<Service, mpsc::Sender<Mail>>,
+    pub(crate) mailboxes: BTreeMap<Service, fair::Sender<Mail>>,
     pub(crate) source: Option<mpsc::Sender<SourceLink>>,
     pub(crate) market: Option<Market>,
 }
@@ -75,9 +75,10 @@ impl Setup {
         self.observers.push(Box::new(observer));
     }
 
-    /// Takes what other nodes send to a service. Without a mailbox, or while it is full, calls are refused.
+    /// Takes what other nodes send to a service. Addresses take turns, and in a full mailbox the one
+    /// with the most mail loses some. Without a mailbox, calls are refused.
     pub fn mailbox(&mut self, service: Service) -> Mailbox {
-        let (sender, mailbox) = mpsc::channel(SERVICE_QUEUE);
+        let (sender, mailbox) = fair::channel(MAILBOX_BYTES);
         assert!(
             self.mailboxes.insert(service, sender).is_none(),
             "{service:?} has a mailbox already"
@@ -93,23 +94,18 @@ impl Setup {
     }
 }
 
-pub type Mailbox = mpsc::Receiver<Mail>;
+pub type Mailbox = fair::Receiver<Mail>;
 
 #[derive(Debug)]
 pub enum Mail {
     Call(Call),
-    Note { peer: PeerId, body: Bytes },
+    Note { peer: PeerId, origin: Origin, body: Bytes },
 }
 
 impl Mail {
-    /// Drops the mail if the mailbox has no room for it.
-    pub(crate) fn post(self, mailbox: &mpsc::Sender<Self>) {
-        let (Self::Call(Call { body, .. }) | Self::Note { body, .. }) = &self;
-        if body.len() <= SMALL_MAIL_BYTES
-            || mailbox.max_capacity() - mailbox.capacity() < LARGE_MAIL_QUEUE
-        {
-            let _ = mailbox.try_send(self);
-        }
+    pub(crate) fn post(self, mailbox: &fair::Sender<Self>) {
+        let (Self::Call(Call { origin, body, .. }) | Self::Note { origin, body, .. }) = &self;
+        mailbox.send(*origin, body.len().max(SMALL_MAIL_BYTES), self);
     }
 }
 
@@ -117,6 +113,7 @@ impl Mail {
 #[derive(Debug)]
 pub struct Call {
     pub peer: PeerId,
+    pub origin: Origin,
     pub body: Bytes,
     pub(crate) reply: oneshot::Sender<Bytes>,
 }
@@ -151,15 +148,14 @@ mod tests {
 
     #[test]
     fn a_slow_service_holds_only_a_few_large_notes() {
-        let (sender, mailbox) = mpsc::channel(SERVICE_QUEUE);
-        for (bytes, waiting) in
-            [(SMALL_MAIL_BYTES + 1, LARGE_MAIL_QUEUE), (SMALL_MAIL_BYTES, SERVICE_QUEUE)]
-        {
-            let body = Bytes::from(vec![0; bytes]);
-            for _ in 0..2 * SERVICE_QUEUE {
-                Mail::Note { peer: PeerId(1), body: body.clone() }.post(&sender);
+        for (bytes, waiting) in [(MAILBOX_BYTES / 4, 4), (1, MAILBOX_BYTES / SMALL_MAIL_BYTES)] {
+            let ((sender, mailbox), body) =
+                (fair::channel(MAILBOX_BYTES), Bytes::from(vec![0; bytes]));
+            for _ in 0..2 * waiting {
+                Mail::Note { peer: PeerId(1), origin: Origin::own(1), body: body.clone() }
+                    .post(&sender);
             }
-            assert_eq!(mailbox.len(), waiting);
+            assert_eq!(std::iter::from_fn(|| mailbox.try_recv()).count(), waiting);
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Chain};
 
-use crate::{Blame, Done, Job, Machine, Message, ProviderId, Service, Status};
+use crate::{Blame, Done, Job, Machine, Message, Origin, ProviderId, Service, Status};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Now {
@@ -50,6 +50,8 @@ pub enum Input {
     Connected {
         peer: PeerId,
     },
+    /// A caller has sent its first bytes. The driver answers its handshake only once it has polled
+    /// the machine, and not at all if the machine closes it, so that shedding a caller costs little.
     Accepted {
         peer: PeerId,
         from: SocketAddr,
@@ -136,6 +138,8 @@ pub enum Event {
     Relaying(bool),
     Asked {
         peer: PeerId,
+        /// Whose share of the service's queues the call counts against.
+        origin: Origin,
         call: u64,
         service: Service,
         body: Bytes,
@@ -147,6 +151,7 @@ pub enum Event {
     },
     Told {
         peer: PeerId,
+        origin: Origin,
         service: Service,
         body: Bytes,
     },

@@ -35,6 +35,25 @@ pub(crate) const MESSAGE_BURST: u32 = 4_000;
 /// ...and one more in each of these.
 pub(crate) const MESSAGE_INTERVAL: Duration = Duration::from_micros(500);
 
+// Shares
+
+/// How often a budget of work or bytes is renewed.
+pub(crate) const BUDGET_PERIOD: Duration = secs(1);
+/// What greeting a visitor sends: the TCP and TLS handshakes, a `Welcome` and the close.
+pub(crate) const VISIT_BYTES: u64 = 1_200;
+/// The handshakes' part of that, which the driver sends.
+pub(crate) const HANDSHAKE_BYTES: u64 = 700;
+/// The part of a host's upload cap that greetings may take. It sheds the other callers.
+pub(crate) const VISIT_UPLINK_PERCENT: u64 = 67;
+/// Processor time in each second for visitors' messages and for checks that lead nowhere.
+pub(crate) const EFFORT_PER_SECOND: Duration = ms(250);
+/// What each piece of work counts for. The proof of work is scrypt's.
+pub(crate) const MESSAGE_EFFORT: Duration = Duration::from_micros(10);
+pub(crate) const SIGNATURE_EFFORT: Duration = Duration::from_micros(50);
+pub(crate) const PROOF_OF_WORK_EFFORT: Duration = Duration::from_micros(250);
+/// A full batch of headers, or a look for one on disk.
+pub(crate) const HEADER_READ_EFFORT: Duration = ms(1);
+
 // Freshness
 
 /// A provider signs at least this often.
@@ -163,10 +182,10 @@ pub(crate) const NEEDED_BELOW: usize = 2;
 /// A relay admits one peer for each of these bytes a second of its upload cap.
 pub const UPLOAD_PER_PEER: u64 = 40_000;
 pub(crate) const RELAY_MEMBERS: std::ops::RangeInclusive<usize> = 3..=128;
-/// Connections of any kind, past which new ones are closed at once.
-pub(crate) const PROVIDER_CONNECTIONS: usize = 8_192;
-pub(crate) const RELAY_CONNECTIONS: usize = 512;
-/// Members from one public IP address.
+/// Callers that are not members. Past this, the address with the most loses its oldest.
+pub const PROVIDER_VISITORS: usize = 8_192;
+pub const RELAY_VISITORS: usize = 256;
+/// A provider's members from one public address.
 pub(crate) const MEMBERS_PER_ADDRESS: usize = 2;
 /// A dial that has taken this long no longer holds a place.
 pub(crate) const SLOW_DIAL: Duration = ms(700);
@@ -298,6 +317,9 @@ pub(crate) const POOL_TIME: Duration = secs(30);
 
 /// How far sending may run ahead of the upload cap.
 pub(crate) const UPLOAD_BURST: Duration = ms(30);
+/// New blocks go before everything else for this much of the uplink's time at once, and for half of
+/// it from then on, since anyone can ask for a new block again and again.
+pub(crate) const PRIORITY_BURST: Duration = secs(8);
 /// A `Flushed` is asked for after this many bytes. Two outstanding ones pause the peer.
 pub(crate) const CONFIRM_BYTES: usize = 128_000;
 /// Bundles that one peer may have asked for and not yet got.

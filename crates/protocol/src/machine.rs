@@ -8,16 +8,17 @@ use std::time::Duration;
 use kestrel_chain::Chain;
 
 use crate::check::CrossCheck;
-use crate::limits::{LONG_SLEEP, MAX_PROVIDERS, MESSAGE_BURST, MESSAGE_INTERVAL};
+use crate::limits::{LONG_SLEEP, MAX_PROVIDERS, MESSAGE_BURST, MESSAGE_EFFORT, MESSAGE_INTERVAL};
+use crate::net::admission::{Members, Visitors};
 use crate::net::announce::Announcer;
 use crate::net::balance::Balancer;
 use crate::net::calls::Calls;
 use crate::net::dialler::Dialler;
 use crate::net::directory::Directory;
 use crate::net::download::Downloads;
+use crate::net::effort::Effort;
 use crate::net::feeds::Feeds;
 use crate::net::gossip::Gossip;
-use crate::net::greeting::Host;
 use crate::net::payback::Payback;
 use crate::net::peer::Peer;
 use crate::net::reach::Listener;
@@ -86,7 +87,9 @@ pub struct Machine {
 
     pub(crate) peers: BTreeMap<PeerId, Box<Peer>>,
     /// `None` on a leaf.
-    pub(crate) host: Option<Host>,
+    pub(crate) host: Option<Members>,
+    pub(crate) visitors: Visitors,
+    pub(crate) effort: Effort,
     pub(crate) listener: Option<Listener>,
     pub(crate) dialler: Dialler,
     pub(crate) directory: Directory,
@@ -107,10 +110,11 @@ impl Machine {
     pub fn new(config: Config, resume: Resume, verifier: Arc<dyn Verifier>, now: Now) -> Self {
         assert!(config.rules.roster.len() <= MAX_PROVIDERS, "the roster is too long");
         let mut out = Outbox::new(now, config.seed, config.upload_rate);
-        let host =
-            matches!(config.role, Role::Provider { .. }).then(|| Host::new(Host::places(&config)));
+        let (host, visitors) = (Members::of_provider(&config), Visitors::new(&config));
         let listener = Listener::new(&config, now.elapsed);
         let Config { rules, role, blame, .. } = config;
+        let directory =
+            Directory::new(host.as_ref().map_or(0, Members::places) * rules.roster.len());
         let Resume { anchor, tip, ledger, held_from } = resume;
         Self {
             verifier,
@@ -127,9 +131,11 @@ impl Machine {
             },
             peers: BTreeMap::new(),
             host,
+            visitors,
+            effort: Effort::default(),
             listener,
             dialler: Dialler::new(&mut out, rules.roster.len()),
-            directory: Directory::default(),
+            directory,
             balancer: Balancer::default(),
             gossip: Gossip::new(rules.roster.len()),
             feeds: Feeds::default(),
@@ -210,11 +216,15 @@ impl Machine {
         if !within_rate && !peer.is_source() {
             return self.expel(id);
         }
+        // One address may have thousands of visitors, each within its own rate.
+        if peer.is_visiting() && !self.effort.take(self.out.now, peer, MESSAGE_EFFORT) {
+            return self.close(id);
+        }
         if !peer.is_greeted() {
             return self.on_greeting(id, message);
         }
         peer.last_message_at = self.out.now;
-        let from_source = peer.is_source();
+        let (from_source, origin) = (peer.is_source(), peer.origin);
         match message {
             Message::Bundle { block, bytes, .. }
                 if from_source && self.is_read_from_source(block, Some(&bytes)) => {}
@@ -239,7 +249,7 @@ impl Machine {
             Message::Ask { call, service, body } => self.on_ask(id, call, service, body),
             Message::Answer { call, body } => self.on_answer(id, call, body),
             Message::Tell { service, body } => {
-                self.out.event(Event::Told { peer: id, service, body })
+                self.out.event(Event::Told { peer: id, origin, service, body })
             }
             Message::Subscribe(feed) => self.on_subscribe(id, feed),
             Message::Have { block, slices } => self.on_have(id, block, slices),

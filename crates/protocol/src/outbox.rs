@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::limits::{BYTES_PER_HEADER_BYTE, FRAMING_BYTES, UPLOAD_BURST};
+use crate::limits::{BYTES_PER_HEADER_BYTE, FRAMING_BYTES, HANDSHAKE_BYTES, UPLOAD_BURST};
 use crate::timing::Lateness;
 use crate::{Event, Job, Message, Now, Output, PeerId};
 
@@ -19,6 +19,8 @@ pub(crate) struct Outbox {
     upload_rate: u64,
     /// When the uplink will have sent all that it was given, at the upload cap.
     uplink_free_at: Duration,
+    /// A second of elapsed time, and the handshakes in the one before it and in itself.
+    handshakes: (u64, [u64; 2]),
 }
 
 impl Outbox {
@@ -31,6 +33,7 @@ impl Outbox {
             queue: VecDeque::new(),
             upload_rate: upload_rate.max(1),
             uplink_free_at: now.elapsed,
+            handshakes: Default::default(),
         }
     }
 
@@ -49,10 +52,27 @@ impl Outbox {
         self.queue.push_back(Output::Send { peer, message, confirm });
     }
 
+    /// The driver is about to answer a caller's handshake.
+    pub fn count_handshake(&mut self) {
+        let second = self.now.as_secs();
+        if self.handshakes.0 != second {
+            self.handshakes = (second, [self.recent_handshakes(), 0]);
+        }
+        self.handshakes.1[1] += 1;
+    }
+
+    /// Those of the last whole second.
+    fn recent_handshakes(&self) -> u64 {
+        let (second, counts) = self.handshakes;
+        counts.get((self.now.as_secs() - second) as usize).copied().unwrap_or(0)
+    }
+
     pub fn time_to_send(&self, bytes: usize) -> Duration {
+        // A steady crowd's handshakes take a part of the line. A single burst delays no block.
+        let handshakes = (self.recent_handshakes() * HANDSHAKE_BYTES).min(self.upload_rate / 2);
         Duration::from_nanos(
             (bytes + bytes / BYTES_PER_HEADER_BYTE + FRAMING_BYTES) as u64 * 1_000_000_000
-                / self.upload_rate,
+                / (self.upload_rate - handshakes),
         )
     }
 

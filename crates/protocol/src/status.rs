@@ -146,6 +146,8 @@ pub struct Stats {
     pub outbound_peers: usize,
     pub inbound_peers: usize,
     pub peers_expelled: u64,
+    /// Callers that were closed before their handshake, because greetings had used up their part of the uplink.
+    pub callers_shed: u64,
     /// Bytes of slices and bundles of the newest few blocks.
     pub fresh_bytes_sent: u64,
     /// Bytes of older bundles.

@@ -17,6 +17,22 @@ struct Slots<T> {
     made: VecDeque<BlockHash>,
 }
 
+/// The last caller to leave a cell unfilled removes it, since callers may be cancelled.
+struct Asker<'a, T> {
+    cache: &'a Cache<T>,
+    block: BlockHash,
+    cell: &'a Arc<OnceCell<Option<T>>>,
+}
+
+impl<T> Drop for Asker<'_, T> {
+    fn drop(&mut self) {
+        let mut slots = self.cache.slots.lock().expect("nothing panics under this lock");
+        if !self.cell.initialized() && Arc::strong_count(self.cell) == 2 {
+            slots.cells.remove(&self.block);
+        }
+    }
+}
+
 impl<T: Clone> Cache<T> {
     pub fn new(capacity: usize) -> Self {
         Self {
@@ -25,9 +41,16 @@ impl<T: Clone> Cache<T> {
         }
     }
 
+    /// What has been made already.
+    pub fn peek(&self, block: BlockHash) -> Option<T> {
+        let slots = self.slots.lock().expect("nothing panics under this lock");
+        slots.cells.get(&block)?.get()?.clone()
+    }
+
     pub async fn get(&self, block: BlockHash, make: impl Future<Output = Option<T>>) -> Option<T> {
         let slots = || self.slots.lock().expect("nothing panics under this lock");
         let cell = slots().cells.entry(block).or_default().clone();
+        let _asker = Asker { cache: self, block, cell: &cell };
         let fill = async || {
             let value = make.await;
             let Slots { cells, made } = &mut *slots();

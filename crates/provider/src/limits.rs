@@ -26,8 +26,10 @@ pub const SAMPLED_TRANSACTIONS: usize = 200;
 /// A greater difference between the clocks of the full node and its peers is reported.
 pub const CLOCK_SLACK_S: u64 = 60;
 
-/// Wallets' submissions, and apart from them their searches, that are being answered. More are refused.
+/// Wallets' submissions, and apart from them their searches, that are being answered. Past this, the address
+/// with the most gives way. A call counts once for each [`WALLET_CALL_BYTES`] of its length.
 pub const WAITING_WALLET_CALLS: usize = 1_024;
+pub const WALLET_CALL_BYTES: usize = 32 << 10;
 /// Calls to the full node at once, for wallets' transactions and for their filters.
 pub const PARALLEL_SUBMISSIONS: usize = 4;
 pub const PARALLEL_INDEXING: usize = 2;

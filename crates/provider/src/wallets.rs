@@ -6,20 +6,20 @@ use std::time::Instant;
 use bitcoin::{OutPoint, TxOut};
 use kestrel_chain::{BlockHash, BlockId};
 use kestrel_network::SigningKey;
+use kestrel_node::fair::{Tasks, Turns};
 use kestrel_node::{Mail, Setup, blocking};
-use kestrel_protocol::Service;
+use kestrel_protocol::{Origin, Service};
 use kestrel_wallet::Digest;
 use kestrel_wallet::filter::{self, Indexed};
 use kestrel_wallet::limits::{
     MAX_PARCEL_TRANSACTIONS, MAX_QUERY_BLOCKS, MAX_QUERY_OUTPUTS, REPLY_BYTES,
 };
 use kestrel_wallet::query::{self, Answer, Query};
-use tokio::sync::Semaphore;
 
 use crate::cache::Cache;
 use crate::limits::{
     CACHED_BLOCKS, CACHED_FILTERS, FEE_LIFETIME, FEE_TARGET_BLOCKS, INDEXING_BUDGET,
-    PARALLEL_INDEXING, PARALLEL_SUBMISSIONS, WAITING_WALLET_CALLS,
+    PARALLEL_INDEXING, PARALLEL_SUBMISSIONS, WAITING_WALLET_CALLS, WALLET_CALL_BYTES,
 };
 use crate::{BaseNode, RpcError};
 
@@ -33,14 +33,15 @@ pub fn attach(setup: &mut Setup, base: BaseNode) {
         blocks: Cache::new(CACHED_BLOCKS),
         filters: Cache::new(CACHED_FILTERS),
         fee_rate: Default::default(),
-        indexing: Semaphore::new(PARALLEL_INDEXING),
-        submitting: Semaphore::new(PARALLEL_SUBMISSIONS),
+        indexing: Turns::new(PARALLEL_INDEXING),
+        submitting: Turns::new(PARALLEL_SUBMISSIONS),
     });
     // Searches have their own queue, so that no flood of them delays a swap.
-    let [searches, submissions] = [(); 2].map(|()| Arc::new(Semaphore::new(WAITING_WALLET_CALLS)));
+    let [searches, submissions] = [(); 2].map(|()| Tasks::new(WAITING_WALLET_CALLS));
     setup.spawn(async move {
         while let Some(mail) = mailbox.recv().await {
             let Mail::Call(mut call) = mail else { continue };
+            let weight = call.body.len().div_ceil(WALLET_CALL_BYTES);
             let Some(query) = query::decode::<Query>(&std::mem::take(&mut call.body)) else {
                 continue;
             };
@@ -49,14 +50,11 @@ pub fn attach(setup: &mut Setup, base: BaseNode) {
             } else {
                 &searches
             };
-            let (Ok(place), desk) = (queue.clone().try_acquire_owned(), desk.clone()) else {
-                continue;
-            };
-            tokio::spawn(async move {
-                if let Some(answer) = desk.answer(query).await {
+            let caller = Caller { desk: desk.clone(), origin: call.origin };
+            queue.spawn(call.origin, weight, async move {
+                if let Some(answer) = caller.answer(query).await {
                     call.answer(query::encode(&answer).into());
                 }
-                drop(place);
             });
         }
     });
@@ -77,11 +75,27 @@ struct Desk {
     blocks: Cache<Arc<Indexed>>,
     filters: Cache<Arc<Filter>>,
     fee_rate: tokio::sync::Mutex<Option<(Instant, Option<u64>)>>,
-    indexing: Semaphore,
-    submitting: Semaphore,
+    indexing: Turns,
+    submitting: Turns,
 }
 
-impl Desk {
+/// The desk, as it works for one call.
+struct Caller {
+    desk: Arc<Desk>,
+    origin: Origin,
+}
+
+impl Caller {
+    /// Runs slow work in the caller's turn. The turn lasts as long as the work, even if the call is dropped.
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        turns: &Turns,
+        work: impl FnOnce(&Desk) -> T + Send + 'static,
+    ) -> T {
+        let (turn, desk) = (turns.take(self.origin).await, self.desk.clone());
+        blocking(move || (work(&desk), turn).0).await
+    }
+
     async fn answer(&self, query: Query) -> Option<Answer> {
         match query {
             Query::Relayed(_) => None,
@@ -111,8 +125,8 @@ impl Desk {
             }
             Query::Proofs { block, tags, from } => {
                 let block = self.block(block).await?;
-                let _turn = self.indexing.acquire().await;
-                let (proofs, next) = blocking(move || block.proofs(&tags, from)).await;
+                let prove = move |_: &Desk| block.proofs(&tags, from);
+                let (proofs, next) = self.in_turn(&self.desk.indexing, prove).await;
                 Some(Answer::Proofs { proofs, next })
             }
         }
@@ -123,8 +137,8 @@ impl Desk {
         if transactions.len() > MAX_PARCEL_TRANSACTIONS {
             return None;
         }
-        let (_turn, base) = (self.submitting.acquire().await, self.base.clone());
-        match blocking(move || base.send_transactions(&transactions)).await.ok()?.pop()? {
+        let send = move |desk: &Desk| desk.base.send_transactions(&transactions);
+        match self.in_turn(&self.desk.submitting, send).await.ok()?.pop()? {
             Ok(_) => Some(Answer::Accepted),
             Err(error) if error.is_already_mined() => Some(Answer::Accepted),
             Err(RpcError::Refused { message, .. }) => Some(Answer::Rejected(message)),
@@ -136,9 +150,9 @@ impl Desk {
         if outputs.len() > MAX_QUERY_OUTPUTS {
             return None;
         }
-        let (_turn, base) = (self.submitting.acquire().await, self.base.clone());
         let (outpoints, claimed): (Vec<_>, Vec<_>) = outputs.into_iter().unzip();
-        let found = blocking(move || base.unspent(&outpoints)).await.ok()?;
+        let look_up = move |desk: &Desk| desk.base.unspent(&outpoints);
+        let found = self.in_turn(&self.desk.submitting, look_up).await.ok()?;
         Some(Answer::Unspent(found.into_iter().eq(claimed.into_iter().map(Some))))
     }
 
@@ -152,7 +166,7 @@ impl Desk {
         let filters = self.series(|last| Some(last.map_or(block.hash, |last| last.parent))).await;
         filters.first()?;
         let hashes = filters.iter().map(|filter| filter.hash).collect();
-        Some(Digest::sign(&self.network, &self.key, block, hashes, self.fee_rate().await))
+        Some(Digest::sign(&self.desk.network, &self.desk.key, block, hashes, self.fee_rate().await))
     }
 
     /// `next` names each block, given the filter before.
@@ -164,7 +178,7 @@ impl Desk {
         while filters.len() < MAX_QUERY_BLOCKS
             && started.elapsed() <= INDEXING_BUDGET
             && let Some(block) = next(filters.last())
-            && let Some(filter) = self.filters.get(block, self.filter(block)).await
+            && let Some(filter) = self.filter(block).await
         {
             filters.push(filter);
         }
@@ -172,28 +186,42 @@ impl Desk {
     }
 
     async fn filter(&self, block: BlockHash) -> Option<Arc<Filter>> {
+        if let Some(filter) = self.desk.filters.peek(block) {
+            return Some(filter);
+        }
         let indexed = self.block(block).await?;
-        let (bytes, parent) = (indexed.filter().to_vec(), indexed.parent());
-        Some(Arc::new(Filter { hash: filter::hash(&bytes), bytes, parent }))
+        let make = async {
+            let (bytes, parent) = (indexed.filter().to_vec(), indexed.parent());
+            Some(Arc::new(Filter { hash: filter::hash(&bytes), bytes, parent }))
+        };
+        self.desk.filters.get(block, make).await
     }
 
     async fn block(&self, hash: BlockHash) -> Option<Arc<Indexed>> {
+        if let Some(block) = self.desk.blocks.peek(hash) {
+            return Some(block);
+        }
+        // The turn comes first. Otherwise the first to ask for a block could keep all who share its
+        // making behind a long queue of its own.
+        let (turn, desk) = (self.desk.indexing.take(self.origin).await, self.desk.clone());
         let make = async {
-            let (_turn, base, mark) = (self.indexing.acquire().await, self.base.clone(), self.mark);
-            blocking(move || Indexed::new(&base.raw_block(hash).ok()?, mark).map(Arc::new)).await
+            blocking(move || {
+                let _turn = turn;
+                Indexed::new(&desk.base.raw_block(hash).ok()?, desk.mark).map(Arc::new)
+            })
+            .await
         };
-        self.blocks.get(hash, make).await
+        self.desk.blocks.get(hash, make).await
     }
 
     async fn pruned_below(&self, block: BlockHash) -> Option<u32> {
-        let (_turn, base) = (self.indexing.acquire().await, self.base.clone());
-        blocking(move || base.pruned_below(block)).await.ok()?
+        self.in_turn(&self.desk.indexing, move |desk| desk.base.pruned_below(block)).await.ok()?
     }
 
     async fn fee_rate(&self) -> Option<u64> {
-        let mut last = self.fee_rate.lock().await;
+        let mut last = self.desk.fee_rate.lock().await;
         if last.is_none_or(|(at, _)| at.elapsed() > FEE_LIFETIME) {
-            let base = self.base.clone();
+            let base = self.desk.base.clone();
             let rate = blocking(move || base.estimate_fee(FEE_TARGET_BLOCKS)).await;
             *last = Some((Instant::now(), rate.ok().flatten()));
         }

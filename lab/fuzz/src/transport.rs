@@ -14,7 +14,6 @@ use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::sign::{CertifiedKey, Signer, SigningKey};
 use rustls::{ServerConfig, SignatureAlgorithm, SignatureScheme};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, duplex, join, sink};
-use tokio::sync::Semaphore;
 
 use crate::files::key;
 use crate::fixture::{FIXTURE, block_on};
@@ -134,15 +133,13 @@ pub const FRAMES: Target = Target {
     run: |data| {
         let [step, stream @ ..] = data else { return };
         let mut reads = BufReader::with_capacity(1 << (step % 16), stream);
-        let budget = Arc::new(Semaphore::new(MAX_MESSAGE_BYTES));
-        let (mut inbox, mut received) = (Inbox::with_budget(budget.clone()), Vec::new());
+        let (mut inbox, mut received) = (Inbox::default(), Vec::new());
         while let Ok((message, _)) = block_on(poll_fn(|cx| inbox.poll_frame(&mut reads, cx))) {
             received.push(message);
-            assert_eq!(budget.available_permits(), MAX_MESSAGE_BYTES);
+            assert_eq!(inbox.buffered(), 0);
         }
         assert_eq!(received, whole_messages(stream));
-        drop(inbox);
-        assert_eq!(budget.available_permits(), MAX_MESSAGE_BYTES);
+        assert!(inbox.buffered() <= stream.len().min(MAX_MESSAGE_BYTES + 4));
     },
     seeds: || {
         let frame = |body: Vec<u8>| [&(body.len() as u32).to_be_bytes()[..], &body].concat();

@@ -275,9 +275,13 @@ impl Tap for Liar {
                     continue;
                 }
                 Output::Dial { peer, target: Target::Source } => self.source = Some(peer),
-                Output::Event(Event::Asked { peer, call, service: Service::Wallet, ref body })
-                    if let Some(lie) = self.false_answer(peer, body) =>
-                {
+                Output::Event(Event::Asked {
+                    peer,
+                    call,
+                    service: Service::Wallet,
+                    ref body,
+                    ..
+                }) if let Some(lie) = self.false_answer(peer, body) => {
                     let body = Some(lie);
                     machine.handle(now, Input::Command(Command::Answer { peer, call, body }));
                     continue;

@@ -80,6 +80,8 @@ pub struct Sockets {
     accepted: u64,
     /// One sorted array, which is quicker to fetch than a tree.
     links: LiteMap<PeerId, Link>,
+    /// Callers whose handshake is answered unless the machine closes them first.
+    unanswered: Vec<PeerId>,
 }
 
 fn bits_per_s(mbit: f64) -> u64 {
@@ -94,6 +96,7 @@ impl Sockets {
             run: 0,
             accepted: 0,
             links: LiteMap::new(),
+            unanswered: Vec::new(),
         }
     }
 
@@ -175,6 +178,16 @@ impl Sockets {
         }
     }
 
+    /// Call it once the machine has been polled.
+    pub fn answer_callers(&mut self, context: &mut Context) {
+        for peer in std::mem::take(&mut self.unanswered) {
+            if let Some(&Link::Open { other, delay }) = self.links.get(&peer) {
+                let opened = Packet::Opened { to: other, from: self.end(peer, context) };
+                self.transmit(other.host, delay, opened, context);
+            }
+        }
+    }
+
     pub fn close(&mut self, peer: PeerId, context: &mut Context) {
         if let Some(link) = self.links.remove(&peer) {
             self.reset(link, false, context);
@@ -213,8 +226,7 @@ impl Sockets {
                 self.accepted += 1;
                 let delay = context.world.delay(context.id, from.host);
                 self.links.insert(peer, Link::Open { other: from, delay });
-                let opened = Packet::Opened { to: from, from: self.end(peer, context) };
-                self.transmit(from.host, delay, opened, context);
+                self.unanswered.push(peer);
                 Some(Input::Accepted { peer, from: address_of(from.host) })
             }
             Packet::Opened { to, from } if link(to).is_some() => {

@@ -67,6 +67,18 @@ fn slow_processors_lengthen_waits_until_the_step_is_undone() {
     assert!(ratio("main") > 1.5 && ratio("reorg") < 1.5, "{slow}\n{usual}");
 }
 
+/// `scenarios/crowd.toml`, with a tenth of the nodes and about a tenth of the uplink.
+#[test]
+fn a_crowd_that_providers_cannot_greet_at_once_drains() {
+    let scenario = include_str!("../../../scenarios/crowd.toml")
+        .replace("up_mbit = 5", "up_mbit = 0.4")
+        .replace("20_000", "500\nother_transactions = 20\nmean_transfers = 2");
+    let options = Options { mode: Mode::Model, nodes: Some(1_000), seed: 1, size: None };
+    let timeline = Timeline::parse("test", &scenario, options).unwrap();
+    let report = play(&timeline, &Settings::new(&timeline)).unwrap().report;
+    assert!(report.passed() && report.waits["main"].max_s < 5.0, "{report}");
+}
+
 #[test]
 fn only_a_host_of_the_scenario_can_be_traced() {
     let mut trial = Trial::new(Mix::BROAD, 0);

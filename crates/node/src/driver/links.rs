@@ -3,29 +3,32 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use kestrel_network::Roster;
-use kestrel_protocol::{Input, Message, PeerId, Target};
-use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, mpsc};
-use tokio::task::{AbortHandle, spawn_local};
+use kestrel_protocol::{Input, Message, Origin, PeerId, Target};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::{AbortHandle, spawn_local, yield_now};
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::bells::Bells;
+use super::callers::Callers;
 use super::engine::Engine;
 use super::socket::{Socket, Stream};
 use super::{Cause, Driver};
 use crate::SourceLink;
-use crate::limits::{CALLER_FRAME_BYTES, HANDSHAKE_TIMEOUT, PULSE};
-use crate::net::link::Inbox;
-use crate::net::places::{Place, Places};
+use crate::limits::{CAUSES_PER_TURN, HANDSHAKE_TIMEOUT, PULSE};
 use crate::net::{self, Route};
 
 enum Link {
-    Dialling(AbortHandle),
+    /// A caller that has sent nothing yet. The machine does not know of it.
+    Silent(AbortHandle),
+    /// A dial, or a caller's handshake.
+    Opening(AbortHandle),
     Socket(Box<Socket>),
     Source(mpsc::Sender<Message>),
 }
@@ -41,7 +44,9 @@ pub struct Links {
     /// Sockets that have been given something to send in this turn.
     unflushed: RefCell<Vec<PeerId>>,
     next_stall_check: Cell<Instant>,
-    caller_frames: Arc<Semaphore>,
+    callers: RefCell<Callers>,
+    /// Lets the handshakes of this turn's callers begin, once the machine has had its say.
+    unanswered: RefCell<Vec<oneshot::Sender<()>>>,
 }
 
 impl Links {
@@ -59,7 +64,8 @@ impl Links {
             all: RefCell::default(),
             unflushed: RefCell::default(),
             next_stall_check: Cell::new(Instant::now()),
-            caller_frames: Arc::new(Semaphore::new(CALLER_FRAME_BYTES)),
+            callers: RefCell::default(),
+            unanswered: RefCell::default(),
         })
     }
 
@@ -91,13 +97,32 @@ impl Links {
     }
 
     pub fn close(&self, peer: PeerId) {
-        let mut all = self.all.borrow_mut();
-        if let Some(Link::Socket(socket)) = all.get_mut(&peer) {
-            socket.outbox.close();
-            self.unflushed.borrow_mut().push(peer);
-        } else if let Some(Link::Dialling(task)) = all.remove(&peer) {
+        let caller = match self.all.borrow_mut().get_mut(&peer) {
+            Some(Link::Socket(socket)) => {
+                socket.outbox.close();
+                self.unflushed.borrow_mut().push(peer);
+                Some(socket.caller)
+            }
+            _ => None,
+        };
+        match caller {
+            Some(caller) => caller.into_iter().for_each(|origin| self.note_idle(peer, origin)),
+            None => drop(self.remove(peer)),
+        }
+    }
+
+    fn note_idle(&self, peer: PeerId, origin: Origin) {
+        let dropped = self.callers.borrow_mut().note_idle(peer, origin);
+        dropped.into_iter().for_each(|peer| drop(self.remove(peer)));
+    }
+
+    fn remove(&self, peer: PeerId) -> Option<Link> {
+        self.callers.borrow_mut().forget(peer);
+        let link = self.all.borrow_mut().remove(&peer);
+        if let Some(Link::Silent(task) | Link::Opening(task)) = &link {
             task.abort();
         }
+        link
     }
 
     /// Gives the machine what a socket has brought, and goes on with a write that had to wait.
@@ -114,6 +139,7 @@ impl Links {
     }
 
     pub fn flush(&self) {
+        self.unanswered.borrow_mut().drain(..).for_each(|begin| _ = begin.send(()));
         for peer in self.unflushed.borrow_mut().drain(..) {
             self.with_socket(peer, |socket| {
                 socket.send(|| self.engine.input(Input::Flushed { peer }))
@@ -137,16 +163,29 @@ impl Links {
 
     fn with_socket(&self, peer: PeerId, work: impl FnOnce(&mut Socket) -> io::Result<()>) {
         let result = match self.all.borrow_mut().get_mut(&peer) {
-            Some(Link::Socket(socket)) => work(socket),
+            Some(Link::Socket(socket)) => work(socket).map(|()| (socket.caller, socket.buffered())),
             _ => return,
         };
-        result.unwrap_or_else(|error| self.lose(peer, &error));
+        let dropped = match result {
+            Ok((Some(origin), bytes)) => {
+                self.callers.borrow_mut().note_buffered(peer, origin, bytes)
+            }
+            Ok((None, _)) => return,
+            Err(error) => return self.lose(peer, &error),
+        };
+        for peer in dropped {
+            self.lose(peer, &io::Error::other("its address holds the most memory"));
+        }
     }
 
     /// Ends a connection at once, and tells the machine unless that had closed it.
     fn lose(&self, peer: PeerId, cause: &io::Error) {
-        let link = self.all.borrow_mut().remove(&peer);
-        if link.is_some_and(|link| !matches!(link, Link::Socket(socket) if !socket.is_open())) {
+        let is_known = |link: Link| match link {
+            Link::Silent(_) => false,
+            Link::Socket(socket) => socket.is_open(),
+            Link::Opening(_) | Link::Source(_) => true,
+        };
+        if self.remove(peer).is_some_and(is_known) {
             tracing::debug!(peer = peer.0, %cause, "connection ended");
             self.engine.input(Input::Closed { peer });
         }
@@ -158,8 +197,8 @@ impl Links {
         }
     }
 
-    fn add_socket(&self, peer: PeerId, stream: Stream, inbox: Inbox, place: Option<Place>) {
-        let socket = Socket::new(stream, inbox, self.bells.add(Cause::Socket(peer)), place);
+    fn add_socket(&self, peer: PeerId, stream: Stream, caller: Option<Origin>) {
+        let socket = Socket::new(stream, self.bells.add(Cause::Socket(peer)), caller);
         self.all.borrow_mut().insert(peer, Link::Socket(Box::new(socket)));
     }
 
@@ -186,7 +225,7 @@ impl Links {
         let task = spawn_local(async move {
             match net::dial(&*links.driver.transport, &route).await {
                 Ok(stream) => {
-                    links.add_socket(peer, stream.into(), Inbox::default(), None);
+                    links.add_socket(peer, stream.into(), None);
                     links.engine.input(Input::Connected { peer });
                 }
                 Err(error) => {
@@ -196,7 +235,7 @@ impl Links {
                 }
             }
         });
-        self.all.borrow_mut().insert(peer, Link::Dialling(task.abort_handle()));
+        self.all.borrow_mut().insert(peer, Link::Opening(task.abort_handle()));
     }
 
     fn dial_source(self: &Rc<Self>, peer: PeerId) {
@@ -218,22 +257,50 @@ impl Links {
         });
     }
 
-    /// Accepts callers for ever, at most `most` at once.
-    pub async fn accept(self: Rc<Self>, listener: Rc<TcpListener>, tls: TlsAcceptor, most: usize) {
-        let places = Places::new(most);
+    /// Accepts callers for ever. It never waits for a place, since the kernel's queue knows no shares.
+    pub async fn accept(self: Rc<Self>, listener: Rc<TcpListener>, tls: TlsAcceptor) {
         for peer in (0..).map(PeerId::accepted) {
-            places.vacancy().await;
             let (socket, from) = net::accept(&listener).await;
             self.driver.handle.0.metrics.callers.inc();
-            let Some(place) = places.take(from.ip()) else { continue };
-            let Ok(stream) = self.driver.transport.accepted(socket) else { continue };
-            let (links, handshake) = (self.clone(), timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)));
-            spawn_local(async move {
-                let Ok(Ok(stream)) = handshake.await else { return };
-                let inbox = Inbox::with_budget(links.caller_frames.clone());
-                links.add_socket(peer, stream.into(), inbox, Some(place));
-                links.engine.input(Input::Accepted { peer, from });
+            let (links, tls) = (self.clone(), tls.clone());
+            let task = spawn_local(async move {
+                let answered = timeout(HANDSHAKE_TIMEOUT, links.answer(peer, socket, from, tls));
+                if let Err(error) = answered.await.unwrap_or_else(|late| Err(late.into())) {
+                    links.lose(peer, &error);
+                }
             });
+            self.all.borrow_mut().insert(peer, Link::Silent(task.abort_handle()));
+            self.note_idle(peer, Origin::of(from.ip()));
+            // A caller that has spoken is noticed before a flood behind it can push it out.
+            if peer.0 % (2 * CAUSES_PER_TURN as u64) == 1 {
+                yield_now().await;
+            }
         }
+    }
+
+    async fn answer(
+        &self,
+        peer: PeerId,
+        socket: TcpStream,
+        from: SocketAddr,
+        tls: TlsAcceptor,
+    ) -> io::Result<()> {
+        if socket.peek(&mut [0]).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        self.callers.borrow_mut().forget(peer);
+        if let Some(link) = self.all.borrow_mut().get_mut(&peer)
+            && let Link::Silent(task) = link
+        {
+            *link = Link::Opening(task.clone());
+        }
+        let (begin, turn_ended) = oneshot::channel();
+        self.unanswered.borrow_mut().push(begin);
+        self.engine.input(Input::Accepted { peer, from });
+        // If the machine sheds the caller, this task ends here.
+        turn_ended.await.map_err(io::Error::other)?;
+        let stream = tls.accept(self.driver.transport.accepted(socket)?).await?;
+        self.add_socket(peer, stream.into(), Some(Origin::of(from.ip())));
+        Ok(())
     }
 }

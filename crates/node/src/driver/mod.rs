@@ -1,6 +1,7 @@
 //! Gives the protocol's machine its inputs and carries out its outputs, on the network thread.
 
 mod bells;
+mod callers;
 mod engine;
 mod jobs;
 mod links;
@@ -23,7 +24,7 @@ use session::{End, Session};
 
 use crate::handle::Request;
 use crate::net::Bound;
-use crate::{Error, Handle, Mail, SourceLink, Transport};
+use crate::{Error, Handle, Mail, SourceLink, Transport, fair};
 
 /// What a turn of the driver can have to attend to.
 #[derive(Clone, Copy)]
@@ -41,7 +42,7 @@ pub struct Driver {
     pub handle: Handle,
     pub disk: Arc<dyn Disk>,
     pub transport: Arc<dyn Transport>,
-    pub mailboxes: BTreeMap<Service, mpsc::Sender<Mail>>,
+    pub mailboxes: BTreeMap<Service, fair::Sender<Mail>>,
     pub source: Option<mpsc::Sender<SourceLink>>,
     pub listener: Option<Bound>,
 }

@@ -10,8 +10,8 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use kestrel_network::{Roster, SigningKey};
 use kestrel_protocol::{
-    Command, Config, DirectVerifier, Event, Input, Machine, Output, PeerId, Role, RollbackCause,
-    Service, Tap,
+    Command, Config, DirectVerifier, Event, Input, Machine, Origin, Output, PeerId, Role,
+    RollbackCause, Service, Tap,
 };
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
@@ -25,7 +25,7 @@ use super::links::Links;
 use super::readiness::Readiness;
 use super::{Cause, Driver};
 use crate::handle::Request;
-use crate::limits::{CAUSES_PER_TURN, MAIL_PER_TURN, PROVIDER_CALLERS, PULSE, RELAY_CALLERS};
+use crate::limits::{CAUSES_PER_TURN, MAIL_PER_TURN, PULSE};
 use crate::net::tls;
 use crate::platform::random;
 use crate::services::blame;
@@ -40,7 +40,6 @@ pub enum End {
 struct Door {
     listener: Rc<TcpListener>,
     key: SigningKey,
-    callers: usize,
 }
 
 pub struct Session {
@@ -71,10 +70,8 @@ impl Session {
         let role = role(config, &roster, bound_port);
         let is_provider = matches!(role, Role::Provider { .. });
         handle.0.relaying.store(is_provider, Ordering::Relaxed);
-        let callers = if is_provider { PROVIDER_CALLERS } else { RELAY_CALLERS };
         let key = config.provider_key.clone().unwrap_or(SigningKey::from_bytes(&random()?));
-        let callers = callers.max(2 * config.max_inbound.unwrap_or(0));
-        let door = listener.map(|listener| Door { listener, key, callers });
+        let door = listener.map(|listener| Door { listener, key });
 
         let config = Config {
             rules: Arc::new(config.network.rules(&roster)),
@@ -106,8 +103,8 @@ impl Session {
     }
 
     pub async fn run(&mut self, requests: &mut mpsc::Receiver<Request>) -> Result<End, Error> {
-        if let Some(Door { listener, key, callers }) = self.door.take() {
-            spawn_local(self.links.clone().accept(listener, tls::acceptor(key), callers));
+        if let Some(Door { listener, key }) = self.door.take() {
+            spawn_local(self.links.clone().accept(listener, tls::acceptor(key)));
         }
         let (handle, engine) = (self.driver.handle.clone(), self.engine.clone());
         let mut stopping = pin!(handle.stopping());
@@ -243,8 +240,12 @@ impl Session {
                 tracing::info!(relaying, "a node relays for as long as others can reach it");
                 shared.relaying.store(relaying, Ordering::Relaxed);
             }
-            Event::Told { peer, service, body } => self.post(service, Mail::Note { peer, body }),
-            Event::Asked { peer, call, service, body } => self.take_call(peer, call, service, body),
+            Event::Told { peer, origin, service, body } => {
+                self.post(service, Mail::Note { peer, origin, body })
+            }
+            Event::Asked { peer, origin, call, service, body } => {
+                self.take_call(peer, origin, call, service, body)
+            }
             Event::Answered { call, body } => {
                 if let Some(reply) = self.calls.remove(&call) {
                     let _ = reply.send(body);
@@ -291,9 +292,9 @@ impl Session {
     }
 
     /// The machine gets its answer even if the call is dropped on the way.
-    fn take_call(&self, peer: PeerId, call: u64, service: Service, body: Bytes) {
+    fn take_call(&self, peer: PeerId, origin: Origin, call: u64, service: Service, body: Bytes) {
         let (reply, answer) = oneshot::channel();
-        self.post(service, Mail::Call(Call { peer, body, reply }));
+        self.post(service, Mail::Call(Call { peer, origin, body, reply }));
         let engine = self.engine.clone();
         spawn_local(async move {
             engine.input(Input::Command(Command::Answer { peer, call, body: answer.await.ok() }));

@@ -3,12 +3,11 @@
 use std::io;
 use std::task::{Context, Poll, Waker};
 
-use kestrel_protocol::Message;
+use kestrel_protocol::{Message, Origin};
 use tokio::time::Instant;
 
 use crate::limits::{BYTES_PER_TURN, FRAMES_PER_TURN};
 use crate::net::link::{Inbox, Outbox};
-use crate::net::places::Place;
 
 pub type Stream = tokio_rustls::TlsStream<crate::Stream>;
 
@@ -18,15 +17,20 @@ pub struct Socket {
     pub outbox: Outbox,
     /// Rings when either direction can go on.
     bell: Waker,
-    /// A caller holds its place until the socket is gone.
-    _place: Option<Place>,
+    /// `None` if this node dialled.
+    pub caller: Option<Origin>,
 }
 
 impl Socket {
-    pub fn new(stream: Stream, inbox: Inbox, bell: Waker, place: Option<Place>) -> Self {
+    pub fn new(stream: Stream, bell: Waker, caller: Option<Origin>) -> Self {
         // Frames may have come with the end of the handshake.
         bell.wake_by_ref();
-        Self { stream, inbox, outbox: Outbox::default(), bell, _place: place }
+        Self { stream, inbox: Inbox::default(), outbox: Outbox::default(), bell, caller }
+    }
+
+    /// The bytes that it holds of frames on their way in and out.
+    pub fn buffered(&self) -> usize {
+        self.inbox.buffered() + self.outbox.buffered()
     }
 
     pub fn is_open(&self) -> bool {
@@ -84,7 +88,7 @@ mod tests {
             tls::acceptor(SigningKey::from_bytes(&[1; 32])).accept(Box::new(far) as crate::Stream)
         );
         [(0, near.unwrap().into()), (1, far.unwrap().into())]
-            .map(|(key, stream)| Socket::new(stream, Inbox::default(), bells.add(key), None))
+            .map(|(key, stream)| Socket::new(stream, bells.add(key), None))
     }
 
     #[tokio::test]

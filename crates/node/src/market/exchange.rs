@@ -1,37 +1,36 @@
 //! Sorts the market's mail, and passes takers' calls on to the makers that lodge with this node.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_market::limits::MAX_NOTE_BYTES;
 use kestrel_market::message::{self, Slot, decode, encode};
 use kestrel_protocol::{Callee, PeerId, Service};
-use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 
 use super::Market;
+use crate::fair::{self, Tasks};
 use crate::limits::{MAKER_CALLS, MAKER_TIMEOUT};
 use crate::{Call, Mail, Mailbox};
 
 /// A peer has one slot, and a few calls on their way to it.
 struct Lodger {
     slot: Slot,
-    calls: Arc<Semaphore>,
+    calls: Tasks,
 }
 
 pub(super) async fn run(
     market: Market,
     mut mailbox: Mailbox,
-    notes: mpsc::Sender<(PeerId, Bytes)>,
+    notes: fair::Sender<(PeerId, Bytes)>,
 ) {
     let handle = &market.0.handle;
-    let (peers, own_calls) = (handle.peers(), Arc::new(Semaphore::new(MAKER_CALLS)));
+    let (peers, own_calls) = (handle.peers(), Tasks::new(MAKER_CALLS));
     let mut lodgers = BTreeMap::<PeerId, Lodger>::new();
     while let Some(mail) = mailbox.recv().await {
         let call = match mail {
-            Mail::Note { peer, body } if body.len() <= MAX_NOTE_BYTES => {
-                let _ = notes.try_send((peer, body));
+            Mail::Note { peer, origin, body } if body.len() <= MAX_NOTE_BYTES => {
+                notes.send(origin, 1, (peer, body));
                 continue;
             }
             Mail::Call(call) if call.body.len() <= MAX_NOTE_BYTES => call,
@@ -40,7 +39,7 @@ pub(super) async fn run(
         match decode(&call.body) {
             Some(message::Call::Lodge(secret)) if peers.borrow().contains_key(&call.peer) => {
                 lodgers.retain(|peer, _| peers.borrow().contains_key(peer));
-                let (slot, calls) = (Slot::of(&secret), Arc::new(Semaphore::new(MAKER_CALLS)));
+                let (slot, calls) = (Slot::of(&secret), Tasks::new(MAKER_CALLS));
                 lodgers.entry(call.peer).or_insert(Lodger { slot, calls }).slot = slot;
                 call.answer(Bytes::new());
             }
@@ -69,18 +68,12 @@ pub(super) async fn run(
 }
 
 /// Answers a call in the background, or refuses it if too many are under way.
-fn serve(
-    call: Call,
-    calls: &Arc<Semaphore>,
-    answer: impl Future<Output = Option<Bytes>> + Send + 'static,
-) {
-    let Ok(place) = calls.clone().try_acquire_owned() else { return };
-    tokio::spawn(async move {
+fn serve(call: Call, calls: &Tasks, answer: impl Future<Output = Option<Bytes>> + Send + 'static) {
+    calls.spawn(call.origin, 1, async move {
         if let Ok(Some(body)) = timeout(MAKER_TIMEOUT, answer).await
             && body.len() <= MAX_NOTE_BYTES
         {
             call.answer(body);
         }
-        drop(place);
     });
 }

@@ -20,7 +20,7 @@ use kestrel_market::message::{Note, decode, encode};
 use kestrel_market::{Book, Gossip, Listing, Output, WholeBlock};
 use kestrel_protocol::{Now, PeerId, Service};
 use kestrel_wallet::Ledger;
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::limits::{BOOK_INTEREST, BOOK_LOAD_WAIT, MARKET_NOTES};
@@ -68,7 +68,7 @@ pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Market {
         ordering: Mutex::default(),
         trades: Mutex::default(),
     }));
-    let (notes, inbox) = mpsc::channel(MARKET_NOTES);
+    let (notes, inbox) = crate::fair::channel(MARKET_NOTES);
     let mailbox = setup.mailbox(Service::Market);
     setup.private_routes(routes::routes().with_state(market.clone()));
     setup.spawn(exchange::run(market.clone(), mailbox, notes));
@@ -135,7 +135,7 @@ impl Market {
         }
     }
 
-    async fn spread(self, mut inbox: mpsc::Receiver<(PeerId, bytes::Bytes)>) {
+    async fn spread(self, mut inbox: crate::fair::Receiver<(PeerId, bytes::Bytes)>) {
         let handle = &self.0.handle;
         let (mut peers, mut view) = (handle.peers(), None);
         let mut pause = None;
@@ -143,7 +143,10 @@ impl Market {
             let mut notes = Vec::new();
             // While the book is idle there is no view, and it follows neither peers nor blocks.
             tokio::select! {
-                _ = inbox.recv_many(&mut notes, MARKET_NOTES) => {}
+                Some(note) = inbox.recv() => {
+                    notes.push(note);
+                    notes.extend(std::iter::from_fn(|| inbox.try_recv()).take(MARKET_NOTES));
+                }
                 () = self.0.stir.notified() => {}
                 _ = peers.changed(), if view.is_some() => {}
                 Some(_) = async { Some(handle.changed(view.as_ref()?).await) } => {}

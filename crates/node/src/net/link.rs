@@ -4,29 +4,20 @@
 
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use futures_util::future::MaybeDone;
 use kestrel_protocol::Message;
 use kestrel_protocol::limits::MAX_MESSAGE_BYTES;
 use tokio::io::{AsyncBufRead, AsyncWrite};
-use tokio::sync::{AcquireError, OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::limits::{LINGER, OUTBOX_BYTES, SMALL_FRAME_BYTES, STALL_TIMEOUT};
 
 const LENGTH_BYTES: usize = 4;
 
-/// A share of the memory for large frames, or a place in the queue for one.
-type Room =
-    MaybeDone<Pin<Box<dyn Future<Output = Result<OwnedSemaphorePermit, AcquireError>> + Send>>>;
-
 /// Cuts a stream into messages.
 #[derive(Default)]
 pub struct Inbox {
-    /// Large frames take their memory from here, if given.
-    budget: Option<Arc<Semaphore>>,
     unfinished: Unfinished,
 }
 
@@ -34,13 +25,13 @@ pub struct Inbox {
 #[derive(Default)]
 struct Unfinished {
     bytes: Vec<u8>,
-    room: Option<Room>,
     noticed_at: Option<Instant>,
 }
 
 impl Inbox {
-    pub fn with_budget(budget: Arc<Semaphore>) -> Self {
-        Self { budget: Some(budget), ..Self::default() }
+    /// The bytes that it holds of an unfinished frame.
+    pub fn buffered(&self) -> usize {
+        self.unfinished.bytes.len()
     }
 
     /// The next message, and the length of its frame. The end of the stream is an error.
@@ -51,7 +42,7 @@ impl Inbox {
     ) -> Poll<io::Result<(Message, usize)>> {
         let mut stream = Pin::new(stream);
         loop {
-            let Unfinished { bytes, room, .. } = &mut self.unfinished;
+            let bytes = &mut self.unfinished.bytes;
             let wanted = match frame_len(bytes)? {
                 Some(len) if len == bytes.len() => {
                     return Poll::Ready(decode(&std::mem::take(&mut self.unfinished).bytes));
@@ -59,11 +50,6 @@ impl Inbox {
                 Some(len) => len,
                 None => LENGTH_BYTES,
             };
-            let body_len = wanted - LENGTH_BYTES;
-            if let Some(budget) = self.budget.as_ref().filter(|_| body_len > SMALL_FRAME_BYTES) {
-                let queue = || Box::pin(budget.clone().acquire_many_owned(body_len as u32)) as _;
-                ready!(Pin::new(room.get_or_insert_with(|| MaybeDone::Future(queue()))).poll(cx));
-            }
             let chunk = ready!(stream.as_mut().poll_fill_buf(cx))?;
             if chunk.is_empty() {
                 return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
@@ -142,6 +128,11 @@ impl Outbox {
         message.encode(bytes);
         *confirms += usize::from(confirm);
         Some(bytes.len() - start)
+    }
+
+    /// The bytes that it holds for the socket.
+    pub fn buffered(&self) -> usize {
+        self.queued.bytes.len() + self.sending.bytes.len()
     }
 
     /// Ends the stream after what is queued.
@@ -236,8 +227,7 @@ mod tests {
             outbox.close();
 
             let (mut flushed, mut received) = (0, Vec::new());
-            let budget = Arc::new(Semaphore::new(MAX_MESSAGE_BYTES));
-            let (mut inbox, mut far) = (Inbox::with_budget(budget.clone()), BufReader::new(far));
+            let (mut inbox, mut far) = (Inbox::default(), BufReader::new(far));
             let receive = async {
                 loop {
                     match poll_fn(|cx| inbox.poll_frame(&mut far, cx)).await {
@@ -251,7 +241,7 @@ mod tests {
             all_sent.unwrap();
             assert_eq!((&received[..], end), (&sent[..], io::ErrorKind::UnexpectedEof));
             assert_eq!(flushed, 2);
-            assert_eq!(budget.available_permits(), MAX_MESSAGE_BYTES);
+            assert_eq!((inbox.buffered(), outbox.buffered()), (0, 0));
         }
     }
 
@@ -276,16 +266,12 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn a_large_frame_waits_for_room() {
-        let budget = Arc::new(Semaphore::new(MAX_MESSAGE_BYTES));
-        let taken = budget.acquire_many(MAX_MESSAGE_BYTES as u32).await.unwrap();
-        let bytes = frame(&note(SMALL_FRAME_BYTES * 2));
-        let (mut inbox, mut stream) = (Inbox::with_budget(budget.clone()), BufReader::new(&*bytes));
-        assert!(inbox.poll_frame(&mut stream, &mut idle()).is_pending());
-        assert_eq!(inbox.unfinished.bytes.len(), LENGTH_BYTES);
-        drop(taken);
-        assert_eq!(poll_fn(|cx| inbox.poll_frame(&mut stream, cx)).await.unwrap().1, bytes.len());
+    #[test]
+    fn a_large_frame_takes_memory_only_as_its_bytes_come() {
+        let (bytes, mut inbox) = (frame(&note(MAX_MESSAGE_BYTES / 2)), Inbox::default());
+        assert!(inbox.poll_frame(&mut &bytes[..100], &mut idle()).is_ready());
+        assert_eq!(inbox.buffered(), 100);
+        assert!(inbox.unfinished.bytes.capacity() <= 2 * SMALL_FRAME_BYTES);
     }
 
     #[tokio::test]

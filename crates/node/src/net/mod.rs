@@ -1,7 +1,6 @@
 //! Sockets, TLS and frames.
 
 pub mod link;
-pub mod places;
 pub mod tls;
 pub mod visit;
 

@@ -47,10 +47,6 @@ impl Roster {
         Self { watches, growth: Growth::default(), headers_came_at: Duration::ZERO }
     }
 
-    pub fn len(&self) -> usize {
-        self.watches.len()
-    }
-
     /// Whether so many providers are most of the roster.
     pub fn is_majority(&self, count: usize) -> bool {
         2 * count > self.watches.len()

@@ -1,6 +1,6 @@
 //! Which addresses a peer may send this node to.
 
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 
 use crate::Rules;
 
@@ -12,15 +12,6 @@ pub(crate) fn may_dial(address: SocketAddr, rules: &Rules) -> bool {
         IpAddr::V6(ip) => ip.is_unique_local() || ip.is_loopback(),
     };
     address.port() >= 1024 && (is_public(ip) || rules.private_addresses && is_local)
-}
-
-/// Whose share an address counts against. One subscriber has a whole /64 of IPv6. Private addresses
-/// have no share, since a test network is all one host.
-pub fn subscriber(ip: IpAddr) -> Option<IpAddr> {
-    is_public(ip).then(|| match ip.to_canonical() {
-        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
-        ip => ip,
-    })
 }
 
 /// Whether an address is on the open internet, and not on the dialler's own machine or network.

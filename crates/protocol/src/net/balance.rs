@@ -56,7 +56,7 @@ impl Machine {
         self.balancer = Balancer { changed: false, ran_at: now };
         let places = self.max_members().max(1);
         // A relay gives as well as takes, so it weighs half as much as a leaf.
-        let weight = 2 * self.admitted(Kind::Leaf).count() + self.admitted(Kind::Relay).count();
+        let weight = 2 * self.admitted(Kind::Leaf) + self.admitted(Kind::Relay);
         let mut load = u8::try_from(50 * weight / places).unwrap_or(u8::MAX);
         let step = u8::try_from(100 / places).unwrap_or(u8::MAX).max(1);
 

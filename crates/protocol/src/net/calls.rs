@@ -76,11 +76,12 @@ impl Machine {
 
     pub(crate) fn on_ask(&mut self, id: PeerId, call: u64, service: Service, body: Bytes) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
+        let origin = peer.origin;
         if peer.open_calls == OPEN_CALLS || self.is_backlogged(id) {
             return self.out.send(id, Message::Answer { call, body: None });
         }
         self.peers.entry(id).and_modify(|peer| peer.open_calls += 1);
-        self.out.event(Event::Asked { peer: id, call, service, body });
+        self.out.event(Event::Asked { peer: id, origin, call, service, body });
     }
 
     pub(crate) fn answer(&mut self, id: PeerId, call: u64, body: Option<Bytes>) {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::peer::Kind;
 use crate::limits::{
     ASK_DIRECTLY, CHANGE_BURST, CHANGE_DELAY, CHANGE_GAP, CHANGE_INTERVAL, HEARTBEAT_DELAY,
+    SIGNATURE_EFFORT,
 };
 use crate::timing::{Alarm, Allowance};
 use crate::{Feed, Machine, Message, Nonce, PeerId, ProviderId, Statement};
@@ -56,7 +57,12 @@ impl Machine {
             if is_own || !self.check.roster[claim.provider].is_news(self.out.now, claim.time_ms) {
                 continue;
             }
+            let Some(peer) = self.peers.get(&from) else { return };
+            if !self.effort.allows(self.out.now, peer, SIGNATURE_EFFORT) {
+                return;
+            }
             if !self.verifier.is_signed(&self.rules, &statement) {
+                self.effort.charge(self.out.now, peer, SIGNATURE_EFFORT);
                 return self.refuse_statement(from);
             }
             self.peers.entry(from).and_modify(|peer| peer.feed.brought_news());

@@ -3,41 +3,20 @@
 use std::net::SocketAddr;
 
 use rand::Rng;
-use rand::seq::IteratorRandom;
+use rand::seq::SliceRandom;
 
-use super::address::subscriber;
-use super::peer::{Errand, Kind, Peer, Phase};
+use super::address::may_dial;
+use super::admission::{Applicant, Members};
+use super::directory::{Action, Probe};
+use super::peer::{Errand, Kind, Phase};
 use crate::limits::{
-    FRESH_BLOCKS, KEPT_PROVIDERS, MAX_REFERRALS, MEMBERS_PER_ADDRESS, NEEDED_BELOW,
-    OUTBOUND_RELAYS, PROVIDER_MEMBERS, RELAY_MEMBERS, RESCUE_RELAYS, UPLOAD_PER_PEER, VISIT_LINGER,
+    FRESH_BLOCKS, KEPT_PROVIDERS, MAX_REFERRALS, OUTBOUND_RELAYS, RESCUE_RELAYS, VISIT_LINGER,
     VISITOR_IDLE,
 };
 use crate::{
-    Admission, Config, Event, Feed, Hello, Machine, Message, PeerId, Reach, Role, Target, VERSION,
-    Welcome,
+    Admission, Event, Feed, Hello, Machine, Message, Origin, PeerId, Reach, Shares, Target,
+    VERSION, Welcome,
 };
-
-/// The part of a relay or a provider that takes others in.
-pub(crate) struct Host {
-    max_members: usize,
-    /// Its inbound members. A provider may have thousands of visitors beside them.
-    members: Vec<PeerId>,
-}
-
-impl Host {
-    pub fn new(max_members: usize) -> Self {
-        Self { max_members, members: Vec::new() }
-    }
-
-    /// How many members a node admits.
-    pub fn places(config: &Config) -> usize {
-        let by_uplink = (config.upload_rate / UPLOAD_PER_PEER) as usize;
-        config.max_inbound.unwrap_or(match config.role {
-            Role::Provider { .. } => PROVIDER_MEMBERS,
-            _ => by_uplink.clamp(*RELAY_MEMBERS.start(), *RELAY_MEMBERS.end()),
-        })
-    }
-}
 
 impl Machine {
     pub(crate) fn hello(&mut self, target: Target, errand: Errand) -> Hello {
@@ -58,14 +37,12 @@ impl Machine {
 
     /// Zero on a leaf.
     pub(crate) fn max_members(&self) -> usize {
-        self.host.as_ref().map_or(0, |host| host.max_members)
+        self.host.as_ref().map_or(0, Members::places)
     }
 
-    /// Inbound members of one kind, oldest first.
-    pub(crate) fn admitted(&self, kind: Kind) -> impl Iterator<Item = (PeerId, &Peer)> {
-        let members = self.host.iter().flat_map(|host| &host.members);
-        let members = members.filter_map(|id| Some((*id, self.peers.get(id)?.as_ref())));
-        members.filter(move |(_, peer)| peer.kind == kind)
+    /// How many inbound members are of this kind.
+    pub(crate) fn admitted(&self, kind: Kind) -> usize {
+        self.host.as_ref().map_or(0, |members| members.count(kind))
     }
 
     pub(crate) fn on_greeting(&mut self, id: PeerId, message: Message) {
@@ -103,10 +80,9 @@ impl Machine {
             (None, Reach::Closed | Reach::Listens(_)) => {}
         }
         let (kind, address) = (peer.kind, peer.address);
-        let admission = match self.signer {
-            _ if !hello.join || self.is_crowded_by(address) => Admission::Visitor,
-            Some(_) => self.admit_to_provider(kind),
-            None => self.admit_to_relay(kind, address, hello.needy),
+        let admission = match address.filter(|_| hello.join) {
+            Some(address) => self.admit(id, kind, address, hello.needy),
+            None => Admission::Visitor,
         };
         let fresh = hello.nonce.and_then(|nonce| self.sign_nonce(nonce));
         let wants_referrals = hello.join && kind != Kind::Provider;
@@ -122,76 +98,77 @@ impl Machine {
         if admission == Admission::Visitor {
             self.peers.entry(id).and_modify(|peer| peer.phase = Phase::Visitor);
             self.alarms.connections.set(self.out.now + VISITOR_IDLE);
-        } else if let Some(host) = &mut self.host {
-            host.members.retain(|member| self.peers.contains_key(member));
-            host.members.push(id);
+        } else {
+            self.visitors.forget(id);
             self.make_member(id);
         }
-        match (hello.provider, hello.reach, address) {
+        match (hello.provider, hello.reach, address.filter(|_| self.signer.is_some())) {
             (Some(provider), ..) if hello.join => self.on_invitation(provider),
-            (None, Reach::Relays(_), Some(address)) => self.on_relay_seen(address),
-            (None, Reach::Listens(port), Some(from)) => self.call_back((from.ip(), port).into()),
+            (None, Reach::Relays(_), Some(address)) => self.directory.on_relay(address),
+            (None, Reach::Listens(port), Some(from)) => {
+                self.directory.on_listener((from.ip(), port).into());
+            }
             _ => {}
         }
+        self.serve_directory();
     }
 
-    /// Whether one subscriber has its share of the places already.
-    fn is_crowded_by(&self, address: Option<SocketAddr>) -> bool {
-        let Some(ip) = address.and_then(|address| subscriber(address.ip())) else {
-            return false;
+    fn admit(&mut self, id: PeerId, kind: Kind, address: SocketAddr, needy: bool) -> Admission {
+        let is_avoided = self.signer.is_none() && kind == Kind::Relay && self.avoids(address);
+        let Some(members) = self.host.as_mut().filter(|_| !is_avoided) else {
+            return Admission::Visitor;
         };
-        let members = [Kind::Leaf, Kind::Relay, Kind::Provider].map(|kind| self.admitted(kind));
-        let same = members
-            .into_iter()
-            .flatten()
-            .filter(|(_, peer)| peer.address.is_some_and(|a| subscriber(a.ip()) == Some(ip)));
-        same.count() >= MEMBERS_PER_ADDRESS
+        let (admission, displaced) =
+            members.admit(&Applicant { id, kind, ip: address.ip(), needy });
+        displaced.into_iter().for_each(|member| self.close(member));
+        admission
     }
 
-    /// Relays come first, because each passes a block on.
-    fn admit_to_provider(&mut self, kind: Kind) -> Admission {
-        let max = self.max_members();
-        let relays = self.admitted(Kind::Relay).count();
-        let members = relays + self.admitted(Kind::Leaf).count();
-        match kind {
-            // They take no blocks, so they need no place among the members.
-            Kind::Provider if self.admitted(kind).count() < 2 * self.check.roster.len() => {
-                Admission::Admitted
-            }
-            Kind::Relay if relays < max => {
-                let leaf = self.admitted(Kind::Leaf).next().map(|(id, _)| id);
-                leaf.filter(|_| members >= max).into_iter().for_each(|leaf| self.close(leaf));
-                if relays < NEEDED_BELOW { Admission::Needed } else { Admission::Admitted }
-            }
-            Kind::Leaf if members < max.min(NEEDED_BELOW) => Admission::Needed,
-            Kind::Leaf if members < max => Admission::Admitted,
-            _ => Admission::Visitor,
+    pub(crate) fn tend_directory(&mut self) {
+        let free = self.max_members().saturating_sub(self.admitted(Kind::Relay));
+        self.directory.tick(self.out.now, &mut self.out.rng, free);
+        self.alarms.connections.set(self.directory.deadline());
+        self.serve_directory();
+    }
+
+    /// Does what the directory asks.
+    pub(crate) fn serve_directory(&mut self) {
+        while let Some(action) = self.directory.poll() {
+            let relays = || self.host.iter().flat_map(|members| members.of_kind(Kind::Relay));
+            let unwanted = match action {
+                Action::Probe(address, probe) => {
+                    self.probe(address, probe);
+                    None
+                }
+                Action::Abandon(id) => Some(id),
+                Action::Dismiss(at) => relays().find(|id| self.peers[id].address == Some(at)),
+                Action::Rotate => relays().next(),
+            };
+            unwanted.into_iter().for_each(|id| self.close(id));
         }
     }
 
-    /// A third of the places is kept for relays, whose links hold the swarm together.
-    fn admit_to_relay(&self, kind: Kind, address: Option<SocketAddr>, needy: bool) -> Admission {
-        let max = self.max_members();
-        let places = match kind {
-            Kind::Relay if address.is_some_and(|address| self.avoids(address)) => 0,
-            Kind::Relay => max / 3,
-            Kind::Leaf => max - max / 3,
-            Kind::Provider | Kind::Source => 0,
-        };
-        match self.admitted(kind).count() < if needy { 2 * places } else { places } {
-            true => Admission::Admitted,
-            false => Admission::Visitor,
+    fn probe(&mut self, address: SocketAddr, probe: Probe) {
+        if may_dial(address, &self.rules) {
+            let target = Target::Relay(address);
+            let hello = Hello { join: probe == Probe::Invite, ..self.hello(target, Errand::Probe) };
+            let id = self.dial(target, Errand::Probe, Some(hello));
+            self.directory.on_probe_started(id, address, probe);
         }
     }
 
     fn referrals(&mut self, asker: Kind, address: Option<SocketAddr>) -> Vec<SocketAddr> {
         if self.signer.is_some() {
-            return self.directory.refer(&mut self.out, asker, address);
+            return self.directory.refer(&mut self.out.rng, asker, address);
         }
         let relays =
             self.peers.values().filter(|peer| peer.is_member() && peer.kind == Kind::Relay);
         let others = relays.filter_map(|peer| peer.address).filter(|other| Some(*other) != address);
-        others.choose_multiple(&mut self.out.rng, MAX_REFERRALS)
+        let mut others: Vec<SocketAddr> = others.collect();
+        others.shuffle(&mut self.out.rng);
+        let mut turns = Shares::default();
+        others.into_iter().for_each(|other| _ = turns.push(Origin::of(other.ip()), 1, other));
+        std::iter::from_fn(|| turns.pop(|_| true)).take(MAX_REFERRALS).collect()
     }
 
     pub(crate) fn on_get_peers(&mut self, id: PeerId) {
@@ -218,7 +195,7 @@ impl Machine {
         peer.phase = Phase::Visitor;
         peer.last_message_at = self.out.now;
         peer.expires = self.out.now;
-        if matches!(errand, Errand::Check | Errand::CallBack) {
+        if errand == Errand::Probe {
             return self.close(id);
         }
         self.alarms.connections.ring();

@@ -1,12 +1,14 @@
 //! The swarm: who a node is connected to, and the bytes that cross those connections.
 
 pub(crate) mod address;
+pub(crate) mod admission;
 pub(crate) mod announce;
 pub(crate) mod balance;
 pub(crate) mod calls;
 pub(crate) mod dialler;
 pub(crate) mod directory;
 pub(crate) mod download;
+pub(crate) mod effort;
 pub(crate) mod feeds;
 pub(crate) mod gossip;
 pub(crate) mod greeting;

@@ -3,18 +3,17 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use super::admission::Reception;
 use super::balance::PeerLoad;
 use super::feeds::PeerFeed;
 use super::ration::PeerRation;
 use super::upload::PeerUpload;
-use crate::limits::{
-    GREETING_TIMEOUT, PROVIDER_CONNECTIONS, RELAY_CONNECTIONS, VISIT_LINGER, VISITOR_IDLE,
-};
+use crate::limits::{GREETING_TIMEOUT, VISIT_LINGER, VISITOR_IDLE};
 use crate::sync::headers::PeerHeaders;
 use crate::timing::Allowance;
 use crate::{
-    Event, Evidence, Feed, Hello, Machine, Message, Nonce, Output, PeerId, ProviderId, Reach,
-    Target,
+    Event, Evidence, Feed, Hello, Machine, Message, Nonce, Origin, Output, PeerId, ProviderId,
+    Reach, Target,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,10 +49,8 @@ pub(crate) enum Errand {
     Rescue,
     /// For history alone, as a visitor, when the node's own peers are not enough.
     Fetch,
-    /// A provider checks that a relay can be reached.
-    Check,
-    /// The same for a leaf that would relay.
-    CallBack,
+    /// A provider finds out whether a node can be reached.
+    Probe,
 }
 
 impl Errand {
@@ -70,6 +67,8 @@ pub(crate) struct Peer {
     pub kind: Kind,
     /// Where a relay accepts connections, or where a leaf's connection comes from.
     pub address: Option<SocketAddr>,
+    /// Whose share it counts against.
+    pub origin: Origin,
     pub phase: Phase,
     pub since: Duration,
     /// Unless it is a member or busy, it is closed then.
@@ -99,12 +98,13 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    fn new(now: Duration, kind: Kind, address: Option<SocketAddr>) -> Box<Self> {
+    fn new(now: Duration, kind: Kind, address: Option<SocketAddr>, origin: Origin) -> Box<Self> {
         Box::new(Self {
             dialled: None,
             errand: Errand::Call,
             kind,
             address,
+            origin,
             phase: Phase::Greeting,
             since: now,
             expires: now + GREETING_TIMEOUT,
@@ -142,6 +142,11 @@ impl Peer {
         self.phase == Phase::Member
     }
 
+    /// Whether it has called this node, and has no place.
+    pub fn is_visiting(&self) -> bool {
+        self.dialled.is_none() && !self.is_member()
+    }
+
     pub fn is_greeted(&self) -> bool {
         matches!(self.phase, Phase::Visitor | Phase::Member)
     }
@@ -169,11 +174,12 @@ impl Machine {
     /// Dials, and says `hello` once connected.
     pub(crate) fn dial(&mut self, target: Target, errand: Errand, hello: Option<Hello>) -> PeerId {
         let id = self.dialler.next_id();
-        let mut peer = match target {
-            Target::Provider(_) => Peer::new(self.out.now, Kind::Provider, None),
-            Target::Relay(address) => Peer::new(self.out.now, Kind::Relay, Some(address)),
-            Target::Source => Peer::new(self.out.now, Kind::Source, None),
+        let (kind, address) = match target {
+            Target::Provider(_) => (Kind::Provider, None),
+            Target::Relay(address) => (Kind::Relay, Some(address)),
+            Target::Source => (Kind::Source, None),
         };
+        let mut peer = Peer::new(self.out.now, kind, address, Origin::own(id.0));
         (peer.dialled, peer.errand, peer.phase) = (Some(target), errand, Phase::Dialling);
         peer.nonce = hello.as_ref().and_then(|hello| Some((hello.nonce?, self.out.now)));
         peer.hello = hello.map(Box::new);
@@ -192,6 +198,9 @@ impl Machine {
             return self.enlist(id);
         };
         peer.phase = Phase::Greeting;
+        if let Some(address) = peer.address.filter(|_| peer.errand == Errand::Probe) {
+            self.visitors.charge_call(self.out.now, Origin::of(address.ip()));
+        }
         (hello.reach, peer.as_relay) = (reach, matches!(reach, Reach::Relays(_)));
         peer.nonce = hello.nonce.map(|nonce| (nonce, self.out.now));
         self.out.send(id, Message::Hello(hello));
@@ -206,12 +215,17 @@ impl Machine {
     }
 
     pub(crate) fn on_accepted(&mut self, id: PeerId, from: SocketAddr) {
-        let cap = if self.signer.is_some() { PROVIDER_CONNECTIONS } else { RELAY_CONNECTIONS };
-        if self.host.is_none() && self.listener.is_none() || self.peers.len() >= cap {
+        let (origin, listens) =
+            (Origin::of(from.ip()), self.host.is_some() || self.listener.is_some());
+        let reception = listens.then(|| self.visitors.receive(self.out.now, id, origin));
+        let Some(Reception::Greeted { evicts }) = reception else {
+            self.stats.callers_shed += 1;
             return self.out.queue.push_back(Output::Close { peer: id });
-        }
+        };
+        evicts.into_iter().for_each(|evicted| self.close(evicted));
+        self.out.count_handshake();
         let from = SocketAddr::new(from.ip().to_canonical(), from.port());
-        let peer = Peer::new(self.out.now, Kind::Leaf, Some(from));
+        let peer = Peer::new(self.out.now, Kind::Leaf, Some(from), origin);
         self.alarms.connections.set(peer.expires);
         self.peers.insert(id, peer);
     }
@@ -286,16 +300,17 @@ impl Machine {
 
     pub(crate) fn forget_peer(&mut self, id: PeerId) {
         let Some(peer) = self.peers.remove(&id) else { return };
+        self.visitors.forget(id);
+        self.host.iter_mut().for_each(|members| members.forget(id));
         if peer.is_source() {
             self.signer.iter_mut().for_each(|signer| signer.on_source_lost());
         } else if peer.is_member() {
             self.out.event(Event::PeerDown { peer: id });
             self.on_members_changed();
         }
-        if peer.errand == Errand::Check {
-            self.on_check_ended(&peer);
-        } else if peer.errand == Errand::CallBack {
-            self.on_call_back_ended(id, &peer);
+        if peer.errand == Errand::Probe {
+            self.directory.on_probe_ended(self.out.now, id, peer.is_greeted());
+            self.serve_directory();
         } else if peer.dialled.is_some() {
             self.alarms.review.ring();
             self.alarms.connections.ring();

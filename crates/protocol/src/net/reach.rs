@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::greeting::Host;
+use super::admission::Members;
 use super::peer::{Errand, Kind};
 use crate::limits::PROOF_OF_REACH_LASTS;
 use crate::{Config, Event, Machine, PeerId, Reach, Role, Target};
@@ -21,7 +21,11 @@ pub(crate) struct Listener {
 impl Listener {
     pub fn new(config: &Config, now: Duration) -> Option<Self> {
         let Role::Listener { port } = config.role else { return None };
-        Some(Self { port, max_members: Host::places(config), lapses: now + PROOF_OF_REACH_LASTS })
+        Some(Self {
+            port,
+            max_members: Members::relay_places(config),
+            lapses: now + PROOF_OF_REACH_LASTS,
+        })
     }
 }
 
@@ -42,7 +46,7 @@ impl Machine {
         let Some(listener) = &mut self.listener else { return };
         listener.lapses = self.out.now + PROOF_OF_REACH_LASTS;
         if self.host.is_none() {
-            self.host = Some(Host::new(listener.max_members));
+            self.host = Some(Members::of_relay(listener.max_members));
             self.on_role_changed();
             for provider in self.check.roster.ids() {
                 if self.check.roster[provider].unresolved_since.is_none() {
@@ -75,7 +79,7 @@ impl Machine {
     pub(crate) fn tend_reach(&mut self) {
         let Some(&Listener { lapses, .. }) = self.listener.as_ref() else { return };
         if self.alarms.connections.reached(self.out.now, lapses) {
-            if self.admitted(Kind::Leaf).chain(self.admitted(Kind::Relay)).next().is_some() {
+            if self.admitted(Kind::Leaf) + self.admitted(Kind::Relay) > 0 {
                 self.on_reached();
             } else {
                 self.doubt_reach();

@@ -6,8 +6,8 @@ use kestrel_chain::{BlockId, Chain, Header, MAX_FUTURE_S};
 
 use super::tree::blocks_after;
 use crate::limits::{
-    HEADERS_AHEAD, HEADERS_BEHIND, HEADERS_TIMEOUT, HEDGE_AFTER, MAX_HEADERS, MAX_LOCATOR,
-    MAX_TIP_HEADERS, WANTED_PER_PEER,
+    HEADER_READ_EFFORT, HEADERS_AHEAD, HEADERS_BEHIND, HEADERS_TIMEOUT, HEDGE_AFTER, MAX_HEADERS,
+    MAX_LOCATOR, MAX_TIP_HEADERS, PROOF_OF_WORK_EFFORT, WANTED_PER_PEER,
 };
 use crate::{Evidence, Job, Machine, Message, PeerId};
 
@@ -63,7 +63,7 @@ impl Machine {
             let height = tip.height.checked_sub(headers.len() as u32)?;
             self.tree.find(BlockId { height, hash: first.prev_blockhash }).cloned()
         });
-        if let Some(parent) = parent {
+        if let Some(parent) = parent.filter(|_| self.may_check_headers(id)) {
             self.accept_headers(id, parent, headers);
         }
         self.want_header(id, tip);
@@ -80,6 +80,9 @@ impl Machine {
         let before = peer.headers.reached.take();
         let start = before.as_ref().filter(|reached| reached.id() == parent);
         let start = start.or_else(|| self.tree.find(parent)).cloned();
+        // A long branch is lighter at first, and one honest provider must be enough to prove it.
+        let may_check = peer.provider().is_some() || self.may_check_headers(id);
+        let start = start.filter(|_| may_check);
         let reached = start.and_then(|start| self.accept_headers(id, start, headers));
 
         // Each batch must go further than the last. A lighter branch may not outgrow the ledger's
@@ -101,6 +104,11 @@ impl Machine {
         }
     }
 
+    fn may_check_headers(&mut self, from: PeerId) -> bool {
+        let peer = self.peers.get(&from);
+        peer.is_some_and(|peer| self.effort.allows(self.out.now, peer, PROOF_OF_WORK_EFFORT))
+    }
+
     /// Checks headers and adds them to the tree. Returns the last one, if all were good.
     fn accept_headers(&mut self, from: PeerId, parent: Chain, headers: &[Header]) -> Option<Chain> {
         // A wrong local clock must not keep the node off the real chain.
@@ -110,19 +118,32 @@ impl Machine {
             true => u64::MAX,
             false => clock.as_secs() + u64::from(MAX_FUTURE_S),
         };
-        let (mut branch, mut count) = (parent, 0);
+        let (mut branch, mut count, mut checks, mut bad) = (parent, 0, 0, None);
         // A header from the future is no lie. It is asked for again when it is next named.
         for header in headers.iter().take_while(|header| u64::from(header.time) <= latest_time) {
-            match self.verifier.extend(&self.rules, &branch, header) {
+            let id = || BlockId { height: branch.height() + 1, hash: header.block_hash() };
+            let may_be_known = checks == 0 && header.prev_blockhash == branch.hash();
+            let child = match may_be_known.then(|| self.tree.find(id())).flatten() {
+                Some(known) => Ok(known.clone()),
+                None => {
+                    checks += 1;
+                    self.verifier.extend(&self.rules, &branch, header)
+                }
+            };
+            match child {
                 Ok(child) => (branch, count) = (child, count + 1),
                 Err(error) => {
-                    let evidence =
-                        Evidence::BadHeader { parent: branch.id(), cause: error.to_string() };
-                    self.convict(from, evidence);
+                    bad =
+                        Some(Evidence::BadHeader { parent: branch.id(), cause: error.to_string() });
                     break;
                 }
             }
         }
+        let is_news = branch.work() > self.tree.heaviest().work();
+        if let Some(peer) = self.peers.get(&from).filter(|_| !is_news) {
+            self.effort.charge(self.out.now, peer, PROOF_OF_WORK_EFFORT * checks);
+        }
+        bad.into_iter().for_each(|evidence| self.convict(from, evidence));
         if count == 0 {
             return None;
         }
@@ -206,11 +227,17 @@ impl Machine {
             return self.expel(id);
         }
         let branch = self.tree.find(want);
-        let in_memory = branch.and_then(|branch| {
+        let in_memory: Option<(BlockId, Vec<Header>)> = branch.and_then(|branch| {
             let parent = locator.iter().find(|block| branch.contains(**block))?;
             let blocks = blocks_after(branch, parent.height, MAX_HEADERS);
             Some((*parent, blocks.into_iter().map(|block| *block.header()).collect()))
         });
+        let length = in_memory.as_ref().map_or(MAX_HEADERS, |(_, found)| found.len());
+        let cost = HEADER_READ_EFFORT * length as u32 / MAX_HEADERS as u32;
+        if length > MAX_TIP_HEADERS && !self.effort.take(self.out.now, peer, cost) {
+            // An empty answer would tell the peer that this node cannot prove its own block.
+            return self.close(id);
+        }
         if in_memory.is_some() || peer.headers.reading {
             self.send_headers(id, in_memory);
         } else {

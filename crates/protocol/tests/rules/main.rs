@@ -9,6 +9,7 @@ mod provider;
 mod reach;
 mod rounds;
 mod serving;
+mod shares;
 mod signing;
 mod swarm;
 mod world;

@@ -39,6 +39,8 @@ pub struct Provider {
     pub closed: Vec<PeerId>,
     /// Pieces that it has read from its disk.
     pub reads: usize,
+    /// The length of each.
+    pub slice_bytes: usize,
 }
 
 pub fn brief(block: &str, has_ledger: bool, dissents: &[&str]) -> Brief {
@@ -66,6 +68,7 @@ impl Provider {
             reason: Reason::Starting,
             closed: Vec::new(),
             reads: 0,
+            slice_bytes: 4,
         };
         provider.greet(MEMBER, Hello { join: true, ..Hello::default() });
         provider.full_node_reaches("a1");
@@ -185,7 +188,7 @@ impl Provider {
             }
             Output::Job(Job::Read { block, piece }) => {
                 self.reads += 1;
-                let bytes = Some("true".into());
+                let bytes = Some(vec![0; self.slice_bytes].into());
                 self.inputs.push_back(Input::Done(Done::Read { block, piece, bytes }));
             }
             Output::Job(Job::Apply { block }) => {

@@ -111,6 +111,16 @@ impl Blocks {
     }
 
     pub fn machine_at(&self, role: Role, providers: u8, start: Duration) -> Machine {
+        self.machine_with(role, providers, start, Arc::new(DirectVerifier))
+    }
+
+    pub fn machine_with(
+        &self,
+        role: Role,
+        providers: u8,
+        start: Duration,
+        verifier: Arc<dyn Verifier>,
+    ) -> Machine {
         let rules = Rules {
             network: NETWORK,
             params: self.params.clone(),
@@ -133,6 +143,6 @@ impl Blocks {
             ledger: true_ledger(genesis.id()),
             held_from: 1,
         };
-        Machine::new(config, resume, Arc::new(DirectVerifier), at(start))
+        Machine::new(config, resume, verifier, at(start))
     }
 }

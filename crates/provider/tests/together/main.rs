@@ -2,6 +2,7 @@
 
 mod api;
 mod bench;
+mod callers;
 mod filters;
 mod following;
 mod release;

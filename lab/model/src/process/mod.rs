@@ -230,6 +230,7 @@ impl Process {
             trace("->", &output, context);
             self.carry_out(output, host, context);
         }
+        host.sockets.answer_callers(context);
         let deadline = match &self.liar {
             Some(liar) => liar.deadline(&self.machine),
             None => self.machine.deadline(),

@@ -91,7 +91,7 @@ impl Process {
                 return host.blame.push(*blame);
             }
             Event::RolledBack { .. } => return self.counters.rollbacks += 1,
-            Event::Asked { peer, call, service: Service::Wallet, body }
+            Event::Asked { peer, call, service: Service::Wallet, body, .. }
                 if host.full_node.is_some()
                     && let Some(Query::Submit(transactions)) = query::decode(&body) =>
             {

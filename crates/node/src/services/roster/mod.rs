@@ -127,7 +127,7 @@ impl Keeper {
                     call.answer(if same { Bytes::new() } else { state.encoded.clone() });
                 }
                 Mail::Note { peer, .. } if ignored.contains(&peer) => {}
-                Mail::Note { peer, body } => {
+                Mail::Note { peer, body, .. } => {
                     if let Some(offered) = Notices::decode(&body)
                         && self.learn(offered).await.is_ok()
                     {

@@ -1,13 +1,13 @@
 //! Serves whole bundles, one at a time, to the peer that has waited longest.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use kestrel_chain::BlockId;
 
 use crate::limits::{FETCHING_VISITORS, PART_BYTES, QUEUED_BUNDLES, ROUND_ROBIN_TURNS};
 use crate::net::peer::Kind;
-use crate::{Job, Machine, Message, PeerId, Piece};
+use crate::{Job, Machine, Message, Origin, PeerId, Piece, Shares};
 
 #[derive(Default)]
 pub(crate) struct PeerHistory {
@@ -23,17 +23,22 @@ impl PeerHistory {
     }
 }
 
+#[derive(Clone, Copy)]
 struct Waiter {
     id: PeerId,
+    origin: Origin,
     /// When it says that it began to wait, in this node's elapsed milliseconds.
     since_ms: i64,
-    is_visitor: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct History {
-    /// Peers with open requests, least recently served first.
-    waiting: Vec<Waiter>,
+    /// Peers with open requests, and those of them that are not members.
+    waiting: Shares<Waiter>,
+    visitors: Shares<PeerId>,
+    /// Each waiting peer's key in `waiting`.
+    keys: BTreeMap<PeerId, u64>,
+    last_served: Option<Origin>,
     /// Peers that have parts ready to send.
     sending: Vec<PeerId>,
     reading: Option<(PeerId, BlockId)>,
@@ -44,7 +49,32 @@ pub(crate) struct History {
 
 impl History {
     pub fn forget(&mut self, id: PeerId) {
-        self.waiting.retain(|waiter| waiter.id != id);
+        self.visitors.remove(id.0);
+        self.keys.remove(&id).and_then(|key| self.waiting.remove(key));
+    }
+
+    /// Puts the peer behind the others from its address.
+    fn enqueue(&mut self, waiter: Waiter) {
+        let id = waiter.id;
+        let key = self.waiting.push(waiter.origin, 1, waiter);
+        self.keys.insert(id, key).and_then(|old| self.waiting.remove(old));
+    }
+
+    /// The peer to serve next, of those for which `is_ready` holds.
+    ///
+    /// That is the one that has waited longest, so a storm drains in order of arrival. A wait is only
+    /// a claim, so no address is served twice in a row while another waits, and some turns go round
+    /// the queue whatever is claimed.
+    fn next(&mut self, is_ready: impl Fn(PeerId) -> bool) -> Option<PeerId> {
+        let ready = || self.waiting.in_turn().map(|(_, it)| *it).filter(|it| is_ready(it.id));
+        let next = match self.turns % ROUND_ROBIN_TURNS {
+            0 => ready().next(),
+            _ => ready().min_by_key(|it| (Some(it.origin) == self.last_served, it.since_ms)),
+        }?;
+        (self.turns, self.last_served) = (self.turns.wrapping_add(1), Some(next.origin));
+        self.waiting.end_turn(next.origin);
+        self.enqueue(next);
+        Some(next.id)
     }
 }
 
@@ -55,22 +85,26 @@ impl Machine {
         if peer.upload.history.bundles.len() == QUEUED_BUNDLES || peer.kind == Kind::Source {
             return self.expel(id);
         }
-        let (is_visitor, waiting) = (!peer.is_member(), &self.uploads.history.waiting);
-        let place = waiting.iter().position(|waiter| waiter.id == id);
-        let is_crowded = is_visitor
-            && place.is_none()
-            && waiting.iter().filter(|waiter| waiter.is_visitor).count() >= FETCHING_VISITORS;
+        let (origin, visitors) = (peer.origin, &self.uploads.history.visitors);
+        let needs_place = !peer.is_member() && visitors.get(id.0).is_none();
+        let is_full = needs_place && visitors.len() >= FETCHING_VISITORS;
+        let is_crowded = is_full && visitors.rival(origin, 1).is_none();
         if !is_served || is_crowded || peer.kind == Kind::Provider {
             return self.send_reply(id, Message::NotHeld { block });
         }
         if !self.take_ration(id, block, [Piece::Bundle].into_iter()) {
             return;
         }
+        let displaced = is_full.then(|| self.uploads.history.visitors.displace(origin, 1));
+        displaced.flatten().into_iter().for_each(|visitor| self.close(visitor));
+        let history = &mut self.uploads.history;
+        if needs_place {
+            history.visitors.insert(id.0, origin, 1, id);
+        }
         let since_ms = self.out.now.as_millis() as i64 - i64::from(waited_ms);
-        let waiting = &mut self.uploads.history.waiting;
-        match place {
-            Some(place) => waiting[place].since_ms = since_ms,
-            None => waiting.push(Waiter { id, since_ms, is_visitor }),
+        match history.keys.get(&id).and_then(|key| history.waiting.get_mut(*key)) {
+            Some(waiter) => waiter.since_ms = since_ms,
+            None => history.enqueue(Waiter { id, origin, since_ms }),
         }
         self.peers.entry(id).and_modify(|peer| {
             let bundles = &mut peer.upload.history.bundles;
@@ -138,9 +172,6 @@ impl Machine {
     }
 
     /// The peer that has a part ready to send. If there is none, it reads the next bundle.
-    ///
-    /// That goes to the peer that has waited longest, so a storm drains in order of arrival. A wait
-    /// is only a claim, so some turns go round the queue whatever is claimed.
     pub(super) fn prepare_history(&mut self) -> Option<PeerId> {
         let (peers, history) = (&self.peers, &mut self.uploads.history);
         let open = |id: &PeerId| peers.get(id).filter(|peer| peer.upload.is_open());
@@ -151,20 +182,10 @@ impl Machine {
         if ready.is_some() || history.reading.is_some() {
             return ready;
         }
-        let mut next: Option<(usize, BlockId)> = None;
-        for (place, waiter) in history.waiting.iter().enumerate() {
-            let is_better = next.is_none_or(|(best, _)| {
-                history.turns % ROUND_ROBIN_TURNS != 0
-                    && waiter.since_ms < history.waiting[best].since_ms
-            });
-            if is_better && let Some(peer) = open(&waiter.id) {
-                next = peer.upload.history.bundles.front().map(|block| (place, *block)).or(next);
-            }
-        }
-        let (place, block) = next?;
-        history.turns = history.turns.wrapping_add(1);
-        history.reading = Some((history.waiting[place].id, block));
-        history.waiting[place..].rotate_left(1);
+        let wanted = |id| open(&id)?.upload.history.bundles.front().copied();
+        let id = history.next(|id| wanted(id).is_some())?;
+        let block = wanted(id)?;
+        history.reading = Some((id, block));
         self.out.job(Job::Read { block, piece: Piece::Bundle });
         None
     }

@@ -1,11 +1,12 @@
 //! Serves peers under the upload cap: new blocks to relays, then to leaves, then the rest.
 //!
-//! The queues are here and not in the sockets, so a new block never waits behind history.
+//! The queues are here and not in the sockets, so a new block never waits behind history. Within
+//! each queue, addresses take turns.
 
 mod history;
 mod pushes;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,11 +16,11 @@ use self::history::{History, PeerHistory};
 use self::pushes::Pushes;
 use super::peer::{Kind, Peer};
 use crate::limits::{
-    CONFIRM_BYTES, FRESH_BLOCKS, MAX_MESSAGE_BYTES, QUEUED_ANSWER_BYTES, QUEUED_PUSHES,
-    QUEUED_SLICES, SLICE_BURST, SLICE_CACHE_TIME, SLICE_INTERVAL, SMALL_REPLY_BYTES,
+    CONFIRM_BYTES, FRESH_BLOCKS, MAX_MESSAGE_BYTES, PRIORITY_BURST, QUEUED_ANSWER_BYTES,
+    QUEUED_PUSHES, QUEUED_SLICES, SLICE_BURST, SLICE_CACHE_TIME, SLICE_INTERVAL, SMALL_REPLY_BYTES,
 };
 use crate::timing::Allowance;
-use crate::{Form, Job, Machine, Message, PeerId, Piece, SliceSet};
+use crate::{Form, Job, Machine, Message, PeerId, Piece, Shares, SliceSet};
 
 #[derive(Default)]
 pub(crate) struct PeerUpload {
@@ -42,22 +43,39 @@ impl PeerUpload {
     }
 }
 
+/// The queues that share the uplink. The first three hold slices and outlines.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lane {
+    Relays,
+    Leaves,
+    Visitors,
+    Replies,
+    History,
+}
+
+const LANES: [Lane; 5] = [Lane::Relays, Lane::Leaves, Lane::Visitors, Lane::Replies, Lane::History];
+/// So many of the lanes go first, in their order. The others take turns.
+const PRIORITY_LANES: usize = 2;
+
 #[derive(Default)]
 pub(crate) struct Uploads {
-    /// Slices and outlines that relays, and leaves, have asked for.
-    fresh: [VecDeque<(PeerId, BlockId, Piece)>; 2],
+    /// The slices and outlines that have been asked for, by lane.
+    fresh: [Shares<(PeerId, BlockId, Piece)>; 3],
     /// `None` while it is being read.
     cache: BTreeMap<(BlockId, Piece), Option<Bytes>>,
     next_sweep: Duration,
     /// A peer's slices go back to back, so that they share a write, but only this many more. A
     /// peer that keeps asking would otherwise keep the uplink.
     run: Option<(PeerId, usize)>,
-    replies: VecDeque<(PeerId, Message, usize)>,
-    reply_bytes: usize,
+    /// Each weighs its length in bytes.
+    replies: Shares<(PeerId, Message, usize)>,
     history: History,
     pushes: Pushes,
-    /// Replies and history take turns.
-    history_next: bool,
+    /// Where the lanes that take turns go on.
+    next_lane: usize,
+    /// In microseconds of the uplink's time. While it is used up, all lanes take turns.
+    priority: Allowance,
+    priority_lapsed: bool,
 }
 
 impl Machine {
@@ -69,31 +87,40 @@ impl Machine {
         uploads.pushes.forget(id);
         if peer.upload.is_busy() {
             uploads.history.forget(id);
-            uploads.fresh.iter_mut().for_each(|queue| queue.retain(|(to, ..)| *to != id));
-            uploads.replies.retain(|(to, ..)| *to != id);
-            uploads.reply_bytes -= peer.upload.reply_bytes;
+            for queue in &mut uploads.fresh {
+                queue.remove_from(peer.origin, |(to, ..)| *to == id);
+            }
+            uploads.replies.remove_from(peer.origin, |(to, ..)| *to == id);
         }
     }
 
     pub(crate) fn is_backlogged(&self, id: PeerId) -> bool {
         let queued = self.peers.get(&id).map_or(0, |peer| peer.upload.reply_bytes);
-        queued > MAX_MESSAGE_BYTES || queued > 0 && self.uploads.reply_bytes > QUEUED_ANSWER_BYTES
+        queued > MAX_MESSAGE_BYTES
+            || queued > 0 && self.uploads.replies.weight() > QUEUED_ANSWER_BYTES
     }
 
     /// Sends something that is neither a slice nor a bundle. It is dropped if the peer's queue is
     /// full, and the peer's own time-out then applies.
     pub(crate) fn send_reply(&mut self, id: PeerId, message: Message) {
         let bytes = message.wire_len();
-        let is_full = self.is_backlogged(id) || self.uploads.reply_bytes > 2 * QUEUED_ANSWER_BYTES;
-        let Some(upload) = self.peers.get_mut(&id).map(|peer| &mut peer.upload) else { return };
-        if bytes <= SMALL_REPLY_BYTES && upload.reply_bytes == 0 && upload.is_open() {
-            self.transmit(id, message, bytes);
-        } else if !is_full {
-            upload.reply_bytes += bytes;
-            self.uploads.reply_bytes += bytes;
-            self.uploads.replies.push_back((id, message, bytes));
-            self.alarms.upload.ring();
+        let Some(peer) = self.peers.get(&id) else { return };
+        // Visitors are many, and together their small replies could take the whole uplink.
+        let may_skip = !peer.is_visiting() || self.out.uplink_busy_until().is_none();
+        let (origin, upload) = (peer.origin, &peer.upload);
+        if may_skip && bytes <= SMALL_REPLY_BYTES && upload.reply_bytes == 0 && upload.is_open() {
+            return self.transmit(id, message, bytes);
         }
+        if self.is_backlogged(id) {
+            return;
+        }
+        while self.uploads.replies.weight() > 2 * QUEUED_ANSWER_BYTES {
+            let Some((to, _, bytes)) = self.uploads.replies.displace(origin, bytes) else { return };
+            self.peers.entry(to).and_modify(|peer| peer.upload.reply_bytes -= bytes);
+        }
+        self.peers.entry(id).and_modify(|peer| peer.upload.reply_bytes += bytes);
+        self.uploads.replies.push(origin, bytes, (id, message, bytes));
+        self.alarms.upload.ring();
     }
 
     fn transmit(&mut self, id: PeerId, message: Message, bytes: usize) {
@@ -162,9 +189,13 @@ impl Machine {
         if self.uploads.cache.is_empty() {
             self.uploads.next_sweep = self.out.now + SLICE_CACHE_TIME;
         }
-        let queue = &mut self.uploads.fresh[usize::from(peer.kind != Kind::Relay)];
+        let lane = match peer.kind {
+            _ if !peer.is_member() => Lane::Visitors,
+            Kind::Relay => Lane::Relays,
+            _ => Lane::Leaves,
+        };
         for piece in pieces {
-            queue.push_back((id, block, piece));
+            self.uploads.fresh[lane as usize].push(peer.origin, 1, (id, block, piece));
             self.uploads.cache.entry((block, piece)).or_insert_with(|| {
                 self.out.job(Job::Read { block, piece });
                 None
@@ -180,13 +211,12 @@ impl Machine {
             slice.map_or(SliceSet::ALL, |index| [index].into_iter().collect()),
         );
         let Some(index) = slice else { return self.cancel_bundle(id, block) };
-        let Some(upload) = self.peers.get_mut(&id).map(|peer| &mut peer.upload) else { return };
-
-        let cancelled = |piece: Piece| matches!(piece, Piece::Slice(other, _) if other == index);
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let is_cancelled = |&(to, other, piece): &(PeerId, BlockId, Piece)| {
+            (to, other) == (id, block) && matches!(piece, Piece::Slice(other, _) if other == index)
+        };
         for queue in &mut self.uploads.fresh {
-            let before = queue.len();
-            queue.retain(|&(to, other, piece)| (to, other) != (id, block) || !cancelled(piece));
-            upload.queued_slices -= before - queue.len();
+            peer.upload.queued_slices -= queue.remove_from(peer.origin, is_cancelled);
         }
     }
 
@@ -224,16 +254,26 @@ impl Machine {
                 }
                 break;
             }
-            self.uploads.history_next = !self.uploads.history_next;
-            let history_first = history.is_some() && self.uploads.history_next;
-            if !(self.send_fresh()
-                || !history_first && self.send_queued_reply()
-                || self.send_part(history))
-            {
+            if !self.send_next(history) {
                 break;
             }
         }
         self.sweep_cache();
+    }
+
+    /// Sends one message, if any lane has one ready.
+    fn send_next(&mut self, history: Option<PeerId>) -> bool {
+        let first = if self.uploads.priority_lapsed { 0 } else { PRIORITY_LANES };
+        if LANES[..first].iter().any(|lane| self.send_fresh(*lane)) {
+            return true;
+        }
+        let in_turn = LANES.into_iter().cycle().skip(self.uploads.next_lane).take(LANES.len());
+        let served = in_turn.filter(|lane| *lane as usize >= first).find(|&lane| match lane {
+            Lane::Replies => self.send_queued_reply(),
+            Lane::History => self.send_part(history),
+            _ => self.send_fresh(lane),
+        });
+        served.inspect(|lane| self.uploads.next_lane = *lane as usize + 1).is_some()
     }
 
     /// Drops the slices that nobody waits for. It can't wait for a pause in the requests, since one
@@ -243,10 +283,12 @@ impl Machine {
         if cache.is_empty() || !self.alarms.upload.reached(self.out.now, *next_sweep) {
             return;
         }
-        let queued: BTreeSet<_> =
-            fresh.iter().flatten().map(|&(_, block, piece)| (block, piece)).collect();
+        let queued: BTreeSet<_> = fresh
+            .iter()
+            .flat_map(Shares::values)
+            .map(|&(_, block, piece)| (block, piece))
+            .collect();
         cache.retain(|key, _| queued.contains(key));
-        fresh.iter_mut().for_each(VecDeque::shrink_to_fit);
         *next_sweep = self.out.now + SLICE_CACHE_TIME;
         if !cache.is_empty() {
             self.alarms.upload.set(*next_sweep);
@@ -257,21 +299,18 @@ impl Machine {
         self.peers.get(&id).is_some_and(|peer| peer.upload.is_open())
     }
 
-    fn send_fresh(&mut self) -> bool {
+    fn send_fresh(&mut self, lane: Lane) -> bool {
         let ready = |&(to, block, piece): &(PeerId, BlockId, Piece)| {
             self.uploads.cache.get(&(block, piece)).is_none_or(Option::is_some) && self.is_open(to)
         };
-        let mut queues = self.uploads.fresh.iter().enumerate();
-        let next = queues.find_map(|(class, queue)| {
-            let first = queue.iter().position(ready)?;
-            let follows = self
-                .uploads
-                .run
-                .and_then(|(last, _)| queue.iter().position(|it| it.0 == last && ready(it)));
-            Some((class, follows.unwrap_or(first)))
+        let queue = &self.uploads.fresh[lane as usize];
+        let follows = self.uploads.run.and_then(|(last, _)| {
+            queue.of(self.peers.get(&last)?.origin).find(|(_, it)| it.0 == last && ready(it))
         });
+        let next =
+            follows.or_else(|| queue.in_turn().find(|(_, it)| ready(it))).map(|(key, _)| key);
         let Some((to, block, piece)) =
-            next.and_then(|(class, place)| self.uploads.fresh[class].remove(place))
+            next.and_then(|key| self.uploads.fresh[lane as usize].serve(key))
         else {
             return false;
         };
@@ -297,17 +336,22 @@ impl Machine {
             (None, _) => Message::NoSlices { block },
         };
         let bytes = message.wire_len();
+        if (lane as usize) < PRIORITY_LANES {
+            let [cost, burst] =
+                [self.out.time_to_send(bytes), PRIORITY_BURST].map(|time| time.as_micros() as u32);
+            let refill = Duration::from_micros(2);
+            self.uploads.priority_lapsed =
+                !self.uploads.priority.take(self.out.now, cost, burst, refill);
+        }
         self.transmit(to, message, bytes);
         true
     }
 
     fn send_queued_reply(&mut self) -> bool {
-        let next = self.uploads.replies.iter().position(|(to, ..)| self.is_open(*to));
-        let Some((to, message, bytes)) = next.and_then(|place| self.uploads.replies.remove(place))
-        else {
+        let is_open = |to: PeerId| self.peers.get(&to).is_some_and(|peer| peer.upload.is_open());
+        let Some((to, message, bytes)) = self.uploads.replies.pop(|(to, ..)| is_open(*to)) else {
             return false;
         };
-        self.uploads.reply_bytes -= bytes;
         self.peers.entry(to).and_modify(|peer| peer.upload.reply_bytes -= bytes);
         self.transmit(to, message, bytes);
         true
