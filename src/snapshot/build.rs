@@ -10,7 +10,7 @@ use kestrel_network::Network;
 use kestrel_node::folder::{LockedFolder, NETWORK_FILE};
 use kestrel_protocol::{Done, Job};
 use kestrel_store::{
-    BundleLog, Disk, Folder, LedgerView, Limits, RELEASE_DEPTH_BLOCKS, Release, Store,
+    BundleLog, Disk, Folder, LedgerView, Limits, Options, RELEASE_DEPTH_BLOCKS, Release, Store,
     is_ledger_file, map_file,
 };
 use kestrel_worker::Worker;
@@ -54,7 +54,9 @@ pub fn build(
 
     let workshop = Workshop::open(&source.join(WORKSHOP))?;
     let disk = Arc::new(clone_ledger(&Folder::open(source)?, &workshop.files)?);
-    let store = Store::open(disk.clone(), kestrel_node::store_options(&network))?;
+    // With no pin the node's release is a snapshot like any other, and an archive can go below it.
+    let options = Options { pin: None, ..kestrel_node::store_options(&network) };
+    let store = Store::open(disk.clone(), options)?;
     let (mut worker, _) = Worker::open(store, BundleLog::open(disk, None)?, network.mark, &mut ())?;
 
     let tip = worker.store().chain().height();

@@ -64,7 +64,7 @@ impl Checkpoint {
         Self {
             id: BlockId { height: 0, hash: header.block_hash() },
             header,
-            work: pow::add_work(Work::from_le_bytes([0; 32]), header.bits),
+            work: pow::add_work(Work::from_le_bytes([0; 32]), header.bits, 1),
             times,
             period_start_time: header.time,
         }
@@ -87,6 +87,29 @@ impl Checkpoint {
         let period_start_time = time_at(params.period_start(height))?;
         let id = BlockId { height, hash: header.block_hash() };
         Ok(Self { id, header, work, times, period_start_time })
+    }
+
+    /// A later block of a chain that this node checked before. `header_at` gives that chain's
+    /// headers. Bits change only at a retarget, so about a dozen are read, and one for each period.
+    pub fn skip_to<E>(
+        &self,
+        params: &Params,
+        height: u32,
+        mut header_at: impl FnMut(u32) -> Result<Header, E>,
+    ) -> Result<Self, E> {
+        let (mut work, mut done) = (self.work, self.id.height);
+        while done < height {
+            let left_in_period = params.period_blocks - (done + 1) % params.period_blocks;
+            let blocks = left_in_period.min(height - done);
+            work = pow::add_work(work, header_at(done + 1)?.bits, blocks);
+            done += blocks;
+        }
+        let header = header_at(height)?;
+        Self::at(params, height, header, work, |at| match self.id.height.checked_sub(at) {
+            None => header_at(at).map(|header| header.time),
+            // The only earlier block that is asked about, beside the last few, starts the period.
+            Some(age) => Ok(*self.times.get(age as usize).unwrap_or(&self.period_start_time)),
+        })
     }
 
     /// The next header's time must be above this.
@@ -147,7 +170,7 @@ impl Checkpoint {
         times[0] = header.time;
         let start_age = (id.height - params.period_start(id.height)) as usize;
         let period_start_time = times.get(start_age).copied().unwrap_or(self.period_start_time);
-        let work = pow::add_work(self.work, header.bits);
+        let work = pow::add_work(self.work, header.bits, 1);
         Self { id, header: *header, work, times, period_start_time }
     }
 }

@@ -33,13 +33,13 @@ fn compact(target: U256) -> CompactTarget {
     CompactTarget::from_consensus((size as u32) << 24 | mantissa.wrapping_to::<u32>())
 }
 
-/// `total` plus the work of one block with `bits`.
-pub(crate) fn add_work(total: Work, bits: CompactTarget) -> Work {
+/// `total` plus the work of so many `blocks` with `bits`.
+pub(crate) fn add_work(total: Work, bits: CompactTarget, blocks: u32) -> Work {
     // 2^256 / (target + 1), without leaving 256 bits.
     let one = U256::from(1);
     let work = expand(bits).map_or(U256::ZERO, |target| !target / (target + one) + one);
     let total = U256::from_le_bytes(total.to_le_bytes());
-    Work::from_le_bytes(total.saturating_add(work).to_le_bytes())
+    Work::from_le_bytes(total.saturating_add(work.saturating_mul(U256::from(blocks))).to_le_bytes())
 }
 
 impl Params {

@@ -55,8 +55,6 @@ pub struct Config {
 /// Where the ledger on disk stands.
 #[derive(Clone, Debug)]
 pub struct Resume {
-    /// The release snapshot's block, or the genesis. Only headers that build on it are accepted.
-    pub anchor: Chain,
     /// The last applied block, with the ancestors that the store has at hand.
     pub tip: Chain,
     pub ledger: LedgerHash,

@@ -5,7 +5,7 @@
 //! `Pool` takes effect before any later job starts.
 
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Chain, Header};
+use kestrel_chain::{BlockId, Chain, Checkpoint, Header};
 use kestrel_ledger::LedgerHash;
 
 use crate::{Form, PeerId};
@@ -27,11 +27,14 @@ pub enum Job {
     Read { block: BlockId, piece: Piece },
     /// Reads up to `limit` headers of the applied chain, after the first locator block that is on it.
     ReadHeaders { to: PeerId, locator: Vec<BlockId>, limit: usize },
+    /// Reads the applied chain's checkpoints at the genesis and at each later multiple of `every`.
+    ReadLandmarks { every: u32 },
 
     /// Ledger job: applies and logs a child of the ledger's tip, from a held bundle, a full set of
     /// held slices, or the log. Several may be queued; one that does not extend the tip is `Stalled`.
     Apply { block: Chain },
-    /// Ledger job: goes back to the newest state that is on this branch.
+    /// Ledger job: goes back to the newest state that is on this branch. It goes below the release
+    /// snapshot only if the branch forks there, and not because the branch ends there.
     Rewind { toward: Chain },
     /// Ledger job: distrusts memory, and goes back to an older snapshot on this branch. The machine
     /// then applies the blocks after it again.
@@ -80,6 +83,8 @@ pub enum Done {
         to: PeerId,
         found: Option<(BlockId, Vec<Header>)>,
     },
+    /// Lowest first. There are none if the headers are damaged.
+    Landmarks(Vec<Checkpoint>),
 
     /// `held_from` is as in [`Resume`](crate::Resume).
     Applied {

@@ -133,8 +133,14 @@ pub const DISSENT_AFTER: Duration = secs(10);
 
 // Headers and replay
 
-/// Headers kept in memory below the ledger's tip. A deeper fork is fetched from the anchor.
+/// Headers kept in memory below the ledger's tip. A deeper fork is found by landmarks.
 pub(crate) const HEADERS_BEHIND: u32 = 2_016;
+/// Blocks between landmarks. One `Headers` reaches from any landmark past the next.
+pub(crate) const LANDMARK_BLOCKS: u32 = 1_024;
+/// Two rounds with this many find a fork in a million blocks.
+pub(crate) const LANDMARKS_PER_LOCATOR: usize = 48;
+/// A branch from a landmark is fetched while it has one part in this many of the applied chain's work.
+pub(crate) const DEEP_BRANCH_SHARE: u32 = 16;
 /// Headers fetched beyond the ledger's tip.
 pub(crate) const HEADERS_AHEAD: u32 = 6_000;
 /// Branches kept beside those that providers have signed.

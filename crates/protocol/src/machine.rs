@@ -115,12 +115,12 @@ impl Machine {
         let Config { rules, role, blame, .. } = config;
         let directory =
             Directory::new(host.as_ref().map_or(0, Members::places) * rules.roster.len());
-        let Resume { anchor, tip, ledger, held_from } = resume;
+        let Resume { tip, ledger, held_from } = resume;
         Self {
             verifier,
             alarms: Alarms::default(),
             stats: Stats::default(),
-            tree: Tree::new(anchor, tip.clone()),
+            tree: Tree::new(tip.clone()),
             target: tip.clone(),
             check: CrossCheck::new(now, &rules, blame, tip.clone(), ledger),
             published: None,
@@ -282,6 +282,7 @@ impl Machine {
             }
             Done::Read { block, piece, bytes } => self.on_read(block, piece, bytes),
             Done::ReadHeaders { to, found } => self.on_headers_read(to, found),
+            Done::Landmarks(landmarks) => self.on_landmarks(landmarks),
             Done::Applied { block, ledger, held_from } => self.on_applied(block, ledger, held_from),
             Done::Rewound { tip, ledger, held_to } => self.on_rewound(tip, ledger, held_to),
             Done::Stalled { block, cause } => {

@@ -232,7 +232,10 @@ impl Machine {
         signer.dissents.clear();
         // A rejected block of equal work could still win a tie.
         for branch in self.tree.tips().iter().filter(|branch| branch.work() >= own.work()) {
-            let fork = branch.fork_point(own).map_or(branch.root_height(), Chain::height);
+            // Of a fork below the headers in memory, only the blocks beside those are surely foreign.
+            let beside = own.root_height().min(branch.height().saturating_sub(1));
+            let fork = branch.fork_point(own).map(Chain::height);
+            let fork = fork.unwrap_or(beside.max(branch.root_height()));
             let Some(first) = branch.ancestor(fork + 1).map(Chain::id) else { continue };
             let rejected = signer.rejected.iter().filter(|block| branch.contains(**block)).min();
             if let Some(&rejected) = rejected.filter(|block| !own.contains(**block)) {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use crate::abandoned::Abandoned;
 use crate::disk::{Disk, discard, is_unreadable, publish};
 use crate::error::{During, Error, Result};
 use crate::layer::{Layer, combine};
@@ -18,11 +19,13 @@ pub const RELEASE_SUFFIX: &str = ".snapshot";
 /// A release snapshot with bad pages. The good ones save fetching them again.
 pub const DAMAGED_SUFFIX: &str = ".damaged";
 
-/// Whether a file is one that the ledger can be resumed from: a snapshot or a part of the bundle log.
+/// Whether a file decides where the ledger resumes: a snapshot, a part of the bundle log, or a note
+/// of an abandoned branch.
 pub fn is_ledger_file(name: &str) -> bool {
     name.ends_with(SNAPSHOT_SUFFIX)
         || is_release_file(name)
         || crate::log::parse_name(name).is_some()
+        || Abandoned::parse(name).is_some()
 }
 
 pub fn is_release_file(name: &str) -> bool {

@@ -4,6 +4,7 @@
 //! A [`BundleLog`] keeps recent bundles, and a [`Journal`] keeps what can't be fetched again. They
 //! may share one [`Disk`]. `docs/storage.md` has the formats.
 
+mod abandoned;
 mod disk;
 mod error;
 mod files;

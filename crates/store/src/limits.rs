@@ -2,6 +2,8 @@
 
 /// A release snapshot's block has at least this many on top.
 pub const RELEASE_DEPTH_BLOCKS: u32 = 100;
+/// A release can be undone for this many snapshot intervals: 10,000 blocks.
+const RELEASE_UNDO_SNAPSHOTS: u32 = 100;
 /// The newest snapshots at round heights that compaction leaves alone. The one below them stays as well.
 pub(crate) const UNMERGED_SNAPSHOTS: usize = 2;
 /// A table is merged with those above it once they are this many times its size.
@@ -84,6 +86,11 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// How deep a reorganisation below a release is provided for.
+    pub fn release_undo_blocks(&self) -> u32 {
+        self.snapshot_blocks.saturating_mul(RELEASE_UNDO_SNAPSHOTS)
+    }
+
     /// A reorganisation's seven full blocks fit in one run, so nothing is sorted until
     /// [`Store::rest`](crate::Store::rest).
     pub fn lean() -> Limits {

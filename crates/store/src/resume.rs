@@ -7,40 +7,58 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use kestrel_chain::{Chain, Checkpoint, Params};
+use kestrel_chain::{BlockId, Chain, Checkpoint, Params};
 
+use crate::abandoned::Abandoned;
 use crate::disk::discard;
 use crate::error::{During, Error, Result};
 use crate::files::{Files, RELEASE_PREFIX, SCRATCH_SUFFIX, SNAPSHOT_SUFFIX, is_release_file};
 use crate::layer::Layer;
-use crate::limits::ANCESTOR_BLOCKS;
-use crate::view::read_headers;
+use crate::limits::{ANCESTOR_BLOCKS, Limits};
+use crate::view::{holds_block, read_headers};
+
+/// The layers of a snapshot, from a whole ledger up.
+type Stack = Vec<Arc<Layer>>;
 
 pub struct Resumed {
-    pub layers: Vec<Arc<Layer>>,
+    pub layers: Stack,
     pub chain: Chain,
     /// The pinned release snapshot, if it is there.
     pub release: Option<Arc<Layer>>,
+    /// Whether the chain passes through that release's block.
+    pub on_release: bool,
 }
 
-/// Picks the snapshot with the most work, and removes the files that it does not need.
-/// `condemned` files are passed over even if they can't be removed.
+/// Picks the snapshot with the most work among those whose block is `acceptable`, and removes the
+/// files that it does not need. `condemned` files are passed over even if they can't be removed.
 pub fn resume(
     files: &Files,
     params: &Params,
+    limits: &Limits,
     genesis: &Arc<Layer>,
     condemned: &BTreeSet<String>,
+    acceptable: impl Fn(BlockId) -> bool,
 ) -> Result<Resumed> {
     let mut tables = open_tables(files, genesis, condemned)?;
+    let notes = Abandoned::list(&*files.disk);
+    let is_abandoned = |layer: &Arc<Layer>| {
+        layer.file_name().is_some_and(is_release_file)
+            && notes.iter().any(|note| note.covers(layer))
+    };
     loop {
         let release = tables
             .iter()
             .find(|layer| layer.file_name().is_some_and(|name| files.is_pinned(name)))
             .cloned();
-        let anchor = release.as_ref().unwrap_or(genesis).span().to;
-        let newest = snapshots(genesis, &tables).into_iter().find_map(|layers| {
-            let chain = chain_at(params, &anchor, &layers).ok()??;
-            Some((layers, chain))
+        let usable: Vec<_> = tables.iter().filter(|it| !is_abandoned(it)).cloned().collect();
+        let stacks = snapshots(genesis, &usable);
+        let newest = stacks.iter().find_map(|layers| {
+            let block = top(layers).id;
+            (block == genesis.span().to.id || acceptable(block)).then_some(())?;
+            Some((layers, chain_at(params, &genesis.span().to, layers).ok()?))
+        });
+        let on_release = newest.as_ref().zip(release.as_ref()).is_some_and(|((layers, _), it)| {
+            !is_abandoned(it) && holds_block(layers, it.span().to.id).unwrap_or(false)
         });
         let damaged: Vec<_> = tables.extract_if(.., |layer| layer.is_damaged()).collect();
         if !damaged.is_empty() {
@@ -51,21 +69,41 @@ pub fn resume(
             continue;
         }
         let (layers, chain) =
-            newest.expect("the anchor is a snapshot, and reading it touches no page");
+            newest.expect("the genesis is a snapshot, and reading it touches no page");
         // Tables that stand on a missing release will be of use again once it has been fetched.
         if release.is_some() || files.pin.is_none() {
-            let unused =
-                tables.iter().filter(|table| !layers.iter().any(|layer| Arc::ptr_eq(layer, table)));
-            let mut unused = unused
-                .filter_map(|layer| layer.file_name())
-                .filter(|name| !files.is_pinned(name))
-                .peekable();
-            // A killed process may not have synced the name of the table that replaces them.
-            if unused.peek().is_some() && files.disk.sync_names().is_ok() {
-                unused.for_each(|name| files.retire(name));
-            }
+            let spare = fallback(&stacks, layers, limits.release_undo_blocks());
+            let needed = || layers.iter().chain(spare.into_iter().flatten());
+            let unused = tables.iter().filter(|it| !needed().any(|layer| Arc::ptr_eq(layer, it)));
+            retire_all(files, unused);
         }
-        return Ok(Resumed { layers, chain, release });
+        let pinned_height = release.as_ref().map(|release| release.span().height());
+        for note in notes.iter().filter(|note| Some(note.through) < pinned_height) {
+            note.withdraw(&*files.disk);
+        }
+        return Ok(Resumed { layers: layers.clone(), chain, release, on_release });
+    }
+}
+
+fn top(stack: &[Arc<Layer>]) -> &Checkpoint {
+    &stack.last().expect("a stack has a layer").span().to
+}
+
+/// The node's own older snapshot, which a release has overtaken. The release may yet prove to be off
+/// the best chain, so that snapshot stays until the release is `depth` blocks deep.
+fn fallback<'a>(stacks: &'a [Stack], chosen: &Stack, depth: u32) -> Option<&'a Stack> {
+    let release = Some(&chosen[0]).filter(|it| it.file_name().is_some_and(is_release_file))?;
+    let release = &release.span().to;
+    let is_shallow = top(chosen).id.height - release.id.height < depth;
+    stacks.iter().find(|stack| is_shallow && top(stack).work < release.work)
+}
+
+fn retire_all<'a>(files: &Files, tables: impl Iterator<Item = &'a Arc<Layer>>) {
+    let names = tables.filter_map(|layer| layer.file_name());
+    let mut names = names.filter(|name| !files.is_pinned(name)).peekable();
+    // A killed process may not have synced the name of the table that replaces them.
+    if names.peek().is_some() && files.disk.sync_names().is_ok() {
+        names.for_each(|name| files.retire(name));
     }
 }
 
@@ -131,25 +169,13 @@ fn snapshots(genesis: &Arc<Layer>, tables: &[Arc<Layer>]) -> Vec<Vec<Arc<Layer>>
     stacks
 }
 
-/// The chain at the top of `layers`, with its recent ancestors. `None` if it does not build on `anchor`.
-pub fn chain_at(
-    params: &Params,
-    anchor: &Checkpoint,
-    layers: &[Arc<Layer>],
-) -> Result<Option<Chain>> {
-    let top = layers.last().expect("a stack has a layer");
-    let tip = top.span().to;
-    if tip.id == anchor.id {
-        return Ok(Some(Chain::from_checkpoint(tip)));
-    }
-    if read_headers(layers, anchor.id.height, 1)? != [anchor.header] {
-        return Ok(None);
-    }
-
+/// The chain at the top of `layers`, with its recent ancestors.
+pub fn chain_at(params: &Params, genesis: &Checkpoint, layers: &[Arc<Layer>]) -> Result<Chain> {
+    let tip = *top(layers);
     let root_height = tip.id.height.saturating_sub(ANCESTOR_BLOCKS);
     let known = layers.iter().flat_map(|layer| layer.span().marks.iter().chain([&layer.span().to]));
-    let usable = known.filter(|point| (anchor.id.height..=root_height).contains(&point.id.height));
-    let start = usable.max_by_key(|point| point.id.height).unwrap_or(anchor);
+    let usable = known.filter(|point| point.id.height <= root_height);
+    let start = usable.max_by_key(|point| point.id.height).unwrap_or(genesis);
 
     let mut chain = Some(Chain::from_checkpoint(*start));
     for header in read_headers(layers, start.id.height.saturating_add(1), usize::MAX)? {
@@ -160,6 +186,7 @@ pub fn chain_at(
             false => chain.extend_trusted(params, &header).ok(),
         });
     }
+    let pages = layers[layers.len() - 1].table().pages();
     let chain = chain.filter(|chain| chain.checkpoint() == tip);
-    chain.map(Some).ok_or_else(|| top.table().pages().report("its headers don't lead to its block"))
+    chain.ok_or_else(|| pages.report("its headers don't lead to its block"))
 }

@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::fmt;
 use std::sync::Arc;
 
-use kestrel_chain::{BlockId, Chain, Header, OutPoint, TxMerkleNode};
+use kestrel_chain::{BlockId, Chain, Checkpoint, Header, OutPoint, Params, TxMerkleNode};
 use kestrel_ledger::{Entry, LedgerHash, Owner, Tokens, View};
 
 use crate::error::{Error, Result};
@@ -125,7 +125,25 @@ impl LedgerView {
         if let Some(ancestor) = self.chain().ancestor(block.height) {
             return Ok(ancestor.hash() == block.hash);
         }
-        Ok(self.header(block.height)?.is_some_and(|header| header.block_hash() == block.hash))
+        holds_block(self.layers(), block)
+    }
+
+    /// The checkpoints of this chain at `genesis` and at each later multiple of `every`.
+    pub fn landmarks(
+        &self,
+        params: &Params,
+        genesis: Checkpoint,
+        every: u32,
+    ) -> Result<Vec<Checkpoint>> {
+        let header_at = |height| {
+            self.header(height)?.ok_or_else(|| Error::damaged("the ledger", "a header is missing"))
+        };
+        let first = (genesis.id.height + 1).next_multiple_of(every);
+        let mut landmarks = vec![genesis];
+        for height in (first..=self.block().height).step_by(every as usize) {
+            landmarks.push(landmarks[landmarks.len() - 1].skip_to(params, height, header_at)?);
+        }
+        Ok(landmarks)
     }
 
     /// Runs token rules, which expect reads that can't fail. If one did, their result is dropped.
@@ -172,6 +190,12 @@ fn live_rows(tables: &[&Table], key: u64) -> Result<Vec<(OutPoint, Entry)>> {
     }
     let live = totals.iter().filter(|(row, _)| row.key() == key && row.weight > 0);
     live.map(|(row, table)| Ok((row.outpoint(), table.decode(row)?))).collect()
+}
+
+/// Whether `block` is among the headers of these layers.
+pub(crate) fn holds_block(layers: &[Arc<Layer>], block: BlockId) -> Result<bool> {
+    let header = read_headers(layers, block.height, 1)?.pop();
+    Ok(header.is_some_and(|header| header.block_hash() == block.hash))
 }
 
 pub(crate) fn read_headers(layers: &[Arc<Layer>], first: u32, limit: usize) -> Result<Vec<Header>> {

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use kestrel_chain::{BlockId, Bundle, Header};
+use kestrel_chain::{BlockId, Bundle, Checkpoint, Header, Params};
 use kestrel_protocol::{Done, Job, Piece};
 use kestrel_store::{LedgerView, Store};
 
@@ -15,11 +15,14 @@ pub struct Reader {
     pub(crate) pieces: Arc<Pieces>,
     /// The views that the store had after the last ledger job, newest first.
     views: Arc<Mutex<Vec<LedgerView>>>,
+    /// The header rules, and the checkpoint that the stored headers start from.
+    origin: Arc<(Params, Checkpoint)>,
 }
 
 impl Reader {
     pub(crate) fn new(pieces: Pieces, store: &Store) -> Self {
-        let reader = Self { pieces: Arc::new(pieces), views: Arc::default() };
+        let origin = Arc::new((store.params().clone(), store.genesis()));
+        let reader = Self { pieces: Arc::new(pieces), views: Arc::default(), origin };
         reader.follow(store);
         reader
     }
@@ -62,6 +65,11 @@ impl Reader {
             }
             Job::ReadHeaders { to, locator, limit } => {
                 Done::ReadHeaders { to, found: self.headers_after(&locator, limit) }
+            }
+            Job::ReadLandmarks { every } => {
+                // Damage gives none here, and the next ledger job repairs it.
+                let (params, genesis) = &*self.origin;
+                Done::Landmarks(self.view().landmarks(params, *genesis, every).unwrap_or_default())
             }
             Job::Apply { .. } | Job::Rewind { .. } | Job::Revalidate { .. } => {
                 panic!("a ledger job was given to a reader")

@@ -40,12 +40,7 @@ impl Worker {
     /// Where the ledger stands, for a new machine.
     pub fn resume(&self) -> Resume {
         let tip = self.store.chain().clone();
-        Resume {
-            anchor: Chain::from_checkpoint(self.store.anchor()),
-            held_from: self.held_from(),
-            ledger: self.store.ledger_hash(),
-            tip,
-        }
+        Resume { held_from: self.held_from(), ledger: self.store.ledger_hash(), tip }
     }
 
     fn held_from(&self) -> u32 {

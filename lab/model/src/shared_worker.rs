@@ -124,7 +124,6 @@ pub struct SharedWorker {
 impl SharedWorker {
     pub fn open(saved: Saved, is_archive: bool, commons: &Commons) -> (Self, Resume) {
         let resume = Resume {
-            anchor: saved.tip.fork_point(&commons.anchor).unwrap_or(&commons.anchor).clone(),
             tip: saved.tip.clone(),
             ledger: commons.mined(saved.tip.id()).ledger,
             held_from: saved.logged_from,
@@ -152,6 +151,8 @@ impl SharedWorker {
                 let found = headers_after(&self.saved.tip, &locator, limit);
                 return Some(Done::ReadHeaders { to, found });
             }
+            // A shared worker's chain is all in memory, so no fork lies below it.
+            Job::ReadLandmarks { .. } => return Some(Done::Landmarks(Vec::new())),
             Job::Apply { block } => return Some(self.apply(block.id(), commons)),
             Job::Rewind { toward } => return Some(self.rewind(&toward, false, commons)),
             Job::Revalidate { toward } => return Some(self.rewind(&toward, true, commons)),

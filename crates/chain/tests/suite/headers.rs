@@ -45,6 +45,27 @@ fn bits(bits: u32) -> CompactTarget {
 }
 
 #[test]
+fn skipping_to_a_block_gives_the_checkpoint_that_stepping_does() {
+    for retarget in [Retarget::Never, Retarget::Bitcoin, Retarget::Litecoin] {
+        for period_blocks in [PERIOD, 20] {
+            let params = Params { retarget, period_blocks, ..params() };
+            let tip = grow(&params, &genesis(), 64, 45);
+            for from in tip.iter() {
+                // A store has no headers below its genesis.
+                let header_at = |height| match height >= from.height() {
+                    true => Ok(*tip.ancestor(height).unwrap().header()),
+                    false => Err(height),
+                };
+                for to in tip.iter().take_while(|to| to.height() >= from.height()) {
+                    let skipped = from.checkpoint().skip_to(&params, to.height(), header_at);
+                    assert_eq!(skipped, Ok(to.checkpoint()), "{retarget:?} from {from:?}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
 fn each_rule_refuses_its_own_fault() {
     let params = params();
     let tip = grow(&params, &genesis(), 12, 30);

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use kestrel_chain::{BlockId, Chain, Header, MAX_FUTURE_S};
+use kestrel_chain::{BlockId, Chain, Checkpoint, Header, MAX_FUTURE_S};
 
+use super::landmarks::{Landmarks, Progress, Search};
 use super::tree::blocks_after;
 use crate::limits::{
     HEADER_READ_EFFORT, HEADERS_AHEAD, HEADERS_BEHIND, HEADERS_TIMEOUT, HEDGE_AFTER, MAX_HEADERS,
@@ -20,6 +21,8 @@ pub(crate) struct PeerHeaders {
     request: Option<(BlockId, Duration)>,
     /// The end of its last full batch, where the next one starts.
     pub reached: Option<Chain>,
+    /// Its branch forks below the headers in memory, and it is being asked where.
+    search: Option<Search>,
     /// A `ReadHeaders` job is running for it.
     reading: bool,
 }
@@ -33,11 +36,13 @@ impl PeerHeaders {
 impl Machine {
     /// Notes that `peer` should have the header of `block`.
     pub(crate) fn want_header(&mut self, peer: PeerId, block: BlockId) {
-        // A branch that ends under the headers in memory can't be the heaviest.
-        if self.tree.find(block).is_some() || block.height <= self.replay.tip.root_height() {
+        let Some(peer) = self.peers.get_mut(&peer) else { return };
+        // A branch that ends under the headers in memory is some 2,000 blocks too short to lead.
+        // Only a provider's own full node is followed there.
+        let is_too_old = block.height <= self.replay.tip.root_height() && !peer.is_source();
+        if is_too_old || self.tree.find(block).is_some() {
             return;
         }
-        let Some(peer) = self.peers.get_mut(&peer) else { return };
         let wanted = &mut peer.headers.wanted;
         wanted.retain(|other| *other != block);
         if wanted.len() == WANTED_PER_PEER {
@@ -77,12 +82,31 @@ impl Machine {
             return self.expel(id);
         }
         self.alarms.headers.ring();
-        let before = peer.headers.reached.take();
-        let start = before.as_ref().filter(|reached| reached.id() == parent);
-        let start = start.or_else(|| self.tree.find(parent)).cloned();
+        let (before, search) = (peer.headers.reached.take(), peer.headers.search.take());
+        let is_source = peer.is_source();
         // A long branch is lighter at first, and one honest provider must be enough to prove it.
         let may_check = peer.provider().is_some() || self.may_check_headers(id);
-        let start = start.filter(|_| may_check);
+        let progress = match search {
+            _ if !may_check => Progress::Failed,
+            Some(search) => self.tree.landmarks.narrow(search, parent, headers),
+            // The peer has no block of the locator. A signature makes that worth a search.
+            None if headers.is_empty() && (is_source || self.is_vouched_for(want)) => {
+                Progress::Narrowed(Search::below(&self.target))
+            }
+            None => {
+                let start = before.as_ref().filter(|reached| reached.id() == parent);
+                let start = start.or_else(|| self.tree.find(parent)).cloned();
+                start.map_or(Progress::Failed, Progress::Found)
+            }
+        };
+        let start = match progress {
+            Progress::Narrowed(search) => {
+                self.peers.entry(id).and_modify(|peer| peer.headers.search = Some(search));
+                return;
+            }
+            Progress::Found(start) => Some(start),
+            Progress::Failed => None,
+        };
         let reached = start.and_then(|start| self.accept_headers(id, start, headers));
 
         // Each batch must go further than the last. A lighter branch may not outgrow the ledger's
@@ -92,8 +116,10 @@ impl Machine {
             headers.len() == MAX_HEADERS
                 && reached.height() < want.height
                 && before.is_none_or(|before| reached.height() > before.height())
-                && (reached.work() > applied.work()
-                    || reached.height() < applied.height() + HEADERS_BEHIND)
+                && (is_source
+                    || reached.work() > applied.work()
+                    || reached.height() < applied.height() + HEADERS_BEHIND
+                        && self.tree.landmarks.is_rivalled_by(reached))
         });
         let Some(peer) = self.peers.get_mut(&id) else { return };
         if goes_on.is_some() {
@@ -107,6 +133,17 @@ impl Machine {
     fn may_check_headers(&mut self, from: PeerId) -> bool {
         let peer = self.peers.get(&from);
         peer.is_some_and(|peer| self.effort.allows(self.out.now, peer, PROOF_OF_WORK_EFFORT))
+    }
+
+    /// Whether this block is the latest word of a provider that is not blamed.
+    fn is_vouched_for(&self, block: BlockId) -> bool {
+        let credible = self.check.roster.iter().filter(|(_, watch)| watch.blamed.is_none());
+        credible.filter_map(|(_, watch)| watch.latest.as_ref()).any(|it| it.claim.block == block)
+    }
+
+    pub(crate) fn on_landmarks(&mut self, landmarks: Vec<Checkpoint>) {
+        self.tree.landmarks = Landmarks::Read(landmarks);
+        self.alarms.headers.ring();
     }
 
     /// Checks headers and adds them to the tree. Returns the last one, if all were good.
@@ -161,7 +198,7 @@ impl Machine {
     fn give_up_header(&mut self, id: PeerId, block: BlockId) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         peer.headers.wanted.retain(|other| *other != block);
-        peer.headers.reached = None;
+        (peer.headers.reached, peer.headers.search) = (None, None);
         if let Some(provider) = peer.provider().filter(|_| self.tree.find(block).is_none()) {
             self.check.roster.failed_to_prove(provider, block);
             self.alarms.review.ring();
@@ -184,7 +221,7 @@ impl Machine {
                 }
                 Some(request) => open.push(request),
                 None if headers.wanted.is_empty() => {
-                    headers.reached = None;
+                    (headers.reached, headers.search) = (None, None);
                     self.alarms.connections.ring();
                 }
                 None => idle.push((headers.reached.is_none(), id)),
@@ -212,7 +249,11 @@ impl Machine {
                     continue;
                 }
             }
-            let mut locator = self.tree.locator(&self.target);
+            let mut locator = match &peer.headers.search {
+                None => self.tree.locator(&self.target),
+                Some(_) if !self.tree.landmarks.are_ready(&mut self.out) => continue,
+                Some(search) => self.tree.landmarks.locator(search),
+            };
             locator.splice(..0, peer.headers.reached.as_ref().map(Chain::id));
             peer.headers.request = Some((want, now));
             open.push((want, now));
@@ -253,7 +294,7 @@ impl Machine {
     }
 
     fn send_headers(&mut self, id: PeerId, found: Option<(BlockId, Vec<Header>)>) {
-        let (parent, headers) = found.unwrap_or((self.tree.anchor().id(), Vec::new()));
+        let (parent, headers) = found.unwrap_or((self.replay.tip.id(), Vec::new()));
         self.send_reply(id, Message::Headers { parent, headers });
     }
 

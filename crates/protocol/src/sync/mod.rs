@@ -1,6 +1,7 @@
 //! Follows the base chain: headers, the ledger's jobs, and the status that results.
 
 pub(crate) mod headers;
+pub(crate) mod landmarks;
 pub(crate) mod replay;
 pub(crate) mod review;
 pub(crate) mod tree;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
 
-use crate::limits::{FAULT_RETRY, QUEUED_APPLIES, REVALIDATE_BLOCKS};
+use crate::limits::{FAULT_RETRY, HEADERS_AHEAD, QUEUED_APPLIES, REVALIDATE_BLOCKS};
 use crate::outbox::Outbox;
 use crate::timing::Alarm;
 use crate::{Event, Job, RollbackCause, Stall};
@@ -32,6 +32,8 @@ pub(crate) struct Replay {
     /// Blocks handed to the ledger and not yet answered for, oldest first.
     queued: Vec<Chain>,
     rewinding: Option<(Rewind, Chain)>,
+    /// The ledger would not go back toward this block, which is an ancestor of its release's.
+    refused: Option<BlockId>,
     /// The ledger reported a local fault, and is not tried again before this.
     fault: Option<Duration>,
     revalidated_at: Option<u32>,
@@ -47,6 +49,7 @@ impl Replay {
             logged: None,
             queued: Vec::new(),
             rewinding: None,
+            refused: None,
             fault: None,
             revalidated_at: None,
         }
@@ -79,6 +82,8 @@ impl Replay {
     /// Applies what it can. It leaves its branch only for a `signed` target, and only once that
     /// target's first bundle is in hand, so that a bare header causes no rollback.
     pub fn advance(&mut self, out: &mut Outbox, alarm: &mut Alarm, target: &Chain, signed: bool) {
+        // No more headers are fetched until the ledger moves, so a signed one may never be reached.
+        let signed = signed || target.height() >= self.tip.height() + HEADERS_AHEAD;
         if self.rewinding.is_some() || self.fault.is_some_and(|at| !alarm.reached(out.now, at)) {
             return;
         }
@@ -100,9 +105,12 @@ impl Replay {
         }
     }
 
-    /// Does nothing while the ledger is busy, or is waiting out a fault.
+    /// Does nothing while the ledger is busy or is waiting out a fault, or if it has refused before.
     pub fn rewind(&mut self, out: &mut Outbox, why: Rewind, toward: &Chain) {
         if !self.is_idle() || self.fault.is_some_and(|retry| out.now < retry) {
+            return;
+        }
+        if self.refused == Some(toward.id()) {
             return;
         }
         let toward = toward.clone();
@@ -129,7 +137,7 @@ impl Replay {
         let Some(tip) = self.dequeue(block).or_else(|| known.cloned()) else { return false };
         self.held.remove(&block);
         self.logged.take_if(|logged| logged.height() <= block.height);
-        (self.tip, self.held_from, self.fault) = (tip, held_from, None);
+        (self.tip, self.held_from, self.fault, self.refused) = (tip, held_from, None, None);
         true
     }
 
@@ -158,10 +166,12 @@ impl Replay {
         let (why, toward) = self.rewinding.take().unwrap_or_else(damage);
         self.logged = toward.ancestor(held_to.min(toward.height())).cloned();
         self.queued.clear();
+        let has_stayed = tip == self.tip && toward.height() < tip.height();
+        self.refused = has_stayed.then(|| toward.id());
         self.rewound_to = tip.height();
         self.held_from = self.held_from.min(tip.height() + 1);
         let from = std::mem::replace(&mut self.tip, tip).id();
-        let Rewind::Rollback(cause) = why else { return None };
+        let (Rewind::Rollback(cause), false) = (why, has_stayed) else { return None };
         out.event(Event::RolledBack { from, to: self.tip.id(), cause });
         Some(cause)
     }

@@ -113,14 +113,15 @@ impl Machine {
             None => {}
         }
         self.check.on_rewound(tip.id(), ledger);
-        if tip.height() < self.target.root_height() {
+        self.tree.landmarks.forget();
+        if tip.height() < self.target.root_height() || self.tree.find(tip.id()).is_none() {
             self.restart_headers(tip);
         }
         self.retarget_downloads(false);
         self.on_ledger_moved();
     }
 
-    /// The ledger fell below the headers in memory, so they are fetched again from there.
+    /// The ledger is at a block that the headers in memory lack, so they are fetched again from there.
     fn restart_headers(&mut self, tip: Chain) {
         self.tree.reset(tip.clone());
         self.check.on_headers_dropped(self.out.now);

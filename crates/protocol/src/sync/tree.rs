@@ -2,30 +2,25 @@
 
 use kestrel_chain::{BlockId, Chain};
 
+use super::landmarks::Landmarks;
 use crate::limits::{HEADERS_BEHIND, MAX_LOCATOR, UNSIGNED_BRANCHES};
 
 pub(crate) struct Tree {
-    anchor: Chain,
     /// No tip is an ancestor of another. Heaviest first.
     tips: Vec<Chain>,
+    /// Blocks of the applied chain from which a branch can start below the others' roots.
+    pub landmarks: Landmarks,
 }
 
 impl Tree {
-    pub fn new(anchor: Chain, tip: Chain) -> Self {
-        Self { anchor, tips: vec![tip] }
+    pub fn new(tip: Chain) -> Self {
+        Self { tips: vec![tip], landmarks: Landmarks::default() }
     }
 
     /// Forgets every branch but this one.
     pub fn reset(&mut self, tip: Chain) {
-        // A store that loses its release snapshot falls back to the genesis.
-        if tip.height() < self.anchor.height() {
-            self.anchor = tip.clone();
-        }
         self.tips = vec![tip];
-    }
-
-    pub fn anchor(&self) -> &Chain {
-        &self.anchor
+        self.landmarks.forget();
     }
 
     pub fn tips(&self) -> &[Chain] {
@@ -37,8 +32,7 @@ impl Tree {
     }
 
     pub fn find(&self, block: BlockId) -> Option<&Chain> {
-        let mut at_height =
-            self.tips.iter().chain([&self.anchor]).map(|tip| tip.ancestor(block.height));
+        let mut at_height = self.tips.iter().map(|tip| tip.ancestor(block.height));
         at_height.find_map(|found| found.filter(|found| found.hash() == block.hash))
     }
 
@@ -70,16 +64,20 @@ impl Tree {
         for tip in self.tips.iter_mut().filter(|tip| overgrown(tip)) {
             *tip = tip.trimmed(tip.height() - floor);
         }
+        self.landmarks.forget();
         true
     }
 
-    /// Blocks of `from`, ever further apart, down to its root and then the anchor.
+    /// Blocks of `from`, ever further apart, down to its root. Before them come the tips of
+    /// branches that fork below that root, so that each is searched for only once.
     pub fn locator(&self, from: &Chain) -> Vec<BlockId> {
+        let apart = self.tips.iter().filter(|tip| tip.fork_point(from).is_none());
         let depths = (0..31).map(|step| (1 << step) - 1);
-        let mut locator: Vec<BlockId> = depths
-            .map_while(|depth: u32| from.ancestor(from.height().checked_sub(depth)?))
+        let own = depths.map_while(|depth: u32| from.ancestor(from.height().checked_sub(depth)?));
+        let mut locator: Vec<BlockId> = apart
+            .take(UNSIGNED_BRANCHES)
+            .chain(own)
             .chain(from.ancestor(from.root_height()))
-            .chain([&self.anchor])
             .map(Chain::id)
             .collect();
         locator.dedup();

@@ -3,6 +3,7 @@
 
 mod age;
 mod bench;
+mod deep_forks;
 mod dissent;
 mod joining;
 mod provider;

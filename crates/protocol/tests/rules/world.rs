@@ -97,7 +97,9 @@ impl Blocks {
     /// The answer to `GetHeaders`.
     pub fn headers(&self, want: BlockId, locator: &[BlockId]) -> Message {
         let want = &self[self.name(want)];
-        let parent = *locator.iter().find(|block| want.contains(**block)).unwrap();
+        let Some(&parent) = locator.iter().find(|block| want.contains(**block)) else {
+            return Message::Headers { parent: want.id(), headers: Vec::new() };
+        };
         let blocks = want.iter().take_while(|block| block.id() != parent);
         let mut headers: Vec<Header> = blocks.map(|block| *block.header()).collect();
         headers.reverse();
@@ -121,6 +123,18 @@ impl Blocks {
         start: Duration,
         verifier: Arc<dyn Verifier>,
     ) -> Machine {
+        self.resumed(role, providers, start, verifier, &self["a0"])
+    }
+
+    /// The same at a later block.
+    pub fn resumed(
+        &self,
+        role: Role,
+        providers: u8,
+        start: Duration,
+        verifier: Arc<dyn Verifier>,
+        tip: &Chain,
+    ) -> Machine {
         let rules = Rules {
             network: NETWORK,
             params: self.params.clone(),
@@ -136,13 +150,8 @@ impl Blocks {
             seed: [1; 32],
             blame: Vec::new(),
         };
-        let genesis = &self["a0"];
-        let resume = Resume {
-            anchor: genesis.clone(),
-            tip: genesis.clone(),
-            ledger: true_ledger(genesis.id()),
-            held_from: 1,
-        };
+        let resume =
+            Resume { tip: tip.clone(), ledger: true_ledger(tip.id()), held_from: tip.height() + 1 };
         Machine::new(config, resume, verifier, at(start))
     }
 }

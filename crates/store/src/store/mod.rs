@@ -1,5 +1,6 @@
 //! The ledger's one writer.
 
+mod rollback;
 mod upkeep;
 
 use std::borrow::Borrow;
@@ -17,7 +18,7 @@ use crate::limits::Limits;
 use crate::lookahead::Lookahead;
 use crate::overlay::Overlay;
 use crate::release::{Pin, Release};
-use crate::resume::{Resumed, chain_at, resume};
+use crate::resume::{Resumed, resume};
 use crate::scratch::Scratch;
 use crate::table::{Changes, Span};
 use crate::task::Work;
@@ -52,6 +53,8 @@ pub struct Store {
     supply: Tokens,
     genesis: Arc<Layer>,
     release: Option<Arc<Layer>>,
+    /// Whether the applied chain passes through the release's block.
+    on_release: bool,
     /// The views of the last blocks, oldest first. The last is the tip.
     recent: VecDeque<LedgerView>,
     /// How many of the tip's layers survive a crash.
@@ -72,8 +75,8 @@ pub struct Store {
 }
 
 impl Store {
-    /// Resumes from the newest whole snapshot, else the release snapshot, else the genesis.
-    /// It fails only if the disk can't be listed.
+    /// Resumes from the whole snapshot with the most work, which may be the release or the genesis.
+    /// A release on a branch that the ledger has left is passed over. It fails only if the disk can't be listed.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Store> {
         let Options { params, genesis, genesis_point, pin, limits } = options;
         let ledger = genesis.ledger_hash();
@@ -90,6 +93,7 @@ impl Store {
             supply: genesis.supply(),
             genesis: merge_in_memory(&[first])?,
             release: None,
+            on_release: false,
             recent: VecDeque::new(),
             durable: 0,
             overlay: Overlay::default(),
@@ -99,7 +103,7 @@ impl Store {
             retry_in: 0,
             burst_blocks: 0,
         };
-        store.resume(&BTreeSet::new())?;
+        store.resume(&BTreeSet::new(), |_| true)?;
         Ok(store)
     }
 
@@ -136,9 +140,9 @@ impl Store {
         self.view().ledger_hash()
     }
 
-    /// The release snapshot's block, or the genesis's. The store never goes below it.
-    pub fn anchor(&self) -> Checkpoint {
-        self.anchor_layer().span().to
+    /// The checkpoint of the genesis's block.
+    pub fn genesis(&self) -> Checkpoint {
+        self.genesis.span().to
     }
 
     /// The pinned release snapshot, unless it is missing or was found damaged.
@@ -197,34 +201,6 @@ impl Store {
         Ok(ledger)
     }
 
-    /// Goes back to the newest state on the branch of `toward`: in memory, else a snapshot, else
-    /// the anchor. Snapshots that are not on that branch are removed.
-    pub fn rewind(&mut self, toward: &Chain) -> Result<()> {
-        self.finish_flushes(0);
-        let fork = self.fork_height(toward);
-        match self.recent.iter().rposition(|view| view.block().height <= fork) {
-            Some(position) => {
-                let old = self.view().clone();
-                self.recent.truncate(position + 1);
-                self.moved_back_from(&old);
-            }
-            None => self.roll_back(fork),
-        }
-        self.repair().map(drop)
-    }
-
-    /// Distrusts memory and checks every page again. Goes back to the newest sound snapshot that is
-    /// below the tip and on the branch of `toward`.
-    pub fn revalidate(&mut self, toward: &Chain) -> Result<()> {
-        self.finish_flushes(0);
-        self.roll_back(self.fork_height(toward).min(self.chain().height().saturating_sub(1)));
-        while let Err(error) = self.view().scrub() {
-            tracing::warn!(%error, "revalidation found damage");
-            self.repair()?;
-        }
-        self.repair().map(drop)
-    }
-
     /// If any read, on any thread, has found damage: goes back to the newest snapshot without it,
     /// and returns true. Otherwise it costs next to nothing.
     pub fn repair(&mut self) -> Result<bool> {
@@ -245,7 +221,7 @@ impl Store {
             return Ok(false);
         }
         tracing::warn!(files = ?damaged, "falling back from damaged files");
-        self.resume(&damaged)?;
+        self.resume(&damaged, |_| true)?;
         Ok(true)
     }
 
@@ -253,72 +229,17 @@ impl Store {
         self.view().layers()
     }
 
-    fn anchor_layer(&self) -> &Arc<Layer> {
-        self.release.as_ref().unwrap_or(&self.genesis)
-    }
-
-    fn resume(&mut self, condemned: &BTreeSet<String>) -> Result<()> {
-        let Resumed { layers, chain, release } =
-            resume(&self.files, &self.params, &self.genesis, condemned)?;
-        self.release = release;
+    fn resume(
+        &mut self,
+        condemned: &BTreeSet<String>,
+        acceptable: impl Fn(BlockId) -> bool,
+    ) -> Result<()> {
+        let Resumed { layers, chain, release, on_release } =
+            resume(&self.files, &self.params, &self.limits, &self.genesis, condemned, acceptable)?;
+        (self.release, self.on_release) = (release, on_release);
         self.durable = layers.len();
         self.recent = [LedgerView::new(chain, self.supply, layers)].into();
         self.overlay = Overlay::default();
         Ok(())
-    }
-
-    /// The height of the last applied block that `toward` has too, or else the anchor's.
-    fn fork_height(&self, toward: &Chain) -> u32 {
-        let start = toward.ancestor(toward.height().min(self.chain().height()));
-        // Damage makes this go further back than it need, and is repaired afterwards.
-        let shared = start
-            .into_iter()
-            .flat_map(Chain::iter)
-            .find(|block| self.view().contains(block.id()).unwrap_or(false));
-        shared.map_or(0, Chain::height).max(self.anchor().id.height)
-    }
-
-    /// Goes back to the newest snapshot at or below `height`.
-    fn roll_back(&mut self, height: u32) {
-        let old = self.view().clone();
-        let kept =
-            old.layers()[..self.durable].iter().take_while(|layer| layer.span().height() <= height);
-        let layers: Vec<_> = kept.cloned().collect();
-        let chain = (!layers.is_empty())
-            .then(|| chain_at(&self.params, &self.anchor(), &layers).ok()?)
-            .flatten();
-        let view = match chain {
-            Some(chain) => LedgerView::new(chain, self.supply, layers),
-            None => LedgerView::new(
-                Chain::from_checkpoint(self.anchor()),
-                self.supply,
-                vec![self.anchor_layer().clone()],
-            ),
-        };
-        self.recent = [view].into();
-        self.moved_back_from(&old);
-    }
-
-    fn moved_back_from(&mut self, old: &LedgerView) {
-        let tip = self.view().clone();
-        let durable = &old.layers()[..self.durable];
-        let shared =
-            durable.iter().zip(tip.layers()).take_while(|(a, b)| Arc::ptr_eq(a, b)).count();
-        durable[shared..]
-            .iter()
-            .rev()
-            .filter_map(|layer| layer.file_name())
-            .for_each(|name| self.files.retire(name));
-        // Tables that were kept for a missing release would bring this branch back at the next start.
-        if self.release.is_none() && self.files.pin.is_some() {
-            self.files.retire_if(|height, _| height > tip.block().height);
-        }
-        self.durable = shared.max(usize::from(Arc::ptr_eq(&tip.layers()[0], self.anchor_layer())));
-        self.overlay = Overlay::over(tip.layers());
-        if self.limits.burst_changes > 0 {
-            let left = |layer: &&Arc<Layer>| !tip.layers().iter().any(|it| Arc::ptr_eq(it, layer));
-            let tables = old.layers().iter().filter(|layer| layer.on_disk().is_some());
-            self.abandoned = tables.filter(left).cloned().collect();
-        }
     }
 }

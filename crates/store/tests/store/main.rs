@@ -1,5 +1,6 @@
 //! The store against a plain map, through restarts, rollbacks, power cuts and damage.
 
+mod below_release;
 mod bundle_log;
 mod damage;
 mod format;

@@ -129,20 +129,36 @@ fn an_upgraded_node_takes_its_own_state_or_the_new_release_whichever_is_further(
 
         let new = world.ship(main.ancestor(30).unwrap(), &disk);
         let mut store = world.open(&disk);
-        assert_eq!((store.chain().height(), store.anchor().id.height), (expected, 30));
+        assert_eq!(
+            (store.chain().height(), store.release().unwrap().block().height),
+            (expected, 30)
+        );
         world.follow(&mut store, &main);
         world.check(store.view()).unwrap();
-        assert!(own > 30 || !names(&disk).contains(&old.file_name()));
+        // The older state is a fallback until the new release is too deep to be undone.
+        let buried = world.grow(&main, SMALL.release_undo_blocks());
+        world.follow(&mut store, &buried);
+        drop(world.open(&disk));
+        assert!(!names(&disk).contains(&old.file_name()));
         assert!(names(&disk).contains(&new.file_name()));
         assert!(names(&disk).contains(&"wallet-00000001.journal".to_owned()));
     }
 }
 
 #[test]
-fn own_state_that_does_not_build_on_the_release_is_dropped() {
+fn own_state_that_does_not_build_on_the_release_gives_way_once_it_has_less_work() {
     let (mut world, disk) = (World::new(4, SMALL), MemoryDisk::new());
     let dead = world.grow(&world.genesis(), 40);
-    let live = world.grow(dead.ancestor(8).unwrap(), 12);
+    let release = world.grow(dead.ancestor(8).unwrap(), 12);
+    drop(world.synced(&disk, &dead));
+    world.ship(&release, &disk);
+    let mut store = world.open(&disk);
+    assert_eq!(store.chain(), &dead);
+    let live = world.grow(&release, 25);
+    store.rewind(&live).unwrap();
+    assert_eq!((store.chain(), world.open(&disk).chain()), (&release, &release));
+
+    let disk = MemoryDisk::new();
     drop(world.synced(&disk, &dead));
     world.ship(&live, &disk);
     assert_eq!(world.open(&disk).chain(), &live);

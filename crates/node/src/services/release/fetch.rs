@@ -11,7 +11,7 @@ use kestrel_store::{Disk, Download, Folder, Piece, Pin};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::request;
+use super::{ledger_falls_below, ledger_height, request};
 use crate::limits::{
     MEAN_BUNDLE_BYTES, SNAPSHOT_CALLS_PER_SOURCE, SNAPSHOT_PATIENCE, SNAPSHOT_REST, SNAPSHOT_RETRY,
 };
@@ -59,14 +59,14 @@ async fn wait_until_worthwhile(handle: &Handle, disk: &dyn Disk, release: &Relea
     let archive = handle.config().is_archive();
     let mut last_height = None;
     loop {
-        let height = handle.reader().map(|reader| reader.view().block().height);
+        let height = ledger_height(handle);
         let behind = u64::from(release.block.height.saturating_sub(height.unwrap_or(0)));
         if behind == 0 {
             // It is needed only to serve, or to fall back on. That is worth a few pieces.
             if archive || Download::is_begun(disk, Pin(release.hash)) {
                 return;
             }
-            handle.wait_for(|view| view.block().height < release.block.height).await;
+            ledger_falls_below(handle, release.block.height).await;
         } else if !archive && (behind * MEAN_BUNDLE_BYTES > release.bytes || height == last_height)
         {
             // Replay is the longer way, or has stalled because nobody holds blocks so old.

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use kestrel_protocol::Service;
 use kestrel_store::{Piece, Pin};
 
+use crate::limits::SNAPSHOT_PATIENCE;
 use crate::{Error, Handle, Mail, Mailbox, Setup, Transport, blocking};
 
 pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Error> {
@@ -18,6 +19,26 @@ pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Er
     setup.spawn(serve(handle.clone(), mailbox));
     setup.spawn(fetch::keep_whole(handle, setup.disk(), release));
     audit::attach(setup, transport, Pin(release.hash))
+}
+
+/// The last applied block's height. `None` while the ledger is being reopened.
+fn ledger_height(handle: &Handle) -> Option<u32> {
+    handle.reader().map(|reader| reader.view().block().height)
+}
+
+/// The shown block would not tell: it stays on the old branch until the new one is verified.
+async fn ledger_falls_below(handle: &Handle, height: u32) {
+    let (mut rollbacks, mut reopened) = (handle.events(), handle.0.release.subscribe());
+    loop {
+        match ledger_height(handle) {
+            Some(applied) if applied < height => return,
+            Some(_) => tokio::select! {
+                _ = rollbacks.recv() => {}
+                _ = reopened.changed() => {}
+            },
+            None => tokio::time::sleep(SNAPSHOT_PATIENCE / 4).await,
+        }
+    }
 }
 
 /// The body of a call. The answer is the piece's bytes.
