@@ -1,13 +1,16 @@
 //! Passphrases and seeds. None is ever an argument, which other users of the machine could read.
 
-use std::io::{IsTerminal, stdin};
+use std::fs::File;
+use std::io::{IsTerminal, Read, stdin};
 use std::path::Path;
 
 use anyhow::{Context as _, anyhow, bail, ensure};
+use kestrel_node::api::BACKUP_BYTES;
 use kestrel_wallet::Seed;
 use zeroize::Zeroizing;
 
 pub const PASSPHRASE_VARIABLE: &str = "KESTREL_PASSPHRASE";
+const EXTENSION_VARIABLE: &str = "KESTREL_EXTENSION";
 
 /// The wallet's passphrase, from the environment or the keyboard.
 pub fn passphrase(prompt: &str) -> anyhow::Result<Zeroizing<String>> {
@@ -23,6 +26,16 @@ pub fn passphrase(prompt: &str) -> anyhow::Result<Zeroizing<String>> {
 /// The same, or none for a seed that is not encrypted.
 pub fn passphrase_if(encrypted: bool, prompt: &str) -> anyhow::Result<Zeroizing<String>> {
     if encrypted { passphrase(prompt) } else { Ok(Zeroizing::default()) }
+}
+
+/// A BIP39 passphrase. It is typed twice, since nothing else can tell that it is mistyped.
+pub fn extension() -> anyhow::Result<Zeroizing<String>> {
+    if let Ok(extension) = std::env::var(EXTENSION_VARIABLE) {
+        return Ok(extension.into());
+    }
+    let first = hidden("BIP39 passphrase: ")?;
+    ensure!(first == hidden("The same again: ")?, "the two BIP39 passphrases differ");
+    Ok(first)
 }
 
 pub fn hidden(prompt: &str) -> anyhow::Result<Zeroizing<String>> {
@@ -73,17 +86,28 @@ impl Protection {
 
 /// The text of a file, or of standard input for `-`.
 pub fn read_text(path: &Path) -> anyhow::Result<Zeroizing<String>> {
-    let text = if path == Path::new("-") {
-        std::io::read_to_string(stdin())
-    } else {
-        std::fs::read_to_string(path)
+    let read = || {
+        let source: Box<dyn Read> =
+            if path == Path::new("-") { Box::new(stdin()) } else { Box::new(File::open(path)?) };
+        let mut source = source.take(BACKUP_BYTES as u64 + 1);
+        let text = std::io::read_to_string(&mut source).map(Zeroizing::new);
+        ensure!(source.limit() > 0, "it is over the limit of {} MiB", BACKUP_BYTES >> 20);
+        Ok(text?)
     };
-    text.map(Zeroizing::new).with_context(|| format!("cannot read {}", path.display()))
+    read().with_context(|| format!("cannot read {}", path.display()))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_past_the_limit_is_refused_by_name() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        file.as_file().set_len(BACKUP_BYTES as u64 + 1).unwrap();
+        let refusal = read_text(file.path()).map(drop).unwrap_err();
+        assert!(format!("{refusal:#}").contains("limit of 256 MiB"));
+    }
 
     #[test]
     fn words_are_read_from_one_line_or_from_several_up_to_an_empty_one() {

@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
+use kestrel_ledger::trim_paste;
 use kestrel_node::api::StatusReply;
 use kestrel_wallet::api::{
-    Backup, Create, Created, Info, Options, Rescan, Restore, Reveal, Unlock,
+    Backup, Create, Created, History, Info, Options, Rescan, Restore, Reveal, Unlock,
 };
 use kestrel_wallet::{Error, backup, typed};
 use serde_json::json;
@@ -37,13 +38,9 @@ pub enum Command {
         words: bool,
     },
     /// Search the chain again
-    Rescan {
-        /// The first block to search [default: the token's genesis]
-        #[arg(long, value_name = "HEIGHT", value_parser = typed::height)]
-        from_height: Option<u32>,
-        #[command(flatten)]
-        waiting: Waiting,
-    },
+    Rescan(SearchArgs),
+    /// Try the same words with another BIP39 passphrase, after a restore that found nothing
+    Extension(SearchArgs),
     /// Move what an older release left on keys outside the wallet's rings into them
     Migrate(Consent),
     /// Show the lock, the search's progress and any gaps
@@ -78,6 +75,15 @@ pub struct RestoreArgs {
 }
 
 #[derive(clap::Args)]
+pub struct SearchArgs {
+    /// The first block to search [default: the token's genesis]
+    #[arg(long, value_name = "HEIGHT", value_parser = typed::height)]
+    from_height: Option<u32>,
+    #[command(flatten)]
+    waiting: Waiting,
+}
+
+#[derive(clap::Args)]
 pub struct Waiting {
     /// Return at once, while the node searches
     #[arg(long)]
@@ -94,12 +100,18 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             let reveal = Reveal { passphrase: own_passphrase(&client)? };
             return hand_over(&client.post("/v1/wallet/words", &reveal)?, &client, context);
         }
-        Command::Rescan { from_height, waiting } => {
+        Command::Rescan(SearchArgs { from_height, waiting }) => {
             waiting.search(&client, client.post("/v1/wallet/rescan", &Rescan { from_height })?)?
         }
         Command::Migrate(consent) => {
             let body = |fee_rate, dry_run| Options { fee_rate, dry_run };
             return consent.place(context, "/v1/wallet/migrate", body);
+        }
+        Command::Extension(SearchArgs { from_height, waiting }) => {
+            let (passphrase, extension) = (own_passphrase(&client)?, secret::extension()?);
+            let body = json!({ "passphrase": passphrase, "extension": extension, "from_height": from_height });
+            client.post::<Info>("/v1/wallet/extension", &body)?;
+            await_restore(&waiting, &client)?
         }
         Command::Info => client.get("/v1/wallet", &[])?,
         Command::Unlock { seconds } => client
@@ -143,13 +155,27 @@ fn restore(args: RestoreArgs, client: &Client) -> anyhow::Result<Info> {
         let passphrase = secret::passphrase_if(sealed, "The backup's passphrase: ")?;
         Restore { backup: Some(text.to_string()), passphrase, ..Restore::default() }
     } else {
+        // The file may be what `wallet create --json` printed.
+        let printed = serde_json::from_str::<Created>(trim_paste(&text));
+        let text = printed.map_or(text, |created| created.words);
         kestrel_wallet::Seed::from_words(&text, "")?;
-        let extension = extension.then(|| secret::hidden("BIP39 passphrase: ")).transpose()?;
+        let extension = extension.then(secret::extension).transpose()?;
         let passphrase = protection.new_passphrase()?;
         Restore { words: Some(text), extension, from_height, passphrase, ..Restore::default() }
     };
     client.post::<Info>("/v1/wallet/restore", &restore)?;
-    waiting.search(client, client.post("/v1/wallet/lock", &())?)
+    await_restore(&waiting, client)
+}
+
+fn await_restore(waiting: &Waiting, client: &Client) -> anyhow::Result<Info> {
+    let info = waiting.search(client, client.post("/v1/wallet/lock", &())?)?;
+    let History { items, .. } = client.get("/v1/wallet/history", &[("limit", "1")])?;
+    if info.rescanning_from.is_none() && items.is_empty() {
+        eprintln!(
+            "The search found nothing. If the words have a BIP39 passphrase, or it was mistyped, run `kestrel wallet extension`."
+        );
+    }
+    Ok(info)
 }
 
 fn write_backup(file: &Path, client: &Client, context: &Context) -> anyhow::Result<()> {

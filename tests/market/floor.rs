@@ -30,7 +30,7 @@ pub struct Floor {
 pub struct Trader<'a> {
     bench: &'a Bench,
     name: &'static str,
-    disk: MemoryDisk,
+    pub disk: MemoryDisk,
     node: Option<Node>,
     /// How many more of the market's calls its node hears.
     pub hearing: Arc<AtomicUsize>,

@@ -2,11 +2,12 @@
 
 use std::time::SystemTime;
 
+use kestrel_store::Disk;
 use kestrel_wallet::api::{Created, Info};
 use serde_json::json;
 
-use crate::floor::Floor;
-use crate::programs;
+use crate::floor::{COIN, Floor, TOKENS};
+use crate::programs::{self, refuses};
 
 #[test]
 fn what_wallet_create_prints_restores_the_wallet() {
@@ -51,4 +52,36 @@ fn an_unlocked_wallet_says_until_when() {
     assert!((before - 60..now() + 60).contains(&(locks_at - 86_400)), "{locks_at}");
     assert_eq!(trader.run::<Info>("wallet lock").locks_at, None);
     assert!(run("wallet unlock").contains("unlocked until the node stops"));
+}
+
+#[test]
+fn a_mistyped_extension_can_be_corrected_until_the_wallet_is_in_use() {
+    let floor = Floor::new();
+    let [owner] = floor.traders(["owner"]);
+    let mut copy = floor.newcomer("copy");
+    let words: Created = owner.run("wallet backup --words");
+    std::fs::write(copy.folder().join("words"), words.words.as_str()).unwrap();
+    let with = |extension: &str, passphrase: &str, line: &str| {
+        let mut command = copy.command(line);
+        command.env("KESTREL_EXTENSION", extension).env("KESTREL_PASSPHRASE", passphrase);
+        command
+    };
+    let said = with("slip", "secret", "wallet restore words --extension").output().unwrap().stderr;
+    assert!(String::from_utf8(said).unwrap().contains("kestrel wallet extension"));
+    assert_eq!(copy.holdings(), (0, 0));
+    let mistyped: Info = copy.run("wallet info");
+
+    refuses(&mut with("", "other", "wallet extension"), "not the wallet's passphrase");
+    programs::text(with("", "secret", "wallet extension").output().unwrap()).unwrap();
+    refuses(&mut with("slip", "secret", "wallet extension"), "in use");
+    copy.lose_power();
+    copy.start();
+    assert_eq!(copy.holdings(), (TOKENS, COIN));
+
+    let files = copy.disk.list().unwrap();
+    let kept = files.iter().find(|file| file.name.starts_with("replaced-")).unwrap();
+    let text = String::from_utf8(copy.disk.map(&kept.name).unwrap().to_vec()).unwrap();
+    let body = json!({ "backup": text, "passphrase": "secret" });
+    let reopened: Info = floor.newcomer("third").post("/v1/wallet/restore", body);
+    assert_eq!(reopened.descriptors, mistyped.descriptors);
 }

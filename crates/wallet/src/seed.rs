@@ -29,7 +29,7 @@ impl Seed {
     pub fn from_words(text: &str, extension: &str) -> Result<Self, Error> {
         let text = Zeroizing::new(text.nfkd().collect::<String>().to_lowercase());
         let seed = Self::from_typed(typed_words(&text)).or_else(|cause| {
-            let lines = text.lines().map(unlabelled).filter(|line| !is_note(line));
+            let lines = text.split(['\r', '\n']).map(unlabelled).filter(|line| !is_note(line));
             let mut rest = lines.flat_map(typed_words).peekable();
             if rest.peek().is_some() { Self::from_typed(rest) } else { Err(cause) }
         })?;
@@ -79,13 +79,9 @@ fn typed_words(text: &str) -> impl Iterator<Item = &str> {
     text.split(|c: char| !c.is_alphabetic()).filter(|word| !word.is_empty())
 }
 
-/// What follows a label such as `Seed:`. Under `--json`, the commands also print a height.
+/// What follows a label such as `Seed:`.
 fn unlabelled(line: &str) -> &str {
-    match line.split_once(':') {
-        Some((label, _)) if label.contains("from_height") => "",
-        Some((_, rest)) => rest,
-        None => line,
-    }
+    line.split_once(':').map_or(line, |(_, rest)| rest)
 }
 
 /// Whether a line is prose. A line of the seed with a slip or two must not pass for that, since
@@ -143,6 +139,11 @@ impl Vault {
         self.memory_mib > 0
     }
 
+    /// What [`Vault::seal`] was given, if it stretched a passphrase.
+    pub fn memory_mib(&self) -> Option<u32> {
+        self.is_encrypted().then_some(self.memory_mib)
+    }
+
     fn cipher(&self, passphrase: &str) -> Result<XChaCha20Poly1305, Error> {
         let mut key = Zeroizing::new([0; 32]);
         if self.is_encrypted() {
@@ -188,8 +189,7 @@ mod tests {
         let labelled: String =
             WORDS.split(' ').zip(1..).map(|(word, n)| format!("Word {n}: {word}\n")).collect();
         let noted = format!("These are the words of my Kestrel wallet.\n\nSeed: {WORDS}\n");
-        let json = format!("{{\n  \"words\": \"{WORDS}\",\n  \"from_height\": null\n}}\n");
-        for text in [labelled, noted, json] {
+        for text in [labelled, noted.replace('\n', "\r"), noted] {
             assert_eq!(*Seed::from_words(&text, "").unwrap().words(), WORDS, "{text}");
         }
     }

@@ -17,6 +17,8 @@ use utoipa_axum::router::OpenApiRouter;
 pub use error::{ApiError, ErrorBody};
 pub use types::*;
 
+pub use crate::limits::BACKUP_BYTES;
+
 use crate::Handle;
 use crate::net::Bound;
 

@@ -5,12 +5,15 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use kestrel_wallet::api::{Backup, Create, Created, Info, Rescan, Restore, Reveal, Unlock};
+use kestrel_wallet::api::{Backup, Create, Created, Info, Rescan, Restore, Reveal, Units, Unlock};
 use kestrel_wallet::limits::{DEFAULT_KDF_MEMORY_MIB, FINAL_DEPTH};
-use kestrel_wallet::{Error, Network, Origin, Seed, Signer, Vault, Wallet, backup};
+use kestrel_wallet::{Error, Ledger, Network, Origin, Seed, Signer, Vault, Wallet, backup};
+use serde::Deserialize;
 use tower::limit::GlobalConcurrencyLimitLayer;
+use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
+use zeroize::Zeroizing;
 
 use super::Purse;
 use super::http::{Body, Refusal, Reply, bad_request};
@@ -22,6 +25,7 @@ pub(super) fn routes() -> OpenApiRouter<Purse> {
         // A backup takes several times its size in memory, so only one is read at a time.
         .layer(GlobalConcurrencyLimitLayer::new(1))
         .routes(routes!(info, create))
+        .routes(routes!(extension))
         .routes(routes!(export))
         .routes(routes!(words))
         .routes(routes!(words_backed_up))
@@ -133,6 +137,56 @@ async fn restore(
     let (wallet, writes) = restored.await?;
     purse.install(wallet, writes).await?;
     purse.info().await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Extension {
+    /// The wallet's own passphrase, which stays the same.
+    #[schema(value_type = String)]
+    passphrase: Zeroizing<String>,
+    /// The BIP39 passphrase to try. The empty string is none.
+    #[schema(value_type = String)]
+    extension: Zeroizing<String>,
+    /// The first block to search. The default is the token's genesis.
+    from_height: Option<u32>,
+}
+
+/// Restores the same words again with another BIP39 extension, if the wallet has found nothing.
+///
+/// Any extension makes a valid wallet, so a mistyped one shows only as an empty wallet. That one is
+/// kept as a backup file in the data folder.
+#[utoipa::path(post, path = "/v1/wallet/extension", tag = "wallet", request_body = Extension, security(("token" = [])),
+    responses((status = OK, body = Info), Refusal))]
+async fn extension(State(purse): State<Purse>, Body(body): Body<Extension>) -> Reply<Info> {
+    let vault = purse.serve(|wallet, _| Ok(wallet.vault().clone())).await?;
+    let restored = purse.stretch(move |network| {
+        let seed = vault.open(&body.passphrase)?.with_extension(&body.extension);
+        let origin = Origin::Restored { from_height: body.from_height.unwrap_or(0) };
+        let passphrase = if vault.is_encrypted() { body.passphrase.as_str() } else { "" };
+        from_seed(network, &seed, passphrase, vault.memory_mib(), origin)
+    });
+    let mut wallet = restored.await?;
+    let replace = purse.with_file(move |purse, file| {
+        let old = purse.with_ledger(|ledger| {
+            let check = |old: &mut Wallet| require_empty(old, ledger).map(|()| old.info());
+            file.run(ledger, check, |parcel| drop(purse.0.parcels.send(parcel)))
+        });
+        if old?.words_backed_up {
+            wallet.mark_words_backed_up();
+        }
+        purse.0.lock_due.send_replace(None);
+        file.replace(wallet, purse.time())
+    });
+    replace.await?;
+    purse.info().await
+}
+
+fn require_empty(wallet: &mut Wallet, ledger: &dyn Ledger) -> Result<(), Error> {
+    let is_empty = wallet.balance(ledger)?.tokens.total == Units(0)
+        && wallet.history(None, 1, false).items.is_empty();
+    let in_use = "this wallet is in use; restore the other one into a new data folder";
+    is_empty.then_some(()).ok_or_else(|| Error::WrongState(in_use.into()))
 }
 
 /// The whole wallet as text: the seed under its passphrase, the history and signed offers.

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use kestrel_chain::{BlockId, Bundle};
 use kestrel_ledger::Delta;
-use kestrel_store::{Disk, FileInfo, Journal, LedgerView};
+use kestrel_store::{Disk, FileInfo, Journal, LedgerView, replace_file};
 use kestrel_wallet::limits::UNSAVED_BUNDLE_BYTES;
-use kestrel_wallet::{Error, Network, Parcel, Signer, Wallet};
+use kestrel_wallet::{Error, Network, Parcel, Signer, Wallet, backup};
 
 use super::Shown;
 use crate::Observer;
@@ -167,6 +167,29 @@ impl WalletFile {
         })?;
         journal.append_all(&earlier).inspect_err(|_| self.failed = true).map_err(storage)?;
         (self.wallet, self.saved) = (Some(wallet), earlier.len());
+        Ok(())
+    }
+
+    /// Puts `wallet` in place of the present one, in one atomic step. The present one is first kept
+    /// as a backup named for `time`, so that no keys are lost.
+    pub fn replace(&mut self, mut wallet: Wallet, time: u64) -> Result<(), Error> {
+        let failed = |cause: std::io::Error| Error::Storage(cause.to_string());
+        let taken = self.disk.list().map_err(failed)?;
+        let mut names = (time..).map(|time| format!("replaced-{time}.backup"));
+        let name = names.find(|name| taken.iter().all(|file| file.name != *name));
+        let old = backup::encode(&self.read()?);
+        replace_file(&*self.disk, &name.expect("files are few"), old.as_bytes()).map_err(failed)?;
+
+        let mut writes = Vec::new();
+        wallet.save(|write| {
+            writes.push(write.to_vec());
+            Ok(())
+        })?;
+        let mut journal = self.journal.take().ok_or(Error::NoWallet)?;
+        // If the write fails, the next use reads whichever of the two wallets the file holds.
+        *self = Self::new(self.disk.clone(), self.network);
+        journal.rewrite(&writes).map_err(storage)?;
+        (self.journal, self.wallet, self.saved) = (Some(journal), Some(wallet), writes.len());
         Ok(())
     }
 }
