@@ -23,6 +23,42 @@ The node pages the book and the history, so the browser holds 16 and 25 rows wha
 A parser in JavaScript would have been a second set of rules for `1,000` and `0,5`. The page calls `/v1/amount` instead. It shows
 thousands with a narrow space, since the node refuses `1,000` as ambiguous and what is shown must be safe to paste.
 
+`1,5` as a fee rate showed that this rule had a hole. The field was an `<input type="number">`, so the browser was a second parser,
+and Chromium drops the comma. The node's own parser had one too: it removed all spaces before it read, so `1 5` was 15. A space is now
+a group mark like the others, and must stand where one can. Fee rates and heights go through `/v1/number`. A fee rate differs in one way:
+`1.004` is not refused as ambiguous, because the node writes rates like that and the smaller reading costs nothing.
+
+## Dialogs hold questions, not answers
+
+An item's dialog used to look its item up in the list that it was opened from, and fell back on a copy. The Open filter drops an item
+just when it ends, so the copy stayed for good. Now a dialog names the feeds that it shows, and those are polled like the view's. Receipts and
+cancellations use the same mechanism. A preview is the one deliberate copy, and the node refuses it when it no longer holds.
+
+Errors had the same fault. Each refusal now records the fact that it rests on, such as the lock or the node's silence, and lapses when that
+changes, when its form is edited, or when the trader leaves the view. A timer was the other choice, but it would also hide an error that still holds.
+
+## A dialog that opens under the pointer
+
+| Way | Why not |
+|---|---|
+| Ignore clicks whose `detail` is above 1 | It depends on the browser counting two taps as a pair, and misses an impatient second click |
+| Move the button | At some width and scroll position every place is under the pointer |
+| Disable Confirm for a moment | The second click of Confirm would still dismiss the receipt, or hit Close |
+
+So every dialog ignores the pointer until 0.7 s after it opens or after the last ignored press. The keyboard needs no guard, since the
+focus starts on Close or on an empty passphrase. The test stops the page's clock, so it does not depend on the machine's speed.
+
+## The words
+
+The reminder is a record in the wallet's journal, because the browser's storage belongs to a port and not to a wallet. A wallet from
+an earlier release has no such record, so it is reminded once; nothing tells whether its owner saw the words.
+
+A mistyped BIP39 extension can't be detected. Previewing the KST balance before the restore would miss a wallet that holds only base coin,
+so the way back comes afterwards: an empty wallet may be replaced, and is kept as a backup in case it was already given out as an address.
+
+Taking any run of twelve valid words from a file would accept a saved `wallet create`, but 1 in 16 seeds of 24 words begins with a valid seed of
+twelve. A slip in the second half would then restore another wallet silently. So only whole lines that are plainly prose are passed over.
+
 ## The token
 
 | Way | Why not |

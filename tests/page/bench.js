@@ -15,10 +15,10 @@ const browser = await launch();
 try {
   await world.start();
   const sellers = [];
-  for (let made = 0; made < SELLERS; made++) sellers.push(await trader(OUTPUTS));
+  for (let made = 0; made < SELLERS; made++) sellers.push(await world.trader("", OUTPUTS));
   await Promise.all(sellers.map(sell));
 
-  const buyer = await trader(1);
+  const buyer = await world.trader("", 1);
   const tab = await Tab.open(browser, buyer.link);
   await eventually(async () => (await buyer.call("/v1/market/book")).ask_count >= OFFERS);
   const book = tab.region("Order book");
@@ -39,15 +39,6 @@ try {
   console.log((await book.getByRole("heading", { name: "For sale" }).innerText()).trim());
 } finally {
   await Promise.all([browser.close(), world.stop()]);
-}
-
-/** @param {number} outputs */
-async function trader(outputs) {
-  const node = await world.join();
-  await node.call("/v1/wallet", { passphrase: "" });
-  const { token_address, coin_address } = await node.call("/v1/wallet/receive", {});
-  await world.faucet(...Array(outputs).fill([token_address, coin_address]).flat());
-  return node;
 }
 
 /** @param {import("./world.js").LiteNode} node */

@@ -9,7 +9,7 @@ import { chromium } from "playwright-core";
 import { PATIENCE_MS } from "./world.js";
 
 const SCREENSHOTS = "out/page";
-const [WIDE, NARROW] = [
+export const [WIDE, NARROW] = [
   { width: 1280, height: 900 },
   { width: 360, height: 740 },
 ];
@@ -39,11 +39,18 @@ export class Tab {
   /**
    * @param {import("playwright-core").Browser} browser
    * @param {string} link
+   * @param {import("playwright-core").BrowserContextOptions} options
    */
-  static async open(browser, link) {
-    const tab = new Tab(await browser.newPage({ viewport: WIDE }));
+  static async open(browser, link, options = {}) {
+    const tab = new Tab(await browser.newPage({ viewport: WIDE, ...options }));
     await tab.page.goto(link);
     return tab;
+  }
+
+  async close() {
+    await this.page.unrouteAll({ behavior: "ignoreErrors" });
+    await this.page.close();
+    assert.deepEqual(this.faults, []);
   }
 
   /** @param {string} name */
@@ -66,10 +73,20 @@ export class Tab {
     return this.page.getByRole("link", { name: view, exact: true }).click();
   }
 
+  /** @param {string} action A tab of the order form. */
+  order(action) {
+    return this.region("Order").getByRole("button", { name: action, exact: true }).click();
+  }
+
+  /** @param {string} label */
+  box(label) {
+    return this.page.getByRole("textbox", { name: label, exact: true });
+  }
+
   /** @param {Record<string, string>} values By label. */
   async fill(values) {
     for (const [label, value] of Object.entries(values)) {
-      await this.page.getByRole("textbox", { name: label, exact: true }).fill(value);
+      await this.box(label).fill(value);
     }
   }
 
@@ -82,11 +99,20 @@ export class Tab {
     return within.getByText(text).filter({ visible: true }).first().waitFor();
   }
 
-  /** Signs the preview, and closes the receipt. */
-  async confirm() {
-    await this.press("Confirm and sign");
-    await this.button("Done").or(this.dialog.getByRole("alert")).waitFor();
-    assert.match(await this.dialog.innerText(), /Order placed/);
+  /**
+   * Waits for text to be gone.
+   * @param {string | RegExp} text
+   */
+  misses(text) {
+    return this.page.getByText(text).first().waitFor({ state: "detached" });
+  }
+
+  /** Signs the preview, and closes the receipt, which must have this title. */
+  async confirm(title = "Order placed", action = "Confirm and sign") {
+    await this.press(action);
+    await this.button("Done").or(this.dialog.locator(".bad[role=alert]")).waitFor();
+    const text = await this.dialog.innerText();
+    assert.ok(text.startsWith(title), text);
     await this.press("Done");
   }
 

@@ -44,8 +44,6 @@ export function journey(world, browser) {
     digits(await on.page.getByRole("group", { name: "KST balance" }).innerText());
   const holds = (/** @type {number} */ total, on = tab) =>
     eventually(async () => (await shownTokens(on)).startsWith(`${total} KST`));
-  const order = (/** @type {string} */ action) =>
-    tab.region("Order").getByRole("button", { name: action, exact: true }).click();
 
   step("in by the link of `kestrel page`, and not without it", async () => {
     await tab.fill({ Link: "http://127.0.0.1/#token=00" });
@@ -66,7 +64,7 @@ export function journey(world, browser) {
     await tab.sees("passphrases differ");
     await tab.fill({ "Repeat it": PASSPHRASE });
     await tab.press("Create the wallet");
-    await tab.sees("shown only now");
+    await tab.sees("Write down your seed words");
     const list = await tab.page.getByRole("listitem").allInnerTexts();
     words = list.join(" ");
     await tab.review("seed");
@@ -146,7 +144,7 @@ export function journey(world, browser) {
   });
 
   step("through a payment whose reply is lost, which is paid once", async () => {
-    await order("Send");
+    await tab.order("Send");
     const to = world.told(/address=(\w+)/);
     await tab.fill({ To: to.slice(0, -1), Amount: "5" });
     await tab.press("Preview");
@@ -159,13 +157,13 @@ export function journey(world, browser) {
     });
     await tab.press("Confirm and sign");
     await tab.sees("may or may not be placed");
-    await tab.confirm();
+    await tab.confirm("Payment sent");
     assert.equal((await history()).filter(({ kind }) => kind === "send").length, 1);
     await holds((tokens -= 5));
   });
 
   step("past a mistyped price, with a warning", async () => {
-    await order("Sell");
+    await tab.order("Sell");
     await tab.page.getByLabel("How").selectOption("standing");
     await tab.page.getByLabel("Basis").selectOption("coin in all");
     await tab.fill({ Amount: "10", Price: "0.0002" });
@@ -176,16 +174,16 @@ export function journey(world, browser) {
   });
 
   step("through listing an offer and a quote, and cancelling them", async () => {
-    for (const [action, method, price] of [
-      ["Sell", "standing", "0,0003"],
-      ["Buy", "quote", "0.0001"],
+    for (const [action, method, price, placed, ended] of [
+      ["Sell", "standing", "0,0003", "Order placed", "Cancellation sent"],
+      ["Buy", "quote", "0.0001", "Quote posted", "Quote withdrawn"],
     ]) {
-      await order(action);
+      await tab.order(action);
       await tab.page.getByLabel("How").selectOption(method);
       await tab.fill({ Amount: "10", Price: price });
       await tab.press("Preview");
       await tab.sees(action === "Sell" ? "+0.003 coin" : "−0.001 coin", tab.dialog);
-      await tab.confirm();
+      await tab.confirm(placed);
       const { id } = (await history())[0];
       const side = action === "Sell" ? "asks" : "bids";
       await eventually(async () =>
@@ -193,7 +191,7 @@ export function journey(world, browser) {
       );
       await tab.press(`${action} #${id}`);
       await tab.press("Cancel");
-      await tab.confirm();
+      await tab.confirm(ended, method === "quote" ? "Withdraw the quote" : undefined);
       await tab.sees("Cancelled", tab.page.getByRole("row", { name: `${action} #${id}` }));
     }
   });
@@ -220,13 +218,20 @@ export function journey(world, browser) {
       .getByRole("row", { name: /provider 7 / })
       .getByRole("button")
       .click();
+    await tab.page.context().grantPermissions(["clipboard-read", "clipboard-write"]);
+    await tab.press("Copy the evidence");
+    await tab.sees("Copied", tab.dialog);
+    const copied = JSON.parse(await tab.page.evaluate(() => navigator.clipboard.readText()));
+    assert.equal(copied.provider.name, "provider 7");
+    await tab.review("evidence");
+    await tab.dialog.getByText("The full record", { exact: true }).click();
     await tab.sees("wrong_ledger", tab.dialog);
     await tab.page.keyboard.press("Escape");
   });
 
   step("past a frozen node and a killed one, with no balance and no trading", async () => {
     await tab.visit("Trade");
-    await order("Send");
+    await tab.order("Send");
     await tab.fill({ To: world.told(/address=(\w+)/), Amount: "1" });
     await tab.press("Preview");
     await tab.sees("Network fee", tab.dialog);
@@ -266,10 +271,35 @@ export function journey(world, browser) {
     });
     await other.press("Restore");
     await other.sees("That is not a seed");
-    await other.fill({ "Seed words": words });
+    await other.fill({ "Seed words": words, "First block to search (optional)": "1" });
+    await other.review("restore");
+    const asked = other.page.waitForRequest("**/v1/wallet/restore");
     await other.press("Restore");
+    assert.equal((await asked).postDataJSON().from_height, 1);
     await holds(tokens, other);
     await other.page.close();
+  });
+
+  step("to them again, by way of a mistyped extension", async () => {
+    const other = await Tab.open(await browser, (await world.join()).link);
+    await other.press("From seed words");
+    await other.page.getByText("The words came from another wallet").click();
+    const secrets = { "Choose a passphrase": "new", "Repeat it": "new" };
+    await other.fill({ "Seed words": words, ...secrets, "BIP39 extension, if any": "slip" });
+    await other.press("Restore");
+    await other.sees("The two extensions differ");
+    await other.fill({ "Repeat the extension": "slip" });
+    await other.press("Restore");
+    await other.visit("Did you expect funds after a restore?");
+    await other.page.getByText("Try another extension").click();
+    await other.fill({ "This wallet’s passphrase": "new" });
+    await other.review("extension");
+    const replaced = other.page.waitForResponse("**/v1/wallet/extension");
+    await other.press("Restore again");
+    assert.ok((await replaced).ok());
+    await other.visit("Trade");
+    await holds(tokens, other);
+    await other.close();
   });
 
   step("and from the backup", async () => {

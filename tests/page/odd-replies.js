@@ -27,11 +27,7 @@ export function oddReplies(world, browser) {
     tab = await Tab.open(await browser, world.told(/Alice's page: +(\S+)/));
     await tab.sees("Confirmed", tab.region("Balance"));
   });
-  afterEach(async () => {
-    await tab.page.unrouteAll({ behavior: "ignoreErrors" });
-    await tab.page.close();
-    assert.deepEqual(tab.faults, []);
-  });
+  afterEach(() => tab.close());
 
   /**
    * @param {string} path
@@ -39,7 +35,7 @@ export function oddReplies(world, browser) {
    */
   const alter = (path, changes) =>
     tab.page.route(
-      ({ pathname }) => pathname === path,
+      ({ pathname }) => pathname.replace(/\d+$/, "ID") === path,
       async (route) => {
         const real = await (await route.fetch()).json();
         const { searchParams } = new URL(route.request().url());
@@ -120,11 +116,50 @@ export function oddReplies(world, browser) {
     await alter("/v1/wallet/history", (real) => ({
       items: [{ ...real.items[0], tokens: null, rejected: MARKUP }],
     }));
+    await alter("/v1/wallet/history/ID", () => ({ rejected: MARKUP }));
     await tab.sees("18 446 744 073 709 551 615 KST");
     await tab.sees(/^unknown$/, tab.region("Recent activity"));
     await tab.region("Recent activity").getByRole("button").click();
     await tab.sees(MARKUP, tab.dialog);
     await tab.review("item");
+  });
+
+  it("shows the tokens during a search, and says why the rest is unknown", async () => {
+    const why = "the wallet is still searching the chain";
+    await alter("/v1/wallet", () => ({ rescanning_from: 1, scanned: 50 }));
+    await alter("/v1/wallet/balance", (real) => ({
+      coin: { ...real.coin, total: null, unknown: why, spendable: "0" },
+    }));
+    await alter("/v1/wallet/history", (real) => ({
+      items: [{ ...real.items[0], kind: "unknown", coin: null }],
+      incomplete_from: 51,
+      incomplete: why,
+    }));
+    const coin = tab.page.getByRole("group", { name: "coin balance" });
+    await tab.sees("Unknown coin", coin);
+    await tab.sees(why, coin);
+    await tab.sees(/^1.250 KST$/, tab.region("Balance"));
+    await tab.sees(/block 51 on may be missing. The wallet is still/);
+    await tab.sees(/^Unknown #\d/);
+    assert.ok(await tab.button("Trading is off").isDisabled());
+    await tab.review("searching");
+
+    await tab.visit("History");
+    const json = { code: "rescanning", message: "no export yet" };
+    await tab.page.route("**/history.csv", (route) => route.fulfill({ status: 503, json }));
+    await tab.sees("may be missing");
+    await tab.press("Export CSV");
+    await tab.sees("No export yet");
+    await tab.page.unrouteAll({ behavior: "ignoreErrors" });
+    await tab.misses("No export yet");
+  });
+
+  it("offers to move what an older release left outside the ring", async () => {
+    await alter("/v1/wallet/balance", () => ({ outside_ring: 2 }));
+    await tab.sees("An older release left");
+    await tab.press("Move older funds");
+    // The real wallet has nothing to move, and its answer shows that the right route was asked.
+    await tab.sees("nothing outside its rings", tab.dialog);
   });
 
   it("fetches and draws one page of 10,000 offers or 100,000 items", async () => {
@@ -154,6 +189,80 @@ export function oddReplies(world, browser) {
     await tab.press("Older");
     await tab.sees("#99975");
     assert.ok((await tab.page.getByRole("row").count()) < 50);
+  });
+
+  it("turns back from a page of the book or the history that is no longer there", async () => {
+    let [offers, items] = [20, 26];
+    await alter("/v1/market/book", (_, query) => {
+      const first = Number(query.get("offset"));
+      const ids = [...Array(offers).keys()].slice(first, first + 8).map((at) => String(at + 1));
+      const row = { price: "1000", unit_price: 1, own: false };
+      const asks = ids.map((id) => ({ id, tokens: id, least: id, ...row }));
+      return { ask_count: offers, bid_count: 0, bids: [], asks };
+    });
+    await tab.sees("20 offers");
+    await tab.press("Worse");
+    await tab.press("Worse");
+    await tab.button(/^Buy 17 KST/).waitFor();
+    offers = 10;
+    await tab.button(/^Buy 9 KST/).waitFor();
+    await tab.sees("Page 2 of 2");
+
+    await alter("/v1/wallet/history", (real, query) => {
+      const ids = query.has("before") ? Array(items - 25).fill(1) : [26];
+      return { items: ids.map((id) => ({ ...real.items[0], id })), next: items > 25 ? 2 : null };
+    });
+    await tab.visit("History");
+    await tab.sees("#26");
+    await tab.press("Older");
+    await tab.sees("Page 2");
+    await tab.sees(/#1$/);
+    items = 25;
+    await tab.sees("#26");
+    await tab.sees("Page 1");
+  });
+
+  it("calls a provider that the node has yet to judge neither current nor good", async () => {
+    await alter("/v1/providers", (/** @type {Providers} */ real) => ({
+      providers: real.providers.map((it) => ({ ...it, standing: "current", checking: true })),
+    }));
+    await tab.visit("Network");
+    await tab.sees(/^Checking$/);
+    assert.equal(await tab.page.locator("main .good").count(), 0);
+  });
+
+  it("shows a row's refusal in a dialog, and leaves none behind in the book", async () => {
+    const json = { code: "no_match", message: "nothing in the book can be traded" };
+    await tab.page.route("**/v1/market/buy", (route) => route.fulfill({ status: 422, json }));
+    await tab
+      .button(/^Buy \d/)
+      .first()
+      .click();
+    await tab.sees("Nothing in the book", tab.dialog);
+    await tab.press("OK");
+    await tab.misses("Nothing in the book");
+  });
+
+  it("shows the item and its old fee beside a new one", async () => {
+    const item = { id: 1, kind: "send", state: "pending", tokens: "-5", coin: "0", fee: "300" };
+    await alter("/v1/wallet/history", (real) => ({ items: [{ ...real.items[0], ...item }] }));
+    await alter("/v1/wallet/history/ID", () => item);
+    const json = {
+      block: block(9),
+      tokens: "-5",
+      coin: "0",
+      fee: "700",
+      fee_rate: 4,
+      warnings: [],
+    };
+    await tab.page.route("**/bump", (route) => route.fulfill({ json }));
+    await tab.sees(/^Pending$/);
+    await tab.press("Send #1");
+    await tab.press("Raise the fee");
+    await tab.sees("New fee", tab.dialog);
+    const shown = /Send #1.*−5 KST.*Fee so far\s+0.000003 coin\s+New fee\s+0.000007 coin/s;
+    assert.match(await tab.dialog.innerText(), shown);
+    await tab.review("bump");
   });
 
   it("refuses to turn a string into markup, even for a script of its own", async () => {

@@ -1,17 +1,24 @@
 // One network and one browser serve all of the page's tests, since the network takes a minute to start.
 
+import { availableParallelism } from "node:os";
 import { after, before, describe } from "node:test";
 import { launch } from "./browser.js";
 import { journey } from "./journey.js";
 import { oddReplies } from "./odd-replies.js";
+import { slips } from "./slips.js";
 import { World } from "./world.js";
 
-describe("the page", () => {
+// The parts have wallets of their own and mostly wait for blocks, so with cores to spare they run side by side.
+const concurrency = availableParallelism() >= 8;
+const inOrder = { concurrency: 1 };
+
+describe("the page", { concurrency }, () => {
   const world = new World();
   const browser = launch();
   before(() => world.start());
   after(() => Promise.all([world.stop(), browser.then((it) => it.close())]));
 
-  describe("takes a new trader", () => journey(world, browser));
-  describe("given replies that the demo can't produce", () => oddReplies(world, browser));
+  describe("takes a new trader", inOrder, () => journey(world, browser));
+  describe("as things change and hands slip", inOrder, () => slips(world, browser));
+  describe("given replies that the demo can't produce", inOrder, () => oddReplies(world, browser));
 });

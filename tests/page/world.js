@@ -95,6 +95,21 @@ export class World {
   }
 
   /**
+   * Starts a node whose wallet holds several outputs of tokens and of base coin.
+   * @param {string} passphrase
+   */
+  async trader(passphrase, outputs = 6) {
+    const node = await this.join();
+    await eventually(async () => (await node.call("/v1/status")).state === "synced");
+    await node.call("/v1/wallet", { passphrase });
+    await node.call("/v1/wallet/words/backed-up", {});
+    const { token_address, coin_address } = await node.call("/v1/wallet/receive", {});
+    await this.faucet(...Array(outputs).fill([token_address, coin_address]).flat());
+    await eventually(async () => (await node.call("/v1/wallet/balance")).coin.spendable !== "0");
+    return node;
+  }
+
+  /**
    * The height that a full node gives a block.
    * @param {string | null} hash
    */

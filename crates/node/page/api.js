@@ -89,3 +89,14 @@ export async function post(path, body = {}, key = undefined) {
 export async function readAmount(text, asset) {
   return (await get(`/v1/amount?${new URLSearchParams({ text, asset })}`)).units;
 }
+
+/**
+ * The same for a number that may be left out.
+ * @param {string} text
+ * @param {"fee_rate" | "height"} kind
+ * @returns {Promise<number | undefined>}
+ */
+export async function readNumber(text, kind) {
+  if (!text.trim()) return undefined;
+  return (await get(`/v1/number?${new URLSearchParams({ text, kind })}`)).number;
+}

@@ -3,28 +3,55 @@
 import { h, patch } from "./dom.js";
 import { button } from "./widgets.js";
 
+/** Longer than the gap in a double click, which systems set at 500 ms. */
+const SETTLE_MS = 700;
+
 const element = /** @type {HTMLDialogElement} */ (document.querySelector("dialog"));
 
-/** @type {{ title: string, content: () => Child } | undefined} */
+/** @typedef {import("./state.js").Feed<unknown>} Feed */
+
+/** @type {{ title: string, content: () => Child, feeds: Feed[] } | undefined} */
 let shown;
+/** @type {ReturnType<typeof setTimeout> | undefined} */
+let settling;
 
 /**
  * Replaces whatever dialog is open.
  * @param {string} title
  * @param {() => Child} content It is called whenever the state changes, and makes new elements each time.
+ * @param {Feed[]} feeds What the dialog shows. They are kept current for as long as it is open.
  */
-export function openDialog(title, content) {
+export function openDialog(title, content, feeds = []) {
   if (element.open && shown?.content === content) return;
   element.close();
   element.replaceChildren();
-  shown = { title, content };
+  shown = { title, content, feeds };
   drawDialog();
+  settle();
   element.showModal();
 }
 
 export function closeDialog() {
   element.close();
 }
+
+export function dialogFeeds() {
+  return shown?.feeds ?? [];
+}
+
+/** A dialog can open under the pointer, so it takes no click until the clicking has paused. */
+function settle() {
+  element.classList.add("settling");
+  clearTimeout(settling);
+  settling = setTimeout(() => element.classList.remove("settling"), SETTLE_MS);
+}
+
+element.addEventListener("mousedown", (event) => {
+  if (!element.classList.contains("settling")) return;
+  // The press would otherwise take the focus from the field that has it.
+  event.preventDefault();
+  settle();
+});
 
 // A typed passphrase must not stay in the document.
 element.addEventListener("close", () => {

@@ -69,6 +69,20 @@ export function patch(parent, children) {
   }
 }
 
+/**
+ * Runs `draw`. If that removes the element with the focus, the nearest part around it that can take
+ * the focus gets it, so that the keyboard does not start again from the top of the page.
+ * @param {() => void} draw
+ */
+export function keepingFocus(draw) {
+  const path = [];
+  for (let at = document.activeElement; at; at = at.parentElement) path.push(at);
+  draw();
+  if (path[0]?.isConnected !== false) return;
+  const heir = path.find((element) => element.isConnected && element.hasAttribute("tabindex"));
+  if (heir instanceof HTMLElement) heir.focus({ preventScroll: true });
+}
+
 /** @param {Node[]} siblings */
 function identify(siblings) {
   let position = 0;

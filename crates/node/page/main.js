@@ -1,8 +1,8 @@
 // Draws the view that the address names, whenever the state changes.
 
 import { adoptToken } from "./api.js";
-import { drawDialog } from "./dialog.js";
-import { h, patch } from "./dom.js";
+import { closeDialog, drawDialog } from "./dialog.js";
+import { h, keepingFocus, patch } from "./dom.js";
 import { changes, feeds, isSynced, redraw, state } from "./state.js";
 import { balance } from "./views/balance.js";
 import { book } from "./views/book.js";
@@ -10,6 +10,7 @@ import { chart } from "./views/chart.js";
 import { alarm, condition, masthead } from "./views/frame.js";
 import { fullHistory, recentHistory } from "./views/history.js";
 import { network } from "./views/network.js";
+import { forgetSeed, seedReminder } from "./views/seed.js";
 import { ticket } from "./views/ticket.js";
 import { walletView } from "./views/wallet.js";
 import { welcome } from "./views/welcome.js";
@@ -34,8 +35,10 @@ const app = /** @type {Element} */ (document.getElementById("app"));
 function draw() {
   // The network is public. All else waits for the token and a wallet.
   const content = (state.view !== "network" && welcome()) || VIEWS[state.view]();
-  const main = h(isSynced() ? "main" : "main.stale", { key: state.view }, content);
-  patch(app, [h("div.top", {}, masthead(Object.keys(VIEWS)), alarm()), main]);
+  const reminder = state.view !== "wallet" && seedReminder();
+  const attributes = { key: state.view, tabindex: -1, class: isSynced() ? "stack" : "stack stale" };
+  const top = h("div.top", {}, masthead(Object.keys(VIEWS)), alarm());
+  patch(app, [top, h("main", attributes, reminder, content)]);
   drawDialog();
   document.title = isSynced() || document.hidden ? "Kestrel" : `${condition().label} · Kestrel`;
 }
@@ -44,13 +47,16 @@ function route() {
   if (adoptToken(location.hash)) history.replaceState(null, "", "/");
   const name = location.hash.slice(1);
   state.view = Object.hasOwn(VIEWS, name) ? name : "trade";
+  state.visit++;
+  closeDialog();
+  forgetSeed();
   // Only the view in sight is kept current, so what the others last showed is out of date.
   for (const feed of [feeds.recent, feeds.history, feeds.book, feeds.providers]) feed.clear();
   redraw();
   void refresh();
 }
 
-changes.addEventListener("change", draw);
+changes.addEventListener("change", () => keepingFocus(draw));
 addEventListener("hashchange", route);
 route();
 void watch();

@@ -2,7 +2,7 @@
 
 import { get, Refusal } from "./api.js";
 
-export const BOOK_ROWS = 8;
+const BOOK_ROWS = 8;
 const HISTORY_ROWS = 25;
 const RECENT_ROWS = 6;
 const CHART_TRADES = 500;
@@ -24,11 +24,18 @@ export class Feed {
   error;
   #asked = 0;
 
-  /** @param {() => string} path */
-  constructor(path) {
+  /**
+   * @param {() => string} path
+   * @param {(value: T) => boolean} [turnBack] For a list in pages. If the answer is past the last
+   *   page, it moves the state to an earlier one and says so.
+   */
+  constructor(path, turnBack) {
     this.path = path;
+    /** @type {((value: any) => boolean) | undefined} */
+    this.turnBack = turnBack;
   }
 
+  /** @returns {Promise<void>} */
   async refresh() {
     const asking = ++this.#asked;
     let value, error;
@@ -38,8 +45,18 @@ export class Feed {
       error = cause instanceof Refusal ? cause : new Refusal("failed", String(cause));
     }
     if (asking !== this.#asked) return;
+    if (value && this.turnBack?.(value)) return this.refresh();
     [this.value, this.error] = [value, error];
     redraw();
+  }
+
+  /**
+   * Takes an answer that came with another call, in place of any that is on its way.
+   * @param {T} value
+   */
+  set(value) {
+    this.clear();
+    this.value = value;
   }
 
   /** Forgets the answer, and any that is on its way. */
@@ -51,12 +68,15 @@ export class Feed {
 
 export const state = {
   view: "trade",
+  /** Rises whenever the trader goes to a view. */
+  visit: 0,
   /** Absent while the node has not answered lately. @type {Status | undefined} */
   status: undefined,
   unreachable: false,
   /** Where the present catch-up began. @type {{ height: number, atMs: number } | undefined} */
   catchUp: undefined,
-  bookOffset: 0,
+  /** From zero. */
+  bookPage: 0,
   /** The `before` of each history page on the way to the one shown. @type {number[]} */
   historyTrail: [],
   historyOpenOnly: false,
@@ -70,17 +90,43 @@ export const feeds = {
   /** @type {Feed<Activities>} */
   recent: new Feed(() => `/v1/wallet/history?limit=${RECENT_ROWS}`),
   /** @type {Feed<Activities>} */
-  history: new Feed(() => {
-    const before = state.historyTrail.length > 0 ? `&before=${state.historyTrail.at(-1)}` : "";
-    return `/v1/wallet/history?limit=${HISTORY_ROWS}&open=${state.historyOpenOnly}${before}`;
-  }),
+  history: new Feed(
+    () => {
+      const before = state.historyTrail.length > 0 ? `&before=${state.historyTrail.at(-1)}` : "";
+      return `/v1/wallet/history?limit=${HISTORY_ROWS}&open=${state.historyOpenOnly}${before}`;
+    },
+    ({ items }) => items.length === 0 && state.historyTrail.pop() !== undefined,
+  ),
   /** @type {Feed<Book>} */
-  book: new Feed(() => `/v1/market/book?limit=${BOOK_ROWS}&offset=${state.bookOffset}`),
+  book: new Feed(
+    () => `/v1/market/book?limit=${BOOK_ROWS}&offset=${state.bookPage * BOOK_ROWS}`,
+    (book) => {
+      const asked = state.bookPage;
+      state.bookPage = Math.min(asked, pagesOf(book) - 1);
+      return state.bookPage < asked;
+    },
+  ),
   /** @type {Feed<Trades>} */
   trades: new Feed(() => `/v1/market/trades?limit=${CHART_TRADES}`),
   /** @type {Feed<Providers>} */
   providers: new Feed(() => "/v1/providers"),
 };
+
+/**
+ * Follows one item, whichever list it came from and however long that list holds it.
+ * @param {Activity} item
+ * @returns {Feed<Activity>}
+ */
+export function itemFeed(item) {
+  const feed = new Feed(() => `/v1/wallet/history/${item.id}`);
+  feed.set(item);
+  return feed;
+}
+
+/** @param {Book} book */
+export function pagesOf({ ask_count, bid_count }) {
+  return Math.ceil(Math.max(1, ask_count, bid_count) / BOOK_ROWS);
+}
 
 export function isSynced() {
   return state.status?.state === "synced";
@@ -91,7 +137,12 @@ export function confirmedBalance() {
   return isSynced() ? feeds.balance.value : undefined;
 }
 
-/** The node gives a balance exactly when its wallet is ready to sign. */
+/** Whether the wallet has no tokens and no history, as after a restore with a wrong extension. */
+export function isUnused() {
+  return feeds.recent.value?.items.length === 0 && confirmedBalance()?.tokens.total === "0";
+}
+
+/** The tokens are known during a search of the chain too, but nothing is signed until it ends. */
 export function canTrade() {
-  return confirmedBalance() !== undefined;
+  return confirmedBalance() !== undefined && feeds.wallet.value?.rescanning_from === null;
 }

@@ -24,7 +24,9 @@ interface Status {
 interface Provider {
   id: number;
   name: string;
+  key: string;
   standing: string;
+  checking: boolean;
   reason: string;
   tip: Block | null;
   fork_height: number | null;
@@ -44,16 +46,28 @@ interface Providers {
 interface WalletInfo {
   encrypted: boolean;
   locked: boolean;
+  locks_at: number | null;
+  words_backed_up: boolean;
   scanned: number;
   rescanning_from: number | null;
   gaps: string[];
   descriptors: string[];
 }
 
+interface Seed {
+  words: string;
+  from_height: number | null;
+}
+
 interface Balance {
   block: Block;
   tokens: Record<"total" | "spendable" | "pending" | "offered" | "detached" | "maturing", Units>;
-  coin: { block: Block } & Record<"total" | "spendable" | "pending", Units>;
+  coin: {
+    block: Block;
+    total: Units | null;
+    unknown: string | null;
+  } & Record<"spendable" | "pending", Units>;
+  outside_ring: number;
 }
 
 interface Addresses {
@@ -73,7 +87,7 @@ interface Preview {
 
 interface Activity {
   id: number;
-  kind: "receive" | "send" | "buy" | "sell" | "reattach" | "detach";
+  kind: "receive" | "send" | "buy" | "sell" | "reattach" | "detach" | "unknown";
   state:
     | "negotiating"
     | "signed"
@@ -92,7 +106,7 @@ interface Activity {
   coin: Units | null;
   fee: Units | null;
   to: string | null;
-  offer: { text: string | null; open: boolean } | null;
+  offer: { text: string | null; open: boolean; outpoint: string } | null;
   expires: number | null;
   rejected: string | null;
 }
@@ -100,6 +114,7 @@ interface Activity {
 interface Activities {
   block: Block | null;
   incomplete_from: number | null;
+  incomplete: string | null;
   items: Activity[];
   next: number | null;
 }

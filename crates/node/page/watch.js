@@ -1,6 +1,7 @@
 // Keeps the state current while the page is in sight.
 
 import { get } from "./api.js";
+import { dialogFeeds } from "./dialog.js";
 import { feeds, isSynced, redraw, state } from "./state.js";
 
 /** The node answers at once when its state or block changes, and after this long otherwise. */
@@ -13,12 +14,16 @@ const FEEDS_OF_VIEW = {
   trade: [feeds.recent, feeds.book, feeds.trades],
   history: [feeds.history],
   network: [feeds.providers],
+  wallet: [feeds.recent],
 };
 
-/** Fetches all that the present view shows. */
+/** All that the present view and its dialog show, but for the wallet's own description. */
+function inSight() {
+  return [feeds.balance, ...(FEEDS_OF_VIEW[state.view] ?? []), ...dialogFeeds()];
+}
+
 export async function refresh() {
-  const wanted = [feeds.wallet, feeds.balance, ...(FEEDS_OF_VIEW[state.view] ?? [])];
-  await Promise.all(wanted.map((feed) => feed.refresh()));
+  await Promise.all([feeds.wallet, ...inSight()].map((feed) => feed.refresh()));
 }
 
 /** @param {Status | undefined} status */
@@ -44,6 +49,8 @@ export async function watch() {
     /** @type {Status | undefined} */
     const status = await get(`/v1/status${wait}`, SILENCE_MS).catch(() => undefined);
     state.unreachable = !status;
+    // What a dead node last said is no longer known to hold.
+    if (!status) for (const feed of inSight()) feed.clear();
     accept(status);
     if (!status) await new Promise((wake) => setTimeout(wake, BEAT_S * 1000));
     else if (!refreshing) {

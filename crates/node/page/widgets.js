@@ -1,37 +1,14 @@
 // The small parts that views share.
 
 import { h } from "./dom.js";
-import { sentence, shortHash } from "./format.js";
+import { shortHash } from "./format.js";
 import { redraw, state } from "./state.js";
 
 /** @typedef {import("./dom.js").Attributes} Attributes */
+/** @typedef {import("./task.js").Task} Task */
 /** @typedef {"good" | "warn" | "bad" | "plain"} Tone */
 
 const COPIED_MS = 2_000;
-
-/** Work that the trader has started: one run at a time, and what went wrong with the last. */
-export class Task {
-  busy = false;
-  error = "";
-
-  /** @param {() => Promise<unknown> | void} work */
-  async run(work) {
-    if (this.busy) return;
-    [this.busy, this.error] = [true, ""];
-    redraw();
-    try {
-      await work();
-    } catch (cause) {
-      this.error = sentence(cause instanceof Error ? cause.message : String(cause));
-    }
-    this.busy = false;
-    redraw();
-  }
-
-  problem() {
-    return this.error && h("p.note.bad", { role: "alert", key: "problem" }, this.error);
-  }
-}
 
 /**
  * @param {string} key
@@ -46,7 +23,8 @@ export function form(key, task, submit, ...children) {
     const values = [...new FormData(event.target)].map(([name, value]) => [name, String(value)]);
     return task.run(() => submit(Object.fromEntries(values), event.target));
   };
-  return h("form.stack", { key, onsubmit, "aria-busy": task.busy }, children);
+  const oninput = () => task.dismiss();
+  return h("form.stack", { key, onsubmit, oninput, "aria-busy": task.busy }, children);
 }
 
 /**
@@ -58,7 +36,8 @@ export function form(key, task, submit, ...children) {
  */
 export function field(label, name, { tag = "input", ...attributes } = {}, after = undefined) {
   const id = `field-${name}`;
-  const usual = { id, name, required: true, autocomplete: "off", spellcheck: "false" };
+  const verbatim = { autocomplete: "off", autocapitalize: "off", spellcheck: "false" };
+  const usual = { id, name, required: true, ...verbatim };
   return h(
     "div.field",
     { key: name },
@@ -136,6 +115,15 @@ let copied = "";
  * @param {string} text
  */
 export function copyable(name, text) {
+  const parts = [h("code", {}, text), copyButton(name, text)];
+  return h("div.copyable", { role: "group", "aria-label": name }, parts);
+}
+
+/**
+ * @param {string} name
+ * @param {string} text
+ */
+export function copyButton(name, text) {
   const mark = (/** @type {string} */ value) => {
     copied = value;
     redraw();
@@ -145,11 +133,11 @@ export function copyable(name, text) {
     mark(text);
     setTimeout(() => mark(""), COPIED_MS);
   };
-  const action = button(copied === text ? "Copied" : "Copy", copy, {
+  const label = copied === text ? "Copied" : "Copy";
+  return button(label, copy, {
     class: "small",
-    "aria-label": `Copy the ${name}`,
+    "aria-label": `${label} the ${name}`,
   });
-  return h("div.copyable", { role: "group", "aria-label": name }, h("code", {}, text), action);
 }
 
 /**
@@ -159,7 +147,7 @@ export function copyable(name, text) {
  */
 export function card(title, aside, ...children) {
   const head = h("header", {}, h("h2", {}, title), h("div.aside", {}, aside));
-  return h("section.card", { key: title, "aria-label": title }, head, children);
+  return h("section.card", { key: title, "aria-label": title, tabindex: -1 }, head, children);
 }
 
 /**
@@ -188,6 +176,20 @@ export function facts(pairs) {
  */
 export function badge(tone, text) {
   return h(`span.badge.${tone}`, {}, text);
+}
+
+/**
+ * @param {Child} text
+ * @param {Attributes} attributes
+ */
+export function note(text, attributes = {}) {
+  return h("p.note.warn", attributes, text);
+}
+
+/** Where a search of the chain begins. `readNumber` reads it. */
+export function heightField() {
+  const attributes = { inputmode: "numeric", required: false, placeholder: "The token’s genesis" };
+  return field("First block to search (optional)", "height", attributes);
 }
 
 /** @param {Block} block */

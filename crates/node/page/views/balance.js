@@ -2,12 +2,16 @@
 
 import { h } from "../dom.js";
 import { amount, ASSET_NAMES, change, decimal, sentence } from "../format.js";
-import { reviewOrder } from "../orders.js";
-import { confirmedBalance, feeds, isSynced } from "../state.js";
-import { badge, blockTag, button, card, facts, Task } from "../widgets.js";
+import { walletOrder } from "../orders.js";
+import { reviewFromButton } from "../review.js";
+import { canTrade, confirmedBalance, feeds, isSynced, isUnused } from "../state.js";
+import { badge, blockTag, button, card, facts, note } from "../widgets.js";
 import { condition } from "./frame.js";
 
-const reattaching = new Task();
+const DETACHED =
+  "Other software spent a token output as plain coin. The tokens are still yours, and can be reattached 100 blocks later.";
+const OUTSIDE_RING =
+  "An older release left some of your funds on addresses that a restore from the words could miss. One payment to yourself moves them, for a fee.";
 
 export function balance() {
   const held = confirmedBalance();
@@ -28,14 +32,16 @@ export function balance() {
   const { tokens, coin } = held;
   return card(
     "Balance",
-    badge("good", "Confirmed"),
+    coin.total === null ? badge("warn", "Partly known") : badge("good", "Confirmed"),
     holding("token", held.block, tokens, [
       ["In offers", tokens.offered],
       ["Detached", tokens.detached],
       ["Maturing", tokens.maturing],
     ]),
     holding("coin", coin.block, coin, []),
-    tokens.detached !== "0" && detached(),
+    tokens.detached !== "0" && remedy(DETACHED, "Reattach tokens", "/v1/wallet/reattach"),
+    held.outside_ring > 0 && remedy(OUTSIDE_RING, "Move older funds", "/v1/wallet/migrate"),
+    isUnused() && h("a.hint", { href: "#wallet" }, "Did you expect funds after a restore?"),
     Boolean(feeds.wallet.value?.gaps.length) &&
       h("a.hint", { href: "#wallet" }, "The restore left gaps"),
   );
@@ -44,15 +50,21 @@ export function balance() {
 /**
  * @param {Asset} asset
  * @param {Block} block
- * @param {{ total: Units, spendable: Units, pending: Units }} figures
+ * @param {{ total: Units | null, unknown?: string | null, spendable: Units, pending: Units }} figures
  * @param {[string, Units][]} parts
  */
-function holding(asset, block, { total, spendable, pending }, parts) {
+function holding(asset, block, { total, unknown, spendable, pending }, parts) {
   return h(
     "div.holding",
     { role: "group", "aria-label": `${ASSET_NAMES[asset]} balance` },
-    h("p.figure", {}, decimal(total, asset), " ", h("small", {}, ASSET_NAMES[asset])),
-    h("p.hint", {}, "at ", blockTag(block)),
+    h(
+      total === null ? "p.figure.unknown" : "p.figure",
+      {},
+      total === null ? "Unknown" : decimal(total, asset),
+      " ",
+      h("small", {}, ASSET_NAMES[asset]),
+    ),
+    h("p.hint", {}, unknown ? sentence(unknown) : ["at ", blockTag(block)]),
     facts([
       ["Spendable", spendable !== total && amount(spendable, asset)],
       ["Pending", pending !== "0" && change(pending, asset)],
@@ -64,18 +76,13 @@ function holding(asset, block, { total, spendable, pending }, parts) {
   );
 }
 
-function detached() {
-  const reattach = () =>
-    reattaching.run(() => reviewOrder("Reattach tokens", "/v1/wallet/reattach", {}));
-  return h(
-    "div.stack",
-    {},
-    h(
-      "p.note.warn",
-      {},
-      "Other software spent a token output as plain coin. The tokens are still yours, and can be reattached 100 blocks later.",
-    ),
-    reattaching.problem(),
-    button("Reattach", reattach),
-  );
+/**
+ * Something that is amiss with the funds, and the order that mends it.
+ * @param {string} text
+ * @param {string} title
+ * @param {string} path
+ */
+function remedy(text, title, path) {
+  const mend = () => reviewFromButton(walletOrder(title, path, {}));
+  return h("div.stack", {}, note(text), button(title, mend, { disabled: !canTrade() }));
 }

@@ -1,42 +1,41 @@
 // One page of the book. The node sorts and pages it, so its size costs the browser nothing.
 
-import { readAmount } from "../api.js";
+import { get, readAmount } from "../api.js";
 import { openDialog } from "../dialog.js";
 import { h } from "../dom.js";
 import { alignedCoin, amount, count, decimal, grouped, unitPrice } from "../format.js";
-import { reviewTrade } from "../orders.js";
-import { BOOK_ROWS, canTrade, feeds, state } from "../state.js";
+import { amendment, marketOrder } from "../orders.js";
+import { review, reviewFromButton } from "../review.js";
+import { canTrade, feeds, itemFeed, pagesOf, state } from "../state.js";
+import { Task } from "../task.js";
 import {
-  badge,
   button,
   card,
+  facts,
   field,
   form,
+  note,
   submitButton,
   table,
-  Task,
   unknown,
 } from "../widgets.js";
-
-const taking = new Task();
 
 export function book() {
   const shown = feeds.book.value;
   if (!shown) return card("Order book", null, unknown(feeds.book));
-  const longest = Math.max(shown.ask_count, shown.bid_count);
-  const turn = (/** @type {number} */ pages) => () => {
-    state.bookOffset = Math.max(0, state.bookOffset + pages * BOOK_ROWS);
+  const [page, pages] = [state.bookPage, pagesOf(shown)];
+  const turn = (/** @type {number} */ to) => () => {
+    state.bookPage = to;
     return feeds.book.refresh();
   };
-  const pager = (longest > BOOK_ROWS || state.bookOffset > 0) && [
-    `from row ${grouped(state.bookOffset + 1)}`,
-    button("Better", turn(-1), { class: "small", disabled: state.bookOffset === 0 }),
-    button("Worse", turn(1), { class: "small", disabled: state.bookOffset + BOOK_ROWS >= longest }),
+  const pager = pages > 1 && [
+    `Page ${grouped(page + 1)} of ${grouped(pages)}`,
+    button("Better", turn(page - 1), { class: "small", disabled: page === 0 }),
+    button("Worse", turn(page + 1), { class: "small", disabled: page + 1 >= pages }),
   ];
   return card(
     "Order book",
     [!shown.complete && "Still fetching offers…", pager],
-    taking.problem(),
     h(
       "div.sides",
       {},
@@ -78,47 +77,70 @@ function line(side, row) {
   const isWhole = row.least === row.tokens;
   const take = () =>
     isWhole
-      ? taking.run(() => reviewTrade(side, { tokens: row.tokens, row: row.id }))
-      : askPart(side, verb, row);
-  const label = `${verb} ${isWhole ? "" : "up to "}${amount(row.tokens, "token")} for ${amount(row.price, "coin")}`;
+      ? reviewFromButton(marketOrder(side, { tokens: row.tokens, row: row.id }))
+      : askPart(side, verb, row.id);
+  const cancel = () => reviewFromButton(async () => amendment("cancel", await itemOf(row))(false));
+  const terms = `${isWhole ? "" : "up to "}${amount(row.tokens, "token")} for ${amount(row.price, "coin")}`;
+  const attributes = { class: "small", disabled: !canTrade() };
   return h(
     "tr",
     { key: row.id },
-    h("td.price", {}, unitPrice(row.unit_price)),
+    h("td.price", {}, unitPrice(row.unit_price), row.own && h("span.hint", {}, " yours")),
     h("td.number", {}, !isWhole && h("span.hint", {}, "up to "), decimal(row.tokens, "token")),
     h("td.number", {}, alignedCoin(row.price)),
     h(
       "td.number",
       {},
       row.own
-        ? badge("plain", "Yours")
-        : button(verb, take, { class: "small", disabled: !canTrade(), "aria-label": label }),
+        ? button("Cancel", cancel, { ...attributes, "aria-label": `Cancel your offer of ${terms}` })
+        : button(verb, take, { ...attributes, "aria-label": `${verb} ${terms}` }),
     ),
   );
 }
 
 /**
- * @param {Side} side
- * @param {string} verb
+ * The item behind one of the wallet's own rows. A row's id is its output, and a quote's id after that.
  * @param {BookRow} row
  */
-function askPart(side, verb, row) {
+async function itemOf(row) {
+  const [outpoint, quote] = row.id.split("/");
+  const isIt = (/** @type {Activity} */ { id, offer }) =>
+    quote ? id === Number(quote) : offer?.outpoint === outpoint;
+  for (let before = ""; ;) {
+    /** @type {Activities} */
+    const { items, next } = await get(`/v1/wallet/history?open=true${before}`);
+    const item = items.find(isIt);
+    if (item) return itemFeed(item);
+    if (next === null) throw new Error("that offer is no longer open");
+    before = `&before=${next}`;
+  }
+}
+
+/**
+ * Asks how much of a live quote to take, and follows the quote meanwhile.
+ * @param {Side} side
+ * @param {string} verb
+ * @param {string} id
+ */
+function askPart(side, verb, id) {
   const task = new Task();
   const preview = async (/** @type {Record<string, string>} */ { part }) =>
-    reviewTrade(side, { tokens: await readAmount(part, "token"), row: row.id });
-  openDialog(`${verb} at ${unitPrice(row.unit_price)} coin per KST`, () =>
-    form(
+    review(marketOrder(side, { tokens: await readAmount(part, "token"), row: id }));
+  openDialog(`${verb} part of a quote`, () => {
+    const row = feeds.book.value?.[side === "buy" ? "asks" : "bids"].find((it) => it.id === id);
+    return form(
       "part",
       task,
       preview,
+      row
+        ? facts([
+            ["Price", `${unitPrice(row.unit_price)} coin per KST`],
+            ["Any part", `from ${decimal(row.least, "token")} to ${amount(row.tokens, "token")}`],
+          ])
+        : note("This quote has left this page of the book. It may be taken or withdrawn."),
       field("Amount", "part", { inputmode: "numeric", autofocus: true }, "KST"),
-      h(
-        "p.hint",
-        {},
-        `Any part from ${decimal(row.least, "token")} to ${amount(row.tokens, "token")}.`,
-      ),
       task.problem(),
       submitButton("Preview", task, canTrade()),
-    ),
-  );
+    );
+  });
 }

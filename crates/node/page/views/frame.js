@@ -49,30 +49,34 @@ export function alarm() {
   if (!status && !state.unreachable) return null;
   if (!status || !isSynced()) {
     const { tone, label, reason } = condition();
-    return banner(tone, label, reason, status && catchUp(status));
+    return banner(
+      tone,
+      `${label}. Trading is off, and no balance is confirmed.`,
+      reason,
+      status && catchUp(status),
+    );
   }
   if (!wallet || wallet.rescanning_from === null) return null;
   const search = progress(wallet.rescanning_from, wallet.scanned, status.block.height);
   return banner(
     "warn",
-    "Restoring the wallet",
-    "It is searching the chain for your payments.",
+    "Searching the chain. Trading is off.",
+    "Your base coin and history are known once the wallet has found all of your payments.",
     search,
   );
 }
 
 /**
  * @param {string} tone
- * @param {string} label
+ * @param {string} headline
  * @param {string} reason
  * @param {Child} detail
  */
-function banner(tone, label, reason, detail) {
-  const headline = h("strong", {}, `${label}. Trading is off, and no balance is confirmed.`);
+function banner(tone, headline, reason, detail) {
   return h(
     `section.alarm.${tone}`,
     { "aria-label": "Alarm" },
-    h("p", { role: "alert" }, headline, " ", reason),
+    h("p", { role: "alert" }, h("strong", {}, headline), " ", reason),
     detail,
   );
 }

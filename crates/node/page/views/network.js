@@ -4,14 +4,15 @@ import { openDialog } from "../dialog.js";
 import { h } from "../dom.js";
 import { count, dateTime, duration, sentence } from "../format.js";
 import { feeds } from "../state.js";
-import { badge, blockTag, button, card, facts, table, unknown } from "../widgets.js";
+import { badge, blockTag, button, card, copyButton, facts, table, unknown } from "../widgets.js";
 import { forks, loneChip } from "./forks.js";
 import { forkOf, standingOf } from "./standings.js";
 
 export function network() {
   const report = feeds.providers.value;
   if (!report) return card("Providers", null, unknown(feeds.providers));
-  const isCurrent = (/** @type {Provider} */ { standing }) => Number(standing === "current");
+  const isCurrent = (/** @type {Provider} */ provider) =>
+    Number(standingOf(provider).tone === "good");
   const troubledFirst = [...report.providers].sort((a, b) => isCurrent(a) - isCurrent(b));
   const rows = troubledFirst.map((provider) => line(provider, report.target));
   return h(
@@ -70,7 +71,7 @@ function line(provider, target) {
       {},
       reasons(provider, target).join(" "),
       " ",
-      blame && button("Evidence", () => showEvidence(name, blame), { class: "link" }),
+      blame && button("Evidence", () => showEvidence(provider.key), { class: "link" }),
     ),
   );
 }
@@ -80,11 +81,11 @@ function line(provider, target) {
  * @param {Block} target
  */
 function reasons(provider, target) {
-  const { standing, reason, tip, dissents, overruled, blame } = provider;
+  const { standing, checking, reason, tip, dissents, overruled, blame } = provider;
   const fork = forkOf(provider);
   const clauses = [reason];
   if (fork !== undefined) clauses.push(`on a fork after block ${fork}`);
-  else if (standing !== "current" && tip && tip.height < target.height)
+  else if ((checking || standing !== "current") && tip && tip.height < target.height)
     clauses.push(`${count(target.height - tip.height, "block")} behind`);
   clauses.push(...dissents.map(({ height }) => `says that block ${height} is invalid`));
   if (overruled) clauses.push("work has overruled one of its dissents");
@@ -92,18 +93,32 @@ function reasons(provider, target) {
   return clauses.map(sentence);
 }
 
-/**
- * @param {string} name
- * @param {NonNullable<Provider["blame"]>} blame
- */
-function showEvidence(name, blame) {
-  openDialog("Evidence", () => [
-    facts([
-      ["Provider", h("bdi", {}, name)],
-      ["What it did", sentence(blame.reason)],
-      ["Caught", count(blame.count, "time")],
-      ["Ignored until", dateTime(blame.until_unix)],
-    ]),
-    h("pre", { tabindex: 0 }, JSON.stringify(blame.evidence, null, 2)),
-  ]);
+/** @param {string} key */
+function showEvidence(key) {
+  openDialog("Evidence", () => {
+    const provider = feeds.providers.value?.providers.find((it) => it.key === key);
+    if (!provider) return unknown(feeds.providers);
+    const { name, standing, blame } = provider;
+    if (!blame) return h("p.empty", {}, "The node holds no evidence against it any more.");
+    const record = JSON.stringify({ provider: { name, key }, evidence: blame.evidence }, null, 2);
+    return [
+      facts([
+        ["Provider", h("bdi", {}, name)],
+        ["What it did", sentence(blame.reason)],
+        ["Caught", count(blame.count, "time")],
+        [standing === "blamed" ? "Ignored until" : "Was ignored until", dateTime(blame.until_unix)],
+      ]),
+      h(
+        "div.copyable",
+        {},
+        h(
+          "p",
+          {},
+          "The provider’s operator, or whoever keeps the roster, can use the full record.",
+        ),
+        copyButton("evidence", record),
+      ),
+      h("details", {}, h("summary", {}, "The full record"), h("pre", { tabindex: 0 }, record)),
+    ];
+  });
 }

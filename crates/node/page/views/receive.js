@@ -3,7 +3,8 @@
 import { post } from "../api.js";
 import { h } from "../dom.js";
 import { feeds } from "../state.js";
-import { button, copyable, Task, unknown } from "../widgets.js";
+import { Task } from "../task.js";
+import { button, copyable, unknown } from "../widgets.js";
 
 const task = new Task();
 /** Another wallet may come to answer at this page's address. @type {Map<string, Addresses>} */

@@ -6,12 +6,14 @@ const STANDINGS = {
   behind: { tone: "warn", label: "Behind" },
   late: { tone: "warn", label: "Late" },
   unproven: { tone: "warn", label: "Unproven" },
+  checking: { tone: "plain", label: "Checking" },
   silent: { tone: "plain", label: "Silent" },
   blamed: { tone: "bad", label: "Lying" },
 };
 
 /** @param {Provider} provider */
-export function standingOf({ standing }) {
+export function standingOf({ standing, checking }) {
+  if (checking) return STANDINGS.checking;
   return STANDINGS[standing] ?? { tone: "plain", label: standing };
 }
 

@@ -1,6 +1,20 @@
-// What each state of a history item is called, and what it means for the trader's money.
+// What a history item and each of its states is called, and what that means for the trader's money.
+
+import { h } from "../dom.js";
+import { change } from "../format.js";
 
 export const FINAL_DEPTH = 6;
+
+/** @type {Record<Activity["kind"], string>} */
+const KINDS = {
+  receive: "Receive",
+  send: "Send",
+  buy: "Buy",
+  sell: "Sell",
+  reattach: "Reattach",
+  detach: "Detach",
+  unknown: "Unknown",
+};
 
 /** @typedef {{ tone: import("../widgets.js").Tone, label: string, meaning: string }} Description */
 
@@ -46,14 +60,18 @@ const STATES = {
     label: "Cancelling",
     meaning: "The cancellation is sent, and can still lose the race.",
   },
-  cancelled: { tone: "plain", label: "Cancelled", meaning: "Nothing was traded." },
+  cancelled: {
+    tone: "plain",
+    label: "Cancelled",
+    meaning: "Nothing was paid or traded, but for any fee.",
+  },
 };
 
 /**
  * @param {Activity} item
  * @returns {Description}
  */
-export function describeState({ state, offer, rejected }) {
+export function describeState({ state, offer, rejected, expires }) {
   if (rejected !== null) {
     return {
       tone: "bad",
@@ -62,8 +80,33 @@ export function describeState({ state, offer, rejected }) {
         "Most providers that answered refuse its transaction, but it could confirm until you cancel it.",
     };
   }
+  if (state === "cancelled" && expires !== null) {
+    const meaning = "The quote has ended. Any part that was taken before is an item of its own.";
+    return { ...STATES.cancelled, meaning };
+  }
   if (state !== "signed" || !offer) return STATES[state];
   return offer.open
     ? { tone: "plain", label: "On offer", meaning: "Anyone can take it until you cancel it." }
     : { tone: "warn", label: "Opening", meaning: "It opens to buyers with the next block." };
+}
+
+/** @param {Activity} item */
+export function titleOf({ kind, id }) {
+  return `${KINDS[kind]} #${id}`;
+}
+
+/**
+ * @param {{ tokens: Units | null, coin: Units | null }} order
+ * @returns {[string, Child][]}
+ */
+export function legs({ tokens, coin }) {
+  // Where both go the same way, the coin is only what the base chain asks of a token output.
+  const isCarrier = BigInt(tokens ?? 0) < 0n && BigInt(coin ?? 0) < 0n;
+  return [
+    ["Tokens", tokens !== "0" && h("strong", {}, change(tokens, "token"))],
+    [
+      isCarrier ? "Coin that carries them" : "Base coin",
+      coin !== "0" && h("strong", {}, change(coin, "coin")),
+    ],
+  ];
 }

@@ -1,30 +1,34 @@
 // The forms for buying, selling and sending. Each ends in a preview.
 
-import { readAmount } from "../api.js";
+import { readAmount, readNumber } from "../api.js";
 import { h } from "../dom.js";
 import { ASSET_NAMES } from "../format.js";
-import { reviewOrder, reviewQuote, reviewTrade } from "../orders.js";
+import { liveQuote, marketOrder, walletOrder } from "../orders.js";
+import { review } from "../review.js";
 import { canTrade, confirmedBalance, redraw } from "../state.js";
-import { button, choice, field, form, segments, select, submitButton, Task } from "../widgets.js";
+import { Task } from "../task.js";
+import { button, choice, field, form, segments, select, submitButton } from "../widgets.js";
 import { receive } from "./receive.js";
 
 /** @typedef {Record<string, string>} Values */
-/** @typedef {{ label: string, hint: string, fields: () => Child, preview: (values: Values) => Promise<void> }} Method */
+/** @typedef {(values: Values) => Promise<import("../review.js").Order>} Reader */
+/** @typedef {{ label: string, hint: string, fields: () => Child, read: Reader }} Method */
 
 const TABS = { buy: "Buy", sell: "Sell", send: "Send", receive: "Receive" };
 const LIFETIMES = { 600: "10 minutes", 3600: "1 hour", 86400: "1 day" };
+/** @type {{ asset: Asset, all: boolean }} */
+const BLANK_PAYMENT = { asset: "token", all: false };
 
 /** @type {keyof typeof TABS} */
 let tab = "buy";
 let task = new Task();
 const method = { buy: "now", sell: "now" };
-/** @type {{ asset: Asset, all: boolean }} */
-let payment = { asset: "token", all: false };
+let payment = BLANK_PAYMENT;
 
 /** @param {keyof typeof TABS} name */
 function show(name) {
   if (name === tab) return;
-  [tab, task, payment] = [name, new Task(), { asset: "token", all: false }];
+  [tab, task, payment] = [name, new Task(), BLANK_PAYMENT];
   redraw();
 }
 
@@ -33,7 +37,7 @@ export function ticket() {
   const isEmpty = held?.coin.total === "0" && held.coin.spendable === "0";
   return h(
     "section.card",
-    { "aria-label": "Order" },
+    { "aria-label": "Order", tabindex: -1 },
     segments("Action", TABS, tab, show),
     isEmpty &&
       tab !== "receive" &&
@@ -47,10 +51,27 @@ export function ticket() {
   );
 }
 
+/**
+ * A form that ends in a preview. Once its order is placed it is empty, so that none is placed twice.
+ * @param {Reader} read
+ * @param {Child[]} fields
+ */
+function orderForm(read, ...fields) {
+  const preview = async (/** @type {Values} */ values, /** @type {HTMLFormElement} */ element) =>
+    review(await read(values), () => {
+      // A reset goes by the attributes, so those come first.
+      payment = BLANK_PAYMENT;
+      redraw();
+      element.reset();
+    });
+  const label = canTrade() ? "Preview" : "Trading is off";
+  return form(tab, task, preview, fields, task.problem(), submitButton(label, task, canTrade()));
+}
+
 /** @param {Side} side */
 function trade(side) {
   const methods = methodsOf(side);
-  const { hint, fields, preview } = methods[method[side]];
+  const { hint, fields, read } = methods[method[side]];
   const labels = Object.fromEntries(
     Object.entries(methods).map(([name, { label }]) => [name, label]),
   );
@@ -58,14 +79,11 @@ function trade(side) {
     [method[side], task] = [target.value, new Task()];
     redraw();
   };
-  return form(
-    side,
-    task,
-    preview,
+  return orderForm(
+    read,
     choice("How", "method", labels, { chosen: method[side], oninput }),
     h("p.hint", {}, hint),
     fields(),
-    footer(),
   );
 }
 
@@ -83,10 +101,10 @@ function methodsOf(side) {
         priceField(side === "buy" ? "Highest price (optional)" : "Lowest price (optional)", false),
         feeField(),
       ],
-      preview: async (values) => {
+      read: async (values) => {
         const tokens = await readAmount(values.tokens, "token");
         const limit = values.price.trim() ? await readPrice(values, tokens) : undefined;
-        await reviewTrade(side, { tokens, limit, fee_rate: readFeeRate(values) });
+        return marketOrder(side, { tokens, limit, fee_rate: await readFeeRate(values) });
       },
     },
     quote: {
@@ -97,8 +115,8 @@ function methodsOf(side) {
         priceField("Price", true),
         choice("Lasts", "seconds", LIFETIMES),
       ],
-      preview: async (values) =>
-        reviewQuote({ side, ...(await readLot(values)), seconds: Number(values.seconds) }),
+      read: async (values) =>
+        liveQuote({ side, ...(await readLot(values)), seconds: Number(values.seconds) }),
     },
     ...(side === "sell" ? { standing: STANDING } : { pasted: PASTED }),
   };
@@ -109,10 +127,10 @@ const STANDING = {
   label: "At my price, also while offline",
   hint: "Signs a standing offer for one whole lot. Making it and cancelling it each cost a fee.",
   fields: () => [tokensField(), priceField("Price", true), feeField()],
-  preview: async (values) =>
-    reviewOrder("Make a standing offer", "/v1/wallet/sell", {
+  read: async (values) =>
+    walletOrder("Make a standing offer", "/v1/wallet/sell", {
       ...(await readLot(values)),
-      fee_rate: readFeeRate(values),
+      fee_rate: await readFeeRate(values),
     }),
 };
 
@@ -124,10 +142,10 @@ const PASTED = {
     field("Offer", "offer", { tag: "textarea", rows: 3, placeholder: "kstoffer1…" }),
     feeField(),
   ],
-  preview: (values) =>
-    reviewOrder("Take an offer", "/v1/wallet/take", {
+  read: async (values) =>
+    walletOrder("Take an offer", "/v1/wallet/take", {
       offer: values.offer,
-      fee_rate: readFeeRate(values),
+      fee_rate: await readFeeRate(values),
     }),
 };
 
@@ -138,19 +156,15 @@ function send() {
     payment = { asset: assetOf(String(values.get("to"))), all: values.has("all") };
     redraw();
   };
-  const preview = async (/** @type {Values} */ values) => {
+  /** @type {Reader} */
+  const read = async (values) => {
     const asset = assetOf(values.to);
     const size = values.all ? { all: true } : { amount: await readAmount(values.amount, asset) };
-    await reviewOrder(`Send ${ASSET_NAMES[asset]}`, "/v1/wallet/send", {
-      to: values.to,
-      ...size,
-      fee_rate: readFeeRate(values),
-    });
+    const body = { to: values.to, ...size, fee_rate: await readFeeRate(values) };
+    return walletOrder(`Send ${ASSET_NAMES[asset]}`, "/v1/wallet/send", body, "Payment sent");
   };
-  return form(
-    "send",
-    task,
-    preview,
+  return orderForm(
+    read,
     field("To", "to", { oninput }),
     h(
       "p.hint",
@@ -165,7 +179,6 @@ function send() {
       "Send all that can be spent",
     ),
     feeField(),
-    footer(),
   );
 }
 
@@ -197,9 +210,7 @@ function priceField(label, required) {
 
 function feeField() {
   const attributes = {
-    type: "number",
-    min: 1,
-    step: "any",
+    inputmode: "decimal",
     required: false,
     placeholder: "The providers’ estimate",
   };
@@ -209,13 +220,6 @@ function feeField() {
     h("summary", {}, "Network fee"),
     field("Base units for a virtual byte", "fee", attributes),
   );
-}
-
-function footer() {
-  return [
-    task.problem(),
-    submitButton(canTrade() ? "Preview" : "Trading is off", task, canTrade()),
-  ];
 }
 
 /** @param {Values} values */
@@ -239,5 +243,5 @@ async function readPrice({ price, basis }, tokens) {
 
 /** @param {Values} values */
 function readFeeRate({ fee }) {
-  return fee ? Number(fee) : undefined;
+  return readNumber(fee, "fee_rate");
 }

@@ -1,20 +1,41 @@
 // Locking, backing up and rescanning the wallet.
 
-import { get, post } from "../api.js";
+import { get, post, readNumber } from "../api.js";
 import { h, saveFile } from "../dom.js";
-import { sentence } from "../format.js";
-import { feeds } from "../state.js";
+import { dateTime, sentence } from "../format.js";
+import { feeds, isUnused, state } from "../state.js";
+import { Task } from "../task.js";
 import { refresh } from "../watch.js";
-import { badge, card, choice, field, form, submitButton, Task, unknown } from "../widgets.js";
+import {
+  badge,
+  card,
+  choice,
+  field,
+  form,
+  heightField,
+  note,
+  submitButton,
+  unknown,
+} from "../widgets.js";
+import { extensionFields, readExtension, seedCard } from "./seed.js";
 
 const UNLOCK_TIMES = { 900: "15 minutes", 3600: "1 hour", always: "Until the node stops" };
 
-const [locking, saving, rescanning] = [new Task(), new Task(), new Task()];
+const [locking, saving, rescanning, retrying] = Array.from({ length: 4 }, () => new Task());
 
 export function walletView() {
   const info = feeds.wallet.value;
-  if (!info) return card("Wallet", null, unknown(feeds.wallet));
-  return h("div.stack.narrow", {}, lock(info), backup(info), rescan(info));
+  if (!info || state.unreachable) return card("Wallet", null, unknown(feeds.wallet));
+  const [first, second] = [lock(info), seedCard(info)];
+  const urgentFirst = info.words_backed_up ? [first, second] : [second, first];
+  return h(
+    "div.stack.narrow",
+    {},
+    urgentFirst,
+    backup(info),
+    rescan(info),
+    isUnused() && retry(info),
+  );
 }
 
 /**
@@ -27,7 +48,7 @@ async function call(path, body) {
 }
 
 /** @param {WalletInfo} info */
-function lock({ encrypted, locked }) {
+function lock({ encrypted, locked, locks_at: locksAt }) {
   if (!encrypted) {
     return card(
       "Lock",
@@ -43,8 +64,9 @@ function lock({ encrypted, locked }) {
         "lock",
         locking,
         () => call("/v1/wallet/lock"),
+        h("p", {}, `It stays unlocked until ${locksAt ? dateTime(locksAt) : "the node stops"}.`),
         h(
-          "p",
+          "p.hint",
           {},
           "A locked wallet still receives, and its standing offers stay open. Its live quotes can’t be filled.",
         ),
@@ -62,7 +84,7 @@ function lock({ encrypted, locked }) {
     "Lock",
     badge("plain", "Locked"),
     form(
-      "unlock",
+      "lock",
       locking,
       unlock,
       field("Passphrase", "secret", { type: "password" }),
@@ -103,18 +125,57 @@ function rescan({ scanned, gaps }) {
   return card(
     "Search",
     `up to block ${scanned}`,
-    gaps.map((gap) => h("p.note.warn", {}, sentence(gap))),
+    gaps.map((gap) => note(sentence(gap))),
     form(
       "rescan",
       rescanning,
-      () => call("/v1/wallet/rescan"),
+      async ({ height }) =>
+        call("/v1/wallet/rescan", { from_height: await readNumber(height, "height") }),
       h(
         "p",
         {},
-        "If a payment seems to be missing, the wallet can search the whole chain again. Trading is off meanwhile.",
+        "If a payment seems to be missing, the wallet can search the chain again. Trading is off meanwhile.",
       ),
+      heightField(),
       rescanning.problem(),
       submitButton("Search again", rescanning),
+    ),
+  );
+}
+
+/** @param {WalletInfo} info */
+function retry({ encrypted }) {
+  const submit = async (/** @type {Record<string, string>} */ values) =>
+    call("/v1/wallet/extension", {
+      passphrase: values.own ?? "",
+      extension: readExtension(values),
+    });
+  return card(
+    "Did a restore find nothing?",
+    null,
+    h(
+      "p",
+      {},
+      "Words from another wallet may have a BIP39 extension, which it calls a passphrase or a 13th word. Without it, or with a slip in it, they give an empty wallet.",
+    ),
+    h(
+      "details",
+      {},
+      h("summary", {}, "Try another extension"),
+      form(
+        "retry",
+        retrying,
+        submit,
+        extensionFields(),
+        encrypted && field("This wallet’s passphrase", "own", { type: "password" }),
+        h(
+          "p.hint",
+          {},
+          "The addresses change. The empty wallet is kept as a backup in the node’s folder.",
+        ),
+        retrying.problem(),
+        submitButton("Restore again", retrying),
+      ),
     ),
   );
 }

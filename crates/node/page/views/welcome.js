@@ -1,37 +1,27 @@
-// What comes before trading: the token, a new or restored wallet, and writing down the seed.
+// What comes before trading: the token, and a new or restored wallet.
 
-import { adoptToken, post } from "../api.js";
+import { adoptToken, post, readNumber } from "../api.js";
 import { h } from "../dom.js";
-import { feeds, redraw } from "../state.js";
+import { feeds } from "../state.js";
+import { Task } from "../task.js";
 import { refresh } from "../watch.js";
-import { button, card, field, form, segments, submitButton, Task } from "../widgets.js";
+import { card, field, form, heightField, segments, submitButton } from "../widgets.js";
+import { extensionFields, readExtension, seedStep, showSeed } from "./seed.js";
 
 /** @typedef {Record<string, string>} Values */
 
 const WAYS = { create: "New wallet", words: "From seed words", file: "From a backup" };
-/** Words that the trader must give back, to show that the seed is written down. */
-const CHECKED_WORDS = 3;
+/** The node hangs up on a longer body, and a browser can't tell why. */
+const BACKUP_MIB = 256;
 
 /** @type {keyof typeof WAYS} */
 let way = "create";
 let task = new Task();
-/** The node gives the words once. @type {{ words: string[], asked: number[], hidden: boolean } | undefined} */
-let seed;
 
-addEventListener("beforeunload", (event) => {
-  if (seed) event.preventDefault();
-});
-
-/** Null once nothing stands in the way of trading. */
+/** Empty once nothing stands in the way of trading. */
 export function welcome() {
   const code = feeds.wallet.error?.code;
-  const step = seed
-    ? writeDown(seed)
-    : code === "bad_token"
-      ? askLink()
-      : code === "no_wallet"
-        ? setUp()
-        : null;
+  const step = seedStep() ?? (code === "bad_token" ? askLink() : code === "no_wallet" && setUp());
   return step && h("div.stack.narrow", { key: "welcome" }, step);
 }
 
@@ -99,15 +89,7 @@ function readPassphrase({ chosen, repeated }) {
 
 function createForm() {
   const create = async (/** @type {Values} */ values) => {
-    const words = (await post("/v1/wallet", { passphrase: readPassphrase(values) })).words.split(
-      " ",
-    );
-    const part = Math.floor(words.length / CHECKED_WORDS);
-    const asked = Array.from(
-      { length: CHECKED_WORDS },
-      (_, index) => index * part + Math.floor(Math.random() * part),
-    );
-    seed = { words, asked, hidden: false };
+    showSeed(await post("/v1/wallet", { passphrase: readPassphrase(values) }));
     await refresh();
   };
   return form(
@@ -127,10 +109,11 @@ async function restore(body) {
 }
 
 function wordsForm() {
-  const submit = (/** @type {Values} */ values) =>
+  const submit = async (/** @type {Values} */ values) =>
     restore({
       words: values.words,
-      extension: values.extension || undefined,
+      extension: readExtension(values) || undefined,
+      from_height: await readNumber(values.height, "height"),
       passphrase: readPassphrase(values),
     });
   return form(
@@ -138,12 +121,9 @@ function wordsForm() {
     task,
     submit,
     field("Seed words", "words", { tag: "textarea", rows: 3 }),
-    h(
-      "details",
-      {},
-      h("summary", {}, "The words came from another wallet"),
-      field("Their BIP39 extension, if any", "extension", { type: "password", required: false }),
-    ),
+    heightField(),
+    h("p.hint", {}, "A block from before the wallet’s first use makes the search much shorter."),
+    h("details", {}, h("summary", {}, "The words came from another wallet"), extensionFields()),
     passphraseFields(),
     task.problem(),
     submitButton("Restore", task),
@@ -156,6 +136,9 @@ function fileForm() {
     /** @type {HTMLFormElement} */ element,
   ) => {
     const file = /** @type {File} */ (new FormData(element).get("file"));
+    if (file.size > BACKUP_MIB * 2 ** 20) {
+      throw new Error(`That file is over ${BACKUP_MIB} MiB, which is the limit for a backup.`);
+    }
     await restore({ backup: await file.text(), passphrase: secret });
   };
   return form(
@@ -166,48 +149,5 @@ function fileForm() {
     field("Its passphrase", "secret", { type: "password", required: false }),
     task.problem(),
     submitButton("Restore", task),
-  );
-}
-
-/** @param {NonNullable<typeof seed>} fresh */
-function writeDown(fresh) {
-  const { words, asked, hidden } = fresh;
-  const flip = () => {
-    [fresh.hidden, task] = [!hidden, new Task()];
-    redraw();
-  };
-  if (!hidden) {
-    return card(
-      "Write down your seed words",
-      null,
-      h(
-        "p.note.warn",
-        {},
-        "They are shown only now. They get your money back if this computer is lost, and anyone who sees them can take it. Put them on paper, in order.",
-      ),
-      h(
-        "ol.words",
-        { translate: "no" },
-        words.map((word) => h("li", {}, word)),
-      ),
-      button("I have written them down", flip, { class: "primary" }),
-    );
-  }
-  const check = (/** @type {Values} */ values) => {
-    const wrong = asked.find((at) => values[`word${at}`].trim().toLowerCase() !== words[at]);
-    if (wrong !== undefined) throw new Error(`That is not word ${wrong + 1}.`);
-    seed = undefined;
-  };
-  return card(
-    "Check your copy",
-    button("Show the words again", flip, { class: "link" }),
-    form(
-      "check",
-      task,
-      check,
-      asked.map((at) => field(`Word ${at + 1}`, `word${at}`)),
-      task.problem(),
-      submitButton("Finish", task),
-    ),
   );
 }

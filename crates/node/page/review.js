@@ -1,0 +1,170 @@
+// The one way to a signature: a preview, the trader's consent, and a call that is safe to repeat.
+
+import { post, Refusal } from "./api.js";
+import { closeDialog, openDialog } from "./dialog.js";
+import { h } from "./dom.js";
+import { duration } from "./format.js";
+import { canTrade, feeds, itemFeed } from "./state.js";
+import { explain, problem, Task } from "./task.js";
+import { describeState, legs, titleOf } from "./views/states.js";
+import { refresh } from "./watch.js";
+import { badge, button, facts, field, form, note, submitButton, unknown } from "./widgets.js";
+
+/** How long a passphrase that was given for an order keeps the wallet unlocked. */
+const UNLOCK_S = 15 * 60;
+/** The refusals by which the node says that the preview no longer holds, and that it signed nothing. */
+const OUTDATED = ["changed", "no_match"];
+
+const SILENCE =
+  "The node did not answer, so this order may or may not be placed. Confirming again here is safe: it is placed only once. If you close this, look at the history before ordering again.";
+
+/**
+ * An order as the node has previewed it.
+ * @typedef {object} Plan
+ * @property {string} title
+ * @property {string} path
+ * @property {object} body
+ * @property {[string, Child][]} terms
+ * @property {(string | false | null)[]} warnings
+ * @property {string} summary The terms in a few words, for comparing a later preview.
+ * @property {(reply: any) => Receipt} receipt
+ * @property {import("./state.js").Feed<Activity>} [subject] The item that the order amends.
+ * @property {string} [unsigned] The button's label, for an order that signs nothing.
+ * @property {number} [unlockS] How long the order needs the wallet to stay unlocked.
+ */
+
+/**
+ * @typedef {object} Receipt
+ * @property {string} title
+ * @property {Activity[]} items
+ * @property {[string, Child][]} [terms]
+ * @property {string[]} [notes]
+ */
+
+/** @typedef {(isRenewal: boolean) => Promise<Plan>} Order It asks the node for a preview. */
+
+const starting = new Task();
+
+/**
+ * Reviews an order that has no form of its own in which to show a refusal.
+ * @param {Order} order
+ */
+export function reviewFromButton(order) {
+  return starting.run(() => review(order).catch((cause) => showRefusal(explain(cause))));
+}
+
+/**
+ * @param {Order} order
+ * @param {() => void} [onPlaced]
+ * @param {Plan} [outdated] The preview that this one replaces.
+ */
+export async function review(order, onPlaced, outdated) {
+  const plan = await order(outdated !== undefined);
+  const { title, path, body, terms, warnings, subject, unsigned } = plan;
+  const [key, task] = [crypto.randomUUID(), new Task()];
+  const unlockS = Math.max(UNLOCK_S, plan.unlockS ?? 0);
+  const show = () => openDialog(title, content, subject && [subject]);
+
+  /** @param {Record<string, string>} values */
+  const place = async ({ passphrase }) => {
+    if (passphrase !== undefined) {
+      feeds.wallet.set(await post("/v1/wallet/unlock", { passphrase, seconds: unlockS }));
+    }
+    try {
+      showReceipt(plan.receipt(await post(path, body, key)));
+      onPlaced?.();
+    } catch (cause) {
+      const code = cause instanceof Refusal ? cause.code : "";
+      if (OUTDATED.includes(code)) {
+        return await review(order, onPlaced, plan).catch((again) =>
+          showRefusal(`${whatChanged(plan)} ${explain(again)}`),
+        );
+      }
+      // The trader may have closed the dialog while waiting, and must still learn of this.
+      show();
+      throw code === "unreachable" ? new Error(SILENCE) : cause;
+    } finally {
+      void refresh();
+    }
+  };
+
+  const content = () =>
+    form(
+      "review",
+      task,
+      place,
+      outdated && note(`${whatChanged(outdated)} This is a new preview.`, { role: "alert" }),
+      subject && progress(subject),
+      facts(redrawn(terms)),
+      warnings.map((warning) => warning && note(warning)),
+      unsigned ? [task.problem(), submitButton(unsigned, task)] : consent(task, unlockS),
+    );
+  show();
+}
+
+/**
+ * @param {Task} task
+ * @param {number} unlockS
+ */
+function consent(task, unlockS) {
+  const label = `Passphrase (unlocks for ${duration(unlockS)})`;
+  return [
+    feeds.wallet.value?.locked && field(label, "passphrase", { autofocus: true, type: "password" }),
+    task.problem(),
+    !canTrade() && h("p.note.bad", { role: "alert" }, "Trading is off until the node is synced."),
+    submitButton("Confirm and sign", task, canTrade()),
+  ];
+}
+
+/** @param {Plan} plan */
+function whatChanged({ summary }) {
+  return `The terms that you saw (${summary}) no longer hold, so nothing was signed.`;
+}
+
+/**
+ * Copies the elements among terms, since each drawing needs new ones.
+ * @param {[string, Child][]} terms
+ * @returns {[string, Child][]}
+ */
+function redrawn(terms) {
+  return terms.map(([name, value]) => [
+    name,
+    value instanceof Node ? value.cloneNode(true) : value,
+  ]);
+}
+
+/** @param {Receipt} receipt */
+function showReceipt({ title, items, terms = [], notes = [] }) {
+  const followed = items.map(itemFeed);
+  const content = () => [
+    facts(redrawn(terms)),
+    followed.map(progress),
+    notes.map((text) => note(text)),
+    button("Done", closeDialog, { class: "primary", autofocus: true }),
+  ];
+  openDialog(title, content, followed);
+}
+
+/** @param {string} message */
+function showRefusal(message) {
+  openDialog("Nothing was signed", () => [
+    problem(message),
+    button("OK", closeDialog, { class: "primary", autofocus: true }),
+  ]);
+}
+
+/**
+ * An item of the history as it stands now.
+ * @param {import("./state.js").Feed<Activity>} feed
+ */
+function progress(feed) {
+  if (!feed.value) return unknown(feed);
+  const { tone, label, meaning } = describeState(feed.value);
+  return h(
+    "div.note.plain.item",
+    {},
+    h("p", {}, h("strong", {}, titleOf(feed.value)), " ", badge(tone, label)),
+    facts([...legs(feed.value), ["To", feed.value.to && h("code", {}, feed.value.to)]]),
+    h("p.hint", {}, meaning),
+  );
+}

@@ -1,0 +1,71 @@
+// One item of the history in full, with the ways to amend it. It follows the item while it is open.
+
+import { openDialog } from "../dialog.js";
+import { h } from "../dom.js";
+import { amount, change, count, dateTime } from "../format.js";
+import { amendment } from "../orders.js";
+import { review } from "../review.js";
+import { canTrade, itemFeed } from "../state.js";
+import { Task } from "../task.js";
+import { badge, blockTag, button, copyable, facts, unknown } from "../widgets.js";
+import { describeState, FINAL_DEPTH, titleOf } from "./states.js";
+
+/** @param {Activity} item */
+export function inspect(item) {
+  const [feed, task] = [itemFeed(item), new Task()];
+  const content = () =>
+    feed.value ? [details(feed.value), task.problem(), actions(feed, task)] : unknown(feed);
+  openDialog(titleOf(item), content, [feed]);
+}
+
+/** @param {Activity} item */
+function details(item) {
+  const { tone, label, meaning } = describeState(item);
+  const unknownFee = item.coin === null ? "unknown" : "part of the base coin";
+  return [
+    h("p", {}, badge(tone, label), " ", meaning),
+    facts([
+      ["Time", dateTime(item.time)],
+      ["Tokens", change(item.tokens, "token")],
+      ["Base coin", change(item.coin, "coin")],
+      ["Network fee", item.fee === null ? unknownFee : amount(item.fee, "coin")],
+      ["To", item.to && h("code", {}, item.to)],
+      ["Ends", item.state === "negotiating" && item.expires !== null && dateTime(item.expires)],
+      ["In", item.block && blockTag(item.block)],
+      ["Depth", item.depth !== null && depth(item.depth)],
+      ["A provider says", item.rejected && h("bdi", {}, item.rejected)],
+      ["Transaction", item.txid && copyable("transaction id", item.txid)],
+      ["Offer", item.state === "signed" && item.offer?.text && copyable("offer", item.offer.text)],
+    ]),
+  ];
+}
+
+/**
+ * @param {import("../state.js").Feed<Activity>} feed
+ * @param {Task} task
+ */
+function actions(feed, task) {
+  if (!feed.value || feed.value.kind === "receive") return null;
+  const { state, offer } = feed.value;
+  const isOpening = state === "signed" && offer?.open === false;
+  const canBump = isOpening || ["pending", "reorged", "cancelling"].includes(state);
+  const canCancel = ["negotiating", "signed", "pending", "reorged"].includes(state);
+  const amend = (/** @type {string} */ label, /** @type {"cancel" | "bump"} */ verb) =>
+    button(label, () => task.run(() => review(amendment(verb, feed))), {
+      key: verb,
+      disabled: !canTrade(),
+    });
+  return h(
+    "div.actions",
+    { key: "amend" },
+    canBump && amend("Raise the fee", "bump"),
+    canCancel && amend("Cancel", "cancel"),
+  );
+}
+
+/** @param {number} blocks */
+export function depth(blocks) {
+  if (blocks >= FINAL_DEPTH) return h("span.depth", {}, count(blocks, "block"));
+  const pips = Array.from({ length: FINAL_DEPTH }, (_, index) => h(index < blocks ? "i.on" : "i"));
+  return h("span.depth", {}, pips, `${blocks} of ${FINAL_DEPTH}`);
+}

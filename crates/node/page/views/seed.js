@@ -1,0 +1,134 @@
+// The seed's words: showing them, checking the trader's copy, and the reminder until that is done.
+
+import { post } from "../api.js";
+import { h } from "../dom.js";
+import { feeds, redraw } from "../state.js";
+import { Task } from "../task.js";
+import { badge, button, card, field, form, note, submitButton } from "../widgets.js";
+
+/** Words that the trader must give back, to show that the seed is written down. */
+const CHECKED_WORDS = 3;
+
+const task = new Task();
+/** @type {{ words: string[], height: number | null, asked: number[], hidden: boolean } | undefined} */
+let seed;
+
+/** @param {Seed} reply */
+export function showSeed({ words: text, from_height: height }) {
+  const words = text.split(" ");
+  const part = Math.floor(words.length / CHECKED_WORDS);
+  const asked = Array.from(
+    { length: CHECKED_WORDS },
+    (_, index) => index * part + Math.floor(Math.random() * part),
+  );
+  seed = { words, height, asked, hidden: false };
+}
+
+export function forgetSeed() {
+  seed = undefined;
+}
+
+/** It takes the place of the view while the words are out. */
+export function seedStep() {
+  return seed && (seed.hidden ? checkCopy(seed) : writeDown(seed));
+}
+
+/** The node keeps the fact, so the reminder outlasts the tab and the browser. */
+export function seedReminder() {
+  const text =
+    "Your seed words are not written down yet. Without them, losing this computer loses your money. ";
+  return (
+    !seed &&
+    feeds.wallet.value?.words_backed_up === false &&
+    note([text, h("a", { href: "#wallet" }, "Write them down")], { key: "reminder" })
+  );
+}
+
+/** @param {WalletInfo} info */
+export function seedCard({ encrypted, words_backed_up: isBackedUp }) {
+  const reveal = async (/** @type {Record<string, string>} */ { key = "" }) =>
+    showSeed(await post("/v1/wallet/words", { passphrase: key }));
+  return card(
+    "Seed words",
+    !isBackedUp && badge("warn", "Not written down"),
+    form(
+      "reveal",
+      task,
+      reveal,
+      h(
+        "p",
+        {},
+        "They get your money back on any computer. Make sure that nobody can see the screen.",
+      ),
+      encrypted && field("Passphrase, to show them", "key", { type: "password" }),
+      task.problem(),
+      submitButton("Show the words", task),
+    ),
+  );
+}
+
+/** It is typed twice, since any extension gives a valid wallet. */
+export function extensionFields() {
+  const attributes = { type: "password", required: false };
+  return [
+    field("BIP39 extension, if any", "extension", attributes),
+    field("Repeat the extension", "again", attributes),
+  ];
+}
+
+/** @param {Record<string, string>} values */
+export function readExtension({ extension, again }) {
+  if (extension !== again) throw new Error("The two extensions differ.");
+  return extension;
+}
+
+/** @param {boolean} hidden */
+function hide(hidden) {
+  if (seed) seed.hidden = hidden;
+  task.dismiss();
+  redraw();
+}
+
+/** @param {NonNullable<typeof seed>} shown */
+function writeDown({ words, height }) {
+  const close = () => {
+    forgetSeed();
+    redraw();
+  };
+  return card(
+    "Write down your seed words",
+    button("Hide them", close, { class: "link" }),
+    note(
+      "They get your money back if this computer is lost, and anyone who sees them can take it. Put them on paper, in order.",
+    ),
+    h(
+      "ol.words",
+      { translate: "no" },
+      words.map((word) => h("li", {}, word)),
+    ),
+    height !== null && h("p", {}, `Note block ${height} with them. It makes a restore quick.`),
+    button("I have written them down", () => hide(true), { class: "primary" }),
+  );
+}
+
+/** @param {NonNullable<typeof seed>} shown */
+function checkCopy({ words, asked }) {
+  const check = async (/** @type {Record<string, string>} */ values) => {
+    const wrong = asked.find((at) => values[`word${at}`].trim().toLowerCase() !== words[at]);
+    if (wrong !== undefined) throw new Error(`That is not word ${wrong + 1}.`);
+    feeds.wallet.set(await post("/v1/wallet/words/backed-up"));
+    forgetSeed();
+  };
+  return card(
+    "Check your copy",
+    button("Show the words again", () => hide(false), { class: "link" }),
+    form(
+      "check",
+      task,
+      check,
+      asked.map((at) => field(`Word ${at + 1}`, `word${at}`)),
+      task.problem(),
+      submitButton("Finish", task),
+    ),
+  );
+}
