@@ -26,6 +26,10 @@ pub struct Order {
     pub mempool: bool,
     /// Whether the first block holds a forged transfer.
     pub invalid: bool,
+    /// Whether the first block, if it takes pending transactions, first spends the faucet's coin. That
+    /// cancels the faucet's displaced and pending payments.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub cancel: bool,
 }
 
 impl Default for Order {
@@ -45,6 +49,7 @@ impl Order {
             reuse_percent: 0,
             mempool: true,
             invalid: false,
+            cancel: false,
         }
     }
 
@@ -83,7 +88,8 @@ impl FullNode {
                 .ok_or(MineError::TooDeep(order.replace))?,
         };
         let mut parent = start.seen.id;
-        let mut include = if order.mempool { self.minable_on(parent.hash) } else { Vec::new() };
+        let mut include =
+            if order.mempool { self.minable_on(parent.hash, order.cancel) } else { Vec::new() };
         let mut blocks = Vec::new();
         for index in 0..order.blocks {
             self.salt += 1;
@@ -121,13 +127,14 @@ impl FullNode {
     }
 
     /// The pending and displaced outside transactions that are valid on `parent`, in order.
-    fn minable_on(&mut self, parent: BlockHash) -> Vec<Transaction> {
+    fn minable_on(&mut self, parent: BlockHash, cancel: bool) -> Vec<Transaction> {
         let tip = self.tip().hash();
         let mut txs = self.outside_above(self.tree.fork_height(&parent));
         txs.extend(self.mempool.in_order().cloned());
         if txs.is_empty() || self.tree.switch_to(parent).is_err() {
             return Vec::new();
         }
+        txs.splice(..0, cancel.then(|| self.cancel_payments()).flatten());
         let (chain, mut undo) = (self.tip().clone(), Undo::default());
         let utxos = &mut self.tree.utxos;
         txs.retain(|tx| {

@@ -49,7 +49,8 @@ pub struct FullNode {
     pub(crate) mempool: Mempool,
     /// Differs for each block of each node, so that no two blocks come out the same.
     pub(crate) salt: u64,
-    faucet: Faucet,
+    /// The faucet at first, and after each payment. A reorganisation can make any of them the live one.
+    faucets: Vec<Faucet>,
     tips: Vec<TipChange>,
 }
 
@@ -75,7 +76,14 @@ impl FullNode {
         }
         let start = TipChange { tip: tree.tip().id(), at_ms: u64::from(history.end_time) * 1000 };
         let (faucet, salt) = (world.faucet(index), (u64::from(index) + 1) << 32);
-        Self { world, tree, mempool: Mempool::default(), salt, faucet, tips: vec![start] }
+        Self {
+            world,
+            tree,
+            mempool: Mempool::default(),
+            salt,
+            faucets: vec![faucet],
+            tips: vec![start],
+        }
     }
 
     /// Makes this a liar's node, which runs no scripts in blocks and so follows forged ones.
@@ -204,9 +212,22 @@ impl FullNode {
 
     /// Puts a payment in the mempool. Its first outputs are `payments`, in order.
     pub fn faucet(&mut self, payments: &[Payment]) -> Result<Txid, FaucetFailure> {
-        let mut faucet = self.faucet.clone();
+        let mut faucet = self.live_faucet(true);
         let txid = self.send_transaction(faucet.pay(payments)?)?;
-        self.faucet = faucet;
+        self.faucets.push(faucet);
         Ok(txid)
+    }
+
+    /// A double spend of every faucet payment that the active branch lacks.
+    pub(crate) fn cancel_payments(&mut self) -> Option<Transaction> {
+        let mut faucet = self.live_faucet(false);
+        let cancellation = faucet.pay(&[]).ok()?;
+        self.faucets.push(faucet);
+        Some(cancellation)
+    }
+
+    fn live_faucet(&self, with_mempool: bool) -> Faucet {
+        let is_live = |faucet: &&Faucet| self.utxo(&faucet.outpoint(), with_mempool).is_some();
+        self.faucets.iter().rfind(is_live).unwrap_or(&self.faucets[0]).clone()
     }
 }

@@ -52,8 +52,9 @@ impl Script {
                 mempool: shape != BlockShape::CoinbaseOnly,
                 ..Order::extend(blocks, shaped(load(world, size), shape))
             }),
-            ChainEvent::Reorg { depth, blocks, size, reuse } => Some(Order {
+            ChainEvent::Reorg { depth, blocks, size, reuse, cancel } => Some(Order {
                 blocks,
+                cancel,
                 ..Order::reorganise(depth, load(world, size), (reuse * 100.0).round() as u32)
             }),
             ChainEvent::Switch {} => self.lost.map(|lost| Order {

@@ -7,6 +7,7 @@ use kestrel_scenario::{Host, HostEvent, Lie, Lying, Seen};
 use kestrel_wallet::Offer;
 use rand::{SeedableRng, rngs::SmallRng};
 
+use crate::backup::Backup;
 use crate::engine::{self, NEVER, Nanos};
 use crate::full_node::Tips;
 use crate::oracle::hash_of;
@@ -48,6 +49,8 @@ pub enum Note {
     /// Raw transactions that a provider has given its full node.
     Submitted(Vec<Vec<u8>>),
     Need(Need),
+    /// A trader has made a wallet with these descriptors.
+    Wallet(Vec<String>),
     /// A node confirmed a new block.
     Ready {
         node: u32,
@@ -72,6 +75,7 @@ pub struct Computer {
     /// `None` for a host that never lies, and so needs no tap.
     lying: Option<Option<Box<Lying>>>,
     tips: Option<Tips>,
+    backup: Backup,
 }
 
 impl Computer {
@@ -90,7 +94,15 @@ impl Computer {
             rng: SmallRng::from_seed(world.draw("faults", id, 0)),
         };
         let lying = ever_lies.then_some(None);
-        Self { hardware, process: None, frozen: None, has_power: true, lying, tips: None }
+        Self {
+            hardware,
+            process: None,
+            frozen: None,
+            has_power: true,
+            lying,
+            tips: None,
+            backup: Backup::default(),
+        }
     }
 
     pub fn process(&self) -> Option<&Process> {
@@ -142,8 +154,14 @@ impl Computer {
                 host.storage.damage(how, files, context.world, &mut host.rng);
             }
             HostEvent::Lie(lying) => self.set_lying(Some(lying), context),
-            HostEvent::Swap {} if self.frozen.is_none() => {
-                self.on_work(Work::Errand(Errand::Swap), context)
+            _ if let Some(errand) = Errand::of(&event, host.who) => {
+                if self.frozen.is_none() {
+                    host.trader.get_or_insert_default();
+                    self.on_work(Work::Errand(errand), context);
+                }
+            }
+            _ if event.handles_wallet() && self.process.is_none() => {
+                host.storage.disk().into_iter().for_each(|disk| self.backup.strike(&event, disk));
             }
             HostEvent::FailRpc(fault) => {
                 self.process.iter_mut().for_each(|process| process.rpc_fault = Some(fault));
@@ -196,6 +214,10 @@ impl Computer {
         });
         let process = self.process.insert(Box::new(Process::new(machine, liar, jobs, context.now)));
         process.keep_up(host, context);
+        // A node opens its wallet as it starts, so that the wallet sees the blocks of the catch-up.
+        if host.trader.is_some() && world.audits_wallets {
+            process.work(Work::Errand(Errand::Look), host, context);
+        }
         process.settle(host, context);
     }
 

@@ -3,6 +3,7 @@
 //! Every host runs the product's own protocol machine. Around it are modelled lines, sockets,
 //! processor time and faults. One scenario and seed give one result, on any number of threads.
 
+mod backup;
 mod catalogue;
 mod computer;
 mod cpu;
@@ -68,7 +69,8 @@ impl Settings {
         let needs_disks = timeline.steps.iter().any(|step| {
             matches!(step.action, Action::Host(_, PowerLoss {} | FillDisk {} | Damage { .. }))
         });
-        let own = needs_disks && timeline.nodes.len() <= OWN_STORE_NODES;
+        let own =
+            (needs_disks || timeline.handles_wallets()) && timeline.nodes.len() <= OWN_STORE_NODES;
         Self {
             stores: if own { Stores::Own } else { Stores::Shared },
             limits: Limits::default(),
@@ -100,6 +102,10 @@ pub fn play(timeline: &Timeline, settings: &Settings) -> anyhow::Result<Outcome>
     anyhow::ensure!(
         !timeline.has_market(),
         "`trade` steps use the HTTP API; play them with `lab run`"
+    );
+    anyhow::ensure!(
+        settings.stores == Stores::Own || !timeline.handles_wallets(),
+        "steps on wallets and folders need `--stores own`"
     );
     if let Some(host) = settings.trace {
         let (index, count) = match host {

@@ -29,6 +29,11 @@ impl Watched {
         Self(owners.map(|owner| (owner, owner.address().to_string())).collect())
     }
 
+    /// A token address that belongs to no trader.
+    pub fn outsider(&self) -> String {
+        self.0[0].1.clone()
+    }
+
     pub fn figures(&self, view: &LedgerView) -> kestrel_store::Result<Arc<Figures>> {
         let balance =
             |(owner, address): &(Owner, String)| Ok((address.clone(), view.balance(owner)?.0));

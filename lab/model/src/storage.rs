@@ -142,6 +142,14 @@ impl Storage {
         }
     }
 
+    /// The files of a host that has its own.
+    pub fn disk(&mut self) -> Option<&mut MemoryDisk> {
+        match self {
+            Storage::Own(own) => Some(&mut own.disk),
+            Storage::Shared(_) => None,
+        }
+    }
+
     /// Shared storage never fills.
     pub fn set_full(&mut self, full: bool) {
         if let Storage::Own(own) = self {

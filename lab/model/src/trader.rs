@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use bitcoin::hashes::Hash as _;
 use kestrel_protocol::{Callee, Command, ProviderId, Service};
-use kestrel_scenario::{Hash, Seen, SwapEntry};
+use kestrel_scenario::{Hash, Host, HostEvent, Seen, SwapEntry, WalletHistory};
 use kestrel_traffic::Payment;
 use kestrel_wallet::api::{Kind, Outcome};
 use kestrel_wallet::{
@@ -25,6 +25,8 @@ use crate::world::{EPOCH, SECOND, World};
 const LOT_TOKENS: u64 = 1_000_000;
 const LOT_PRICE_SATS: u64 = 100_000;
 const COIN_SATS: u64 = 2 * LOT_PRICE_SATS;
+/// What each payment of a `pay` step sends.
+const PAYMENT_TOKENS: u64 = 1;
 
 const SEARCHED_WITH: ProviderKey = [0; 32];
 
@@ -39,9 +41,32 @@ pub enum Errand {
     Swap,
     /// The node has confirmed a block.
     Review,
+    /// Reads the balance and the history as they stand, with no search of the chain.
+    Look,
+    Fund,
+    Pay(u32),
+    Restore {
+        words_of: u32,
+        late: bool,
+    },
 }
 
-/// What a trader that is preparing asks of the world.
+impl Errand {
+    /// The errand that a step asks of the trader at `who`, if it asks one.
+    pub fn of(event: &HostEvent, who: Host) -> Option<Self> {
+        Some(match (event, who) {
+            (HostEvent::Swap {}, _) => Self::Swap,
+            (HostEvent::Fund {}, _) => Self::Fund,
+            (&HostEvent::Pay { count }, _) => Self::Pay(count),
+            (&HostEvent::Restore { words_of, late }, Host::Node(node)) => {
+                Self::Restore { words_of: words_of.unwrap_or(node), late }
+            }
+            _ => return None,
+        })
+    }
+}
+
+/// What a trader asks of the world.
 pub enum Need {
     Funds(Vec<Payment>),
     /// It is ready, and these want a buyer.
@@ -72,22 +97,42 @@ impl Trader {
     ) -> Vec<Command> {
         let world = context.world;
         let time = EPOCH.as_secs() + context.now / SECOND;
-        if matches!(errand, Errand::Prepare { .. }) && matches!(file.wallet(), Err(Error::NoWallet))
-        {
-            let created = create(context.id, ledger.block().height, world);
-            created.and_then(|wallet| file.install(wallet, Vec::new())).expect("the disk is sound");
+        if matches!(file.wallet(), Err(Error::NoWallet)) {
+            set_up(errand, node, ledger.block().height, file, context);
         }
-        let mut parcels = Vec::new();
+        let (mut parcels, mut sights) = (Vec::new(), Vec::new());
+        let mut look = |wallet: &mut Wallet| {
+            sights.extend(
+                world.audits_wallets.then(|| look(node, wallet, ledger)).into_iter().flatten(),
+            );
+        };
         let work = |wallet: &mut Wallet| {
-            search(wallet, ledger, world);
+            // A real search takes time, during which a client may ask.
+            look(wallet);
+            if !matches!(errand, Errand::Look) {
+                search(wallet, ledger, world);
+                look(wallet);
+            }
             match errand {
                 Errand::Prepare { buys, sells } => self.prepare(buys, sells, wallet, ledger, time),
                 Errand::Swap => self.swap(node, wallet, ledger, time),
                 Errand::Review => Ok(history(node, wallet)),
+                Errand::Fund => Ok(Some(funds(wallet, 1, 1))),
+                Errand::Pay(count) => {
+                    let to = world.watched.outsider();
+                    let pay = Action::Send { to, amount: Some(PAYMENT_TOKENS.into()) }.into();
+                    (0..count).try_for_each(|_| wallet.place(ledger, time, &pay).map(drop)).ok();
+                    Ok(None)
+                }
+                Errand::Look | Errand::Restore { .. } => Ok(None),
             }
         };
         let is_swap = matches!(errand, Errand::Swap);
-        match file.run(ledger, work, |parcel| parcels.push(parcel)) {
+        let result = file.run(ledger, work, |parcel| parcels.push(parcel));
+        // A call that fails gives no figures.
+        let sights = sights.into_iter().filter(|_| result.is_ok());
+        sights.for_each(|seen| context.note(Note::Seen(seen)));
+        match result {
             Ok(Some(note)) => context.note(note),
             Err(_) if is_swap => context.note(Note::Seen(Seen::Swap { node, sent: 0, txid: None })),
             Err(error @ Error::BadFile(_)) => {
@@ -117,11 +162,7 @@ impl Trader {
         time: u64,
     ) -> Result<Option<Note>, Error> {
         if wallet.history(None, 1, false).items.is_empty() {
-            let to = wallet.receive(false);
-            let tokens = Payment { script: to.token_script, sats: 0, tokens: 2 * LOT_TOKENS };
-            let coin = Payment { script: to.coin_script, sats: COIN_SATS, tokens: 0 };
-            let payments = [vec![tokens; sells], vec![coin; buys + sells + 1]].concat();
-            return Ok(Some(Note::Need(Need::Funds(payments))));
+            return Ok(Some(funds(wallet, sells, buys + sells + 1)));
         }
         while self.offered < sells {
             let sell = Action::Sell { tokens: LOT_TOKENS.into(), price: LOT_PRICE_SATS.into() };
@@ -148,12 +189,44 @@ impl Trader {
     }
 }
 
-fn create(host: u32, height: u32, world: &World) -> Result<Wallet, Error> {
-    let secret = world.draw("wallet", host, 0);
+/// Makes or restores the wallet, if that is the errand.
+fn set_up(errand: Errand, node: u32, height: u32, file: &mut WalletFile, context: &mut Context) {
+    let world = context.world;
+    match errand {
+        Errand::Prepare { .. } => {
+            let wallet = create(node, Origin::New { height }, world);
+            context.note(Note::Wallet(wallet.info().descriptors));
+            file.install(wallet, Vec::new()).expect("the disk is sound");
+        }
+        Errand::Restore { words_of, late } => {
+            let origin = Origin::Restored { from_height: if late { height } else { 0 } };
+            // A full disk refuses the restore, and the node goes on without a wallet.
+            file.install(create(words_of, origin, world), Vec::new()).ok();
+        }
+        _ => {}
+    }
+}
+
+fn create(trader: u32, origin: Origin, world: &World) -> Wallet {
+    let secret = world.draw("wallet", world.id(Host::Node(trader)), 0);
     let seed = Seed::from_entropy(*secret.first_chunk().expect("a draw has 32 bytes"));
-    let (vault, signer) =
-        (Vault::seal(&seed, "", 0, [0; 24])?, Signer::new(&seed, world.coin.coin_type));
-    Ok(Wallet::create(world.coin, vault, signer, Origin::New { height }))
+    let vault = Vault::seal(&seed, "", 0, [0; 24]).expect("no passphrase needs no memory");
+    Wallet::create(world.coin, vault, Signer::new(&seed, world.coin.coin_type), origin)
+}
+
+/// Asks for this many outputs of tokens and of base coin.
+fn funds(wallet: &mut Wallet, lots: usize, coins: usize) -> Note {
+    let to = wallet.receive(false);
+    let tokens = Payment { script: to.token_script, sats: 0, tokens: 2 * LOT_TOKENS };
+    let coin = Payment { script: to.coin_script, sats: COIN_SATS, tokens: 0 };
+    Note::Need(Need::Funds([vec![tokens; lots], vec![coin; coins]].concat()))
+}
+
+fn look(node: u32, wallet: &mut Wallet, ledger: &dyn Ledger) -> impl Iterator<Item = Seen> + use<> {
+    let balance =
+        wallet.balance(ledger).map(|it| Seen::WalletBalance { node, balance: (&it).into() });
+    let history = WalletHistory::of(&wallet.history(None, usize::MAX, false));
+    balance.into_iter().chain(history.map(|history| Seen::WalletHistory { node, history }))
 }
 
 fn search(wallet: &mut Wallet, ledger: &dyn Ledger, world: &World) -> Option<()> {

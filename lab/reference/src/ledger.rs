@@ -110,11 +110,19 @@ pub(crate) struct Edit<'a> {
     /// The entries that this block created and that still exist, each with its turn.
     created: HashMap<OutPoint, usize>,
     turns: usize,
+    /// What taproot owners have gained and lost, for the caller to take.
+    pub taproot_moves: Vec<(ScriptBuf, i64)>,
 }
 
 impl<'a> Edit<'a> {
     pub fn new(ledger: &'a mut Ledger) -> Self {
-        Edit { ledger, spent: Vec::new(), created: HashMap::new(), turns: 0 }
+        Edit {
+            ledger,
+            spent: Vec::new(),
+            created: HashMap::new(),
+            turns: 0,
+            taproot_moves: Vec::new(),
+        }
     }
 
     pub fn entry(&self, outpoint: &OutPoint) -> Option<&Entry> {
@@ -122,6 +130,7 @@ impl<'a> Edit<'a> {
     }
 
     pub fn create(&mut self, outpoint: OutPoint, entry: Entry) {
+        self.note_move(&entry, 1);
         self.ledger.insert(outpoint, entry);
         self.created.insert(outpoint, self.turns);
         self.turns += 1;
@@ -129,8 +138,16 @@ impl<'a> Edit<'a> {
 
     pub fn remove(&mut self, outpoint: OutPoint) {
         let entry = self.ledger.remove(&outpoint);
+        self.note_move(&entry, -1);
         if self.created.remove(&outpoint).is_none() {
             self.spent.push((outpoint, entry));
+        }
+    }
+
+    fn note_move(&mut self, entry: &Entry, sign: i64) {
+        if entry.owner.is_p2tr() {
+            self.taproot_moves
+                .push((entry.owner.clone(), (entry.amount as i64).wrapping_mul(sign)));
         }
     }
 

@@ -5,6 +5,7 @@
 //! It takes the base chain's word for what is a valid block and which chain is best, and gives
 //! the ledger at any block that it was shown.
 
+mod accounts;
 mod block;
 mod ledger;
 mod owner;
@@ -12,6 +13,7 @@ mod payload;
 mod rules;
 mod validator;
 
+pub use accounts::{Accounts, Movement};
 pub use block::Block;
 pub use ledger::{Entry, Ledger};
 pub use owner::owner_of;
@@ -29,4 +31,8 @@ pub enum Error {
     UnknownBlock(bitcoin::BlockHash),
     #[error("the way to block {0} leads through history that was forgotten")]
     Forgotten(bitcoin::BlockHash),
+    #[error("{0} is not a descriptor of the form tr(XPUB/*)")]
+    Descriptor(String),
+    #[error("no trader's words give the taproot script {0:x}")]
+    NoOwner(bitcoin::ScriptBuf),
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use bitcoin::{BlockHash, TxMerkleNode, Txid, block::Header, hashes::Hash};
+use bitcoin::{BlockHash, ScriptBuf, TxMerkleNode, Txid, block::Header, hashes::Hash};
 
 use crate::{
     Block, Error, Ledger,
@@ -30,6 +30,8 @@ pub struct Validator {
     /// The chain from the genesis block to the block that `ledger` is at.
     path: Vec<BlockHash>,
     ledger: Ledger,
+    /// What each transaction gave to taproot owners or took from them, for the blocks that have any.
+    taproot_moves: HashMap<BlockHash, Vec<(Txid, ScriptBuf, i64)>>,
 }
 
 impl Validator {
@@ -52,6 +54,7 @@ impl Validator {
             changes: BTreeMap::new(),
             path: Vec::new(),
             ledger,
+            taproot_moves: HashMap::new(),
         };
         validator.link(&header, height, [0; 32], changes);
         Ok(validator)
@@ -78,6 +81,10 @@ impl Validator {
         let mut edit = Edit::new(&mut self.ledger);
         for (txid, transaction) in &block.marked {
             rules::apply(&mut edit, &place, *txid, transaction);
+            for (owner, tokens) in edit.taproot_moves.drain(..) {
+                let moves = self.taproot_moves.entry(block.header.block_hash()).or_default();
+                moves.push((*txid, owner, tokens));
+            }
         }
         let changes = edit.finish();
         assert!(changes.keeps_supply(), "block {} changed the supply", place.height);
@@ -93,6 +100,10 @@ impl Validator {
 
     pub fn ledger_hash(&self, block: [u8; 32]) -> Option<[u8; 32]> {
         Some(self.links.get(&BlockHash::from_byte_array(block))?.ledger_hash)
+    }
+
+    pub(crate) fn taproot_moves(&self, block: BlockHash) -> &[(Txid, ScriptBuf, i64)] {
+        self.taproot_moves.get(&block).map_or(&[], Vec::as_slice)
     }
 
     /// Gives up the means to undo blocks below `height`, so that a long history can be streamed.

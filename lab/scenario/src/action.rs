@@ -51,6 +51,10 @@ pub enum ChainEvent {
         /// The share of the displaced transactions that the new branch mines again.
         #[serde(default)]
         reuse: f64,
+        /// Whether the payer of the displaced `fund` steps takes them back, by a double spend in
+        /// the new branch. All that was paid from them is then lost too.
+        #[serde(default)]
+        cancel: bool,
     },
     /// Extends the branch that last lost or tied until it leads by one block.
     Switch {},
@@ -168,6 +172,42 @@ pub enum HostEvent {
     /// Makes a running provider's next calls to its full node fail. The provider still counts as
     /// honest, because it has only to call again.
     FailRpc(RpcFault),
+    /// Has an outsider pay tokens and base coin to the address that the node's wallet gives.
+    Fund {},
+    /// Has the node's wallet make token payments to an outsider, until one is refused.
+    Pay {
+        #[serde(default = "one")]
+        count: u32,
+    },
+    /// Restores a wallet on a running node that has none, from the words of a trader: by default
+    /// the node's own. If `late`, it names the present height as the wallet's first.
+    Restore {
+        words_of: Option<u32>,
+        #[serde(default)]
+        late: bool,
+    },
+    /// Deletes the wallet's files of a node that is not running.
+    LoseWallet {},
+    /// Keeps a copy of the data folder of a host that is not running, its wallet included.
+    CopyFolder {},
+    /// Puts the last such copy in the place of the folder, or of the wallet's files alone.
+    PutBack {
+        #[serde(default)]
+        only_wallet: bool,
+    },
+}
+
+impl HostEvent {
+    /// Whether it works on a wallet or its files, apart from trading.
+    pub fn handles_wallet(&self) -> bool {
+        use HostEvent::*;
+        matches!(self, Fund {} | Pay { .. } | CopyFolder {}) || self.replaces_wallet()
+    }
+
+    /// Whether it leaves the node with other wallet files than those that it has written itself.
+    pub fn replaces_wallet(&self) -> bool {
+        matches!(self, Self::Restore { .. } | Self::LoseWallet {} | Self::PutBack { .. })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! Turns a scenario, a node count and a seed into a timeline.
 
-use std::{num::NonZeroU16, ops::Range};
+use std::{collections::BTreeMap, num::NonZeroU16, ops::Range};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -51,8 +51,13 @@ pub(crate) fn expand(
     let mut rng = stream(options.seed, 0);
     let fleet = Fleet::deal(&scenario.fleet, nodes, world.traders, providers.count, &mut rng)?;
     let events = events(scenario, planned)?;
-    let mut expansion =
-        Expansion { fleet: &fleet, traders: world.traders, events: &events, steps: Vec::new() };
+    let mut expansion = Expansion {
+        fleet: &fleet,
+        traders: world.traders,
+        wallets: (0..world.traders).map(|it| (it, it)).collect(),
+        events: &events,
+        steps: Vec::new(),
+    };
 
     // Open-ended steps go on until the last of the others, so those come first.
     let (open, counted): (Vec<_>, Vec<_>) = (1..)
@@ -153,6 +158,10 @@ fn check(step: &Planned, world: &World) -> Result<(), Mistake> {
         What::Host(HostEvent::FailRpc(_)) => {
             require(schedule.providers.is_some(), "`fail-rpc` needs `providers`")
         }
+        What::Host(event) if event.handles_wallet() => require(
+            schedule.nodes.is_some() && world.traders > 0,
+            "this step needs `nodes` and `traders`",
+        ),
         What::Host(_) => Ok(()),
     }
 }
@@ -160,6 +169,8 @@ fn check(step: &Planned, world: &World) -> Result<(), Mistake> {
 struct Expansion<'a> {
     fleet: &'a Fleet,
     traders: u32,
+    /// The trader whose wallet each node holds.
+    wallets: BTreeMap<u32, u32>,
     events: &'a [Event],
     /// Each with its number in the file, which orders the steps of one instant.
     steps: Vec<(u64, Step)>,
@@ -206,7 +217,7 @@ impl Expansion<'_> {
 
     /// The actions of one repeat, each with its delay.
     fn actions(
-        &self,
+        &mut self,
         step: &Planned,
         rng: &mut impl Rng,
     ) -> Result<Vec<(Millis, Action)>, Mistake> {
@@ -218,6 +229,15 @@ impl Expansion<'_> {
         if let HostEvent::Swap {} | HostEvent::Trade { .. } = event {
             let trades = |host: &Host| matches!(host, Host::Node(node) if *node < self.traders);
             Mistake::unless(hosts.iter().all(trades), &step.span, "only `traders` can trade")?;
+        }
+        if let HostEvent::Restore { words_of, .. } = *event {
+            for &host in &hosts {
+                let Host::Node(node) = host else { continue };
+                let maker = words_of.unwrap_or(node);
+                Mistake::unless(maker < self.traders, &step.span, "`words_of` must name a trader")?;
+                let held = *self.wallets.entry(node).or_insert(maker);
+                Mistake::unless(held == maker, &step.span, "a node only ever holds one wallet")?;
+            }
         }
         let at_rate = step.schedule.rate_per_s.map(|rate| hosts.len() as f64 / rate);
         let window = millis(step.schedule.over_s.or(at_rate).unwrap_or(0.0));

@@ -12,11 +12,13 @@ mod file;
 mod fleet;
 mod lie;
 mod record;
+mod replies;
 mod report;
 mod summary;
 mod timeline;
 mod trading;
 mod waits;
+mod wallet;
 
 pub use action::{
     Action, BlockShape, BlockSize, ChainEvent, Damage, Files, Host, HostEvent, RpcCall, RpcFailure,
@@ -33,3 +35,4 @@ pub use timeline::{
     Timeline, World, millis,
 };
 pub use trading::{Books, Delivery, Holdings, Item, Move, Placed, Receipt};
+pub use wallet::{MinedItem, Movement, WalletBalance, WalletHistory};

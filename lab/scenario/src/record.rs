@@ -4,7 +4,9 @@ use std::{fmt, str::FromStr, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{Books, Delivery, Host, Millis, Placed, Receipt};
+use crate::{
+    Books, Delivery, Host, Millis, Movement, Placed, Receipt, WalletBalance, WalletHistory,
+};
 
 /// A block hash or txid, in hash order. Its text is reversed, as the base chain prints it.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -61,18 +63,35 @@ pub enum Seen {
     /// The step with this index in the timeline was carried out. A chain event comes after its
     /// blocks, stamped with the moment of their publication. A fault is stamped before it
     /// strikes, and a start before the process exists.
-    Did { step: usize },
+    Did {
+        step: usize,
+    },
     /// A node answered a balance call. Make a fresh call at time zero and after each start,
     /// resume and wake.
-    Reply { node: u32, reply: Reply },
+    Reply {
+        node: u32,
+        reply: Reply,
+    },
     /// A running node gave no answer to a balance call.
-    NoReply { node: u32 },
+    NoReply {
+        node: u32,
+    },
     /// A node's process ended although no step ended it.
-    Died { host: Host, cause: String },
+    Died {
+        host: Host,
+        cause: String,
+    },
     /// A host called a provider a liar.
-    Blamed { by: Host, provider: u32, evidence: String },
+    Blamed {
+        by: Host,
+        provider: u32,
+        evidence: String,
+    },
     /// A node said that its snapshot of this block is complete.
-    Snapshot { node: u32, block: Hash },
+    Snapshot {
+        node: u32,
+        block: Hash,
+    },
     /// A node that has just started said which block its disk gave it.
     Resumed {
         node: u32,
@@ -81,30 +100,83 @@ pub enum Seen {
         ledger_hash: Option<[u8; 32]>,
     },
     /// A node was asked to sign a swap. `txid` is `None` if it refused.
-    Swap { node: u32, sent: Millis, txid: Option<Hash> },
+    Swap {
+        node: u32,
+        sent: Millis,
+        txid: Option<Hash>,
+    },
     /// A node listed all its swaps, as of `block`.
-    History { node: u32, block: Hash, swaps: Vec<SwapEntry> },
+    History {
+        node: u32,
+        block: Hash,
+        swaps: Vec<SwapEntry>,
+    },
     /// A node's counters. Send them at time zero, before ending its process, and at the end.
-    Counters { node: u32, counters: Counters },
+    Counters {
+        node: u32,
+        counters: Counters,
+    },
     /// All bytes of one new block's data that a provider sent, over the size of one copy.
-    Copies { provider: u32, block: Hash, copies: f64 },
+    Copies {
+        provider: u32,
+        block: Hash,
+        copies: f64,
+    },
     /// The share of one machine's cores, from 0 to 1, that was busy since the last such line.
-    HostCpu { busy: f64 },
+    HostCpu {
+        busy: f64,
+    },
     /// A node accepted an order in the market.
-    Ordered { node: u32, order: Placed },
+    Ordered {
+        node: u32,
+        order: Placed,
+    },
     /// What became of the first swap that a `trade` step made.
-    Delivered { step: usize, delivery: Delivery },
+    Delivered {
+        step: usize,
+        delivery: Delivery,
+    },
     /// A trader's books after all its orders, or why they could not be had.
-    Audited { node: u32, books: Result<Books, String> },
+    Audited {
+        node: u32,
+        books: Result<Books, String>,
+    },
     /// A reply from before time zero. It has no time of its own, so only its content is judged.
-    EarlyReply { node: u32, reply: Reply },
+    EarlyReply {
+        node: u32,
+        reply: Reply,
+    },
     /// A wallet's reply said that these are saved.
-    Acknowledged { node: u32, receipts: Vec<Receipt> },
+    Acknowledged {
+        node: u32,
+        receipts: Vec<Receipt>,
+    },
     /// A wallet listed its keys and every item, in calls that began at `sent`.
-    Holds { node: u32, sent: Millis, receipts: Vec<Receipt> },
+    Holds {
+        node: u32,
+        sent: Millis,
+        receipts: Vec<Receipt>,
+    },
     /// A host, or with none the runner, has just stood still for this long, and no step paused it.
     /// That excuses nothing. It tells whoever reads of a violation that the machine was starved.
-    Stalled { host: Option<Host>, for_ms: Millis },
+    Stalled {
+        host: Option<Host>,
+        for_ms: Millis,
+    },
+    /// What a block, which the record has already, does to the traders' wallets.
+    Moved {
+        block: Hash,
+        movements: Vec<Movement>,
+    },
+    /// A node's wallet gave its own balance, or its whole history.
+    WalletBalance {
+        node: u32,
+        balance: WalletBalance,
+    },
+    WalletHistory {
+        node: u32,
+        history: WalletHistory,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,8 +1,10 @@
 //! A scenario made concrete for one node count and seed.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, BlockSize};
+use crate::{Action, BlockSize, Host, HostEvent};
 
 /// Milliseconds since time zero: the moment when the providers and every node that starts as
 /// [`Start::Following`] are synced.
@@ -74,14 +76,32 @@ impl Timeline {
     pub fn has_market(&self) -> bool {
         self.steps
             .iter()
-            .any(|step| matches!(step.action, Action::Host(_, crate::HostEvent::Trade { .. })))
+            .any(|step| matches!(step.action, Action::Host(_, HostEvent::Trade { .. })))
+    }
+
+    /// Whether any step works on a wallet or its files, apart from trading.
+    pub fn handles_wallets(&self) -> bool {
+        self.steps
+            .iter()
+            .any(|step| matches!(&step.action, Action::Host(_, it) if it.handles_wallet()))
+    }
+
+    /// For each node that ever holds a wallet, the trader who made it.
+    pub fn wallets(&self) -> BTreeMap<u32, u32> {
+        let copies = self.steps.iter().filter_map(|step| match step.action {
+            Action::Host(Host::Node(node), HostEvent::Restore { words_of, .. }) => {
+                Some((node, words_of?))
+            }
+            _ => None,
+        });
+        (0..self.world.traders).map(|trader| (trader, trader)).chain(copies).collect()
     }
 
     /// Whether any step slows a processor.
     pub fn slows_processors(&self) -> bool {
         self.steps
             .iter()
-            .any(|step| matches!(step.action, Action::Host(_, crate::HostEvent::SlowCpu { .. })))
+            .any(|step| matches!(step.action, Action::Host(_, HostEvent::SlowCpu { .. })))
     }
 
     /// The moment at which nodes that are still not ready count as never ready.

@@ -45,6 +45,11 @@ pub struct Faucet {
 }
 
 impl Faucet {
+    /// The output that its next payment spends.
+    pub fn outpoint(&self) -> OutPoint {
+        self.coin.outpoint
+    }
+
     /// A transaction whose first outputs are the payments, in order.
     pub fn pay(&mut self, payments: &[Payment]) -> Result<Transaction, FaucetError> {
         let unfit = |payment: &Payment| {

@@ -9,12 +9,13 @@ use anyhow::{Context, Result};
 use bitcoin::consensus::deserialize;
 use bitcoin::hashes::Hash as _;
 use kestrel_chain::{Bundle, Chain};
-use kestrel_reference::Validator;
+use kestrel_reference::{Accounts, Validator};
 use kestrel_scenario::{
     self as scenario, Action, Checker, Hash, Host, HostEvent, Millis, Observation, Reply, Report,
     Seen, Timeline,
 };
 use kestrel_traffic::{Block, Origin};
+use kestrel_wallet::Offer;
 
 use crate::computer::{Computer, Event, Note};
 use crate::engine::{Engine, HostId, Nanos};
@@ -38,10 +39,12 @@ pub struct Director<'a> {
     miners: Miners,
     oracle: Oracle,
     reference: Validator,
+    accounts: Accounts,
     checker: Checker<'a>,
     stopwatch: Stopwatch,
     early_copies: f64,
-    needs: Vec<(HostId, Need)>,
+    /// The offers of traders that have finished preparing.
+    offers: Vec<(HostId, Vec<Offer>)>,
     /// The simulation's time at time zero, once that has come.
     zero: Option<Nanos>,
     began: Instant,
@@ -81,10 +84,11 @@ impl<'a> Director<'a> {
             miners: Miners::new(timeline.world, past.full_node, timeline.seed),
             oracle: past.oracle,
             reference: past.reference,
+            accounts: Accounts::default(),
             checker: Checker::new(timeline),
             stopwatch: Stopwatch::default(),
             early_copies: 0.0,
-            needs: Vec::new(),
+            offers: Vec::new(),
             zero: None,
             reported_s: 0,
             timeline,
@@ -167,7 +171,7 @@ impl<'a> Director<'a> {
         while self.engine.now() < end {
             let until = end.min(self.engine.now() + SECOND).min(self.miners.next_at());
             for (at, host, note) in self.engine.run_until(until, &self.world) {
-                self.take_note(at, host, note);
+                self.take_note(at, host, note)?;
             }
             if self.miners.next_at() <= until {
                 let blocks = self.miners.run(until)?;
@@ -178,10 +182,14 @@ impl<'a> Director<'a> {
         Ok(())
     }
 
-    fn take_note(&mut self, at: Nanos, host: HostId, note: Note) {
+    fn take_note(&mut self, at: Nanos, host: HostId, note: Note) -> Result<()> {
         match note {
             Note::Ready { node, block, marks } => self.stopwatch.ready(node, block, &marks, at),
-            Note::Need(need) => self.needs.push((host, need)),
+            Note::Need(Need::Funds(payments)) => drop(self.miners.full_node.faucet(&payments)?),
+            Note::Need(Need::Buyer(offers)) => self.offers.push((host, offers)),
+            Note::Wallet(descriptors) => {
+                self.accounts.enrol(host - self.world.keys.len() as HostId, &descriptors)?;
+            }
             // A provider may be sent anything, and the mempool refuses what it must.
             Note::Submitted(raw) => {
                 for transaction in raw.iter().filter_map(|raw| deserialize(raw).ok()) {
@@ -210,6 +218,7 @@ impl<'a> Director<'a> {
                 self.observe(at, seen);
             }
         }
+        Ok(())
     }
 
     fn publish(&mut self, blocks: &[Block]) -> Result<()> {
@@ -217,12 +226,17 @@ impl<'a> Director<'a> {
         for block in blocks {
             let (raw, forged) = (block.raw(), block.is_forged());
             self.reference.add_block(&raw)?;
+            let movements = self.accounts.read(&raw, &self.reference)?;
             let (chain, bundle) =
                 (block.chain.clone(), Bundle::from_block(&raw, self.world.commons.mark)?);
             self.oracle.replay(Raw { chain, bundle, bytes: raw, forged, published: Some(now) })?;
             let outside = block.txs.iter().skip(1).filter(|tx| tx.origin() == Origin::Outside);
             let swaps = outside.map(|tx| Hash(tx.txid().to_byte_array())).collect();
             self.observe(now, Seen::Block(describe(&block.chain, !forged, swaps)));
+            if !movements.is_empty() {
+                let movements = movements.into_iter().map(Into::into).collect();
+                self.observe(now, Seen::Moved { block: hash_of(block.chain.hash()), movements });
+            }
         }
         self.tell_providers();
         Ok(())

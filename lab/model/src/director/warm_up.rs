@@ -9,7 +9,7 @@ use super::{Director, describe};
 use crate::computer::{Computer, Event};
 use crate::engine::{Engine, HostId, Nanos};
 use crate::process::Process;
-use crate::trader::{Errand, Need};
+use crate::trader::Errand;
 use crate::world::{MS, SECOND};
 
 /// The following nodes start this far apart before time zero, as 2,000 a second.
@@ -81,14 +81,9 @@ impl Director<'_> {
                 self.engine.inject(id, self.engine.now(), Event::Errand(errand));
             }
             self.run_until(self.engine.now() + PREPARING_STEP)?;
-            for (id, need) in std::mem::take(&mut self.needs) {
-                match need {
-                    Need::Funds(payments) => drop(self.miners.full_node.faucet(&payments)?),
-                    Need::Buyer(offers) => {
-                        if let Some((_, customer)) = preparing.remove(&id) {
-                            self.engine.inject(customer, self.engine.now(), Event::Offers(offers));
-                        }
-                    }
+            for (id, offers) in std::mem::take(&mut self.offers) {
+                if let Some((_, customer)) = preparing.remove(&id) {
+                    self.engine.inject(customer, self.engine.now(), Event::Offers(offers));
                 }
             }
             if !preparing.is_empty() {

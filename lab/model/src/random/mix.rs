@@ -6,7 +6,7 @@ use kestrel_scenario::Timeline;
 use rand_chacha::ChaCha8Rng;
 
 use super::storm::Storm;
-use super::{crowds, general, providers};
+use super::{crowds, general, providers, wallets};
 use crate::Stores;
 
 /// Which faults a seed is spent on.
@@ -48,6 +48,8 @@ impl Mix {
         providers::LONG_LEAD,
         providers::FAILING_RPC,
         crowds::CROWD,
+        wallets::COPIES,
+        wallets::OLD_FOLDERS,
     ];
 
     /// The command that plays one seed.

@@ -8,6 +8,7 @@ mod general;
 mod mix;
 mod providers;
 mod storm;
+mod wallets;
 
 use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -26,6 +27,8 @@ const HEALED: &str = "healed";
 
 /// Deeper than the store can undo in memory.
 const HISTORY_BLOCKS: u32 = 20;
+/// Longer than any run. Long bursts of blocks would otherwise raise the difficulty without bound.
+const NO_RETARGET: u32 = 2_016;
 
 /// A scenario and the settings to play it with.
 pub struct Trial {

@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::mix::{Mix, Tuning};
 use super::storm::Storm;
-use super::{general, resize_roster};
+use super::{NO_RETARGET, general, resize_roster};
 
 /// How long a node may take to get ready, where nothing but a minority or a passing fault holds it up.
 const PROMPT_S: f64 = 90.0;
@@ -85,8 +85,6 @@ fn near_and_far(timeline: &mut Timeline, rng: &mut ChaCha8Rng) -> Tuning {
 
 /// The longest round trip of a near provider.
 const NEAR_MS: u32 = 60;
-/// Longer than any run. Long bursts of blocks would otherwise raise the difficulty without bound.
-const NO_RETARGET: u32 = 2_016;
 
 fn laggards(storm: &mut Storm) {
     storm.calm += 60_000;

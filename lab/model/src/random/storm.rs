@@ -180,7 +180,7 @@ impl<'a> Storm<'a> {
         let depth = self.pick(&[1, 1, 1, 1, 2, 2, 3, 6, 6, HISTORY_BLOCKS - 2]);
         let (blocks, reuse) = (depth + self.rng.random_range(0..=2), self.pick(&[0.0, 0.8, 1.0]));
         let size = if depth > 6 { BlockSize::Empty } else { BlockSize::Mean };
-        self.chain(at, ChainEvent::Reorg { depth, blocks, size, reuse });
+        self.chain(at, ChainEvent::Reorg { depth, blocks, size, reuse, cancel: false });
         if self.rng.random_bool(0.3) {
             let at = self.after(at);
             self.chain(at, ChainEvent::Switch {});

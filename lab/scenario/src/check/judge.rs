@@ -120,8 +120,11 @@ impl<'a> Judge<'a> {
         self.review(who, node);
         let (now, before) = (self.meter.now, node.condition.clone());
         node.condition.apply(event);
+        node.has_own_wallet_files &= !event.replaces_wallet();
         match event {
-            HostEvent::Damage { .. } => node.snapshots.forget(),
+            HostEvent::Damage { .. } | HostEvent::PutBack { only_wallet: false } => {
+                node.snapshots.forget()
+            }
             HostEvent::Expect { state } if node.is_measured() => {
                 node.expected = Some(*state);
                 if self.replies_hold() {

@@ -15,9 +15,12 @@ mod receipts;
 mod recovery;
 mod roster;
 mod tree;
+mod wallet;
+
+use std::collections::BTreeMap;
 
 pub use self::balance::Truth;
-use self::{blame::FirstLies, judge::Judge, node::Node};
+use self::{blame::FirstLies, judge::Judge, node::Node, wallet::Movements};
 use crate::{
     Action, Host, HostEvent, Millis, Observation, Promise, Seen, Summary, Timeline, summary::raise,
 };
@@ -26,6 +29,9 @@ use crate::{
 pub struct Checker<'a> {
     judge: Judge<'a>,
     first_lies: FirstLies,
+    /// The wallet that each node holds, and what the reference says of all of them.
+    wallets: BTreeMap<u32, u32>,
+    movements: Movements,
     /// By index in the timeline; `None` for nodes whose record is missing.
     nodes: Vec<Option<Box<Node>>>,
 }
@@ -46,7 +52,8 @@ impl<'a> Checker<'a> {
         }
         let mut judge = Judge::new(timeline);
         judge.meter.summary.nodes = nodes.iter().flatten().count() as u64;
-        Checker { judge, first_lies: FirstLies::new(timeline), nodes }
+        let (wallets, movements) = (timeline.wallets(), Movements::default());
+        Checker { judge, first_lies: FirstLies::new(timeline), wallets, movements, nodes }
     }
 
     pub fn observe(&mut self, observation: &Observation, truth: &mut dyn Truth) {
@@ -89,9 +96,27 @@ impl<'a> Checker<'a> {
                 self.on(*node, |judge, who, node| judge.swap(who, node, *sent, *txid));
             }
             Seen::History { node, block, swaps } => self.on(*node, |judge, who, node| {
-                let verdict = node.swaps.check(*block, swaps, &judge.tree);
-                judge.rule(Promise::History, who, verdict);
+                if node.has_own_wallet_files {
+                    let verdict = node.swaps.check(*block, swaps, &judge.tree);
+                    judge.rule(Promise::History, who, verdict);
+                }
             }),
+            Seen::Moved { block, movements } => match self.judge.tree.find(*block) {
+                Some(block) => self.movements.note(block, movements),
+                None => self.record_is_sound(Err(format!("has movements before block {block}"))),
+            },
+            Seen::WalletBalance { node, balance } => {
+                let check =
+                    |wallet| self.movements.check_balance(wallet, balance, &self.judge.tree);
+                let verdict = self.wallet_of(*node).and_then(check);
+                self.judge.rule(Promise::Balance, Host::Node(*node), verdict);
+            }
+            Seen::WalletHistory { node, history } => {
+                let check =
+                    |wallet| self.movements.check_history(wallet, history, &self.judge.tree);
+                let verdict = self.wallet_of(*node).and_then(check);
+                self.judge.rule(Promise::History, Host::Node(*node), verdict);
+            }
             Seen::Ordered { node, order } => self.on(*node, |judge, who, node| {
                 judge.rule(Promise::Trading, who, node.orders.place(order));
             }),
@@ -99,7 +124,9 @@ impl<'a> Checker<'a> {
                 self.on(*node, |_, _, node| node.receipts.note(observation.at, receipts));
             }
             Seen::Holds { node, sent, receipts } => self.on(*node, |judge, who, node| {
-                judge.rule(Promise::Trading, who, node.receipts.check(*sent, receipts));
+                if node.has_own_wallet_files {
+                    judge.rule(Promise::Trading, who, node.receipts.check(*sent, receipts));
+                }
             }),
             Seen::Audited { node, books } => self.on(*node, |judge, who, node| {
                 let (summary, items) =
@@ -166,6 +193,10 @@ impl<'a> Checker<'a> {
         if let Some(event) = step.event {
             self.on_all(|judge, _, node| judge.begin_wait(node, event));
         }
+    }
+
+    fn wallet_of(&self, node: u32) -> Result<u32, String> {
+        self.wallets.get(&node).copied().ok_or("has a wallet that no step gave it".into())
     }
 
     fn record_is_sound(&mut self, verdict: Result<(), String>) {

@@ -50,6 +50,9 @@ pub(super) struct Node {
     /// When it signed a swap although its last reply was not confirmed.
     pub signed_unready: Option<Millis>,
     pub snapshots: Snapshots,
+    /// False once a step has replaced them. Its wallet then owes nothing that it once said, and is
+    /// held to the reference alone.
+    pub has_own_wallet_files: bool,
     pub swaps: Swaps,
     pub orders: Orders,
     pub receipts: Receipts,
@@ -83,6 +86,7 @@ impl Node {
             expected: None,
             signed_unready: None,
             snapshots: Snapshots::default(),
+            has_own_wallet_files: true,
             swaps: Swaps::default(),
             orders: Orders::default(),
             receipts: Receipts::default(),
