@@ -117,8 +117,8 @@ impl Composer<'_> {
         let near = tip.height.saturating_add_signed(self.pick(&[-3, 0, 1, 1, 3, 50]));
         let far = self.pick(&[0, u32::MAX]);
         let block = match self.style.random_range(0..16) {
-            0..4 => None,
-            4..7 => self.prompt.and_then(subject),
+            0..5 => None,
+            5..7 => self.prompt.and_then(subject),
             7 => memory.tips.newest_first().nth(1).copied(),
             8 => memory.tips.any(self.noise),
             9 => memory.blocks.any(self.noise),

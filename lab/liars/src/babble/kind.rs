@@ -38,7 +38,7 @@ kinds! {
     GetHeaders: 2,
     Headers: 4,
     Subscribe: 1,
-    Statements: 24,
+    Statements: 36,
     Holds: 3,
     GetBundle: 2,
     Bundle: 2,

@@ -28,7 +28,7 @@ use crate::plot::Plot;
 /// The gaps between unprompted phrases, and the longest delays of any message, in milliseconds. They
 /// lie on both sides of the protocol's timeouts.
 const GAPS_MS: [u64; 7] = [150, 700, 1_300, 2_500, 4_000, 9_000, 30_000];
-const DELAYS_MS: [u64; 6] = [0, 0, 0, 300, 2_000, 12_000];
+const DELAYS_MS: [u64; 8] = [0, 0, 0, 0, 0, 300, 2_000, 12_000];
 
 /// Limits its reactions, since two babblers could otherwise excite each other without end.
 const REACTION_BURST: u32 = 200;
@@ -86,8 +86,15 @@ impl Babbler {
             use Fate::*;
             (kind, pick(rng, &[Sent, Sent, Dropped, Dropped, Delayed(most_ms), Repeated(most_ms)]))
         };
+        let mut fates: Vec<_> = topics.iter().map(fate).collect();
+        // A habit has more effect if the honest machine does not set the record straight. Without
+        // its greetings the babbler would have nobody to talk to.
+        let muted_share = pick(rng, &[0.0, 0.0, 0.3, 0.8, 1.0]);
+        let others = Kind::ALL.iter().filter(|kind| !matches!(kind, Kind::Hello | Kind::Welcome));
+        let muted = others.filter(|_| rng.random_bool(muted_share));
+        fates.splice(..0, muted.map(|&kind| (kind, Fate::Dropped)));
         Self {
-            fates: topics.iter().map(fate).collect(),
+            fates,
             habits: (0..pick(rng, &[1, 1, 1, 2, 3])).map(|_| Habit::draw(&topics, rng)).collect(),
             zeal: pick(rng, &[1.0, 1.0, 1.0, 0.5, 0.1]),
             identity: Identity { network, signer, signed_ms: 0 },
@@ -177,7 +184,7 @@ impl Babbler {
 impl Habit {
     fn draw(topics: &[Kind], rng: &mut SmallRng) -> Self {
         let mut cues = || {
-            let share = pick(rng, &[0.0, 0.0, 0.1, 0.5, 1.0]);
+            let share = pick(rng, &[0.0, 0.1, 0.5, 1.0]);
             let is_cue =
                 |kind: &Kind| rng.random_bool(if topics.contains(kind) { 0.4 } else { share });
             Kind::ALL.iter().copied().filter(is_cue).collect()

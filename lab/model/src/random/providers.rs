@@ -62,8 +62,12 @@ fn babble(storm: &mut Storm) {
         let at = storm.moment();
         storm.absence(at, 4_000..30_000);
     }
+    // A start or a wake that nothing follows must end by itself.
+    storm.absence(storm.calm - 5_000, 4_000..5_000);
     storm.go_about_business();
     storm.heal();
+    // Promise 2 lets a dissenter hold nodes two blocks back, so the measured block is buried.
+    storm.mine(storm.calm + 3, 2, BlockSize::Mean);
 }
 
 /// A minority of near providers is stale or frozen, the honest ones are far, and nodes return.
