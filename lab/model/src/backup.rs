@@ -1,6 +1,6 @@
 //! A copy of a host's data folder, and the steps that make it and put it back.
 
-use kestrel_scenario::HostEvent;
+use kestrel_scenario::{HostEvent, is_wallet_file};
 use kestrel_store::{Disk, MemoryDisk, replace_file};
 
 #[derive(Default)]
@@ -19,10 +19,6 @@ impl Backup {
             _ => {}
         }
     }
-}
-
-fn is_wallet_file(name: &str) -> bool {
-    name.starts_with("wallet")
 }
 
 /// Gives `disk` the chosen files of `source` in the place of its own. Whoever does that to a full

@@ -57,7 +57,7 @@ impl Errand {
         Some(match (event, who) {
             (HostEvent::Swap {}, _) => Self::Swap,
             (HostEvent::Fund {}, _) => Self::Fund,
-            (&HostEvent::Pay { count }, _) => Self::Pay(count),
+            (&HostEvent::Pay { payments }, _) => Self::Pay(payments),
             (&HostEvent::Restore { words_of, late }, Host::Node(node)) => {
                 Self::Restore { words_of: words_of.unwrap_or(node), late }
             }

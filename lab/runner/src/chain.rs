@@ -167,6 +167,11 @@ impl BaseChain {
         self.witness.ask(question).await
     }
 
+    /// Has the reference follow a trader's wallet from the next block on.
+    pub async fn enrol(&self, trader: u32, descriptors: Vec<String>) -> Result<()> {
+        self.witness.enrol(trader, descriptors).await
+    }
+
     pub async fn stop_miners(&self) -> Result<()> {
         let director = self.director.clone();
         spawn_blocking(move || director.set_miners(&ChainEvent::StopMiners {})).await?

@@ -203,6 +203,14 @@ impl Company {
                     self.stage.observe(Seen::Did { step });
                     self.traders.trade(node, step, how);
                 }
+                (
+                    Host::Node(node),
+                    HostEvent::Fund {} | HostEvent::Pay { .. } | HostEvent::Restore { .. },
+                    _,
+                ) if let Some(chain) = &self.chain => {
+                    self.stage.observe(Seen::Did { step });
+                    self.traders.handle_wallet(node, event, chain);
+                }
                 (.., None) => {}
                 (_, HostEvent::Partition { .. } | HostEvent::Heal {}, _) => {
                     self.stage.observe(Seen::Did { step });

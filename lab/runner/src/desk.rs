@@ -32,6 +32,8 @@ pub struct Desk {
     token: String,
     /// The offers that it is to take.
     pub wanted: Mutex<VecDeque<String>>,
+    /// Held for each step that works on the wallet, so that those keep their order.
+    pub turn: Mutex<()>,
 }
 
 /// A reply, and when the call began unless it had to be made again.
@@ -51,7 +53,14 @@ impl Desk {
             ),
         };
         let token = token.with_context(|| format!("trader {node} must run at time zero"))?;
-        Ok(Arc::new(Self { stage: stage.clone(), node, api, token, wanted: Mutex::default() }))
+        Ok(Arc::new(Self {
+            stage: stage.clone(),
+            node,
+            api,
+            token,
+            wanted: Mutex::default(),
+            turn: Mutex::default(),
+        }))
     }
 
     pub fn page_link(&self) -> String {

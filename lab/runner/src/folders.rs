@@ -7,7 +7,7 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use kestrel_scenario::{Damage, Files};
+use kestrel_scenario::{Damage, Files, HostEvent, is_wallet_file};
 use rand::Rng;
 
 /// How many bits [`Damage::Corrupt`] flips in a file.
@@ -46,6 +46,29 @@ pub fn remove_tree(path: &Path) {
             return;
         }
         std::thread::sleep(std::time::Duration::from_millis(200));
+    }
+}
+
+/// Carries out a step that copies the folder of a host that is not running, puts that copy back, or
+/// deletes the wallet.
+pub fn exchange(folder: &Path, event: &HostEvent) -> io::Result<()> {
+    let copy = folder.with_extension("copy");
+    let replace = |from: &Path, to: &Path| {
+        remove_tree(to);
+        clone_tree(from, to)
+    };
+    let remove_wallet = || files(folder, is_wallet_file)?.iter().try_for_each(fs::remove_file);
+    match *event {
+        HostEvent::CopyFolder {} => replace(folder, &copy),
+        HostEvent::LoseWallet {} => remove_wallet(),
+        HostEvent::PutBack { only_wallet: false } if copy.exists() => replace(&copy, folder),
+        HostEvent::PutBack { only_wallet: true } if copy.exists() => {
+            remove_wallet()?;
+            files(&copy, is_wallet_file)?.iter().try_for_each(|old| {
+                clone_file(old, &folder.join(old.strip_prefix(&copy).map_err(io::Error::other)?))
+            })
+        }
+        _ => Ok(()),
     }
 }
 
@@ -96,10 +119,14 @@ pub fn damage(
 
 /// The files that a node can fetch again, in order of name.
 fn ledger_files(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    files(folder, kestrel_store::is_ledger_file)
+}
+
+fn files(folder: &Path, is_wanted: fn(&str) -> bool) -> io::Result<Vec<PathBuf>> {
     let mut files = Vec::new();
     for entry in fs::read_dir(folder).into_iter().flatten() {
         let entry = entry?;
-        if entry.file_name().to_str().is_some_and(kestrel_store::is_ledger_file) {
+        if entry.file_name().to_str().is_some_and(is_wanted) {
             files.push(entry.path());
         }
     }

@@ -60,7 +60,7 @@ impl Desk {
         Ok(())
     }
 
-    async fn read<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+    pub async fn read<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         let response = self.exchange("GET", path, None, "").await?;
         ensure!(response.status == 200, "{path}: status {}", response.status);
         Ok(serde_json::from_slice(&response.body)?)

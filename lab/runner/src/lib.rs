@@ -35,6 +35,7 @@ mod traders;
 mod tunnel;
 mod usage;
 mod verdict;
+mod wallets;
 mod witness;
 mod world;
 

@@ -180,6 +180,9 @@ impl Actor {
                 let (folder, backup) = (&self.role.launch.folder, self.role.backup());
                 folders::damage(folder, &backup, how, files, &mut self.rng)?;
             }
+            _ if event.handles_wallet() && !running => {
+                folders::exchange(&self.role.launch.folder, &event)?;
+            }
             FailRpc(fault) => self.order(Order::FailRpc(fault)).await?,
             Expect { .. } if running && !self.paused => self.ask_afresh().await,
             event => {

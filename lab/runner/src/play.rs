@@ -118,6 +118,10 @@ impl Plan {
     /// Plays this machine's share. There is a report only if that is the whole run.
     pub fn run(&self) -> Result<Option<Report>> {
         let timeline = Arc::new(load(&self.scenario, self.nodes, self.seed, self.size)?);
+        ensure!(
+            self.spread.is_none() || !timeline.handles_wallets(),
+            "steps on wallets and folders are played on one machine only"
+        );
         if !self.spread.as_ref().is_some_and(|spread| spread.rejoin) {
             fresh_folder(&self.work)?;
             fresh_folder(&self.out.join("logs"))?;

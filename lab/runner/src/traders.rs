@@ -12,7 +12,7 @@ use bitcoin::ScriptBuf;
 use kestrel_basechain::Order;
 use kestrel_scenario::{Action, Host, HostEvent, Move, Seen, Timeline};
 use kestrel_traffic::Payment;
-use kestrel_wallet::api::Activity;
+use kestrel_wallet::api::{Activity, Info};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
@@ -40,6 +40,8 @@ const ENROL_BLOCK_GAP: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub struct Traders {
     desks: BTreeMap<u32, Arc<Desk>>,
+    /// Every node that ever holds a wallet, with that wallet's words.
+    holders: BTreeMap<u32, (Arc<Desk>, String)>,
     swaps: JoinSet<()>,
     historians: JoinSet<()>,
     market: Market,
@@ -68,10 +70,19 @@ impl Traders {
             let desk = Desk::at(stage, node)?;
             traders.desks.insert(node, desk.clone());
             let (buys, sells) = (buys[node as usize], sells(node));
-            creating.spawn(async move { desk.create_wallet(buys, sells + spare).await });
+            creating.spawn(async move {
+                let made = desk.create_wallet().await?;
+                let lots = sells + spare;
+                anyhow::Ok((node, made, desk.payments(lots.max(1), buys + lots + 1).await?))
+            });
         }
-        for payments in creating.join_all().await {
-            let payments = payments?;
+        let mut words = BTreeMap::new();
+        for created in creating.join_all().await {
+            let (node, made, payments) = created?;
+            if timeline.handles_wallets() {
+                chain.enrol(node, made.descriptors).await?;
+            }
+            words.insert(node, made.words);
             chain.call(move |client| client.faucet(&payments)).await?;
         }
         let mine = || chain.call(|client| client.mine(&Order::default()));
@@ -102,7 +113,23 @@ impl Traders {
         for desk in traders.desks.values() {
             traders.historians.spawn(desk.clone().keep_history());
         }
+        for (node, maker) in timeline.wallets().into_iter().filter(|_| timeline.handles_wallets()) {
+            let desk = Desk::at(stage, node)?;
+            traders.historians.spawn(desk.clone().watch_wallet());
+            traders.holders.insert(node, (desk, words[&maker].clone()));
+        }
         Ok(traders)
+    }
+
+    /// Carries out a step on a node's wallet, in the background.
+    pub fn handle_wallet(&mut self, node: u32, event: HostEvent, chain: &BaseChain) {
+        let Some((desk, words)) = self.holders.get(&node).cloned() else { return };
+        let client = chain.client();
+        self.historians.spawn(async move {
+            if let Err(error) = desk.handle_wallet(&event, &words, client).await {
+                desk.stage.note(format!("node {node} did not finish {event:?}: {error:#}"));
+            }
+        });
     }
 
     pub fn count(&self) -> u32 {
@@ -142,12 +169,22 @@ impl Traders {
     }
 }
 
+pub struct NewWallet {
+    words: String,
+    descriptors: Vec<String>,
+}
+
 impl Desk {
-    /// Returns the scripts at which the wallet takes tokens and base coin.
-    pub async fn new_wallet(&self) -> Result<[ScriptBuf; 2]> {
-        self.call_until("", Some(json!({ "passphrase": "" })), |_| true).await?;
-        let info = self.call_until("", None, |_| true).await?;
-        self.acknowledge([keys_receipt(&serde_json::from_value(info)?)]);
+    pub async fn new_wallet(&self) -> Result<NewWallet> {
+        let created = self.call_until("", Some(json!({ "passphrase": "" })), |_| true).await?;
+        let info: Info = serde_json::from_value(self.call_until("", None, |_| true).await?)?;
+        self.acknowledge([keys_receipt(&info)]);
+        let words = created["words"].as_str().context("the new wallet has no words")?.into();
+        Ok(NewWallet { words, descriptors: info.descriptors })
+    }
+
+    /// The scripts at which the wallet takes tokens and base coin.
+    pub async fn scripts(&self) -> Result<[ScriptBuf; 2]> {
         let addresses = self.call_until("/receive", Some(json!({})), |_| true).await?;
         let script = |name: &str| {
             anyhow::Ok(ScriptBuf::from_hex(addresses[name].as_str().context("no script")?)?)
@@ -155,17 +192,21 @@ impl Desk {
         Ok([script("token_script")?, script("coin_script")?])
     }
 
-    /// Returns what the faucet should pay it: one coin for each swap, so that none waits for change.
-    async fn create_wallet(&self, buys: usize, sells: usize) -> Result<Vec<Payment>> {
+    async fn create_wallet(&self) -> Result<NewWallet> {
         // A node on another machine starts in its own time.
         let is_synced = async || matches!(self.request("/v1/status", None).await, Ok(Some(it)) if it["state"] == "synced");
         while !is_synced().await {
             sleep(POLL).await;
         }
-        let [tokens, coin] = self.new_wallet().await?;
+        self.new_wallet().await
+    }
+
+    /// What the faucet should pay it. A trader gets a coin for each swap, so that none waits for change.
+    pub async fn payments(&self, lots: usize, coins: usize) -> Result<Vec<Payment>> {
+        let [tokens, coin] = self.scripts().await?;
         let tokens = Payment { script: tokens, sats: 0, tokens: 4 * LOT_TOKENS };
         let coin = Payment { script: coin, sats: COIN_SATS, tokens: 0 };
-        Ok([vec![tokens; sells.max(1)], vec![coin; buys + sells + 1]].concat())
+        Ok([vec![tokens; lots], vec![coin; coins]].concat())
     }
 
     async fn open_offers(&self, count: usize) -> Result<Vec<String>> {

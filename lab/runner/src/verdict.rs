@@ -94,7 +94,7 @@ pub fn judge(
 
 /// The key for a stable sort, which keeps parents before children and a node's replies in order.
 pub fn order(observation: &Observation) -> (Millis, bool) {
-    (observation.at, !matches!(observation.seen, Seen::Block(_)))
+    (observation.at, !matches!(observation.seen, Seen::Block(_) | Seen::Moved { .. }))
 }
 
 fn replay<'a>(timeline: &'a Timeline, records: &[Record], more: &[Observation]) -> Checker<'a> {

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use bitcoin::hashes::Hash as _;
 use bitcoin::{BlockHash, ScriptBuf};
 use kestrel_basechain::Client;
-use kestrel_reference::{Validator, owner_of};
+use kestrel_reference::{Accounts, Validator, owner_of};
 use kestrel_scenario::{Block, Hash, Millis, Seen};
 use rayon::prelude::*;
 use tokio::sync::oneshot;
@@ -29,13 +29,14 @@ const BATCH: usize = 32;
 /// Its thread ends when this is dropped.
 pub struct Witness(mpsc::Sender<Question>);
 
-type Question = Box<dyn FnOnce(&mut Validator) + Send>;
+type Question = Box<dyn FnOnce(&mut Validator, &mut Accounts) + Send>;
 
 struct Reader {
     stage: Arc<Stage>,
     full_nodes: Vec<Client>,
     sightings: Sightings,
     validator: Option<Validator>,
+    accounts: Accounts,
     addresses: Vec<(String, ScriptBuf)>,
     /// When each known block was published, and whether its whole branch is valid.
     known: HashMap<BlockHash, (Millis, bool)>,
@@ -57,8 +58,20 @@ impl Witness {
         &self,
         question: impl FnOnce(&mut Validator) -> T + Send + 'static,
     ) -> Result<T> {
+        self.visit(|validator, _| question(validator)).await
+    }
+
+    pub async fn enrol(&self, wallet: u32, descriptors: Vec<String>) -> Result<()> {
+        Ok(self.visit(move |_, accounts| accounts.enrol(wallet, &descriptors)).await??)
+    }
+
+    async fn visit<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Validator, &mut Accounts) -> T + Send + 'static,
+    ) -> Result<T> {
         let (done, result) = oneshot::channel();
-        let _ = self.0.send(Box::new(|validator| drop(done.send(question(validator)))));
+        let _ =
+            self.0.send(Box::new(|validator, accounts| drop(done.send(work(validator, accounts)))));
         result.await.context("the reference validator has stopped")
     }
 }
@@ -72,6 +85,7 @@ impl Reader {
             addresses: addresses.context("it can't read a watched address")?,
             sightings: Sightings::new(full_nodes.len()),
             validator: None,
+            accounts: Accounts::default(),
             known: HashMap::new(),
             stage,
             full_nodes,
@@ -86,7 +100,7 @@ impl Reader {
             };
             self.read_new_blocks()?;
             if let Some((question, validator)) = request.zip(self.validator.as_mut()) {
-                question(validator);
+                question(validator, &mut self.accounts);
             }
         }
     }
@@ -124,6 +138,7 @@ impl Reader {
             }
         };
         validator.add_parsed(parsed)?;
+        let movements = self.accounts.read(raw, validator)?;
         if seen.id.height <= world.history.fan_out_height() {
             validator.forget_below(seen.id.height);
         }
@@ -158,6 +173,10 @@ impl Reader {
             swaps: swaps.map(|(txid, _)| Hash(txid.to_byte_array())).collect(),
         };
         self.stage.recorder.observe(at.max(parent_at), Seen::Block(block));
+        if !movements.is_empty() {
+            let movements = movements.into_iter().map(Into::into).collect();
+            self.stage.recorder.observe(at.max(parent_at), Seen::Moved { block: hash, movements });
+        }
         Ok(())
     }
 }

@@ -177,7 +177,7 @@ pub enum HostEvent {
     /// Has the node's wallet make token payments to an outsider, until one is refused.
     Pay {
         #[serde(default = "one")]
-        count: u32,
+        payments: u32,
     },
     /// Restores a wallet on a running node that has none, from the words of a trader: by default
     /// the node's own. If `late`, it names the present height as the wallet's first.

@@ -35,4 +35,4 @@ pub use timeline::{
     Timeline, World, millis,
 };
 pub use trading::{Books, Delivery, Holdings, Item, Move, Placed, Receipt};
-pub use wallet::{MinedItem, Movement, WalletBalance, WalletHistory};
+pub use wallet::{MinedItem, Movement, WalletBalance, WalletHistory, is_wallet_file};

@@ -4,6 +4,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Hash, Holdings};
 
+/// Whether a file of a data folder is part of the wallet's journal.
+pub fn is_wallet_file(name: &str) -> bool {
+    name.starts_with("wallet-")
+}
+
 /// What one transaction does to one wallet, by the reference, over every key that the wallet's words
 /// can derive. A wallet has the number of the trader who made it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -106,8 +106,8 @@ impl Story<'_, '_> {
             self.mine(1);
             let rounds = self.storm.pick(&[0, 1, 1, 3, 4]);
             for _ in 0..rounds {
-                let count = self.storm.pick(&[1, 5, 15, 15, 19]);
-                self.act(user, HostEvent::Pay { count });
+                let payments = self.storm.pick(&[1, 5, 15, 15, 19]);
+                self.act(user, HostEvent::Pay { payments });
                 if self.storm.rng.random_bool(0.2) {
                     let trader = self.storm.rng.random_range(0..2);
                     self.act(Host::Node(trader), HostEvent::Swap {});
@@ -123,7 +123,7 @@ impl Story<'_, '_> {
                 self.at += BEAT;
             }
         }
-        self.act(user, HostEvent::Pay { count: 1 });
+        self.act(user, HostEvent::Pay { payments: 1 });
         let blocks = self.storm.pick(&[1, 1, 7, 20]);
         self.mine(blocks);
     }

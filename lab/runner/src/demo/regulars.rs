@@ -39,7 +39,8 @@ pub async fn start(company: &Company) -> Result<JoinSet<()>> {
     let chain = company.chain.as_ref().context("there is no base chain")?;
     let (maker, taker) = (Desk::at(&company.stage, MAKER)?, Desk::at(&company.stage, TAKER)?);
     for desk in [&maker, &taker] {
-        let [tokens, coin] = desk.new_wallet().await?;
+        desk.new_wallet().await?;
+        let [tokens, coin] = desk.scripts().await?;
         let tokens = Payment { script: tokens, sats: 0, tokens: OUTPUT_TOKENS };
         let coin = Payment { script: coin, sats: OUTPUT_SATS, tokens: 0 };
         let payments = [vec![tokens; OUTPUTS], vec![coin; OUTPUTS]].concat();

@@ -3,3 +3,4 @@
 mod figures;
 mod promises;
 mod stage;
+mod wallets;

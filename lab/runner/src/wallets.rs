@@ -1,0 +1,61 @@
+//! The steps that fund, spend from and restore a wallet, and a watch on what it then says.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use kestrel_basechain::Client;
+use kestrel_scenario::{HostEvent, Seen, WalletHistory};
+use kestrel_wallet::api::{Balance, History};
+use serde_json::json;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use crate::desk::{Desk, POLL};
+use crate::historian::WHOLE_HISTORY;
+
+impl Desk {
+    /// Carries out one step, after the node's earlier ones. `words` are those of its wallet.
+    pub async fn handle_wallet(&self, event: &HostEvent, words: &str, chain: Client) -> Result<()> {
+        let _turn = self.turn.lock().await;
+        match *event {
+            HostEvent::Fund {} => {
+                let payments = self.payments(1, 1).await?;
+                spawn_blocking(move || chain.faucet(&payments)).await??;
+            }
+            HostEvent::Pay { payments } => {
+                let order = json!({ "to": self.stage.world.facts.watched[0], "amount": "1" });
+                for _ in 0..payments {
+                    self.call("/send", Some(order.clone())).await?.context("it is not ready")?;
+                }
+            }
+            HostEvent::Restore { late, .. } => {
+                let tip = spawn_blocking(move || chain.tip()).await??;
+                let from_height = late.then_some(tip.height);
+                let order = json!({ "words": words, "passphrase": "", "from_height": from_height });
+                self.call_until("/restore", Some(order), |_| true).await?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Records each new balance and history that the wallet gives, until it is cancelled. It asks
+    /// often, because a wrong answer may last only until a search ends.
+    pub async fn watch_wallet(self: Arc<Self>) {
+        let (node, mut last) = (self.node, [None, None]);
+        loop {
+            let balance = self.read::<Balance>("/v1/wallet/balance").await.ok();
+            let balance = balance.map(|it| Seen::WalletBalance { node, balance: (&it).into() });
+            let history = self.read::<History>(WHOLE_HISTORY).await.ok();
+            let history = history.as_ref().and_then(WalletHistory::of);
+            let history = history.map(|history| Seen::WalletHistory { node, history });
+            for (seen, last) in [balance, history].into_iter().zip(&mut last) {
+                if seen != *last {
+                    seen.iter().for_each(|seen| self.stage.observe(seen.clone()));
+                    *last = seen;
+                }
+            }
+            sleep(POLL).await;
+        }
+    }
+}
