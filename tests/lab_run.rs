@@ -141,7 +141,7 @@ fn a_run_that_needs_too_many_open_files_is_refused_before_it_starts() {
     let mut limited = Command::new("sh");
     limited.args(["-c", r#"ulimit -n 300 && exec "$@""#, "sh"]).current_dir(folder.path());
     let output = limited.arg(run.get_program()).args(run.get_args()).output().unwrap();
-    let refusal = "100 nodes need 600 open files, and the limit is 300";
+    let refusal = "100 nodes need 400 open files, and the limit is 300";
     assert!(!output.status.success() && said(&output).contains(refusal), "{}", said(&output));
 }
 

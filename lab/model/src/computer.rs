@@ -154,11 +154,11 @@ impl Computer {
                 host.storage.damage(how, files, context.world, &mut host.rng);
             }
             HostEvent::Lie(lying) => self.set_lying(Some(lying), context),
-            _ if let Some(errand) = Errand::of(&event, host.who) => {
-                if self.frozen.is_none() {
-                    host.trader.get_or_insert_default();
-                    self.on_work(Work::Errand(errand), context);
-                }
+            _ if let Some(errand) = Errand::of(&event, host.who)
+                && self.frozen.is_none() =>
+            {
+                host.trader.get_or_insert_default();
+                self.on_work(Work::Errand(errand), context);
             }
             _ if event.handles_wallet() && self.process.is_none() => {
                 host.storage.disk().into_iter().for_each(|disk| self.backup.strike(&event, disk));

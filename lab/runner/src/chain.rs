@@ -66,7 +66,7 @@ pub struct BaseChain {
     jobs: mpsc::UnboundedSender<Job>,
     witness: Witness,
     /// Each owns a process, which ends with it.
-    _tasks: JoinSet<()>,
+    tasks: JoinSet<()>,
 }
 
 /// Carries out chain events. All its calls block.
@@ -126,7 +126,7 @@ impl BaseChain {
         let (jobs, inbox) = mpsc::unbounded_channel();
         let worker = director.clone();
         std::thread::spawn(move || worker.run(inbox));
-        Ok(Self { director, jobs, witness, _tasks: tasks })
+        Ok(Self { director, jobs, witness, tasks })
     }
 
     /// Queues the chain event of a step.
@@ -170,6 +170,12 @@ impl BaseChain {
     /// Has the reference follow a trader's wallet from the next block on.
     pub async fn enrol(&self, trader: u32, descriptors: Vec<String>) -> Result<()> {
         self.witness.enrol(trader, descriptors).await
+    }
+
+    /// Returns when the full nodes have gone. One that is killed gives back its memory before its
+    /// port, which takes long enough to refuse that port to the next run.
+    pub async fn leave(mut self) {
+        self.tasks.shutdown().await;
     }
 
     pub async fn stop_miners(&self) -> Result<()> {

@@ -26,7 +26,7 @@ use crate::{product, tunnel};
 /// How long a host may take to get synced before time zero.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
 /// The files and sockets that the runner holds open for each node, and for all else.
-const FILES_PER_NODE: u64 = 4;
+const FILES_PER_NODE: u64 = 2;
 const OTHER_FILES: u64 = 200;
 /// Marks a folder as made by a run, and so as safe to clear.
 const MARKER: &str = ".kestrel-lab";
@@ -253,6 +253,9 @@ impl Company {
     pub async fn leave(self) {
         drop(self.traders);
         self.fleet.cue_all(|| Cue::Leave).await;
+        if let Some(chain) = self.chain {
+            chain.leave().await;
+        }
     }
 }
 

@@ -251,7 +251,7 @@ impl Actor {
         };
         match self.role.host {
             Host::Node(node) => {
-                let pid = self.process.as_ref().and_then(Process::id);
+                let pid = self.process.as_ref().map(Process::id);
                 counters.memory_bytes = pid.and_then(usage::private_memory_bytes).unwrap_or(0);
                 self.stage.recorder.observe(at, Seen::Counters { node, counters });
             }

@@ -101,11 +101,11 @@ impl Pair {
     }
 
     pub fn node_id(&self) -> Option<u32> {
-        self.node.as_ref()?.id()
+        self.node.as_ref().map(Process::id)
     }
 
     pub fn provider_id(&self) -> Option<u32> {
-        self.provider.id()
+        Some(self.provider.id())
     }
 }
 
