@@ -215,7 +215,7 @@ impl Computer {
         let process = self.process.insert(Box::new(Process::new(machine, liar, jobs, context.now)));
         process.keep_up(host, context);
         // A node opens its wallet as it starts, so that the wallet sees the blocks of the catch-up.
-        if host.trader.is_some() && world.audits_wallets {
+        if host.trader.is_some() {
             process.work(Work::Errand(Errand::Look), host, context);
         }
         process.settle(host, context);

@@ -101,17 +101,12 @@ impl Trader {
             set_up(errand, node, ledger.block().height, file, context);
         }
         let (mut parcels, mut sights) = (Vec::new(), Vec::new());
-        let mut look = |wallet: &mut Wallet| {
-            sights.extend(
-                world.audits_wallets.then(|| look(node, wallet, ledger)).into_iter().flatten(),
-            );
-        };
         let work = |wallet: &mut Wallet| {
             // A real search takes time, during which a client may ask.
-            look(wallet);
+            sights.extend(look(node, wallet, ledger));
             if !matches!(errand, Errand::Look) {
                 search(wallet, ledger, world);
-                look(wallet);
+                sights.extend(look(node, wallet, ledger));
             }
             match errand {
                 Errand::Prepare { buys, sells } => self.prepare(buys, sells, wallet, ledger, time),

@@ -23,8 +23,9 @@ pub const SECOND: Nanos = 1_000 * MS;
 pub const EPOCH: Duration = Duration::from_secs(1_790_000_000);
 
 const COIN_PREFIX: &str = "bcrt";
-/// Fewer than the product's, which take seconds to derive, and still more than any seed uses.
-const FAR_KEYS: u32 = 500;
+/// Fewer keys than the product's, which take seconds to derive. Busy wallets also come round this ring.
+const RING_KEYS: u32 = 50;
+const FAR_KEYS: u32 = 20;
 
 /// The port of every host that accepts connections.
 pub const PORT: u16 = 7_000;
@@ -52,8 +53,6 @@ pub struct World {
     pub watched: Watched,
     /// The network as wallets see it.
     pub coin: kestrel_wallet::Network,
-    /// Whether wallets' own balances and histories go into the record.
-    pub audits_wallets: bool,
     /// The providers', then the nodes'.
     pub places: Vec<Place>,
     /// The hosts that a partition has moved, and their sides. All others are on side 0.
@@ -83,7 +82,6 @@ impl World {
                 mark,
                 past.options.genesis.block.height,
             )?,
-            audits_wallets: timeline.handles_wallets(),
             seed: timeline.seed,
             rules: Arc::new(Rules {
                 network,
@@ -112,7 +110,7 @@ impl World {
             provider_places: settings.provider_places,
             traced: None,
         };
-        world.coin.far_keys = FAR_KEYS;
+        (world.coin.ring_keys, world.coin.far_keys) = (RING_KEYS, FAR_KEYS);
         world.traced = settings.trace.map(|host| world.id(host));
         Ok(world)
     }

@@ -1,13 +1,13 @@
 //! Puts a wallet's replies into the record's terms, for both players.
 
 use bitcoin::hashes::Hash as _;
-use kestrel_wallet::api::{Activity, Balance, History, Kind, State, Units};
+use kestrel_wallet::api::{Activity, Balance, History, Kind, State};
 
 use crate::{Hash, MinedItem, WalletBalance, WalletHistory};
 
 impl From<&Balance> for WalletBalance {
     fn from(Balance { block, tokens, coin, .. }: &Balance) -> Self {
-        let total = Option::<Units>::from(coin.total).filter(|_| coin.unheard_providers == 0);
+        let total = coin.total.filter(|_| coin.unheard_providers == 0);
         Self {
             tokens: (Hash(block.hash.to_byte_array()), tokens.total.0 as i64),
             coin: total.map(|total| (Hash(coin.block.hash.to_byte_array()), total.0 as i64)),
