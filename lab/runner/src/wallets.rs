@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use kestrel_basechain::Client;
 use kestrel_scenario::{HostEvent, Seen, WalletHistory};
 use kestrel_wallet::api::{Balance, History};
@@ -25,7 +25,7 @@ impl Desk {
             HostEvent::Pay { payments } => {
                 let order = json!({ "to": self.stage.world.facts.watched[0], "amount": "1" });
                 for _ in 0..payments {
-                    self.call("/send", Some(order.clone())).await?.context("it is not ready")?;
+                    self.call_until("/send", Some(order.clone()), |_| true).await?;
                 }
             }
             HostEvent::Restore { late, .. } => {

@@ -27,7 +27,7 @@ use crate::plot::Plot;
 
 /// The gaps between unprompted phrases, and the longest delays of any message, in milliseconds. They
 /// lie on both sides of the protocol's timeouts.
-const GAPS_MS: [u64; 7] = [150, 700, 1_300, 2_500, 4_000, 9_000, 30_000];
+const GAPS_MS: [u64; 8] = [100, 250, 600, 1_300, 2_500, 4_000, 9_000, 30_000];
 const DELAYS_MS: [u64; 8] = [0, 0, 0, 0, 0, 300, 2_000, 12_000];
 
 /// Limits its reactions, since two babblers could otherwise excite each other without end.

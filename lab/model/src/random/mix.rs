@@ -43,6 +43,7 @@ impl Mix {
         Self::CONTESTED,
         Self::SWARM,
         providers::BABBLE,
+        providers::LONE_BABBLER,
         providers::LAGGARDS,
         providers::FROZEN,
         providers::LONG_LEAD,

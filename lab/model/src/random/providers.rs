@@ -2,7 +2,7 @@
 
 use kestrel_scenario::{
     BlockSize, ChainEvent, Host, HostEvent, Lie, Lying, Millis, RpcCall, RpcFailure, RpcFault,
-    Timeline,
+    Start, Timeline, millis,
 };
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -68,6 +68,37 @@ fn babble(storm: &mut Storm) {
     storm.heal();
     // Promise 2 lets a dissenter hold nodes two blocks back, so the measured block is buried.
     storm.mine(storm.calm + 3, 2, BlockSize::Mean);
+}
+
+/// One provider babbles, and nothing else goes wrong. Nodes keep starting and waking, and must get
+/// ready nearly as soon as without it. It takes up a new plot for each return.
+pub const LONE_BABBLER: Mix = Mix {
+    name: "lone-babbler",
+    shape: |timeline, rng| {
+        resize_roster(timeline, &[3, 3, 4, 7], rng);
+        timeline.nodes.truncate(3);
+        timeline.nodes.iter_mut().for_each(|node| node.start = Start::Following);
+        (timeline.world.traders, timeline.run.give_up_s) = (0, UNDISTURBED_S);
+        Tuning::STEADY
+    },
+    plan: lone_babbler,
+};
+
+/// Twice the longest that a node waits for the providers' answers.
+const UNDISTURBED_S: f64 = 20.0;
+
+fn lone_babbler(storm: &mut Storm) {
+    const RETURNS: Millis = 5;
+    let (away, round) = (4_000, 6_000 + millis(UNDISTURBED_S));
+    storm.calm = RETURNS * round;
+    for at in (0..storm.calm).step_by(round as usize) {
+        let (plot, blocks) = (storm.rng.random(), storm.rng.random_range(1..4));
+        storm.tell_all(at, Host::Provider(0), Lie::Babble, plot);
+        storm.absence(at, away..away + 1_000);
+        storm.mine(at + 500, blocks, BlockSize::Mean);
+    }
+    storm.host(storm.calm, Host::Provider(0), HostEvent::Honest {});
+    storm.heal();
 }
 
 /// A minority of near providers is stale or frozen, the honest ones are far, and nodes return.
