@@ -104,9 +104,16 @@ impl Roster {
             && self[provider].clock(now).is_none()
             && Duration::from_millis(time_ms).abs_diff(self.median_clock(now)) < SILENCE;
         if seems_back {
-            self[provider].await_again();
+            self.await_again(now);
         }
         self[provider].accept(now, statement);
+    }
+
+    /// One provider is back from an absence. The others that are not heard may be back with it, and
+    /// the first to be heard must not outvote them, so they all have a vote until the next deadline.
+    fn await_again(&mut self, now: Duration) {
+        let is_owing = |watch: &Watch| watch.is_heard(now) && watch.unresolved_since.is_some();
+        self.watches.iter_mut().filter(|watch| !is_owing(watch)).for_each(Watch::await_again);
     }
 
     pub(super) fn on_wake(&mut self) {
@@ -224,13 +231,15 @@ impl Roster {
         if target != previous {
             self.growth.on_retarget(now, previous, target);
         }
+        if self.watches.iter().any(Watch::has_returned) {
+            self.await_again(now);
+        }
         let reached = |chain: &Chain| target.fork_point(chain).map(Chain::height);
         let signed = self.credible_tips(now).filter_map(reached).max();
         let reference = signed.min(reached(applied)).and_then(|height| target.ancestor(height));
         for provider in self.ids() {
             let unproven_at = self.unproven_at(&self[provider]);
             let watch = &mut self.watches[usize::from(provider)];
-            watch.notice_return();
             let is_proven = watch.unresolved_since.is_none();
             watch.standing = if watch.blamed.is_some() {
                 Standing::Blamed

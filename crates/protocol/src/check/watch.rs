@@ -111,12 +111,12 @@ impl Watch {
         self.absent_since = Some(since);
     }
 
-    /// Ends its absence if it has been heard again.
-    pub(super) fn notice_return(&mut self) {
-        self.absent_since.take_if(|at| self.heard >= Some(*at) && self.unresolved_since.is_none());
+    /// Whether it missed a deadline and has been heard since.
+    pub(super) fn has_returned(&self) -> bool {
+        self.absent_since.is_some_and(|at| self.heard >= Some(at))
+            && self.unresolved_since.is_none()
     }
 
-    /// It seems to be back, though only a nonce can prove that, so the next round awaits it.
     pub(super) fn await_again(&mut self) {
         self.absent_since = None;
     }

@@ -12,8 +12,12 @@ use crate::{Lie, Millis, Reply, State};
 /// A provider that is told to lie may have signed one more honest statement within this time.
 pub(super) const ONSET_MS: Millis = 1_000;
 
-/// How long a node waits for a provider that it has asked.
-const ANSWER_MS: u32 = 1_500;
+/// How long a node waits for a provider that it has asked. It then stops waiting for that provider.
+pub(super) const ANSWER_MS: u32 = 7_000;
+/// A node tries such a provider again at least every 30 s, and the rest allows for the visit.
+pub(super) const REDIAL_MS: Millis = 35_000;
+/// A node that gets its voice back may still decide without the others for this long.
+const UNGAGGED_MS: Millis = 1_500;
 
 /// Whether the node holds back its own messages for so long that it can reach no provider anew.
 pub(super) fn is_gagged(node: &Condition) -> bool {
@@ -23,7 +27,7 @@ pub(super) fn is_gagged(node: &Condition) -> bool {
 
 /// Whether all that the node hears may be a backer, over a connection from before it was gagged.
 pub(super) fn may_hear_only_backers(node: &Node, outlook: &Outlook, now: Millis) -> bool {
-    outlook.has_backer && was_gagged_within(node, ANSWER_MS.into(), now)
+    outlook.has_backer && was_gagged_within(node, UNGAGGED_MS, now)
 }
 
 fn was_gagged_within(node: &Node, span: Millis, now: Millis) -> bool {
@@ -55,7 +59,10 @@ pub(super) fn check_shown(
         let backed = outlook.invalid_backed_until.max(node.left_backers) >= Some(invalid.published);
         let was_gagged =
             node.shown_gagged == Some(shown) && was_gagged_within(node, SILENCE_MS, now);
-        if !invalid.overpowering && !backed && !was_gagged {
+        let lacked_majority =
+            outlook.honest_minority_until.max(node.left_honest_minority) >= Some(invalid.published);
+        let is_overruled = invalid.overpowering && lacked_majority || invalid.unrivalled;
+        if !is_overruled && !backed && !was_gagged {
             return Err(format!("confirms block {height} on the invalid block {}", invalid.hash));
         }
     }

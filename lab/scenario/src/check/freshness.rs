@@ -14,6 +14,10 @@ pub(super) const NEWS_MS: Millis = 20_000;
 pub(super) const SILENCE_MS: Millis = 55_000;
 /// A node is unsynced when no block has come for this many intervals.
 const QUIET_INTERVALS: u64 = 13;
+/// What a node allows for the clock of a block's miner.
+const MINER_CLOCK_MS: Millis = 60_000;
+/// A node notices that it was frozen, if that lasted this long.
+pub(super) const NOTICED_FREEZE_MS: Millis = 5_000;
 
 /// How long a chain may be quiet before nodes must take their providers for frozen.
 pub(super) fn quiet_limit(timeline: &Timeline) -> Millis {
@@ -44,6 +48,10 @@ pub(super) fn check_shown(
     if unchanged > quiet_limit(timeline) + SILENCE_MS {
         return Err(format!("is still synced at block {height} after {} s", unchanged / 1000));
     }
+    let age = at.saturating_sub(tree[shown].published);
+    if age > quiet_limit(timeline) + MINER_CLOCK_MS + SILENCE_MS && !node.had_slow_clock {
+        return Err(format!("is synced at block {height}, which is {} s old", age / 1000));
+    }
 
     // A provider that has just come back, or a node that has just moved or got its voice back, has
     // to find its peers.
@@ -53,7 +61,7 @@ pub(super) fn check_shown(
             .is_some_and(|s| s == 0 || s + SILENCE_MS <= at)
     };
     let since = if settled(outlook.honest_since) {
-        at.saturating_sub(NEWS_MS).max(node.started)
+        at.saturating_sub(NEWS_MS).max(node.returned)
     } else if settled(outlook.informed_since) {
         at.saturating_sub(SILENCE_MS)
     } else {

@@ -125,6 +125,7 @@ impl<'a> Judge<'a> {
             HostEvent::Damage { .. } | HostEvent::PutBack { only_wallet: false } => {
                 node.snapshots.forget()
             }
+            HostEvent::Clock { offset_s } => node.had_slow_clock |= *offset_s < 0,
             HostEvent::Expect { state } if node.is_measured() => {
                 node.expected = Some(*state);
                 if self.replies_hold() {
@@ -139,15 +140,22 @@ impl<'a> Judge<'a> {
         node.changed = now;
         node.steady = false;
         if node.condition.side != before.side {
-            node.moved = now;
+            let stayed = now - std::mem::replace(&mut node.moved, now);
             if node.may_pass_on_statements() {
                 self.roster.carry(before.side, node.condition.side, now);
             }
-            let backed = self.roster.outlook(before.side).invalid_backed_until;
-            node.left_backers = node.left_backers.max(backed.map(|until| until.min(now)));
+            let left = self.roster.outlook(before.side);
+            // After a long stay the node no longer awaits the providers that it could not reach.
+            let unawaited =
+                if stayed >= conflict::ANSWER_MS.into() { conflict::REDIAL_MS } else { 0 };
+            let backed = left.invalid_backed_until.map(|until| until.min(now + unawaited));
+            node.left_backers = node.left_backers.max(backed);
+            node.left_honest_minority = node
+                .left_honest_minority
+                .max(left.honest_minority_until.map(|until| until.min(now)));
         }
         if node.condition.power == Power::Off {
-            node.left_backers = None;
+            (node.left_backers, node.left_honest_minority) = (None, None);
         }
         if before.lies().iter().any(|lie| matches!(lie, Lie::Silent | Lie::Slow { .. })) {
             node.unmuted = now;
@@ -157,6 +165,11 @@ impl<'a> Judge<'a> {
             false => node.gagged_until.map(|until| until.min(now)),
         };
         if node.condition.power != before.power {
+            let is_noticed =
+                node.unready_since.is_some_and(|at| now >= at + freshness::NOTICED_FREEZE_MS);
+            if before.power == Power::Off || before.power == Power::Frozen && is_noticed {
+                node.returned = now;
+            }
             (node.state, node.expected, node.signed_unready) = (None, None, None);
             (node.unready_since, node.shown_since, node.caught_up) = (Some(now), now, false);
             if before.power == Power::Off {

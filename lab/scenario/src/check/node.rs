@@ -33,6 +33,12 @@ pub(super) struct Node {
     /// The last moment at which invalid blocks had their backing on a side that it has left
     /// since it started.
     pub left_backers: Option<Millis>,
+    /// The same for a side on which at most half of the roster was honest and in reach.
+    pub left_honest_minority: Option<Millis>,
+    /// When it last started, or woke from a freeze long enough for it to notice.
+    pub returned: Millis,
+    /// Its wall clock has been set back, which makes every block look younger to it.
+    pub had_slow_clock: bool,
 
     /// Its last answer since it started or woke.
     pub state: Option<State>,
@@ -77,6 +83,9 @@ impl Node {
             gagged_until: None,
             shown_gagged: None,
             left_backers: None,
+            left_honest_minority: None,
+            returned: 0,
+            had_slow_clock: false,
             state: None,
             shown: None,
             shown_since: 0,

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use super::condition::{Condition, Power};
-use super::conflict::ONSET_MS;
+use super::conflict::{ANSWER_MS, ONSET_MS, REDIAL_MS};
 use super::freshness::{NEWS_MS, SILENCE_MS};
 use crate::{HostEvent, Lie, Millis};
 
 /// How long nodes hold a first proven lie against a provider. Each further one doubles the term.
 const FIRST_BLAME_MS: Millis = 60_000;
-const LONGEST_BLAME_MS: Millis = 3_600_000;
+const LONGEST_BLAME_MS: Millis = 600_000;
 /// The least time between two blames of one provider by one node.
 const PAROLE_MS: Millis = 15_000;
 
@@ -26,6 +26,8 @@ pub(super) struct Outlook {
     pub unsettled_since: Option<Millis>,
     /// The last moment at which as many of them backed invalid blocks as were honest and unblamed.
     pub invalid_backed_until: Option<Millis>,
+    /// The last moment at which the honest and unblamed ones were at most half of the roster.
+    pub honest_minority_until: Option<Millis>,
     /// One of them backs invalid blocks, or its last word for them still stands.
     pub has_backer: bool,
 }
@@ -37,6 +39,10 @@ pub(super) struct Roster {
     blames: BTreeMap<usize, u64>,
     /// For each that nodes may still blame, or not yet have heard since its return, when that ends.
     voiceless_until: BTreeMap<usize, Millis>,
+    /// When each last left a side.
+    left_at: BTreeMap<(usize, u8), Millis>,
+    /// For each that was away for long enough to miss a deadline, when nodes must have found it again.
+    unawaited_until: BTreeMap<usize, Millis>,
     /// For each that has stopped backing invalid blocks to a side, how long its last word stands there.
     backing_until: BTreeMap<(usize, u8), Millis>,
     sides: BTreeMap<u8, Outlook>,
@@ -46,7 +52,18 @@ impl Roster {
     pub fn new(count: usize) -> Self {
         let providers = vec![(Condition::new(Power::On), 0); count];
         let (blames, voiceless_until, backing_until, sides) = Default::default();
-        let mut roster = Roster { providers, blames, voiceless_until, backing_until, sides };
+        let (left_at, unawaited_until) = Default::default();
+        let mut roster = Roster {
+            providers,
+            blames,
+            voiceless_until,
+            left_at,
+            unawaited_until,
+            backing_until,
+            sides,
+        };
+        // The providers have all been honest and in reach since before time zero.
+        roster.sides.insert(0, Outlook::default());
         roster.review(0, 0);
         roster
     }
@@ -69,6 +86,13 @@ impl Roster {
                 *until = (at + NEWS_MS).max(*until);
             }
             let (index, side) = (provider as usize, condition.side);
+            if side != before.side {
+                self.left_at.insert((index, before.side), at);
+                let left_at = self.left_at.get(&(index, side)).copied().unwrap_or(0);
+                if at >= left_at + Millis::from(ANSWER_MS) {
+                    self.unawaited_until.insert(index, at + REDIAL_MS);
+                }
+            }
             if backs_invalid_blocks(&before) {
                 let retracts = condition.is_sound() && side == before.side;
                 let stands = if retracts { NEWS_MS } else { SILENCE_MS };
@@ -111,6 +135,8 @@ impl Roster {
     /// Gives back the voices, and ends the backing, whose time is up.
     pub fn advance(&mut self, now: Millis) {
         let restored = self.voiceless_until.extract_if(.., |_, until| *until <= now);
+        let restored =
+            restored.chain(self.unawaited_until.extract_if(.., |_, until| *until <= now));
         let expired = self.backing_until.extract_if(.., |_, until| *until <= now);
         let mut lapsed: Vec<_> = (restored.map(|(index, at)| (at, self.providers[index].0.side)))
             .chain(expired.map(|((_, side), at)| (at, side)))
@@ -133,7 +159,11 @@ impl Roster {
     }
 
     pub fn outlook(&self, side: u8) -> Outlook {
-        let never_visited = Outlook { deserted_since: Some(0), ..Outlook::default() };
+        let never_visited = Outlook {
+            deserted_since: Some(0),
+            honest_minority_until: Some(Millis::MAX),
+            ..Outlook::default()
+        };
         self.sides.get(&side).copied().unwrap_or(never_visited)
     }
 
@@ -156,11 +186,14 @@ impl Roster {
             heard().filter(|(provider, _)| test(provider)).map(|&(_, changed)| changed).min()
         };
         let still = |since: Option<Millis>, holds: bool| holds.then(|| since.unwrap_or(at));
+        let lasts = |until: Option<Millis>, holds: bool| {
+            if holds { Some(Millis::MAX) } else { until.map(|until| until.min(at)) }
+        };
 
         let before = self.outlook(side);
         let deserted = heard().next().is_none();
         let unsettled = !deserted && heard().all(|(p, _)| p.tells_everyone(Lie::WrongLedgerHash));
-        let (mut backers, mut voices) = (0, 0);
+        let (mut backers, mut voices, mut awaited) = (0, 0, 0);
         for (index, (provider, _)) in self.providers.iter().enumerate() {
             let here = provider.side == side;
             if (here && backs_invalid_blocks(provider))
@@ -169,19 +202,20 @@ impl Roster {
                 backers += 1;
             } else if here && provider.is_sound() && !self.voiceless_until.contains_key(&index) {
                 voices += 1;
+                awaited += usize::from(!self.unawaited_until.contains_key(&index));
             }
         }
-        let backed = backers > 0 && backers >= voices;
+        let backed = backers > 0 && backers >= awaited;
         let outlook = Outlook {
             honest_since: earliest(Condition::is_sound),
             informed_since: earliest(tells_the_tip),
             deserted_since: still(before.deserted_since, deserted),
             unsettled_since: still(before.unsettled_since, unsettled),
-            invalid_backed_until: if backed {
-                Some(Millis::MAX)
-            } else {
-                before.invalid_backed_until.map(|until| until.min(at))
-            },
+            invalid_backed_until: lasts(before.invalid_backed_until, backed),
+            honest_minority_until: lasts(
+                before.honest_minority_until,
+                2 * voices <= self.providers.len(),
+            ),
             has_backer: backers > 0,
         };
         self.sides.insert(side, outlook);

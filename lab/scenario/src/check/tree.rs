@@ -1,13 +1,17 @@
 //! Every block that was published, and which was the best at each moment.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 
 use crate::{Block, Hash, Millis};
 
 /// A node may trail the best chain by this many blocks, counted from the fork point.
 const MAX_LAG_BLOCKS: u32 = 2;
-/// An invalid branch overrules every dissent once this many of its blocks outweigh the best chain.
+/// An invalid branch overrules a minority once this many of its blocks outweigh the best chain.
 const OVERPOWERING_LEAD_BLOCKS: u32 = 6;
+/// It overrules a majority once, over this many blocks of conflict, it has gained more than this
+/// many times the work that the best chain has.
+const DEAD_CHAIN_BLOCKS: usize = 100;
+const DEAD_CHAIN_RATIO: u128 = 20;
 
 /// A block's place in the [`Tree`].
 pub(super) type BlockRef = usize;
@@ -22,6 +26,8 @@ pub(super) struct Known {
     pub tainted_by: Option<BlockRef>,
     /// Whether this block is invalid and its branch has led by [`OVERPOWERING_LEAD_BLOCKS`].
     pub overpowering: bool,
+    /// Whether this block is invalid and the best chain has been dead beside its branch.
+    pub unrivalled: bool,
 }
 
 #[derive(Default)]
@@ -31,6 +37,8 @@ pub(super) struct Tree {
     /// Each valid block that had the most work when it was published, ties included.
     tips: Vec<BlockRef>,
     most_invalid_work: u128,
+    /// The newest invalid blocks that put nodes in conflict: each one's work, and the best chain's then.
+    conflict: VecDeque<(u128, u128)>,
     swaps: HashMap<Hash, Vec<BlockRef>>,
 }
 
@@ -62,19 +70,41 @@ impl Tree {
             parent,
             tainted_by,
             overpowering: false,
+            unrivalled: false,
         });
         block.swaps.iter().for_each(|&txid| self.swaps.entry(txid).or_default().push(this));
 
         if let Some(invalid) = tainted_by {
             self.most_invalid_work = self.most_invalid_work.max(total_work);
-            // Heights tell nothing where two branches differ in difficulty.
-            let height = (block.height + 1).saturating_sub(OVERPOWERING_LEAD_BLOCKS);
-            let is_ahead = self[self.ancestor(this, height)].total_work > self.best_work();
-            self.blocks[invalid].overpowering |= is_ahead;
+            self.blocks[invalid].overpowering |= self.leads_by(this, OVERPOWERING_LEAD_BLOCKS);
+            if self.leads_by(this, MAX_LAG_BLOCKS + 1) {
+                self.blocks[invalid].unrivalled |= self.count_conflict(block.work.max(1).into());
+            }
         } else if total_work >= self.best_work() {
             self.tips.push(this);
+            if total_work > self.most_invalid_work {
+                self.conflict.clear();
+            }
         }
         Ok(())
+    }
+
+    /// Whether this many of a branch's newest blocks outweigh the best chain. Heights tell nothing
+    /// where two branches differ in difficulty.
+    fn leads_by(&self, tip: BlockRef, blocks: u32) -> bool {
+        let height = (self[tip].height + 1).saturating_sub(blocks);
+        self[self.ancestor(tip, height)].total_work > self.best_work()
+    }
+
+    /// Counts one more block of conflict, and returns whether the best chain is now dead.
+    fn count_conflict(&mut self, work: u128) -> bool {
+        if self.conflict.len() == DEAD_CHAIN_BLOCKS {
+            self.conflict.pop_front();
+        }
+        self.conflict.push_back((work, self.best_work()));
+        let invalid_gain: u128 = self.conflict.iter().map(|&(work, _)| work).sum();
+        let best_gain = self.best_work() - self.conflict[0].1;
+        self.conflict.len() == DEAD_CHAIN_BLOCKS && best_gain * DEAD_CHAIN_RATIO < invalid_gain
     }
 
     pub fn find(&self, hash: Hash) -> Option<BlockRef> {

@@ -96,6 +96,23 @@ fn a_restarted_node_gets_no_grace() {
 }
 
 #[test]
+fn a_node_that_has_slept_gets_no_grace() {
+    let missed = Stage::new().at(1.0).node(HostEvent::Sleep {}).mine(TIP, ('a', 103));
+    let woke = missed.at(6.0).node(HostEvent::Wake {});
+    woke.clone().shows(('a', 103)).passes();
+    woke.shows(TIP).breaks(Freshness, "over 2");
+}
+
+#[test]
+fn a_restart_or_a_drip_of_old_blocks_makes_no_tip_younger() {
+    let frozen = || Stage::new().at(1.0).liars(3, Lie::Frozen).mine(TIP, ('a', 110));
+    let restarted = |at| frozen().at(500.0).node(Kill {}).node(Start {}).at(at).shows(TIP);
+    restarted(930.0).passes();
+    restarted(940.0).breaks(Freshness, "s old");
+    frozen().at(500.0).shows(('a', 101)).at(940.0).shows(('a', 102)).breaks(Freshness, "s old");
+}
+
+#[test]
 fn a_modelled_reply_is_judged_for_as_long_as_it_stands() {
     let stuck = |mode| Stage::of(1, mode).at(1.0).mine(TIP, ('a', 103)).at(40.0).shows(('a', 103));
     stuck(Mode::Real).passes();
@@ -175,16 +192,63 @@ fn an_invalid_block_is_shown_only_where_the_manual_admits_it() {
         stage.mine_with(TIP, tip, |block| block.valid = false).shows(tip)
     };
     shown(1, ('x', 105)).breaks(Conflict, "invalid block");
-    shown(1, ('x', 106)).passes();
+    shown(1, ('x', 201)).breaks(Conflict, "invalid block");
+    shown(1, ('x', 202)).passes();
     shown(2, ('x', 101)).passes();
     assert_eq!(shown(2, ('x', 101)).report().invalid_blocks_shown, 1);
+}
+
+#[test]
+fn a_lead_of_six_excuses_a_node_only_while_at_most_half_of_the_roster_is_honest() {
+    let shown = |stage: Stage, tip| {
+        stage.at(60.0).mine_with(TIP, tip, |block| block.valid = false).shows(tip)
+    };
+    let two_down = || Stage::new().providers(2, Kill {});
+    shown(two_down(), ('x', 105)).breaks(Conflict, "invalid block");
+    shown(two_down(), ('x', 106)).passes();
+    shown(two_down().at(1.0).providers(1, Start {}), ('x', 106)).breaks(Conflict, "invalid block");
+}
+
+#[test]
+fn an_invalid_branch_never_beats_a_majority_whose_chain_gains_a_twentieth_of_the_work() {
+    let shown = |valid_blocks: u32| {
+        let stage = Stage::new().liars(1, Lie::InvalidBlocks).at(5.0);
+        let stage = stage.mine_with(TIP, ('x', 150), |block| block.valid = false);
+        stage.mine(TIP, ('a', 100 + valid_blocks)).mine(('x', 150), ('x', 202)).shows(('x', 202))
+    };
+    shown(4).passes();
+    shown(5).breaks(Conflict, "invalid block");
+}
+
+#[test]
+fn providers_that_missed_a_deadline_count_against_an_invalid_block_once_a_node_must_have_redialled()
+{
+    let backer = |event| Action::Host(Host::Provider(2), event);
+    let backing = Lying { lies: vec![Lie::InvalidBlocks], toward: 1.0, together: true, plot: 0 };
+    let start = || Stage::new().step(backer(HostEvent::Lie(backing.clone())), None).at(1.0);
+    let (away, back) = (Partition { side: 1 }, HostEvent::Heal {});
+    let providers_return =
+        |at| start().providers(2, away.clone()).at(at).providers(2, back.clone());
+    let node_returns = |at| {
+        let apart = start().step(backer(away.clone()), None).node(away.clone());
+        apart.at(at).node(back.clone())
+    };
+    for returns in [&providers_return as &dyn Fn(f64) -> Stage, &node_returns] {
+        let shown = |back_at, mined_at| {
+            let stage = returns(back_at).at(mined_at);
+            stage.mine_with(TIP, ('x', 101), |block| block.valid = false).shows(('x', 101))
+        };
+        shown(7.9, 8.0).breaks(Conflict, "invalid block");
+        shown(8.0, 42.9).passes();
+        shown(8.0, 43.1).breaks(Conflict, "invalid block");
+    }
 }
 
 #[test]
 fn an_invalid_branchs_lead_is_counted_in_work_and_not_in_height() {
     let heavy = || Stage::new().mine_with(TIP, ('a', 101), |block| block.work = 3);
     let shown = |stage: Stage, parent, tip| {
-        let stage = stage.liars(1, Lie::InvalidBlocks).at(5.0);
+        let stage = stage.providers(2, Kill {}).at(5.0);
         stage.mine_with(parent, tip, |block| block.valid = false).shows(tip)
     };
     // Seven blocks higher than the best chain, but only five of them outweigh it.
@@ -207,6 +271,8 @@ fn a_repaired_provider_counts_against_an_invalid_block_once_its_blame_must_have_
     shown(5.0, 130.0).breaks(Conflict, "invalid block");
     shown(20.0, 250.0).passes();
     shown(20.0, 270.0).breaks(Conflict, "invalid block");
+    shown(200.0, 790.0).passes();
+    shown(200.0, 810.0).breaks(Conflict, "invalid block");
 }
 
 #[test]
@@ -267,8 +333,8 @@ fn only_a_node_that_can_ask_nobody_may_take_a_minoritys_word() {
     let gag = || tells(Lie::Silent, 1.0);
 
     mined(1).node(gag()).shows(BAD).passes();
-    mined(1).node(tells(Lie::Slow { delay_ms: 1_500 }, 1.0)).shows(BAD).passes();
-    fails(mined(1).node(tells(Lie::Slow { delay_ms: 1_499 }, 1.0)).shows(BAD));
+    mined(1).node(tells(Lie::Slow { delay_ms: 7_000 }, 1.0)).shows(BAD).passes();
+    fails(mined(1).node(tells(Lie::Slow { delay_ms: 6_999 }, 1.0)).shows(BAD));
     fails(mined(1).node(tells(Lie::Withhold, 1.0)).shows(BAD));
     fails(mined(1).node(tells(Lie::Silent, 0.5)).shows(BAD));
     fails(mined(0).node(gag()).shows(BAD));
