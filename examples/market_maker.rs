@@ -78,7 +78,14 @@ impl Bot {
             let path = format!("/v1/market/quotes/{}/withdraw", quote.id);
             self.call::<Activity>(&path, Some((format!("bot-withdraw-{}", quote.id), json!({}))))?;
         }
-        let quote = Quote { side, tokens, price, least: None, seconds: Some(QUOTE_SECONDS) };
+        let quote = Quote {
+            side,
+            tokens,
+            price,
+            least: None,
+            seconds: Some(QUOTE_SECONDS),
+            dry_run: false,
+        };
         // Should the reply be lost, the same key makes the same quote and no second one.
         let key = format!("bot-{side:?}-{event}");
         let item: Activity = self.call("/v1/market/quotes", Some((key, json!(quote))))?;

@@ -33,20 +33,41 @@ pub fn run(Args { addresses }: Args, context: &Context) -> anyhow::Result<()> {
 
 fn describe(Balance { block, tokens, coin, outside_ring }: &Balance) -> String {
     let some = |units: Units| Some(units).filter(|units| units.0 != 0);
-    let part = |units, note: &str| some(units).map(|units| units.named(Asset::TOKEN) + note);
+    let part = |units, asset, note: &str| some(units).map(|units| units.named(asset) + note);
+    let (token, waits) = (Asset::TOKEN, ", free once a swap, cancellation or higher fee is mined");
+    let swaps = |can: Units, spendable, asset| match can == spendable {
+        true => String::new(),
+        false => format!("; a swap can use {}", can.named(asset)),
+    };
     let token_parts = text::table([
-        ("spendable", Some(tokens.spendable.named(Asset::TOKEN))),
-        ("pending", some(tokens.pending).map(|units| text::change(Some(units), Asset::TOKEN))),
-        ("offered", part(tokens.offered, "")),
+        ("pending", some(tokens.pending).map(|units| text::change(Some(units), token))),
+        (
+            "spendable",
+            Some(tokens.spendable.named(token) + &swaps(tokens.swappable, tokens.spendable, token)),
+        ),
+        ("waiting", part(tokens.waiting, token, waits)),
+        ("offered", part(tokens.offered, token, "")),
         (
             "detached",
-            part(tokens.detached, ", spent as plain coin; `kestrel reattach` recovers them"),
+            part(tokens.detached, token, ", spent as plain coin; `kestrel reattach` recovers them"),
         ),
-        ("maturing", part(tokens.maturing, ", spendable 100 blocks after their recovery")),
+        ("maturing", part(tokens.maturing, token, ", spendable 100 blocks after their recovery")),
     ]);
     let coin_parts = text::table([
-        ("spendable", Some(coin.spendable.named(Asset::COIN))),
         ("pending", some(coin.pending).map(|units| text::change(Some(units), Asset::COIN))),
+        (
+            "spendable",
+            Some(
+                coin.spendable.named(Asset::COIN)
+                    + &swaps(coin.swappable, coin.spendable, Asset::COIN),
+            ),
+        ),
+        ("waiting", part(coin.waiting, Asset::COIN, waits)),
+        ("with KST", part(coin.with_tokens, Asset::COIN, "")),
+        (
+            "maturing",
+            part(coin.maturing, Asset::COIN, ", which full nodes don't let you spend yet"),
+        ),
     ]);
     let coin_total = match coin.total {
         Some(total) => format!("{} at {}", total.named(Asset::COIN), text::block(coin.block)),

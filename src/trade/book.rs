@@ -1,6 +1,7 @@
 //! `kestrel offer list`: the book.
 
 use kestrel_market::api::{Book, Row, RowKind};
+use kestrel_market::coins_each;
 use kestrel_wallet::Asset;
 
 use super::text;
@@ -54,7 +55,7 @@ fn side(title: &str, rows: &[Row], count: usize, ids: bool) -> String {
         let id = if ids { format!("  {}", row.id) } else { String::new() };
         let how = format!("{how}{}{id}", if row.own { " (yours)" } else { "" });
         line(
-            &each(row.unit_price),
+            &coins_each(row.unit_price),
             &row.tokens.decimal(Asset::TOKEN),
             &row.price.decimal(Asset::COIN),
             &how,
@@ -67,10 +68,4 @@ fn side(title: &str, rows: &[Row], count: usize, ids: bool) -> String {
         line("coin each", "KST", "coin in all", "how"),
         rows.concat()
     )
-}
-
-/// Whole coins for one token, to five significant digits.
-fn each(base_units: f64) -> String {
-    let coins = base_units / 1e8;
-    format!("{coins:.*}", (4.0 - coins.log10().floor()).clamp(0.0, 30.0) as usize)
 }

@@ -1,7 +1,7 @@
 //! `kestrel history`, and `bump` and `cancel`, which amend its items.
 
 use kestrel_wallet::Asset;
-use kestrel_wallet::api::{History, Options};
+use kestrel_wallet::api::History;
 
 use super::order::Consent;
 use super::text;
@@ -81,6 +81,6 @@ impl Amend {
     /// `verb` is `bump` or `cancel`.
     pub fn run(self, verb: &str, context: &Context) -> anyhow::Result<()> {
         let path = format!("/v1/wallet/history/{}/{verb}", self.id);
-        self.consent.place(context, &path, |fee_rate, dry_run| Options { fee_rate, dry_run })
+        self.consent.place(context, &path, |options| options)
     }
 }

@@ -3,9 +3,9 @@
 use anyhow::{Context as _, bail, ensure};
 use kestrel_market::api::{Fill, Order, Quote, RowKind, Side, Traded};
 use kestrel_wallet::Asset;
-use kestrel_wallet::api::{Activity, Info, Units};
+use kestrel_wallet::api::{Activity, Advice, Info, Preview, Units};
 
-use super::order::{Consent, unlocked};
+use super::order::{Consent, unit_price, unlocked, warnings};
 use super::text;
 use crate::cli::Context;
 
@@ -22,6 +22,15 @@ pub struct Live {
     /// How long the quote lasts [default: 10]
     #[arg(long, requires = "live", value_parser = clap::value_parser!(u32).range(1..=1440))]
     minutes: Option<u32>,
+}
+
+/// What a dry run of a live quote prints as JSON.
+#[derive(serde::Serialize)]
+struct QuotePreview<'a> {
+    #[serde(flatten)]
+    quote: &'a Quote,
+    #[serde(flatten)]
+    advice: &'a Advice,
 }
 
 /// A trade, with its amounts read.
@@ -54,15 +63,17 @@ impl Deal {
             limit: self.price,
             row,
             fee_rate: consent.fee_rate,
+            max_fee: None,
             dry_run: true,
         };
-        if consent.dry_run || consent.key.is_none() {
-            let preview: Traded = client.post(&path, &order)?;
-            if consent.dry_run {
-                return context.show(&preview, |preview| self.describe(preview, "Preview"));
-            }
-            consent.confirm(&self.describe(&preview, "Preview"))?;
-            order.limit = Some(preview.limit);
+        let preview = client.post::<Traded>(&path, &order);
+        let describe = |preview: &Traded| self.describe(preview, "Preview");
+        if consent.dry_run {
+            return context.show(&preview?, describe);
+        }
+        if let Some(preview) = consent.review(preview, describe, |preview| &preview.advice)? {
+            (order.limit, order.max_fee) = (Some(preview.limit), Some(preview.max_fee));
+            order.fee_rate = Some(preview.fee_rate);
         }
         order.dry_run = false;
         let traded: Traded =
@@ -85,25 +96,33 @@ impl Deal {
             price,
             least,
             seconds: Some(minutes * 60),
+            dry_run: false,
         };
-        let preview = format!(
-            "A live quote to {} up to {} for {}, or any part at that rate, for {minutes} minutes.\n\
-             This node then signs swaps at that rate without asking. Takers pay the fees.\n",
-            self.verb(),
-            self.tokens.named(Asset::TOKEN),
-            price.named(Asset::COIN),
-        );
+        let describe = |preview: &Preview| {
+            format!(
+                "A live quote to {} up to {} for {}, or any part at {}, for {minutes} minutes. \
+                 Takers pay the fees.\n{}",
+                self.verb(),
+                self.tokens.named(Asset::TOKEN),
+                price.named(Asset::COIN),
+                unit_price(&preview.advice).unwrap_or_default(),
+                warnings(&preview.advice),
+            )
+        };
+        let (client, path) = (context.client()?, "/v1/market/quotes");
+        let preview = client.post::<Preview>(path, &Quote { dry_run: true, ..quote.clone() });
         if consent.dry_run {
-            return context.show(&quote, |_| preview);
+            let preview = preview?;
+            let shown = QuotePreview { quote: &quote, advice: &preview.advice };
+            return context.show(&shown, |_| describe(&preview));
         }
-        let client = context.client()?;
         if client.get::<Info>("/v1/wallet", &[])?.locked {
             bail!(
                 "a live quote needs the wallet to stay unlocked; run `kestrel wallet unlock` first"
             );
         }
-        consent.confirm(&preview)?;
-        let item: Activity = client.order("/v1/market/quotes", consent.key.as_deref(), &quote)?;
+        consent.review(preview, describe, |preview| &preview.advice)?;
+        let item: Activity = client.order(path, consent.key.as_deref(), &quote)?;
         context.show(&item, text::item)
     }
 
@@ -124,11 +143,15 @@ impl Deal {
         };
         let short = (traded.tokens < self.tokens)
             .then(|| format!(", of the {} asked for", tokens(self.tokens)));
-        let about = if traded.fills.iter().all(|fill| fill.item.is_none()) { "about " } else { "" };
+        let fees = match traded.max_fee > traded.fee {
+            true => format!("about {}, and at most {}", coin(traded.fee), coin(traded.max_fee)),
+            false => coin(traded.fee),
+        };
         let totals = [
             (self.verb(), Some(tokens(traded.tokens) + &short.unwrap_or_default())),
             ("for", Some(coin(traded.price))),
-            ("fees", Some(format!("{about}{}", coin(traded.fee)))),
+            ("price", unit_price(&traded.advice)),
+            ("fees", Some(fees)),
             (
                 "limit",
                 Some(format!("{} for {}, pro rata", coin(traded.limit), tokens(self.tokens))),
@@ -137,8 +160,6 @@ impl Deal {
         let skipped = traded.skipped.iter().map(|cause| ("skipped", Some(cause.clone())));
         let lines =
             text::table(totals.into_iter().chain(traded.fills.iter().map(fill)).chain(skipped));
-        let warning =
-            traded.warning.as_ref().map_or(String::new(), |warning| format!("{warning}\n"));
-        format!("{title}, at {}\n{lines}{warning}", text::block(traded.block))
+        format!("{title}, at {}\n{lines}{}", text::block(traded.block), warnings(&traded.advice))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use kestrel_wallet::api::Take;
+use kestrel_wallet::api::{Options, Take};
 
 use super::history::Amend;
 use super::order::Consent;
@@ -33,10 +33,8 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             let offer = offer.join(" ");
             let is_file = offer == "-" || Path::new(&offer).exists();
             let offer = if is_file { read_text(offer.as_ref())?.to_string() } else { offer };
-            consent.place(context, "/v1/wallet/take", |fee_rate, dry_run| Take {
-                offer: offer.clone(),
-                fee_rate,
-                dry_run,
+            consent.place(context, "/v1/wallet/take", |Options { fee_rate, dry_run, agreed }| {
+                Take { offer: offer.clone(), fee_rate, dry_run, agreed }
             })
         }
         Command::Cancel(amend) => amend.run("cancel", context),

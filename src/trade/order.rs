@@ -3,7 +3,7 @@
 use std::io::{IsTerminal, Write, stderr, stdin};
 
 use anyhow::{bail, ensure};
-use kestrel_wallet::api::{Activity, Info, Preview, Unlock};
+use kestrel_wallet::api::{Activity, Advice, Info, Options, Preview, Unlock};
 use kestrel_wallet::{Asset, Error};
 use serde::Serialize;
 
@@ -30,29 +30,45 @@ pub struct Consent {
 }
 
 impl Consent {
-    /// Previews the order that `body` makes from a fee rate and `dry_run`, and places it if the trader agrees.
+    /// Previews the order that `body` makes from the options, and places it if the trader agrees.
     pub fn place<B: Serialize>(
         &self,
         context: &Context,
         path: &str,
-        body: impl Fn(Option<f64>, bool) -> B,
+        body: impl Fn(Options) -> B,
     ) -> anyhow::Result<()> {
         let client = context.client()?;
-        let mut fee_rate = self.fee_rate;
-        // A repeated order may no longer have a preview, because it has spent the coins.
-        if self.dry_run || self.key.is_none() {
-            let preview: Preview = client.post(path, &body(fee_rate, true))?;
-            if self.dry_run {
-                return context.show(&preview, describe);
-            }
-            self.confirm(&describe(&preview))?;
-            fee_rate = Some(preview.fee_rate);
+        let mut options = Options { fee_rate: self.fee_rate, dry_run: true, ..Options::default() };
+        let preview = client.post::<Preview>(path, &body(options.clone()));
+        if self.dry_run {
+            return context.show(&preview?, describe);
         }
-        let place = || client.order::<Activity>(path, self.key.as_deref(), &body(fee_rate, false));
+        if let Some(preview) = self.review(preview, describe, |preview| &preview.advice)? {
+            (options.fee_rate, options.agreed) = (Some(preview.fee_rate), preview.agreed);
+        }
+        let body = body(Options { dry_run: false, ..options });
+        let place = || client.order::<Activity>(path, self.key.as_deref(), &body);
         context.show(&unlocked(&client, place)?, text::item)
     }
 
-    pub fn confirm(&self, preview: &str) -> anyhow::Result<()> {
+    /// Shows a preview, and gives it back once the trader has agreed. An order with a key may be a
+    /// repeat, whose preview is of a second order that won't be placed. It gets only the warnings.
+    pub fn review<P>(
+        &self,
+        preview: anyhow::Result<P>,
+        describe: impl Fn(&P) -> String,
+        advice: impl Fn(&P) -> &Advice,
+    ) -> anyhow::Result<Option<P>> {
+        if self.key.is_some() {
+            eprint!("{}", preview.map_or(String::new(), |preview| warnings(advice(&preview))));
+            return Ok(None);
+        }
+        let preview = preview?;
+        self.confirm(&describe(&preview))?;
+        Ok(Some(preview))
+    }
+
+    fn confirm(&self, preview: &str) -> anyhow::Result<()> {
         eprint!("{preview}");
         if self.yes {
             return Ok(());
@@ -92,9 +108,18 @@ fn describe(preview: &Preview) -> String {
     let lines = text::table([
         ("tokens", Some(text::change(Some(preview.tokens), Asset::TOKEN))),
         ("coin", Some(text::change(Some(preview.coin), Asset::COIN))),
+        ("price", unit_price(&preview.advice)),
         ("fee", Some(fee)),
         ("to", preview.to.clone()),
     ]);
-    let warning = preview.warning.as_ref().map_or(String::new(), |warning| format!("{warning}\n"));
-    format!("Preview, checked at {}\n{lines}{warning}", text::block(preview.block))
+    let warnings = warnings(&preview.advice);
+    format!("Preview, checked at {}\n{lines}{warnings}", text::block(preview.block))
+}
+
+pub fn unit_price(advice: &Advice) -> Option<String> {
+    advice.unit_price.map(|price| format!("{} coin per KST", kestrel_market::coins_each(price)))
+}
+
+pub fn warnings(advice: &Advice) -> String {
+    advice.warnings.iter().map(|warning| format!("{warning}\n")).collect()
 }

@@ -1,7 +1,7 @@
 //! `kestrel sell`: by a standing offer, to the book at once, or by a live quote.
 
 use kestrel_wallet::Side;
-use kestrel_wallet::api::Sell;
+use kestrel_wallet::api::{Options, Sell};
 
 use super::market::{Deal, Live};
 use super::order::Consent;
@@ -32,11 +32,16 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     match deal.price.filter(|_| !args.now) {
         None => deal.trade(args.row, &args.consent, context),
         Some(_) if args.live.live => deal.quote(args.live, &args.consent, context),
-        Some(price) => args.consent.place(context, "/v1/wallet/sell", |fee_rate, dry_run| Sell {
-            tokens: deal.tokens,
-            price,
-            fee_rate,
-            dry_run,
-        }),
+        Some(price) => args.consent.place(
+            context,
+            "/v1/wallet/sell",
+            |Options { fee_rate, dry_run, agreed }| Sell {
+                tokens: deal.tokens,
+                price,
+                fee_rate,
+                dry_run,
+                agreed,
+            },
+        ),
     }
 }

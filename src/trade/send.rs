@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use kestrel_ledger::unpaste;
 use kestrel_wallet::Asset;
-use kestrel_wallet::api::{Send, Units};
+use kestrel_wallet::api::{Options, Send, Units};
 
 use super::order::Consent;
 use crate::cli::Context;
@@ -29,11 +29,12 @@ pub fn run(Args { address, amount, consent }: Args, context: &Context) -> anyhow
     let amount = (!all)
         .then(|| Units::parse(&amount, if tokens { Asset::TOKEN } else { Asset::COIN }))
         .transpose()?;
-    consent.place(context, "/v1/wallet/send", |fee_rate, dry_run| Send {
+    consent.place(context, "/v1/wallet/send", |Options { fee_rate, dry_run, agreed }| Send {
         to: address.clone(),
         amount,
         all,
         fee_rate,
         dry_run,
+        agreed,
     })
 }

@@ -2,7 +2,7 @@
 
 use kestrel_chain::BlockId;
 use kestrel_wallet::Asset;
-use kestrel_wallet::api::{Activity, State, Units};
+use kestrel_wallet::api::{Activity, RefusedPart, State, Units};
 use kestrel_wallet::limits::FINAL_DEPTH;
 
 /// A leg of a trade, with its sign.
@@ -21,10 +21,21 @@ pub fn state(item: &Activity) -> String {
     match (item.state, item.depth, &item.offer) {
         (State::Confirmed, Some(depth), _) => format!("confirmed, depth {depth} of {FINAL_DEPTH}"),
         (State::Final, Some(depth), _) => format!("final, depth {depth}"),
-        (State::Negotiating, ..) => "negotiating, open to takers".into(),
+        (State::Negotiating, ..) => match &item.paused {
+            Some(why) => format!("negotiating, but paused because {why}"),
+            None => "negotiating, open to takers".into(),
+        },
+        (state, ..) if let Some(refusal) = &item.refusal => match refusal.of {
+            RefusedPart::Order => format!("{state}, but refused by providers"),
+            RefusedPart::Bump => {
+                format!("{state} at its earlier fee; providers refuse the higher one")
+            }
+            RefusedPart::Cancellation => {
+                format!("{state}, but providers refuse the cancellation, so it may go through")
+            }
+        },
         (State::Signed, _, Some(offer)) if offer.open => "signed, open to buyers".into(),
         (State::Signed, _, Some(_)) => "signed, open to buyers after the next block".into(),
-        (state, ..) if item.rejected.is_some() => format!("{state}, but refused by providers"),
         (state, ..) => state.to_string(),
     }
 }
@@ -39,7 +50,7 @@ pub fn item(item: &Activity) -> String {
         ("to", item.to.clone()),
         ("txid", item.txid.map(|txid| txid.to_string())),
         ("in", item.block.map(block)),
-        ("refusal", item.rejected.clone()),
+        ("refusal", item.refusal.as_ref().map(|refusal| refusal.reason.clone())),
         (
             "offer",
             item.offer

@@ -8,7 +8,7 @@ use anyhow::{Context as _, ensure};
 use kestrel_ledger::trim_paste;
 use kestrel_node::api::StatusReply;
 use kestrel_wallet::api::{
-    Backup, Create, Created, History, Info, Options, Rescan, Restore, Reveal, Unlock,
+    Backup, Create, Created, History, Info, Rescan, Restore, Reveal, Unlock,
 };
 use kestrel_wallet::{Error, backup, typed};
 use serde_json::json;
@@ -104,8 +104,7 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             waiting.search(&client, client.post("/v1/wallet/rescan", &Rescan { from_height })?)?
         }
         Command::Migrate(consent) => {
-            let body = |fee_rate, dry_run| Options { fee_rate, dry_run };
-            return consent.place(context, "/v1/wallet/migrate", body);
+            return consent.place(context, "/v1/wallet/migrate", |options| options);
         }
         Command::Extension(SearchArgs { from_height, waiting }) => {
             let (passphrase, extension) = (own_passphrase(&client)?, secret::extension()?);

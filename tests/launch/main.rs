@@ -7,6 +7,7 @@ mod check;
 mod issue;
 #[path = "../programs/mod.rs"]
 mod programs;
+mod replacing;
 mod replies;
 mod trading;
 mod walk_through;

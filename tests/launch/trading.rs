@@ -18,7 +18,7 @@ use crate::issue::script;
 use crate::programs::{Running, command, eventually, free_address, kestrel};
 
 /// A provider or a lite node.
-struct Node<'a> {
+pub struct Node<'a> {
     folder: &'a Path,
     base: &'a Base,
     name: &'static str,
@@ -26,7 +26,7 @@ struct Node<'a> {
 }
 
 impl<'a> Node<'a> {
-    fn start(folder: &'a Path, base: &'a Base, name: &'static str, line: &str) -> Self {
+    pub fn start(folder: &'a Path, base: &'a Base, name: &'static str, line: &str) -> Self {
         let line = format!(
             "{line} --data-dir {name} --api 127.0.0.1:0 --network launch/network.toml --log warn"
         );
@@ -34,13 +34,13 @@ impl<'a> Node<'a> {
         Self { folder, base, name, _process: Running(process) }
     }
 
-    fn run(&self, line: &str) -> Result<Value, String> {
+    pub fn run(&self, line: &str) -> Result<Value, String> {
         kestrel(self.folder, &format!("--data-dir {} {line}", self.name))
     }
 
     /// The reply to a command, once it is for the full node's tip.
     #[track_caller]
-    fn at_tip(&self, line: &str) -> Value {
+    pub fn at_tip(&self, line: &str) -> Value {
         let tip = json!(self.base.tip());
         eventually(|| {
             let reply = self.run(line)?;
@@ -54,12 +54,12 @@ impl<'a> Node<'a> {
     }
 
     #[track_caller]
-    fn tokens(&self) -> Value {
+    pub fn tokens(&self) -> Value {
         self.at_tip("balance")["tokens"].take()
     }
 
     #[track_caller]
-    fn item(&self, placed: &Value) -> Value {
+    pub fn item(&self, placed: &Value) -> Value {
         let history = self.at_tip("history");
         history["items"]
             .as_array()
@@ -109,9 +109,9 @@ fn spend_as_plain_coin(base: &Base, words: &str, parent: &Transaction) -> Value 
     json!(base.client.send_transaction(&tx).unwrap())
 }
 
-fn lives_its_life(base: &Base) {
-    let folder = tempfile::tempdir().unwrap();
-    let (folder, login) = (folder.path(), base.login());
+/// Issues a token, and starts its providers.
+pub fn launch<'a>(folder: &'a Path, base: &'a Base) -> [Node<'a>; 2] {
+    let login = base.login();
     let run = |line: &str| kestrel(folder, &format!("{line} {login}")).unwrap();
 
     let unfunded = run(&format!("token issue --chain {} --supply 1000000", base.chain));
@@ -124,9 +124,15 @@ fn lives_its_life(base: &Base) {
         format!("--provider {name},{},{address}", made["key"].as_str().unwrap())
     });
     run(&format!("network new --name Test --private-addresses {}", listed.join(" ")));
-    let _providers = roster.map(|(name, address, _)| {
+    roster.map(|(name, address, _)| {
         Node::start(folder, base, name, &format!("provider run --listen {address}"))
-    });
+    })
+}
+
+fn lives_its_life(base: &Base) {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let _providers = launch(folder, base);
     let [seller, buyer] = ["seller", "buyer"].map(|name| Node::start(folder, base, name, "node"));
 
     seller.at_tip("status");

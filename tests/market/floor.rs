@@ -74,9 +74,15 @@ impl Floor {
 
     /// Each has its tokens and its coin in two outputs.
     pub fn traders<const N: usize>(&self, names: [&'static str; N]) -> [Trader<'_>; N] {
-        let traders = names.map(|name| {
+        self.funded(names.map(|name| {
             let trader = self.newcomer(name);
             trader.run::<Value>("wallet create --no-passphrase");
+            trader
+        }))
+    }
+
+    pub fn funded<'a, const N: usize>(&self, traders: [Trader<'a>; N]) -> [Trader<'a>; N] {
+        let traders = traders.map(|trader| {
             let to: Addresses = trader.run("receive");
             let coin = Payment { script: to.coin_script, sats: 5_000_000 - 216, tokens: 0 };
             let tokens = Payment { script: to.token_script, sats: 546, tokens: 500 };
@@ -148,7 +154,9 @@ impl Trader<'_> {
     pub fn post<T: DeserializeOwned>(&self, path: &str, body: Value) -> T {
         let token = format!("Bearer {}", kestrel_node::folder::read_token(&self.folder()).unwrap());
         let address = kestrel_node::folder::read_address(&self.folder()).unwrap();
-        let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+        let agent = ureq::Agent::from(
+            ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build(),
+        );
         let request = agent.post(format!("http://{address}{path}")).header("authorization", token);
         request.send_json(body).unwrap().body_mut().read_json().unwrap()
     }

@@ -3,7 +3,7 @@
 use bitcoin::Txid;
 use kestrel_chain::BlockId;
 use kestrel_ledger::Tokens;
-use kestrel_wallet::api::{Activity, Block, State, Units};
+use kestrel_wallet::api::{Activity, Advice, Block, State, Units};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -97,9 +97,19 @@ pub struct Order {
     pub row: Option<String>,
     /// Base units for a virtual byte. The default is the providers' estimate.
     pub fee_rate: Option<f64>,
+    /// The most to pay in fees for all of the swaps. The order stops before one that would pass it.
+    pub max_fee: Option<Units>,
     /// Reply with the fills that the book offers, and sign nothing.
     #[serde(default)]
     pub dry_run: bool,
+}
+
+impl Order {
+    /// What makes a repeat with the same key the same order. Wallets keep its hash for good, so it
+    /// must never change.
+    pub fn identity(&self) -> impl Serialize {
+        (self.tokens, self.limit, &self.row, self.fee_rate, self.dry_run)
+    }
 }
 
 /// What an order did, or in a dry run would do.
@@ -110,15 +120,19 @@ pub struct Traded {
     /// The sums over the fills, but for those that have failed. None has moved until it confirms.
     pub tokens: Units,
     pub price: Units,
-    /// In a dry run, an estimate.
+    /// In a dry run, an estimate: the taker also pays for the inputs that each maker brings.
     pub fee: Units,
+    /// The most that the fees can come to. Pass a dry run's with the order, to hold it to that.
+    pub max_fee: Units,
+    /// Base units for a virtual byte.
+    pub fee_rate: f64,
     /// The order's limit. If it named none, the tightest that allows these fills.
     pub limit: Units,
     pub fills: Vec<Fill>,
     /// Why rows were passed over, or the order stopped short.
     pub skipped: Vec<String>,
-    /// Show this before the trader agrees.
-    pub warning: Option<String>,
+    #[serde(flatten)]
+    pub advice: Advice,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -134,13 +148,13 @@ pub struct Fill {
 }
 
 impl Fill {
-    pub fn planned(fill: &crate::Fill) -> Self {
+    pub fn planned(fill: &crate::Fill, fee: u64) -> Self {
         Self {
             row: Some(fill.row.to_string()),
             kind: Some(fill.source.kind()),
             tokens: fill.terms.tokens.0.into(),
             price: fill.terms.price.into(),
-            fee: fill.fee.into(),
+            fee: fee.into(),
             item: None,
         }
     }
@@ -164,21 +178,23 @@ impl Fill {
 }
 
 impl Traded {
-    pub fn new(block: BlockId, limit: Units, fills: Vec<Fill>, skipped: Vec<String>) -> Self {
+    pub fn new(
+        block: BlockId,
+        limit: Units,
+        fee_rate: f64,
+        fills: Vec<Fill>,
+        skipped: Vec<String>,
+    ) -> Self {
         let done = || fills.iter().filter(|fill| !fill.has_failed());
         let is_planned_live = |fill: &Fill| fill.item.is_none() && fill.kind == Some(RowKind::Live);
         let warning = "If the maker of a live quote does not sign after you have, that swap is \
             cancelled for you, which costs a fee.";
-        Self {
-            block,
-            tokens: Units(done().map(|fill| fill.tokens.0).sum()),
-            price: Units(done().map(|fill| fill.price.0).sum()),
-            fee: Units(fills.iter().map(|fill| fill.fee.0).sum()),
-            limit,
-            warning: fills.iter().any(is_planned_live).then(|| warning.into()),
-            fills,
-            skipped,
-        }
+        let warnings = Vec::from_iter(fills.iter().any(is_planned_live).then(|| warning.into()));
+        let tokens = Units(done().map(|fill| fill.tokens.0).sum());
+        let price = Units(done().map(|fill| fill.price.0).sum());
+        let fee = Units(fills.iter().map(|fill| fill.fee.0).sum());
+        let advice = Advice::new(Some((tokens, price)), warnings);
+        Self { block, tokens, price, fee, max_fee: fee, fee_rate, limit, fills, skipped, advice }
     }
 }
 
@@ -194,6 +210,16 @@ pub struct Quote {
     pub least: Option<Units>,
     /// How long it lasts, up to a day. The default is 600.
     pub seconds: Option<u32>,
+    /// Reply with a preview, and post nothing.
+    #[serde(default)]
+    pub dry_run: bool,
+}
+
+impl Quote {
+    /// As [`Order::identity`].
+    pub fn identity(&self) -> impl Serialize {
+        (self.side, self.tokens, self.price, self.least, self.seconds)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -226,5 +252,21 @@ impl Trade {
         let crate::Trade { txid, tokens, price } = *trade;
         let unit_price = unit_price(price, tokens);
         Self { txid, block, time, tokens: tokens.0.into(), price: price.into(), unit_price }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::encode;
+
+    #[test]
+    fn saved_idempotency_keys_still_match_their_orders() {
+        let (tokens, price) = (Units(3), Units(70));
+        let order = Order { tokens, limit: Some(price), max_fee: Some(price), ..Order::default() };
+        assert_eq!(encode(&order.identity())[1..], *b"\x013\x01\x0270\0\0\0");
+        let (side, least, seconds) = (Side::Sell, None, Some(9));
+        let quote = Quote { side, tokens, price, least, seconds, dry_run: false };
+        assert_eq!(encode(&quote.identity())[1..], *b"\x01\x013\x0270\0\x01\x09");
     }
 }

@@ -193,6 +193,17 @@ impl Book {
         }
     }
 
+    /// Marks the listings that stand on the wallet's entries, whoever sent them: another copy of the
+    /// wallet may have, or this one before a restore.
+    pub fn mark_own(&mut self, outpoints: &[OutPoint]) {
+        for outpoint in outpoints {
+            if let Some(held) = self.held.get_mut(outpoint).filter(|held| !held.is_own) {
+                held.is_own = true;
+                self.version += 1;
+            }
+        }
+    }
+
     pub(crate) fn keep_only_own(&mut self) {
         let others: Vec<_> =
             self.held.iter().filter(|(_, held)| !held.is_own).map(|(at, _)| *at).collect();

@@ -89,3 +89,9 @@ pub const MAX_FILLS: usize = 8;
 /// The usual sizes of the two kinds of swap, for comparing rows with their fees.
 pub(crate) const STANDING_VBYTES: u64 = 290;
 pub(crate) const LIVE_VBYTES: u64 = 350;
+
+// Prices
+
+/// A price that is this much worse than the median of this many latest swaps is likely a slip.
+pub(crate) const ODD_PRICE_SHARE: f64 = 0.1;
+pub const LATEST_SWAPS: usize = 25;

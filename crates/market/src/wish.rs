@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::Units;
-use kestrel_wallet::{Error, Ledger, Lots, Side, Terms, Wallet};
+use kestrel_wallet::{Error, Intent, Ledger, Lots, Side, Terms, Wallet};
 
 use crate::api::Order;
 use crate::limits::{LIVE_VBYTES, MAX_FILLS, STANDING_VBYTES};
@@ -25,7 +25,10 @@ pub struct Wish {
     left: Tokens,
     /// What a sale has left to draw on, if that was enough for all of it.
     lots: Option<Lots>,
+    tied_up: Tokens,
     fills: usize,
+    /// The worst rate of those, as its maker sees it.
+    worst: Option<Terms>,
     tried: BTreeSet<RowId>,
 }
 
@@ -35,8 +38,6 @@ pub struct Fill {
     pub row: RowId,
     /// As the taker sees them.
     pub terms: Terms,
-    /// An estimate.
-    pub fee: u64,
     pub source: Source,
 }
 
@@ -72,7 +73,9 @@ impl Wish {
             only,
             fee_rate,
             left: tokens,
+            tied_up: Tokens::ZERO,
             fills: 0,
+            worst: None,
             tried: BTreeSet::new(),
         })
     }
@@ -88,14 +91,14 @@ impl Wish {
             Side::Buy => Terms { price: terms.price.saturating_add(fee), ..terms },
             Side::Sell => Terms { price: terms.price.saturating_sub(fee), ..terms },
         };
-        let (_, row, (terms, fee)) =
+        let (_, row, (terms, _)) =
             fits.min_by(|a, b| a.0.cmp(&b.0).then(better(with_fee(&a.2), with_fee(&b.2))))?;
         self.tried.insert(row.id);
         let source = match row.source {
             Source::Standing(offer) => Source::Standing(offer.clone()),
             Source::Live(stall) => Source::Live(stall.clone()),
         };
-        Some(Fill { row: row.id, terms: terms.mirrored(), fee, source })
+        Some(Fill { row: row.id, terms: terms.mirrored(), source })
     }
 
     /// How much of a sale could not follow this fill.
@@ -119,19 +122,34 @@ impl Wish {
         fits.then(|| (terms, self.fee_rate.saturating_mul(vbytes).div_ceil(1000)))
     }
 
-    /// Counts a fill that was signed.
+    /// Counts a fill that was signed, or in a dry run would be.
     pub fn filled(&mut self, fill: &Fill) {
         self.left.0 -= fill.terms.tokens.0;
         self.fills += 1;
+        self.worst =
+            self.worst.into_iter().chain([fill.terms.mirrored()]).max_by(|a, b| better(*a, *b));
         self.lots = self.lots.as_ref().map(|lots| lots.after(fill.terms.tokens));
-        self.left = self.lots.as_ref().map_or(self.left, |lots| lots.total().min(self.left));
+        let free = self.lots.as_ref().map_or(self.left, |lots| lots.total().min(self.left));
+        self.tied_up.0 += self.left.0 - free.0;
+        self.left = free;
     }
 
-    /// The fills that it would make if every one went through, after the tightest limit that allows them.
-    pub fn plan(mut self, book: &Book, now: Duration) -> (u64, Vec<Fill>) {
-        let fills: Vec<_> =
-            std::iter::from_fn(|| self.next(book, now).inspect(|fill| self.filled(fill))).collect();
-        let worst = fills.iter().map(|fill| fill.terms.mirrored()).max_by(|a, b| better(*a, *b));
-        (worst.map_or(0, |worst| worst.part(self.tokens).price), fills)
+    /// The order's limit or, if it named none, the tightest that allows the fills so far.
+    pub fn limit(&self) -> u64 {
+        self.limit.or(self.worst.map(|worst| worst.part(self.tokens).price)).unwrap_or(0)
+    }
+
+    /// How much of a sale was given up because its tokens went into the change of its own swaps.
+    pub fn tied_up(&self) -> Tokens {
+        self.tied_up
+    }
+}
+
+impl Fill {
+    pub fn intent(&self) -> Intent {
+        match &self.source {
+            Source::Standing(offer) => Intent::Take(offer.clone()),
+            Source::Live(_) => Intent::Live(self.terms),
+        }
     }
 }

@@ -39,7 +39,10 @@ pub(crate) struct Activity {
     /// One for each version of the split. A restore from words finds the outpoint alone.
     pub offers: Vec<(OutPoint, Option<Offer>)>,
     pub negotiation: Option<Box<Negotiation>>,
+    /// The trader has ended it with no transaction of its own: a quote, or a payment whose
+    /// ancestor was cancelled.
     pub abandoned: bool,
+    pub is_sweep: bool,
     /// As last announced.
     pub state: Option<State>,
     /// Whether its offer's tokens were in the ledger, when the wallet last had that at its tip.
@@ -85,6 +88,7 @@ impl Activities {
     pub fn list(&mut self, id: u64, outpoint: OutPoint, offer: Option<Offer>) -> Option<()> {
         let activity = self.edit(id)?;
         activity.kind = Some(Kind::Sell);
+        activity.offers.retain(|(other, _)| *other != outpoint);
         activity.offers.push((outpoint, offer));
         self.listed.insert(outpoint, id);
         Some(())
@@ -187,13 +191,16 @@ impl Wallet {
         self.search.tip().map_or(0, |tip| tip.height.saturating_sub(block.height))
     }
 
-    /// The transaction of `role` that is mined, or else the newest that still can be.
+    /// The transaction of `role` that is mined, or else the newest that providers accept, or else
+    /// the newest that still can be mined.
     pub(crate) fn version(&self, activity: &Activity, role: Role) -> Option<(Txid, &Known)> {
         let versions = activity.txs.iter().filter(|(_, its)| *its == role);
         let living = versions
             .map(|(txid, _)| (*txid, &self.graph.txs[txid]))
             .filter(|(_, known)| !known.dead);
-        living.max_by_key(|(_, known)| known.block.is_some())
+        living.max_by_key(|(txid, known)| {
+            (known.block.is_some(), self.outbox.refusal(*txid).is_none())
+        })
     }
 
     /// An item's state, and the transaction that decides it.
@@ -217,6 +224,9 @@ impl Wallet {
             ),
             (_, Some((_, known))) if known.block.is_some() => (State::Cancelled, cancel),
             (_, Some(_)) => (State::Cancelling, cancel),
+            _ if activity.abandoned && deal.or(split).is_some_and(|it| self.is_withdrawn(it.0)) => {
+                (State::Cancelling, deal.or(split))
+            }
             (Some((_, known)), _) if known.was_mined => (State::Reorged, deal),
             (Some((_, known)), _) if known.is_complete() => (State::Pending, deal),
             _ if deal.or(split).is_some() => (State::Signed, deal.or(split)),

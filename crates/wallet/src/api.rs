@@ -161,12 +161,17 @@ pub struct Balance {
     pub outside_ring: u32,
 }
 
+/// `total` + `pending` = `spendable` + `waiting` + `offered` + `detached` + `maturing`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TokenBalance {
     /// What the ledger holds for the wallet's addresses.
     pub total: Units,
-    /// What an order can use now, unconfirmed change included.
+    /// What a payment or an offer can use now, the unconfirmed change of payments included.
     pub spendable: Units,
+    /// The part of `spendable` that a live swap can use, since the other side can check it.
+    pub swappable: Units,
+    /// Held up until an unconfirmed swap, cancellation or replacement is mined.
+    pub waiting: Units,
     /// What the wallet's unconfirmed transactions would add or take away.
     pub pending: Units,
     /// In standing offers.
@@ -177,6 +182,7 @@ pub struct TokenBalance {
     pub maturing: Units,
 }
 
+/// `total` + `pending` = `spendable` + `waiting` + `with_tokens` + `maturing`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct CoinBalance {
     /// The block at which `total` holds. Filters are searched in the background, so it may lag.
@@ -186,7 +192,16 @@ pub struct CoinBalance {
     pub total: Option<Units>,
     /// Why `total` is null.
     pub unknown: Option<String>,
+    /// What a payment can use now.
     pub spendable: Units,
+    /// What a swap can use now: `spendable`, and the change of unconfirmed swaps.
+    pub swappable: Units,
+    /// Held up until an unconfirmed swap, cancellation or replacement is mined.
+    pub waiting: Units,
+    /// In the outputs that carry tokens, and on token addresses.
+    pub with_tokens: Units,
+    /// Newly mined, or newly out of Litecoin's MWEB extension.
+    pub maturing: Units,
     /// What the wallet's unconfirmed transactions, and those found after `block`, add or take away.
     pub pending: Units,
     /// Providers not yet searched up to `block`. `total` is exact if one of the others is honest.
@@ -208,6 +223,8 @@ pub struct Send {
     /// Reply with a preview, and sign nothing.
     #[serde(default)]
     pub dry_run: bool,
+    #[serde(default)]
+    pub agreed: Agreed,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -219,6 +236,8 @@ pub struct Sell {
     pub fee_rate: Option<f64>,
     #[serde(default)]
     pub dry_run: bool,
+    #[serde(default)]
+    pub agreed: Agreed,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -229,6 +248,8 @@ pub struct Take {
     pub fee_rate: Option<f64>,
     #[serde(default)]
     pub dry_run: bool,
+    #[serde(default)]
+    pub agreed: Agreed,
 }
 
 /// The body of an order that needs no terms.
@@ -238,6 +259,52 @@ pub struct Options {
     pub fee_rate: Option<f64>,
     #[serde(default)]
     pub dry_run: bool,
+    #[serde(default)]
+    pub agreed: Agreed,
+}
+
+/// The worst that a trader has agreed to. An order that would now be worse is refused with `changed`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Agreed {
+    /// The least by which the wallet's tokens may change, with its sign.
+    pub tokens: Option<Units>,
+    /// The same for base coin, without the fee.
+    pub coin: Option<Units>,
+    /// The most to pay in fees.
+    pub fee: Option<Units>,
+    /// The later items that a cancellation may stop too, because they spend its item's change.
+    #[serde(default)]
+    pub stops: Vec<u64>,
+}
+
+/// What a trader should see before agreeing to an order.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Advice {
+    /// For a trade, base units for one token. It is not exact: use it for display.
+    pub unit_price: Option<f64>,
+    /// Show all of these. The most urgent is first.
+    pub warnings: Vec<String>,
+    /// The same as one text.
+    pub warning: Option<String>,
+}
+
+impl Advice {
+    /// `trade` is the tokens and the base coin that change hands, with any sign.
+    pub fn new(trade: Option<(Units, Units)>, warnings: Vec<String>) -> Self {
+        let trade = trade.filter(|(tokens, _)| tokens.0 != 0);
+        Self {
+            unit_price: trade.map(|(tokens, coin)| (coin.0 as f64 / tokens.0 as f64).abs()),
+            warning: (!warnings.is_empty()).then(|| warnings.join(" ")),
+            warnings,
+        }
+    }
+
+    /// Puts a warning before the others.
+    pub fn warn(&mut self, warning: String) {
+        let warnings = [warning].into_iter().chain(self.warnings.drain(..)).collect();
+        *self = Self { unit_price: self.unit_price, ..Self::new(None, warnings) };
+    }
 }
 
 /// What an order would do.
@@ -252,10 +319,21 @@ pub struct Preview {
     pub fee: Units,
     pub fee_rate: f64,
     pub to: Option<String>,
-    /// Show this before the trader agrees.
-    pub warning: Option<String>,
-    /// The unsigned transaction, in base64. A negotiation is cancelled without one.
+    #[serde(flatten)]
+    pub advice: Advice,
+    /// Pass this back with the order, so that it does no worse than this preview.
+    pub agreed: Agreed,
+    /// The unsigned transaction, in base64. A quote is posted and cancelled without one.
     pub psbt: Option<String>,
+}
+
+impl Preview {
+    pub(crate) fn new(block: BlockId, tokens: Units, coin: Units, fee: Units) -> Self {
+        let agreed =
+            Agreed { tokens: Some(tokens), coin: Some(coin), fee: Some(fee), stops: Vec::new() };
+        let (to, advice, psbt) = Default::default();
+        Self { block, tokens, coin, fee, fee_rate: 1.0, to, advice, agreed, psbt }
+    }
 }
 
 /// A preview for a dry run, and otherwise the history's item.
@@ -340,8 +418,30 @@ pub struct Activity {
     pub offer: Option<Listed>,
     /// When a live quote ends, in Unix seconds.
     pub expires: Option<u64>,
-    /// Why most providers that have answered refuse the transaction, in the words of one.
+    /// Why most providers that have answered refuse the transaction in `txid`, in the words of one.
     pub rejected: Option<String>,
+    /// What they refuse, which may be only an attempt to speed the item up or to stop it.
+    pub refusal: Option<Refused>,
+    /// Why an open quote can't be taken just now. It goes on by itself once that has passed.
+    pub paused: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Refused {
+    pub of: RefusedPart,
+    /// In the words of one provider.
+    pub reason: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RefusedPart {
+    /// Every version of the payment, swap or offer.
+    Order,
+    /// The version with a higher fee. The one before it is still on its way.
+    Bump,
+    /// The cancellation, so the item may well complete.
+    Cancellation,
 }
 
 /// One of the wallet's standing offers.

@@ -1,44 +1,12 @@
 //! What the wallet holds, and what of it can be spent.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use bitcoin::{OutPoint, Txid};
-use kestrel_ledger::{Entry, RECOVERY_BLOCKS};
+use bitcoin::OutPoint;
 
 use crate::api::{Balance, CoinBalance, TokenBalance, Units};
+use crate::coins::{Coins, Line};
 use crate::coverage::Coverage;
-use crate::graph::Known;
-use crate::keys::KeyId;
-use crate::limits::{COINBASE_MATURITY_BLOCKS, MAX_ANCESTORS};
+use crate::graph::Coin;
 use crate::{Error, Ledger, Wallet};
-
-/// An output that an order may use.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Spendable {
-    pub outpoint: OutPoint,
-    pub key: KeyId,
-    pub value: u64,
-    pub tokens: u64,
-    pub recovered: bool,
-    pub confirmed: bool,
-}
-
-/// No output is in both lists, so choosing base coin can never spend tokens.
-#[derive(Default)]
-pub(crate) struct Funds {
-    pub coin: Vec<Spendable>,
-    pub tokens: Vec<Spendable>,
-}
-
-impl Funds {
-    fn add(&mut self, output: Spendable) {
-        if output.tokens > 0 {
-            self.tokens.push(output);
-        } else if output.key.branch.is_coin() {
-            self.coin.push(output);
-        }
-    }
-}
 
 impl Wallet {
     /// Refuses unless the node is synced and the wallet has followed it.
@@ -62,45 +30,40 @@ impl Wallet {
             return Err(Error::Rescanning(self.scanned()));
         }
         let block = ledger.block();
-        let funds = if coverage.is_far_behind() { Funds::default() } else { self.funds() };
-        let mut tokens = TokenBalance {
-            spendable: sum(funds.tokens.iter().map(|o| o.tokens)),
-            ..Default::default()
-        };
-        tokens.total = sum(self.entries.values().map(|entry| entry.amount.0));
-        for (outpoint, entry, coin) in joined(&self.entries, &self.graph.coins) {
-            let part = if coin.is_none() && self.is_detached(outpoint) {
-                &mut tokens.detached
-            } else if self.is_offered(outpoint) {
-                &mut tokens.offered
-            } else if !is_mature(entry, block.height) {
-                &mut tokens.maturing
-            } else {
-                continue;
-            };
-            part.0 += i128::from(entry.amount.0);
-        }
         let searched = self.search.shared_block(ledger, coverage.seen).ok_or(Error::Unsynced)?;
-        let (found, unknown) = (self.coin_at(searched.height), coverage.why_no_total());
-        let mut coin = CoinBalance {
+        let (coins, waiting) = (Coins::of(self), [Line::Waiting, Line::Contested]);
+        let (lines, unknown) = (coins.coin(), coverage.why_no_total());
+        // While the total is unknown, only the wallet's own transactions are pending.
+        let found = self.coin_at(if unknown.is_none() { searched.height } else { block.height });
+        let coin = CoinBalance {
             block: searched,
             total: unknown.is_none().then_some(found),
             unknown,
+            pending: Units(lines.all().0 - found.0),
+            spendable: lines.of(&[Line::Spendable]),
+            swappable: lines.of(&[Line::Spendable, Line::Contested]),
+            waiting: lines.of(&waiting),
+            with_tokens: lines.of(&[Line::WithTokens]),
+            maturing: lines.of(&[Line::Maturing]),
             unheard_providers: self.search.unheard_providers(searched.height),
-            spendable: sum(funds.coin.iter().map(|output| output.value)),
-            pending: Units(0),
         };
-        if searched != block && !coverage.is_far_behind() {
-            coin.pending = Units(self.coin_at(block.height).0 - found.0);
-        }
-        for (txid, _) in
-            self.graph.pending().iter().filter(|(_, known)| !self.graph.is_replaced(known))
-        {
-            let legs = self.legs(*txid, |_| true);
-            tokens.pending.0 += legs.tokens.unwrap_or(0);
-            coin.pending.0 += legs.coin.unwrap_or(0);
-        }
+        let (lines, total) = (coins.tokens(), sum(self.entries.values().map(|it| it.amount.0)));
+        let tokens = TokenBalance {
+            total,
+            pending: Units(lines.all().0 - total.0),
+            spendable: lines.of(&[Line::Spendable]),
+            waiting: lines.of(&waiting),
+            offered: lines.of(&[Line::Offered]),
+            detached: lines.of(&[Line::Detached]),
+            maturing: lines.of(&[Line::Maturing]),
+            swappable: sum(coins.for_taker().tokens.iter().map(|output| output.tokens)),
+        };
         Ok(Balance { block, tokens, coin, outside_ring: self.outside_ring().count() as u32 })
+    }
+
+    /// Whether the search has covered a coin's block, and so would have found its spending.
+    pub(crate) fn counts_coin(&self, coin: &Coin) -> bool {
+        self.search.covers(coin.height)
     }
 
     /// Whether the output of one of the ledger's entries has been spent.
@@ -123,97 +86,6 @@ impl Wallet {
         });
         sum(unspent.map(|coin| coin.value).chain(spent_later))
     }
-
-    pub(crate) fn funds(&self) -> Funds {
-        let height = self.entries_at.map_or(0, |block| block.height);
-        let pending = self.graph.pending();
-        let reserved = self.reserved(&pending);
-        let free = |outpoint: &OutPoint| {
-            !reserved.contains(outpoint) && !self.activities.listed.contains_key(outpoint)
-        };
-        let mut funds = Funds::default();
-        for (&outpoint, coin, entry) in
-            joined(&self.graph.coins, &self.entries).filter(|(outpoint, ..)| free(outpoint))
-        {
-            let ripe = coin.height + if coin.coinbase { COINBASE_MATURITY_BLOCKS } else { 0 };
-            let is_usable =
-                entry.map_or(self.search.covers(coin.height), |it| is_mature(it, height));
-            if ripe <= height && is_usable {
-                funds.add(Spendable {
-                    outpoint,
-                    key: coin.key,
-                    value: coin.value,
-                    tokens: entry.map_or(0, |entry| entry.amount.0),
-                    recovered: entry.is_some_and(|entry| entry.recovered.is_some()),
-                    confirmed: true,
-                });
-            }
-        }
-        for (txid, known) in pending.into_iter().filter(|(txid, _)| self.can_build_on(*txid)) {
-            let recovery = known.moved.as_ref().is_some_and(|moved| moved.is_recovery);
-            for (vout, output) in (0..).zip(&known.tx.output) {
-                let (outpoint, tokens) =
-                    (OutPoint::new(txid, vout), known.created(vout).unwrap_or_default().0);
-                let key = self.keys.owner(&output.script_pubkey);
-                if let Some(key) = key.filter(|_| free(&outpoint) && !(recovery && tokens > 0))
-                    && self.graph.mined_spender(&outpoint).is_none()
-                {
-                    let value = output.value.to_sat();
-                    funds.add(Spendable {
-                        outpoint,
-                        key,
-                        value,
-                        tokens,
-                        recovered: false,
-                        confirmed: false,
-                    });
-                }
-            }
-        }
-        funds
-    }
-
-    /// Outputs that a signature has promised to someone.
-    fn reserved(&self, pending: &[(Txid, &Known)]) -> BTreeSet<OutPoint> {
-        // A swap that providers refuse has mostly lost a race. Spending its coins again is safe: it
-        // only makes sure of that.
-        let holding = pending.iter().filter(|(txid, known)| {
-            !self.outbox.rejected.contains_key(txid) || self.is_all_own(known)
-        });
-        holding.flat_map(|(_, known)| known.spends()).collect()
-    }
-
-    /// Whether a pending transaction is likely to be mined as it is, and full nodes would relay a child.
-    fn can_build_on(&self, txid: Txid) -> bool {
-        let family = self.unconfirmed_family(txid);
-        (1..=MAX_ANCESTORS).contains(&family.len())
-            && family.iter().all(|txid| {
-                let known = &self.graph.txs[txid];
-                let lost_parent = |from: OutPoint| {
-                    self.graph.open.contains(&from.txid) && !family.contains(&from.txid)
-                };
-                !self.outbox.rejected.contains_key(txid)
-                    && self.graph.rivals(known).next().is_none()
-                    && !known.spends().any(lost_parent)
-            })
-    }
-}
-
-/// Each item of `left` with its match in `right`. One pass over both is far quicker than lookups.
-fn joined<'a, L, R>(
-    left: &'a BTreeMap<OutPoint, L>,
-    right: &'a BTreeMap<OutPoint, R>,
-) -> impl Iterator<Item = (&'a OutPoint, &'a L, Option<&'a R>)> {
-    let mut right = right.iter().peekable();
-    left.iter().map(move |(outpoint, value)| {
-        while right.next_if(|(other, _)| *other < outpoint).is_some() {}
-        (outpoint, value, right.next_if(|(other, _)| *other == outpoint).map(|(_, found)| found))
-    })
-}
-
-/// Whether an entry would count as a token input in the block after `height`.
-fn is_mature(entry: &Entry, height: u32) -> bool {
-    entry.recovered.is_none_or(|recovered| recovered.get() + RECOVERY_BLOCKS <= height + 1)
 }
 
 fn sum(amounts: impl Iterator<Item = u64>) -> Units {

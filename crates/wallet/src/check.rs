@@ -1,7 +1,7 @@
 //! The one gate before any signature. It takes nothing on trust from whoever built the
 //! transaction, this wallet included: it runs the real token rules and counts what comes back.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::absolute::LockTime;
 use bitcoin::key::Keypair;
@@ -13,8 +13,11 @@ use bitcoin::{
 use kestrel_chain::TxMerkleNode;
 use kestrel_ledger::{Delta, Entry, Tokens, View, preview};
 
-use crate::graph::Moved;
-use crate::keys::{SECP, owner};
+use crate::draft::SIGNATURE_VBYTES;
+use crate::graph::{Moved, is_recovery};
+use crate::keys::SECP;
+use crate::limits::{MAX_RELAYED_CHAIN, MAX_RELAYED_CHAIN_VBYTES};
+use crate::pending::{ancestry, cluster, progeny};
 use crate::{Error, Ledger, Wallet};
 
 /// A change in the wallet's holdings, fee included.
@@ -44,26 +47,45 @@ impl Checked {
     }
 }
 
-/// The ledger, and the wallet's own entries that its pending transactions would add.
-struct WithPending<'a>(&'a Wallet, &'a dyn Ledger);
+/// The ledger, and the entries that a transaction's unconfirmed ancestors would give this wallet.
+///
+/// A transfer of confirmed entries moves the same tokens on every fork that mines it. A recovery
+/// does not, since another may win the race, so its outputs and all that rests on them are left out.
+/// Nothing here is taken from what the wallet recorded of those ancestors: each is replayed.
+struct WithPending<'a> {
+    ledger: &'a dyn Ledger,
+    pending: BTreeMap<OutPoint, Entry>,
+}
+
+impl<'a> WithPending<'a> {
+    fn new(wallet: &Wallet, ledger: &'a dyn Ledger, tx: &Transaction) -> Result<Self, Error> {
+        let mut view = Self { ledger, pending: BTreeMap::new() };
+        let (height, mark) = (ledger.block().height + 1, Some(wallet.network.mark));
+        for txid in ancestry(&wallet.graph, tx.input.iter().map(|it| it.previous_output.txid)) {
+            let ancestor = &wallet.graph.txs[&txid].tx;
+            if !is_recovery(ancestor)
+                && let Ok(delta) =
+                    preview(&view, height, mark, ancestor).map_err(Error::unsafe_because)?
+            {
+                let is_own = |entry: &Entry| wallet.keys.owner(entry.owner.script()).is_some();
+                view.pending.extend(delta.created.into_iter().filter(|(_, entry)| is_own(entry)));
+            }
+        }
+        Ok(view)
+    }
+}
 
 impl View for WithPending<'_> {
     fn entry(&self, outpoint: &OutPoint) -> Option<Entry> {
-        let Self(wallet, ledger) = self;
-        ledger.entry(outpoint).or_else(|| {
-            let parent =
-                wallet.graph.txs.get(&outpoint.txid).filter(|known| known.block.is_none())?;
-            let amount = parent.created(outpoint.vout).filter(|&amount| amount > Tokens::ZERO)?;
-            Some(Entry::new(amount, owner(&wallet.graph.output(outpoint)?.script_pubkey)))
-        })
+        self.ledger.entry(outpoint).or_else(|| self.pending.get(outpoint).copied())
     }
 
     fn genesis_height(&self) -> u32 {
-        self.1.genesis_height()
+        self.ledger.genesis_height()
     }
 
     fn merkle_root(&self, height: u32) -> Option<TxMerkleNode> {
-        self.1.merkle_root(height)
+        self.ledger.merkle_root(height)
     }
 }
 
@@ -93,8 +115,9 @@ impl Wallet {
             prevouts.ok_or_else(|| Error::unsafe_because("an input is not native segwit"))?;
         let distinct: BTreeSet<_> = tx.input.iter().map(|input| input.previous_output).collect();
         require(distinct.len() == tx.input.len(), "it spends an output twice")?;
+        self.check_relayed(tx)?;
 
-        let view = WithPending(self, ledger);
+        let view = WithPending::new(self, ledger, tx)?;
         let mut net = Net::default();
         for (input, prevout) in tx.input.iter().zip(&prevouts) {
             // Any other kind of input lets its owner change the txid, and so lose the mark. A false
@@ -114,6 +137,12 @@ impl Wallet {
                 require(
                     self.graph.output(outpoint) == Some(prevout),
                     "it misstates one of this wallet's coins",
+                )?;
+                let parent = self.graph.txs.get(&outpoint.txid).filter(|it| it.block.is_none());
+                require(
+                    parent.and_then(|parent| parent.created(outpoint.vout)) <= Some(Tokens::ZERO)
+                        || view.entry(outpoint).is_some(),
+                    "it spends unconfirmed tokens that may never arrive",
                 )?;
                 net.coin -= i128::from(prevout.value.to_sat());
             } else {
@@ -155,6 +184,27 @@ impl Wallet {
             )));
         }
         Ok(Checked { psbt, prevouts, moved, net })
+    }
+
+    /// Refuses what full nodes would: a repeat, or one more in too long a chain of unconfirmed ones.
+    fn check_relayed(&self, tx: &Transaction) -> Result<(), Error> {
+        if self.graph.txs.contains_key(&tx.compute_txid()) {
+            return Err(Error::WrongState("the wallet already holds this very transaction".into()));
+        }
+        let inputs = || tx.input.iter().map(|input| input.previous_output);
+        let rivals = inputs().flat_map(|from| self.graph.spenders(&from)).map(|(txid, _)| txid);
+        let evicted = progeny(&self.graph, rivals);
+        let mut kin = cluster(&self.graph, inputs().map(|from| from.txid));
+        kin.retain(|txid| !evicted.contains(txid) && !self.is_outranked(&self.graph.txs[txid]));
+        let vbytes =
+            self.weigh(&kin).1 + tx.vsize() as u64 + SIGNATURE_VBYTES * inputs().count() as u64;
+        if kin.len() >= MAX_RELAYED_CHAIN || !kin.is_empty() && vbytes > MAX_RELAYED_CHAIN_VBYTES {
+            return Err(Error::WrongState(
+                "this rests on more unconfirmed transactions than full nodes relay; wait for a block"
+                    .into(),
+            ));
+        }
+        Ok(())
     }
 
     fn run_rules(

@@ -4,18 +4,23 @@
 //! amount is spelt out, which lets a restored wallet read its history from the chain. The remainder
 //! should be nothing, and goes to the change in case it is not.
 
+use std::collections::BTreeSet;
+
 use bitcoin::absolute::LockTime;
 use bitcoin::transaction::Version;
 use bitcoin::{Amount, OutPoint, Psbt, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Witness};
 use kestrel_ledger::{Payload, RECOVERY_BLOCKS, Tokens, find_nonce};
 
-use crate::balance::Spendable;
+use crate::coins::Spendable;
 use crate::keys::Branch;
 use crate::limits::{FEE_RATE_KVB, MAX_INPUTS};
+use crate::pending::ancestry;
 use crate::{Error, Wallet};
 
 /// A taproot input with its signature: 57.5 virtual bytes, rounded up.
 pub(crate) const INPUT_VBYTES: u64 = 58;
+/// The part of that which signing adds.
+pub(crate) const SIGNATURE_VBYTES: u64 = 17;
 pub(crate) const OUTPUT_VBYTES: u64 = 43;
 
 /// An input that lets its transaction be replaced.
@@ -48,9 +53,18 @@ pub(crate) struct Fee {
 }
 
 impl Fee {
+    pub fn at(rate: u64) -> Self {
+        Self { rate, replaced: None }
+    }
+
     pub fn of(&self, vbytes: u64) -> u64 {
+        self.with_parents(vbytes, 0)
+    }
+
+    /// The same for a transaction whose unconfirmed ancestors pay `owed` too little for the rate.
+    fn with_parents(&self, vbytes: u64, owed: u64) -> u64 {
         let at = |rate: u64| (rate * vbytes).div_ceil(1000);
-        at(self.rate).max(self.replaced.map_or(0, |fee| fee + at(*FEE_RATE_KVB.start())))
+        (at(self.rate) + owed).max(self.replaced.map_or(0, |fee| fee + at(*FEE_RATE_KVB.start())))
     }
 }
 
@@ -67,6 +81,10 @@ impl Draft {
     pub fn pay_tokens(&mut self, carrier: TxOut, tokens: u64) {
         self.amounts.push((self.outputs.len() as u32, Tokens(tokens)));
         self.outputs.push(carrier);
+    }
+
+    pub fn spends(&self) -> impl Iterator<Item = OutPoint> {
+        self.inputs.iter().map(|(input, _)| input.previous_output)
     }
 
     /// Each output, with its tokens.
@@ -154,7 +172,7 @@ impl Wallet {
         tokens: u64,
     ) -> Result<(), Error> {
         let spendable = held.iter().map(|output| output.tokens).sum();
-        let chosen = choose(held, tokens, |output| output.tokens)?;
+        let chosen = choose(&held, tokens, |output| output.tokens)?;
         let chosen = chosen.ok_or(Error::InsufficientTokens { needed: tokens, spendable })?;
         self.spend(draft, &chosen);
         let change = chosen.iter().map(|output| output.tokens).sum::<u64>() - tokens;
@@ -173,10 +191,13 @@ impl Wallet {
         more: u64,
         fee: Fee,
     ) -> Result<(u64, u64), Error> {
-        // A replacement may not add unconfirmed inputs.
-        coins.retain(|coin| coin.confirmed || fee.replaced.is_none());
+        // A replacement may not add unconfirmed inputs (BIP125, rule 2).
+        let drafted: BTreeSet<_> = draft.spends().collect();
+        coins.retain(|it| {
+            (it.confirmed || fee.replaced.is_none()) && !drafted.contains(&it.outpoint)
+        });
         let spendable = coins.iter().map(|coin| coin.value).sum();
-        let input_fee = Fee { replaced: None, ..fee }.of(INPUT_VBYTES);
+        let input_fee = Fee::at(fee.rate).of(INPUT_VBYTES);
         let brought = |draft: &Draft| value_of(draft.inputs.iter().map(|(_, prevout)| prevout));
         let paid = value_of(&draft.outputs).saturating_add(more);
         let vbytes = draft.vbytes() + OUTPUT_VBYTES;
@@ -186,16 +207,49 @@ impl Wallet {
         } else {
             self.network.dust
         };
-        let short =
-            paid.saturating_add(fee.of(vbytes) + least_change).saturating_sub(brought(draft));
-        let chosen = choose(coins, short, |coin| coin.value.saturating_sub(input_fee))?;
-        let chosen = chosen.ok_or(Error::InsufficientCoin {
-            needed: short.saturating_add(input_fee),
-            spendable,
-        })?;
+        // The choice of coins decides what is owed for their parents, and that may change the choice.
+        let mut allowed = self.owed_for_parents(draft.spends(), fee.rate);
+        let (chosen, owed) = loop {
+            let cost = fee.with_parents(vbytes, allowed) + least_change;
+            let short = paid.saturating_add(cost).saturating_sub(brought(draft));
+            let chosen = choose(&coins, short, |coin| coin.value.saturating_sub(input_fee))?;
+            let chosen = chosen.ok_or(Error::InsufficientCoin {
+                needed: short.saturating_add(input_fee),
+                spendable,
+            })?;
+            let inputs = draft.spends().chain(chosen.iter().map(|coin| coin.outpoint));
+            match self.owed_for_parents(inputs, fee.rate) {
+                owed if owed <= allowed => break (chosen, owed),
+                owed => allowed = owed,
+            }
+        };
         self.spend(draft, &chosen);
-        let fee = fee.of(vbytes + INPUT_VBYTES * chosen.len() as u64);
+        let fee = fee.with_parents(vbytes + INPUT_VBYTES * chosen.len() as u64, owed);
         Ok((fee, brought(draft) - paid - fee))
+    }
+
+    /// Miners weigh a transaction together with its unconfirmed ancestors. So it has a rate only if
+    /// it also pays what they lack for that rate.
+    fn owed_for_parents(&self, inputs: impl Iterator<Item = OutPoint>, rate: u64) -> u64 {
+        let (paid, vbytes) = self.weigh(&ancestry(&self.graph, inputs.map(|from| from.txid)));
+        Fee::at(rate).of(vbytes).saturating_sub(paid)
+    }
+
+    /// Takes the fee out of a draft's only output, and gives what is left in that.
+    pub(crate) fn fund_from_payment(
+        &self,
+        mut draft: Draft,
+        fee: Fee,
+    ) -> Result<(u64, Funded), Error> {
+        let spendable = value_of(draft.inputs.iter().map(|(_, prevout)| prevout));
+        let least = self.network.dust_for(&draft.outputs[0].script_pubkey);
+        let for_parents = self.owed_for_parents(draft.spends(), fee.rate);
+        let cost = fee.with_parents(draft.vbytes(), for_parents);
+        let value = spendable.checked_sub(cost).filter(|&value| value >= least);
+        let value = value.ok_or(Error::InsufficientCoin { needed: cost + least, spendable })?;
+        draft.outputs[0].value = Amount::from_sat(value);
+        let psbt = draft.finish(None, self.network.mark)?;
+        Ok((value, Funded { psbt, fee: cost, rate: fee.rate, change: false }))
     }
 
     /// Adds base coin, change and the nonce.
@@ -216,13 +270,14 @@ impl Wallet {
 /// Outputs worth `target` together: the smallest that is enough alone, or else the largest few.
 /// Confirmed ones go first. None if all of them are not enough.
 pub(crate) fn choose(
-    mut outputs: Vec<Spendable>,
+    outputs: &[Spendable],
     target: u64,
     worth: impl Fn(&Spendable) -> u64,
 ) -> Result<Option<Vec<Spendable>>, Error> {
     if target == 0 {
         return Ok(Some(Vec::new()));
     }
+    let mut outputs = outputs.to_vec();
     let confirmed: u64 = outputs.iter().filter(|output| output.confirmed).map(&worth).sum();
     let one_confirmed = outputs.iter().any(|output| output.confirmed && worth(output) >= target);
     if one_confirmed || (confirmed >= target && outputs.len() <= MAX_INPUTS) {

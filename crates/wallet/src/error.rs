@@ -8,6 +8,12 @@ pub(crate) fn coin(units: u64) -> String {
     Units::from(units).named(Asset::COIN)
 }
 
+/// Items of the history, by their ids.
+pub(crate) fn items(ids: &[u64]) -> String {
+    let list = ids.iter().map(u64::to_string).collect::<Vec<_>>().join(", ");
+    format!("item{} {list}", if ids.len() == 1 { "" } else { "s" })
+}
+
 const HELD: &str = "; any more is in an offer or a swap, or waits for a block";
 
 /// [`Error::code`] is stable, and the text may change.
@@ -45,6 +51,8 @@ pub enum Error {
     InsufficientCoin { needed: u64, spendable: u64 },
     #[error("this needs more coins than fit in a transaction; send part to yourself first")]
     TooManyInputs,
+    #[error("nothing was signed, because {0}; preview the order and agree to that")]
+    Changed(String),
     #[error("refused to sign: {0}")]
     Unsafe(String),
     #[error("the history has no item {0}")]
@@ -81,6 +89,7 @@ impl Error {
             Self::InsufficientTokens { .. } => "insufficient_tokens",
             Self::InsufficientCoin { .. } => "insufficient_coin",
             Self::TooManyInputs => "too_many_inputs",
+            Self::Changed(_) => "changed",
             Self::Unsafe(_) => "unsafe",
             Self::NotFound(_) => "not_found",
             Self::WrongState(_) => "wrong_state",

@@ -49,12 +49,13 @@ impl Wallet {
         let (state, txid) = self.assess(activity);
         let block =
             txid.and_then(|txid| self.graph.txs[&txid].block).filter(|_| state != State::Signed);
+        let (txid, refusal) = self.verdict(activity, txid);
         let listing = self.listing(activity);
         let deal = self.version(activity, Role::Deal).map(|(txid, _)| txid);
         let deal = deal.or(activity.txs.first().map(|(txid, _)| *txid));
         let fees = [Role::Split, Role::Deal, Role::Cancel].into_iter().filter_map(|role| {
             let (_, known) = self.version(activity, role)?;
-            (known.block.is_some() || !self.graph.is_replaced(known)).then(|| self.fee(known))
+            (known.block.is_some() || !self.is_outranked(known)).then(|| self.fee(known))
         });
         // Another copy's cancellation shows before the search has come to it and linked it.
         let lacks_fee = matches!(state, State::Cancelling | State::Cancelled)
@@ -92,7 +93,9 @@ impl Wallet {
             expires: activity.negotiation.as_ref().and_then(|it| Some(it.quoted?.expires)),
             rejected: txid
                 .filter(|txid| self.graph.open.contains(txid))
-                .and_then(|txid| self.outbox.rejected.get(&txid).cloned()),
+                .and_then(|txid| self.outbox.refusal(txid).map(String::from)),
+            refusal,
+            paused: self.pause_of(id).map(String::from),
         })
     }
 

@@ -40,8 +40,15 @@ pub const MAX_PAYLOAD_BYTES: usize = 83;
 /// Live quotes that a wallet may have open, and how long each may last.
 pub const MAX_QUOTES: usize = 8;
 pub const QUOTE_SECONDS: RangeInclusive<u32> = 1..=86_400;
-/// Unconfirmed ancestors of a coin that may be spent. Full nodes relay chains of 25.
-pub(crate) const MAX_ANCESTORS: usize = 20;
+/// Unconfirmed transactions that may be joined by spending before their outputs wait for a block.
+/// It leaves room under [`MAX_RELAYED_CHAIN`] for a child that raises their fee, and for payees.
+pub(crate) const MAX_CLUSTER: usize = 20;
+/// Full nodes take a transaction with at most this many unconfirmed ancestors or descendants,
+/// itself included, and this many virtual bytes in them.
+pub(crate) const MAX_RELAYED_CHAIN: usize = 25;
+pub(crate) const MAX_RELAYED_CHAIN_VBYTES: u64 = 101_000;
+/// Blocks on top of base coin that left Litecoin's MWEB extension, before it can be spent.
+pub(crate) const PEGOUT_MATURITY_BLOCKS: u32 = 6;
 pub(crate) const COINBASE_MATURITY_BLOCKS: u32 = 100;
 /// No base chain has more base units than this, so sums of a few stay far from overflow.
 pub(crate) const MAX_COIN: u64 = 1 << 53;

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use kestrel_ledger::Tokens;
 
 use crate::Wallet;
-use crate::balance::Spendable;
+use crate::coins::{Coins, Spendable};
 use crate::draft::choose;
 use crate::limits::PLANNED_LOTS;
 
@@ -20,7 +20,7 @@ impl Lots {
 
     /// Those that a sale of `tokens` would leave.
     pub fn after(&self, tokens: Tokens) -> Self {
-        let spent = choose(self.0.clone(), tokens.0, |lot| lot.tokens).ok().flatten();
+        let spent = choose(&self.0, tokens.0, |lot| lot.tokens).ok().flatten();
         let is_left = |lot: &&Spendable| {
             spent.as_ref().is_some_and(|spent| spent.iter().all(|it| it.outpoint != lot.outpoint))
         };
@@ -30,7 +30,7 @@ impl Lots {
 
 impl Wallet {
     pub fn lots(&self) -> Lots {
-        let mut lots = self.funds_to_swap().tokens;
+        let mut lots = Coins::of(self).for_taker().tokens;
         lots.sort_unstable_by_key(|lot| Reverse(lot.tokens));
         lots.truncate(PLANNED_LOTS);
         Lots(lots)

@@ -4,7 +4,7 @@
 use bitcoin::OutPoint;
 
 use crate::api::Kind;
-use crate::balance::Spendable;
+use crate::coins::Spendable;
 use crate::draft::{Draft, Fee, INPUT_VBYTES};
 use crate::keys::Branch;
 use crate::limits::MAX_INPUTS;
@@ -24,7 +24,7 @@ impl Wallet {
         let has_left = self.keys.has_left_ring();
         let entries = self.entries.keys().take_while(move |_| has_left);
         let coins = self.graph.coins.iter().take_while(move |_| has_left);
-        let cost = Fee { rate: self.fee_estimate(), replaced: None }.of(INPUT_VBYTES);
+        let cost = Fee::at(self.fee_estimate()).of(INPUT_VBYTES);
         let coins = coins.filter(move |(outpoint, coin)| {
             coin.key.branch.is_coin()
                 && coin.value > cost

@@ -5,19 +5,17 @@ use kestrel_ledger::Tokens;
 use serde::Serialize;
 
 use crate::activity::Role;
-use crate::api::{Kind, Outcome, Preview, Units};
+use crate::api::{Advice, Agreed, Kind, Outcome, Preview, Units};
 use crate::check::Checked;
 use crate::draft::Funded;
+use crate::error::items;
 use crate::graph::Made;
 use crate::keys::Branch;
 use crate::limits::{FEE_RATE_KVB, MAX_KEY_BYTES};
 use crate::network::tidy_address;
 use crate::plan::Plan;
 use crate::record::Record;
-use crate::{Error, Ledger, Offer, Wallet};
-
-const OFFER_WARNING: &str = "An offer's signature never expires. It is listed for all, and anyone can \
-    take it at this price until you cancel it, which takes a transaction and a fee.";
+use crate::{Asset, Error, Ledger, Offer, Wallet};
 
 #[derive(Clone, Debug, Serialize)]
 pub enum Action {
@@ -58,11 +56,12 @@ pub struct Order {
     pub dry_run: bool,
     /// Repeating an order with its key gives the first outcome's item, and does nothing more.
     pub key: Option<String>,
+    pub agreed: Agreed,
 }
 
 impl From<Action> for Order {
     fn from(action: Action) -> Self {
-        Self { action, fee_rate: None, dry_run: false, key: None }
+        Self { action, fee_rate: None, dry_run: false, key: None, agreed: Agreed::default() }
     }
 }
 
@@ -93,24 +92,37 @@ impl Wallet {
             Some(preview) => return Ok(preview),
             None => {
                 self.ready_to_sign(ledger)?;
-                let Plan { item, role, funded, least, offer } =
+                let Plan { item, role, funded, least, offer, is_sweep, stops, warnings } =
                     self.plan(ledger, &order.action, rate)?;
                 let Funded { psbt, fee, change, rate } = funded;
                 let checked = self.check(ledger, psbt, |_| true, least.after_fee(fee))?;
+                let (tokens, coin) = match offer {
+                    Some((tokens, price)) => (-i128::from(tokens.0), price.into()),
+                    None => (checked.net.tokens, checked.net.coin + i128::from(fee)),
+                };
+                let (tokens, coin) = (Units(tokens), Units(coin));
+                let mut preview = Preview::new(ledger.block(), tokens, coin, fee.into());
+                preview.agreed.stops.clone_from(&stops);
                 if order.dry_run {
-                    return Ok(Outcome::Preview(preview(
-                        ledger,
-                        &checked,
-                        item,
-                        (fee, rate),
-                        offer,
-                    )));
+                    let is_trade = matches!(order.action, Action::Sell { .. } | Action::Take(_));
+                    return Ok(Outcome::Preview(Preview {
+                        fee_rate: rate as f64 / 1000.0,
+                        to: if let Item::New { to, .. } = item { to } else { None },
+                        advice: Advice::new(is_trade.then_some((tokens, coin)), warnings),
+                        psbt: Some(checked.psbt().to_string()),
+                        ..preview
+                    }));
                 }
+                order.agreed.allows(&preview)?;
                 let made = Made { prevouts: checked.prevouts.clone(), fee, change };
                 let id = self.commit(ledger, time, item, role, &checked, made)?;
                 if let Some((tokens, price)) = offer {
                     self.sign_offer(id, &checked, tokens, price);
                 }
+                if is_sweep {
+                    self.record(Record::Swept { id });
+                }
+                stops.into_iter().for_each(|id| self.record(Record::Abandoned { id }));
                 id
             }
         };
@@ -177,18 +189,7 @@ impl Wallet {
             }
             Action::Cancel(id) if self.activities.get(*id)?.txs.is_empty() => {
                 if order.dry_run {
-                    let (none, block) = (Units(0), ledger.block());
-                    let (to, warning, psbt) = (None, None, None);
-                    let free = Preview {
-                        block,
-                        tokens: none,
-                        coin: none,
-                        fee: none,
-                        fee_rate: 1.0,
-                        to,
-                        warning,
-                        psbt,
-                    };
+                    let free = Preview::new(ledger.block(), Units(0), Units(0), Units(0));
                     return Ok(Some(Outcome::Preview(free)));
                 }
                 self.abandon(*id)?;
@@ -210,9 +211,6 @@ impl Wallet {
     ) -> Result<u64, Error> {
         let tx = self.sign(ledger, checked)?;
         let txid = tx.compute_txid();
-        if self.graph.txs.contains_key(&txid) {
-            return Err(Error::WrongState("the wallet already holds this very transaction".into()));
-        }
         for output in &tx.output {
             if let Some(key) = self.keys.owner(&output.script_pubkey) {
                 self.issue(key);
@@ -225,7 +223,7 @@ impl Wallet {
         self.record(Record::Transaction { tx, made: Some(made) });
         self.record(Record::Moved { txid, moved: checked.moved.clone() });
         self.record(Record::Linked { id, txid, role });
-        self.outbox.queue.push_back(txid);
+        self.outbox.push(txid);
         Ok(id)
     }
 
@@ -249,26 +247,29 @@ impl Wallet {
     }
 }
 
-fn preview(
-    ledger: &dyn Ledger,
-    checked: &Checked,
-    item: Item,
-    (fee, rate): (u64, u64),
-    offer: Option<(Tokens, u64)>,
-) -> Preview {
-    let (tokens, coin) = match offer {
-        Some((tokens, price)) => (-i128::from(tokens.0), price.into()),
-        None => (checked.net.tokens, checked.net.coin + i128::from(fee)),
-    };
-    Preview {
-        block: ledger.block(),
-        tokens: Units(tokens),
-        coin: Units(coin),
-        fee: fee.into(),
-        fee_rate: rate as f64 / 1000.0,
-        to: if let Item::New { to, .. } = item { to } else { None },
-        warning: offer.map(|_| OFFER_WARNING.into()),
-        psbt: Some(checked.psbt().to_string()),
+impl Agreed {
+    /// Refuses an order that would now be worse for the trader than what was agreed.
+    fn allows(&self, now: &Preview) -> Result<(), Error> {
+        let changed = |what: &str, is: Units, was: Units, asset| {
+            let (is, was) = (is.named(asset), was.named(asset));
+            Err(Error::Changed(format!("{what} would now be {is}, and {was} was agreed")))
+        };
+        if let Some(fee) = self.fee.filter(|&fee| now.fee > fee) {
+            return changed("the fee", now.fee, fee, Asset::COIN);
+        }
+        for (is, was, asset) in
+            [(now.tokens, self.tokens, Asset::TOKEN), (now.coin, self.coin, Asset::COIN)]
+        {
+            if let Some(was) = was.filter(|&was| is < was) {
+                return changed("the amount", is, was, asset);
+            }
+        }
+        let more: Vec<_> =
+            now.agreed.stops.iter().copied().filter(|id| !self.stops.contains(id)).collect();
+        match more.is_empty() {
+            true => Ok(()),
+            false => Err(Error::Changed(format!("this would also stop {}", items(&more)))),
+        }
     }
 }
 

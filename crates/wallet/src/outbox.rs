@@ -1,18 +1,43 @@
-//! Transactions on their way to the providers.
+//! Transactions on their way to the providers, and the providers' verdicts on them.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use bitcoin::{Transaction, Txid};
 
 use crate::Wallet;
+use crate::activity::{Activity, Role};
+use crate::api::{Refused, RefusedPart};
 use crate::limits::{MAX_PARCEL_TRANSACTIONS, MAX_REASON_CHARS};
+use crate::pending::{ancestry, progeny, txid_of};
 use crate::query::Query;
 
 #[derive(Default)]
 pub(crate) struct Outbox {
-    pub queue: VecDeque<Txid>,
+    queue: VecDeque<Txid>,
     /// Why most providers refused each of these, when it was last sent.
-    pub rejected: BTreeMap<Txid, String>,
+    refusals: BTreeMap<Txid, String>,
+}
+
+impl Outbox {
+    pub fn push(&mut self, txid: Txid) {
+        self.queue.push_back(txid);
+    }
+
+    pub fn refusal(&self, txid: Txid) -> Option<&str> {
+        self.refusals.get(&txid).map(String::as_str)
+    }
+
+    /// Says whether the verdict has tipped.
+    fn note(&mut self, txid: Txid, refusal: Option<&str>) -> bool {
+        let plain = |reason: &str| {
+            let plain = reason.chars().filter(|c| c.is_ascii_graphic() || *c == ' ');
+            plain.take(MAX_REASON_CHARS).collect()
+        };
+        match refusal {
+            Some(reason) => self.refusals.insert(txid, plain(reason)).is_none(),
+            None => self.refusals.remove(&txid).is_some(),
+        }
+    }
 }
 
 /// A transaction, after its unconfirmed ancestors: a provider may have missed or dropped those.
@@ -34,54 +59,62 @@ impl Wallet {
     pub fn poll_send(&mut self) -> Option<Parcel> {
         while self.unsaved.is_empty() {
             let txid = self.outbox.queue.pop_front()?;
-            let known = &self.graph.txs[&txid];
             if self.graph.open.contains(&txid)
-                && known.is_complete()
-                && !self.graph.is_replaced(known)
+                && self.graph.txs[&txid].is_complete()
+                && !self.is_withdrawn(txid)
             {
-                let mut family: Vec<_> = self
-                    .unconfirmed_family(txid)
-                    .iter()
-                    .map(|txid| &self.graph.txs[txid])
-                    .collect();
-                family.sort_unstable_by_key(|known| known.order);
-                let transactions = family.iter().map(|known| known.tx.clone()).collect();
+                let ancestors = ancestry(&self.graph, [txid]).into_iter().filter(|it| *it != txid);
+                let family = ancestors.chain([txid]).map(|txid| &self.graph.txs[&txid]);
+                let mut transactions: Vec<_> =
+                    family.filter(|it| it.is_complete()).map(|it| it.tx.clone()).collect();
+                transactions.drain(..transactions.len().saturating_sub(MAX_PARCEL_TRANSACTIONS));
                 return Some(Parcel { txid, transactions });
             }
         }
         None
     }
 
-    /// A transaction and its open ancestors that this wallet can send, up to a parcel's worth.
-    pub(crate) fn unconfirmed_family(&self, txid: Txid) -> BTreeSet<Txid> {
-        let (mut family, mut next) = (BTreeSet::new(), vec![txid]);
-        while let Some(txid) = next.pop().filter(|_| family.len() < MAX_PARCEL_TRANSACTIONS) {
-            if self.graph.open.contains(&txid)
-                && self.graph.txs[&txid].is_complete()
-                && family.insert(txid)
-            {
-                next.extend(self.graph.txs[&txid].spends().map(|outpoint| outpoint.txid));
-            }
-        }
-        family
-    }
-
     /// Queues every pending transaction again. Opening the wallet and each new block do this.
     pub fn resend(&mut self) {
         self.outbox.queue = self.graph.pending().into_iter().map(|(txid, _)| txid).collect();
-        self.outbox.rejected.retain(|txid, _| self.graph.open.contains(txid));
+        self.outbox.refusals.retain(|txid, _| self.graph.open.contains(txid));
     }
 
-    /// Notes why most providers refuse a parcel, or that they don't. It changes no item's state,
-    /// since it may be a lie.
+    /// Notes why most providers refuse a parcel, or that they don't. That may be a lie, so it only
+    /// chooses among an item's versions, and ends none.
     pub fn submitted(&mut self, txid: Txid, refusal: Option<&str>) {
-        let plain = |reason: &str| {
-            let plain = reason.chars().filter(|c| c.is_ascii_graphic() || *c == ' ');
-            plain.take(MAX_REASON_CHARS).collect()
+        if !self.outbox.note(txid, refusal) || !self.graph.open.contains(&txid) {
+            return;
+        }
+        if refusal.is_some() {
+            let known = &self.graph.txs[&txid];
+            let older = self.graph.rivals(known).filter(|rival| rival.order < known.order);
+            let older = older.map(|rival| txid_of(&self.graph, rival));
+            self.outbox.queue.extend(progeny(&self.graph, older));
+        }
+        self.restate_unsettled();
+    }
+
+    /// What providers refuse of an item whose state `decisive` decides, and the transaction to show
+    /// for it. That is one which they accept, if there is any.
+    pub(crate) fn verdict(
+        &self,
+        activity: &Activity,
+        decisive: Option<Txid>,
+    ) -> (Option<Txid>, Option<Refused>) {
+        let is_open = |txid: &Txid| self.graph.open.contains(txid);
+        let role = activity.txs.iter().find(|(txid, _)| Some(*txid) == decisive && is_open(txid));
+        let Some(&(txid, role)) = role else { return (decisive, None) };
+        let newest = activity.txs.iter().rfind(|(txid, its)| *its == role && is_open(txid));
+        let (of, reason) = match (self.outbox.refusal(txid), role) {
+            (None, _) => (RefusedPart::Bump, newest.and_then(|it| self.outbox.refusal(it.0))),
+            (reason, Role::Cancel) => (RefusedPart::Cancellation, reason),
+            (reason, _) => (RefusedPart::Order, reason),
         };
-        match refusal {
-            Some(reason) => self.outbox.rejected.insert(txid, plain(reason)),
-            None => self.outbox.rejected.remove(&txid),
-        };
+        let uncancelled = self
+            .version(activity, Role::Deal)
+            .filter(|(_, deal)| of == RefusedPart::Cancellation && !self.is_refused(deal));
+        let shown = uncancelled.map_or(txid, |(deal, _)| deal);
+        (Some(shown), reason.map(|reason| Refused { of, reason: reason.into() }))
     }
 }

@@ -6,12 +6,16 @@ use kestrel_ledger::{Payload, RECOVERY_BLOCKS, Tokens};
 use crate::activity::Role;
 use crate::api::{Kind, Units};
 use crate::check::Net;
+use crate::coins::Coins;
 use crate::draft::{Draft, Fee, Funded, INPUT_VBYTES, output};
 use crate::error::coin;
 use crate::keys::Branch;
 use crate::limits::{MAX_COIN, MAX_INPUTS};
 use crate::order::{Item, amount};
 use crate::{Action, Destination, Error, Ledger, Offer, Wallet};
+
+const OFFER_WARNING: &str = "An offer's signature never expires. It is listed for all, and anyone can \
+    take it at this price until you cancel it, which takes a transaction and a fee.";
 
 pub(crate) struct Plan {
     pub item: Item,
@@ -21,12 +25,22 @@ pub(crate) struct Plan {
     pub least: Net,
     /// For a split: the tokens and price of the offer on its first output.
     pub offer: Option<(Tokens, u64)>,
+    /// Whether it pays all that can be spent.
+    pub is_sweep: bool,
+    /// Other items that can't be mined if this is.
+    pub stops: Vec<u64>,
+    pub warnings: Vec<String>,
 }
 
 impl Plan {
+    /// A plan that may cost nothing but its fee.
+    pub fn of(item: Item, role: Role, funded: Funded) -> Self {
+        let (least, offer, is_sweep, stops, warnings) = Default::default();
+        Self { item, role, funded, least, offer, is_sweep, stops, warnings }
+    }
+
     pub fn new(kind: Kind, to: Option<String>, funded: Funded, tokens: i128, coin: i128) -> Self {
-        let (item, least) = (Item::New { kind, to }, Net { tokens, coin });
-        Self { item, role: Role::Deal, funded, least, offer: None }
+        Self { least: Net { tokens, coin }, ..Self::of(Item::New { kind, to }, Role::Deal, funded) }
     }
 }
 
@@ -37,7 +51,7 @@ impl Wallet {
         action: &Action,
         rate: Option<u64>,
     ) -> Result<Plan, Error> {
-        let fee = Fee { rate: rate.unwrap_or(self.fee_estimate()), replaced: None };
+        let fee = Fee::at(rate.unwrap_or(self.fee_estimate()));
         match action {
             Action::Send { to, amount } => match self.network.destination(to)? {
                 Destination::Tokens(owner) => self.plan_tokens(owner, *amount, fee),
@@ -102,22 +116,11 @@ impl Wallet {
                 return Err(Error::TooManyInputs);
             }
             self.spend(&mut draft, &coins);
-            let (spendable, cost) =
-                (coins.iter().map(|coin| coin.value).sum::<u64>(), fee.of(draft.vbytes()));
-            let value = spendable.checked_sub(cost).filter(|&value| value >= least);
-            let value = value.ok_or(Error::InsufficientCoin { needed: cost + least, spendable })?;
-            draft.outputs[0].value = bitcoin::Amount::from_sat(value);
-            (
-                value,
-                Funded {
-                    psbt: draft.finish(None, self.network.mark)?,
-                    fee: cost,
-                    rate: fee.rate,
-                    change: false,
-                },
-            )
+            self.fund_from_payment(draft, fee)?
         };
-        Ok(Plan::new(Kind::Send, Some(kestrel_ledger::unpaste(to)), funded, 0, -i128::from(value)))
+        let to = Some(kestrel_ledger::unpaste(to));
+        let plan = Plan::new(Kind::Send, to, funded, 0, -i128::from(value));
+        Ok(Plan { is_sweep: units.is_none(), ..plan })
     }
 
     fn plan_sell(&self, tokens: u64, price: u64, fee: Fee) -> Result<Plan, Error> {
@@ -126,10 +129,18 @@ impl Wallet {
         draft.pay_tokens(self.carrier(Branch::Offer), tokens);
         self.fund_tokens(&mut draft, funds.tokens, tokens)?;
         let plan = Plan::new(Kind::Sell, None, self.fund(draft, funds.coin, fee)?, 0, 0);
-        Ok(Plan { role: Role::Split, offer: Some((Tokens(tokens), price)), ..plan })
+        let (offer, warnings) = (Some((Tokens(tokens), price)), vec![OFFER_WARNING.into()]);
+        Ok(Plan { role: Role::Split, offer, warnings, ..plan })
     }
 
     fn plan_take(&self, ledger: &dyn Ledger, offer: &Offer, fee: Fee) -> Result<Plan, Error> {
+        let funded =
+            self.fund(self.draft_take(ledger, offer)?, Coins::of(self).for_taker().coin, fee)?;
+        Ok(Plan::new(Kind::Buy, None, funded, offer.tokens.0.into(), -i128::from(offer.price)))
+    }
+
+    /// The purchase of an offer, still without this wallet's coin.
+    pub(crate) fn draft_take(&self, ledger: &dyn Ledger, offer: &Offer) -> Result<Draft, Error> {
         if self.own_key(&offer.outpoint).is_some() {
             return Err(Error::BadOffer("it is this wallet's own; cancel it instead"));
         }
@@ -145,8 +156,7 @@ impl Wallet {
             ..Draft::default()
         };
         draft.pay_tokens(self.carrier(Branch::TokenChange), offer.tokens.0);
-        let funded = self.fund(draft, self.funds().coin, fee)?;
-        Ok(Plan::new(Kind::Buy, None, funded, offer.tokens.0.into(), -i128::from(offer.price)))
+        Ok(draft)
     }
 
     fn plan_reattach(&self, ledger: &dyn Ledger, fee: Fee) -> Result<Plan, Error> {

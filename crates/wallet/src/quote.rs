@@ -9,13 +9,18 @@ use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
 use crate::activity::{Activity, Negotiation};
-use crate::api::{Kind, State, Units};
-use crate::balance::Spendable;
+use crate::api::{Advice, Kind, Preview, State, Units};
 use crate::check::Net;
+use crate::coins::{Coins, Funds, Line, Spendable};
 use crate::limits::{MAX_COIN, MAX_QUOTES, MAX_SHARE_INPUTS, QUOTE_SECONDS};
 use crate::order::{Item, amount};
 use crate::record::Record;
 use crate::{Error, Ledger, Wallet};
+
+const QUOTE_WARNING: &str = "Others can take any part at this price, and your node signs without \
+    asking again. The quote is paused while the node is off or the wallet is locked, as it is after \
+    a restart if it has a passphrase.";
+const NO_FUNDS: &str = "too little of what it trades is confirmed and free";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -111,6 +116,42 @@ impl Wallet {
         least: Tokens,
         seconds: u32,
     ) -> Result<u64, Error> {
+        let quoted = Some(self.plan_quote(ledger, time, terms, least, seconds)?);
+        self.check_unlocked()?;
+        let id = self.open_activity(Some(terms.kind()), time, None);
+        self.record(Record::Agreed { id, negotiation: Negotiation { terms, quoted } });
+        self.restate();
+        Ok(id)
+    }
+
+    /// What the same call to [`Wallet::quote`] would do if all of the quote were taken.
+    pub fn preview_quote(
+        &mut self,
+        ledger: &dyn Ledger,
+        time: u64,
+        terms: Terms,
+        least: Tokens,
+        seconds: u32,
+    ) -> Result<Preview, Error> {
+        let Quoted { least, .. } = self.plan_quote(ledger, time, terms, least, seconds)?;
+        let Net { tokens, coin } = terms.net()?;
+        let (tokens, coin) = (Units(tokens), Units(coin));
+        let mut warnings = vec![QUOTE_WARNING.into()];
+        if self.capacity(&Coins::of(self).for_maker(), terms) < least {
+            warnings.push(format!("The quote starts paused, because {NO_FUNDS}."));
+        }
+        let advice = Advice::new(Some((tokens, coin)), warnings);
+        Ok(Preview { advice, ..Preview::new(ledger.block(), tokens, coin, Units(0)) })
+    }
+
+    fn plan_quote(
+        &mut self,
+        ledger: &dyn Ledger,
+        time: u64,
+        terms: Terms,
+        least: Tokens,
+        seconds: u32,
+    ) -> Result<Quoted, Error> {
         let (dust, longest) = (self.network.dust, QUOTE_SECONDS.end());
         if terms.check()?.price < dust {
             return Err(Error::BadAmount(format!("a quote is for at least {dust} base units")));
@@ -132,24 +173,19 @@ impl Wallet {
         let no_stake = "a quote is listed against confirmed tokens of its maker's, and this wallet \
             has none outside offers; buy a few first";
         self.stake(None).ok_or_else(|| Error::WrongState(no_stake.into()))?;
-        self.check_unlocked()?;
 
         // The payment must be an output that full nodes relay.
         let relayed = (u128::from(terms.tokens.0) * u128::from(dust)).div_ceil(terms.price.into());
         let least = least.max(Tokens(relayed as u64));
-        let quoted = Some(Quoted { rate: terms, least, expires: time + u64::from(seconds) });
-        let id = self.open_activity(Some(terms.kind()), time, None);
-        self.record(Record::Agreed { id, negotiation: Negotiation { terms, quoted } });
-        self.restate();
-        Ok(id)
+        Ok(Quoted { rate: terms, least, expires: time + u64::from(seconds) })
     }
 
-    /// Refuses unless the wallet is synced and could give its side of `terms`, fees aside.
-    pub fn check_funds(&mut self, ledger: &dyn Ledger, terms: Terms) -> Result<(), Error> {
+    /// Refuses unless the wallet could give its side of `terms`, now or after the next block.
+    fn check_funds(&mut self, ledger: &dyn Ledger, terms: Terms) -> Result<(), Error> {
         self.ready_to_sign(ledger)?;
-        let funds = self.funds();
-        let coin = funds.coin.iter().map(|coin| coin.value).sum();
-        let tokens = funds.tokens.iter().map(|output| output.tokens).sum();
+        let (coins, soon) = (Coins::of(self), [Line::Spendable, Line::Contested, Line::Waiting]);
+        let [coin, tokens] =
+            [coins.coin(), coins.tokens()].map(|sums| sums.of(&soon).0.try_into().unwrap_or(0));
         match terms.side {
             Side::Buy if coin < terms.price => {
                 Err(Error::InsufficientCoin { needed: terms.price, spendable: coin })
@@ -173,16 +209,45 @@ impl Wallet {
         if open.is_empty() {
             return open;
         }
-        let funds = self.signer.as_ref().map(|_| self.funds_to_swap()).unwrap_or_default();
-        let tokens = largest(&funds.tokens, |output| output.tokens);
-        // A buyer also needs a carrier, and change.
-        let coin = largest(&funds.coin, |coin| coin.value).saturating_sub(2 * self.network.dust);
+        let funds = self.signer.as_ref().map(|_| Coins::of(self).for_maker()).unwrap_or_default();
         for Quote { rate, most, .. } in &mut open {
-            let affordable = u128::from(coin) * u128::from(rate.tokens.0) / u128::from(rate.price);
-            let can = if rate.side == Side::Sell { tokens.into() } else { affordable };
-            most.0 = can.min(most.0.into()) as u64;
+            *most = self.capacity(&funds, *rate).min(*most);
         }
         open
+    }
+
+    /// The most tokens that one swap can trade at a rate.
+    fn capacity(&self, funds: &Funds, rate: Terms) -> Tokens {
+        if rate.side == Side::Sell {
+            return Tokens(largest(&funds.tokens, |output| output.tokens));
+        }
+        // A buyer also needs a carrier, and change.
+        let coin = largest(&funds.coin, |coin| coin.value).saturating_sub(2 * self.network.dust);
+        let affordable = u128::from(coin) * u128::from(rate.tokens.0) / u128::from(rate.price);
+        Tokens(affordable.try_into().unwrap_or(u64::MAX))
+    }
+
+    /// Why takers can't trade with an item, if it is an open quote and they can't.
+    pub(crate) fn pause_of(&self, id: u64) -> Option<&'static str> {
+        let (left, Quoted { rate, least, .. }) = self.open_quote(id)?;
+        if self.signer.is_none() {
+            Some("the wallet is locked")
+        } else if !self.has_entries_at_tip() {
+            Some("the node is not synced")
+        } else if self.stake(None).is_none() {
+            Some("the wallet has no confirmed tokens outside offers to list it against")
+        } else {
+            (self.capacity(&Coins::of(self).for_maker(), rate) < least.min(left))
+                .then_some(NO_FUNDS)
+        }
+    }
+
+    /// What is left of a quote that has not been ended, and what it was posted with.
+    fn open_quote(&self, id: u64) -> Option<(Tokens, Quoted)> {
+        let activity = self.activities.get(id).ok()?;
+        activity.state.filter(|&state| state == State::Negotiating)?;
+        let Negotiation { terms, quoted } = **activity.negotiation.as_ref()?;
+        Some((terms.tokens, quoted?))
     }
 
     pub(crate) fn end_quotes(&mut self) {
@@ -198,14 +263,11 @@ impl Wallet {
 
     fn negotiating(&self, time: u64) -> impl Iterator<Item = Quote> {
         self.activities.unsettled.iter().filter_map(move |&id| {
-            let activity = self.activities.get(id).ok()?;
-            activity.state.filter(|&state| state == State::Negotiating)?;
-            let Negotiation { terms, quoted } = **activity.negotiation.as_ref()?;
-            let Quoted { rate, least, expires } = quoted?;
+            let (left, Quoted { rate, least, expires }) = self.open_quote(id)?;
             // A clock that has been set back must not keep a quote open for ever.
             let seconds = u32::try_from(expires.saturating_sub(time)).ok();
             let seconds = seconds.filter(|left| QUOTE_SECONDS.contains(left)).unwrap_or(0);
-            Some(Quote { id, rate, least: least.min(terms.tokens), most: terms.tokens, seconds })
+            Some(Quote { id, rate, least: least.min(left), most: left, seconds })
         })
     }
 

@@ -109,6 +109,10 @@ pub(crate) enum Record {
     Unlisted {
         id: u64,
     },
+    /// The item sends all that could be spent, so a higher fee comes out of its amount.
+    Swept {
+        id: u64,
+    },
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

@@ -25,15 +25,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::activity::{Negotiation, Role};
 use crate::api::State;
-use crate::balance::Funds;
 use crate::check::{Checked, is_signed, require};
+use crate::coins::{Coins, Funds, Spendable};
 use crate::draft::{Draft, Fee, input, output, value_of};
 use crate::graph::Made;
 use crate::keys::Branch;
-use crate::limits::{FEE_RATE_KVB, MAX_COIN, MAX_PAYLOAD_BYTES, MAX_SHARE_INPUTS};
+use crate::limits::{
+    FEE_RATE_KVB, MAX_COIN, MAX_PAYLOAD_BYTES, MAX_QUERY_OUTPUTS, MAX_SHARE_INPUTS,
+};
 use crate::order::Item;
 use crate::record::Record;
-use crate::{Error, Ledger, Side, Terms, Wallet};
+use crate::{Error, Ledger, Side, Terms, Wallet, error};
 
 /// What the maker brings to a swap, and the outputs that it wants.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +57,21 @@ impl Share {
     }
 }
 
+/// What a taker will pay in fees for one swap.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FeeLimit {
+    /// Base units for a virtual byte. The default is the providers' estimate.
+    pub rate: Option<f64>,
+    /// Base units in all.
+    pub most: Option<u64>,
+}
+
+impl From<Option<f64>> for FeeLimit {
+    fn from(rate: Option<f64>) -> Self {
+        Self { rate, most: None }
+    }
+}
+
 impl Wallet {
     /// As the maker: its part in a swap for `tokens` of an open quote, without the coins in `avoid`.
     pub fn share(
@@ -67,15 +84,13 @@ impl Wallet {
         self.ready_to_sign(ledger)?;
         self.check_unlocked()?;
         let terms = self.part_of(quote, time, tokens)?;
-        let mut funds = self.funds_to_swap();
+        let mut funds = Coins::of(self).for_maker();
         funds.coin.retain(|coin| !avoid.contains(&coin.outpoint));
         funds.tokens.retain(|output| !avoid.contains(&output.outpoint));
         let Funds { coin, tokens: held } = funds;
         let mut draft = self.leg(terms, held)?;
         let left = match terms.side {
-            Side::Buy => {
-                self.fund_coin(&mut draft, coin, terms.price, Fee { rate: 0, replaced: None })?.1
-            }
+            Side::Buy => self.fund_coin(&mut draft, coin, terms.price, Fee::at(0))?.1,
             Side::Sell => {
                 let brought = value_of(draft.inputs.iter().map(|(_, prevout)| prevout));
                 let spare = brought.saturating_sub(self.network.dust);
@@ -101,21 +116,18 @@ impl Wallet {
             terms,
             inputs: inputs.collect(),
             outputs: draft.payments().collect(),
-            least_fee_rate: (self.fee_estimate() / 2).max(*FEE_RATE_KVB.start()),
+            least_fee_rate: self.least_swap_rate(),
         })
     }
 
-    /// What the other side can check for itself: it sees no pending transaction, and takes no
-    /// tokens straight from a recovery.
-    pub(crate) fn funds_to_swap(&self) -> Funds {
-        let mut funds = self.funds();
-        funds.coin.retain(|coin| coin.confirmed);
-        funds.tokens.retain(|output| output.confirmed && !output.recovered);
-        funds
+    /// The least rate at which this wallet, as a maker, completes a swap. Other makers hear the same
+    /// providers' estimates, and so ask about the same.
+    pub(crate) fn least_swap_rate(&self) -> u64 {
+        (self.fee_estimate() / 2).max(*FEE_RATE_KVB.start())
     }
 
     /// The output that this wallet trades for, and a seller's token inputs and change.
-    fn leg(&self, terms: Terms, held: Vec<crate::balance::Spendable>) -> Result<Draft, Error> {
+    fn leg(&self, terms: Terms, held: Vec<Spendable>) -> Result<Draft, Error> {
         let mut draft = Draft::default();
         if terms.side == Side::Buy {
             draft.pay_tokens(self.carrier(Branch::TokenChange), terms.tokens.0);
@@ -130,17 +142,18 @@ impl Wallet {
     }
 
     /// As the taker: builds the swap around the maker's share, and signs it in a new item that is
-    /// `signed`. `rate` is in base units for a virtual byte.
+    /// `signed`.
     pub fn propose(
         &mut self,
         ledger: &dyn Ledger,
         time: u64,
         terms: Terms,
         theirs: &Share,
-        rate: Option<f64>,
+        fees: impl Into<FeeLimit>,
     ) -> Result<(u64, Psbt), Error> {
+        let fees: FeeLimit = fees.into();
         let least = terms.net()?;
-        let rate = self.fee_rate(rate)?;
+        let rate = self.fee_rate(fees.rate)?;
         self.ready_to_sign(ledger)?;
         require(rate >= theirs.least_fee_rate, "the other side wants a higher fee rate")?;
         // The taker pays for every byte.
@@ -160,22 +173,13 @@ impl Wallet {
         let taken = i128::from(value_of(theirs.outputs.iter().map(|(output, _)| output)));
         require(brought - taken >= least.coin, "the other side wants more than the price")?;
 
-        let ours = self.leg(terms, self.funds_to_swap().tokens)?;
-        let mut legs = [theirs.outputs.clone(), ours.payments().collect()];
-        if terms.side == Side::Sell {
-            legs.reverse();
+        let Funds { coin, tokens } = Coins::of(self).for_taker();
+        let funded = self.fund(self.draft_swap(terms, theirs, tokens)?, coin, Fee::at(rate))?;
+        check_own_inputs(funded.psbt.inputs.len() - theirs.inputs.len())?;
+        if let Some(most) = fees.most.filter(|&most| funded.fee > most) {
+            let (is, most) = (error::coin(funded.fee), error::coin(most));
+            return Err(Error::Changed(format!("the fee would be {is}, and {most} was agreed")));
         }
-        let [seller, buyer] = &legs;
-        let mut draft = Draft::default();
-        let inputs = theirs.inputs.iter().map(|(from, prevout)| (input(*from), prevout.clone()));
-        draft.inputs = inputs.chain(ours.inputs).collect();
-        for (output, tokens) in [&seller[..1], &buyer[..1], &seller[1..], &buyer[1..]].concat() {
-            match tokens {
-                Tokens(0) => draft.outputs.push(output),
-                Tokens(tokens) => draft.pay_tokens(output, tokens),
-            }
-        }
-        let funded = self.fund(draft, self.funds().coin, Fee { rate, replaced: None })?;
         let least = least.after_fee(funded.fee);
         let checked = self.check(ledger, funded.psbt, |from| !theirs.spends(from), least)?;
         // Without an input of its own, the taker would sign nothing and the maker could change anything.
@@ -196,6 +200,31 @@ impl Wallet {
                 Some(signed.witness.clone()).filter(|witness| !witness.is_empty());
         }
         Ok((id, psbt))
+    }
+
+    /// Both sides' inputs and outputs, still without the taker's coin.
+    pub(crate) fn draft_swap(
+        &self,
+        terms: Terms,
+        theirs: &Share,
+        held: Vec<Spendable>,
+    ) -> Result<Draft, Error> {
+        let ours = self.leg(terms, held)?;
+        let mut legs = [theirs.outputs.clone(), ours.payments().collect()];
+        if terms.side == Side::Sell {
+            legs.reverse();
+        }
+        let [seller, buyer] = &legs;
+        let mut draft = Draft::default();
+        let inputs = theirs.inputs.iter().map(|(from, prevout)| (input(*from), prevout.clone()));
+        draft.inputs = inputs.chain(ours.inputs).collect();
+        for (output, tokens) in [&seller[..1], &buyer[..1], &seller[1..], &buyer[1..]].concat() {
+            match tokens {
+                Tokens(0) => draft.outputs.push(output),
+                Tokens(tokens) => draft.pay_tokens(output, tokens),
+            }
+        }
+        Ok(draft)
     }
 
     /// As the maker: the swap that it has already signed for this proposal, if any.
@@ -219,7 +248,7 @@ impl Wallet {
         }
         self.ready_to_sign(ledger)?;
         let terms = self.part_of(share.quote, time, share.terms.tokens)?;
-        let Funds { coin, tokens } = self.funds_to_swap();
+        let Funds { coin, tokens } = Coins::of(self).for_maker();
         let free = coin.iter().chain(&tokens).filter(|free| share.spends(&free.outpoint));
         if free.count() < share.inputs.len() {
             return Err(Error::WrongState("the share's coins have gone to another swap".into()));
@@ -229,7 +258,7 @@ impl Wallet {
         let signed = self.sign(ledger, &checked)?;
         fully_signed(&signed, &checked.prevouts)?;
         let fee = value_of(&checked.prevouts).saturating_sub(value_of(&signed.output));
-        let least = Fee { rate: share.least_fee_rate, replaced: None }.of(signed.vsize() as u64);
+        let least = Fee::at(share.least_fee_rate).of(signed.vsize() as u64);
         require(fee >= least, "its fee is too low")?;
 
         let made = Made { prevouts: checked.prevouts.clone(), fee: 0, change: false };
@@ -272,7 +301,7 @@ impl Wallet {
         fully_signed(&signed, &made.prevouts)?;
         if !self.graph.txs[&txid].is_complete() {
             self.record(Record::Transaction { tx: signed, made: None });
-            self.outbox.queue.push_back(txid);
+            self.outbox.push(txid);
             self.restate_unsettled();
         }
         Ok(())
@@ -287,14 +316,18 @@ impl Wallet {
                 && match self.assess(activity) {
                     (State::Signed, _) => true,
                     (State::Pending | State::Reorged, Some(txid)) => {
-                        self.outbox.rejected.contains_key(&txid)
-                            || !self.graph.txs[&txid].is_complete()
+                        self.outbox.refusal(txid).is_some() || !self.graph.txs[&txid].is_complete()
                     }
                     _ => false,
                 }
         };
         self.activities.unsettled.iter().copied().filter(is_stalled).collect()
     }
+}
+
+/// A maker asks providers about all of the taker's inputs in one query, and refuses more.
+pub(crate) fn check_own_inputs(count: usize) -> Result<(), Error> {
+    if count > MAX_QUERY_OUTPUTS { Err(Error::TooManyInputs) } else { Ok(()) }
 }
 
 fn fully_signed(signed: &Transaction, prevouts: &[TxOut]) -> Result<(), Error> {

@@ -244,6 +244,7 @@ impl Wallet {
                 self.activities.edit(id)?.negotiation = Some(negotiation.into());
             }
             Record::Abandoned { id } => self.activities.edit(id)?.abandoned = true,
+            Record::Swept { id } => self.activities.edit(id)?.is_sweep = true,
             Record::Stocked { id, is_live } => self.activities.edit(id)?.is_live = Some(is_live),
             Record::Keyed { key, request, id } => drop(self.keyed.insert(key, (request, id))),
             Record::Changed { id, state, block } => {

@@ -166,6 +166,13 @@ fn a_taken_offer_is_a_trade_and_other_transfers_are_not() {
     assert_eq!(table.trades(), [(400, 50_000)]);
 }
 
+/// The fills of a wish if every one goes through, after the limit that they keep to.
+fn fills_of(mut wish: Wish, gossip: &Gossip) -> (u64, Vec<kestrel_market::Fill>) {
+    let next = || wish.next(gossip.book(), Duration::ZERO).inspect(|fill| wish.filled(fill));
+    let fills = std::iter::from_fn(next).collect();
+    (wish.limit(), fills)
+}
+
 #[test]
 fn an_order_takes_the_best_rows_that_fit_within_its_limit_counting_fees() {
     let mut table = Table::new(Side::Sell);
@@ -186,7 +193,7 @@ fn an_order_takes_the_best_rows_that_fit_within_its_limit_counting_fees() {
         };
         let wish =
             Wish::new(&mut table.taker.wallet, &table.world.shown(), Side::Buy, &order).unwrap();
-        let (limit, fills) = wish.plan(gossip.book(), Duration::ZERO);
+        let (limit, fills) = fills_of(wish, &gossip);
         (
             limit,
             fills.iter().map(|fill| (fill.terms.tokens.0, fill.terms.price)).collect::<Vec<_>>(),
@@ -206,7 +213,7 @@ fn a_sale_spends_no_token_output_on_a_row_that_would_strand_the_rest() {
         let sheet = listing(table.sheet(0));
         let order = Order { tokens: tokens.into(), dry_run: true, ..Order::default() };
         let wish = Wish::new(&mut table.taker.wallet, &table.world.shown(), Side::Sell, &order);
-        let (_, fills) = wish.unwrap().plan(table.book(vec![sheet]).book(), Duration::ZERO);
+        let (_, fills) = fills_of(wish.unwrap(), &table.book(vec![sheet]));
         fills.iter().map(|fill| fill.terms.tokens.0).collect::<Vec<_>>()
     };
     // The taker has one token output, whose change can't be sold before the next block.

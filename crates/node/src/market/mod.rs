@@ -6,6 +6,8 @@ pub mod channel;
 mod counter;
 mod exchange;
 mod line;
+mod orders;
+mod own;
 mod routes;
 mod stall;
 mod taker;
@@ -70,7 +72,7 @@ pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Market {
     }));
     let (notes, inbox) = crate::fair::channel(MARKET_NOTES);
     let mailbox = setup.mailbox(Service::Market);
-    setup.private_routes(routes::routes().with_state(market.clone()));
+    setup.private_routes(routes::routes().merge(orders::routes()).with_state(market.clone()));
     setup.spawn(exchange::run(market.clone(), mailbox, notes));
     setup.spawn(market.clone().spread(inbox));
     setup.spawn(stall::run(market.clone()));
@@ -133,6 +135,7 @@ impl Market {
             let mut standing = self.0.standing.subscribe();
             let _ = timeout(BOOK_LOAD_WAIT, standing.wait_for(|it| it.is_loaded)).await;
         }
+        self.find_own().await;
     }
 
     async fn spread(self, mut inbox: crate::fair::Receiver<(PeerId, bytes::Bytes)>) {

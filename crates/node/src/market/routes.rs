@@ -8,7 +8,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
 use kestrel_ledger::Tokens;
 use kestrel_market::api::{Book, Order, Quote, Traded, Trades};
-use kestrel_wallet::api::Activity;
+use kestrel_wallet::api::{Activity, Outcome};
 use kestrel_wallet::{Side, Terms};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -72,6 +72,7 @@ async fn book(
             _ = handle.changed(&view) => {}
             () = tokio::time::sleep(wait.map_or(USUAL_POLL, Duration::from_secs).min(LONGEST_POLL)) => {}
         }
+        market.find_own().await;
     }
     // Taken before the rows, so that a change in between is reported again rather than missed.
     let standing = *standing.borrow();
@@ -122,34 +123,32 @@ async fn trade(market: Market, side: Side, order: Order, headers: &HeaderMap) ->
 ///
 /// Each partial fill is a new item, and the last fill takes over this one.
 #[utoipa::path(post, path = "/v1/market/quotes", tag = "market", request_body = Quote, params(Keyed),
-    security(("token" = [])), responses((status = OK, body = Activity), Refusal))]
+    security(("token" = [])), responses((status = OK, body = Outcome), Refusal))]
 async fn quote(
     State(market): State<Market>,
     headers: HeaderMap,
     Body(quote): Body<Quote>,
-) -> Reply<Activity> {
+) -> Reply<Outcome> {
     let (key, time) = (idempotency_key(&headers)?, market.0.purse.time());
     let terms = Terms::new(quote.side, quote.tokens, quote.price)?;
     let least = Tokens(quote.least.map_or(1, |least| least.0.try_into().unwrap_or(0)));
     market.0.purse.let_search_catch_up().await;
+    let seconds = quote.seconds.unwrap_or(USUAL_QUOTE_S);
     let post = market.0.purse.reply(move |wallet, ledger| {
-        let id = match wallet.recall(key.as_deref(), &quote)? {
+        if quote.dry_run {
+            return wallet.preview_quote(ledger, time, terms, least, seconds).map(Outcome::Preview);
+        }
+        let id = match wallet.recall(key.as_deref(), &quote.identity())? {
             Some(id) => id,
             None => {
-                let id = wallet.quote(
-                    ledger,
-                    time,
-                    terms,
-                    least,
-                    quote.seconds.unwrap_or(USUAL_QUOTE_S),
-                )?;
-                wallet.remember(key.as_deref(), &quote, id);
+                let id = wallet.quote(ledger, time, terms, least, seconds)?;
+                wallet.remember(key.as_deref(), &quote.identity(), id);
                 id
             }
         };
-        wallet.activity(id)
+        wallet.activity(id).map(Outcome::Placed)
     });
-    post.await
+    Ok(Json(market.advised(post.await?.0).await))
 }
 
 /// Ends a live quote, for free. If a taker has just filled the rest, the reply is that swap, untouched.

@@ -11,7 +11,8 @@ use kestrel_market::limits::{MAX_ROUTES, SHEET_BLOCKS};
 use kestrel_market::message::{Call, Slot, encode};
 use kestrel_market::{Host, Listing, Route, Sheet, Stall};
 use kestrel_protocol::{Callee, PeerId, Service, Target};
-use kestrel_wallet::{Action, Error, Quote};
+use kestrel_wallet::api::Outcome;
+use kestrel_wallet::{Action, Error, Order, Quote};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -25,6 +26,10 @@ struct Keeper {
     lodged: Vec<(PeerId, Route)>,
     /// The last sheet published.
     sheet: Option<Sheet>,
+    /// The empty sheet that withdraws it, signed ahead for when the wallet is locked.
+    withdrawal: Option<Sheet>,
+    /// The restored offers for whose prices the book has been fetched.
+    sought: Vec<OutPoint>,
     /// The height and the elapsed time at which each swap was first seen to have stalled.
     stalled: BTreeMap<u64, (u32, Duration)>,
 }
@@ -33,14 +38,17 @@ pub(super) async fn run(market: Market) {
     let (handle, mut progress) = (&market.0.handle, market.0.purse.progress());
     let _ = progress.wait_for(Option::is_some).await;
     let (mut keeper, mut peers) = (Keeper::default(), handle.peers());
+    let mut unlocked = market.0.purse.unlocked();
     loop {
         let view = handle.wait_for(|view| view.is_synced()).await;
         progress.mark_unchanged();
         peers.mark_unchanged();
+        unlocked.mark_unchanged();
         let next_expiry = keeper.tend(&market, view.block().height).await.ok().flatten();
         tokio::select! {
             _ = handle.changed(&view) => {}
             _ = progress.changed() => {}
+            _ = unlocked.changed() => {}
             _ = peers.changed(), if next_expiry.is_some() => {}
             () = sleep(next_expiry.unwrap_or_default()), if next_expiry.is_some() => {}
         }
@@ -53,13 +61,13 @@ impl Keeper {
         let (purse, last_stake) =
             (&market.0.purse, self.sheet.as_ref().map(|it| it.voucher.outpoint));
         let time = purse.time();
-        let (offers, mut quotes, stake, stalled, lost) = purse
+        let (offers, mut quotes, stake, stalled, lost, unpriced) = purse
             .with(move |wallet, _| {
                 let quotes = wallet.open_quotes(time);
                 let has_stall = !quotes.is_empty() || last_stake.is_some();
                 let stake = has_stall.then(|| wallet.stake(last_stake)).flatten();
                 let (stalled, lost) = (wallet.stalled_swaps(), wallet.lost_cancellations());
-                Ok((wallet.open_offers(), quotes, stake, stalled, lost))
+                Ok((wallet.open_offers(), quotes, stake, stalled, lost, wallet.unpriced_offers()))
             })
             .await?;
         for id in lost {
@@ -77,6 +85,13 @@ impl Keeper {
             self.advertise(market, stake, quotes, height).await?;
         }
         self.cancel_stalled(market, stalled, height).await;
+        // An offer that the book lacks must not keep a laptop following the book for ever.
+        if unpriced.iter().any(|offer| !self.sought.contains(offer)) {
+            market.attend().await;
+        } else if !unpriced.is_empty() {
+            market.find_own().await;
+        }
+        self.sought = unpriced;
         Ok(next_expiry)
     }
 
@@ -112,11 +127,14 @@ impl Keeper {
             _ => 0,
         });
         let serial = listed.await.max(market.now().unix.as_millis() as u64);
-        let sign = market
-            .0
-            .purse
-            .with(move |wallet, _| Ok(Sheet::sign(wallet, stake, stall, height, serial)));
-        self.sheet = sign.await?;
+        let sign = market.0.purse.with(move |wallet, _| {
+            let sign = |stall, serial| Sheet::sign(wallet, stake, stall, height, serial);
+            Ok(sign(stall, serial).zip(sign(Stall::default(), serial.saturating_add(1))))
+        });
+        (self.sheet, self.withdrawal) = match sign.await? {
+            Some((sheet, withdrawal)) => (Some(sheet), Some(withdrawal)),
+            None => (self.withdrawal.take(), None),
+        };
         market
             .publish(self.sheet.iter().map(|sheet| Listing::Sheet(sheet.clone().into())).collect())
             .await;
@@ -172,10 +190,14 @@ impl Keeper {
 impl Market {
     pub(super) async fn cancel(&self, id: u64, why: &str) {
         let time = self.0.purse.time();
-        let cancel = self
-            .0
-            .purse
-            .with(move |wallet, ledger| wallet.place(ledger, time, &Action::Cancel(id).into()));
+        let cancel = self.0.purse.with(move |wallet, ledger| {
+            // Only swaps build on a swap, and none of them can be mined without it.
+            let mut order = Order { dry_run: true, ..Action::Cancel(id).into() };
+            if let Outcome::Preview(preview) = wallet.place(ledger, time, &order)? {
+                order.agreed = preview.agreed;
+            }
+            wallet.place(ledger, time, &Order { dry_run: false, ..order })
+        });
         match cancel.await {
             Ok(_) => tracing::info!(id, "cancelling an item, because {why}"),
             Err(error) => {

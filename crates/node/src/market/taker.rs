@@ -7,8 +7,8 @@ use kestrel_market::api::{self, Traded};
 use kestrel_market::limits::MAX_FILLS;
 use kestrel_market::message::{Reply, Request};
 use kestrel_market::{Fill, Source, Stall, Wish};
-use kestrel_wallet::api::Outcome;
-use kestrel_wallet::{Action, Error, Offer, Order, Side, Terms, Wallet};
+use kestrel_wallet::api::{Agreed, Outcome, Units};
+use kestrel_wallet::{Action, Asset, Error, FeeLimit, Intent, Offer, Order, Side, Wallet};
 use tokio::time::Instant;
 
 use super::line::Line;
@@ -24,6 +24,18 @@ struct KeyedOrder {
     key: Option<String>,
     /// Fills made so far.
     made: usize,
+    /// What is left of `max_fee` after them.
+    fees_left: Option<u64>,
+}
+
+/// How far an order has come.
+#[derive(Default)]
+struct Progress {
+    fills: Vec<api::Fill>,
+    skipped: Vec<String>,
+    /// In a dry run: the swaps so far, and the most that their fees can come to.
+    planned: Vec<Intent>,
+    most_fee: u64,
 }
 
 /// Why a row was not traded with.
@@ -57,12 +69,14 @@ impl KeyedOrder {
     }
 
     fn remember(&self, wallet: &mut Wallet, id: u64) {
-        wallet.remember(self.key_of(self.made).as_deref(), &(self.side, &self.order), id);
+        wallet.remember(self.key_of(self.made).as_deref(), &(self.side, self.order.identity()), id);
     }
 
     fn recall(&self, wallet: &Wallet) -> Result<Vec<api::Fill>, Error> {
         let recall = |fill| {
-            wallet.recall(self.key_of(fill).as_deref(), &(self.side, &self.order)).transpose()
+            wallet
+                .recall(self.key_of(fill).as_deref(), &(self.side, self.order.identity()))
+                .transpose()
         };
         (0..MAX_FILLS)
             .map_while(recall)
@@ -89,7 +103,11 @@ impl Market {
         order: api::Order,
         key: Option<String>,
     ) -> Result<Traded, ApiError> {
-        let keyed = KeyedOrder { side, key: key.filter(|_| !order.dry_run), order, made: 0 };
+        let fees_left = order.max_fee.map(|most| u64::try_from(most.0)).transpose();
+        let fees_left =
+            fees_left.map_err(|_| Error::BadAmount("`max_fee` is out of range".into()))?;
+        let key = key.filter(|_| !order.dry_run);
+        let keyed = KeyedOrder { side, key, order, made: 0, fees_left };
         let _claim = keyed.key.clone().map(|key| self.claim(key)).transpose()?;
         let request = keyed.clone();
         self.0.purse.let_search_catch_up().await;
@@ -99,22 +117,18 @@ impl Market {
                 .is_empty()
                 .then(|| Wish::new(wallet, ledger, side, &request.order))
                 .transpose()?;
-            Ok((ledger.block(), wish.ok_or(fills)))
+            let fee_rate = wallet.fee_rate(request.order.fee_rate)? as f64 / 1000.0;
+            Ok((ledger.block(), fee_rate, wish.ok_or(fills)))
         });
-        let ((block, wish), limit) = (start.await?.0, keyed.order.limit);
-        let wish = match wish {
-            Ok(wish) => wish,
-            Err(fills) => {
-                return Ok(Traded::new(block, limit.unwrap_or_default(), fills, Vec::new()));
+        let ((block, fee_rate, wish), order) = (start.await?.0, keyed.order.clone());
+        let (limit, Progress { fills, skipped, most_fee, .. }) = match wish {
+            Ok(wish) => {
+                self.attend().await;
+                self.fill(wish, keyed).await?
             }
-        };
-        self.attend().await;
-        let (limit, fills, skipped) = if keyed.order.dry_run {
-            let (tightest, fills) = self.preview(wish).await?;
-            (limit.unwrap_or(tightest.into()), fills, Vec::new())
-        } else {
-            let (fills, skipped) = self.fill(wish, keyed).await?;
-            (limit.unwrap_or_default(), fills, skipped)
+            Err(fills) => {
+                (order.limit.unwrap_or_default(), Progress { fills, ..Progress::default() })
+            }
         };
         if fills.is_empty() {
             let why = skipped.last().map_or(String::new(), |cause| format!(" ({cause})"));
@@ -122,7 +136,12 @@ impl Market {
                 format!("nothing in the book can be traded for that amount and limit{why}");
             return Err(ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, "no_match", message));
         }
-        Ok(Traded::new(block, limit, fills, skipped))
+        let mut traded = Traded::new(block, limit, fee_rate, fills, skipped);
+        if order.dry_run {
+            traded.max_fee = most_fee.into();
+            self.advise(side, &mut traded.advice).await;
+        }
+        Ok(traded)
     }
 
     fn claim(&self, key: String) -> Result<Claim, ApiError> {
@@ -136,75 +155,95 @@ impl Market {
         ))
     }
 
-    async fn preview(&self, wish: Wish) -> Result<(u64, Vec<api::Fill>), Error> {
-        let (limit, fills) = self.read(move |gossip, _, now| wish.plan(gossip.book(), now)).await;
-        let add = |sum: Terms, more: Terms| Terms {
-            tokens: Tokens(sum.tokens.0 + more.tokens.0),
-            price: sum.price + more.price,
-            ..sum
-        };
-        if let Some(all) = fills.iter().map(|fill| fill.terms).reduce(add) {
-            self.0.purse.with(move |wallet, ledger| wallet.check_funds(ledger, all)).await?;
-        }
-        Ok((limit, fills.iter().map(api::Fill::planned).collect()))
-    }
-
+    /// Gives the limit that the order kept to. A dry run takes the same steps, short of calling
+    /// makers and signing, so that it refuses what the order would.
     async fn fill(
         &self,
         mut wish: Wish,
         mut keyed: KeyedOrder,
-    ) -> Result<(Vec<api::Fill>, Vec<String>), Error> {
-        let (mut fills, mut skipped, deadline) =
-            (Vec::new(), Vec::new(), Instant::now() + ORDER_TIME);
-        while skipped.len() < MAX_SKIPPED && Instant::now() < deadline {
+    ) -> Result<(Units, Progress), Error> {
+        let (mut done, deadline) = (Progress::default(), Instant::now() + ORDER_TIME);
+        while done.skipped.len() < MAX_SKIPPED && Instant::now() < deadline {
             let next;
             (next, wish) =
                 self.read(move |gossip, _, now| (wish.next(gossip.book(), now), wish)).await;
             let Some(fill) = next else { break };
-            let made = match &fill.source {
-                Source::Standing(offer) => self.take(offer.clone(), keyed.clone()).await,
-                Source::Live(stall) => self.swap(stall, &fill, keyed.clone()).await,
-            };
+            let made = self.make(&fill, &keyed, &mut done).await;
             let stalled = matches!(made, Ok((_, Some(_))));
-            let is_taken = made.is_ok() && fill.row.quote.is_none();
+            let is_taken = made.is_ok() && fill.row.quote.is_none() && !keyed.order.dry_run;
             if stalled || is_taken || matches!(made, Err(Failure::Row(_))) {
                 let fill = fill.clone();
                 self.edit(move |gossip, _, _| gossip.book_mut().shun(&fill, stalled)).await;
             }
             match made {
-                Ok((id, stall)) => {
-                    let item = self.0.purse.serve(move |wallet, _| wallet.activity(id)).await?;
-                    fills.push(api::Fill::made(item, Some(&fill)));
-                    wish.filled(&fill);
+                Ok((made, stall)) => {
+                    let fee = made.fee.0.try_into().unwrap_or(u64::MAX);
+                    keyed.fees_left = keyed.fees_left.map(|left| left.saturating_sub(fee));
                     keyed.made += 1;
+                    wish.filled(&fill);
+                    done.fills.push(made);
                     if let Some(cause) = stall {
                         // The maker may yet complete it, so the same tokens must not be traded twice.
-                        skipped.push(format!("item {id} is signed, but {cause}"));
+                        done.skipped.push(cause);
                         break;
                     }
                 }
-                Err(Failure::Row(cause)) => skipped.push(format!("{}: {cause}", fill.row)),
-                Err(Failure::Own(error)) if fills.is_empty() => return Err(error),
+                Err(Failure::Row(cause)) => {
+                    let tokens = Units::from(fill.terms.tokens.0).named(Asset::TOKEN);
+                    let price = Units::from(fill.terms.price).named(Asset::COIN);
+                    done.skipped.push(format!("{tokens} for {price}: {cause}"));
+                }
+                Err(Failure::Own(error)) if done.fills.is_empty() => return Err(error),
                 Err(Failure::Own(error)) => {
-                    skipped.push(error.to_string());
+                    done.skipped.push(format!("the next swap: {error}"));
                     break;
                 }
             }
         }
-        Ok((fills, skipped))
+        if let Tokens(tokens @ 1..) = wish.tied_up() {
+            done.skipped.push(format!(
+                "{tokens} KST are in the change of these swaps, and can be sold after the next block"
+            ));
+        }
+        Ok((wish.limit().into(), done))
     }
 
-    /// Another buyer may have got there first, which the ledger won't show until the next block.
-    async fn take(
+    /// Makes one swap, or rehearses it. If its maker did not complete it, this also says so.
+    async fn make(
         &self,
-        offer: Offer,
-        keyed: KeyedOrder,
-    ) -> Result<(u64, Option<String>), Failure> {
-        if !self.0.purse.are_unspent(vec![(offer.outpoint, offer.prevout())]).await {
+        fill: &Fill,
+        keyed: &KeyedOrder,
+        done: &mut Progress,
+    ) -> Result<(api::Fill, Option<String>), Failure> {
+        let (purse, rate) = (&self.0.purse, keyed.order.fee_rate);
+        // Another buyer may have got there first, which the ledger won't show until the next block.
+        if let Source::Standing(offer) = &fill.source
+            && !purse.are_unspent(vec![(offer.outpoint, offer.prevout())]).await
+        {
             return Err(Failure::Row("providers say that it is taken or withdrawn".into()));
         }
+        let (earlier, next) = (done.planned.clone(), fill.intent());
+        let rehearse =
+            purse.with(move |wallet, ledger| wallet.rehearse(ledger, &earlier, &next, rate));
+        let cost = rehearse.await?;
+        let (id, stall) = match &fill.source {
+            _ if keyed.order.dry_run => {
+                done.planned.push(fill.intent());
+                done.most_fee += cost.most;
+                return Ok((api::Fill::planned(fill, cost.likely), None));
+            }
+            Source::Standing(offer) => (self.take(offer.clone(), keyed.clone()).await?, None),
+            Source::Live(stall) => self.swap(stall, fill, keyed.clone()).await?,
+        };
+        let item = purse.serve(move |wallet, _| wallet.activity(id)).await?;
+        let stall = stall.map(|cause| format!("item {id} is signed, but {cause}"));
+        Ok((api::Fill::made(item, Some(fill)), stall))
+    }
+
+    async fn take(&self, offer: Offer, keyed: KeyedOrder) -> Result<u64, Error> {
         let time = self.0.purse.time();
-        let order = Order { fee_rate: keyed.order.fee_rate, ..Action::Take(offer).into() };
+        let agreed = Agreed { fee: keyed.fees_left.map(Into::into), ..Agreed::default() };
+        let order = Order { fee_rate: keyed.order.fee_rate, agreed, ..Action::Take(offer).into() };
         let take = self.0.purse.with(move |wallet, ledger| {
             let before = wallet.last_event();
             match wallet.place(ledger, time, &order)? {
@@ -215,7 +254,7 @@ impl Market {
                 _ => Err(Error::BadOffer("this wallet has taken it already")),
             }
         });
-        Ok((take.await?, None))
+        take.await
     }
 
     /// Gives the swap's item and, if the maker did not complete it, why. It is then being cancelled.
@@ -244,8 +283,8 @@ impl Market {
         }
         let (time, terms, share) = (purse.time(), fill.terms, firm.share.clone());
         let propose = purse.with(move |wallet, ledger| {
-            let (id, proposal) =
-                wallet.propose(ledger, time, terms, &share, keyed.order.fee_rate)?;
+            let fees = FeeLimit { rate: keyed.order.fee_rate, most: keyed.fees_left };
+            let (id, proposal) = wallet.propose(ledger, time, terms, &share, fees)?;
             keyed.remember(wallet, id);
             Ok((id, proposal.serialize()))
         });

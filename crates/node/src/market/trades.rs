@@ -5,9 +5,11 @@ use std::collections::btree_map::Entry;
 use std::time::Instant;
 
 use kestrel_chain::BlockId;
-use kestrel_market::Trade;
 use kestrel_market::api::{self, Trades};
-use kestrel_wallet::Ledger;
+use kestrel_market::limits::LATEST_SWAPS;
+use kestrel_market::{Trade, price_warning};
+use kestrel_wallet::api::{Advice, Outcome};
+use kestrel_wallet::{Ledger, Side};
 
 use super::{Market, lock};
 use crate::limits::{MAX_TRADES, TRADE_BLOCKS, TRADE_READING};
@@ -17,6 +19,25 @@ use crate::limits::{MAX_TRADES, TRADE_BLOCKS, TRADE_READING};
 pub(super) struct Cache(BTreeMap<BlockId, Vec<Trade>>);
 
 impl Market {
+    /// Adds to a preview the warning of a bad price.
+    pub(super) async fn advised(&self, mut outcome: Outcome) -> Outcome {
+        if let Outcome::Preview(preview) = &mut outcome {
+            let side = if preview.tokens.0 > 0 { Side::Buy } else { Side::Sell };
+            self.advise(side, &mut preview.advice).await;
+        }
+        outcome
+    }
+
+    pub(super) async fn advise(&self, side: Side, advice: &mut Advice) {
+        let (Some(unit_price), market) = (advice.unit_price, self.clone()) else { return };
+        let read = move || market.0.purse.with_ledger(|it| market.recent_trades(it, LATEST_SWAPS));
+        let recent = crate::blocking(read).await.trades;
+        let recent = recent.iter().map(|trade| trade.unit_price).collect();
+        if let Some(warning) = price_warning(side, unit_price, recent) {
+            advice.warn(warning);
+        }
+    }
+
     /// Blocks while it reads bundles, but not for long.
     pub(super) fn recent_trades(&self, ledger: &dyn Ledger, limit: usize) -> Trades {
         let (reader, started) = (self.0.handle.reader(), Instant::now());

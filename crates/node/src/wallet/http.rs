@@ -24,7 +24,7 @@ impl From<Error> for ApiError {
             }
             Locked | WrongPassphrase => StatusCode::FORBIDDEN,
             NoWallet | NotFound(_) => StatusCode::NOT_FOUND,
-            WalletExists | WrongState(_) | KeyReused => StatusCode::CONFLICT,
+            WalletExists | WrongState(_) | Changed(_) | KeyReused => StatusCode::CONFLICT,
             EventsExpired => StatusCode::GONE,
             OfferUnknown
             | InsufficientTokens { .. }

@@ -47,6 +47,8 @@ struct Shared {
     rack: digests::Rack,
     /// The number of the newest saved event. None while there is no wallet.
     progress: watch::Sender<Option<u64>>,
+    /// Whether the wallet can sign.
+    is_unlocked: watch::Sender<bool>,
     parcels: mpsc::UnboundedSender<Parcel>,
     /// Tells the search that there may be work.
     search: Notify,
@@ -87,6 +89,7 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
         shelf: relay::Shelf::default(),
         rack: digests::Rack::default(),
         progress: watch::Sender::new(None),
+        is_unlocked: watch::Sender::new(false),
         parcels,
         search: Notify::new(),
         scanned: watch::Sender::new(0),
@@ -202,6 +205,11 @@ impl Purse {
         self.0.progress.subscribe()
     }
 
+    /// Whether the wallet can sign, as that changes.
+    pub(crate) fn unlocked(&self) -> watch::Receiver<bool> {
+        self.0.is_unlocked.subscribe()
+    }
+
     pub fn network(&self) -> &Network {
         &self.0.network
     }
@@ -216,7 +224,14 @@ impl Purse {
         work: impl FnOnce(&Self, &mut WalletFile) -> T + Send + 'static,
     ) -> T {
         let purse = self.clone();
-        crate::blocking(move || work(&purse, &mut purse.file())).await
+        crate::blocking(move || {
+            let mut file = purse.file();
+            let result = work(&purse, &mut file);
+            let now = file.loaded().is_some_and(|wallet| wallet.check_unlocked().is_ok());
+            purse.0.is_unlocked.send_if_modified(|last| std::mem::replace(last, now) != now);
+            result
+        })
+        .await
     }
 
     fn file(&self) -> MutexGuard<'_, WalletFile> {

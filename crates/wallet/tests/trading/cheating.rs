@@ -466,9 +466,9 @@ fn replacement_by_fee() {
         let mut table = Table::new();
         let offer = table.list();
         let id = table.take(&offer).unwrap();
-        // Spending the tokens and change that it is about to get must not outlive the swap.
+        // No payment may rest on the tokens and change that it is about to get.
         let to = table.rogue.wallet.receive(false).token_address;
-        let child = table.honest.place(&mut table.world, send(&to, 1_400)).id;
+        refused(table.honest.order(&mut table.world, send(&to, 1_400)), "waits for a block");
 
         let coin = table.cheat.coin(&table.world);
         let mut outputs: Vec<TxOut> = vec![output(COIN / 2, &table.pocket)];
@@ -478,7 +478,7 @@ fn replacement_by_fee() {
             .send(table.cheat.sign(&table.world, build(&[offer.outpoint, coin], outputs)))
             .unwrap();
         table.expect(UNTOUCHED);
-        assert_eq!([table.honest.state(id), table.honest.state(child)], [State::Conflicted; 2]);
+        assert_eq!(table.honest.state(id), State::Conflicted);
         let balance = table.honest.balance(&table.world);
         assert_eq!(
             (balance.coin.spendable, balance.tokens.spendable),

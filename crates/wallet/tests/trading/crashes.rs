@@ -39,7 +39,7 @@ fn a_power_cut_at_any_write_loses_nothing_that_was_told_or_sent_and_repeats_noth
     trader.sync(&mut world);
     let to = other.wallet.receive(false).token_address;
     let actions =
-        [Action::Take(offer), sell(10, 500), send(&to, 5), Action::Bump(5), Action::Cancel(5)];
+        [sell(10, 500), send(&to, 5), Action::Take(offer), Action::Bump(5), Action::Cancel(5)];
     let orders = actions.map(|action| Order {
         key: Some(format!("{action:.20?}").chars().take(20).collect()),
         ..action.into()

@@ -105,8 +105,8 @@ fn busy() -> (World, Trader, Trader, Trader) {
     for _ in 0..60 {
         world.pay(&lost.wallet.receive(true).token_script, 546, 2);
         let (id, _) = lost.list(&mut world, 3, 1_000);
-        lost.place(&mut world, Action::Cancel(id));
         lost.place(&mut world, send(&to, 1));
+        lost.place(&mut world, Action::Cancel(id));
         world.mine(1);
         lost.sync(&mut world);
     }

@@ -160,23 +160,6 @@ fn a_bumped_split_has_an_offer_that_can_be_taken() {
 }
 
 #[test]
-fn a_payment_with_a_child_is_not_replaced() {
-    let (mut world, mut payer, mut payee) = market();
-    let to = payee.wallet.receive(false).coin_address;
-    let [parent, child] = [(); 2].map(|()| payer.place(&mut world, send(&to, 1_000)));
-    let refusal = payer.order(&mut world, Action::Cancel(parent.id)).unwrap_err().to_string();
-    assert!(refusal.contains(&format!("item {}", child.id)), "{refusal}");
-    assert_eq!(payer.place(&mut world, Action::Cancel(child.id)).state, State::Cancelling);
-    world.mine(1);
-    assert_eq!(payee.audit(&mut world).1, START.1 + 1_000);
-    payer.audit(&mut world);
-    assert_eq!(
-        (payer.state(parent.id), payer.state(child.id)),
-        (State::Confirmed, State::Cancelled)
-    );
-}
-
-#[test]
 fn a_cancelled_offer_is_dead_and_its_tokens_are_free() {
     let (mut world, mut buyer, mut seller) = market();
     let (id, offer) = seller.list(&mut world, TOKENS, 1_000);

@@ -16,10 +16,10 @@ pub fn veteran() -> (World, Trader, Trader) {
     other.sync(&mut world);
     other.place(&mut world, Action::Take(sold));
     let (cancelled, _) = trader.list(&mut world, 50, 1_000);
-    trader.place(&mut world, Action::Cancel(cancelled));
     let to = other.wallet.receive(false);
     trader.place(&mut world, send(&to.token_address, 7));
     trader.place(&mut world, send(&to.coin_address, 70_000));
+    trader.place(&mut world, Action::Cancel(cancelled));
     trader.list(&mut world, 20, 4_000);
     world.mine(6);
     trader.audit(&mut world);

@@ -236,8 +236,13 @@ impl Trader {
         item
     }
 
-    /// Offers tokens, and mines the split.
+    /// Offers tokens, and mines the split. If a swap holds up its coins, that is mined first.
     pub fn list(&mut self, world: &mut World, tokens: u64, price: u64) -> (u64, Offer) {
+        let lines = self.wallet.balance(&world.shown()).map(|it| it.coin);
+        if lines.is_ok_and(|coin| coin.swappable > coin.spendable) {
+            world.mine(1);
+            self.sync(world);
+        }
         let item = self.place(world, sell(tokens, price));
         world.mine(1);
         self.sync(world);
@@ -278,7 +283,22 @@ impl Trader {
     }
 
     pub fn balance(&mut self, world: &World) -> Balance {
-        self.wallet.balance(&world.shown()).unwrap()
+        let balance = self.wallet.balance(&world.shown()).unwrap();
+        let Balance { tokens, coin, .. } = &balance;
+        let sum = |lines: &[Units]| lines.iter().map(|line| line.0).sum::<i128>();
+        assert_eq!(
+            sum(&[tokens.total, tokens.pending]),
+            sum(&[
+                tokens.spendable,
+                tokens.waiting,
+                tokens.offered,
+                tokens.detached,
+                tokens.maturing
+            ])
+        );
+        let lines = sum(&[coin.spendable, coin.waiting, coin.with_tokens, coin.maturing]);
+        assert!(coin.total.is_none_or(|total| total.0 + coin.pending.0 == lines), "{coin:?}");
+        balance
     }
 
     /// Syncs, checks the balances against the chain and the history against the balances, and gives
@@ -313,9 +333,12 @@ impl Trader {
         );
         // Fees that are still to be paid are listed too.
         if coin.pending == Units(0) {
-            let fees: i128 = items.iter().filter_map(|item| item.fee).map(|fee| fee.0).sum();
+            // A swap that providers refuse is not expected, and so counts in no balance.
+            let is_expected = |item: &&Activity| item.rejected.is_none() || item.kind == Kind::Send;
+            let fees: i128 =
+                items.iter().filter(is_expected).filter_map(|item| item.fee).map(|fee| fee.0).sum();
             // Nothing is pending also when the price of an unmined swap equals its fee.
-            let unmined = items.iter().filter(|item| {
+            let unmined = items.iter().filter(is_expected).filter(|item| {
                 matches!(item.kind, Kind::Buy | Kind::Sell)
                     && matches!(item.state, State::Signed | State::Pending | State::Reorged)
                     && item.offer.is_none()

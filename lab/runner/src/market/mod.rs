@@ -116,6 +116,7 @@ impl Turn<'_> {
             Move::Quote => {
                 let price = if side == Side::Sell { ask } else { bid };
                 let quote = Quote {
+                    dry_run: false,
                     side,
                     tokens,
                     price,

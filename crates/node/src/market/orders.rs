@@ -1,0 +1,118 @@
+//! The wallet's orders over HTTP. They are served here because a preview is weighed against the
+//! market's prices.
+
+use axum::Json;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{FromRequestParts, Path};
+use axum::http::request::Parts;
+use kestrel_wallet::api::{Options, Outcome, Sell, Send, Take};
+use kestrel_wallet::{Action, Order};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::Market;
+use crate::api::ApiError;
+use crate::wallet::{Body, Keyed, Refusal, Reply, bad_request, idempotency_key};
+
+pub(super) fn routes() -> OpenApiRouter<Market> {
+    OpenApiRouter::new()
+        .routes(routes!(send))
+        .routes(routes!(sell))
+        .routes(routes!(take))
+        .routes(routes!(reattach))
+        .routes(routes!(migrate))
+        .routes(routes!(cancel))
+        .routes(routes!(bump))
+}
+
+/// A call that places an order.
+struct Desk {
+    market: Market,
+    key: Option<String>,
+}
+
+impl FromRequestParts<Market> for Desk {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, market: &Market) -> Result<Self, ApiError> {
+        Ok(Self { market: market.clone(), key: idempotency_key(&parts.headers)? })
+    }
+}
+
+impl Desk {
+    async fn place(self, action: Action, options: Options) -> Reply<Outcome> {
+        let (Self { market, key }, Options { fee_rate, dry_run, agreed }) = (self, options);
+        let (order, purse) = (Order { action, fee_rate, dry_run, key, agreed }, &market.0.purse);
+        purse.let_search_catch_up().await;
+        let time = purse.time();
+        let outcome = purse.reply(move |wallet, ledger| wallet.place(ledger, time, &order)).await?;
+        Ok(Json(market.advised(outcome.0).await))
+    }
+}
+
+/// Pays tokens or base coin.
+#[utoipa::path(post, path = "/v1/wallet/send", tag = "wallet", request_body = Send, params(Keyed), security(("token" = [])),
+    responses((status = OK, body = Outcome), Refusal))]
+async fn send(desk: Desk, Body(body): Body<Send>) -> Reply<Outcome> {
+    if body.all == body.amount.is_some() {
+        return Err(bad_request("give either `amount` or `all`"));
+    }
+    desk.place(
+        Action::Send { to: body.to, amount: body.amount },
+        Options { fee_rate: body.fee_rate, dry_run: body.dry_run, agreed: body.agreed },
+    )
+    .await
+}
+
+/// Sets tokens apart and signs a standing offer of them. The signature never expires.
+#[utoipa::path(post, path = "/v1/wallet/sell", tag = "wallet", request_body = Sell, params(Keyed), security(("token" = [])),
+    responses((status = OK, body = Outcome), Refusal))]
+async fn sell(desk: Desk, Body(body): Body<Sell>) -> Reply<Outcome> {
+    let action = Action::Sell { tokens: body.tokens, price: body.price };
+    desk.place(
+        action,
+        Options { fee_rate: body.fee_rate, dry_run: body.dry_run, agreed: body.agreed },
+    )
+    .await
+}
+
+/// Buys all of a standing offer.
+#[utoipa::path(post, path = "/v1/wallet/take", tag = "wallet", request_body = Take, params(Keyed), security(("token" = [])),
+    responses((status = OK, body = Outcome), Refusal))]
+async fn take(desk: Desk, Body(body): Body<Take>) -> Reply<Outcome> {
+    desk.place(
+        Action::Take(body.offer.parse()?),
+        Options { fee_rate: body.fee_rate, dry_run: body.dry_run, agreed: body.agreed },
+    )
+    .await
+}
+
+/// Recovers the largest detached entry that is old enough.
+#[utoipa::path(post, path = "/v1/wallet/reattach", tag = "wallet", request_body = Options, params(Keyed), security(("token" = [])),
+    responses((status = OK, body = Outcome), Refusal))]
+async fn reattach(desk: Desk, Body(body): Body<Options>) -> Reply<Outcome> {
+    desk.place(Action::Reattach, body).await
+}
+
+/// Moves what release 5b2e521 left on keys outside the wallet's rings into them.
+#[utoipa::path(post, path = "/v1/wallet/migrate", tag = "wallet", request_body = Options, params(Keyed), security(("token" = [])),
+    responses((status = OK, body = Outcome), Refusal))]
+async fn migrate(desk: Desk, Body(body): Body<Options>) -> Reply<Outcome> {
+    desk.place(Action::Migrate, body).await
+}
+
+type Id = Result<Path<u64>, PathRejection>;
+
+/// Withdraws an offer, or races an unconfirmed payment or swap with a spend to oneself.
+#[utoipa::path(post, path = "/v1/wallet/history/{id}/cancel", tag = "wallet", request_body = Options,
+    params(("id" = u64, Path), Keyed), security(("token" = [])), responses((status = OK, body = Outcome), Refusal))]
+async fn cancel(desk: Desk, id: Id, Body(body): Body<Options>) -> Reply<Outcome> {
+    desk.place(Action::Cancel(id.map_err(bad_request)?.0), body).await
+}
+
+/// Replaces an item's unconfirmed transaction with one that pays more.
+#[utoipa::path(post, path = "/v1/wallet/history/{id}/bump", tag = "wallet", request_body = Options,
+    params(("id" = u64, Path), Keyed), security(("token" = [])), responses((status = OK, body = Outcome), Refusal))]
+async fn bump(desk: Desk, id: Id, Body(body): Body<Options>) -> Reply<Outcome> {
+    desk.place(Action::Bump(id.map_err(bad_request)?.0), body).await
+}

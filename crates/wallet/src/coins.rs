@@ -1,0 +1,227 @@
+//! The outputs that the wallet will hold once its unconfirmed transactions are mined, each sorted
+//! into exactly one line of the balance. Orders draw on the same lists, so the two can't disagree.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::OutPoint;
+use kestrel_ledger::{Entry, RECOVERY_BLOCKS};
+
+use crate::Wallet;
+use crate::api::Units;
+use crate::graph::Coin;
+use crate::keys::KeyId;
+use crate::limits::{COINBASE_MATURITY_BLOCKS, PEGOUT_MATURITY_BLOCKS};
+use crate::pending::{Footing, Unmined};
+
+/// An output that an order may use.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Spendable {
+    pub outpoint: OutPoint,
+    pub key: KeyId,
+    pub value: u64,
+    pub tokens: u64,
+    pub recovered: bool,
+    pub confirmed: bool,
+}
+
+/// No output is in both lists, so choosing base coin can never spend tokens.
+#[derive(Clone, Default)]
+pub(crate) struct Funds {
+    pub coin: Vec<Spendable>,
+    pub tokens: Vec<Spendable>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Line {
+    Spendable,
+    /// An output of a transaction that someone else can replace. Only a swap may spend it, because
+    /// a swap that is lost with its parent fails whole, and a payee would just go unpaid.
+    Contested,
+    Waiting,
+    Offered,
+    Detached,
+    Maturing,
+    /// Base coin that carries tokens, or that was sent to a token address.
+    WithTokens,
+}
+
+#[derive(Default)]
+pub(crate) struct Coins {
+    firm: Funds,
+    contested: Vec<Spendable>,
+    tokens: Sums,
+    coin: Sums,
+}
+
+#[derive(Default)]
+pub(crate) struct Sums([i128; Line::WithTokens as usize + 1]);
+
+impl Sums {
+    pub fn of(&self, lines: &[Line]) -> Units {
+        Units(lines.iter().map(|&line| self.0[line as usize]).sum())
+    }
+
+    pub fn all(&self) -> Units {
+        Units(self.0.iter().sum())
+    }
+
+    fn add(&mut self, line: Line, amount: u64) {
+        self.0[line as usize] += i128::from(amount);
+    }
+}
+
+impl Coins {
+    pub fn of(wallet: &Wallet) -> Self {
+        let (mut coins, unmined) = (Self::default(), wallet.unmined());
+        let inputs = |wanted: fn(&Unmined<'_>) -> bool| -> BTreeSet<_> {
+            unmined.iter().filter(|tx| wanted(tx)).flat_map(|tx| tx.known.spends()).collect()
+        };
+        let (spent, held) =
+            (inputs(|tx| tx.footing > Footing::Losing), inputs(|tx| tx.holds_inputs));
+        let is_searching = wallet.coverage().is_far_behind();
+        let or_claimed = |outpoint: &OutPoint, line| match outpoint {
+            _ if wallet.is_offered(outpoint) => Line::Offered,
+            _ if held.contains(outpoint) => Line::Waiting,
+            _ if is_searching && line <= Line::Contested => Line::Waiting,
+            _ => line,
+        };
+
+        let height = wallet.entries_at.map_or(0, |block| block.height);
+        for (&outpoint, coin, entry) in joined(&wallet.graph.coins, &wallet.entries) {
+            let is_counted = wallet.counts_coin(coin);
+            if spent.contains(&outpoint) || !is_counted && entry.is_none() {
+                continue;
+            }
+            let is_ripe = is_ripe(wallet, &outpoint, coin, height)
+                && entry.is_none_or(|entry| is_mature(entry, height));
+            let output = Spendable {
+                outpoint,
+                key: coin.key,
+                value: coin.value,
+                tokens: entry.map_or(0, |entry| entry.amount.0),
+                recovered: entry.is_some_and(|entry| entry.recovered.is_some()),
+                confirmed: true,
+            };
+            let line = if is_ripe { Line::Spendable } else { Line::Maturing };
+            coins.add(output, or_claimed(&outpoint, line), is_counted);
+        }
+        for (outpoint, entry, coin) in joined(&wallet.entries, &wallet.graph.coins) {
+            if coin.is_none() && !spent.contains(outpoint) {
+                // An entry whose output is not spent waits for the search to find its transaction.
+                let line = match wallet.is_detached(outpoint) {
+                    true => Line::Detached,
+                    false => or_claimed(outpoint, Line::Waiting),
+                };
+                coins.tokens.add(line, entry.amount.0);
+            }
+        }
+        for &Unmined { txid, known, footing, .. } in &unmined {
+            let line = match footing {
+                Footing::Losing => continue,
+                Footing::Unsettled => Line::Waiting,
+                Footing::Contested => Line::Contested,
+                Footing::Firm => Line::Spendable,
+            };
+            let is_recovery = known.moved.as_ref().is_some_and(|moved| moved.is_recovery);
+            for (outpoint, to) in known.outpoints(txid).zip(&known.tx.output) {
+                let Some(key) = wallet.keys.owner(&to.script_pubkey) else { continue };
+                if spent.contains(&outpoint) || wallet.graph.mined_spender(&outpoint).is_some() {
+                    continue;
+                }
+                let (value, tokens) =
+                    (to.value.to_sat(), known.created(outpoint.vout).unwrap_or_default().0);
+                if is_recovery && tokens > 0 {
+                    // Its tokens stay detached until it is mined, since another recovery may win.
+                    coins.coin.add(Line::WithTokens, value);
+                    continue;
+                }
+                let output =
+                    Spendable { outpoint, key, value, tokens, recovered: false, confirmed: false };
+                coins.add(output, or_claimed(&outpoint, line), true);
+            }
+        }
+        coins
+    }
+
+    fn add(&mut self, output: Spendable, line: Line, is_counted: bool) {
+        let is_plain = output.tokens == 0 && output.key.branch.is_coin();
+        self.tokens.add(line, output.tokens);
+        if is_counted {
+            self.coin.add(if is_plain { line } else { Line::WithTokens }, output.value);
+        }
+        match line {
+            Line::Spendable if output.tokens > 0 => self.firm.tokens.push(output),
+            Line::Spendable if is_plain => self.firm.coin.push(output),
+            Line::Contested if is_plain => self.contested.push(output),
+            _ => {}
+        }
+    }
+
+    pub fn tokens(&self) -> &Sums {
+        &self.tokens
+    }
+
+    pub fn coin(&self) -> &Sums {
+        &self.coin
+    }
+
+    /// What nobody else can take away again.
+    pub fn for_payment(self) -> Funds {
+        self.firm
+    }
+
+    /// What a taker may bring to a swap. The other side must find the tokens in its own ledger, and
+    /// takes none straight from a recovery.
+    pub fn for_taker(self) -> Funds {
+        let Self { firm: mut funds, contested, .. } = self;
+        funds.coin.extend(contested);
+        funds.tokens.retain(|output| output.confirmed && !output.recovered);
+        funds
+    }
+
+    /// A maker's coin must be confirmed too, since the taker pays the fee for the whole swap.
+    pub fn for_maker(self) -> Funds {
+        let mut funds = self.for_taker();
+        funds.coin.retain(|coin| coin.confirmed);
+        funds
+    }
+}
+
+impl Wallet {
+    /// What a payment may spend.
+    pub(crate) fn funds(&self) -> Funds {
+        Coins::of(self).for_payment()
+    }
+}
+
+/// Each item of `left` with its match in `right`. One pass over both is far quicker than lookups.
+fn joined<'a, L, R>(
+    left: &'a BTreeMap<OutPoint, L>,
+    right: &'a BTreeMap<OutPoint, R>,
+) -> impl Iterator<Item = (&'a OutPoint, &'a L, Option<&'a R>)> {
+    let mut right = right.iter().peekable();
+    left.iter().map(move |(outpoint, value)| {
+        while right.next_if(|(other, _)| *other < outpoint).is_some() {}
+        (outpoint, value, right.next_if(|(other, _)| *other == outpoint).map(|(_, found)| found))
+    })
+}
+
+/// Whether the base chain lets an output be spent after the block at `height`.
+fn is_ripe(wallet: &Wallet, outpoint: &OutPoint, coin: &Coin, height: u32) -> bool {
+    // Litecoin pays what leaves its MWEB extension in a transaction whose first output has
+    // witness version 8.
+    let is_pegout = || {
+        let first = wallet.graph.output(&OutPoint::new(outpoint.txid, 0));
+        first.and_then(|it| it.script_pubkey.witness_version()) == Some(bitcoin::WitnessVersion::V8)
+    };
+    let Some(depth) = height.checked_sub(coin.height) else { return false };
+    match coin.coinbase {
+        true => depth >= COINBASE_MATURITY_BLOCKS,
+        false => depth >= PEGOUT_MATURITY_BLOCKS || !is_pegout(),
+    }
+}
+
+/// Whether an entry would count as a token input in the block after `height`.
+fn is_mature(entry: &Entry, height: u32) -> bool {
+    entry.recovered.is_none_or(|recovered| recovered.get() + RECOVERY_BLOCKS <= height + 1)
+}

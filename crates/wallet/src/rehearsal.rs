@@ -1,0 +1,112 @@
+//! A run of swaps, funded as the real ones would be but signed by nobody, for a market order's preview.
+
+use bitcoin::OutPoint;
+use bitcoin::hashes::Hash;
+use kestrel_ledger::Tokens;
+
+use crate::coins::{Coins, Funds, Spendable};
+use crate::draft::{Fee, INPUT_VBYTES, OUTPUT_VBYTES, output};
+use crate::keys::Branch;
+use crate::limits::MAX_SHARE_INPUTS;
+use crate::swap::check_own_inputs;
+use crate::{Error, Ledger, Offer, Share, Side, Terms, Wallet};
+
+/// The most that a maker's token amounts can add to the payload of the usual share.
+const AMOUNT_VBYTES: u64 = 24;
+
+/// A swap that a taker means to make.
+#[derive(Clone, Debug)]
+pub enum Intent {
+    Take(Offer),
+    /// With a live quote, as the taker sees it.
+    Live(Terms),
+}
+
+/// The fee for one swap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cost {
+    /// Exact for an offer. For a live quote, it holds if the maker brings one input.
+    pub likely: u64,
+    /// If the maker brings as many inputs and outputs as it may.
+    pub most: u64,
+}
+
+impl Wallet {
+    /// The fee for `next`, once the `earlier` swaps have used their coins. It refuses as the swap would.
+    pub fn rehearse(
+        &mut self,
+        ledger: &dyn Ledger,
+        earlier: &[Intent],
+        next: &Intent,
+        rate: Option<f64>,
+    ) -> Result<Cost, Error> {
+        let fee = Fee::at(self.fee_rate(rate)?);
+        self.ready_to_sign(ledger)?;
+        if matches!(next, Intent::Live(_)) && fee.rate < self.least_swap_rate() {
+            let least = self.least_swap_rate() as f64 / 1000.0;
+            return Err(Error::BadAmount(format!(
+                "a live swap needs a fee rate of at least {least}"
+            )));
+        }
+        let mut funds = Coins::of(self).for_taker();
+        for (nth, intent) in (0..).zip(earlier) {
+            self.draw(ledger, &mut funds, (nth, intent), fee)?;
+        }
+        let likely = self.draw(ledger, &mut funds, (earlier.len() as u32, next), fee)?;
+        // A higher fee, in this swap or an earlier one, may take one more of the taker's coins.
+        let more = match next {
+            Intent::Live(_) => {
+                MAX_SHARE_INPUTS as u64 * INPUT_VBYTES + OUTPUT_VBYTES + AMOUNT_VBYTES
+            }
+            Intent::Take(_) if earlier.is_empty() => 0,
+            Intent::Take(_) => INPUT_VBYTES,
+        };
+        Ok(Cost { likely, most: likely + fee.of(more) })
+    }
+
+    /// Takes the coins for a swap out of `funds`, puts its change in, and gives its fee.
+    fn draw(
+        &self,
+        ledger: &dyn Ledger,
+        funds: &mut Funds,
+        (nth, intent): (u32, &Intent),
+        fee: Fee,
+    ) -> Result<u64, Error> {
+        let mut draft = match intent {
+            Intent::Take(offer) => self.draft_take(ledger, offer)?,
+            Intent::Live(terms) => {
+                self.draft_swap(*terms, &self.usual_share(terms.mirrored()), funds.tokens.clone())?
+            }
+        };
+        let (paid, change) = self.fund_coin(&mut draft, funds.coin.clone(), 0, fee)?;
+        if let Intent::Live(_) = intent {
+            check_own_inputs(draft.inputs.len() - 1)?;
+        }
+        for outputs in [&mut funds.coin, &mut funds.tokens] {
+            outputs.retain(|output| draft.spends().all(|from| from != output.outpoint));
+        }
+        funds.coin.push(Spendable {
+            outpoint: OutPoint::new(bitcoin::Txid::all_zeros(), nth),
+            key: self.keys.next(Branch::CoinChange),
+            value: change,
+            tokens: 0,
+            recovered: false,
+            confirmed: false,
+        });
+        Ok(paid)
+    }
+
+    /// The share of a maker that has one input, and change.
+    fn usual_share(&self, terms: Terms) -> Share {
+        let (dust, any) =
+            (self.network.dust, |value| output(value, self.next_script(Branch::Coin)));
+        let (brought, outputs) = match terms.side {
+            Side::Sell => (dust, [(any(terms.price), Tokens::ZERO), (any(dust), Tokens(1))]),
+            Side::Buy => {
+                (terms.price + 2 * dust, [(any(dust), terms.tokens), (any(dust), Tokens::ZERO)])
+            }
+        };
+        let inputs = vec![(OutPoint::null(), any(brought))];
+        Share { quote: 0, terms, inputs, outputs: outputs.into(), least_fee_rate: 0 }
+    }
+}
