@@ -36,8 +36,8 @@ class Block:
 
 
 # `late_words` is a restore from after the wallet was first paid, until its rescan has ended.
-# A `twin` was off while another copy of it traded.
-Origin = Literal["new", "words", "late_words", "backup", "old_folder", "twin"]
+# A `twin` was off while another copy of it traded. A `rescan` mends what pruning hid.
+Origin = Literal["new", "words", "late_words", "backup", "old_folder", "twin", "rescan"]
 
 
 @dataclass

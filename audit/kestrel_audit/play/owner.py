@@ -117,6 +117,13 @@ class Owner:
             await until(self.has_searched, _PATIENCE_S)
             self._begin("words", time.time())
 
+    async def mend_pruning(self) -> None:
+        """Rescans if the wallet advises that, because providers lacked blocks that it needed."""
+        history = await self.client.call("/v1/wallet/history?open=true")
+        if history.ok and "pruned" in str(history.reply.get("incomplete")):
+            self._begin("rescan", time.time())
+            await self._insist("/v1/wallet/rescan", {})
+
     def stop_following(self) -> None:
         if self._events:
             self._events.cancel()

@@ -110,6 +110,7 @@ class Stage:
         await start_all(fleet.hosts)
         owners = [owner for owner in self._owners if owner.has_wallet.is_set()]
         for owner in owners:
+            await owner.mend_pruning()
             if owner not in self._copyists:
                 await owner.unlock()
         wallets = [owner.host for owner in owners]

@@ -19,7 +19,7 @@ _QUIET_INTERVALS = 13
 _MINERS_CLOCKS_S = 60 + 5
 _NEWEST_HEADERS = 3
 # A provider has this long to get a block from its own full node, whatever failed before.
-_RETRY_S = 15
+_RETRY_S = 10
 _LIES_ABOUT_THE_TIP = ("stale", "frozen", "replay-statements", "invalid-blocks")
 
 
@@ -91,7 +91,7 @@ def no_block_is_shown_for_long(case: Case) -> Iterator[Check]:
 
 
 def providers_need_no_second_block(case: Case) -> Iterator[Check]:
-    """An honest provider shows a block that has been the tip for 15 s, whatever call failed."""
+    """An honest provider shows a block that has been the tip for 10 s, whatever call failed."""
     for host, calls in _balance_calls(case).items():
         for call in calls if host in case.timeline.honest else ():
             since = call.sent - _RETRY_S

@@ -89,15 +89,16 @@ def payments_rest_on_nothing_replaceable(case: Case) -> Iterator[Check]:
         for call in orders:
             item = call.reply
             txid = _lot(item)[0] if item["offer"] else unshown(item["txid"])
-            waiting, risky = [txs[txid]] if txid in txs else [], []
+            if txid not in txs:
+                continue
+            waiting, ancestors = [txid], set[bytes]()
             while waiting:
-                for name in {spend.outpoint[0] for spend in waiting.pop().inputs}:
+                for name in {spend.outpoint[0] for spend in txs[waiting.pop()].inputs} - ancestors:
                     if name in txs and first_mined.get(name, call.got) >= call.got:
-                        waiting.append(txs[name])
-                        if _is_replaceable(case, purse, txs, txs[name], lots):
-                            risky.append(shown(name))
-            if txid in txs:
-                yield Check(not risky, call, (risky, item))
+                        ancestors.add(name)
+                        waiting.append(name)
+            risky = [shown(a) for a in ancestors if _is_replaceable(case, purse, txs, txs[a], lots)]
+            yield Check(not risky, call, (risky, item))
 
 
 def _sums(text: str) -> tuple[int, int]:
