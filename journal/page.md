@@ -74,5 +74,6 @@ the port and answered like a node.
 ## What is signed is what was shown
 
 A market order is placed for the previewed tokens, not the typed ones, with the preview's limit. Otherwise a preview that
-fills a tenth could become a full order if the book grew meanwhile. Each preview has one idempotency key, so confirming again
+fills a tenth could become a full order if the book grew meanwhile. The order also carries the preview's fee, and the node refuses to pay more.
+The unit price and every warning come from the node, so the commands say the same. Each preview has one idempotency key, so confirming again
 after a lost reply trades once.

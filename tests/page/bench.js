@@ -34,7 +34,8 @@ try {
   });
   await time("open and close a preview", async () => {
     await offer.click();
-    await tab.press("Close");
+    // A click would wait out the pause that guards against double clicks.
+    await tab.button("Close").press("Enter");
   });
   console.log((await book.getByRole("heading", { name: "For sale" }).innerText()).trim());
 } finally {

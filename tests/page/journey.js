@@ -290,8 +290,7 @@ export function journey(world, browser) {
     await other.sees("The two extensions differ");
     await other.fill({ "Repeat the extension": "slip" });
     await other.press("Restore");
-    await other.visit("Did you expect funds after a restore?");
-    await other.page.getByText("Try another extension").click();
+    await other.visit("Did you expect funds here?");
     await other.fill({ "This wallet’s passphrase": "new" });
     await other.review("extension");
     const replaced = other.page.waitForResponse("**/v1/wallet/extension");

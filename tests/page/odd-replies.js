@@ -114,9 +114,9 @@ export function oddReplies(world, browser) {
       tokens: { ...real.tokens, total: "18446744073709551615" },
     }));
     await alter("/v1/wallet/history", (real) => ({
-      items: [{ ...real.items[0], tokens: null, rejected: MARKUP }],
+      items: [{ ...real.items[0], tokens: null, refusal: { of: "order", reason: MARKUP } }],
     }));
-    await alter("/v1/wallet/history/ID", () => ({ rejected: MARKUP }));
+    await alter("/v1/wallet/history/ID", () => ({ refusal: { of: "order", reason: MARKUP } }));
     await tab.sees("18 446 744 073 709 551 615 KST");
     await tab.sees(/^unknown$/, tab.region("Recent activity"));
     await tab.region("Recent activity").getByRole("button").click();
@@ -152,6 +152,51 @@ export function oddReplies(world, browser) {
     await tab.sees("No export yet");
     await tab.page.unrouteAll({ behavior: "ignoreErrors" });
     await tab.misses("No export yet");
+  });
+
+  it("says which part of an item providers refuse", async () => {
+    const labels = {
+      order: "Refused",
+      bump: "At its old fee",
+      cancellation: "Cancellation refused",
+    };
+    await alter("/v1/wallet/history", (real) => ({
+      items: Object.keys(labels).map((of, id) => ({ ...real.items[0], id, refusal: { of } })),
+    }));
+    for (const [id, label] of Object.values(labels).entries()) {
+      await tab.sees(new RegExp(`^${label}$`), tab.page.getByRole("row", { name: `#${id}` }));
+    }
+    await tab.review("refusals");
+  });
+
+  it("has a line for every part of a balance", async () => {
+    const parts = {
+      total: "100",
+      pending: "-10",
+      spendable: "50",
+      swappable: "45",
+      waiting: "20",
+      maturing: "5",
+    };
+    await alter("/v1/wallet/balance", (real) => ({
+      tokens: { ...parts, offered: "12", detached: "3" },
+      coin: { ...real.coin, ...parts, with_tokens: "15" },
+    }));
+    await tab.sees("A swap can use 45 KST");
+    for (const [name, unit] of /** @type {const} */ ([
+      ["KST balance", 1],
+      ["coin balance", 1e8],
+    ])) {
+      const lines = await tab.page.getByRole("group", { name }).locator("dd").allInnerTexts();
+      const [pending, ...rest] = lines.map((it) =>
+        Math.round(parseFloat(it.replace("−", "-")) * unit),
+      );
+      assert.equal(
+        100 + pending,
+        rest.reduce((sum, line) => sum + line),
+      );
+    }
+    await tab.review("balance");
   });
 
   it("offers to move what an older release left outside the ring", async () => {
@@ -254,6 +299,7 @@ export function oddReplies(world, browser) {
       fee: "700",
       fee_rate: 4,
       warnings: [],
+      unit_price: null,
     };
     await tab.page.route("**/bump", (route) => route.fulfill({ json }));
     await tab.sees(/^Pending$/);

@@ -138,6 +138,42 @@ export function slips(world, browser) {
     await tab.review("moved");
   });
 
+  it("holds an order to the fee of its preview", async () => {
+    await fillPayment({ Amount: "1" });
+    // The first preview understates the fee, as it would if the wallet's coins changed afterwards.
+    await tab.page.route(
+      "**/v1/wallet/send",
+      async (route) => {
+        const real = await (await route.fetch()).json();
+        await route.fulfill({ json: { ...real, fee: "1", agreed: { ...real.agreed, fee: "1" } } });
+      },
+      { times: 1 },
+    );
+    const before = await newestItem();
+    await tab.press("Preview");
+    await tab.press("Confirm and sign");
+    await tab.sees(/a fee of 0.00000001 coin.*nothing was signed.*new preview/, tab.dialog);
+    assert.equal(await newestItem(), before);
+    await tab.confirm("Payment sent");
+  });
+
+  it("keeps the wallet unlocked for as long as a quote, and says when one is paused", async () => {
+    await node.call("/v1/wallet/unlock", { passphrase: PASSPHRASE, seconds: 900 });
+    await tab.page.getByLabel("How").selectOption("quote");
+    await tab.page.getByLabel("Lasts").selectOption("1 day");
+    await tab.fill({ Amount: "5", Price: "0.00001" });
+    await tab.press("Preview");
+    await tab.fill({ "Passphrase (unlocks for 24 h)": PASSPHRASE });
+    await tab.press("Confirm and sign");
+    await tab.sees(/^Quoted$/, tab.dialog);
+    const id = await newestItem();
+    const { expires } = await node.call(`/v1/wallet/history/${id}`);
+    assert.ok((await node.call("/v1/wallet")).locks_at >= expires);
+    await node.call("/v1/wallet/lock", {});
+    await tab.sees(/Nobody can take it now, because .*locked/, tab.dialog);
+    await node.call(`/v1/market/quotes/${id}/withdraw`, {});
+  });
+
   it("cancels the trader's own rows from the book, and says what each is", async () => {
     const offer = await eventually(() =>
       node.call("/v1/wallet/sell", { tokens: "7", price: "700000" }),
@@ -236,6 +272,16 @@ export function slips(world, browser) {
     } finally {
       await node.start();
     }
+  });
+
+  it("never calls the demo's stale provider current after a restart", async () => {
+    await tab.visit("Network");
+    await node.kill();
+    await tab.sees("Node unreachable");
+    await node.start();
+    await tab.sees(/^Synced$/);
+    const judged = tab.page.getByRole("row", { name: /provider 11 (?!Checking)/ });
+    assert.doesNotMatch(await judged.innerText(), /Current|Up to date/);
   });
 
   it("reminds of the seed words after a reload and a restart, until they are checked", async () => {

@@ -2,18 +2,14 @@
 
 import { post } from "./api.js";
 import { h } from "./dom.js";
-import { amount, count, duration, grouped, sentence, unitPrice } from "./format.js";
-import { feeds } from "./state.js";
+import { amount, change, duration, sentence, unitPrice } from "./format.js";
 import { legs, titleOf } from "./views/states.js";
 import { blockTag } from "./widgets.js";
 
 /** @typedef {import("./review.js").Order} Order */
 
-/** A price this much worse than the median of the latest swaps is likely a slip of the keys. */
-const [ODD_PRICE_SHARE, LATEST_SWAPS] = [0.1, 25];
-
 /**
- * One of the wallet's own orders. It is placed at the previewed fee rate.
+ * One of the wallet's own orders. The node holds it to what the preview showed.
  * @param {string} title
  * @param {string} path
  * @param {object} body
@@ -24,28 +20,20 @@ export function walletOrder(title, path, body, done = "Order placed") {
   return async () => {
     /** @type {Preview} */
     const preview = await post(path, { ...body, dry_run: true });
-    const isSwap = BigInt(preview.tokens) * BigInt(preview.coin) < 0n;
     return {
       title,
       path,
-      body: { ...body, fee_rate: preview.fee_rate || undefined },
+      body: { ...body, fee_rate: preview.fee_rate, agreed: preview.agreed },
       terms: [
         ...legs(preview),
-        ["Price", isSwap && rate(preview.coin, preview.tokens)],
+        priceTerm(preview),
         ["To", preview.to && h("code", {}, preview.to)],
         ["Network fee", amount(preview.fee, "coin")],
         ["Fee rate", `${preview.fee_rate} units a virtual byte`],
         ["Checked at", blockTag(preview.block)],
       ],
-      warnings: [
-        isSwap &&
-          oddPrice(BigInt(preview.tokens) > 0n ? "buy" : "sell", {
-            tokens: preview.tokens,
-            price: preview.coin,
-          }),
-        preview.warning,
-      ],
-      summary: `a fee of ${amount(preview.fee, "coin")}`,
+      warnings: preview.warnings,
+      summary: summarise(preview),
       receipt: (item) => ({ title: done, items: [item] }),
     };
   };
@@ -104,7 +92,7 @@ function withdrawal(quote, subject) {
 }
 
 /**
- * A trade with the book. It is placed with the preview's limit. If the chosen row has gone by then,
+ * A trade with the book. It is placed with the preview's limit and fee. If the chosen row has gone by then,
  * the new preview is of the best that the book has.
  * @param {Side} side
  * @param {{ tokens: Units, limit?: Units, row?: string, fee_rate?: number }} wish
@@ -120,25 +108,32 @@ export function marketOrder(side, wish) {
     const [planned, asked] = [BigInt(plan.tokens), BigInt(order.tokens)];
     const roundUp = side === "buy" ? asked - 1n : 0n;
     const limit = (BigInt(plan.limit) * planned + roundUp) / asked;
-    const swaps = count(plan.fills.length, "swap");
     return {
       title: `${side === "buy" ? "Buy" : "Sell"} ${amount(planned, "token")}`,
       path,
-      body: { ...order, tokens: plan.tokens, limit: String(limit) },
+      body: {
+        ...order,
+        tokens: plan.tokens,
+        limit: String(limit),
+        fee_rate: plan.fee_rate,
+        max_fee: plan.max_fee,
+      },
       terms: [
         ...sideLegs(side, plan),
         [
           side === "buy" ? "If the book moves, at most" : "If the book moves, at least",
           limit !== BigInt(plan.price) && amount(limit, "coin"),
         ],
-        ["Network fee", `about ${amount(plan.fee, "coin")}, for ${swaps}`],
+        ["Swaps", plan.fills.length > 1 && String(plan.fills.length)],
+        ["Network fee", `${plan.max_fee === plan.fee ? "" : "about "}${amount(plan.fee, "coin")}`],
+        ["Fee at most", plan.max_fee !== plan.fee && amount(plan.max_fee, "coin")],
         ["Checked at", blockTag(plan.block)],
       ],
       warnings: [
+        ...plan.warnings,
         planned < asked &&
-          `The book fills only ${amount(planned, "token")} of the ${amount(asked, "token")} that you asked for.`,
-        oddPrice(side, plan),
-        plan.warning,
+          `Only ${amount(planned, "token")} of the ${amount(asked, "token")} that you asked for can be traded now.`,
+        ...plan.skipped.map(leftOut),
       ],
       summary: `${amount(planned, "token")} for ${amount(plan.price, "coin")}`,
       receipt: (done) => tradeReceipt(side, planned, done),
@@ -159,7 +154,7 @@ function tradeReceipt(side, planned, done) {
     title: traded > 0n ? "Order placed" : "No swap went through",
     terms: traded > 0n && done.fills.length > 1 ? sideLegs(side, done) : [],
     items: done.fills.flatMap(({ item }) => item ?? []),
-    notes: [...(traded < planned ? [shortfall] : []), ...done.skipped.map(sentence)],
+    notes: [...(traded < planned ? [shortfall] : []), ...done.skipped.map(leftOut)],
   };
 }
 
@@ -168,57 +163,59 @@ function tradeReceipt(side, planned, done) {
  * @returns {Order}
  */
 export function liveQuote(quote) {
-  return async () => ({
-    title: `Quote to ${quote.side} ${amount(quote.tokens, "token")}`,
-    path: "/v1/market/quotes",
-    body: quote,
-    terms: [
-      ...sideLegs(quote.side, quote),
-      ["Network fee", "paid by the taker"],
-      ["Lasts", duration(quote.seconds)],
-    ],
-    warnings: [
-      oddPrice(quote.side, quote),
-      "Others can take any part at this price, and your node signs without asking again. It must stay online and unlocked for that.",
-    ],
-    summary: `${amount(quote.tokens, "token")} for ${amount(quote.price, "coin")}`,
-    receipt: (item) => ({ title: "Quote posted", items: [item] }),
-    unlockS: quote.seconds,
-  });
+  return async () => {
+    const path = "/v1/market/quotes";
+    /** @type {Preview} */
+    const preview = await post(path, { ...quote, dry_run: true });
+    return {
+      title: `Quote to ${quote.side} ${amount(quote.tokens, "token")}`,
+      path,
+      body: quote,
+      terms: [
+        ...legs(preview),
+        priceTerm(preview),
+        ["Network fee", "paid by the taker"],
+        ["Lasts", duration(quote.seconds)],
+      ],
+      warnings: preview.warnings,
+      summary: summarise(preview),
+      receipt: (item) => ({ title: "Quote posted", items: [item] }),
+      unlockS: quote.seconds,
+    };
+  };
 }
 
 /**
  * @param {Side} side
- * @param {{ tokens: Units, price: Units }} terms
+ * @param {Traded} traded
  * @returns {[string, Child][]}
  */
-function sideLegs(side, { tokens, price }) {
+function sideLegs(side, traded) {
+  const { tokens, price } = traded;
   const signed =
     side === "buy" ? { tokens, coin: `-${price}` } : { tokens: `-${tokens}`, coin: price };
-  return [...legs(signed), ["Price", rate(price, tokens)]];
+  return [...legs(signed), priceTerm(traded)];
 }
 
 /**
- * @param {Units} coin
- * @param {Units} tokens
+ * @param {Advice} advice
+ * @returns {[string, Child]}
  */
-function rate(coin, tokens) {
-  return `${unitPrice(Math.abs(Number(coin) / Number(tokens)))} coin per KST`;
+function priceTerm({ unit_price: units }) {
+  return ["Price", units !== null && `${unitPrice(units)} coin per KST`];
 }
 
-/**
- * @param {Side} side
- * @param {{ tokens: Units, price: Units }} terms
- */
-function oddPrice(side, { tokens, price }) {
-  const latest = (feeds.trades.value?.trades ?? []).slice(0, LATEST_SWAPS);
-  if (latest.length === 0) return null;
-  const usual = latest.map((trade) => trade.unit_price).sort((a, b) => a - b)[latest.length >> 1];
-  const excess = Math.abs(Number(price) / Number(tokens)) / usual - 1;
-  const loss = side === "buy" ? excess : -excess;
-  const comparison = `${grouped(Math.round(loss * 100))}% ${side === "buy" ? "above" : "below"}`;
-  return (
-    loss > ODD_PRICE_SHARE &&
-    `Check the price: it is ${comparison} that of recent swaps, ${unitPrice(usual)} coin per KST.`
-  );
+/** @param {Preview} preview */
+function summarise({ tokens, coin, fee }) {
+  const parts = [
+    tokens !== "0" && change(tokens, "token"),
+    coin !== "0" && change(coin, "coin"),
+    `a fee of ${amount(fee, "coin")}`,
+  ];
+  return parts.filter(Boolean).join(", ");
+}
+
+/** @param {string} cause Why a row was passed over, or the order stopped short. */
+function leftOut(cause) {
+  return sentence(`left out: ${cause}`);
 }

@@ -12,6 +12,8 @@ import { badge, button, facts, field, form, note, submitButton, unknown } from "
 
 /** How long a passphrase that was given for an order keeps the wallet unlocked. */
 const UNLOCK_S = 15 * 60;
+/** An order starts a little after the unlocking, and must not outlast it. */
+const UNLOCK_MARGIN_S = 120;
 /** The refusals by which the node says that the preview no longer holds, and that it signed nothing. */
 const OUTDATED = ["changed", "no_match"];
 
@@ -62,7 +64,7 @@ export async function review(order, onPlaced, outdated) {
   const plan = await order(outdated !== undefined);
   const { title, path, body, terms, warnings, subject, unsigned } = plan;
   const [key, task] = [crypto.randomUUID(), new Task()];
-  const unlockS = Math.max(UNLOCK_S, plan.unlockS ?? 0);
+  const unlockS = Math.max(UNLOCK_S, (plan.unlockS ?? 0) + UNLOCK_MARGIN_S);
   const show = () => openDialog(title, content, subject && [subject]);
 
   /** @param {Record<string, string>} values */
@@ -97,7 +99,9 @@ export async function review(order, onPlaced, outdated) {
       subject && progress(subject),
       facts(redrawn(terms)),
       warnings.map((warning) => warning && note(warning)),
-      unsigned ? [task.problem(), submitButton(unsigned, task)] : consent(task, unlockS),
+      unsigned
+        ? [task.problem(), submitButton(unsigned, task)]
+        : consent(task, unlockS, plan.unlockS),
     );
   show();
 }
@@ -105,13 +109,21 @@ export async function review(order, onPlaced, outdated) {
 /**
  * @param {Task} task
  * @param {number} unlockS
+ * @param {number} neededS How long the wallet must stay unlocked. A quote is paused once it locks.
  */
-function consent(task, unlockS) {
+function consent(task, unlockS, neededS = 0) {
+  const { locked, locks_at: locksAt } = feeds.wallet.value ?? {};
+  const locksTooSoon = Boolean(locksAt && locksAt < Date.now() / 1000 + neededS);
   const label = `Passphrase (unlocks for ${duration(unlockS)})`;
   return [
-    feeds.wallet.value?.locked && field(label, "passphrase", { autofocus: true, type: "password" }),
+    (locked || locksTooSoon) && field(label, "passphrase", { autofocus: true, type: "password" }),
     task.problem(),
-    !canTrade() && h("p.note.bad", { role: "alert" }, "Trading is off until the node is synced."),
+    !canTrade() &&
+      h(
+        "p.note.bad",
+        { role: "alert" },
+        "Trading is off until the node and the wallet are up to date.",
+      ),
     submitButton("Confirm and sign", task, canTrade()),
   ];
 }

@@ -137,9 +137,11 @@ export function confirmedBalance() {
   return isSynced() ? feeds.balance.value : undefined;
 }
 
-/** Whether the wallet has no tokens and no history, as after a restore with a wrong extension. */
-export function isUnused() {
-  return feeds.recent.value?.items.length === 0 && confirmedBalance()?.tokens.total === "0";
+/** Whether a restore has found no tokens and no history, as it does with a wrong BIP39 extension. */
+export function foundNothing() {
+  const isEmpty =
+    feeds.recent.value?.items.length === 0 && confirmedBalance()?.tokens.total === "0";
+  return isEmpty && feeds.wallet.value?.restored;
 }
 
 /** The tokens are known during a search of the chain too, but nothing is signed until it ends. */

@@ -48,6 +48,7 @@ interface WalletInfo {
   locked: boolean;
   locks_at: number | null;
   words_backed_up: boolean;
+  restored: boolean;
   scanned: number;
   rescanning_from: number | null;
   gaps: string[];
@@ -59,14 +60,12 @@ interface Seed {
   from_height: number | null;
 }
 
+type Holding = Record<"spendable" | "swappable" | "waiting" | "maturing" | "pending", Units>;
+
 interface Balance {
   block: Block;
-  tokens: Record<"total" | "spendable" | "pending" | "offered" | "detached" | "maturing", Units>;
-  coin: {
-    block: Block;
-    total: Units | null;
-    unknown: string | null;
-  } & Record<"spendable" | "pending", Units>;
+  tokens: Holding & Record<"total" | "offered" | "detached", Units>;
+  coin: Holding & { block: Block; total: Units | null; unknown: string | null; with_tokens: Units };
   outside_ring: number;
 }
 
@@ -75,14 +74,19 @@ interface Addresses {
   coin_address: string;
 }
 
-interface Preview {
+interface Advice {
+  unit_price: number | null;
+  warnings: string[];
+}
+
+interface Preview extends Advice {
   block: Block;
   tokens: Units;
   coin: Units;
   fee: Units;
   fee_rate: number;
   to: string | null;
-  warning: string | null;
+  agreed: object;
 }
 
 interface Activity {
@@ -108,7 +112,8 @@ interface Activity {
   to: string | null;
   offer: { text: string | null; open: boolean; outpoint: string } | null;
   expires: number | null;
-  rejected: string | null;
+  refusal: { of: "order" | "bump" | "cancellation"; reason: string } | null;
+  paused: string | null;
 }
 
 interface Activities {
@@ -151,15 +156,16 @@ interface Trades {
   trades: Trade[];
 }
 
-interface Traded {
+interface Traded extends Advice {
   block: Block;
   tokens: Units;
   price: Units;
   fee: Units;
+  max_fee: Units;
+  fee_rate: number;
   limit: Units;
   fills: { item: Activity | null }[];
   skipped: string[];
-  warning: string | null;
 }
 
 /** What an element may hold. A string is always text; the empty values hold a place and show nothing. */

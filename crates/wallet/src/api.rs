@@ -117,6 +117,8 @@ pub struct Info {
     pub locks_at: Option<u64>,
     /// False until the owner is known to have the seed's words. Remind them until then.
     pub words_backed_up: bool,
+    /// Whether it came from words, and was not made new.
+    pub restored: bool,
     /// The newest block that the wallet has followed.
     #[schema(value_type = Option<Block>)]
     pub block: Option<BlockId>,

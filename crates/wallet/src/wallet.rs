@@ -319,6 +319,7 @@ impl Wallet {
             locked: self.signer.is_none(),
             locks_at: None,
             words_backed_up: self.words_backed_up,
+            restored: self.coverage().first.is_some(),
             block: self.search.tip(),
             scanned: self.search.searched(),
             rescanning_from: self.search.rescanning_from(),

@@ -4,7 +4,7 @@ import { h } from "../dom.js";
 import { amount, ASSET_NAMES, change, decimal, sentence } from "../format.js";
 import { walletOrder } from "../orders.js";
 import { reviewFromButton } from "../review.js";
-import { canTrade, confirmedBalance, feeds, isSynced, isUnused } from "../state.js";
+import { canTrade, confirmedBalance, feeds, isSynced, foundNothing } from "../state.js";
 import { badge, blockTag, button, card, facts, note } from "../widgets.js";
 import { condition } from "./frame.js";
 
@@ -36,24 +36,27 @@ export function balance() {
     holding("token", held.block, tokens, [
       ["In offers", tokens.offered],
       ["Detached", tokens.detached],
-      ["Maturing", tokens.maturing],
     ]),
-    holding("coin", coin.block, coin, []),
+    holding("coin", coin.block, coin, [["Carrying tokens", coin.with_tokens]]),
     tokens.detached !== "0" && remedy(DETACHED, "Reattach tokens", "/v1/wallet/reattach"),
     held.outside_ring > 0 && remedy(OUTSIDE_RING, "Move older funds", "/v1/wallet/migrate"),
-    isUnused() && h("a.hint", { href: "#wallet" }, "Did you expect funds after a restore?"),
+    foundNothing() && h("a.hint", { href: "#wallet" }, "Did you expect funds here?"),
     Boolean(feeds.wallet.value?.gaps.length) &&
       h("a.hint", { href: "#wallet" }, "The restore left gaps"),
   );
 }
 
 /**
+ * The total and what is pending add up to what can be spent and the other lines.
  * @param {Asset} asset
  * @param {Block} block
- * @param {{ total: Units | null, unknown?: string | null, spendable: Units, pending: Units }} figures
- * @param {[string, Units][]} parts
+ * @param {Holding & { total: Units | null, unknown?: string | null }} figures
+ * @param {[string, Units][]} more The lines that only this asset has.
  */
-function holding(asset, block, { total, unknown, spendable, pending }, parts) {
+function holding(asset, block, figures, more) {
+  const { total, unknown, spendable, swappable, pending, waiting, maturing } = figures;
+  /** @type {[string, Units][]} */
+  const parts = [["Waiting for a block", waiting], ...more, ["Maturing", maturing]];
   return h(
     "div.holding",
     { role: "group", "aria-label": `${ASSET_NAMES[asset]} balance` },
@@ -66,13 +69,14 @@ function holding(asset, block, { total, unknown, spendable, pending }, parts) {
     ),
     h("p.hint", {}, unknown ? sentence(unknown) : ["at ", blockTag(block)]),
     facts([
-      ["Spendable", spendable !== total && amount(spendable, asset)],
       ["Pending", pending !== "0" && change(pending, asset)],
+      ["Spendable", (spendable !== total || pending !== "0") && amount(spendable, asset)],
       ...parts.map(
         ([name, units]) =>
           /** @type {[string, Child]} */ ([name, units !== "0" && amount(units, asset)]),
       ),
     ]),
+    swappable !== spendable && h("p.hint", {}, `A swap can use ${amount(swappable, asset)} now.`),
   );
 }
 

@@ -33,7 +33,7 @@ function details(item) {
       ["Ends", item.state === "negotiating" && item.expires !== null && dateTime(item.expires)],
       ["In", item.block && blockTag(item.block)],
       ["Depth", item.depth !== null && depth(item.depth)],
-      ["A provider says", item.rejected && h("bdi", {}, item.rejected)],
+      ["A provider says", item.refusal && h("bdi", {}, item.refusal.reason)],
       ["Transaction", item.txid && copyable("transaction id", item.txid)],
       ["Offer", item.state === "signed" && item.offer?.text && copyable("offer", item.offer.text)],
     ]),

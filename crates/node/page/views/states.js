@@ -67,18 +67,35 @@ const STATES = {
   },
 };
 
+/** By what it is that most providers refuse. @type {Record<"order" | "bump" | "cancellation", Description>} */
+const REFUSALS = {
+  order: {
+    tone: "bad",
+    label: "Refused",
+    meaning:
+      "Most providers that answered refuse its transaction, but it could confirm until you cancel it.",
+  },
+  bump: {
+    tone: "warn",
+    label: "At its old fee",
+    meaning: "Providers refuse the higher fee. It is still on its way at the earlier one.",
+  },
+  cancellation: {
+    tone: "bad",
+    label: "Cancellation refused",
+    meaning: "Providers refuse the cancellation, so it may well go through.",
+  },
+};
+
 /**
  * @param {Activity} item
  * @returns {Description}
  */
-export function describeState({ state, offer, rejected, expires }) {
-  if (rejected !== null) {
-    return {
-      tone: "bad",
-      label: "Refused",
-      meaning:
-        "Most providers that answered refuse its transaction, but it could confirm until you cancel it.",
-    };
+export function describeState({ state, offer, refusal, paused, expires }) {
+  if (refusal) return REFUSALS[refusal.of];
+  if (paused !== null) {
+    const meaning = `Nobody can take it now, because ${paused}. It goes on by itself after that.`;
+    return { tone: "warn", label: "Paused", meaning };
   }
   if (state === "cancelled" && expires !== null) {
     const meaning = "The quote has ended. Any part that was taken before is an item of its own.";

@@ -3,7 +3,7 @@
 import { get, post, readNumber } from "../api.js";
 import { h, saveFile } from "../dom.js";
 import { dateTime, sentence } from "../format.js";
-import { feeds, isUnused, state } from "../state.js";
+import { feeds, foundNothing, state } from "../state.js";
 import { Task } from "../task.js";
 import { refresh } from "../watch.js";
 import {
@@ -31,10 +31,10 @@ export function walletView() {
   return h(
     "div.stack.narrow",
     {},
+    foundNothing() && retry(info),
     urgentFirst,
     backup(info),
     rescan(info),
-    isUnused() && retry(info),
   );
 }
 
@@ -68,7 +68,7 @@ function lock({ encrypted, locked, locks_at: locksAt }) {
         h(
           "p.hint",
           {},
-          "A locked wallet still receives, and its standing offers stay open. Its live quotes can’t be filled.",
+          "A locked wallet still receives, and its standing offers stay open. Its live quotes are paused.",
         ),
         locking.problem(),
         submitButton("Lock now", locking),
@@ -151,31 +151,26 @@ function retry({ encrypted }) {
       extension: readExtension(values),
     });
   return card(
-    "Did a restore find nothing?",
+    "Nothing found",
     null,
     h(
       "p",
       {},
-      "Words from another wallet may have a BIP39 extension, which it calls a passphrase or a 13th word. Without it, or with a slip in it, they give an empty wallet.",
+      "Words from another wallet may have a BIP39 extension, which it calls a passphrase or a 13th word. Without it, or with a slip in it, they give an empty wallet. You can try another.",
     ),
-    h(
-      "details",
-      {},
-      h("summary", {}, "Try another extension"),
-      form(
-        "retry",
-        retrying,
-        submit,
-        extensionFields(),
-        encrypted && field("This wallet’s passphrase", "own", { type: "password" }),
-        h(
-          "p.hint",
-          {},
-          "The addresses change. The empty wallet is kept as a backup in the node’s folder.",
-        ),
-        retrying.problem(),
-        submitButton("Restore again", retrying),
+    form(
+      "retry",
+      retrying,
+      submit,
+      extensionFields(),
+      encrypted && field("This wallet’s passphrase", "own", { type: "password" }),
+      h(
+        "p.hint",
+        {},
+        "The addresses change. The empty wallet is kept as a backup in the node’s folder.",
       ),
+      retrying.problem(),
+      submitButton("Restore again", retrying),
     ),
   );
 }
