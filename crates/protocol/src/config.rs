@@ -6,7 +6,7 @@ use ed25519_dalek::{SigningKey, VerifyingKey};
 use kestrel_chain::{Chain, Header, HeaderError, Params};
 use kestrel_ledger::LedgerHash;
 
-use crate::{Blame, Statement};
+use crate::{Blame, ConflictRecord, Statement};
 
 /// Identifies a network. Peers of other networks are refused, and statements are bound to it.
 pub type NetworkId = [u8; 32];
@@ -48,8 +48,16 @@ pub struct Config {
     pub max_inbound: Option<usize>,
     /// Seeds nonces and peer choice. It must be secret and new at every start.
     pub seed: [u8; 32],
-    /// Blame kept from earlier runs, as [`Event::Blamed`](crate::Event::Blamed) gave it.
+    pub records: Records,
+}
+
+/// What earlier runs held against the providers.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Records {
+    /// As [`Event::Blamed`](crate::Event::Blamed) gave it.
     pub blame: Vec<Blame>,
+    /// As [`Event::ConflictCounted`](crate::Event::ConflictCounted) gave them.
+    pub conflicts: Vec<ConflictRecord>,
 }
 
 /// Where the ledger on disk stands.

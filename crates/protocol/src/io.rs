@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Chain};
 
-use crate::{Blame, Done, Job, Machine, Message, Origin, ProviderId, Service, Status};
+use crate::{
+    Blame, ConflictRecord, Done, Job, Machine, Message, Origin, ProviderId, Service, Status,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Now {
@@ -155,8 +157,10 @@ pub enum Event {
         service: Service,
         body: Bytes,
     },
-    /// Worth keeping on disk, for [`Config::blame`](crate::Config::blame).
+    /// Worth keeping on disk, for [`Records`](crate::Records).
     Blamed(Box<Blame>),
+    /// The same, in place of that provider's earlier record.
+    ConflictCounted(Box<ConflictRecord>),
     RolledBack {
         from: BlockId,
         to: BlockId,

@@ -21,6 +21,7 @@ mod status;
 mod sync;
 mod timing;
 
+pub use check::ConflictRecord;
 pub use config::*;
 pub use io::*;
 pub use job::*;

@@ -92,7 +92,7 @@ pub const DECISIVE_LEAD: u32 = 6;
 /// Work overrules a majority's dissent after this many blocks in conflict...
 pub const DEAD_BRANCH_BLOCKS: u32 = 100;
 /// ...if the disputed branch gained over this many times the work that the dissenters' did.
-pub(crate) const DEAD_BRANCH_RATIO: u32 = 20;
+pub(crate) const DEAD_BRANCH_RATIO: u128 = 20;
 /// How long a provider may be more than `MAX_LAG` from the best chain without dissenting.
 pub const FAR_GRACE: Duration = secs(15);
 /// How long a provider takes to hear of a branch, try it on its full node and dissent.

@@ -112,7 +112,7 @@ impl Machine {
         let mut out = Outbox::new(now, config.seed, config.upload_rate);
         let (host, visitors) = (Members::of_provider(&config), Visitors::new(&config));
         let listener = Listener::new(&config, now.elapsed);
-        let Config { rules, role, blame, .. } = config;
+        let Config { rules, role, records, .. } = config;
         let directory =
             Directory::new(host.as_ref().map_or(0, Members::places) * rules.roster.len());
         let Resume { tip, ledger, held_from } = resume;
@@ -122,7 +122,7 @@ impl Machine {
             stats: Stats::default(),
             tree: Tree::new(tip.clone()),
             target: tip.clone(),
-            check: CrossCheck::new(now, &rules, blame, tip.clone(), ledger),
+            check: CrossCheck::new(now, &rules, records, tip.clone(), ledger),
             published: None,
             replay: Replay::new(tip, held_from),
             signer: match role {

@@ -6,7 +6,7 @@ use kestrel_chain::BlockId;
 use kestrel_ledger::LedgerHash;
 use serde::{Deserialize, Serialize};
 
-use crate::{ProviderId, Statement};
+use crate::{ConflictRecord, ProviderId, Statement};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -62,7 +62,7 @@ pub struct Status {
     pub reason: Reason,
     /// The block shown when synced; otherwise the last one verified.
     pub block: BlockId,
-    /// The best undisputed header.
+    /// The header that the ledger moves towards.
     pub target: BlockId,
     /// From this elapsed time on, `Current` no longer holds. Read it through [`Status::reason_at`].
     pub valid_until: Duration,
@@ -134,6 +134,7 @@ pub struct ProviderReport {
     pub overruled: bool,
     /// The latest blame, kept after it lapses.
     pub blame: Option<Blame>,
+    pub conflicts: Option<ConflictRecord>,
 }
 
 /// Counters since the start, and a few gauges.

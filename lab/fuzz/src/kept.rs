@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kestrel_network::{PublicKey, Roster, Signed};
 use kestrel_node::parsers::{Book, Notices, load_blame};
-use kestrel_protocol::{Blame, Evidence};
+use kestrel_protocol::{Blame, Evidence, Records};
 use kestrel_store::{MemoryDisk, replace_file};
 use serde_json::json;
 
@@ -14,7 +14,7 @@ use crate::fixture::{END_TIME, FIXTURE};
 use crate::peers::Honest;
 use crate::{Target, machine};
 
-fn blame_in(file: &[u8]) -> Vec<Blame> {
+fn blame_in(file: &[u8]) -> Records {
     let disk = MemoryDisk::new();
     replace_file(&disk, "blame.json", file).unwrap();
     load_blame(&disk, &network().roster)
@@ -24,9 +24,9 @@ fn blame_in(file: &[u8]) -> Vec<Blame> {
 pub const BLAME_FILE: Target = Target {
     name: "blame_file",
     run: |data| {
-        let blame = blame_in(data);
-        if !blame.is_empty() {
-            machine::live_with(blame);
+        let records = blame_in(data);
+        if records != Records::default() {
+            machine::live_with(records);
         }
     },
     seeds: || {
@@ -39,8 +39,16 @@ pub const BLAME_FILE: Target = Target {
         ];
         let file = |evidence| {
             let blame = Blame { provider: 0, evidence, count: 2, until_unix: END_TIME as u64 + 1 };
-            let file = json!({ "version": 1, "keys": [PublicKey::from(&key())], "blame": [blame] });
-            assert_eq!(blame_in(file.to_string().as_bytes()), [blame]);
+            let mut file =
+                json!({ "version": 1, "keys": [PublicKey::from(&key())], "blame": [blame] });
+            assert_eq!(blame_in(file.to_string().as_bytes()).blame, [blame]);
+            // The first release wrote no conflicts.
+            let gain = json!({ "total": 7, "counted_to": 9 });
+            file["conflicts"] = json!([{
+                "provider": 0, "disputed": tip.chain.id(), "blocks": 3, "branch": gain, "own_side": gain,
+                "barred_until": null, "times_barred": 1,
+            }]);
+            assert_eq!(blame_in(file.to_string().as_bytes()).conflicts.len(), 1);
             file.to_string().into()
         };
         evidence.map(file).into()

@@ -35,7 +35,7 @@ pub const MESSAGE: Target = Target {
 /// A byte for the node's role, then steps: a byte for what happens, and a string of bytes.
 pub const MACHINE: Target = Target {
     name: "machine",
-    run: |data| drop(play(data, Vec::new())),
+    run: |data| drop(play(data, Records::default())),
     seeds: || {
         (0..3).flat_map(|role| (0..=4).map(move |noisy_at| scenario(role, noisy_at))).collect()
     },
@@ -56,9 +56,9 @@ mod step {
     pub const WAKE: u8 = 0xf0;
 }
 
-/// Runs a node that starts with this blame until its providers have earned more.
-pub fn live_with(blame: Vec<Blame>) {
-    let mut node = play(&scenario(0, usize::MAX), blame);
+/// Runs a node that starts with these records until its providers have earned more blame.
+pub fn live_with(records: Records) {
+    let mut node = play(&scenario(0, usize::MAX), records);
     node.elapsed += limits::LONGEST_BLAME;
     node.give(Input::Woke);
     let parent = node.worker.store().chain().clone();
@@ -75,9 +75,9 @@ pub fn live_with(blame: Vec<Blame>) {
     assert!(node.machine.providers().iter().all(|report| report.standing == Standing::Blamed));
 }
 
-fn play(data: &[u8], blame: Vec<Blame>) -> Node {
+fn play(data: &[u8], records: Records) -> Node {
     let mut reader = Reader::new(data);
-    let mut node = Node::new(reader.byte().unwrap_or(0), blame);
+    let mut node = Node::new(reader.byte().unwrap_or(0), records);
     for (step, bytes) in std::iter::from_fn(|| reader.byte().zip(reader.script())).take(MAX_STEPS) {
         node.step(step, bytes);
     }
@@ -114,7 +114,7 @@ struct Node {
 }
 
 impl Node {
-    fn new(role: u8, blame: Vec<Blame>) -> Self {
+    fn new(role: u8, records: Records) -> Self {
         let roster = KEYS.iter().map(SigningKey::verifying_key).collect();
         let rules = Rules {
             network: [0; 32],
@@ -134,7 +134,7 @@ impl Node {
             upload_rate: 1 << 20,
             max_inbound: None,
             seed: [0; 32],
-            blame,
+            records,
         };
         let (worker, resume) = FIXTURE.open(FIXTURE.folder()).unwrap();
         let machine = Machine::new(config, resume, Arc::new(Gullible), now(Duration::ZERO));
@@ -295,7 +295,7 @@ mod tests {
     #[test]
     fn the_seeds_take_a_node_of_each_role_through_a_reorganisation() {
         let reached = |role| {
-            play(&scenario(role, usize::MAX), Vec::new()).worker.store().chain()
+            play(&scenario(role, usize::MAX), Records::default()).worker.store().chain()
                 == &FIXTURE.fork[1].chain
         };
         assert_eq!([0, 1, 2].map(reached), [true; 3]);

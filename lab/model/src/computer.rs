@@ -87,7 +87,7 @@ impl Computer {
             storage,
             clock_offset_s: 0,
             slowdown: 1,
-            blame: Vec::new(),
+            records: Default::default(),
             full_node: None,
             lenient: false,
             trader: None,
@@ -201,7 +201,7 @@ impl Computer {
             upload_rate: place.line.upload_cap(),
             max_inbound: world.provider_places.filter(|_| signer.is_some()),
             seed: world.draw("machine", context.id, host.sockets.run()),
-            blame: host.blame.clone(),
+            records: host.records.clone(),
         };
         let now = host.now(context.now, context.now);
         let machine = Machine::new(config, resume, world.verifier.clone(), now);

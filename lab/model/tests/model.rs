@@ -80,6 +80,17 @@ fn a_crowd_that_providers_cannot_greet_at_once_drains() {
 }
 
 #[test]
+fn the_scenarios_that_aim_at_the_cross_check_keep_their_promises_and_limits() {
+    for name in ["stale-wake", "frozen", "long-invalid-branch", "providers-gone"] {
+        let path = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+        let options = Options { mode: Mode::Model, nodes: Some(40), seed: 1, size: None };
+        let timeline = Timeline::load(path.as_ref(), options).unwrap();
+        let report = play(&timeline, &Settings::new(&timeline)).unwrap().report;
+        assert!(report.passed() && report.missed.is_empty(), "{report}");
+    }
+}
+
+#[test]
 fn only_a_host_of_the_scenario_can_be_traced() {
     let mut trial = Trial::new(Mix::BROAD, 0);
     trial.settings.trace = Some(Host::Provider(trial.timeline.providers.len() as u32));

@@ -118,6 +118,7 @@ mod tests {
                 dissents: Vec::new(),
                 overruled: false,
                 blame: None,
+                conflicts: None,
             };
             assert_eq!(is_being_checked(&report, reason, 200), expected, "{report:?} {reason:?}");
         }

@@ -79,7 +79,7 @@ impl Session {
             upload_rate: config.upload_rate,
             max_inbound: config.max_inbound,
             seed: random()?,
-            blame: blame::load(&*driver.disk, &roster),
+            records: blame::load(&*driver.disk, &roster),
         };
         let (jobs, resume) = Jobs::start(handle.clone(), ledger)?;
         let now = engine::now(handle.clock());

@@ -1,9 +1,9 @@
-//! Keeps blame and its evidence across restarts, in a file that people can read and pass on.
+//! Keeps blame, its evidence and the count of conflicts across restarts, in a file that people can read and pass on.
 
 use std::sync::Arc;
 
 use kestrel_network::{PublicKey, Roster};
-use kestrel_protocol::{Blame, Event};
+use kestrel_protocol::{Blame, ConflictRecord, Event, ProviderId, Records};
 use kestrel_store::{Disk, replace_file};
 use serde::{Deserialize, Serialize};
 use tokio::sync::broadcast::error::RecvError;
@@ -19,24 +19,32 @@ struct BlameFile {
     /// The roster's keys at the time, because a later roster may put the providers in other places.
     keys: Vec<PublicKey>,
     blame: Vec<Blame>,
+    #[serde(default)]
+    conflicts: Vec<ConflictRecord>,
 }
 
 /// An unreadable file counts as empty: a provider that still lies is caught again.
-pub fn load(disk: &dyn Disk, roster: &Roster) -> Vec<Blame> {
+pub fn load(disk: &dyn Disk, roster: &Roster) -> Records {
     let file =
         disk.map(FILE).ok().and_then(|bytes| serde_json::from_slice::<BlameFile>(&bytes).ok());
-    let Some(BlameFile { version: VERSION, keys, blame }) = file else { return Vec::new() };
-    let renumber = |blame: Blame| {
-        Some(Blame { provider: roster.id_of(keys.get(usize::from(blame.provider))?)?, ..blame })
+    let Some(BlameFile { version: VERSION, keys, mut blame, mut conflicts }) = file else {
+        return Records::default();
     };
-    blame.into_iter().filter_map(renumber).collect()
+    let renumber = |provider: &mut ProviderId| {
+        let place = keys.get(usize::from(*provider)).and_then(|key| roster.id_of(key));
+        place.inspect(|place| *provider = *place).is_some()
+    };
+    blame.retain_mut(|blame| renumber(&mut blame.provider));
+    conflicts.retain_mut(|record| renumber(&mut record.provider));
+    Records { blame, conflicts }
 }
 
 fn save(disk: &dyn Disk, report: Report) -> std::io::Result<()> {
     let file = BlameFile {
         version: VERSION,
         keys: report.roster.providers.iter().map(|provider| provider.key).collect(),
-        blame: report.providers.into_iter().filter_map(|provider| provider.blame).collect(),
+        blame: report.providers.iter().filter_map(|it| it.blame.clone()).collect(),
+        conflicts: report.providers.into_iter().filter_map(|it| it.conflicts).collect(),
     };
     replace_file(disk, FILE, &serde_json::to_vec_pretty(&file)?)
 }
@@ -46,8 +54,10 @@ pub fn attach(setup: &mut Setup) {
     let mut events = handle.events();
     setup.spawn(async move {
         loop {
-            if let Ok(Event::Blamed(_)) | Err(RecvError::Lagged(_)) = events.recv().await {
-                // The report holds all blame so far, so the events still queued add nothing.
+            if let Ok(Event::Blamed(_) | Event::ConflictCounted(_)) | Err(RecvError::Lagged(_)) =
+                events.recv().await
+            {
+                // The report holds every record so far, so the events still queued add nothing.
                 events = events.resubscribe();
                 let (Some(report), disk) = (handle.report().await, Arc::clone(&disk)) else {
                     return;

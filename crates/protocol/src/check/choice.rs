@@ -75,8 +75,8 @@ fn count_conflict(branch: &Chain, roster: &mut Roster, now: Duration) {
     dissents.retain(|dissent| dissent.lead > MAX_LAG);
     let rivals = dissents.iter().map(|dissent| &dissent.rival);
     let Some(rival) = rivals.max_by_key(|rival| rival.work()) else { return };
-    for dissent in &dissents {
-        roster[dissent.provider].record.count_conflict(dissent.block, branch, rival);
+    for &Dissent { provider, block, .. } in &dissents {
+        roster[provider].record.count_conflict(provider, block, branch, rival);
     }
 }
 

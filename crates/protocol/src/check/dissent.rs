@@ -1,48 +1,48 @@
 //! One provider's record as a dissenter, which decides what its next dissent counts for.
 
 use kestrel_chain::{BlockId, Chain, Work};
+use serde::{Deserialize, Serialize};
 
+use crate::ProviderId;
 use crate::limits::{CLEAN_RECORD_BLOCKS, DEAD_BRANCH_BLOCKS, DEAD_BRANCH_RATIO, MAX_LAG};
 use crate::sync::tree::lead;
 
-#[derive(Default)]
-pub(crate) struct Record {
-    /// A dissent that work overruled, while the provider was in the minority.
-    overruled: Option<BlockId>,
-    /// The dissent for which it lost its say altogether, and the height at which that ends.
-    barred: Option<(BlockId, u32)>,
-    times_barred: u32,
-    conflict: Option<Box<Conflict>>,
-}
-
-/// The blocks that a node has spent in conflict on this provider's word, across its dissents.
-struct Conflict {
-    /// The block of the last such dissent.
+/// The blocks that a node has spent in conflict on one provider's word, across its dissents. A node
+/// keeps this across restarts, or liars could hold up any laptop that is never on for 100 blocks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConflictRecord {
+    pub provider: ProviderId,
+    /// The block of its last dissent that caused a conflict.
     disputed: BlockId,
     blocks: u32,
     branch: Gain,
     own_side: Gain,
+    /// Its dissents count for nothing below this height.
+    barred_until: Option<u32>,
+    times_barred: u32,
 }
 
 /// The work that one side of a dispute has gained, with no block counted twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Gain {
-    total: Work,
-    counted_to: Work,
+    total: u128,
+    counted_to: u128,
 }
 
-fn no_work() -> Work {
-    Work::from_be_bytes([0; 32])
+/// Bitcoin's whole chain has about 2^96.
+fn narrow(work: Work) -> u128 {
+    let bytes = work.to_be_bytes();
+    match bytes.split_last_chunk() {
+        Some((high, low)) if high.iter().all(|byte| *byte == 0) => u128::from_be_bytes(*low),
+        _ => u128::MAX,
+    }
 }
 
 impl Gain {
-    fn new() -> Self {
-        Self { total: no_work(), counted_to: no_work() }
-    }
-
     fn add(&mut self, base: &Chain, tip: &Chain) {
-        let from = self.counted_to.max(base.work());
-        if tip.work() > from {
-            (self.total, self.counted_to) = (self.total + (tip.work() - from), tip.work());
+        let (from, to) = (self.counted_to.max(narrow(base.work())), narrow(tip.work()));
+        if to > from {
+            (self.total, self.counted_to) = (self.total.saturating_add(to - from), to);
         }
     }
 }
@@ -52,6 +52,48 @@ fn has_lost(block: BlockId, best: &Chain) -> bool {
     best.ancestor(block.height).is_some_and(|other| other.hash() != block.hash)
 }
 
+impl ConflictRecord {
+    fn count(&mut self, disputed: BlockId, branch: &Chain, rival: &Chain) {
+        // Blocks from before the node looked count too, so that a new node need not sit them out.
+        let in_conflict = lead(branch, rival, DEAD_BRANCH_BLOCKS + MAX_LAG).saturating_sub(MAX_LAG);
+        let is_new = |block: &&Chain| narrow(block.work()) > self.branch.counted_to;
+        let new = branch.iter().take(in_conflict as usize).take_while(is_new).count() as u32;
+        let Some(base) = branch.ancestor(branch.height() - new).filter(|_| new > 0) else { return };
+        (self.disputed, self.blocks) = (disputed, self.blocks.saturating_add(new));
+        self.branch.add(base, branch);
+        // A dissenter gains nothing by moving along the disputed branch itself.
+        if let Some(fork) = rival.fork_point(branch) {
+            self.own_side.add(fork, rival);
+        }
+        if self.blocks < DEAD_BRANCH_BLOCKS {
+            return;
+        }
+        if self.own_side.total.saturating_mul(DEAD_BRANCH_RATIO) < self.branch.total {
+            let term = CLEAN_RECORD_BLOCKS << self.times_barred.min(10);
+            self.barred_until = Some(branch.height().saturating_add(term));
+            self.times_barred = self.times_barred.saturating_add(1);
+        }
+        (self.blocks, self.branch.total, self.own_side.total) = (0, 0, 0);
+    }
+
+    fn restore(&mut self, target: &Chain, heaviest: &Chain) {
+        self.barred_until.take_if(|until| target.height() >= *until);
+        if has_lost(self.disputed, heaviest) {
+            (self.blocks, self.branch.total, self.own_side.total) = (0, 0, 0);
+            self.barred_until = None;
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Record {
+    /// A dissent that work overruled, while the provider was in the minority.
+    overruled: Option<BlockId>,
+    pub conflicts: Option<Box<ConflictRecord>>,
+    /// `conflicts` has changed since it was last given out for saving.
+    pub is_unsaved: bool,
+}
+
 impl Record {
     pub fn is_overruled(&self) -> bool {
         self.overruled.is_some() || self.is_barred()
@@ -59,7 +101,7 @@ impl Record {
 
     /// Whether its dissents count for nothing, even towards a majority.
     pub fn is_barred(&self) -> bool {
-        self.barred.is_some()
+        self.conflicts.as_ref().is_some_and(|record| record.barred_until.is_some())
     }
 
     pub fn was_overruled_on(&self, block: BlockId) -> bool {
@@ -77,33 +119,26 @@ impl Record {
 
     /// Counts the new blocks of `branch` towards the conflict over `disputed`, and bars the provider
     /// if its side is dead. `rival` is the best chain that the dissenters accept.
-    pub fn count_conflict(&mut self, disputed: BlockId, branch: &Chain, rival: &Chain) {
-        let conflict = self.conflict.get_or_insert_with(|| {
-            Box::new(Conflict { disputed, blocks: 0, branch: Gain::new(), own_side: Gain::new() })
+    pub fn count_conflict(
+        &mut self,
+        provider: ProviderId,
+        disputed: BlockId,
+        branch: &Chain,
+        rival: &Chain,
+    ) {
+        self.conflicts.get_or_insert_with(|| {
+            let (blocks, branch, own_side, barred_until, times_barred) = Default::default();
+            Box::new(ConflictRecord {
+                provider,
+                disputed,
+                blocks,
+                branch,
+                own_side,
+                barred_until,
+                times_barred,
+            })
         });
-        // Blocks from before the node looked count too, or each restart would begin the wait again.
-        let in_conflict = lead(branch, rival, DEAD_BRANCH_BLOCKS + MAX_LAG).saturating_sub(MAX_LAG);
-        let is_new = |block: &&Chain| block.work() > conflict.branch.counted_to;
-        let new = branch.iter().take(in_conflict as usize).take_while(is_new).count() as u32;
-        (conflict.disputed, conflict.blocks) = (disputed, conflict.blocks + new);
-        if let Some(base) = branch.ancestor(branch.height() - new) {
-            conflict.branch.add(base, branch);
-        }
-        // A dissenter gains nothing by moving along the disputed branch itself.
-        if let Some(fork) = rival.fork_point(branch) {
-            conflict.own_side.add(fork, rival);
-        }
-        if conflict.blocks < DEAD_BRANCH_BLOCKS {
-            return;
-        }
-        let alive = (0..DEAD_BRANCH_RATIO).fold(no_work(), |sum, _| sum + conflict.own_side.total);
-        if alive < conflict.branch.total {
-            let term = CLEAN_RECORD_BLOCKS << self.times_barred.min(10);
-            self.barred = Some((disputed, branch.height().saturating_add(term)));
-            self.times_barred += 1;
-        }
-        (conflict.blocks, conflict.branch.total, conflict.own_side.total) =
-            (0, no_work(), no_work());
+        self.change(|record| record.count(disputed, branch, rival));
     }
 
     /// Gives back the say that it has lost, once it is proved right or has served its term.
@@ -112,8 +147,13 @@ impl Record {
             has_lost(*block, target)
                 || target.height() >= block.height.saturating_add(CLEAN_RECORD_BLOCKS)
         });
-        self.barred
-            .take_if(|(block, until)| has_lost(*block, heaviest) || target.height() >= *until);
-        self.conflict.take_if(|conflict| has_lost(conflict.disputed, heaviest));
+        self.change(|record| record.restore(target, heaviest));
+    }
+
+    fn change(&mut self, change: impl FnOnce(&mut ConflictRecord)) {
+        let Some(record) = self.conflicts.as_deref_mut() else { return };
+        let before = record.clone();
+        change(record);
+        self.is_unsaved |= *record != before;
     }
 }

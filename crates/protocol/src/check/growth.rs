@@ -7,28 +7,47 @@ use kestrel_chain::{Chain, Work};
 
 use crate::limits::SILENCE;
 
-/// The target had this much work by this time. Both rise.
-#[derive(Default)]
-pub(crate) struct Growth(VecDeque<(Work, Duration)>);
+pub(super) struct Growth {
+    target: Chain,
+    /// The target had this much work by this time. Both rise.
+    steps: VecDeque<(Work, Duration)>,
+    last_gain: Duration,
+}
 
 impl Growth {
-    pub fn on_retarget(&mut self, now: Duration, previous: &Chain, target: &Chain) {
+    pub fn new(now: Duration, target: Chain) -> Self {
+        Self { target, steps: VecDeque::new(), last_gain: now }
+    }
+
+    /// When the target last gained work.
+    pub fn last_gain(&self) -> Duration {
+        self.last_gain
+    }
+
+    pub fn follow(&mut self, now: Duration, target: &Chain) {
+        let previous = std::mem::replace(&mut self.target, target.clone());
+        if previous == *target {
+            return;
+        }
+        if target.work() > previous.work() {
+            self.last_gain = now;
+        }
         let shared = previous.fork_point(target).map(Chain::work);
-        let kept = self.0.partition_point(|&(work, _)| Some(work) < shared);
-        let shared_since = self.0.get(kept).map(|&(_, at)| at);
-        self.0.truncate(kept);
-        self.0.extend(shared.zip(shared_since));
+        let kept = self.steps.partition_point(|&(work, _)| Some(work) < shared);
+        let shared_since = self.steps.get(kept).map(|&(_, at)| at);
+        self.steps.truncate(kept);
+        self.steps.extend(shared.zip(shared_since));
         if Some(target.work()) > shared {
-            self.0.push_back((target.work(), now));
+            self.steps.push_back((target.work(), now));
         }
         // No rule tells older times apart.
-        while self.0.get(1).is_some_and(|&(_, at)| at + SILENCE < now) {
-            self.0.pop_front();
+        while self.steps.get(1).is_some_and(|&(_, at)| at + SILENCE < now) {
+            self.steps.pop_front();
         }
     }
 
     /// Since when the target's present branch has had more work than `tip`.
     pub fn outweighed(&self, tip: &Chain) -> Option<Duration> {
-        self.0.iter().find(|&&(work, _)| work > tip.work()).map(|&(_, at)| at)
+        self.steps.iter().find(|&&(work, _)| work > tip.work()).map(|&(_, at)| at)
     }
 }

@@ -26,28 +26,28 @@ use kestrel_ledger::LedgerHash;
 
 use self::audit::Audit;
 use self::choice::{Choice, choose};
+pub use self::dissent::ConflictRecord;
 use self::mismatch::Mismatch;
 use self::roster::Roster;
 use self::rounds::Rounds;
 use self::showing::{Showing, Shown};
-use crate::limits::{QUIET_INTERVALS, SILENCE};
+use crate::limits::{MAX_LAG, QUIET_INTERVALS, SILENCE};
 use crate::sync::replay::Replay;
-use crate::sync::tree::Tree;
+use crate::sync::tree::{Tree, distance};
 use crate::timing::Alarm;
-use crate::{Blame, Evidence, Now, ProviderId, Reason, Rules, Statement};
+use crate::{Blame, Evidence, Now, ProviderId, Reason, Records, Rules, Statement};
 
 /// What a review reads of the node's other parts.
 pub(crate) struct View<'a> {
     pub now: Now,
     pub tree: &'a Tree,
     pub replay: &'a Replay,
-    /// The target that the last review chose.
-    pub target: &'a Chain,
 }
 
 /// What a lite node's review decides.
 pub(crate) struct Verdict {
-    /// The best undisputed header, which the ledger should move towards.
+    /// The header that the ledger should move towards. It is the best undisputed one, except while
+    /// only a disputed block above that can confirm the replay.
     pub target: Chain,
     pub reason: Reason,
     /// Until when [`Reason::Current`] holds without further news.
@@ -61,6 +61,7 @@ pub(crate) enum CheckEvent {
     Ask(ProviderId),
     Blamed(Box<Blame>),
     BlameLapsed,
+    ConflictCounted(Box<ConflictRecord>),
     /// Every current provider has contradicted the replay, from this block on.
     Mismatch(BlockId),
     /// The ledger should be replayed again from a snapshot.
@@ -78,8 +79,6 @@ pub(crate) struct CrossCheck {
     rounds: Rounds,
     mismatch: Mismatch,
     showing: Showing,
-    /// When the target last gained work.
-    target_grew_at: Duration,
     met_newer_version: bool,
     events: VecDeque<CheckEvent>,
     alarm: Alarm,
@@ -87,15 +86,14 @@ pub(crate) struct CrossCheck {
 
 impl CrossCheck {
     /// The node is taken to be sending every provider a nonce, as it does after each wake too.
-    pub fn new(now: Now, rules: &Rules, blame: Vec<Blame>, tip: Chain, ledger: LedgerHash) -> Self {
+    pub fn new(now: Now, rules: &Rules, records: Records, tip: Chain, ledger: LedgerHash) -> Self {
         let quiet = Duration::from_secs(rules.params.spacing_s.into()) * QUIET_INTERVALS;
-        let roster = Roster::new(now, rules.roster.len(), blame);
+        let roster = Roster::new(now, rules.roster.len(), records, tip.clone());
         Self {
             audit: Audit::new(tip.id(), ledger),
             rounds: Rounds::starting(now.elapsed, &roster),
             mismatch: Mismatch::default(),
             showing: Showing::new(tip, quiet),
-            target_grew_at: now.elapsed,
             met_newer_version: false,
             events: VecDeque::new(),
             alarm: Alarm::default(),
@@ -108,8 +106,9 @@ impl CrossCheck {
         self.showing.block()
     }
 
+    /// When the target last gained work.
     pub fn target_grew_at(&self) -> Duration {
-        self.target_grew_at
+        self.roster.growth.last_gain()
     }
 
     /// The ledger hash at the ledger's tip.
@@ -213,7 +212,7 @@ impl CrossCheck {
     pub fn review_as_provider(&mut self, view: &View, target: &Chain) {
         self.begin_review(view);
         let (now, choice) = (view.now.elapsed, Choice::undisputed(target.clone()));
-        self.roster.assess(now, &mut self.alarm, &choice, &view.replay.tip, view.target);
+        self.roster.assess(now, &mut self.alarm, &choice, &view.replay.tip);
         self.rounds.advance_without_asking(now, &mut self.alarm, &self.roster, target);
         self.review_mismatch(view);
     }
@@ -222,12 +221,10 @@ impl CrossCheck {
     pub fn review(&mut self, view: &View) -> Verdict {
         self.begin_review(view);
         let (now, applied) = (view.now.elapsed, &view.replay.tip);
-        let mut previous = view.target.clone();
         // The end of a round changes who has a vote, and may let work overrule a dissent.
         let (choice, wanted) = loop {
             let choice = choose(view.tree, &mut self.roster, applied, now, self.rounds.polled());
-            self.roster.assess(now, &mut self.alarm, &choice, applied, &previous);
-            previous = choice.target.clone();
+            self.roster.assess(now, &mut self.alarm, &choice, applied);
             let wanted = self.roster.reached_by_most(&choice.target, self.showing.block());
             let (wanted, alarm) = (wanted.cloned(), &mut self.alarm);
             let progress =
@@ -237,9 +234,7 @@ impl CrossCheck {
                 break (choice, wanted);
             }
         };
-        if choice.target.work() > view.target.work() {
-            self.target_grew_at = now;
-        }
+        self.events.extend(self.roster.take_unsaved().map(CheckEvent::ConflictCounted));
         // A block stays once it is shown, so the first to answer must not get to choose it.
         let wanted = wanted.as_ref().filter(|_| self.rounds.knows_tip());
         if !self.rounds.knows_tip() {
@@ -258,7 +253,24 @@ impl CrossCheck {
         }
         let shown = self.showing.judge(view, &mut self.alarm, &self.roster, &choice, wanted);
         let (reason, valid_until) = self.state(view, &choice, shown);
-        Verdict { target: choice.target, reason, valid_until }
+        let witness = wanted.and_then(|wanted| self.witness(view, &choice, wanted)).cloned();
+        Verdict { target: witness.unwrap_or(choice.target), reason, valid_until }
+    }
+
+    /// A block above the target that must be replayed before `wanted` can be shown. A dissent may
+    /// cut the branch at a block for which nobody has signed a ledger hash. The hash at the disputed
+    /// tip vouches for it too, and without that one liar could keep every starting node unsynced.
+    fn witness(&self, view: &View, choice: &Choice, wanted: &Chain) -> Option<&Chain> {
+        let target = &choice.target;
+        if !view.replay.tip.contains(target.id())
+            || self.audit.agreed_height(wanted) == Some(wanted.height())
+        {
+            return None;
+        }
+        let hashed = self.roster.current().filter(|watch| !watch.is_replaying());
+        let tips = hashed.filter_map(|watch| watch.tip.as_ref());
+        let near = tips.filter(|tip| tip.contains(target.id()) && distance(tip, target) <= MAX_LAG);
+        near.clone().max_by_key(|tip| (near.clone().filter(|other| other == tip).count(), tip.id()))
     }
 
     /// Takes in new headers, and settles blame.
@@ -292,7 +304,7 @@ impl CrossCheck {
     /// The first reason that applies, and until when `Current` holds without further news.
     fn state(&mut self, view: &View, choice: &Choice, shown: Shown) -> (Reason, Duration) {
         let (now, replay) = (view.now.elapsed, view.replay);
-        let waiting = match replay.tip == choice.target {
+        let waiting = match replay.tip.contains(choice.target.id()) {
             _ if replay.is_faulty() => Reason::LocalFault,
             true => Reason::AwaitingProviders,
             false => Reason::CatchingUp,

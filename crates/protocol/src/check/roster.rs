@@ -12,11 +12,13 @@ use super::watch::Watch;
 use crate::limits::{FIRST_BLAME, LONGEST_BLAME, PAROLE, SILENCE, UNPROVEN_AFTER};
 use crate::sync::tree::Tree;
 use crate::timing::Alarm;
-use crate::{Blame, Evidence, Now, ProviderId, ProviderReport, Standing, Statement};
+use crate::{
+    Blame, ConflictRecord, Evidence, Now, ProviderId, ProviderReport, Records, Standing, Statement,
+};
 
 pub(crate) struct Roster {
     watches: Vec<Watch>,
-    growth: Growth,
+    pub(super) growth: Growth,
     /// When a long run of headers last moved on. Until it ends, an unknown block is no one's fault.
     headers_came_at: Duration,
 }
@@ -35,16 +37,20 @@ impl IndexMut<ProviderId> for Roster {
 }
 
 impl Roster {
-    pub(super) fn new(now: Now, size: usize, kept: Vec<Blame>) -> Self {
+    pub(super) fn new(now: Now, size: usize, kept: Records, tip: Chain) -> Self {
         let mut watches: Vec<Watch> = (0..size).map(|_| Watch::new()).collect();
-        for mut blame in kept {
+        for record in kept.conflicts {
+            let Some(watch) = watches.get_mut(usize::from(record.provider)) else { continue };
+            watch.record.conflicts = Some(Box::new(record));
+        }
+        for mut blame in kept.blame {
             let Some(watch) = watches.get_mut(usize::from(blame.provider)) else { continue };
             blame.until_unix = blame.until_unix.min((now.unix + LONGEST_BLAME).as_secs());
             let left = Duration::from_secs(blame.until_unix).saturating_sub(now.unix);
             watch.blamed = (!left.is_zero()).then(|| (now.elapsed, now.elapsed + left));
             watch.blame = Some(Box::new(blame));
         }
-        Self { watches, growth: Growth::default(), headers_came_at: Duration::ZERO }
+        Self { watches, growth: Growth::new(now.elapsed, tip), headers_came_at: Duration::ZERO }
     }
 
     /// Whether so many providers are most of the roster.
@@ -204,6 +210,13 @@ impl Roster {
         watch.blame.clone()
     }
 
+    /// The conflict records that have changed since the last call.
+    pub(super) fn take_unsaved(&mut self) -> impl Iterator<Item = Box<ConflictRecord>> {
+        self.watches.iter_mut().filter_map(|watch| {
+            std::mem::take(&mut watch.record.is_unsaved).then(|| watch.record.conflicts.clone())?
+        })
+    }
+
     fn lapses_at(&self, watch: &Watch) -> Option<Duration> {
         let (since, until) = watch.blamed?;
         let is_needed = self.current().all(Watch::is_replaying);
@@ -218,19 +231,16 @@ impl Roster {
         due.into_iter().filter_map(|id| Some((id, self[id].blamed.take()?.0))).collect()
     }
 
-    /// Sets every provider's standing. `previous` is the target of the last call.
+    /// Sets every provider's standing.
     pub(super) fn assess(
         &mut self,
         now: Duration,
         alarm: &mut Alarm,
         choice: &Choice,
         applied: &Chain,
-        previous: &Chain,
     ) {
         let target = &choice.target;
-        if target != previous {
-            self.growth.on_retarget(now, previous, target);
-        }
+        self.growth.follow(now, target);
         if self.watches.iter().any(Watch::has_returned) {
             self.await_again(now);
         }
@@ -290,6 +300,7 @@ impl Roster {
             dissents: watch.dissents().collect(),
             overruled: watch.record.is_overruled(),
             blame: watch.blame.as_deref().cloned(),
+            conflicts: watch.record.conflicts.as_deref().cloned(),
         };
         self.iter().map(report).collect()
     }

@@ -13,8 +13,7 @@ use crate::{Event, Machine, Output, Reason, RollbackCause, Status};
 impl Machine {
     pub(crate) fn review(&mut self) {
         let source_target = self.signer.is_some().then(|| self.source_target());
-        let (tree, replay, target) = (&self.tree, &self.replay, &self.target);
-        let view = View { now: self.out.time(), tree, replay, target };
+        let view = View { now: self.out.time(), tree: &self.tree, replay: &self.replay };
         let (reason, valid_until) = match source_target {
             Some(target) => {
                 self.check.review_as_provider(&view, &target);
@@ -43,6 +42,9 @@ impl Machine {
                     let provider = blame.provider;
                     self.out.event(Event::Blamed(blame));
                     self.leave_provider(provider);
+                }
+                CheckEvent::ConflictCounted(record) => {
+                    self.out.event(Event::ConflictCounted(record))
                 }
                 CheckEvent::BlameLapsed => self.alarms.connections.ring(),
                 CheckEvent::Mismatch(block) => self.out.event(Event::LedgerMismatch { block }),

@@ -51,6 +51,7 @@ pub struct Bench {
     links: BTreeMap<PeerId, ProviderId>,
     inputs: VecDeque<Input>,
     signed: u64,
+    conflicts: Vec<ConflictRecord>,
     /// Dials to providers, and when each will succeed.
     dials: Vec<(Duration, PeerId, ProviderId)>,
     /// Where providers refer the node to, and the node's connection to that relay.
@@ -77,6 +78,7 @@ impl Bench {
             links: BTreeMap::new(),
             inputs: VecDeque::new(),
             signed: 0,
+            conflicts: Vec::new(),
         }
     }
 
@@ -84,7 +86,21 @@ impl Bench {
     pub fn starting_after(providers: u8, seconds: u64) -> Self {
         let now = START + Duration::from_secs(seconds);
         let bench = Self::new(providers);
-        Self { machine: bench.blocks.machine_at(Role::Leaf, providers, now), now, ..bench }
+        Self {
+            machine: bench.blocks.machine_at(Role::Leaf, providers, now, Records::default()),
+            now,
+            ..bench
+        }
+    }
+
+    /// Starts the node again from `a0`, with what it asked to have kept.
+    pub fn restart(&mut self) {
+        let records = Records { conflicts: self.conflicts.clone(), ..Records::default() };
+        self.machine =
+            self.blocks.machine_at(Role::Leaf, self.providers.len() as u8, self.now, records);
+        (self.ledger, self.status) = (self.blocks["a0"].clone(), None);
+        self.links.clear();
+        self.settle();
     }
 
     /// Starts the node with a referral to one relay, which admits it and then says nothing.
@@ -257,6 +273,7 @@ impl Bench {
             }
             Output::Status(status) => self.status = Some(status),
             Output::Event(Event::RolledBack { cause, .. }) => self.rollbacks.push(cause),
+            Output::Event(Event::ConflictCounted(record)) => self.conflicts.push(*record),
             Output::Event(_) => {}
         }
     }

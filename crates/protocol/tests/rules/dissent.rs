@@ -38,6 +38,17 @@ fn one_dissent_holds_a_branch_back_until_it_leads_by_three() {
 }
 
 #[test]
+fn a_lone_dissent_does_not_keep_a_node_from_starting_though_nobody_signs_the_block_under_it() {
+    for (dissent, shown) in [("a9", "a8"), ("a8", "a7")] {
+        let mut bench = Bench::new(7);
+        bench.providers[1..].iter_mut().for_each(|script| script.tip = "a9".into());
+        bench.providers[0].dissent = Some(dissent.into());
+        bench.wait(1);
+        assert_eq!((bench.shows(), &bench.rollbacks[..]), (Ok(shown), &[][..]));
+    }
+}
+
+#[test]
 fn a_majoritys_dissent_is_a_conflict_until_its_branch_has_been_dead_for_a_hundred_blocks() {
     let mut bench = one_against_thirteen();
     bench.reach(0..1, "b3");
@@ -99,6 +110,21 @@ fn liars_that_move_their_dissent_along_lose_their_say_for_ever_longer() {
             assert_eq!(is_barred(&bench), is_still_barred);
         }
     }
+}
+
+#[test]
+fn a_restart_forgets_neither_the_count_nor_who_lost_its_say() {
+    let mut bench = one_against_thirteen();
+    for height in 5..110 {
+        trail_with_dissent(&mut bench, height);
+        if height % 30 == 0 {
+            bench.restart();
+            assert_eq!(bench.shows(), CONFLICT);
+        }
+    }
+    bench.restart();
+    bench.wait(25);
+    assert_eq!(bench.shows(), Ok("b109"));
 }
 
 #[test]

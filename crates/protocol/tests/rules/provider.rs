@@ -50,9 +50,14 @@ pub fn brief(block: &str, has_ledger: bool, dissents: &[&str]) -> Brief {
 impl Provider {
     /// It has replayed `a1`.
     pub fn new() -> Self {
+        Self::one_of(1)
+    }
+
+    /// The same, in a roster of this size. It hears none of the others.
+    pub fn one_of(providers: u8) -> Self {
         let blocks = Blocks::new();
         let mut provider = Self {
-            machine: blocks.machine(Role::Provider { id: 0, key: Box::new(key(0)) }, 1),
+            machine: blocks.machine(Role::Provider { id: 0, key: Box::new(key(0)) }, providers),
             blocks,
             now: START,
             full_node: None,

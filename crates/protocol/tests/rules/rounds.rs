@@ -157,6 +157,19 @@ fn a_provider_that_missed_a_deadline_has_its_vote_back_once_it_is_heard() {
 }
 
 #[test]
+fn the_first_providers_to_return_do_not_outvote_those_that_are_still_on_their_way() {
+    let mut bench = after_eleven_vanish();
+    bench.wait(100);
+    bench.providers[3].tip = "a2".into();
+    let first_word = Arc::new(bench.sign(3, None));
+    bench.relay(0, Message::Statements(vec![first_word]));
+    bench.reach(0..3, "a2");
+    assert_eq!(bench.shows(), Ok("a1"));
+    bench.wait(10);
+    assert_eq!(bench.shows(), Ok("a2"));
+}
+
+#[test]
 fn a_provider_that_never_answered_is_awaited_again_once_relays_bring_its_word() {
     let mut bench = Bench::new(3);
     bench.providers[1..].iter_mut().for_each(|script| script.mute = true);

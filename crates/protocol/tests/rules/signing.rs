@@ -38,6 +38,15 @@ fn a_slow_replay_makes_a_provider_neither_late_nor_silent() {
 }
 
 #[test]
+fn a_provider_signs_twice_as_often_while_most_of_the_roster_is_not_with_it() {
+    for (providers, heartbeats) in [(1, 2), (3, 4)] {
+        let mut provider = Provider::one_of(providers);
+        provider.wait(20);
+        assert_eq!(provider.told.len(), heartbeats);
+    }
+}
+
+#[test]
 fn a_provider_dissents_while_it_replays() {
     let mut provider = Provider::held_up();
     provider.blocks.fork("b", "a2", 1);

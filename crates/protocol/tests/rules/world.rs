@@ -109,11 +109,17 @@ impl Blocks {
 
     /// A machine at `a0` that has not run yet.
     pub fn machine(&self, role: Role, providers: u8) -> Machine {
-        self.machine_at(role, providers, START)
+        self.machine_at(role, providers, START, Records::default())
     }
 
-    pub fn machine_at(&self, role: Role, providers: u8, start: Duration) -> Machine {
-        self.machine_with(role, providers, start, Arc::new(DirectVerifier))
+    pub fn machine_at(
+        &self,
+        role: Role,
+        providers: u8,
+        start: Duration,
+        records: Records,
+    ) -> Machine {
+        self.build(role, providers, start, Arc::new(DirectVerifier), (&self["a0"], records))
     }
 
     pub fn machine_with(
@@ -135,6 +141,17 @@ impl Blocks {
         verifier: Arc<dyn Verifier>,
         tip: &Chain,
     ) -> Machine {
+        self.build(role, providers, start, verifier, (tip, Records::default()))
+    }
+
+    fn build(
+        &self,
+        role: Role,
+        providers: u8,
+        start: Duration,
+        verifier: Arc<dyn Verifier>,
+        (tip, records): (&Chain, Records),
+    ) -> Machine {
         let rules = Rules {
             network: NETWORK,
             params: self.params.clone(),
@@ -148,7 +165,7 @@ impl Blocks {
             upload_rate: 1 << 20,
             max_inbound: None,
             seed: [1; 32],
-            blame: Vec::new(),
+            records,
         };
         let resume =
             Resume { tip: tip.clone(), ledger: true_ledger(tip.id()), held_from: tip.height() + 1 };

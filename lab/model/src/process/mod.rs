@@ -9,7 +9,7 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain};
 use kestrel_liars::Liar;
 use kestrel_protocol::{
-    Blame, Done, Input, Job, Machine, Now, PeerId, ProviderReport, Standing, State, Status, Tap,
+    Done, Input, Job, Machine, Now, PeerId, ProviderReport, Records, Standing, State, Status, Tap,
 };
 use kestrel_scenario::{Counters, Host, RpcFault, Seen};
 use rand::rngs::SmallRng;
@@ -48,7 +48,7 @@ pub struct Hardware {
     pub clock_offset_s: i64,
     /// How many times as long as usual its processor takes.
     pub slowdown: u64,
-    pub blame: Vec<Blame>,
+    pub records: Records,
     /// A provider's full node.
     pub full_node: Option<Chain>,
     /// Whether that accepts invalid blocks.

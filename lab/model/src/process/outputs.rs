@@ -87,8 +87,12 @@ impl Process {
             Event::Blamed(blame) => {
                 let (provider, evidence) = (blame.provider.into(), blame.evidence.to_string());
                 context.note(Note::Seen(Seen::Blamed { by: host.who, provider, evidence }));
-                host.blame.retain(|old| old.provider != blame.provider);
-                return host.blame.push(*blame);
+                host.records.blame.retain(|old| old.provider != blame.provider);
+                return host.records.blame.push(*blame);
+            }
+            Event::ConflictCounted(record) => {
+                host.records.conflicts.retain(|old| old.provider != record.provider);
+                return host.records.conflicts.push(*record);
             }
             Event::RolledBack { .. } => return self.counters.rollbacks += 1,
             Event::Asked { peer, call, service: Service::Wallet, body, .. }
