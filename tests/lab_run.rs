@@ -99,6 +99,19 @@ fn traders_end_with_what_their_confirmed_swaps_say() {
     assert!(report["promises"]["trading"]["checks"].as_u64().unwrap() > 8, "{report:#}");
 }
 
+#[test]
+fn copies_of_a_wallet_and_old_folders_give_right_figures_or_none() {
+    let folder = tempfile::tempdir().unwrap();
+    let world = WORLD.replace("[world]", "[world]\ntraders = 2");
+    let steps = include_str!("scenarios/wallets.toml");
+    fs::write(folder.path().join("test.toml"), [steps, &world].concat()).unwrap();
+    report(folder.path(), lab(folder.path(), "run test.toml --out out").output().unwrap());
+    let record = said(&lab(folder.path(), "record out/machine-0.record").output().unwrap());
+    for seen in ["moved", r#"wallet_balance":{"node":2"#, r#"wallet_history":{"node":0"#] {
+        assert!(record.contains(seen), "the record has no {seen}");
+    }
+}
+
 /// A run in which a node is paused, and so can't notice that the runner has gone.
 fn run_with_a_paused_node() -> (TempDir, Child) {
     let folder = scenario("[[step]]\nat_s = 0\ndo = 'pause'\nnodes = [0]\nfor_s = 1000");
@@ -215,6 +228,19 @@ fn machines_play_their_shares_and_only_all_their_records_make_a_report() {
     assert_eq!(report["nodes"], 8);
     assert_eq!(report["waits"]["main"]["count"], 8);
     assert_eq!(report["waits"]["main"]["never"], 0);
+}
+
+#[test]
+fn a_run_waits_for_the_last_one_to_give_up_its_port_and_frees_it_in_turn() {
+    let machines = Machines::playing(scenario(""), 15, "--wait 1");
+    let full_node = ("127.0.0.1", machines.claim.local_addr().unwrap().port() + 1);
+    let last_run = TcpListener::bind(full_node).unwrap();
+    let mut server = machines.start(0, "");
+    let mut notes = BufReader::new(server.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(notes.any(|note| note.contains("still in use")));
+    drop(last_run);
+    succeed(server);
+    assert_eq!(processes_in(machines.folder.path()), [] as [PathBuf; 0]);
 }
 
 #[test]

@@ -242,3 +242,16 @@ fn the_faucet_survives_a_request_that_it_cannot_meet() {
     assert!(node.faucet(&[Payment { tokens: 1, script: vec![0x51].into(), sats: 0 }]).is_err());
     node.faucet(&[Payment { tokens: 5, ..payment }]).unwrap();
 }
+
+#[test]
+fn a_reorganisation_can_cancel_the_faucets_payment_and_all_that_came_of_it() {
+    for cancel in [false, true] {
+        let (mut node, key, coin) = funded();
+        let spend = key.spend(coin, FUNDS, 1_000);
+        node.send_transaction(spend.clone()).unwrap();
+        mine(&mut node, Order::default());
+        mine(&mut node, Order { cancel, ..Order::reorganise(2, SMALL, 0) });
+        assert_eq!(node.utxo(&first_output(&spend), true).is_none(), cancel);
+        node.faucet(&key.funding()).unwrap();
+    }
+}

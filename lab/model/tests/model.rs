@@ -141,6 +141,26 @@ fn every_promise_holds_under_random_faults_when_nodes_depend_on_relays() {
     reports_of(Mix::SWARM, (0..SEEDS / 4).into_par_iter().chain([406, 7513, 9696]));
 }
 
+fn family(name: &str, seeds: impl IntoParallelIterator<Item = u64>) -> Vec<Report> {
+    reports_of(name.parse().unwrap(), seeds.into_par_iter())
+}
+
+#[test]
+fn a_provider_gets_over_failed_calls_to_its_full_node() {
+    family("failing-rpc", 0..100u64);
+}
+
+#[test]
+fn every_copy_of_a_wallet_gives_right_figures_or_none() {
+    // In the last, the original misses 45 payments that a reorganisation removes, and one more.
+    family("copies", (0..24).chain([190]).collect::<Vec<_>>());
+}
+
+#[test]
+fn an_old_folder_or_a_restored_wallet_gives_right_figures_or_none() {
+    family("old-folders", 0..25u64);
+}
+
 #[test]
 fn providers_ration_a_new_block_only_if_there_are_relays_and_only_for_a_time() {
     // Every relay withholds but those of the second fleet, whose nodes are the ones timed.

@@ -4,7 +4,7 @@ use bitcoin::{
     Amount, Block, Network, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, absolute::LockTime,
     bech32, consensus::serialize, constants::genesis_block, hashes::Hash, transaction::Version,
 };
-use kestrel_reference::{Error, Validator, owner_of};
+use kestrel_reference::{Accounts, Error, Movement, Validator, owner_of};
 
 const MARK: u8 = 0x4b;
 const ALICE: u8 = 1;
@@ -101,4 +101,26 @@ fn only_token_addresses_name_an_owner() {
     assert_eq!(owner_of(&address("kst", &[BOB; 32]).to_uppercase()), Some(owner(BOB)));
     assert_eq!(owner_of(&address("bc", &[BOB; 32])), None);
     assert_eq!(owner_of(&address("kst", &[BOB; 31])), None);
+}
+
+#[test]
+fn a_wallets_payment_is_found_however_far_its_key_lies_past_the_used_ones() {
+    use bitcoin::bip32::{ChildNumber, Xpriv, Xpub};
+    let secp = bitcoin::secp256k1::Secp256k1::new();
+    let [near, far] = [1, 2].map(|seed| {
+        Xpub::from_priv(&secp, &Xpriv::new_master(Network::Regtest, &[seed; 32]).unwrap())
+    });
+    let mut accounts = Accounts::default();
+    accounts.enrol(0, &[format!("tr({near}/*)")]).unwrap();
+    accounts.enrol(1, &[format!("tr({far}/*)")]).unwrap();
+
+    let key = far.ckd_pub(&secp, ChildNumber::Normal { index: 700 }).unwrap().to_x_only_pub();
+    let script_pubkey = ScriptBuf::new_p2tr(&secp, key, None);
+    let output = vec![TxOut { value: Amount::from_sat(5), script_pubkey }];
+    let (mut validator, genesis, issue) = start();
+    let payment = Transaction { output, ..issue };
+    let block = serialize(&child(&genesis, &[&payment]));
+    validator.add_block(&block).unwrap();
+    let movement = Movement { txid: payment.compute_txid(), wallet: 1, tokens: 0, coin: 5 };
+    assert_eq!(accounts.read(&block, &validator).unwrap(), [movement]);
 }

@@ -1,6 +1,9 @@
 //! The base chain's processes, and the chain events of a timeline.
 
+use std::io::ErrorKind;
+use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use kestrel_basechain::script::{self, Script};
@@ -19,6 +22,9 @@ use crate::witness::Witness;
 
 /// How long a block or transaction takes from one miner to another.
 const MINER_DELAY_MS: u64 = 100;
+/// Longer than a closed connection keeps its port, which is 60 s on Linux.
+const PORT_WAIT: Duration = Duration::from_secs(65);
+const PORT_POLL: Duration = Duration::from_millis(100);
 
 /// The full nodes that a timeline needs.
 #[derive(Clone, Copy)]
@@ -87,6 +93,7 @@ impl BaseChain {
         let mut processes = Vec::new();
         for index in 0..full_nodes.count() {
             let listen = Layout::listen_address(stage.layout.full_node_address(index));
+            wait_for_port(listen, stage).await;
             let mut args =
                 ["lab", "basechain", "--paused", "--watch-stdin"].map(String::from).to_vec();
             args.extend([
@@ -184,6 +191,18 @@ impl BaseChain {
     }
 }
 
+/// An earlier run on this machine may still be ending. If the port stays taken, the full node says so.
+async fn wait_for_port(address: SocketAddr, stage: &Stage) {
+    let is_taken = || TcpListener::bind(address).is_err_and(|it| it.kind() == ErrorKind::AddrInUse);
+    if is_taken() {
+        stage.note(format!("{address} is still in use; waiting up to {PORT_WAIT:?} for it"));
+        let deadline = Instant::now() + PORT_WAIT;
+        while is_taken() && Instant::now() < deadline {
+            tokio::time::sleep(PORT_POLL).await;
+        }
+    }
+}
+
 impl Director {
     fn run(self, mut inbox: mpsc::UnboundedReceiver<Job>) {
         let mut script = Script::default();
@@ -212,7 +231,7 @@ impl Director {
         // The liars' full node hears of the honest tip a moment late.
         while order.invalid && miner.raw_block(&before.hash).is_err() {
             miner.tip()?;
-            std::thread::sleep(std::time::Duration::from_millis(MINER_DELAY_MS / 4));
+            std::thread::sleep(Duration::from_millis(MINER_DELAY_MS / 4));
         }
         let last = *miner.prepare(&order)?.last().context("the event makes no block")?;
         let published = miner.release(None)?;
