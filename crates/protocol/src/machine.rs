@@ -1,7 +1,6 @@
 //! The protocol as one state machine. This file routes inputs; the parts are in `sync`, `check`,
 //! `net` and `signer`.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +19,7 @@ use crate::net::effort::Effort;
 use crate::net::feeds::Feeds;
 use crate::net::gossip::Gossip;
 use crate::net::payback::Payback;
-use crate::net::peer::Peer;
+use crate::net::peers::Peers;
 use crate::net::reach::Listener;
 use crate::net::upload::Uploads;
 use crate::outbox::Outbox;
@@ -47,14 +46,13 @@ pub(crate) struct Alarms {
     pub feeds: Alarm,
     pub upload: Alarm,
     pub calls: Alarm,
-    pub connections: Alarm,
 }
 
 /// A part of the machine: its alarm, and what runs when that rings.
 type Part = (fn(&mut Alarms) -> &mut Alarm, fn(&mut Machine));
 
 /// In order of precedence. The status comes first, so that nothing is done under a stale one.
-const PARTS: [Part; 11] = [
+const PARTS: [Part; 10] = [
     (|alarms| &mut alarms.review, Machine::review),
     (|alarms| &mut alarms.replay, Machine::advance_ledger),
     (|alarms| &mut alarms.headers, Machine::request_headers),
@@ -65,7 +63,6 @@ const PARTS: [Part; 11] = [
     (|alarms| &mut alarms.feeds, Machine::choose_feeds),
     (|alarms| &mut alarms.upload, Machine::upload),
     (|alarms| &mut alarms.calls, Machine::expire_calls),
-    (|alarms| &mut alarms.connections, Machine::tend_connections),
 ];
 
 /// A lite node's or a provider's whole logic.
@@ -85,7 +82,7 @@ pub struct Machine {
     pub(crate) published: Option<Status>,
     pub(crate) signer: Option<Box<Signer>>,
 
-    pub(crate) peers: BTreeMap<PeerId, Box<Peer>>,
+    pub(crate) peers: Peers,
     /// `None` on a leaf.
     pub(crate) host: Option<Members>,
     pub(crate) visitors: Visitors,
@@ -129,12 +126,12 @@ impl Machine {
                 Role::Provider { id, key } => Some(Box::new(Signer::new(id, key, &out))),
                 Role::Leaf | Role::Listener { .. } => None,
             },
-            peers: BTreeMap::new(),
+            peers: Peers::default(),
             host,
             visitors,
             effort: Effort::default(),
             listener,
-            dialler: Dialler::new(&mut out, rules.roster.len()),
+            dialler: Dialler::new(&mut out.rng, rules.roster.len(), rules.private_addresses),
             directory,
             balancer: Balancer::default(),
             gossip: Gossip::new(rules.roster.len()),
@@ -173,11 +170,15 @@ impl Machine {
         while self.out.queue.is_empty() {
             self.alarms.review.set(self.check.deadline());
             let due = PARTS.iter().find(|(alarm, _)| alarm(&mut self.alarms).take(now));
-            let Some((_, run)) = due else {
+            if let Some((_, run)) = due {
+                run(self);
+                continue;
+            }
+            self.tend_connections();
+            if self.out.queue.is_empty() {
                 self.out.lateness.expect(self.deadline());
                 return None;
-            };
-            run(self);
+            }
         }
         self.out.queue.pop_front()
     }
@@ -185,7 +186,8 @@ impl Machine {
     /// The elapsed time at which to give [`Input::Tick`]. Read it after polling.
     pub fn deadline(&self) -> Duration {
         // A long gap between inputs then always means a long sleep.
-        let (latest, mut alarms) = (self.out.now + LONG_SLEEP / 2, self.alarms);
+        let (latest, mut alarms) =
+            (self.connections_deadline().min(self.out.now + LONG_SLEEP / 2), self.alarms);
         PARTS.iter().fold(latest, |soonest, (alarm, _)| soonest.min(alarm(&mut alarms).at()))
     }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rand::{Rng, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::limits::{BYTES_PER_HEADER_BYTE, FRAMING_BYTES, HANDSHAKE_BYTES, UPLOAD_BURST};
@@ -88,10 +88,5 @@ impl Outbox {
 
     pub fn event(&mut self, event: Event) {
         self.queue.push_back(Output::Event(event));
-    }
-
-    /// Between half of `wait` and all of it, so that a fleet does not act in step.
-    pub fn jitter(&mut self, wait: Duration) -> Duration {
-        wait.mul_f64(self.rng.random_range(0.5..1.0))
     }
 }

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use rand::Rng;
+
 use crate::limits::{CHRONIC_LATENESS, FIRST_LATENESS, FIRST_RETRY, LONGEST_LATENESS};
-use crate::outbox::Outbox;
 
 /// When one part of the machine next has work. That part sets it again each time it runs.
 #[derive(Clone, Copy, Debug, Default)]
@@ -79,6 +80,11 @@ impl Lateness {
     }
 }
 
+/// Between half of `wait` and all of it, so that a fleet does not act in step.
+pub(crate) fn jitter(rng: &mut impl Rng, wait: Duration) -> Duration {
+    wait.mul_f64(rng.random_range(0.5..1.0))
+}
+
 /// Spaces attempts ever further apart, with jitter.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Backoff {
@@ -87,9 +93,16 @@ pub(crate) struct Backoff {
 }
 
 impl Backoff {
-    pub fn attempt(&mut self, out: &mut Outbox, longest: Duration) {
+    pub const NEW: Self = Self { next: Duration::ZERO, attempts: 0 };
+
+    /// Whether the last attempt has not succeeded, and the wait after it has yet to run out.
+    pub fn is_backing_off(self, now: Duration) -> bool {
+        self.attempts > 0 && now < self.next
+    }
+
+    pub fn attempt(&mut self, now: Duration, rng: &mut impl Rng, longest: Duration) {
         let wait = (FIRST_RETRY * (1 << self.attempts)).min(longest);
-        self.next = out.now + out.jitter(wait);
+        self.next = now + jitter(rng, wait);
         self.attempts = (self.attempts + 1).min(12);
     }
 

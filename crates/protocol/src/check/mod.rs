@@ -11,7 +11,7 @@ mod choice;
 mod dissent;
 mod growth;
 mod mismatch;
-mod roster;
+pub(crate) mod roster;
 mod round;
 mod rounds;
 mod showing;
@@ -60,7 +60,6 @@ pub(crate) enum CheckEvent {
     /// This provider should be sent a new nonce.
     Ask(ProviderId),
     Blamed(Box<Blame>),
-    BlameLapsed,
     ConflictCounted(Box<ConflictRecord>),
     /// Every current provider has contradicted the replay, from this block on.
     Mismatch(BlockId),
@@ -282,7 +281,6 @@ impl CrossCheck {
             let watch = &self.roster[provider];
             let signed_since = watch.latest.iter().filter(|_| watch.news_at > blamed_at);
             signed_since.for_each(|latest| self.audit.compare(latest));
-            self.events.push_back(CheckEvent::BlameLapsed);
         }
         for (provider, evidence) in std::mem::take(&mut self.audit.lies) {
             let blame = self.roster.blame(view.now, provider, evidence);

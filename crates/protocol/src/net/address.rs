@@ -2,16 +2,14 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use crate::Rules;
-
 /// A referral must not steer a node to its own machine or network, or to a system service.
-pub(crate) fn may_dial(address: SocketAddr, rules: &Rules) -> bool {
+pub(crate) fn may_dial(address: SocketAddr, private_addresses: bool) -> bool {
     let ip = address.ip().to_canonical();
     let is_local = match ip {
         IpAddr::V4(ip) => ip.is_private() || ip.is_loopback(),
         IpAddr::V6(ip) => ip.is_unique_local() || ip.is_loopback(),
     };
-    address.port() >= 1024 && (is_public(ip) || rules.private_addresses && is_local)
+    address.port() >= 1024 && (is_public(ip) || private_addresses && is_local)
 }
 
 /// Whether an address is on the open internet, and not on the dialler's own machine or network.

@@ -49,7 +49,7 @@ impl Machine {
         let (message, tip) = (self.tip_message(previous), Some(self.target.id()));
         let bytes = message.wire_len();
         for kind in [Kind::Relay, Kind::Provider, Kind::Leaf] {
-            for (&id, peer) in &self.peers {
+            for (&id, peer) in self.peers.iter() {
                 if peer.kind == kind && peer.is_member() && peer.headers.announced != tip {
                     self.out.send_measured(id, message.clone(), bytes, false);
                 }

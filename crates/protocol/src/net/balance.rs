@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 
-use super::address::may_dial;
 use super::peer::{Errand, Kind};
 use crate::limits::{BALANCE_GAP, LOAD_MARGIN_PERCENT, MOVES_PER_NEIGHBOUR, OUTBOUND_RELAYS};
 use crate::{Machine, Message, PeerId, Target};
@@ -33,24 +32,27 @@ pub(crate) struct Balancer {
     ran_at: Duration,
 }
 
+impl Balancer {
+    pub fn deadline(&self) -> Duration {
+        if self.changed { self.ran_at + BALANCE_GAP } else { Duration::MAX }
+    }
+}
+
 impl Machine {
     pub(crate) fn on_members_changed(&mut self) {
         if self.host.is_some() && self.signer.is_none() {
             self.balancer.changed = true;
-            self.alarms.connections.set(self.balancer.ran_at + BALANCE_GAP);
         }
     }
 
     pub(crate) fn on_load(&mut self, id: PeerId, percent: u8) {
-        self.peers.entry(id).and_modify(|peer| peer.load.theirs = Some(percent));
+        self.peers.update(id, |peer| peer.load.theirs = Some(percent));
         self.on_members_changed();
     }
 
     pub(crate) fn balance(&mut self) {
         let now = self.out.now;
-        if !self.balancer.changed
-            || !self.alarms.connections.reached(now, self.balancer.ran_at + BALANCE_GAP)
-        {
+        if now < self.balancer.deadline() {
             return;
         }
         self.balancer = Balancer { changed: false, ran_at: now };
@@ -85,7 +87,7 @@ impl Machine {
             let Some((&leaf, peer)) = leaves.choose(&mut self.out.rng) else { break };
             peer.load.asked = true;
             self.out.send(leaf, Message::Move(address));
-            self.peers.entry(neighbour).and_modify(|peer| peer.load.moves += 1);
+            self.peers.update(neighbour, |peer| peer.load.moves += 1);
             load -= step;
         }
     }
@@ -96,13 +98,13 @@ impl Machine {
         let moved =
             self.peers.iter().filter(|(other, peer)| **other != id && peer.load.replaces.is_some());
         let may_move = moved.count() < OUTBOUND_RELAYS / 2
-            && may_dial(address, &self.rules)
-            && !self.avoids(address);
+            && self.dialler.book.may_dial(address)
+            && !self.dialler.book.avoids(&self.peers, address);
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let is_own_relay = peer.is_member() && matches!(peer.dialled, Some(Target::Relay(_)));
         if is_own_relay && !std::mem::replace(&mut peer.load.asked, true) && may_move {
             let new = self.visit(Target::Relay(address), Errand::Join);
-            self.peers.entry(new).and_modify(|peer| peer.load.replaces = Some(id));
+            self.peers.update(new, |peer| peer.load.replaces = Some(id));
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::peer::Phase;
+use super::peer::{Errand, Phase};
 use crate::limits::{CALL_TIMEOUT, MAX_MESSAGE_BYTES, OPEN_CALLS};
 use crate::{Callee, Event, Machine, Message, PeerId, Service, Target};
 
@@ -32,7 +32,7 @@ impl Machine {
     pub(crate) fn ask(&mut self, call: u64, to: Callee, service: Service, body: Bytes) {
         let peer = match to {
             _ if body.len() > MAX_BODY_BYTES => None,
-            Callee::Peer(peer) => Some(peer).filter(|peer| self.peers.contains_key(peer)),
+            Callee::Peer(peer) => Some(peer).filter(|peer| self.peers.contains(peer)),
             Callee::Provider(provider) => self.connection_to(Target::Provider(provider)),
             Callee::Relay(address) => self.connection_to(Target::Relay(address)),
         };
@@ -44,6 +44,18 @@ impl Machine {
         if self.peers[&peer].phase != Phase::Dialling {
             self.send_calls(peer);
         }
+    }
+
+    /// A connection for calls: one that exists, or a new visit.
+    fn connection_to(&mut self, target: Target) -> Option<PeerId> {
+        let allowed = match target {
+            Target::Provider(provider) => self.check.roster.ids().contains(&provider),
+            Target::Relay(address) => self.dialler.book.may_dial(address),
+            Target::Source => false,
+        };
+        let open = self.peers.chosen().filter(|(_, peer)| peer.dialled == Some(target));
+        let open = open.max_by_key(|(_, peer)| peer.is_member()).map(|(id, _)| id);
+        allowed.then(|| open.unwrap_or_else(|| self.visit(target, Errand::Call)))
     }
 
     /// Questions follow the `Hello` without waiting for the `Welcome`, which saves a round trip.
@@ -65,8 +77,8 @@ impl Machine {
     pub(crate) fn expire_calls(&mut self) {
         let now = self.out.now;
         self.calls.0.retain(|&call, open| {
-            let failed = !self.peers.contains_key(&open.peer)
-                || self.alarms.calls.reached(now, open.deadline);
+            let failed =
+                !self.peers.contains(&open.peer) || self.alarms.calls.reached(now, open.deadline);
             if failed {
                 self.out.event(Event::Answered { call, body: None });
             }
@@ -80,7 +92,7 @@ impl Machine {
         if peer.open_calls == OPEN_CALLS || self.is_backlogged(id) {
             return self.out.send(id, Message::Answer { call, body: None });
         }
-        self.peers.entry(id).and_modify(|peer| peer.open_calls += 1);
+        self.peers.update(id, |peer| peer.open_calls += 1);
         self.out.event(Event::Asked { peer: id, origin, call, service, body });
     }
 

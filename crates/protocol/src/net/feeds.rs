@@ -71,7 +71,6 @@ impl Machine {
         if due.is_some() && self.host.is_none() {
             self.tell_tip(&self.check.shown().clone());
         }
-        self.alarms.connections.ring();
     }
 
     pub(crate) fn choose_feeds(&mut self) {

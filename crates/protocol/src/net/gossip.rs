@@ -65,7 +65,7 @@ impl Machine {
                 self.effort.charge(self.out.now, peer, SIGNATURE_EFFORT);
                 return self.refuse_statement(from);
             }
-            self.peers.entry(from).and_modify(|peer| peer.feed.brought_news());
+            self.peers.update(from, |peer| peer.feed.brought_news());
             self.want_header(from, statement.claim.block);
             self.check.on_statement(self.out.now, statement);
             self.act_on_check();
@@ -85,7 +85,7 @@ impl Machine {
         {
             return self.refuse_statement(from);
         }
-        self.dialler.on_nonce_answered(provider);
+        self.dialler.on_visit_served(provider);
         self.check.on_answer(self.out.now, asked_at, statement);
         if let Some(latest) = &self.check.roster[provider].latest {
             self.want_header(from, latest.claim.block);

@@ -1,17 +1,15 @@
 //! The first two messages of a connection, and who is admitted.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use super::address::may_dial;
 use super::admission::{Applicant, Members};
-use super::directory::{Action, Probe};
 use super::peer::{Errand, Kind, Phase};
 use crate::limits::{
     FRESH_BLOCKS, KEPT_PROVIDERS, MAX_REFERRALS, OUTBOUND_RELAYS, RESCUE_RELAYS, VISIT_LINGER,
-    VISITOR_IDLE,
 };
 use crate::{
     Admission, Event, Feed, Hello, Machine, Message, Origin, PeerId, Reach, Shares, Target,
@@ -30,7 +28,7 @@ impl Machine {
             join,
             // Said once the dial succeeds.
             reach: Reach::Closed,
-            needy: join && self.is_needy(),
+            needy: join && self.dialler.is_needy(&self.peers),
             provider: self.signer.as_ref().map(|signer| signer.id),
         }
     }
@@ -96,25 +94,25 @@ impl Machine {
         self.out.send(id, Message::Welcome(Box::new(welcome)));
 
         if admission == Admission::Visitor {
-            self.peers.entry(id).and_modify(|peer| peer.phase = Phase::Visitor);
-            self.alarms.connections.set(self.out.now + VISITOR_IDLE);
+            self.peers.update(id, |peer| peer.phase = Phase::Visitor);
         } else {
             self.visitors.forget(id);
             self.make_member(id);
         }
         match (hello.provider, hello.reach, address.filter(|_| self.signer.is_some())) {
-            (Some(provider), ..) if hello.join => self.on_invitation(provider),
+            (Some(provider), ..) if hello.join => self.dialler.on_invitation(provider),
             (None, Reach::Relays(_), Some(address)) => self.directory.on_relay(address),
             (None, Reach::Listens(port), Some(from)) => {
                 self.directory.on_listener((from.ip(), port).into());
             }
             _ => {}
         }
-        self.serve_directory();
     }
 
     fn admit(&mut self, id: PeerId, kind: Kind, address: SocketAddr, needy: bool) -> Admission {
-        let is_avoided = self.signer.is_none() && kind == Kind::Relay && self.avoids(address);
+        let is_avoided = self.signer.is_none()
+            && kind == Kind::Relay
+            && self.dialler.book.avoids(&self.peers, address);
         let Some(members) = self.host.as_mut().filter(|_| !is_avoided) else {
             return Admission::Visitor;
         };
@@ -122,39 +120,6 @@ impl Machine {
             members.admit(&Applicant { id, kind, ip: address.ip(), needy });
         displaced.into_iter().for_each(|member| self.close(member));
         admission
-    }
-
-    pub(crate) fn tend_directory(&mut self) {
-        let free = self.max_members().saturating_sub(self.admitted(Kind::Relay));
-        self.directory.tick(self.out.now, &mut self.out.rng, free);
-        self.alarms.connections.set(self.directory.deadline());
-        self.serve_directory();
-    }
-
-    /// Does what the directory asks.
-    pub(crate) fn serve_directory(&mut self) {
-        while let Some(action) = self.directory.poll() {
-            let relays = || self.host.iter().flat_map(|members| members.of_kind(Kind::Relay));
-            let unwanted = match action {
-                Action::Probe(address, probe) => {
-                    self.probe(address, probe);
-                    None
-                }
-                Action::Abandon(id) => Some(id),
-                Action::Dismiss(at) => relays().find(|id| self.peers[id].address == Some(at)),
-                Action::Rotate => relays().next(),
-            };
-            unwanted.into_iter().for_each(|id| self.close(id));
-        }
-    }
-
-    fn probe(&mut self, address: SocketAddr, probe: Probe) {
-        if may_dial(address, &self.rules) {
-            let target = Target::Relay(address);
-            let hello = Hello { join: probe == Probe::Invite, ..self.hello(target, Errand::Probe) };
-            let id = self.dial(target, Errand::Probe, Some(hello));
-            self.directory.on_probe_started(id, address, probe);
-        }
     }
 
     fn referrals(&mut self, asker: Kind, address: Option<SocketAddr>) -> Vec<SocketAddr> {
@@ -182,9 +147,9 @@ impl Machine {
         if !asked {
             return self.expel(id);
         }
-        self.learn_addresses(addresses);
+        self.dialler.book.learn(addresses);
         if self.peers[&id].errand == Errand::Fetch {
-            self.fetch_from(addresses);
+            self.dialler.fetch_from(addresses);
         }
     }
 
@@ -194,12 +159,10 @@ impl Machine {
         peer.other_roster = welcome.roster_number != self.rules.roster_number;
         peer.phase = Phase::Visitor;
         peer.last_message_at = self.out.now;
-        peer.expires = self.out.now;
         if errand == Errand::Probe {
             return self.close(id);
         }
-        self.alarms.connections.ring();
-        self.learn_addresses(&welcome.referrals);
+        self.dialler.book.learn(&welcome.referrals);
         let admitted = welcome.admission != Admission::Visitor;
         if admitted && self.wants_to_stay(id, welcome.admission) {
             self.make_member(id);
@@ -209,11 +172,15 @@ impl Machine {
             self.out.send(id, self.tip_message(self.check.shown()));
             self.out.send(id, Message::Subscribe(Feed::Nothing));
             // It may have no more copies to give.
-            self.fetch_from(&welcome.referrals[..welcome.referrals.len().min(RESCUE_RELAYS)]);
+            self.dialler
+                .fetch_from(&welcome.referrals[..welcome.referrals.len().min(RESCUE_RELAYS)]);
         } else if errand == Errand::Fetch {
             self.enlist_visited(id);
-        } else if errand == Errand::Call {
-            self.peers.entry(id).and_modify(|peer| peer.expires += VISIT_LINGER);
+        }
+        let linger = if errand == Errand::Call { VISIT_LINGER } else { Duration::ZERO };
+        self.peers.keep_until(id, self.out.now + linger);
+        if let Some(provider) = provider.filter(|_| errand == Errand::Fetch) {
+            self.dialler.on_visit_served(provider);
         }
         if let (Some(provider), Some(nonce), Some(fresh)) = (provider, nonce, welcome.fresh) {
             self.on_fresh_statement(id, provider, nonce, fresh);
@@ -230,17 +197,18 @@ impl Machine {
 
     fn wants_to_stay(&self, id: PeerId, admission: Admission) -> bool {
         let peer = &self.peers[&id];
-        let (relays, providers) = (self.outbound(Kind::Relay), self.outbound(Kind::Provider));
+        let (relays, providers) =
+            (self.peers.outbound(Kind::Relay), self.peers.outbound(Kind::Provider));
         let Some(provider) = peer.provider() else {
-            let replaces = peer.load.replaces.is_some_and(|old| self.peers.contains_key(&old));
+            let replaces = peer.load.replaces.is_some_and(|old| self.peers.contains(&old));
             return peer.errand == Errand::Join && (relays < OUTBOUND_RELAYS || replaces);
         };
         if matches!(peer.errand, Errand::Call | Errand::Fetch)
-            || self.member_provider(provider).is_some()
+            || self.peers.member_provider(provider).is_some()
         {
             return false;
         }
-        let alone = !self.dialler.knows_relays() && relays + providers < OUTBOUND_RELAYS;
+        let alone = self.dialler.book.is_empty() && relays + providers < OUTBOUND_RELAYS;
         let wanted = peer.errand != Errand::Join || admission == Admission::Needed;
         self.signer.is_some()
             || self.check.roster[provider].blamed.is_none()

@@ -27,6 +27,10 @@ impl Listener {
             lapses: now + PROOF_OF_REACH_LASTS,
         })
     }
+
+    pub fn deadline(&self) -> Duration {
+        self.lapses
+    }
 }
 
 impl Machine {
@@ -72,20 +76,18 @@ impl Machine {
 
     fn on_role_changed(&mut self) {
         self.out.event(Event::Relaying(self.host.is_some()));
-        self.alarms.connections.ring();
         self.alarms.feeds.ring();
     }
 
     pub(crate) fn tend_reach(&mut self) {
         let Some(&Listener { lapses, .. }) = self.listener.as_ref() else { return };
-        if self.alarms.connections.reached(self.out.now, lapses) {
+        if self.out.now >= lapses {
             if self.admitted(Kind::Leaf) + self.admitted(Kind::Relay) > 0 {
                 self.on_reached();
             } else {
                 self.doubt_reach();
-                self.call_on_providers(1, Errand::Join);
+                self.dialler.ask_to_be_called();
             }
-            self.alarms.connections.set(self.out.now + PROOF_OF_REACH_LASTS);
         }
         self.rejoin();
     }
@@ -94,9 +96,9 @@ impl Machine {
     /// dials again wherever it has the wrong one.
     fn rejoin(&mut self) {
         let relays = self.host.is_some();
-        let misplaced = self.peers.iter().filter(|(_, p)| p.is_member() && p.as_relay != relays);
+        let misplaced = self.peers.chosen().filter(|(_, p)| p.is_member() && p.as_relay != relays);
         let misplaced: Vec<(PeerId, Target, Errand)> =
-            misplaced.filter_map(|(id, peer)| Some((*id, peer.dialled?, peer.errand))).collect();
+            misplaced.filter_map(|(id, peer)| Some((id, peer.dialled?, peer.errand))).collect();
         for (id, target, errand) in misplaced {
             self.close(id);
             self.visit(target, errand);

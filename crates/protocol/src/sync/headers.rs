@@ -101,7 +101,7 @@ impl Machine {
         };
         let start = match progress {
             Progress::Narrowed(search) => {
-                self.peers.entry(id).and_modify(|peer| peer.headers.search = Some(search));
+                self.peers.update(id, |peer| peer.headers.search = Some(search));
                 return;
             }
             Progress::Found(start) => Some(start),
@@ -203,7 +203,6 @@ impl Machine {
             self.check.roster.failed_to_prove(provider, block);
             self.alarms.review.ring();
         }
-        self.alarms.connections.ring();
     }
 
     /// Asks for wanted headers: of one peer for each block at first, and of more while it is silent.
@@ -222,7 +221,6 @@ impl Machine {
                 Some(request) => open.push(request),
                 None if headers.wanted.is_empty() => {
                     (headers.reached, headers.search) = (None, None);
-                    self.alarms.connections.ring();
                 }
                 None => idle.push((headers.reached.is_none(), id)),
             }

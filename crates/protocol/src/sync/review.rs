@@ -30,14 +30,13 @@ impl Machine {
         self.alarms.replay.ring();
         self.publish(reason, valid_until);
         self.watch_feeds();
-        self.watch_providers();
     }
 
     pub(crate) fn act_on_check(&mut self) {
         while let Some(event) = self.check.poll_event() {
             match event {
                 CheckEvent::Resolved(provider) => self.on_statement_resolved(provider),
-                CheckEvent::Ask(provider) => self.ask_anew(provider),
+                CheckEvent::Ask(provider) => self.dialler.ask(provider),
                 CheckEvent::Blamed(blame) => {
                     let provider = blame.provider;
                     self.out.event(Event::Blamed(blame));
@@ -46,7 +45,6 @@ impl Machine {
                 CheckEvent::ConflictCounted(record) => {
                     self.out.event(Event::ConflictCounted(record))
                 }
-                CheckEvent::BlameLapsed => self.alarms.connections.ring(),
                 CheckEvent::Mismatch(block) => self.out.event(Event::LedgerMismatch { block }),
                 CheckEvent::Revalidate => {
                     let (why, tip) =
@@ -56,7 +54,7 @@ impl Machine {
                 CheckEvent::NeedsView(block) => {
                     self.replay.rewind(&mut self.out, Rewind::ForView, &block);
                 }
-                CheckEvent::Advanced(height) => self.on_block_shown(height),
+                CheckEvent::Advanced(height) => self.peers.on_block_shown(self.out.now, height),
             }
         }
     }
@@ -135,7 +133,6 @@ impl Machine {
         for (peer, block) in announced.collect::<Vec<_>>() {
             self.want_header(peer, block);
         }
-        self.alarms.connections.ring();
     }
 
     fn publish(&mut self, reason: Reason, valid_until: Duration) {

@@ -1,11 +1,11 @@
-//! How hard a node looks for relays when they are all full.
+//! How hard a node looks for relays and providers when they are all full, and whom it picks.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kestrel_protocol::*;
 
-use crate::world::{Blocks, START, at, welcome};
+use crate::world::{Blocks, NETWORK, START, at, key, true_ledger, welcome};
 
 const ROUND_TRIP: Duration = Duration::from_millis(100);
 
@@ -89,4 +89,85 @@ fn dials_into_silence(lateness: Duration) -> usize {
 fn a_node_that_runs_late_does_not_take_its_own_delay_for_that_of_its_dials() {
     let [prompt, late] = [0, 300].map(|ms| dials_into_silence(Duration::from_millis(ms)));
     assert!(prompt == 64 && late <= 16, "{prompt} and {late}");
+}
+
+/// When a node with no relays dials its one provider, which answers it once and sheds it from then on.
+fn visits_to_a_provider_that_sheds(seconds: u64) -> Vec<Duration> {
+    let blocks = Blocks::new();
+    let (mut machine, block) = (blocks.machine(Role::Leaf, 1), blocks["a0"].id());
+    let (mut now, mut visits, mut inputs) = (START, Vec::new(), VecDeque::new());
+    while now < START + Duration::from_secs(seconds) {
+        machine.handle(at(now), inputs.pop_front().unwrap_or(Input::Tick));
+        while let Some(output) = machine.poll() {
+            match output {
+                Output::Dial { peer, .. } => {
+                    visits.push(now - START);
+                    let is_first = visits.len() == 1;
+                    inputs.push_back(if is_first {
+                        Input::Connected { peer }
+                    } else {
+                        Input::Closed { peer }
+                    });
+                }
+                Output::Send { peer, message: Message::Hello(hello), .. } => {
+                    let (ledger, time_ms) =
+                        (Some(true_ledger(block)), at(now).unix.as_millis() as u64);
+                    let claim = Claim {
+                        provider: 0,
+                        block,
+                        ledger,
+                        time_ms,
+                        dissents: Vec::new(),
+                        nonce: hello.nonce,
+                    };
+                    let (admission, fresh) =
+                        (Admission::Visitor, Some(claim.sign(&NETWORK, &key(0))));
+                    let welcome =
+                        Welcome { roster_number: 0, admission, fresh, referrals: Vec::new() };
+                    inputs.push_back(Input::Received {
+                        peer,
+                        message: Message::Welcome(welcome.into()),
+                    });
+                }
+                _ => {}
+            }
+        }
+        now = if inputs.is_empty() { machine.deadline() } else { now };
+    }
+    visits
+}
+
+#[test]
+fn the_longer_a_provider_sheds_a_node_the_less_the_node_asks_of_it_for_any_reason() {
+    let visits = visits_to_a_provider_that_sheds(300);
+    let between = |from, to| visits.iter().filter(|at| (from..to).contains(&at.as_secs())).count();
+    // The cross-check's round adds up to two visits once the provider's heartbeat is overdue.
+    assert!(between(0, 10) >= 4 && between(10, 45) <= 5, "{visits:?}");
+    assert!((8..=16).contains(&between(60, 300)), "{visits:?}");
+}
+
+#[test]
+fn a_node_takes_its_relays_from_different_networks_however_often_one_is_named() {
+    let mut machine = Blocks::new().machine(Role::Leaf, 14);
+    let dials = |machine: &mut Machine| -> Vec<_> {
+        let dial = |output| match output {
+            Output::Dial { peer, target } => Some((peer, target)),
+            _ => None,
+        };
+        std::iter::from_fn(|| machine.poll()).filter_map(dial).collect()
+    };
+    // The first provider names eight networks, and the others more addresses of one than a node keeps.
+    for (index, (peer, _)) in (0..).zip(dials(&mut machine)) {
+        let ip = |host| if index == 0 { [11, 0, host, 1] } else { [13, 0, 0, 8 * index + host] };
+        let message =
+            welcome(Admission::Visitor, (0..8).map(|host| (ip(host), 7413).into()).collect());
+        machine.handle(at(START), Input::Connected { peer });
+        machine.handle(at(START), Input::Received { peer, message });
+    }
+    let dialled = dials(&mut machine);
+    let crowd = Target::Relay(([13, 0, 0, 0], 0).into());
+    assert!(
+        dialled.len() == 8 && dialled.iter().filter(|(_, to)| *to > crowd).count() <= 1,
+        "{dialled:?}"
+    );
 }

@@ -1,6 +1,10 @@
 //! Whom a node dials: every provider for a moment, a few relays for good, and a provider again
 //! whenever the relays fail it.
+//!
+//! The dialler compares the connections that the node has with those that it needs, after every
+//! turn. So nothing has to tell it that a connection has ended or that a block is overdue.
 
+mod book;
 mod providers;
 mod relays;
 mod rescue;
@@ -9,140 +13,180 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use rand::Rng;
+use kestrel_chain::Chain;
+use rand_chacha::ChaCha8Rng;
 
-use super::address::may_dial;
+pub(crate) use self::book::AddressBook;
+use self::providers::ProviderVisits;
+use self::relays::RelaySearch;
+use self::rescue::Rescue;
 use super::peer::{Errand, Kind, Peer};
-use crate::limits::{ASK_DIRECTLY, ASK_JITTER, BOOK_SIZE, RESCUE_AFTER};
-use crate::outbox::Outbox;
-use crate::timing::{Allowance, Backoff};
-use crate::{Machine, PeerId, ProviderId, Target};
+use super::peers::Peers;
+use crate::check::roster::Roster;
+use crate::limits::{FIRST_RETRY, NEEDY_BELOW};
+use crate::timing::{Alarm, Backoff, Lateness};
+use crate::{PeerId, ProviderId, Target};
+
+/// What the dialler reads of the rest of the machine.
+pub(crate) struct View<'a> {
+    pub now: Duration,
+    pub lateness: Lateness,
+    pub peers: &'a Peers,
+    pub roster: &'a Roster,
+    pub target: &'a Chain,
+    pub needs: Needs,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Needs {
+    Provider { id: ProviderId, has_source: bool },
+    Lite(Progress),
+}
+
+/// How a lite node's downloads stand.
+#[derive(Clone, Copy)]
+pub(crate) struct Progress {
+    pub relays: bool,
+    /// It lacks history, and not just the newest few blocks.
+    pub is_far_behind: bool,
+    /// Since when it has waited in vain for a block, or for any provider to sign it.
+    pub stuck_since: Option<Duration>,
+    /// That has lasted so long that blamed providers are asked too.
+    pub is_starved: bool,
+    /// Bytes are waiting for its own processor, which is no fault of its peers.
+    pub is_checking: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Action {
+    Dial(Target, Errand),
+    Close(PeerId),
+    AskForPeers(PeerId),
+}
+
+/// What one step of the dialler has decided, and when it wants to run again.
+struct Plan<'a> {
+    actions: &'a mut VecDeque<Action>,
+    alarm: &'a mut Alarm,
+    rng: &'a mut ChaCha8Rng,
+}
+
+impl Plan<'_> {
+    fn dial(&mut self, target: Target, errand: Errand) {
+        self.actions.push_back(Action::Dial(target, errand));
+    }
+
+    fn is_empty(&self) -> bool {
+        self.actions.is_empty()
+    }
+}
 
 pub(crate) struct Dialler {
-    dials: u64,
-    /// The providers have yet to be sent the nonces of this start or wake.
-    starting: bool,
-    providers: Vec<Backoff>,
+    pub book: AddressBook,
+    providers: ProviderVisits,
+    relays: RelaySearch,
+    rescue: Rescue,
     source: Backoff,
-    /// Addresses of relays, not tried yet.
-    book: Vec<SocketAddr>,
-    shunned: VecDeque<SocketAddr>,
-    /// A relay refused this node or could not be reached.
-    pub turned_away: bool,
-    /// A block that every supplier should have by now, and when this node showed it.
-    shown: Option<(u32, Duration)>,
-    /// Dials for a lasting relay, by a node that has a few already.
-    joins: Allowance,
-    search: Backoff,
-    rescue: Backoff,
-    reinforce: Backoff,
-    /// This node's own delays, drawn once so that a fleet does not act in step.
-    ask_delay: Duration,
-    rescue_delay: Duration,
+    actions: VecDeque<Action>,
+    alarm: Alarm,
 }
 
 impl Dialler {
-    pub fn new(out: &mut Outbox, providers: usize) -> Self {
+    pub fn new(rng: &mut ChaCha8Rng, providers: usize, private_addresses: bool) -> Self {
         Self {
-            dials: 0,
-            starting: true,
-            providers: vec![Backoff::default(); providers],
+            book: AddressBook::new(private_addresses),
+            providers: ProviderVisits::new(rng, providers),
+            relays: RelaySearch::default(),
+            rescue: Rescue::new(rng),
             source: Backoff::default(),
-            book: Vec::new(),
-            shunned: VecDeque::new(),
-            turned_away: false,
-            shown: None,
-            joins: Allowance::default(),
-            search: Backoff::default(),
-            rescue: Backoff::default(),
-            reinforce: Backoff::default(),
-            ask_delay: ASK_DIRECTLY + ASK_JITTER.mul_f64(out.rng.random()),
-            rescue_delay: out.jitter(RESCUE_AFTER),
+            actions: VecDeque::new(),
+            alarm: Alarm::default(),
         }
     }
 
-    pub fn next_id(&mut self) -> PeerId {
-        self.dials += 1;
-        PeerId::dialled(self.dials)
-    }
-
-    pub fn shun(&mut self, address: SocketAddr) {
-        if self.shunned.len() == BOOK_SIZE {
-            self.shunned.pop_front();
+    /// The next thing to do. It must be done before the next poll, since each step reads the
+    /// connections that the steps before it have made.
+    pub fn poll(&mut self, view: &View, rng: &mut ChaCha8Rng) -> Option<Action> {
+        if self.actions.is_empty() {
+            self.alarm = Alarm::silent();
+            self.plan(view, rng);
         }
-        self.shunned.push_back(address);
+        self.actions.pop_front()
     }
 
-    pub fn knows_relays(&self) -> bool {
-        !self.book.is_empty()
-    }
-
-    pub fn on_nonce_answered(&mut self, provider: ProviderId) {
-        self.providers[usize::from(provider)].succeeded();
-    }
-}
-
-impl Machine {
-    fn dialled(&self) -> impl Iterator<Item = (PeerId, &Peer)> {
-        // Dialled connections have the even ids.
-        self.peers.iter().filter(|(id, _)| id.0 % 2 == 0).map(|(id, peer)| (*id, peer.as_ref()))
-    }
-
-    pub(crate) fn outbound(&self, kind: Kind) -> usize {
-        self.dialled().filter(|(_, peer)| peer.is_member() && peer.kind == kind).count()
-    }
-
-    pub(crate) fn member_provider(&self, provider: ProviderId) -> Option<PeerId> {
-        let mut members = self.dialled().filter(|(_, peer)| peer.is_member());
-        members.find(|(_, peer)| peer.provider() == Some(provider)).map(|(id, _)| id)
-    }
-
-    pub(crate) fn visit(&mut self, target: Target, errand: Errand) -> PeerId {
-        let hello = self.hello(target, errand);
-        self.dial(target, errand, Some(hello))
-    }
-
-    /// A connection for calls: one that exists, or a new visit.
-    pub(crate) fn connection_to(&mut self, target: Target) -> Option<PeerId> {
-        let allowed = match target {
-            Target::Provider(provider) => self.check.roster.ids().contains(&provider),
-            Target::Relay(address) => may_dial(address, &self.rules),
-            Target::Source => false,
-        };
-        let open = self.dialled().filter(|(_, peer)| peer.dialled == Some(target));
-        let open = open.max_by_key(|(_, peer)| peer.is_member()).map(|(id, _)| id);
-        allowed.then(|| open.unwrap_or_else(|| self.visit(target, Errand::Call)))
-    }
-
-    /// After a wake. Answers to earlier nonces may be as old as the sleep, so those visits end.
-    pub(crate) fn reconnect(&mut self, all_dead: bool) {
-        let ended = self.peers.iter().filter(|(_, peer)| all_dead || peer.nonce.is_some());
-        for id in ended.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.close(id);
-        }
-        let dialler = &mut self.dialler;
-        (dialler.starting, dialler.turned_away) = (true, false);
-        (dialler.search, dialler.rescue) = Default::default();
-        dialler.providers.fill(Backoff::default());
-        dialler.shown = None;
-        if all_dead {
-            dialler.book.clear();
+    fn plan(&mut self, view: &View, rng: &mut ChaCha8Rng) {
+        let Self { book, providers, relays, rescue, source, actions, alarm } = self;
+        let plan = &mut Plan { actions, alarm, rng };
+        providers.plan(view, plan);
+        match view.needs {
+            Needs::Provider { has_source, .. } => {
+                if !has_source && plan.alarm.reached(view.now, source.next) {
+                    source.attempt(view.now, plan.rng, FIRST_RETRY);
+                    plan.dial(Target::Source, Errand::Join);
+                }
+            }
+            Needs::Lite(progress) => {
+                if plan.is_empty() {
+                    relays.plan(view, plan, book, providers);
+                }
+                if plan.is_empty() {
+                    rescue.plan(view, progress, plan, book, providers);
+                }
+            }
         }
     }
 
-    pub(crate) fn tend_connections(&mut self) {
-        self.expire_connections();
-        self.tend_providers();
-        if self.signer.is_some() {
-            self.tend_source();
-            self.tend_directory();
-        } else {
-            self.drop_mute_peers();
-            self.tend_reach();
-            self.tend_relays();
-            self.reinforce();
-            self.balance();
-            self.rescue();
+    /// When to poll again, if nothing else happens first.
+    pub fn deadline(&self) -> Duration {
+        self.alarm.at()
+    }
+
+    /// Whether the node may ask for a place over a relay's usual cap.
+    pub fn is_needy(&self, peers: &Peers) -> bool {
+        self.relays.was_turned_away && peers.outbound(Kind::Relay) < NEEDY_BELOW
+    }
+
+    /// The cross-check wants this provider's answer to a new nonce.
+    pub fn ask(&mut self, provider: ProviderId) {
+        self.providers.ask(provider);
+    }
+
+    /// A provider with a free place asks this relay to take it.
+    pub fn on_invitation(&mut self, provider: ProviderId) {
+        self.providers.on_invitation(provider);
+    }
+
+    /// A provider has given what it was visited for.
+    pub fn on_visit_served(&mut self, provider: ProviderId) {
+        self.providers.on_served(provider);
+    }
+
+    /// Any one provider should be visited, so that it calls this node back.
+    pub fn ask_to_be_called(&mut self) {
+        self.providers.wants_call_back = true;
+    }
+
+    /// These relays may have blocks that the node's own peers do not give it.
+    pub fn fetch_from(&mut self, addresses: &[SocketAddr]) {
+        self.rescue.fetch_from(addresses);
+    }
+
+    /// A piece of a block has come.
+    pub fn on_progress(&mut self) {
+        self.rescue.on_progress();
+    }
+
+    pub fn on_closed(&mut self, peer: &Peer) {
+        self.relays.was_turned_away |= peer.is_joining_relay() && !peer.is_member();
+    }
+
+    /// After a long sleep, the addresses that the node had learned are stale too.
+    pub fn on_wake(&mut self, was_long: bool) {
+        self.providers.on_wake();
+        self.relays.on_wake();
+        self.rescue.on_wake();
+        if was_long {
+            self.book.forget_untried();
         }
     }
 }

@@ -1,143 +1,162 @@
 //! When a node visits a provider: at each start, and whenever relays don't pass its word on.
+//!
+//! Only a start and the cross-check's rounds, which are few, visit a provider whatever became of
+//! the last visit. Every other reason shares one back-off for that provider, so the longer a
+//! provider sheds a fleet, the less the fleet asks of it.
 
 use std::time::Duration;
 
+use kestrel_chain::Chain;
+use rand::Rng;
 use rand::seq::SliceRandom;
 
+use super::{Action, Needs, Plan, View};
 use crate::check::watch::Watch;
 use crate::limits::{
-    ASK_DIRECTLY, ASK_FOR_HEADER, FIRST_RETRY, KEPT_PROVIDERS, LONGEST_RETRY, SLOW_DIAL,
+    ASK_DIRECTLY, ASK_FOR_HEADER, ASK_JITTER, KEPT_PROVIDERS, LONGEST_RETRY, SLOW_DIAL,
 };
-use crate::net::peer::{Errand, Kind};
-use crate::{Machine, PeerId, ProviderId, Target};
+use crate::net::peer::{Errand, Kind, Peer};
+use crate::timing::Backoff;
+use crate::{ProviderId, Target};
 
-impl Machine {
-    /// A provider with a free place asks this relay to take it.
-    pub(crate) fn on_invitation(&mut self, provider: ProviderId) {
-        if self.signer.is_none()
-            && self.check.roster.ids().contains(&provider)
-            && self.check.roster[provider].blamed.is_none()
-            && self.member_provider(provider).is_none()
-            && self.outbound(Kind::Provider) < KEPT_PROVIDERS
-            && self.out.now >= self.dialler.providers[usize::from(provider)].next
-        {
-            self.visit_provider(provider, Errand::Join);
+/// Why a provider is to be visited in this turn, least urgent first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Summons {
+    Invited,
+    Asked,
+    Starting,
+}
+
+#[derive(Clone)]
+struct Visits {
+    summons: Option<Summons>,
+    backoff: Backoff,
+}
+
+const AT_START: Visits = Visits { summons: Some(Summons::Starting), backoff: Backoff::NEW };
+
+pub(super) struct ProviderVisits {
+    providers: Vec<Visits>,
+    pub wants_call_back: bool,
+    /// How long a provider may go unheard. It is drawn once, so that a fleet does not act in step.
+    ask_delay: Duration,
+}
+
+fn connections<'a>(view: &View<'a>, provider: ProviderId) -> impl Iterator<Item = &'a Peer> {
+    view.peers.chosen().map(|(_, peer)| peer).filter(move |peer| peer.provider() == Some(provider))
+}
+
+impl ProviderVisits {
+    pub fn new(rng: &mut impl Rng, providers: usize) -> Self {
+        let ask_delay = ASK_DIRECTLY + ASK_JITTER.mul_f64(rng.random());
+        Self { providers: vec![AT_START; providers], wants_call_back: false, ask_delay }
+    }
+
+    pub fn on_wake(&mut self) {
+        self.providers.fill(AT_START);
+    }
+
+    pub fn ask(&mut self, provider: ProviderId) {
+        self.summon(provider, Summons::Asked);
+    }
+
+    pub fn on_invitation(&mut self, provider: ProviderId) {
+        self.summon(provider, Summons::Invited);
+    }
+
+    fn summon(&mut self, provider: ProviderId, summons: Summons) {
+        if let Some(visits) = self.providers.get_mut(usize::from(provider)) {
+            visits.summons = visits.summons.max(Some(summons));
         }
     }
 
-    pub(super) fn tend_source(&mut self) {
-        if self.signer.as_ref().is_some_and(|signer| signer.source.is_none())
-            && self.alarms.connections.reached(self.out.now, self.dialler.source.next)
-        {
-            self.dialler.source.attempt(&mut self.out, FIRST_RETRY);
-            let source = self.dial(Target::Source, Errand::Join, None);
-            self.signer.iter_mut().for_each(|signer| signer.source = Some(source));
-        }
+    pub fn on_served(&mut self, provider: ProviderId) {
+        self.providers[usize::from(provider)].backoff.succeeded();
     }
 
-    fn visit_provider(&mut self, provider: ProviderId, errand: Errand) {
-        self.dialler.providers[usize::from(provider)].attempt(&mut self.out, LONGEST_RETRY);
-        self.visit(Target::Provider(provider), errand);
-    }
-
-    /// A visit that is still open may have been lost in an outage, so this one goes beside it.
-    pub(crate) fn ask_anew(&mut self, provider: ProviderId) {
-        let has_just_asked = self.dialled().any(|(_, peer)| {
-            let asked = peer.nonce.filter(|_| peer.provider() == Some(provider));
-            asked.is_some_and(|(_, at)| self.out.now < at + SLOW_DIAL)
-        });
-        if !has_just_asked {
-            self.visit(Target::Provider(provider), Errand::Listen);
-        }
-    }
-
-    /// When relays will have failed to pass on this provider's heartbeat, or its block's header.
-    fn visit_due(&self, provider: ProviderId) -> Duration {
-        let watch = &self.check.roster[provider];
-        // A blamed one is asked too. It may be repaired, and the only one to know the best chain.
-        if self.signer.as_ref().is_some_and(|signer| signer.id == provider) {
-            return Duration::MAX;
-        }
-        let silent = watch.heard.map_or(Duration::ZERO, |heard| heard + self.dialler.ask_delay);
-        let unproven = watch.unresolved_since.filter(|_| !watch.failed_to_prove);
-        let unproven = unproven
-            .map_or(Duration::MAX, |since| self.check.roster.owes_header(since) + ASK_FOR_HEADER);
-        silent.min(unproven).max(self.dialler.providers[usize::from(provider)].next)
-    }
-
-    /// Sets the alarm for the next visit, after the providers' statements have changed.
-    pub(crate) fn watch_providers(&mut self) {
-        for provider in self.check.roster.ids() {
-            self.alarms.connections.set(self.visit_due(provider).max(self.out.now + SLOW_DIAL));
-        }
-    }
-
-    pub(super) fn tend_providers(&mut self) {
-        let starting = std::mem::take(&mut self.dialler.starting);
-        let (mut visiting, mut members) = (0u64, 0u64);
-        for (_, peer) in self.dialled() {
-            let Some(provider) = peer.provider() else { continue };
-            visiting |= u64::from(peer.nonce.is_some() || peer.headers.is_busy()) << provider;
-            members |= u64::from(peer.is_member()) << provider;
-        }
-        let own = self.signer.as_ref().map(|signer| signer.id);
-        for provider in self.check.roster.ids().filter(|provider| Some(*provider) != own) {
-            let is_member = members >> provider & 1 == 1;
-            // Providers stay connected to each other.
-            let due = match own {
-                Some(_) if !is_member => self.dialler.providers[usize::from(provider)].next,
-                _ => self.visit_due(provider),
-            };
-            if starting {
-                self.visit_provider(provider, Errand::Join);
-            } else if visiting >> provider & 1 == 0
-                && self.alarms.connections.reached(self.out.now, due)
-            {
-                // A connection that has brought no heartbeat may be dead.
-                let silent = self.check.roster[provider]
-                    .heard
-                    .is_some_and(|heard| self.out.now >= heard + ASK_DIRECTLY);
-                self.member_provider(provider)
-                    .filter(|_| silent)
-                    .into_iter()
-                    .for_each(|id| self.close(id));
-                self.visit_provider(provider, Errand::Listen);
+    pub fn plan(&mut self, view: &View, plan: &mut Plan) {
+        for provider in view.roster.ids() {
+            if matches!(view.needs, Needs::Provider { id, .. } if id == provider) {
+                continue;
+            }
+            match self.providers[usize::from(provider)].summons.take() {
+                Some(Summons::Starting) => self.visit(view, plan, provider, Errand::Join),
+                // A visit that is still open may have been lost in an outage, so this one goes beside it.
+                Some(Summons::Asked) if !has_just_asked(view, provider) => {
+                    plan.dial(Target::Provider(provider), Errand::Listen);
+                }
+                Some(Summons::Invited) if self.accepts_invitation(view, provider) => {
+                    self.visit(view, plan, provider, Errand::Join);
+                }
+                _ => self.visit_if_overdue(view, plan, provider),
             }
         }
+        if plan.is_empty() && std::mem::take(&mut self.wants_call_back) {
+            self.visit_some(view, plan, 1, Errand::Join);
+        }
     }
 
-    /// The first nodes of a network stay with every provider. Once they have relays they make room,
-    /// so that a new block starts from many relays and not from the same few.
-    pub(super) fn release_providers(&mut self) {
-        let kept = self.dialled().filter(|(_, peer)| {
-            peer.is_member() && peer.provider().is_some() && peer.errand == Errand::Join
-        });
-        let mut kept: Vec<PeerId> = kept.map(|(id, _)| id).collect();
-        if kept.len() > KEPT_PROVIDERS {
-            kept.shuffle(&mut self.out.rng);
-            kept.into_iter().skip(KEPT_PROVIDERS).for_each(|id| self.close(id));
+    fn visit(&mut self, view: &View, plan: &mut Plan, provider: ProviderId, errand: Errand) {
+        self.providers[usize::from(provider)].backoff.attempt(view.now, plan.rng, LONGEST_RETRY);
+        plan.dial(Target::Provider(provider), errand);
+    }
+
+    fn accepts_invitation(&self, view: &View, provider: ProviderId) -> bool {
+        matches!(view.needs, Needs::Lite(_))
+            && view.roster[provider].blamed.is_none()
+            && view.peers.member_provider(provider).is_none()
+            && view.peers.outbound(Kind::Provider) < KEPT_PROVIDERS
+            && view.now >= self.providers[usize::from(provider)].backoff.next
+    }
+
+    /// Visits a provider whose heartbeat, or whose block's header, relays have failed to pass on.
+    /// A blamed one is asked too. It may be repaired, and the only one to know the best chain.
+    fn visit_if_overdue(&mut self, view: &View, plan: &mut Plan, provider: ProviderId) {
+        let (watch, member) = (&view.roster[provider], || view.peers.member_provider(provider));
+        let unproven = watch.unresolved_since.filter(|_| !watch.failed_to_prove);
+        let unproven =
+            unproven.map_or(Duration::MAX, |since| view.roster.owes_header(since) + ASK_FOR_HEADER);
+        let due = match watch.heard {
+            // Providers stay connected to each other.
+            _ if matches!(view.needs, Needs::Provider { .. }) && member().is_none() => {
+                Duration::ZERO
+            }
+            Some(heard) => unproven.min(heard + self.ask_delay),
+            None => Duration::ZERO,
+        };
+        let due = due.max(self.providers[usize::from(provider)].backoff.next);
+        let is_under_way = |peer: &Peer| peer.nonce.is_some() || peer.headers.is_busy();
+        if !plan.alarm.reached(view.now, due) || connections(view, provider).any(is_under_way) {
+            return;
         }
+        // A connection that has brought no heartbeat may be dead.
+        let is_silent = watch.heard.is_some_and(|heard| view.now >= heard + ASK_DIRECTLY);
+        plan.actions.extend(member().filter(|_| is_silent).map(Action::Close));
+        self.visit(view, plan, provider, Errand::Listen);
     }
 
     /// Visits a few providers at random, preferring the unblamed that have signed the most work.
-    pub(crate) fn call_on_providers(&mut self, count: usize, errand: Errand) {
-        let engaged = |provider| {
-            let mut open = self.dialled().filter(|(_, peer)| peer.provider() == Some(provider));
-            open.any(|(_, peer)| peer.supplies() || peer.nonce.is_some())
-        };
+    pub fn visit_some(&mut self, view: &View, plan: &mut Plan, count: usize, errand: Errand) {
         // The others may all be withholding, and a blamed one repaired. Its blocks prove themselves.
-        let is_starved = self.is_starved();
-        let usable = self.check.roster.iter().filter(|(id, watch)| {
-            (is_starved || watch.blamed.is_none()) && watch.is_heard(self.out.now) && !engaged(*id)
+        let is_starved = matches!(view.needs, Needs::Lite(progress) if progress.is_starved);
+        let usable = view.roster.iter().filter(|&(id, watch)| {
+            (is_starved || watch.blamed.is_none())
+                && watch.is_heard(view.now)
+                && !self.providers[usize::from(id)].backoff.is_backing_off(view.now)
+                && !connections(view, id).any(|peer| peer.supplies() || peer.nonce.is_some())
         });
-        let reach =
-            |tip: &kestrel_chain::Chain| self.target.fork_point(tip).map(|fork| fork.height());
+        let reach = |tip: &Chain| view.target.fork_point(tip).map(Chain::height);
         let rank = |watch: &Watch| (watch.blamed.is_none(), watch.tip.as_ref().and_then(reach));
         let mut ranked: Vec<_> = usable.map(|(id, watch)| (rank(watch), id)).collect();
-        ranked.shuffle(&mut self.out.rng);
+        ranked.shuffle(plan.rng);
         ranked.sort_by_key(|(rank, _)| std::cmp::Reverse(*rank));
         for (_, provider) in ranked.into_iter().take(count) {
-            self.visit(Target::Provider(provider), errand);
+            self.visit(view, plan, provider, errand);
         }
     }
+}
+
+fn has_just_asked(view: &View, provider: ProviderId) -> bool {
+    let mut nonces = connections(view, provider).filter_map(|peer| peer.nonce);
+    nonces.any(|(_, asked_at)| view.now < asked_at + SLOW_DIAL)
 }

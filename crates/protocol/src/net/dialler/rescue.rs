@@ -1,100 +1,125 @@
 //! Finds more suppliers when a node's own peers are too slow, or give it nothing.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use rand::Rng;
+
+use super::providers::ProviderVisits;
+use super::{AddressBook, Plan, Progress, View};
+use crate::Target;
 use crate::limits::{
     EXTRA_SUPPLIERS, LONGEST_NEW, LONGEST_RETRY, MAX_REFERRALS, REINFORCE_EVERY, RESCUE_AFTER,
     SLOW_DIAL,
 };
-use crate::net::address::may_dial;
 use crate::net::peer::{Errand, Peer};
-use crate::{Machine, Target};
+use crate::timing::{Backoff, jitter};
 
-impl Machine {
-    /// In a storm the older relays are all busy, while those that came since stand idle. A node that
-    /// is far behind keeps asking a provider for more, and visits them.
-    pub(super) fn reinforce(&mut self) {
-        if !self.is_far_behind() {
-            return self.dialler.reinforce.succeeded();
-        }
-        if !self.alarms.connections.reached(self.out.now, self.dialler.reinforce.next) {
-            return;
-        }
-        let first = self.dialler.reinforce.attempts == 0;
-        self.dialler.reinforce.attempt(&mut self.out, REINFORCE_EVERY);
-        self.alarms.connections.set(self.dialler.reinforce.next);
+pub(super) struct Rescue {
+    /// Relays to visit for blocks in this turn, as far as there is room.
+    candidates: VecDeque<SocketAddr>,
+    /// Visits to providers for a block that does not come, and for more suppliers of history.
+    rescues: Backoff,
+    reinforcements: Backoff,
+    /// How long a relay waits in vain. It is drawn once, so that a fleet does not act in step.
+    delay: Duration,
+}
 
-        if first {
-            let spare = self.dialler.book.len().saturating_sub(EXTRA_SUPPLIERS);
-            let spare = self.dialler.book.split_off(spare);
-            self.fetch_from(&spare);
-        } else if self.extra_suppliers() < EXTRA_SUPPLIERS {
-            self.call_on_providers(1, Errand::Fetch);
-        }
+fn has_room_for_supplier(view: &View) -> bool {
+    view.peers.chosen().filter(|(_, peer)| peer.errand == Errand::Fetch).count() < EXTRA_SUPPLIERS
+}
+
+impl Rescue {
+    pub fn new(rng: &mut impl Rng) -> Self {
+        let (candidates, rescues, reinforcements) = Default::default();
+        Self { candidates, rescues, reinforcements, delay: jitter(rng, RESCUE_AFTER) }
     }
 
-    fn extra_suppliers(&self) -> usize {
-        self.dialled().filter(|(_, peer)| peer.errand == Errand::Fetch).count()
+    pub fn on_wake(&mut self) {
+        self.rescues = Backoff::NEW;
     }
 
-    pub(crate) fn fetch_from(&mut self, addresses: &[SocketAddr]) {
-        for &address in addresses.iter().take(MAX_REFERRALS) {
-            let open = self.peers.values().any(|peer| peer.address == Some(address));
-            if may_dial(address, &self.rules)
-                && !open
-                && !self.avoids(address)
-                && self.extra_suppliers() < EXTRA_SUPPLIERS
-            {
-                self.visit(Target::Relay(address), Errand::Fetch);
+    pub fn on_progress(&mut self) {
+        self.rescues.succeeded();
+    }
+
+    pub fn fetch_from(&mut self, addresses: &[SocketAddr]) {
+        self.candidates.extend(addresses.iter().take(MAX_REFERRALS));
+    }
+
+    pub fn plan(
+        &mut self,
+        view: &View,
+        progress: Progress,
+        plan: &mut Plan,
+        book: &mut AddressBook,
+        providers: &mut ProviderVisits,
+    ) {
+        // In a storm the older relays are all busy, while those that came since stand idle. A node
+        // that is far behind tries its spare addresses, and then keeps asking a provider for more.
+        if !progress.is_far_behind {
+            self.reinforcements.succeeded();
+        } else if plan.alarm.reached(view.now, self.reinforcements.next) {
+            if self.reinforcements.attempts == 0 {
+                self.candidates.extend(book.take_newest(EXTRA_SUPPLIERS));
+            } else if has_room_for_supplier(view) {
+                providers.visit_some(view, plan, 1, Errand::Fetch);
             }
+            self.reinforcements.attempt(view.now, plan.rng, REINFORCE_EVERY);
+            plan.alarm.set(self.reinforcements.next);
+        }
+        while plan.is_empty()
+            && let Some(address) = self.candidates.pop_front()
+        {
+            if book.may_dial(address)
+                && !view.peers.values().any(|peer| peer.address == Some(address))
+                && !book.avoids(view.peers, address)
+                && has_room_for_supplier(view)
+            {
+                plan.dial(Target::Relay(address), Errand::Fetch);
+            }
+        }
+        if plan.is_empty() && !progress.is_checking {
+            self.rescue(view, progress, plan, providers);
         }
     }
 
     /// Turns to providers when the node has no peers, or none that supplies what it waits for.
-    pub(super) fn rescue(&mut self) {
-        let now = self.out.now;
-        let hopeful = |peer: &Peer| {
-            peer.supplies()
-                || peer.errand != Errand::Call && !peer.is_greeted() && now < peer.since + SLOW_DIAL
+    fn rescue(
+        &mut self,
+        view: &View,
+        Progress { stuck_since, relays, .. }: Progress,
+        plan: &mut Plan,
+        providers: &mut ProviderVisits,
+    ) {
+        let (now, has_supplier) = (view.now, view.peers.values().any(Peer::supplies));
+        let is_promising = |(_, peer): (_, &Peer)| {
+            let is_opening = peer.errand != Errand::Call && !peer.is_greeted();
+            is_opening && !plan.alarm.reached(now, peer.since + SLOW_DIAL)
         };
-        // Bytes that wait for this node's own processor are no fault of its peers.
-        if self.downloads.is_checking() {
-            return self.alarms.connections.set(now + SLOW_DIAL);
-        }
-        let stuck_since = self.stuck_since();
-        let (due, longest) = if !self.peers.values().any(|peer| hopeful(peer)) {
+        let (due, longest) = if !has_supplier && !view.peers.chosen().any(is_promising) {
             // With no peer to push new blocks, the node polls.
             (now, RESCUE_AFTER)
         } else if let Some(since) = stuck_since {
             // Leaves are many, and relays that are rescued first may yet supply them.
-            let patience = if self.host.is_some() { 1 } else { 2 };
-            (since + self.dialler.rescue_delay * patience, LONGEST_RETRY)
+            (since + self.delay * if relays { 1 } else { 2 }, LONGEST_RETRY)
         } else {
-            return self.dialler.rescue.succeeded();
+            if has_supplier {
+                self.rescues.succeeded();
+            }
+            return;
         };
-        if self.alarms.connections.reached(now, due.max(self.dialler.rescue.next)) {
-            // Most providers may be withholding, so each try asks twice as many.
-            let count =
-                if stuck_since.is_some() { 1 << self.dialler.rescue.attempts.min(6) } else { 1 };
-            self.dialler.rescue.attempt(&mut self.out, longest);
-            // One try comes just after the providers must have stopped rationing the block.
-            let unrationed = stuck_since.map(|at| at + LONGEST_NEW + self.dialler.rescue_delay);
-            let next = &mut self.dialler.rescue.next;
-            *next = unrationed.filter(|at| *at > now).map_or(*next, |at| at.min(*next));
-            self.alarms.connections.set(*next);
-            self.call_on_providers(count, Errand::Rescue);
+        if !plan.alarm.reached(now, due.max(self.rescues.next)) {
+            return;
         }
-    }
-
-    /// When `rescue` may next have work.
-    pub(crate) fn watch_progress(&mut self, since: Duration) {
-        self.alarms
-            .connections
-            .set((since + self.dialler.rescue_delay).max(self.out.now + SLOW_DIAL));
-    }
-
-    pub(crate) fn on_progress(&mut self) {
-        self.dialler.rescue.succeeded();
+        // Most providers may be withholding, so each try asks twice as many.
+        let count = if stuck_since.is_some() { 1 << self.rescues.attempts.min(6) } else { 1 };
+        self.rescues.attempt(now, plan.rng, longest);
+        // One try comes just after the providers must have stopped rationing the block.
+        let unrationed = stuck_since.map(|at| at + LONGEST_NEW + self.delay).filter(|at| *at > now);
+        self.rescues.next = self.rescues.next.min(unrationed.unwrap_or(Duration::MAX));
+        plan.alarm.set(self.rescues.next);
+        providers.visit_some(view, plan, count, Errand::Rescue);
     }
 }

@@ -105,9 +105,6 @@ impl Machine {
     /// looked at anew.
     pub(crate) fn retarget_downloads(&mut self, grew: bool) {
         self.alarms.download.ring();
-        if self.is_far_behind() {
-            self.alarms.connections.ring();
-        }
         let (target, tree) = (&self.target, &self.tree);
         for supplier in &mut self.downloads.suppliers {
             supplier.measure_reach(target, tree);
@@ -250,7 +247,7 @@ impl Machine {
         match verdict {
             Verdict::Good { .. } => {
                 self.downloads.starved_since = None;
-                self.on_progress();
+                self.dialler.on_progress();
             }
             Verdict::Bad => self.convict(from, Evidence::BadContents { block }),
             Verdict::Unusable => {}
@@ -286,7 +283,6 @@ impl Machine {
         let is_missing = next.is_some_and(|next| !self.replay.has(next.id()));
         self.downloads.starved_since =
             is_missing.then(|| self.downloads.starved_since.unwrap_or(now));
-        self.downloads.starved_since.into_iter().for_each(|since| self.watch_progress(since));
         let Some(fork) = fork else {
             (self.downloads.behind_since, self.downloads.busy_at) = (None, None);
             return;

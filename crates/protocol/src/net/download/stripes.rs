@@ -42,7 +42,7 @@ impl Machine {
     pub(crate) fn on_new_blocks(&mut self, id: PeerId, tip: BlockId, count: usize) {
         // Only leaves ask, because relays that waited for each other would wait in circles. A
         // provider's members have the block first, and nobody to wait for.
-        if count == 0 || self.host.is_some() || self.outbound(Kind::Provider) > 0 {
+        if count == 0 || self.host.is_some() || self.peers.outbound(Kind::Provider) > 0 {
             return;
         }
         if let Some(supplier) =

@@ -106,7 +106,7 @@ impl Machine {
             Some(waiter) => waiter.since_ms = since_ms,
             None => history.enqueue(Waiter { id, origin, since_ms }),
         }
-        self.peers.entry(id).and_modify(|peer| {
+        self.peers.update(id, |peer| {
             let bundles = &mut peer.upload.history.bundles;
             bundles.insert(bundles.partition_point(|other| other.height <= block.height), block);
         });

@@ -116,9 +116,9 @@ impl Machine {
         }
         while self.uploads.replies.weight() > 2 * QUEUED_ANSWER_BYTES {
             let Some((to, _, bytes)) = self.uploads.replies.displace(origin, bytes) else { return };
-            self.peers.entry(to).and_modify(|peer| peer.upload.reply_bytes -= bytes);
+            self.peers.update(to, |peer| peer.upload.reply_bytes -= bytes);
         }
-        self.peers.entry(id).and_modify(|peer| peer.upload.reply_bytes += bytes);
+        self.peers.update(id, |peer| peer.upload.reply_bytes += bytes);
         self.uploads.replies.push(origin, bytes, (id, message, bytes));
         self.alarms.upload.ring();
     }
@@ -352,7 +352,7 @@ impl Machine {
         let Some((to, message, bytes)) = self.uploads.replies.pop(|(to, ..)| is_open(*to)) else {
             return false;
         };
-        self.peers.entry(to).and_modify(|peer| peer.upload.reply_bytes -= bytes);
+        self.peers.update(to, |peer| peer.upload.reply_bytes -= bytes);
         self.transmit(to, message, bytes);
         true
     }

@@ -80,7 +80,7 @@ impl Machine {
             if outline || !ready.is_empty() {
                 self.queue_slices(to, block, ready, outline, form);
                 // That may have closed the peer, and taken its other pushes out of the list.
-                if !self.peers.contains_key(&to) {
+                if !self.peers.contains(&to) {
                     place = 0;
                 }
             }

@@ -1,0 +1,263 @@
+//! How connections begin and end. It carries out what the table of peers, the dialler and the
+//! directory decide, and tells every part of a connection that is gone.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::admission::Reception;
+use super::dialler::{self, Needs, Progress, View};
+use super::directory::{Action, Probe};
+use super::peer::{Errand, Kind, Peer, Phase};
+use crate::limits::{SLOW_DIAL, VISIT_LINGER};
+use crate::{
+    Event, Evidence, Feed, Hello, Machine, Message, Origin, Output, PeerId, ProviderId, Reach,
+    Target,
+};
+
+impl Machine {
+    /// Runs at the end of every turn, and costs little if nothing is due.
+    pub(crate) fn tend_connections(&mut self) {
+        self.expire_connections();
+        if self.signer.is_some() {
+            let free = self.max_members().saturating_sub(self.admitted(Kind::Relay));
+            self.directory.tick(self.out.now, &mut self.out.rng, free);
+            self.serve_directory();
+        } else {
+            self.tend_reach();
+            self.balance();
+        }
+        self.serve_dialler();
+    }
+
+    pub(crate) fn connections_deadline(&self) -> Duration {
+        let by_role = match &self.listener {
+            _ if self.signer.is_some() => self.directory.deadline(),
+            Some(listener) => listener.deadline().min(self.balancer.deadline()),
+            None => Duration::MAX,
+        };
+        by_role.min(self.peers.deadline()).min(self.dialler.deadline())
+    }
+
+    fn serve_dialler(&mut self) {
+        loop {
+            let needs = match &self.signer {
+                Some(it) => Needs::Provider { id: it.id, has_source: it.source.is_some() },
+                None => Needs::Lite(Progress {
+                    relays: self.host.is_some(),
+                    is_far_behind: self.is_far_behind(),
+                    stuck_since: self.stuck_since(),
+                    is_starved: self.is_starved(),
+                    is_checking: self.downloads.is_checking(),
+                }),
+            };
+            let (peers, roster, target) = (&self.peers, &self.check.roster, &self.target);
+            let (now, lateness) = (self.out.now, self.out.lateness);
+            let view = View { now, lateness, peers, roster, target, needs };
+            match self.dialler.poll(&view, &mut self.out.rng) {
+                None => return,
+                Some(dialler::Action::Dial(Target::Source, errand)) => {
+                    let source = self.dial(Target::Source, errand, None);
+                    self.signer.iter_mut().for_each(|signer| signer.source = Some(source));
+                }
+                Some(dialler::Action::Dial(target, errand)) => _ = self.visit(target, errand),
+                Some(dialler::Action::Close(id)) => self.close(id),
+                Some(dialler::Action::AskForPeers(id)) => {
+                    self.peers.update(id, |peer| peer.asked_for_peers = true);
+                    self.out.send(id, Message::GetPeers);
+                }
+            }
+        }
+    }
+
+    fn serve_directory(&mut self) {
+        while let Some(action) = self.directory.poll() {
+            let relays = || self.host.iter().flat_map(|members| members.of_kind(Kind::Relay));
+            let unwanted = match action {
+                Action::Probe(address, probe) => {
+                    self.probe(address, probe);
+                    None
+                }
+                Action::Abandon(id) => Some(id),
+                Action::Dismiss(at) => relays().find(|id| self.peers[id].address == Some(at)),
+                Action::Rotate => relays().next(),
+            };
+            unwanted.into_iter().for_each(|id| self.close(id));
+        }
+    }
+
+    fn probe(&mut self, address: SocketAddr, probe: Probe) {
+        if self.dialler.book.may_dial(address) {
+            let target = Target::Relay(address);
+            let hello = Hello { join: probe == Probe::Invite, ..self.hello(target, Errand::Probe) };
+            let id = self.dial(target, Errand::Probe, Some(hello));
+            self.directory.on_probe_started(id, address, probe);
+        }
+    }
+
+    pub(crate) fn visit(&mut self, target: Target, errand: Errand) -> PeerId {
+        let hello = self.hello(target, errand);
+        self.dial(target, errand, Some(hello))
+    }
+
+    /// After a wake. Answers to earlier nonces may be as old as the sleep, so those visits end.
+    pub(crate) fn reconnect(&mut self, all_dead: bool) {
+        let ended = self.peers.iter().filter(|(_, peer)| all_dead || peer.nonce.is_some());
+        for id in ended.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.close(id);
+        }
+        self.peers.on_wake();
+        self.dialler.on_wake(all_dead);
+    }
+
+    /// Dials, and says `hello` once connected.
+    fn dial(&mut self, target: Target, errand: Errand, hello: Option<Hello>) -> PeerId {
+        let id = self.peers.next_dial();
+        let (kind, address) = match target {
+            Target::Provider(_) => (Kind::Provider, None),
+            Target::Relay(address) => (Kind::Relay, Some(address)),
+            Target::Source => (Kind::Source, None),
+        };
+        let mut peer = Peer::new(self.out.now, kind, address, Origin::own(id.0));
+        (peer.dialled, peer.errand, peer.phase) = (Some(target), errand, Phase::Dialling);
+        peer.nonce = hello.as_ref().and_then(|hello| Some((hello.nonce?, self.out.now)));
+        peer.hello = hello.map(Box::new);
+        self.peers.insert(id, peer);
+        self.out.queue.push_back(Output::Dial { peer: id, target });
+        id
+    }
+
+    pub(crate) fn on_connected(&mut self, id: PeerId) {
+        // The node may have become a relay since it dialled.
+        let reach = self.peers.get(&id).and_then(|it| Some(self.reach(it.dialled?, it.errand)));
+        let Some((peer, reach)) = self.peers.get_mut(&id).zip(reach) else { return };
+        let Some(mut hello) = peer.hello.take() else {
+            peer.phase = Phase::Member;
+            return self.enlist(id);
+        };
+        peer.phase = Phase::Greeting;
+        if let Some(address) = peer.address.filter(|_| peer.errand == Errand::Probe) {
+            self.visitors.charge_call(self.out.now, Origin::of(address.ip()));
+        }
+        (hello.reach, peer.as_relay) = (reach, matches!(reach, Reach::Relays(_)));
+        peer.nonce = hello.nonce.map(|nonce| (nonce, self.out.now));
+        self.out.send(id, Message::Hello(hello));
+        if peer.errand == Errand::Fetch {
+            self.out.send(id, Message::Subscribe(Feed::Nothing));
+            if peer.kind == Kind::Provider {
+                peer.asked_for_peers = true;
+                self.out.send(id, Message::GetPeers);
+            }
+        }
+        self.send_calls(id);
+    }
+
+    pub(crate) fn on_accepted(&mut self, id: PeerId, from: SocketAddr) {
+        let (origin, listens) =
+            (Origin::of(from.ip()), self.host.is_some() || self.listener.is_some());
+        let reception = listens.then(|| self.visitors.receive(self.out.now, id, origin));
+        let Some(Reception::Greeted { evicts }) = reception else {
+            self.stats.callers_shed += 1;
+            return self.out.queue.push_back(Output::Close { peer: id });
+        };
+        evicts.into_iter().for_each(|evicted| self.close(evicted));
+        self.out.count_handshake();
+        let from = SocketAddr::new(from.ip().to_canonical(), from.port());
+        let peer = Peer::new(self.out.now, Kind::Leaf, Some(from), origin);
+        self.peers.insert(id, peer);
+    }
+
+    /// Keeps a visit open a little, in case another request follows.
+    pub(crate) fn linger(&mut self, id: PeerId) {
+        if self.peers.get(&id).is_some_and(|peer| peer.phase == Phase::Visitor) {
+            self.peers.keep_until(id, self.out.now + VISIT_LINGER);
+        }
+    }
+
+    /// Closes greetings that took too long, visits that are over, and suppliers that are gone.
+    fn expire_connections(&mut self) {
+        let now = self.out.now;
+        while let Some(id) = self.peers.poll_expired(now) {
+            let peer = &self.peers[&id];
+            let owes = self.downloads.supplier(id).is_some_and(|supplier| supplier.is_busy());
+            if peer.is_greeted() && (peer.is_busy() || owes || self.calls.is_calling(id)) {
+                self.peers.review_at(id, now + SLOW_DIAL);
+            } else {
+                self.close(id);
+            }
+        }
+        let holds = |id, height| {
+            let holds = self.downloads.supplier(id).and_then(|supplier| supplier.holds);
+            holds.is_some_and(|(_, to)| to.height >= height)
+        };
+        self.peers.take_mute(now, holds).into_iter().for_each(|id| self.expel(id));
+    }
+
+    pub(crate) fn close(&mut self, id: PeerId) {
+        if self.peers.contains(&id) {
+            self.out.queue.push_back(Output::Close { peer: id });
+            self.forget_peer(id);
+        }
+    }
+
+    /// Closes a peer that broke the protocol or is of no use, and does not dial it again soon.
+    pub(crate) fn expel(&mut self, id: PeerId) {
+        let Some(peer) = self.peers.get(&id) else { return };
+        self.stats.peers_expelled += 1;
+        if let Some(address) = peer.address.filter(|_| peer.kind == Kind::Relay) {
+            self.dialler.book.shun(address);
+        }
+        self.close(id);
+    }
+
+    /// A peer sent something that is provably wrong.
+    pub(crate) fn convict(&mut self, id: PeerId, evidence: Evidence) {
+        let provider = self.peers.get(&id).and_then(|peer| peer.provider());
+        self.expel(id);
+        if let Some(provider) = provider {
+            self.check.on_lie(self.out.time(), provider, evidence);
+            self.act_on_check();
+        }
+    }
+
+    /// Ends the connection to a provider that has just been blamed.
+    pub(crate) fn leave_provider(&mut self, provider: ProviderId) {
+        // Providers keep listening to each other, to know whom to ask for a doubtful block.
+        let kept = self.peers.iter().find(|(_, p)| p.provider() == Some(provider) && p.supplies());
+        if let Some((&id, _)) = kept.filter(|_| self.signer.is_none()) {
+            self.close(id);
+        }
+    }
+
+    pub(crate) fn forget_peer(&mut self, id: PeerId) {
+        let Some(peer) = self.peers.remove(&id) else { return };
+        self.visitors.forget(id);
+        self.host.iter_mut().for_each(|members| members.forget(id));
+        if peer.is_source() {
+            self.signer.iter_mut().for_each(|signer| signer.on_source_lost());
+        } else if peer.is_member() {
+            self.out.event(Event::PeerDown { peer: id });
+            self.on_members_changed();
+        }
+        if peer.errand == Errand::Probe {
+            self.directory.on_probe_ended(self.out.now, id, peer.is_greeted());
+        } else if peer.dialled.is_some() {
+            self.alarms.review.ring();
+            self.dialler.on_closed(&peer);
+        }
+        if let Some(provider) = peer.provider().filter(|_| peer.nonce.is_some()) {
+            self.check.on_visit_failed(provider);
+        }
+        if peer.headers.is_busy() {
+            self.alarms.headers.ring();
+        }
+        if peer.supplies() {
+            self.alarms.feeds.ring();
+        }
+        self.forget_downloads(id);
+        self.payback.forget(id);
+        if self.calls.is_calling(id) {
+            self.alarms.calls.ring();
+        }
+        self.forget_uploads(id, &peer);
+    }
+}
