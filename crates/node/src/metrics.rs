@@ -123,6 +123,11 @@ fn register_progress(registry: &mut Registry, view: &View, Report { stats, .. }:
     }
     for (name, help, value) in [
         ("applied_blocks", "Blocks applied to the ledger", stats.blocks_applied),
+        (
+            "shed_callers",
+            "Callers closed before their handshake, for lack of uplink",
+            stats.callers_shed,
+        ),
         ("expelled_peers", "Peers dropped for misbehaving", stats.peers_expelled),
         ("fresh_sent_bytes", "Bytes of new blocks sent", stats.fresh_bytes_sent),
         ("history_sent_bytes", "Bytes of older blocks sent", stats.history_bytes_sent),

@@ -45,6 +45,8 @@ pub(crate) const VISIT_BYTES: u64 = 1_200;
 pub(crate) const HANDSHAKE_BYTES: u64 = 700;
 /// The part of a host's upload cap that greetings may take. It sheds the other callers.
 pub(crate) const VISIT_UPLINK_PERCENT: u64 = 67;
+/// On a faster line, the handshakes' cryptography would fill the machine's thread first.
+pub(crate) const MOST_VISITS_PER_SECOND: u64 = 8_000;
 /// Processor time in each second for visitors' messages and for checks that lead nowhere.
 pub(crate) const EFFORT_PER_SECOND: Duration = ms(250);
 /// What each piece of work counts for. The proof of work is scrypt's.

@@ -6,8 +6,8 @@ use std::time::Duration;
 use super::address::is_public;
 use super::peer::Kind;
 use crate::limits::{
-    MEMBERS_PER_ADDRESS, NEEDED_BELOW, PROVIDER_MEMBERS, PROVIDER_VISITORS, RELAY_MEMBERS,
-    RELAY_VISITORS, UPLOAD_PER_PEER, VISIT_BYTES, VISIT_UPLINK_PERCENT,
+    MEMBERS_PER_ADDRESS, MOST_VISITS_PER_SECOND, NEEDED_BELOW, PROVIDER_MEMBERS, PROVIDER_VISITORS,
+    RELAY_MEMBERS, RELAY_VISITORS, UPLOAD_PER_PEER, VISIT_BYTES, VISIT_UPLINK_PERCENT,
 };
 use crate::share::{Budget, Origin, Shares};
 use crate::{Admission, Config, PeerId, Role};
@@ -33,10 +33,11 @@ pub(crate) enum Reception {
 impl Visitors {
     pub fn new(config: &Config) -> Self {
         let is_provider = matches!(config.role, Role::Provider { .. });
+        let bytes = config.upload_rate / 100 * VISIT_UPLINK_PERCENT;
         Self {
             places: if is_provider { PROVIDER_VISITORS } else { RELAY_VISITORS },
             present: Shares::default(),
-            uplink: Budget::new(config.upload_rate / 100 * VISIT_UPLINK_PERCENT),
+            uplink: Budget::new(bytes.min(MOST_VISITS_PER_SECOND * VISIT_BYTES)),
         }
     }
 

@@ -211,7 +211,7 @@ impl Machine {
         let mut open: Vec<(BlockId, Duration)> = Vec::new();
         let (mut idle, mut timed_out) = (Vec::new(), Vec::new());
         for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.headers.is_busy()) {
-            let headers = &mut peer.headers;
+            let (is_visiting, headers) = (peer.is_visiting(), &mut peer.headers);
             headers.wanted.retain(|block| self.tree.find(*block).is_none());
             match headers.request {
                 Some((block, at)) if self.alarms.headers.reached(now, at + HEADERS_TIMEOUT) => {
@@ -222,7 +222,7 @@ impl Machine {
                 None if headers.wanted.is_empty() => {
                     (headers.reached, headers.search) = (None, None);
                 }
-                None => idle.push((headers.reached.is_none(), id)),
+                None => idle.push((is_visiting, headers.reached.is_none(), id)),
             }
         }
         for (id, block) in timed_out {
@@ -235,9 +235,10 @@ impl Machine {
             return self.alarms.headers.set(now + HEDGE_AFTER);
         }
 
-        // A peer in the middle of a long branch goes first.
+        // Visitors go last, since one address can have thousands that name a block and stay silent.
+        // Among the rest, a peer in the middle of a long branch goes first.
         idle.sort_unstable();
-        for (_, id) in idle {
+        for (.., id) in idle {
             let Some(peer) = self.peers.get_mut(&id) else { continue };
             let Some(&want) = peer.headers.wanted.last() else { continue };
             let asked = || open.iter().filter(|(block, _)| *block == want).map(|(_, at)| *at);
