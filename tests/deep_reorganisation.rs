@@ -150,7 +150,7 @@ fn everyone_follows_when_all_started_from_the_release_and_are_killed_on_the_way(
             }
         }
         if !has_undo_data {
-            let _ = fs::remove_file(root.join("release.snapshot.undo"));
+            fs::remove_file(root.join("release.snapshot.undo")).unwrap();
         }
         let everyone = ["p0", "p1", "p2", "new"];
         let mut running = everyone.map(|name| market.start(name));
@@ -171,4 +171,17 @@ fn everyone_follows_when_all_started_from_the_release_and_are_killed_on_the_way(
         }
         market.expect_current(&everyone);
     }
+}
+
+#[test]
+fn a_release_with_its_undo_data_is_reproduced_until_its_block_leaves_the_chain() {
+    let mut market = Market::new();
+    let _provider = market.start("p0");
+    let line = "snapshot verify release.snapshot --network network.toml --data-dir a --reproduce";
+    let facts = kestrel(market.folder.path(), line).unwrap();
+    assert_eq!((&facts["reproduced"], &facts["undo_blocks"]), (&json!(true), &json!(RELEASE - 1)));
+    market.reorganise();
+    market.expect_current(&["p0"]);
+    let refusal = kestrel(market.folder.path(), line).unwrap_err();
+    assert!(refusal.contains("is not on the best chain"), "{refusal}");
 }

@@ -67,6 +67,14 @@ fn two_unlike_nodes_build_the_same_bytes_and_verify_accepts_only_those() {
         built
     );
 
+    let mut undo = std::fs::read(root.path().join("release.snapshot.undo")).unwrap();
+    assert_eq!(std::fs::read(root.path().join("other/b.undo")).unwrap(), undo);
+    assert_eq!(built["undo_blocks"], 299);
+    undo[5000] ^= 1;
+    std::fs::write(root.path().join("other/b.undo"), undo).unwrap();
+    let said = run("verify other/b --network network.toml --data-dir none").unwrap_err();
+    assert!(said.contains("b.undo is damaged"), "{said}");
+
     let odd = run("build --data-dir a --height 257 --out odd").unwrap();
     assert_eq!(run("build --data-dir b --height 257 --out odd").unwrap(), odd);
     let refusal = |file: &str| {
@@ -90,7 +98,23 @@ fn build_refuses_a_shallow_block_and_one_that_the_node_cannot_reach() {
     assert!(build(9999).unwrap_err().contains("too shallow"));
     assert!(build(33).unwrap_err().contains("no longer holds"));
     assert!(!root.path().join("release.snapshot").exists());
-    assert_eq!(build(551).unwrap()["block"]["height"], 551);
+    let built = build(551).unwrap();
+    assert_eq!(built["block"]["height"], 551);
+    assert!(built["undo_blocks"].as_u64().unwrap() < 550, "it has no blocks that go so far");
+}
+
+#[test]
+fn an_archive_builds_the_same_bytes_above_and_below_the_release_that_it_holds() {
+    let root = tempfile::tempdir().unwrap();
+    let (run, path) = (|args: &str| snapshot(root.path(), args), |name| root.path().join(name));
+    node(&path("a"), 650, Limits::default(), None);
+    let build = |height| run(&format!("build --data-dir a --out other --height {height}")).unwrap();
+    let before = [250, 500].map(build);
+    let pin =
+        run("build --data-dir a --height 400 --pin-in a/network.toml").unwrap()["pin"].clone();
+    let pin: kestrel_store::Pin = pin.as_str().unwrap().parse().unwrap();
+    pin.install(&path("release.snapshot"), &Folder::open(path("a")).unwrap()).unwrap();
+    assert_eq!([250, 500].map(build), before);
 }
 
 #[test]

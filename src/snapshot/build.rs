@@ -10,8 +10,8 @@ use kestrel_network::Network;
 use kestrel_node::folder::{LockedFolder, NETWORK_FILE};
 use kestrel_protocol::{Done, Job};
 use kestrel_store::{
-    BundleLog, Disk, Folder, LedgerView, Limits, Options, RELEASE_DEPTH_BLOCKS, Release, Store,
-    is_ledger_file, map_file,
+    BundleLog, Disk, Folder, LedgerView, Limits, Options, RELEASE_DEPTH_BLOCKS, Release, Stage,
+    Store, is_ledger_file, map_file,
 };
 use kestrel_worker::Worker;
 
@@ -54,10 +54,12 @@ pub fn build(
 
     let workshop = Workshop::open(&source.join(WORKSHOP))?;
     let disk = Arc::new(clone_ledger(&Folder::open(source)?, &workshop.files)?);
-    // With no pin the node's release is a snapshot like any other, and an archive can go below it.
-    let options = Options { pin: None, ..kestrel_node::store_options(&network) };
-    let store = Store::open(disk.clone(), options)?;
-    let (mut worker, _) = Worker::open(store, BundleLog::open(disk, None)?, network.mark, &mut ())?;
+    let open = |options| {
+        let (store, log) =
+            (Store::open(disk.clone(), options)?, BundleLog::open(disk.clone(), None)?);
+        Worker::open(store, log, network.mark, &mut ())
+    };
+    let (mut worker, resume) = open(kestrel_node::store_options(&network))?;
 
     let tip = worker.store().chain().height();
     let (genesis, every) = (network.genesis.block.height, Limits::default().snapshot_blocks);
@@ -68,17 +70,49 @@ pub fn build(
         tip.checked_sub(height).is_some_and(|depth| depth >= RELEASE_DEPTH_BLOCKS),
         "block {height} is too shallow: a release needs {RELEASE_DEPTH_BLOCKS} blocks on top, and this node is at {tip}"
     );
-    let view = go_back(&mut worker, &network, height)?;
+    let wanted = Stage::heights(&Limits::default(), genesis, height);
+    let oldest = oldest_start(worker.store(), resume.held_from);
+    let mut heights: Vec<u32> = wanted.iter().copied().filter(|at| *at >= oldest).collect();
+    if heights.len() < wanted.len() {
+        let depth = heights.last().map_or(0, |lowest| height - lowest);
+        eprintln!(
+            "This node's blocks reach only far enough to undo the release by {depth} blocks. Build it on an archive for the full depth."
+        );
+    }
+    heights.insert(0, height);
+    if heights.last().copied() < worker.store().release().map(|release| release.block().height) {
+        // With no pin the node's release is a snapshot like any other, and the ledger can go below it.
+        drop(worker);
+        worker = open(Options { pin: None, ..kestrel_node::store_options(&network) })?.0;
+    }
+    let tip = worker.store().view().clone();
+    let views = heights.iter().rev().map(|&height| move_to(&mut worker, &tip, &network, height));
+    let mut views = views.collect::<anyhow::Result<Vec<_>>>()?;
+    let view = views.pop().expect("the release's own height is among them");
+    let earlier: Vec<Stage> = views.iter().rev().map(Stage::from).collect();
+
     let folder = Folder::open(std::path::absolute(out)?.parent().unwrap_or(Path::new("/")))?;
-    let release = Release::build(&view, &folder, name)?;
-    kestrel_store::make_public(out)
-        .with_context(|| format!("cannot make {} readable", out.display()))?;
+    let release = Release::build_undoable(&view, &earlier, &folder, name)?;
+    let undo =
+        Some(out.with_file_name(Release::undo_file_name(name))).filter(|_| !earlier.is_empty());
+    for file in undo.iter().map(PathBuf::as_path).chain([out]) {
+        kestrel_store::make_public(file)
+            .with_context(|| format!("cannot make {} readable", file.display()))?;
+    }
     if let Some((path, mut network)) = to_pin {
         let (hash, bytes, block) = (release.pin().0, release.bytes(), release.block());
         network.release = Some(kestrel_network::Release { hash, bytes, block });
         network.write(path)?;
     }
     Ok(release)
+}
+
+/// The lowest height from which the logged blocks, which begin at `held_from`, can be replayed.
+fn oldest_start(store: &Store, held_from: u32) -> u32 {
+    let release = store.release().map(|release| release.block());
+    let release = release.filter(|block| store.view().contains(*block).unwrap_or(false));
+    let starts = store.snapshots().into_iter().chain(release).chain([store.genesis().id]);
+    starts.map(|block| block.height).filter(|at| at + 1 >= held_from).min().unwrap_or(u32::MAX)
 }
 
 fn is_release(file: &Path) -> bool {
@@ -133,22 +167,22 @@ fn clone_ledger(source: &Folder, target: &Path) -> anyhow::Result<Folder> {
     bail!("the node's files keep changing; try again once it has caught up")
 }
 
-/// The ledger at `height`: the newest snapshot below it, and logged blocks from there.
-fn go_back(worker: &mut Worker, network: &Network, height: u32) -> anyhow::Result<LedgerView> {
-    let (tip, snapshots) = (worker.store().view().clone(), worker.store().snapshots());
+/// The ledger at a height under `tip`: from where it stands or the newest snapshot below, and
+/// logged blocks from there.
+fn move_to(
+    worker: &mut Worker,
+    tip: &LedgerView,
+    network: &Network,
+    height: u32,
+) -> anyhow::Result<LedgerView> {
+    let snapshots = worker.store().snapshots();
     let header = |height| {
         tip.header(height)?.with_context(|| format!("the header of block {height} is missing"))
     };
-    let mut point = network.checkpoint;
-    while point.id.height < height {
-        let headers =
-            tip.headers(point.id.height + 1, (height - point.id.height).min(10_000) as usize)?;
-        ensure!(!headers.is_empty(), "the headers after block {} are missing", point.id);
-        point = headers
-            .iter()
-            .try_fold(point, |point, header| point.next_trusted(&network.chain, header))?;
+    let point = network.checkpoint.skip_to(&network.chain, height, header)?;
+    if worker.store().chain().height() > height {
+        worker.run(Job::Rewind { toward: Chain::from_checkpoint(point) }, &mut ());
     }
-    worker.run(Job::Rewind { toward: Chain::from_checkpoint(point) }, &mut ());
     while worker.store().chain().height() < height {
         let parent = worker.store().chain().trimmed(0);
         let block = parent.extend_trusted(&network.chain, &header(parent.height() + 1)?)?;

@@ -12,13 +12,13 @@ use serde::Serialize;
 
 use crate::cli::{Context, Settings};
 use build::build;
-use verify::{reproduce_from_genesis, verify};
+use verify::{reproduce_from_genesis, verify, verify_undo};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Write the ledger and the headers at one block, from a node's data folder, and print the pin
     Build {
-        /// The file to write. Nodes look for release.snapshot beside the network file
+        /// The file to write. Nodes look for release.snapshot beside the network file. The undo data, for providers, goes in FILE.undo
         #[arg(long, short, value_name = "FILE", default_value = "release.snapshot")]
         out: PathBuf,
         /// The block's height [default: the highest multiple of 100 that is deep enough]
@@ -28,7 +28,7 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         pin_in: Option<PathBuf>,
     },
-    /// Check every byte of a snapshot against its pin
+    /// Check every byte of a snapshot against its pin, and of the undo data if that is beside it
     Verify {
         file: PathBuf,
         /// The network file [default: the data folder's]
@@ -49,6 +49,8 @@ struct Facts {
     bytes: u64,
     block: BlockId,
     ledger_hash: kestrel_ledger::LedgerHash,
+    /// How deep a reorganisation below the snapshot its undo data reaches.
+    undo_blocks: u32,
     reproduced: bool,
 }
 
@@ -72,17 +74,19 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
                     .context("the network file pins no snapshot; give a pin with --pin")
             };
             let release = verify(&file, pin.map_or_else(pinned, Ok)?)?;
+            let undo = if verify_undo(&file, &release)? { ", as does its undo data" } else { "" };
             if reproduce {
                 reproduce_from_genesis(&release, &network()?, context)?;
             }
             let also =
                 if reproduce { ", and a replay from the genesis gives the same bytes" } else { "" };
-            (release, reproduce, format!("{} matches its pin{also}", file.display()))
+            (release, reproduce, format!("{} matches its pin{undo}{also}", file.display()))
         }
     };
     let (pin, bytes, block, ledger_hash) =
         (release.pin(), release.bytes(), release.block(), release.ledger_hash());
-    context.show(&Facts { pin, bytes, block, ledger_hash, reproduced }, |_| {
-        format!("{verdict}.\npin          {pin}\nbytes        {bytes}\nblock        {block}\nledger hash  {ledger_hash}")
+    let undo_blocks = release.undo_steps().last().map_or(0, |it| block.height - it.block.height);
+    context.show(&Facts { pin, bytes, block, ledger_hash, undo_blocks, reproduced }, |_| {
+        format!("{verdict}.\npin          {pin}\nbytes        {bytes}\nblock        {block}\nledger hash  {ledger_hash}\nundo blocks  {undo_blocks}")
     })
 }

@@ -22,6 +22,16 @@ pub fn verify(file: &Path, pin: Pin) -> anyhow::Result<Release> {
     Ok(result.map(|()| release)?)
 }
 
+/// Checks the undo data beside the snapshot. Returns false if it is not there, as for most traders.
+pub fn verify_undo(file: &Path, release: &Release) -> anyhow::Result<bool> {
+    let name = Release::undo_file_name(&file.display().to_string());
+    if release.undo_steps().is_empty() || !Path::new(&name).try_exists()? {
+        return Ok(false);
+    }
+    let bytes = map_file(Path::new(&name)).with_context(|| format!("cannot read {name}"))?;
+    Ok(release.verify_undo(&name, &bytes).map(|()| true)?)
+}
+
 pub fn reproduce_from_genesis(
     release: &Release,
     network: &Network,
@@ -39,7 +49,7 @@ pub fn reproduce_from_genesis(
         "Replaying {blocks} blocks in {}. This needs a provider that keeps an archive.",
         folder.display()
     );
-    let audit = Audit::start(&folder, network, release.block(), Hooks::default())?;
+    let audit = Audit::start(&folder, network, (release.block(), release.pin()), Hooks::default())?;
     let bar = progress_bar(blocks.into(), BLOCKS_BAR);
     let found = loop {
         if let Some(outcome) = audit.outcome() {

@@ -140,6 +140,10 @@ pub const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(3);
 pub const SNAPSHOT_REST: Duration = Duration::from_secs(2);
 /// The wait after a wrong piece, or after the disk refused one.
 pub const SNAPSHOT_RETRY: Duration = Duration::from_secs(30);
+/// Perhaps nobody has a release's undo data, so each refusal doubles a node's rest, up to this.
+pub const UNDO_LONGEST_REST: Duration = Duration::from_secs(600);
+/// How often a provider checks that it holds every byte of that data.
+pub const UNDO_RECHECK: Duration = Duration::from_secs(3_600);
 /// The replay that reproduces the release snapshot keeps only what a restart needs.
 pub const AUDIT_BUNDLE_BYTES: u64 = 32 << 20;
 pub const AUDIT_POLL: Duration = Duration::from_secs(1);

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::abandoned::Abandoned;
-use crate::disk::{Disk, discard, is_unreadable, publish};
+use crate::disk::{Disk, discard, is_unreadable};
 use crate::error::{During, Error, Result};
 use crate::layer::{Layer, combine};
 use crate::release::Pin;
-use crate::table::{SumKind, Table, write_file};
+use crate::table::{Draft, Span, SumKind, Table};
 
 /// A durable table, named by the block that it leads to.
 pub const SNAPSHOT_SUFFIX: &str = ".table";
@@ -30,6 +30,12 @@ pub fn is_ledger_file(name: &str) -> bool {
 
 pub fn is_release_file(name: &str) -> bool {
     name.starts_with(RELEASE_PREFIX) && name.ends_with(RELEASE_SUFFIX)
+}
+
+/// What the durable table with this span is called.
+pub fn snapshot_name(span: &Span) -> String {
+    let from = span.from.map_or("whole".to_owned(), |(block, _)| format!("{:08}", block.height));
+    format!("{:08}-{}-{from}{SNAPSHOT_SUFFIX}", span.height(), span.to.id.hash)
 }
 
 pub struct Files {
@@ -61,7 +67,8 @@ impl Files {
     pub fn write_scratch(&self, layers: &[Arc<Layer>]) -> Result<Table> {
         let (span, source) = combine(layers)?;
         let name = self.scratch_name();
-        let table = write_file(&*self.disk, &name, SumKind::Fast, &span, &source)
+        let table = Draft::new(SumKind::Fast, span, source)
+            .write(&*self.disk, &name)
             .and_then(|_| self.open_just_written(&name));
         discard(&*self.disk, &name);
         table
@@ -70,16 +77,11 @@ impl Files {
     /// Writes layers as one durable table. A crash leaves all of it or nothing.
     pub fn write_snapshot(&self, layers: &[Arc<Layer>]) -> Result<Table> {
         let (span, source) = combine(layers)?;
-        let from =
-            span.from.map_or("whole".to_owned(), |(block, _)| format!("{:08}", block.height));
-        let name = format!("{:08}-{}-{from}{SNAPSHOT_SUFFIX}", span.height(), span.to.id.hash);
+        let name = snapshot_name(&span);
         // A rival that was kept for a missing release would tie with this one at the next start.
         let block = span.to.id.hash.to_string();
         self.retire_if(|height, name| height == span.height() && !name.contains(&block));
-        let draft = self.scratch_name();
-        write_file(&*self.disk, &draft, SumKind::Fast, &span, &source)
-            .and_then(|file| publish(&*self.disk, file, &draft, &name).during("save", &name))
-            .inspect_err(|_| discard(&*self.disk, &draft))?;
+        Draft::new(SumKind::Fast, span, source).save(&*self.disk, &self.scratch_name(), &name)?;
         self.open_just_written(&name)
     }
 

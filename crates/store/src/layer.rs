@@ -101,10 +101,14 @@ impl Layer {
     }
 }
 
+/// The span of consecutive layers, oldest first. There must be at least one.
+pub fn joined_span(layers: &[Arc<Layer>]) -> Span {
+    layers[1..].iter().fold(layers[0].span().clone(), |span, layer| span.join(layer.span()))
+}
+
 /// Consecutive layers, oldest first, as the makings of one table. There must be at least one.
 pub fn combine(layers: &[Arc<Layer>]) -> Result<(Span, Source<'_>)> {
-    let span =
-        layers[1..].iter().fold(layers[0].span().clone(), |span, layer| span.join(layer.span()));
+    let span = joined_span(layers);
     let blocks = layers
         .iter()
         .map(|layer| Some(layer.changes()?.rows().map(|rows| (&layer.span().to.header, rows))));

@@ -35,7 +35,7 @@ pub use journal::Journal;
 pub use limits::{LOG_BYTES, Limits, PIECE_BYTES, RELEASE_DEPTH_BLOCKS};
 pub use log::BundleLog;
 pub use lookahead::Lookahead;
-pub use release::{Download, Piece, Pin, Release};
+pub use release::{Download, Piece, Pin, Release, Stage, Undo, UndoStep};
 pub use scratch::Scratch;
 pub use store::{Options, Store};
 pub use task::Task;

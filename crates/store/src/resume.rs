@@ -15,6 +15,7 @@ use crate::error::{During, Error, Result};
 use crate::files::{Files, RELEASE_PREFIX, SCRATCH_SUFFIX, SNAPSHOT_SUFFIX, is_release_file};
 use crate::layer::Layer;
 use crate::limits::{ANCESTOR_BLOCKS, Limits};
+use crate::release::{Release, sweep_steps};
 use crate::view::{holds_block, read_headers};
 
 /// The layers of a snapshot, from a whole ledger up.
@@ -77,6 +78,7 @@ pub fn resume(
             let unused = tables.iter().filter(|it| !needed().any(|layer| Arc::ptr_eq(layer, it)));
             retire_all(files, unused);
         }
+        release.iter().for_each(|it| sweep_steps(&*files.disk, &Release::new(it.clone())));
         let pinned_height = release.as_ref().map(|release| release.span().height());
         for note in notes.iter().filter(|note| Some(note.through) < pinned_height) {
             note.withdraw(&*files.disk);

@@ -1,30 +1,40 @@
-//! Nodes that lack the release snapshot, hold a damaged one, or doubt it.
+//! Nodes that lack the release snapshot, hold a damaged one, doubt it, or must undo it.
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use kestrel_basechain::Order;
 use kestrel_ledger::Tokens;
-use kestrel_node::{Config, Error, Hooks, Node, store_options};
-use kestrel_protocol::{Command, Input, Machine, Now, Tap};
-use kestrel_store::{Folder, MemoryDisk, Pin, Release, Store};
+use kestrel_node::{Audit, Config, Error, Hooks, Node, store_options};
+use kestrel_protocol::{Command, Input, Machine, Message, Now, Tap};
+use kestrel_store::{Folder, MemoryDisk, Pin, Release, Stage, Store};
 use kestrel_traffic::World;
 
-use crate::bench::{Bench, eventually, rpc};
+use crate::bench::{Bench, LOAD, eventually, rpc};
 
 const RELEASE_HEIGHT: u32 = 20;
 
 /// Pins a snapshot and returns its file. A forged one has the right ledger hash, but extra tokens
 /// for one owner from a spend whose amount was misreported.
 fn pin_release(bench: &mut Bench, forged: bool) -> PathBuf {
+    pin_undoable_release(bench, forged, &[])
+}
+
+/// The same, with undo steps to these heights.
+fn pin_undoable_release(bench: &mut Bench, forged: bool, undo_to: &[u32]) -> PathBuf {
     let mark = bench.network.mark;
     let mut store =
         Store::open(Arc::new(MemoryDisk::new()), store_options(&bench.network)).unwrap();
+    let mut earlier = Vec::new();
     for block in World::new(&bench.history)
         .blocks()
         .skip(2)
         .take_while(|block| block.id().height <= RELEASE_HEIGHT)
     {
+        if undo_to.contains(&store.chain().height()) {
+            earlier.insert(0, Stage::from(store.view()));
+        }
         let (height, bundle) = (block.id().height, block.bundle(mark).unwrap());
         let mut delta =
             store.read(|view| kestrel_ledger::apply(view, height, &bundle)).unwrap().unwrap();
@@ -34,7 +44,8 @@ fn pin_release(bench: &mut Bench, forged: bool) -> PathBuf {
         store.commit(&block.chain, delta).unwrap();
     }
     let folder = Folder::open(bench.folder.path()).unwrap();
-    let release = Release::build(store.view(), &folder, "release.snapshot").unwrap();
+    let release =
+        Release::build_undoable(store.view(), &earlier, &folder, "release.snapshot").unwrap();
     let (hash, bytes, block) = (release.pin().0, release.bytes(), release.block());
     bench.network.release = Some(kestrel_network::Release { hash, bytes, block });
     folder.path().join("release.snapshot")
@@ -171,4 +182,76 @@ fn a_node_whose_only_provider_lies_about_pieces_gets_the_snapshot_from_a_relay()
     let _relay = bench.relay("relay");
     bench.expect_current(&node);
     expect_whole(&bench, "bare", &sound);
+}
+
+/// Loses the bundles up to this height, as if every full node were pruned.
+struct Pruned(u32);
+
+impl Tap for Pruned {
+    fn handle(&mut self, machine: &mut Machine, now: Now, mut input: Input) {
+        if let Input::Received { message, .. } = &mut input
+            && let Message::Bundle { block, .. } = *message
+            && block.height <= self.0
+        {
+            *message = Message::NotHeld { block };
+        }
+        machine.handle(now, input);
+    }
+}
+
+fn undo_steps_in(bench: &Bench, node: &str) -> usize {
+    let files = std::fs::read_dir(bench.config(node).folder).unwrap().map(Result::unwrap);
+    files.filter(|file| file.path().extension().is_some_and(|it| it == "step")).count()
+}
+
+#[test]
+fn undo_data_from_one_provider_takes_everyone_back_though_nobody_has_the_first_blocks() {
+    let mut bench = Bench::new(2);
+    let shipped = pin_undoable_release(&mut bench, false, &[16, 12, 4]);
+    // Only the first provider was given the undo data.
+    let bare = bench.folder.path().join("bare.snapshot");
+    std::fs::copy(&shipped, &bare).unwrap();
+    let hooks = || Hooks { tap: Box::new(Pruned(12)), ..bench.hooks() };
+    let config =
+        |name, file: &PathBuf| Config { snapshot: Some(file.clone()), ..bench.config(name) };
+    let first = bench.provider_with(0, config("p0", &shipped), rpc(&bench.base), hooks());
+    let second = bench.provider_with(1, config("p1", &bare), rpc(&bench.base), hooks());
+    let node = Node::start(config("trader", &bare), hooks()).unwrap();
+    bench.expect_current(&node);
+    eventually(|| (undo_steps_in(&bench, "p1") == 3).then_some(()).ok_or("p1 lacks steps".into()));
+    assert_eq!(undo_steps_in(&bench, "trader"), 0);
+    bench.stop(first);
+
+    bench.mine(Order::reorganise(bench.tip().height - 14, LOAD, 50));
+    bench.expect_current(&second);
+    bench.expect_current(&node);
+    assert_eq!(undo_steps_in(&bench, "trader"), 2);
+
+    // It has only the network file, and so fetches the dead release too.
+    bench.expect_current(&Node::start(bench.config("latecomer"), hooks()).unwrap());
+}
+
+#[test]
+fn a_node_replays_from_the_genesis_if_nobody_has_the_undo_data() {
+    let mut bench = Bench::new(1);
+    let shipped = pin_undoable_release(&mut bench, false, &[16, 12, 4]);
+    std::fs::remove_file(bench.folder.path().join("release.snapshot.undo")).unwrap();
+    let _provider = provider_from(&bench, shipped);
+    let node = bench.node("trader");
+    bench.expect_current(&node);
+    bench.mine(Order::reorganise(bench.tip().height - 14, LOAD, 50));
+    bench.expect_current(&node);
+}
+
+#[test]
+fn a_replay_from_the_genesis_reproduces_true_undo_data_and_exposes_other_data() {
+    for (undo_to, is_true) in [(1, true), (2, false)] {
+        let mut bench = Bench::new(1);
+        pin_undoable_release(&mut bench, false, &[undo_to]);
+        let (_provider, folder) = (archive(&bench), bench.folder.path().join("audit"));
+        let claim = (bench.network.release.unwrap().block, pin(&bench));
+        let audit = Audit::start(&folder, &bench.network, claim, bench.hooks()).unwrap();
+        let found = eventually(|| audit.outcome().ok_or("it is still replaying".into()));
+        assert_eq!(found.unwrap() == pin(&bench), is_true);
+    }
 }

@@ -13,7 +13,7 @@ use crate::disk::{Appender, Disk, discard, publish};
 use crate::error::{During, Result};
 use crate::files::DAMAGED_SUFFIX;
 use crate::limits::{DOWNLOAD_PIECES, PAGE_BYTES, PIECE_BYTES};
-use crate::table::{Contents, Footer};
+use crate::table::{Contents, Footer, Table};
 
 const PARTIAL_SUFFIX: &str = ".partial";
 const EARLIER_SUFFIX: &str = ".earlier";
@@ -47,27 +47,34 @@ fn first_page(index: u32) -> usize {
 impl Release {
     /// A piece for a peer, checked first so that damage here never looks like a lie there.
     pub fn piece(&self, piece: Piece) -> Result<Option<Bytes>> {
-        let pages = self.0.table().pages();
-        let footer = pages.footer().expect("a release is a file");
-        let Some(place) = piece.place(footer, pages.raw().len()) else { return Ok(None) };
-        let bytes = pages.raw().slice(place.clone());
-        let sound = match piece {
-            Piece::Footer => Footer::decode(pages.name(), &bytes)
-                .is_ok_and(|(_, hash, _)| Pin(hash) == self.pin()),
-            Piece::Sums(index) => footer.accepts_sums(first_page(index), &bytes),
-            Piece::Body(_) => pages.read(place).is_ok(),
-        };
-        if sound { Ok(Some(bytes)) } else { Err(pages.report("a piece fails its checksum")) }
+        piece_of(self.0.table(), piece)
     }
 }
 
-/// A release snapshot on its way to the disk. It takes what it can from a damaged copy or an
+pub(super) fn piece_of(file: &Table, piece: Piece) -> Result<Option<Bytes>> {
+    let pages = file.pages();
+    let footer = pages.footer().expect("it is a file");
+    let Some(place) = piece.place(footer, pages.raw().len()) else { return Ok(None) };
+    let bytes = pages.raw().slice(place.clone());
+    let sound = match piece {
+        Piece::Footer => {
+            Footer::decode(pages.name(), &bytes).is_ok_and(|(_, it, _)| Some(it) == pages.hash())
+        }
+        Piece::Sums(index) => footer.accepts_sums(first_page(index), &bytes),
+        Piece::Body(_) => pages.read(place).is_ok(),
+    };
+    if sound { Ok(Some(bytes)) } else { Err(pages.report("a piece fails its checksum")) }
+}
+
+/// A release snapshot or an undo step on its way to the disk. It takes what it can from a damaged copy or an
 /// interrupted download, and asks only for the rest.
 ///
 /// Its methods read and write the disk, at times for seconds. After an error, start a new one.
 pub struct Download {
     disk: Arc<dyn Disk>,
     pin: Pin,
+    /// What the file will be called.
+    name: String,
     /// Older files that may hold good pieces at their right places.
     donors: Vec<Bytes>,
     /// The footer, and the bytes that it came from.
@@ -88,17 +95,38 @@ impl Download {
     }
 
     pub fn start(disk: Arc<dyn Disk>, pin: Pin) -> Result<Download> {
-        let name = |suffix| format!("{}{suffix}", pin.file_name());
+        Download::named(disk, pin, pin.file_name(), None)
+    }
+
+    /// `donor` may hold good pieces at their right places.
+    pub(super) fn named(
+        disk: Arc<dyn Disk>,
+        pin: Pin,
+        file_name: String,
+        donor: Option<Bytes>,
+    ) -> Result<Download> {
+        let name = |suffix| format!("{file_name}{suffix}");
         let map = |suffix| disk.map(&name(suffix)).unwrap_or_default();
         if map(PARTIAL_SUFFIX).len() > map(EARLIER_SUFFIX).len() {
             disk.rename(&name(PARTIAL_SUFFIX), &name(EARLIER_SUFFIX))
                 .during("rename", &name(PARTIAL_SUFFIX))?;
         }
-        let donors = vec![map(EARLIER_SUFFIX), map(DAMAGED_SUFFIX)];
+        let donors = vec![map(EARLIER_SUFFIX), map(DAMAGED_SUFFIX), donor.unwrap_or_default()];
         let file =
             Some(disk.create(&name(PARTIAL_SUFFIX)).during("create", &name(PARTIAL_SUFFIX))?);
         let (sums, early, next) = (Vec::new(), BTreeMap::new(), Some(Piece::Footer));
-        Ok(Download { disk, pin, donors, footer: None, sums, early, next, file, written_bytes: 0 })
+        Ok(Download {
+            disk,
+            pin,
+            name: file_name,
+            donors,
+            footer: None,
+            sums,
+            early,
+            next,
+            file,
+            written_bytes: 0,
+        })
     }
 
     /// Stores what has arrived, and returns the pieces to ask for now, most urgent first.
@@ -150,6 +178,10 @@ impl Download {
         Some(Contents::decode("", &self.footer.as_ref()?.0).ok()?.span.to.id)
     }
 
+    pub fn pin(&self) -> Pin {
+        self.pin
+    }
+
     pub fn written_bytes(&self) -> u64 {
         self.written_bytes
     }
@@ -191,7 +223,7 @@ impl Download {
     fn store(&mut self, piece: Piece, bytes: Bytes) -> Result<()> {
         let successors = match piece {
             Piece::Footer => {
-                self.footer = Some((Footer::decode(&self.pin.file_name(), &bytes)?.0, bytes));
+                self.footer = Some((Footer::decode(&self.name, &bytes)?.0, bytes));
                 vec![Piece::Sums(0)]
             }
             Piece::Sums(index) => {
@@ -213,7 +245,7 @@ impl Download {
             .as_mut()
             .expect("open until the last piece")
             .append(bytes)
-            .during("write", &self.pin.file_name())
+            .during("write", &self.name)
     }
 
     fn finish(&mut self) -> Result<()> {
@@ -221,7 +253,7 @@ impl Download {
         end.extend(self.footer.iter().flat_map(|(_, bytes)| bytes.iter()));
         self.write(&end)?;
         let (name, file) =
-            (self.pin.file_name(), self.file.take().expect("open until the last piece"));
+            (self.name.clone(), self.file.take().expect("open until the last piece"));
         publish(&*self.disk, file, &format!("{name}{PARTIAL_SUFFIX}"), &name)
             .during("save", &name)?;
         self.donors.clear();

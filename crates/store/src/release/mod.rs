@@ -1,6 +1,7 @@
 //! Release snapshots: the whole ledger and every header at one block, as one pinned table.
 
 mod download;
+mod undo;
 
 use std::fmt;
 use std::io;
@@ -14,13 +15,14 @@ use kestrel_ledger::LedgerHash;
 use serde::{Deserialize, Serialize};
 
 pub use download::{Download, Piece};
+pub use undo::{Stage, Undo, UndoStep, sweep_steps};
 
-use crate::disk::{Disk, Folder, discard, publish};
+use crate::disk::{Disk, Folder, discard};
 use crate::error::{During, Error, Result};
 use crate::files::{DAMAGED_SUFFIX, RELEASE_PREFIX, RELEASE_SUFFIX};
 use crate::layer::{Layer, combine};
 use crate::limits::PIECE_BYTES;
-use crate::table::{SumKind, Table, write_file};
+use crate::table::{Draft, SumKind, Table};
 use crate::view::LedgerView;
 
 /// The hash that stands for every byte of a release snapshot. Its text is hexadecimal.
@@ -87,11 +89,26 @@ impl Release {
     /// Writes the snapshot of `view` as the file `name`. The bytes depend on the block alone.
     /// Whether the block is deep enough to publish is the caller's to judge.
     pub fn build(view: &LedgerView, disk: &dyn Disk, name: &str) -> Result<Release> {
-        let (span, source) = combine(view.layers())?;
-        let draft = format!("{name}.draft");
-        write_file(disk, &draft, SumKind::Secure, &span, &source)
-            .and_then(|file| publish(disk, file, &draft, name).during("save", name))
-            .inspect_err(|_| discard(disk, &draft))?;
+        Release::build_undoable(view, &[], disk, name)
+    }
+
+    /// The same, with an undo step to each of the `earlier` stages, which are at the first few of
+    /// [`Stage::heights`]. The steps go into a file beside it, which [`Release::undo_file_name`] names.
+    pub fn build_undoable(
+        view: &LedgerView,
+        earlier: &[Stage],
+        disk: &dyn Disk,
+        name: &str,
+    ) -> Result<Release> {
+        let (newest, undo_name) = (Stage::from(view), Release::undo_file_name(name));
+        let stages: Vec<_> = std::iter::once(&newest).chain(earlier).collect();
+        let steps = match earlier {
+            [] => Vec::new(),
+            _ => undo::write_steps(&stages, disk, &undo_name)?,
+        };
+        let ((span, source), annex) = (combine(view.layers())?, undo::encode_steps(&steps));
+        let draft = Draft { kind: SumKind::Secure, span, source, annex };
+        draft.save(disk, &format!("{name}.draft"), name)?;
         Release::open(disk, name, None)
     }
 

@@ -21,7 +21,7 @@ pub use lookup::{BATCH, Batch, IndexChecks};
 pub use merge::Merge;
 pub use pages::{Footer, Pages, SumKind};
 pub use record::{Posting, Record, Row, entry_key};
-pub use write::{Source, build_in_memory, write_file};
+pub use write::{Draft, Source, build_in_memory};
 
 use crate::error::{Error, Result};
 use crate::limits::{MARK_BLOCKS, MARKS_PER_TABLE};
@@ -72,6 +72,10 @@ pub struct Contents {
 }
 
 impl Contents {
+    fn encode(&self, annex: &[u8]) -> Vec<u8> {
+        [&postcard::to_stdvec(self).expect("plain data always encodes"), annex].concat()
+    }
+
     pub fn decode(file: &str, footer: &Footer) -> Result<Contents> {
         let inside = |&(start, length): &(u64, u64)| {
             start.checked_add(length).is_some_and(|end| end <= footer.body().end as u64)
@@ -111,6 +115,18 @@ impl Table {
 
     pub fn pages(&self) -> &Pages {
         &self.pages
+    }
+
+    /// What follows the table of contents in the footer.
+    pub fn annex(&self) -> &[u8] {
+        let footer = self.pages.footer();
+        let parsed = footer.and_then(|it| postcard::take_from_bytes::<Contents>(&it.contents).ok());
+        parsed.map_or(&[], |(_, annex)| annex)
+    }
+
+    /// The hash that this file would have with another annex.
+    pub fn hash_with_annex(&self, annex: &[u8]) -> [u8; 32] {
+        self.pages.footer().expect("it is a file").hash_with(self.contents.encode(annex))
     }
 
     pub fn bytes(&self) -> u64 {
@@ -218,6 +234,13 @@ impl Table {
     pub fn header_heights(&self) -> Range<u64> {
         let end = u64::from(self.span().height()) + 1;
         end - self.count::<[u8; Header::SIZE]>(Section::Headers) as u64..end
+    }
+
+    /// Where in the body this table's headers at any of these heights lie.
+    fn header_bytes(&self, heights: &Range<u64>) -> Range<usize> {
+        let (own, start) = (self.header_heights(), self.section(Section::Headers).start);
+        let place = |height: u64| (height.clamp(own.start, own.end) - own.start) as usize;
+        start + place(heights.start) * Header::SIZE..start + place(heights.end) * Header::SIZE
     }
 
     /// The headers at these heights, which must be among [`Table::header_heights`].

@@ -79,6 +79,12 @@ impl Footer {
         bytes
     }
 
+    /// The hash that this footer would have with other contents.
+    pub fn hash_with(&self, contents: Vec<u8>) -> [u8; 32] {
+        let footer = Footer { contents, ..self.clone() };
+        blake3::hash(&postcard::to_stdvec(&footer).expect("plain data always encodes")).into()
+    }
+
     /// Reads the footer at the end of `bytes`. Also gives its hash, and how many bytes precede it.
     pub fn decode(file: &str, bytes: &[u8]) -> Result<(Footer, [u8; 32], usize)> {
         let damaged = |cause| Error::damaged(file, cause);

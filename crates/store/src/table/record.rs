@@ -48,6 +48,15 @@ pub trait Record: FromBytes + IntoBytes + Immutable + Unaligned + Copy + 'static
         self.as_bytes()[size_of::<Self>() - Self::WEIGHT_BYTES..].iter().all(|&byte| byte == 0)
     }
 
+    /// The same fact with the opposite weight. Every weight is little-endian two's complement.
+    fn negated(&self) -> Self {
+        let (mut record, mut carry) = (*self, true);
+        for byte in &mut record.as_mut_bytes()[size_of::<Self>() - Self::WEIGHT_BYTES..] {
+            (*byte, carry) = (!*byte).overflowing_add(carry.into());
+        }
+        record
+    }
+
     fn order(&self, other: &Self) -> Ordering {
         self.key().cmp(&other.key()).then_with(|| self.fact().cmp(other.fact()))
     }

@@ -10,38 +10,59 @@ use zerocopy::IntoBytes;
 use super::record::{Balance, Bucket, Indexed, SECTIONS, Section};
 use super::sort::{Keyed, add_totals, for_each_key};
 use super::{Contents, Footer, Merge, Pages, Posting, Record, Row, Span, SumKind, Table};
-use crate::disk::{Appender, Disk};
+use crate::disk::{Appender, Disk, discard, publish};
 use crate::error::{During, Result};
 use crate::limits::{HUGE_PAGE_BYTES, PIECE_BYTES};
 
-/// Consecutive runs of blocks, oldest first.
+/// What a table is made from. Each list is of consecutive runs of blocks, oldest first.
 pub enum Source<'a> {
     Blocks(Vec<(&'a Header, &'a [Row])>),
     Tables(Vec<&'a Table>),
+    /// The records of `more` less those of `less`, with the headers of `more` at these heights.
+    Difference {
+        more: Vec<&'a Table>,
+        less: Vec<&'a Table>,
+        heights: Range<u64>,
+    },
 }
 
-/// Writes the file `name`, and returns it still open and not yet synced.
-pub fn write_file(
-    disk: &dyn Disk,
-    name: &str,
-    kind: SumKind,
-    span: &Span,
-    source: &Source,
-) -> Result<Box<dyn Appender>> {
-    let file = disk.create(name).during("create", name)?;
-    let sink = FileSink { disk, name, file, kind, sums: Vec::new() };
-    let mut writer = Writer::new(Some(sink));
-    if kind == SumKind::Secure {
-        writer.write_bytes = HUGE_PAGE_BYTES;
+/// A table that is to become a file.
+pub struct Draft<'a> {
+    pub kind: SumKind,
+    pub span: Span,
+    pub source: Source<'a>,
+    /// Follows the table of contents in the footer, and so is covered by the file's hash.
+    pub annex: Vec<u8>,
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(kind: SumKind, span: Span, source: Source<'a>) -> Self {
+        Draft { kind, span, source, annex: Vec::new() }
     }
-    let contents = writer.write_body(span, source)?;
-    let (body_bytes, mut sink) = (writer.position(), writer.sink.take().expect("set above"));
-    sink.write(&writer.pending)?;
-    let contents = postcard::to_stdvec(&contents).expect("plain data always encodes");
-    let footer = Footer::encode(kind, body_bytes as u64, &sink.sums, contents);
-    sink.sums.extend(footer);
-    sink.file.append(&sink.sums).during("write", name)?;
-    Ok(sink.file)
+
+    /// Writes the file `name`, and returns it still open and not yet synced.
+    pub fn write(&self, disk: &dyn Disk, name: &str) -> Result<Box<dyn Appender>> {
+        let (file, kind) = (disk.create(name).during("create", name)?, self.kind);
+        let sink = FileSink { disk, name, file, kind, sums: Vec::new() };
+        let mut writer = Writer::new(Some(sink));
+        if kind == SumKind::Secure {
+            writer.write_bytes = HUGE_PAGE_BYTES;
+        }
+        let contents = writer.write_body(&self.span, &self.source)?.encode(&self.annex);
+        let (body_bytes, mut sink) = (writer.position(), writer.sink.take().expect("set above"));
+        sink.write(&writer.pending)?;
+        let footer = Footer::encode(kind, body_bytes as u64, &sink.sums, contents);
+        sink.sums.extend(footer);
+        sink.file.append(&sink.sums).during("write", name)?;
+        Ok(sink.file)
+    }
+
+    /// Writes the file `name` by way of the file `draft`. A crash leaves all of it or nothing.
+    pub fn save(&self, disk: &dyn Disk, draft: &str, name: &str) -> Result<()> {
+        self.write(disk, draft)
+            .and_then(|file| publish(disk, file, draft, name).during("save", name))
+            .inspect_err(|_| discard(disk, draft))
+    }
 }
 
 /// Fails only if a source table is damaged.
@@ -93,8 +114,11 @@ impl<'a> Writer<'a> {
             Source::Blocks(blocks) => self.write_blocks(blocks)?,
             Source::Tables(tables) => match tables[..] {
                 [only] => self.write_copy(only)?,
-                _ => self.write_merged(tables)?,
+                _ => self.write_merged(tables, &[], 0..u64::MAX)?,
             },
+            Source::Difference { more, less, heights } => {
+                self.write_merged(more, less, heights.clone())?
+            }
         }
         let sections = self.sections.clone().map(|range| (range.start as u64, range.len() as u64));
         Ok(Contents { span: span.clone(), sections })
@@ -161,23 +185,46 @@ impl<'a> Writer<'a> {
         })
     }
 
-    fn write_merged(&mut self, tables: &[&Table]) -> Result<()> {
-        self.write_records::<Row>(tables)?;
-        self.write_records::<Balance>(tables)?;
-        self.write_records::<Posting>(tables)?;
+    fn write_merged(
+        &mut self,
+        more: &[&Table],
+        less: &[&Table],
+        heights: Range<u64>,
+    ) -> Result<()> {
+        self.write_records::<Row>(more, less)?;
+        self.write_records::<Balance>(more, less)?;
+        self.write_records::<Posting>(more, less)?;
         self.write_section(Section::Headers, |writer| {
-            tables.iter().try_for_each(|it| writer.write_from(it, it.section(Section::Headers)))
+            more.iter().try_for_each(|it| writer.write_from(it, it.header_bytes(&heights)))
         })?;
         // Tables can be too large to keep their keys in memory.
         let (written, sections) = (self.read_back()?, self.sections.clone());
         self.write_indexes(written.keys::<Row>(&sections), written.keys::<Balance>(&sections))
     }
 
-    fn write_records<R: Record>(&mut self, tables: &[&Table]) -> Result<()> {
+    fn write_records<R: Record>(&mut self, more: &[&Table], less: &[&Table]) -> Result<()> {
         self.write_section(R::SECTION, |writer| {
-            let mut merge = Merge::<R>::new(tables, None)?;
-            while let Some((total, _)) = merge.next()? {
-                writer.write(total.as_bytes())?;
+            let (mut more, mut less) = (Merge::<R>::new(more, None)?, Merge::<R>::new(less, None)?);
+            let mut next_taken = || Result::Ok(less.next()?.map(|(record, _)| record.negated()));
+            let mut taken = next_taken()?;
+            while let Some((record, _)) = more.next()? {
+                while let Some(earlier) = taken.take_if(|it| it.order(record).is_lt()) {
+                    writer.write(earlier.as_bytes())?;
+                    taken = next_taken()?;
+                }
+                let Some(mut total) = taken.take_if(|it| it.fact() == record.fact()) else {
+                    writer.write(record.as_bytes())?;
+                    continue;
+                };
+                taken = next_taken()?;
+                total.add_weight(record);
+                if !total.is_void() {
+                    writer.write(total.as_bytes())?;
+                }
+            }
+            while let Some(later) = taken {
+                writer.write(later.as_bytes())?;
+                taken = next_taken()?;
             }
             Ok(())
         })

@@ -9,4 +9,5 @@ mod power;
 mod release;
 mod routes;
 mod snapshots;
+mod undo;
 mod world;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use kestrel_ledger::{Owner, apply};
 use kestrel_network::{Network, Release as Pinned};
-use kestrel_store::{BundleLog, Folder, LOG_BYTES, Options, Release, Store};
+use kestrel_store::{BundleLog, Folder, LOG_BYTES, Options, Release, Stage, Store};
 use kestrel_traffic::{Block, World};
 
 use super::{hear, tell};
@@ -92,11 +92,22 @@ fn replay(
     bulk.limits.overlay_changes = BULK_CHANGES;
     let mut replica = Replica::open(scratch.path().join("old"), bulk)?;
     let mut pinned = None;
+    // The steps stop where the ledger was fanned out, which would only make them huge.
+    let release_height = history.height().saturating_sub(recipe.release_age);
+    let mut undo_heights =
+        Stage::heights(&options.limits, options.genesis.block.height, release_height);
+    undo_heights.retain(|height| *height >= history.fan_out_height());
+    let mut earlier = Vec::new();
     for block in blocks {
         let age = history.height() - block.id().height;
         replica.apply(&block, history.mark, block.id().height > history.fan_out_height())?;
+        if undo_heights.contains(&block.id().height) {
+            earlier.insert(0, Stage::from(replica.store.view()));
+        }
         if age == recipe.release_age {
-            let release = Release::build(replica.store.view(), &Folder::open(out)?, RELEASE_FILE)?;
+            let (view, earlier) = (replica.store.view(), std::mem::take(&mut earlier));
+            let release =
+                Release::build_undoable(view, &earlier, &Folder::open(out)?, RELEASE_FILE)?;
             let (pin, folder) = (release.pin(), Folder::open(scratch.path().join("new"))?);
             pinned = Some(Pinned { hash: pin.0, bytes: release.bytes(), block: release.block() });
             pin.install(&out.join(RELEASE_FILE), &folder)?;

@@ -6,11 +6,13 @@ use std::sync::{Arc, OnceLock};
 use kestrel_chain::{BlockId, Bundle};
 use kestrel_ledger::Delta;
 use kestrel_network::Network;
-use kestrel_store::{Disk, LedgerView, Pin, Release, replace_file};
+use kestrel_store::{
+    Disk, LedgerView, Limits, MemoryDisk, Pin, Release, Stage, Store, replace_file,
+};
 use kestrel_worker::Observer;
 
 use crate::limits::{AUDIT_BUNDLE_BYTES, AUDIT_POLL, SNAPSHOT_RETRY};
-use crate::{Config, Error, Handle, Hooks, Node, Setup, Transport, View, blocking};
+use crate::{Config, Error, Handle, Hooks, Node, Setup, Transport, View, blocking, store_options};
 
 const REBUILT_FILE: &str = "rebuilt.snapshot";
 
@@ -23,42 +25,43 @@ pub struct Audit {
 }
 
 /// Builds the snapshot on the ledger's thread, so that the ledger can't move on before it is saved.
+/// On the way it saves the ledger at each height that the release's undo steps can lead to.
 struct Builder {
     handle: Handle,
     disk: Arc<dyn Disk>,
     block: BlockId,
+    /// The pin under test.
+    claimed: Pin,
+    stage_heights: Vec<u32>,
     outcome: Arc<OnceLock<kestrel_store::Result<Pin>>>,
 }
 
 impl Audit {
-    /// Replays up to `block` in `folder`, which holds nothing else.
+    /// Replays up to `block` in `folder`, which holds nothing else, to test the pin `claimed`.
     pub fn start(
         folder: &Path,
         network: &Network,
-        block: BlockId,
+        (block, claimed): (BlockId, Pin),
         hooks: Hooks,
     ) -> Result<Audit, Error> {
         let config = Config::new(folder, Network { release: None, ..network.clone() });
         let config = Config { bundle_bytes: Some(AUDIT_BUNDLE_BYTES), ..config };
-        let (outcome, mut first) = (Arc::<OnceLock<_>>::default(), None);
+        let genesis = Store::open(Arc::new(MemoryDisk::new()), store_options(&config.network))?;
+        let stage_heights =
+            Stage::heights(&Limits::default(), genesis.chain().height(), block.height);
+        let outcome = Arc::<OnceLock<_>>::default();
         let node = Node::start_with(config, hooks, |setup| {
-            let earlier = Release::open(&*setup.disk(), REBUILT_FILE, None);
-            if let Some(earlier) = earlier.ok().filter(|earlier| earlier.block() == block) {
-                outcome.get_or_init(|| Ok(earlier.pin()));
+            let (handle, disk, outcome) = (setup.handle(), setup.disk(), outcome.clone());
+            let builder = Builder { handle, disk, block, claimed, stage_heights, outcome };
+            let earlier = Release::open(&*builder.disk, REBUILT_FILE, None);
+            match earlier.ok().filter(|earlier| earlier.block() == block) {
+                Some(earlier) => _ = builder.outcome.set(Ok(builder.nearest_pin(&earlier))),
+                // No block is applied on the way to the genesis itself.
+                None => builder.see(genesis.view()),
             }
-            let builder = || Builder {
-                handle: setup.handle(),
-                disk: setup.disk(),
-                block,
-                outcome: outcome.clone(),
-            };
-            let observer = builder();
-            first = Some(builder());
-            setup.observe(observer);
+            setup.observe(builder);
             Ok(())
         })?;
-        // No block is applied on the way to a release at the genesis itself.
-        first.inspect(|builder| builder.see(&node.handle().view().ledger));
         Ok(Audit { node, block, outcome })
     }
 
@@ -82,10 +85,7 @@ impl Audit {
             Some(Err(error)) => error.to_string(),
             None if stopped => "the replaying node stopped".to_owned(),
             None if view.is_synced() && view.block().height > self.block.height => {
-                format!(
-                    "the replay passed height {} without meeting the snapshot's block",
-                    self.block.height
-                )
+                format!("its block {} is not on the best chain", self.block)
             }
             None => return None,
         };
@@ -95,13 +95,36 @@ impl Audit {
 
 impl Builder {
     fn see(&self, view: &LedgerView) {
-        if view.block() == self.block {
-            self.outcome.get_or_init(|| {
-                Release::build(view, &*self.disk, REBUILT_FILE).map(|built| built.pin())
-            });
-            self.handle.stop();
-        }
+        let height = view.block().height;
+        let outcome = if view.block() == self.block {
+            self.build(view)
+        } else if self.stage_heights.contains(&height)
+            && let Err(error) = Release::build(view, &*self.disk, &stage_file(height))
+        {
+            Err(error)
+        } else {
+            return;
+        };
+        self.outcome.get_or_init(|| outcome);
+        self.handle.stop();
     }
+
+    fn build(&self, view: &LedgerView) -> kestrel_store::Result<Pin> {
+        let open = |height: &u32| Release::open(&*self.disk, &stage_file(*height), None);
+        let stages = self.stage_heights.iter().map(|height| open(height).map(Stage::from));
+        let stages = stages.collect::<Result<Vec<_>, _>>()?;
+        Ok(self.nearest_pin(&Release::build_undoable(view, &stages, &*self.disk, REBUILT_FILE)?))
+    }
+
+    /// A true release may have fewer undo steps than a replay from the genesis can make, or none.
+    fn nearest_pin(&self, built: &Release) -> Pin {
+        let mut pins = (0..self.stage_heights.len()).map(|count| built.pin_with_steps(count));
+        pins.find(|pin| *pin == self.claimed).unwrap_or(built.pin())
+    }
+}
+
+fn stage_file(height: u32) -> String {
+    format!("stage-{height:08}.snapshot")
 }
 
 impl Observer for Builder {
@@ -138,15 +161,18 @@ async fn in_background(
     pin: Pin,
 ) {
     let folder = handle.config().folder.join("audit");
+    let block = handle.network().release.expect("only a release is audited").block;
     let found = loop {
-        // Getting ready to trade comes first.
-        handle.wait_for(View::is_synced).await;
+        // Getting ready to trade comes first, and nothing rests on a release that is off the chain.
+        handle
+            .wait_for(|view| view.is_synced() && view.ledger.contains(block).unwrap_or(true))
+            .await;
         let hooks = Hooks {
             transport: transport.clone(),
             clock: handle.0.clock.clone(),
             ..Hooks::default()
         };
-        let outcome = replay(&handle, &folder, hooks).await;
+        let outcome = replay(&handle, &folder, (block, pin), hooks).await;
         let finished = folder.clone();
         let _ = blocking(|| std::fs::remove_dir_all(finished)).await;
         match outcome {
@@ -170,10 +196,14 @@ async fn in_background(
     }
 }
 
-async fn replay(handle: &Handle, folder: &Path, hooks: Hooks) -> Result<Pin, Error> {
+async fn replay(
+    handle: &Handle,
+    folder: &Path,
+    claim: (BlockId, Pin),
+    hooks: Hooks,
+) -> Result<Pin, Error> {
     let (network, folder) = (handle.network().clone(), folder.to_owned());
-    let block = network.release.expect("only a release is audited").block;
-    let audit = blocking(move || Audit::start(&folder, &network, block, hooks)).await?;
+    let audit = blocking(move || Audit::start(&folder, &network, claim, hooks)).await?;
     loop {
         if let Some(outcome) = audit.outcome() {
             blocking(|| drop(audit)).await;

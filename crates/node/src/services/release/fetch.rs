@@ -26,7 +26,7 @@ pub async fn keep_whole(handle: Handle, disk: Arc<dyn Disk>, release: Release) {
         if !reinstall(&handle, pin).await {
             wait_until_worthwhile(&handle, &*disk, &release).await;
             tracing::info!(bytes = release.bytes, "fetching the release snapshot from other nodes");
-            if let Err(error) = fetch(&handle, disk.clone(), pin).await {
+            if let Err(error) = fetch_release(&handle, disk.clone(), pin).await {
                 tracing::warn!(%error, "cannot store the release snapshot; it will be tried again");
                 sleep(SNAPSHOT_RETRY).await;
                 continue;
@@ -90,11 +90,25 @@ struct Calls {
     open: BTreeMap<(Source, Piece), Instant>,
     /// Sources that refused or lied, and when they may be asked again.
     resting: BTreeMap<Source, Instant>,
+    /// How long each source last rested for a refusal, if it has given nothing since.
+    refused: BTreeMap<Source, Duration>,
 }
 
-async fn fetch(handle: &Handle, disk: Arc<dyn Disk>, pin: Pin) -> kestrel_store::Result<()> {
-    let mut download = blocking(move || Download::start(disk, pin)).await?;
-    let mut calls = Calls::default();
+async fn fetch_release(
+    handle: &Handle,
+    disk: Arc<dyn Disk>,
+    pin: Pin,
+) -> kestrel_store::Result<()> {
+    fetch(handle, blocking(move || Download::start(disk, pin)).await?, SNAPSHOT_REST).await
+}
+
+/// Each refusal in a row doubles the rest that a source gets, up to `longest_rest`.
+pub async fn fetch(
+    handle: &Handle,
+    mut download: Download,
+    longest_rest: Duration,
+) -> kestrel_store::Result<()> {
+    let (pin, mut calls) = (download.pin(), Calls::default());
     loop {
         let wanted;
         (wanted, download) =
@@ -110,14 +124,24 @@ async fn fetch(handle: &Handle, disk: Arc<dyn Disk>, pin: Pin) -> kestrel_store:
         let (source, piece, bytes) = answer;
         calls.open.remove(&(source, piece));
         let rest = match bytes.map(|bytes| download.accept(piece, bytes)) {
-            Some(true) => continue,
+            Some(true) => {
+                calls.refused.remove(&source);
+                continue;
+            }
             Some(false) => {
                 if let Source::Relay(peer) = source {
                     handle.expel(peer);
                 }
                 SNAPSHOT_RETRY
             }
-            None => SNAPSHOT_REST,
+            // Calls that were open together count as one refusal.
+            None if calls.resting.contains_key(&source) => continue,
+            None => {
+                let rest = calls.refused.entry(source).and_modify(|rest| *rest *= 2);
+                let rest = rest.or_insert(SNAPSHOT_REST);
+                *rest = longest_rest.min(*rest);
+                *rest
+            }
         };
         calls.rest(source, rest);
     }
@@ -130,6 +154,7 @@ impl Calls {
         let now = Instant::now();
         self.resting.retain(|_, until| *until > now);
         let sources = sources(handle);
+        self.refused.retain(|source, _| sources.contains(source));
         for &piece in wanted {
             let covers = |asked: &Instant| piece != wanted[0] || now - *asked < SNAPSHOT_PATIENCE;
             if self.open.iter().any(|(&(_, other), asked)| other == piece && covers(asked)) {

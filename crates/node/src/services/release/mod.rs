@@ -1,13 +1,15 @@
-//! The release snapshot: serving it, fetching it when it is missing or damaged, and reproducing it.
+//! The release snapshot: serving it, fetching it when it is missing or damaged, undoing it, and
+//! reproducing it.
 
 pub mod audit;
 mod fetch;
+mod undo;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_protocol::Service;
-use kestrel_store::{Piece, Pin};
+use kestrel_store::{Disk, Piece, Pin, Undo};
 
 use crate::limits::SNAPSHOT_PATIENCE;
 use crate::{Error, Handle, Mail, Mailbox, Setup, Transport, blocking};
@@ -16,7 +18,8 @@ pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Er
     let handle = setup.handle();
     let Some(release) = handle.network().release else { return Ok(()) };
     let mailbox = setup.mailbox(Service::Snapshot);
-    setup.spawn(serve(handle.clone(), mailbox));
+    setup.spawn(serve(handle.clone(), setup.disk(), mailbox));
+    setup.spawn(undo::keep_ready(handle.clone(), setup.disk()));
     setup.spawn(fetch::keep_whole(handle, setup.disk(), release));
     audit::attach(setup, transport, Pin(release.hash))
 }
@@ -47,15 +50,19 @@ fn request(pin: Pin, piece: Piece) -> Bytes {
 }
 
 /// One piece at a time, which keeps the disk free for the ledger. The machine paces the upload.
-async fn serve(handle: Handle, mut mailbox: Mailbox) {
+async fn serve(handle: Handle, disk: Arc<dyn Disk>, mut mailbox: Mailbox) {
     while let Some(mail) = mailbox.recv().await {
         let Mail::Call(call) = mail else { continue };
         let Ok((pin, piece)) = postcard::from_bytes::<([u8; 32], Piece)>(&call.body) else {
             continue;
         };
-        let held = handle.0.release.borrow().clone();
-        let Some(release) = held.filter(|release| release.pin() == Pin(pin)) else { continue };
-        match blocking(move || release.piece(piece)).await {
+        let Some(release) = handle.0.release.borrow().clone() else { continue };
+        let disk = disk.clone();
+        let read = move || match release.pin() == Pin(pin) {
+            true => release.piece(piece),
+            false => Ok(Undo::new(release, disk).piece(Pin(pin), piece)),
+        };
+        match blocking(read).await {
             Ok(Some(bytes)) => call.answer(bytes),
             Ok(None) => {}
             Err(error) => {
