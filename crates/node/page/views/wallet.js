@@ -144,7 +144,7 @@ function rescan({ scanned, gaps }) {
 }
 
 /** @param {WalletInfo} info */
-function retry({ encrypted }) {
+function retry({ encrypted, rescanning_from: from }) {
   const submit = async (/** @type {Record<string, string>} */ values) =>
     call("/v1/wallet/extension", {
       passphrase: values.own ?? "",
@@ -152,7 +152,7 @@ function retry({ encrypted }) {
     });
   return card(
     "Nothing found",
-    null,
+    from !== null && "so far; the search may yet find base coin",
     h(
       "p",
       {},
