@@ -56,6 +56,9 @@ field of the file, and the empty passphrase costs nothing, so 500 trader nodes f
 
 ## Blocks that are replayed ahead of the search
 
+This section and the next three describe release 5b2e521. [A ring of keys](key-ring.md) and [one notion of what a wallet has seen](wallet-coverage.md)
+have since replaced most of their mechanisms.
+
 A wallet learns of its transactions in two ways: the node's replay, and a search of filters. After a restore the replay can
 be at the tip while the search is years back. Runs that restarted restored wallets found four wrong answers, all from
 trusting a reading that was made too early.

@@ -203,7 +203,8 @@ impl Waiting {
         while let Some(from) = info.rescanning_from.filter(|_| !self.no_wait) {
             let StatusReply { condition, target, .. } = client.get("/v1/status", &[])?;
             bar.set_message(format!(
-                "Searching; Ctrl-C leaves that to the node, which is {condition}"
+                "Searching; Ctrl-C leaves that to the node, which is {condition}. {}",
+                info.gaps.first().map_or("", String::as_str)
             ));
             bar.set_length((target.height + 1).saturating_sub(from).into());
             bar.set_position((info.scanned + 1).saturating_sub(from).into());

@@ -5,6 +5,7 @@
 #[path = "../../crates/provider/tests/together/bench.rs"]
 mod bench;
 mod floor;
+mod migrating;
 mod previews;
 #[path = "../programs/mod.rs"]
 mod programs;

@@ -72,13 +72,14 @@ impl Sums {
 
 impl Coins {
     pub fn of(wallet: &Wallet) -> Self {
-        let (mut coins, unmined) = (Self::default(), wallet.unmined());
+        let (mut coins, coverage) = (Self::default(), wallet.coverage());
+        let unmined = if coverage.is_out_of_step() { Vec::new() } else { wallet.unmined() };
         let inputs = |wanted: fn(&Unmined<'_>) -> bool| -> BTreeSet<_> {
             unmined.iter().filter(|tx| wanted(tx)).flat_map(|tx| tx.known.spends()).collect()
         };
         let (spent, held) =
             (inputs(|tx| tx.footing > Footing::Losing), inputs(|tx| tx.holds_inputs));
-        let is_searching = wallet.coverage().is_far_behind();
+        let is_searching = coverage.is_far_behind();
         let or_claimed = |outpoint: &OutPoint, line| match outpoint {
             _ if wallet.is_offered(outpoint) => Line::Offered,
             _ if held.contains(outpoint) => Line::Waiting,

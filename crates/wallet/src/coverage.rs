@@ -33,6 +33,8 @@ pub(crate) struct Coverage {
     /// The first height searched for a restored seed.
     pub first: Option<u32>,
     pub gap: Option<Gap>,
+    /// The ledger shows that the wallet has missed transactions up to this height.
+    pub missed_by: u32,
     /// The search stands still, because the providers that answer have no blocks below this height.
     pub pruned_below: Option<u32>,
     pub is_rescanning: bool,
@@ -49,9 +51,21 @@ impl Coverage {
         self.tip.map_or(0, |tip| tip.saturating_sub(self.seen))
     }
 
-    /// Whether the search has so far to go that the wallet can't tell which coins are still its own.
+    /// How far the wallet must have seen to tell which coins are still its own.
+    pub fn needed_to_sign(&self) -> u32 {
+        let tip = self.tip.unwrap_or(0);
+        tip.saturating_sub(MAX_SIGNING_LAG_BLOCKS).max(self.missed_by.min(tip))
+    }
+
+    /// Whether the ledger holds the outcome of transactions that the search has yet to find. The
+    /// wallet's own unconfirmed ones may be among those.
+    pub fn is_out_of_step(&self) -> bool {
+        self.seen < self.missed_by.min(self.tip.unwrap_or(0))
+    }
+
+    /// Whether the search has further to go before anything is signed.
     pub fn is_far_behind(&self) -> bool {
-        self.is_rescanning || self.lag() > MAX_SIGNING_LAG_BLOCKS
+        self.is_rescanning || self.seen < self.needed_to_sign()
     }
 
     /// Why the sum of the coins that the wallet has found is no balance, at any block.

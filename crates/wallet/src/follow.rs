@@ -201,9 +201,13 @@ impl Wallet {
         if self.is_original && tip.is_none() && self.is_unused() {
             self.search.skip_to(shown.height);
         }
+        let has_skipped = self.changes_since_read(shown).is_none() || self.entries_at != tip;
         self.read_entries(ledger);
         if self.search.tip() == Some(shown) {
             self.settle(ledger);
+            if has_skipped && self.belies_ledger() {
+                self.search.missed();
+            }
         } else {
             self.restate_unsettled();
         }

@@ -14,8 +14,10 @@ impl Wallet {
     pub(crate) fn review(&mut self) {
         let (coverage, searched) = (self.coverage(), self.search.searched());
         let Some(tip) = self.search.tip().filter(|tip| tip.height <= searched) else { return };
-        let subject = Some((tip, coverage.seen_by_most, self.graph.revision));
-        if !self.has_entries_at_tip() || self.reviewed == subject && !coverage.is_rescanning {
+        let behind = Some(coverage.seen_by_most).filter(|&height| height < tip.height);
+        let subject = Some((self.graph.revision, behind));
+        let is_due = self.reviewed != subject || coverage.is_rescanning || coverage.missed_by > 0;
+        if !is_due || !self.has_entries_at_tip() {
             return;
         }
         let gap = self.find_gap();
@@ -30,23 +32,24 @@ impl Wallet {
         if let Some(below) = self.search.skipped_below() {
             return Some(Gap::Pruned { below });
         }
-        let Coverage { first, seen_by_most, .. } = self.coverage();
+        let Coverage { first, seen_by_most, gap, missed_by, is_rescanning, .. } = self.coverage();
+        // Replayed blocks keep a wallet in step with the ledger, so a large one need not be compared each time.
+        let belies_ledger =
+            || (gap.is_some() || missed_by > 0 || is_rescanning) && self.belies_ledger();
         let lacks_parents = |after| {
             let mined = self.graph.mined_between(after, u32::MAX);
             mined.iter().any(|txid| self.lacks_parents(&self.graph.txs[txid]))
         };
         match first.filter(|&first| first > self.network.genesis_height) {
-            Some(first) => {
-                (!self.shows_first_use(first) || self.belies_ledger() || lacks_parents(0))
-                    .then_some(Gap::LateStart)
-            }
+            Some(first) => (!self.shows_first_use(first) || belies_ledger() || lacks_parents(0))
+                .then_some(Gap::LateStart),
             // Strangers can pay a change address too, so that alone must not outweigh most providers.
-            None => (self.belies_ledger() || lacks_parents(seen_by_most)).then_some(Gap::Unfound),
+            None => (belies_ledger() || lacks_parents(seen_by_most)).then_some(Gap::Unfound),
         }
     }
 
     /// Whether the ledger has an entry that no known transaction made, or lacks one that none spent.
-    fn belies_ledger(&self) -> bool {
+    pub(crate) fn belies_ledger(&self) -> bool {
         let parent = |txid| self.graph.txs.get(txid).filter(|known| known.block.is_some());
         let mut gone = self.graph.coins.keys().filter(|coin| !self.entries.contains_key(coin));
         self.has_entries_at_tip()

@@ -226,8 +226,12 @@ impl Wallet {
                 "Offers that anyone who holds their text can still take, at a price that the chain does not record",
             ),
             (
-                if self.has_entries_at_tip() { unknown } else { 0 },
-                "Past transactions whose token amounts can't be told from the chain's filters",
+                unknown,
+                if self.has_entries_at_tip() {
+                    "Past transactions whose token amounts can't be told from the chain's filters"
+                } else {
+                    "Past transactions whose token amounts are unknown until the node is synced"
+                },
             ),
         ];
         gaps.extend(

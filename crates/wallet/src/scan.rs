@@ -130,6 +130,10 @@ impl Wallet {
             if is_held && (!detached || self.proofs.contains_key(&(block, txid))) {
                 continue;
             }
+            // Keys of the rings are looked for in every filter, so no honest provider passes them.
+            if !is_held && self.keys.paid_by(&transaction).any(|key| self.keys.is_in_ring(key)) {
+                self.search.found_payment(block.height);
+            }
             let proof = detached.then_some(SpendProof { height: block.height, ..proof });
             self.record(Record::Mined { block, time: header.time, txid, proof });
             news = true;
@@ -193,21 +197,21 @@ impl Wallet {
     /// there, or has so far to go that no reader should wait.
     pub fn nearly_searched(&self) -> Option<u32> {
         let coverage = self.coverage();
-        coverage.tip.filter(|_| coverage.lag() > 0 && !coverage.is_far_behind())
+        let is_near = (1..=MAX_SIGNING_LAG_BLOCKS).contains(&coverage.lag());
+        coverage.tip.filter(|_| is_near && !coverage.is_rescanning)
     }
 
     /// The height that the search must reach before the wallet signs again after an absence. None
     /// if it is there, or if the wait is for a restore or a rescan.
     pub fn signs_from(&self) -> Option<u32> {
         let coverage = self.coverage();
-        let tip = coverage.tip.filter(|_| coverage.is_far_behind() && !coverage.is_rescanning)?;
-        Some(tip - MAX_SIGNING_LAG_BLOCKS)
+        (coverage.is_far_behind() && !coverage.is_rescanning).then(|| coverage.needed_to_sign())
     }
 
     /// Whether the wallet waits for something that a search could find or tell, or is falling behind.
     pub fn is_expecting(&self) -> bool {
         let coverage = self.coverage();
-        coverage.is_rescanning
+        coverage.is_far_behind()
             || coverage.lag() > MAX_SIGNING_LAG_BLOCKS / 2
             || self.graph.placed_above(coverage.seen).next().is_some()
             || !self.graph.pending().is_empty()

@@ -43,6 +43,8 @@ pub(crate) struct Findings {
     restored_at: Option<u32>,
     /// The search has had to skip blocks below this height, because no provider had them.
     skipped_below: Option<u32>,
+    /// How many providers there are. Zero until the driver has said.
+    roster: usize,
 }
 
 #[derive(Default)]
@@ -51,12 +53,14 @@ pub(crate) struct Search {
     findings: Findings,
     /// The same two as the file has them.
     saved: (Position, Findings),
-    /// How many providers there are. Zero until the driver has said.
-    roster: usize,
     /// The providers that answer and are not blamed.
     answering: Vec<ProviderKey>,
     /// Providers that have not moved on since a search with them failed.
     failed: BTreeSet<ProviderKey>,
+    /// Providers that were searched past a payment which another then proved.
+    hiding: BTreeSet<ProviderKey>,
+    /// The ledger at this height showed token transactions that no replay had.
+    missed_by: u32,
     /// The first block that each pruned provider still has.
     pruned: BTreeMap<ProviderKey, u32>,
     /// The tags that each filter read so far has matched.
@@ -102,6 +106,10 @@ impl Search {
         self.position.trail.first().copied()
     }
 
+    pub fn saved_front(&self) -> u32 {
+        self.saved.0.front
+    }
+
     pub fn front(&self) -> u32 {
         self.position.front
     }
@@ -138,6 +146,7 @@ impl Search {
             seen_by_all: self.behind().min().unwrap_or(self.position.front),
             first: self.position.first,
             gap,
+            missed_by: self.missed_by,
             pruned_below: self.pruned_below(&self.answering),
             is_rescanning: self.position.rescanning_from.is_some(),
         }
@@ -153,7 +162,7 @@ impl Search {
     }
 
     fn searched_by_most(&self) -> u32 {
-        self.median(self.behind(), self.roster)
+        self.median(self.behind(), self.findings.roster)
     }
 
     /// The height, up to the front, that over half of `count` providers have reached. Those that
@@ -211,6 +220,11 @@ impl Search {
         self.position.first = self.position.first.min(Some(self.position.front.saturating_add(1)));
     }
 
+    /// Notes that the wallet has missed token transactions of its own, at or below the tip.
+    pub fn missed(&mut self) {
+        self.missed_by = self.tip().map_or(0, |tip| tip.height);
+    }
+
     /// Counts all up to `height` as searched, for a wallet that nobody can have paid yet.
     pub fn skip_to(&mut self, height: u32) {
         self.position.front = height;
@@ -232,17 +246,14 @@ impl Search {
         }
     }
 
-    /// Starts every provider again at `height`, or at the first block that is not yet seen.
+    /// Starts every provider again at `height`, unless it has yet to come that far.
     pub fn rescan(&mut self, height: u32) {
-        let Coverage { seen_by_most, .. } = self.coverage();
-        let position = &mut self.position;
-        self.findings.seen_before = seen_by_most;
+        let Coverage { seen_by_most, gap, .. } = self.coverage();
+        self.fall_back(height.saturating_sub(1));
+        self.findings.seen_before = if gap.is_none() { seen_by_most } else { 0 };
         self.findings.skipped_below.take_if(|below| height < *below);
-        position.front = height.saturating_sub(1).min(position.front).min(seen_by_most);
-        position.rescanning_from = Some(position.front + 1);
-        position.first = position.first.min(Some(height));
-        position.cursors.clear();
-        self.matched.clear();
+        self.position.rescanning_from = Some(self.searched() + 1);
+        self.position.first = self.position.first.min(Some(height));
     }
 
     /// Notes the outcome of a review at the tip, which ends a restore or a rescan.
@@ -251,6 +262,8 @@ impl Search {
         let restored_at = self.findings.restored_at.or(restored_at);
         self.findings = Findings { gap, seen_before: 0, restored_at, ..self.findings };
         self.position.rescanning_from = None;
+        self.hiding.clear();
+        self.missed_by = 0;
     }
 
     /// For a file that release 5b2e521 wrote, which has no findings.
@@ -279,6 +292,14 @@ impl Search {
         self.failed.insert(provider);
     }
 
+    /// Notes a payment in the block at `height`. Those that have passed that block hid it, and don't
+    /// count among the providers that answer until the others have reached the tip.
+    pub fn found_payment(&mut self, height: u32) {
+        let passed = self.answering.iter().filter(|key| self.cursor(key) >= height);
+        self.hiding.extend(passed.copied().collect::<Vec<_>>());
+        self.answering.retain(|key| !self.hiding.contains(key));
+    }
+
     pub fn pruned(&mut self, provider: ProviderKey, first: u32) {
         self.pruned.insert(provider, first);
         self.failed.remove(&provider);
@@ -302,8 +323,7 @@ impl Search {
         if let Some(below) = self.pruned_below(answering)
             && 2 * stuck.len() > providers.len()
         {
-            let Coverage { seen, gap, .. } = self.coverage();
-            if seen + 1 < below || gap.is_some() && self.findings.seen_before > 0 {
+            if self.coverage().seen + 1 < below {
                 (self.findings.gap, self.findings.skipped_below) =
                     (Some(Gap::Pruned { below }), Some(below));
             }
@@ -329,7 +349,10 @@ impl Search {
         overdue: u32,
     ) -> Option<u32> {
         let credible = |provider: &&ProviderKey| !blamed.contains(provider);
-        let answering = awaited.iter().filter(credible).filter(|key| !self.failed.contains(*key));
+        let answering = awaited
+            .iter()
+            .filter(credible)
+            .filter(|key| !self.failed.contains(*key) && !self.hiding.contains(*key));
         let mut answering: Vec<_> = answering.copied().collect();
         self.skip_pruned(providers, &answering);
         if self.pruned_below(&answering).is_none() {
@@ -339,7 +362,7 @@ impl Search {
         if !answering.is_empty() {
             self.answering = answering;
         }
-        self.roster = providers.len();
+        self.findings.roster = providers.len();
         let cursor = |provider| self.cursor(provider);
         let lead = providers.iter().filter(credible).map(cursor).max()?;
         let able = awaited.iter().filter(credible).filter(|key| !self.lacks_next(key));

@@ -37,8 +37,8 @@ pub struct Wallet {
     pub(crate) graph: Graph,
     pub(crate) activities: Activities,
     pub(crate) search: Search,
-    /// The tip, the search's height and the graph's revision when gaps were last looked for.
-    pub(crate) reviewed: Option<(BlockId, u32, u64)>,
+    /// The graph's revision when gaps were last looked for, and how far most providers were behind.
+    pub(crate) reviewed: Option<(u64, Option<u32>)>,
     /// It was made here, and not read from a file, which could be an old copy.
     pub(crate) is_original: bool,
     /// False only while a file that release 5b2e521 wrote is being opened.
@@ -163,6 +163,10 @@ impl Wallet {
     /// atomic step and sync them. If it fails, drop this wallet and open the file again: what the
     /// trader was told had failed must not be saved and sent later.
     pub fn save<E>(&mut self, write: impl FnOnce(&[u8]) -> Result<(), E>) -> Result<(), E> {
+        if self.graph.placed_between(self.search.saved_front(), self.search.front()).count() > 0 {
+            // The amounts in those blocks are known now, and must still be after a restart.
+            self.search.unsaved(true).into_iter().for_each(|record| self.record(record));
+        }
         for record in self.search.unsaved(!self.unsaved.is_empty()) {
             self.record(record);
         }

@@ -6,7 +6,7 @@ use kestrel_wallet::{Action, Error, Ledger, Origin, Side, Terms};
 
 use crate::cheat::{Cheat, build, output, payload, prevout};
 use crate::quotes::fill;
-use crate::trader::{HONEST, Trader, market, send};
+use crate::trader::{HONEST, LIAR, Trader, market, send};
 use crate::world::World;
 
 #[test]
@@ -264,4 +264,70 @@ fn an_old_folder_that_skips_to_a_newer_release_has_its_tokens_at_once() {
 fn a_search_under_way_does_not_hold_back_the_token_balance() {
     let (world, lost, _) = market();
     assert_eq!(lost.restored_unsynced(&world, 0).balance(&world).tokens.total, Units(1_000));
+}
+
+#[test]
+fn an_offer_on_a_key_that_has_come_round_counts_as_offered_before_and_after_the_search() {
+    let (mut world, mut seller, _) = market();
+    let mut old = seller.copied(&world);
+    for _ in 0..world.network.ring_keys {
+        let (id, _) = seller.list(&mut world, 1, 1_000);
+        seller.place(&mut world, Action::Cancel(id));
+    }
+    // The copy misses the coins that pay for this offer, so nothing shows whose its inputs are.
+    let (_, offer) = seller.list(&mut world, 300, 9_000);
+    let opened = world.base.tip().height();
+    old.skip(&world);
+    assert_eq!(old.balance(&world).tokens.offered, Units(300));
+    old.search_some(&world, LIAR, |height| height < 9 || height == opened, u32::MAX);
+    old.wallet.conclude(&[LIAR, HONEST], &[], &[LIAR], 0);
+    assert_eq!(old.balance(&world).tokens.offered, Units(300));
+    old.audit(&mut world);
+    assert_eq!(old.balance(&world), seller.balance(&world));
+    assert!(
+        old.items()
+            .iter()
+            .any(|it| it.offer.as_ref().is_some_and(|it| it.outpoint == offer.outpoint))
+    );
+}
+
+#[test]
+fn a_strangers_payment_in_the_shape_of_an_offer_becomes_a_receipt() {
+    let (mut world, mut trader, stranger) = market();
+    let (_, offer) = trader.list(&mut world, 100, 9_000);
+    let (mut copy, forger) = (trader.copied(&world), Cheat::new(&stranger));
+    let (lot, own) = (offer.prevout().script_pubkey, trader.wallet.receive(false).coin_script);
+    let outputs = vec![output(330, &lot), payload(&[(0, 1_000)], 2), output(900_000, &own)];
+    let gift = build(&[forger.tokens(&world), forger.coin(&world)], outputs);
+    world.send(forger.sign(&world, gift)).unwrap();
+    world.mine(1);
+    copy.skip(&world);
+    copy.wallet.follow(&world.shown());
+    copy.search(&world, LIAR, true);
+    copy.wallet.conclude(&[LIAR, HONEST], &[], &[LIAR], 0);
+    assert_eq!(copy.balance(&world).tokens.offered, Units(1_100), "the other may show its inputs");
+    for trader in [&mut trader, &mut copy] {
+        trader.audit(&mut world);
+        trader.restart(&world);
+        assert_eq!(trader.balance(&world).tokens.offered, Units(100));
+        assert_eq!(
+            (trader.items()[0].kind, trader.items()[0].tokens),
+            (Kind::Receive, Some(Units(1_000)))
+        );
+    }
+}
+
+#[test]
+fn an_old_folder_does_not_count_the_change_of_a_payment_that_was_mined_in_blocks_that_it_skipped() {
+    let (mut world, mut trader, mut other) = market();
+    let to = other.wallet.receive(false).token_address;
+    trader.place(&mut world, send(&to, 100));
+    let mut old = trader.copied(&world);
+    trader.place(&mut world, send(&to, 200));
+    world.mine(1);
+    old.skip(&world);
+    let tokens = old.balance(&world).tokens;
+    assert_eq!((tokens.total, tokens.waiting, tokens.pending), (Units(700), Units(700), Units(0)));
+    assert!(matches!(old.order(&mut world, send(&to, 1)), Err(Error::Rescanning(_))));
+    assert_eq!(old.audit(&mut world), trader.audit(&mut world));
 }

@@ -14,4 +14,6 @@ mod replacing;
 mod restoring;
 mod searching;
 mod trader;
+mod truth;
+mod upgrading;
 mod world;

@@ -91,3 +91,20 @@ fn a_history_has_replayed_swaps_at_once_and_is_complete_once_it_is_searched() {
         world.reorganise(2, Vec::new());
     }
 }
+
+#[test]
+fn a_restart_forgets_no_amount_although_one_provider_is_away() {
+    let (mut world, mut trader, _) = market();
+    world.pay(&trader.wallet.receive(false).coin_script, 5_000, 0);
+    world.mine(1);
+    trader.wallet.follow(&world.shown());
+    let all = [HONEST, [3; 32], [4; 32]];
+    trader.wallet.conclude(&all, &[], &all[..2], 0);
+    all[..2].iter().for_each(|provider| trader.search(&world, *provider, true));
+    trader.save();
+    trader.wallet.conclude(&all, &[], &all[..2], 0);
+    trader.save();
+    let whole = history(&trader);
+    trader.restart(&world);
+    assert_eq!((history(&trader), whole.incomplete_from), (whole.clone(), None));
+}

@@ -2,11 +2,12 @@
 //! wallet's balances equal the chain's, and its history adds up to them. A copy of it agrees.
 
 use kestrel_ledger::Tokens;
-use kestrel_wallet::api::{Activity, Kind, State, Units};
+use kestrel_wallet::api::{Kind, State, Units};
 use kestrel_wallet::{Action, Error, Ledger, ProviderKey, Side, Terms};
 use proptest::prelude::*;
 
-use crate::trader::{HONEST, LIAR, Trader, sell, send};
+use crate::trader::{Folder, HONEST, LIAR, Trader, sell, send};
+use crate::truth::{Truth, has_moved, sums};
 use crate::world::World;
 
 #[derive(Clone, Copy, Debug)]
@@ -113,68 +114,83 @@ fn play(
 enum Fate {
     FromWords,
     FromBackup,
-    /// From words and too late, which a rescan then mends.
+    /// From words and a height that may be too late.
     Late,
+    /// A data folder from some earlier step is put back.
+    OldFolder,
+    Rescan,
     Replay,
     Skip,
     Search,
     Restart,
-    /// After this it may lack items or misname them, but must still state no wrong token amount.
+    /// A liar that hides some blocks is quicker than the honest providers.
+    Outrun,
+    /// Only that liar answers. No node can tell all that it hides until another is heard.
     Misled,
 }
 
 fn fates() -> impl Strategy<Value = Vec<(Fate, u32)>> {
     use Fate::*;
-    let usual = prop::sample::select(vec![Replay, Replay, Skip, Search, Search, Restart]);
-    let rare = prop::sample::select(vec![FromWords, FromBackup, Late, Misled]);
-    prop::collection::vec((prop_oneof![9 => usual, 1 => rare], any::<u32>()), 60)
+    let usual = prop::sample::select(vec![Replay, Replay, Skip, Search, Search, Restart, Outrun]);
+    let rare = prop::sample::select(vec![FromWords, FromBackup, Late, OldFolder, Rescan, Misled]);
+    prop::collection::vec((prop_oneof![6 => usual, 1 => rare], any::<u32>()), 60)
 }
 
-/// Says whether the copy has been told only the truth, if that changes.
-fn befall(
-    world: &World,
-    copy: &mut Trader,
-    first: &Trader,
-    honest: &[ProviderKey],
-    (fate, draw): (Fate, u32),
-) -> Option<bool> {
-    match fate {
-        Fate::FromWords => *copy = first.restored_unsynced(world, 0),
-        Fate::FromBackup => *copy = first.backed_up(world),
-        Fate::Late => {
-            *copy = first.restored_unsynced(world, draw % world.shown().block().height);
-            copy.wallet.follow(&world.shown());
-            copy.search(world, HONEST, true);
-            copy.wallet.conclude(&[HONEST], &[], &[HONEST], 0);
-            copy.wallet.rescan(0);
+/// A copy of the first trader's wallet, whose providers are `honest` and one liar.
+struct Copy<'a> {
+    trader: Trader,
+    honest: &'a [ProviderKey],
+    /// The first trader's writes and ledger, at each step so far.
+    folders: Vec<Folder>,
+    /// The liar has had the last word, with no honest provider in reach.
+    is_misled: bool,
+}
+
+impl Copy<'_> {
+    fn befall(&mut self, world: &World, first: &Trader, (fate, draw): (Fate, u32)) {
+        let Self { trader: copy, honest, folders, is_misled } = self;
+        folders.push(first.folder());
+        match fate {
+            Fate::FromWords => *copy = first.restored_unsynced(world, 0),
+            Fate::FromBackup => *copy = first.backed_up(world),
+            Fate::Late => {
+                *copy = first.restored_unsynced(world, draw % world.shown().block().height)
+            }
+            Fate::OldFolder => copy.put_back(world, &folders[draw as usize % folders.len()]),
+            Fate::Rescan => copy.wallet.rescan(draw % world.shown().block().height),
+            Fate::Replay => copy.observe(world, &world.shown()),
+            Fate::Skip => copy.skip(world),
+            Fate::Restart => copy.restart(world),
+            Fate::Search | Fate::Outrun | Fate::Misled => {}
         }
-        Fate::Replay => copy.observe(world, &world.shown()),
-        Fate::Skip => copy.skip(world),
-        Fate::Restart => copy.restart(world),
-        Fate::Search | Fate::Misled => {}
+        if !matches!(fate, Fate::Restart) {
+            copy.wallet.follow(&world.shown());
+        }
+        let all = [honest, &[LIAR][..]].concat();
+        match fate {
+            Fate::Search => {
+                let height = copy.wallet.scanned() + draw % 12;
+                honest.iter().for_each(|provider| copy.search_to(world, *provider, true, height));
+                copy.wallet.conclude(&all, &[], honest, 0);
+            }
+            Fate::Outrun | Fate::Misled => {
+                copy.search_some(world, LIAR, |height| draw >> (height % 32) & 1 == 1, u32::MAX);
+                let awaited = if let Fate::Outrun = fate { &all[..] } else { &[LIAR] };
+                copy.wallet.conclude(&all, &[], awaited, u32::MAX);
+            }
+            _ => {}
+        }
+        copy.save();
+        *is_misled = match fate {
+            Fate::Misled => true,
+            Fate::Rescan | Fate::Replay | Fate::Skip | Fate::Restart => *is_misled,
+            // What it concluded meanwhile holds until the honest providers have caught up.
+            Fate::Search | Fate::Outrun => {
+                *is_misled && copy.wallet.info().rescanning_from.is_some()
+            }
+            _ => false,
+        };
     }
-    if !matches!(fate, Fate::Restart) {
-        copy.wallet.follow(&world.shown());
-    }
-    let all = [honest, &[LIAR]].concat();
-    if let Fate::Search = fate {
-        let height = copy.wallet.scanned() + draw % 12;
-        honest.iter().for_each(|provider| copy.search_to(world, *provider, true, height));
-        copy.wallet.conclude(&all, &[], honest, 0);
-    } else if let Fate::Misled = fate {
-        copy.search_some(world, LIAR, |height| draw >> (height % 32) & 1 == 1, u32::MAX);
-        copy.wallet.conclude(&all, &[], &[LIAR], 0);
-    }
-    copy.save();
-    match fate {
-        Fate::FromWords | Fate::FromBackup => Some(true),
-        Fate::Late | Fate::Misled => Some(false),
-        _ => None,
-    }
-}
-
-fn is_done(item: &Activity) -> bool {
-    matches!(item.state, State::Confirmed | State::Final)
 }
 
 /// Whatever the copy states of a mined transaction or an offer is what the original does.
@@ -188,7 +204,7 @@ fn assert_agrees(world: &World, copy: &Trader, first: &Trader) {
             let is_open = is_listed && !matches!(item.state, State::Cancelling | State::Reorged);
             assert_eq!(offer.open, is_open, "{}", context());
         }
-        if !is_done(&item) {
+        if !has_moved(&item) {
             continue;
         }
         let same =
@@ -196,6 +212,10 @@ fn assert_agrees(world: &World, copy: &Trader, first: &Trader) {
         // The chain does not tell a cancelled payment or swap from a payment to oneself.
         let (kind, state, tokens) = match same.state {
             State::Cancelled if same.offer.is_none() => (Kind::Send, item.state, Some(Units(0))),
+            // A search that began late has the cancellation of an offer that it lacks.
+            State::Cancelled if item.kind == Kind::Unknown => {
+                (item.kind, item.state, Some(Units(0)))
+            }
             _ => (same.kind, same.state, same.tokens),
         };
         let stated = if item.kind == Kind::Unknown { kind } else { item.kind };
@@ -208,7 +228,6 @@ fn assert_agrees(world: &World, copy: &Trader, first: &Trader) {
     }
 }
 
-/// The copy's providers are `honest` and one liar.
 fn trade_beside_a_copy(
     honest: &[ProviderKey],
     steps: impl IntoIterator<Item = ((Move, usize, u64), (Fate, u32))>,
@@ -216,21 +235,31 @@ fn trade_beside_a_copy(
     let mut world = World::new();
     let mut traders = [1, 2].map(|number| Trader::funded(&mut world, number));
     world.mine(10);
-    let (mut copy, mut was_told_truth) = (traders[0].backed_up(&world), true);
+    let trader = traders[0].backed_up(&world);
+    let mut twin = Copy { trader, honest, folders: Vec::new(), is_misled: false };
     for ((what, who, size), fate) in steps {
         let pair = traders.get_disjoint_mut([who % 2, 1 - who % 2]).unwrap();
         let _ = play(&mut world, pair, what, size);
         traders[0].sync(&mut world);
         traders[1].flush(&mut world);
-        was_told_truth =
-            befall(&world, &mut copy, &traders[0], honest, fate).unwrap_or(was_told_truth);
-        if was_told_truth && copy.wallet.info().block == Some(world.shown().block()) {
-            assert_agrees(&world, &copy, &traders[0]);
+        twin.befall(&world, &traders[0], fate);
+        let (copy, chain) = (&mut twin.trader, Truth::of(&world, &traders[0]));
+        chain.check_searched(&world, &mut traders[0]);
+        if !twin.is_misled && copy.wallet.info().block == Some(world.shown().block()) {
+            assert_agrees(&world, copy, &traders[0]);
+        }
+        // Asking for a balance moves a wallet to the tip, which a restart is not to do.
+        if !matches!(fate.0, Fate::Restart) {
+            chain.check_tokens(&world, copy, &mut traders[0]);
+            if !twin.is_misled {
+                chain.check_searched(&world, copy);
+            }
         }
         copy.audit_events();
         let truth = traders[0].items();
-        for item in copy.items().into_iter().filter(|item| is_done(item) && item.tokens.is_some()) {
-            let same = truth.iter().find(|same| is_done(same) && same.txid == item.txid);
+        for item in copy.items().into_iter().filter(|item| has_moved(item) && item.tokens.is_some())
+        {
+            let same = truth.iter().find(|same| has_moved(same) && same.txid == item.txid);
             assert!(same.is_none_or(|same| same.tokens == item.tokens), "{item:?}, not {same:?}");
         }
     }
@@ -238,11 +267,18 @@ fn trade_beside_a_copy(
         world.mine(3);
         traders.iter_mut().for_each(|trader| trader.sync(&mut world));
     }
+    let mut copy = twin.trader;
     copy.sync(&mut world);
+    Truth::of(&world, &traders[0]).check_searched(&world, &mut copy);
+    if copy.wallet.info().gaps.iter().any(|gap| gap.contains("may have been in use")) {
+        copy.wallet.rescan(0);
+        copy.sync(&mut world);
+    }
     assert_agrees(&world, &copy, &traders[0]);
     let [theirs, ours] = [&mut copy, &mut traders[0]].map(|trader| trader.balance(&world));
     assert_eq!((theirs.coin.total, theirs.tokens.offered), (ours.coin.total, ours.tokens.offered));
-    let done = copy.items().into_iter().filter(is_done);
+    assert_eq!(sums(&copy.wallet.csv().unwrap()), (ours.tokens.total, ours.coin.total.unwrap()));
+    let done = copy.items().into_iter().filter(has_moved);
     assert_eq!(done.map(|item| item.tokens.unwrap().0).sum::<i128>(), ours.tokens.total.0);
 }
 

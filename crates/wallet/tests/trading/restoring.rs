@@ -1,9 +1,10 @@
 //! Moving to another machine.
 
-use kestrel_wallet::api::{Activity, Kind, State, Units};
+use kestrel_wallet::api::{Activity, Balance, Kind, State, Units};
 use kestrel_wallet::{Action, Error, Network, Wallet, backup};
 
 use crate::trader::{HONEST, Trader, market, sell, send};
+use crate::truth::sums;
 use crate::world::{MARK, World};
 
 /// A wallet that has bought, sold, cancelled and paid, and has one offer open.
@@ -316,4 +317,25 @@ fn a_restart_in_the_middle_of_a_restore_calls_no_sold_offer_open() {
     twin.restart(&world);
     let open: Vec<_> = twin.items().into_iter().filter_map(|item| Some(item.offer?.open)).collect();
     assert_eq!(open, [false]);
+}
+
+#[test]
+fn the_csv_is_refused_during_a_restore_and_then_sums_to_the_balances() {
+    let (mut world, mut lost, _) = veteran();
+    let Balance { tokens, coin, .. } = lost.balance(&world);
+    let mut found = lost.restored_unsynced(&world, 0);
+    assert_eq!(found.wallet.csv(), Err(Error::Rescanning(0)));
+    found.sync(&mut world);
+    for trader in [lost, found] {
+        assert_eq!(sums(&trader.wallet.csv().unwrap()), (tokens.total, coin.total.unwrap()));
+    }
+}
+
+#[test]
+fn amounts_that_need_the_ledger_say_so_after_a_restart() {
+    let (mut world, lost, _) = veteran();
+    let mut found = lost.restored(&mut world, 0);
+    found.restart(&world);
+    assert!(found.items().iter().any(|item| item.tokens.is_none()));
+    assert!(found.wallet.info().gaps.iter().any(|gap| gap.contains("until the node is synced")));
 }

@@ -1,10 +1,11 @@
 //! Searches that begin too late, or that a liar leads.
 
-use kestrel_wallet::api::{Kind, State, Units};
+use kestrel_wallet::api::{Balance, Kind, State, Units};
 use kestrel_wallet::{Error, Ledger};
 
 use crate::restoring::veteran;
-use crate::trader::{COIN, HONEST, LIAR, market, sell, send};
+use crate::trader::{COIN, HONEST, LIAR, Trader, market, sell, send};
+use crate::world::World;
 
 #[test]
 fn a_quick_liar_does_not_end_a_restore_while_an_honest_provider_keeps_up() {
@@ -116,4 +117,127 @@ fn amounts_are_known_once_most_providers_have_been_searched() {
     all[..2].iter().for_each(|provider| found.search(&world, *provider, true));
     found.wallet.conclude(&all, &[], &all[..2], 0);
     assert_eq!(found.facts(), lost.restored(&mut world, 0).facts());
+}
+
+#[test]
+fn a_quick_minority_moves_no_figure_and_a_slow_one_holds_none_back() {
+    let (mut world, mut trader, _) = market();
+    let before = trader.balance(&world).coin;
+    world.pay(&trader.wallet.receive(false).coin_script, 5_000, 0);
+    world.mine(1);
+    trader.wallet.follow(&world.shown());
+    let all = [LIAR, HONEST, [3; 32], [4; 32]];
+    trader.search(&world, LIAR, false);
+    trader.wallet.conclude(&all, &[], &all, u32::MAX);
+    let coin = trader.balance(&world).coin;
+    assert_eq!((coin.block, coin.total), (before.block, before.total));
+    all[1..3].iter().for_each(|provider| trader.search(&world, *provider, true));
+    trader.wallet.conclude(&all, &[], &all, u32::MAX);
+    let coin = trader.balance(&world).coin;
+    assert_eq!((coin.block, coin.unheard_providers), (world.shown().block(), 1));
+    assert_eq!(coin.total.unwrap().0, before.total.unwrap().0 + 5_000);
+}
+
+#[test]
+fn a_majority_that_is_caught_hiding_one_payment_completes_no_block() {
+    let (mut world, mut trader, _) = market();
+    let before = trader.balance(&world).coin.total.unwrap().0;
+    for _ in 0..2 {
+        world.pay(&trader.wallet.receive(true).coin_script, 5_000, 0);
+        world.mine(1);
+    }
+    let (all, first) = ([LIAR, [3; 32], HONEST], world.base.tip().height() - 1);
+    trader.wallet.follow(&world.shown());
+    all[..2].iter().for_each(|liar| trader.search(&world, *liar, false));
+    trader.wallet.conclude(&all, &[], &all, u32::MAX);
+    trader.search_to(&world, HONEST, true, first);
+    trader.wallet.conclude(&all, &[], &all, u32::MAX);
+    let coin = trader.balance(&world).coin;
+    assert_eq!((coin.block.height, coin.total), (first, Some(Units(before + 5_000))));
+}
+
+#[test]
+fn one_honest_provider_is_enough_when_the_others_keep_failing() {
+    let (mut world, lost, _) = market();
+    let mut found = lost.restored_unsynced(&world, 0);
+    found.wallet.follow(&world.shown());
+    let all = [HONEST, LIAR, [3; 32]];
+    found.search(&world, HONEST, true);
+    all[1..].iter().for_each(|provider| found.wallet.search_failed(*provider));
+    // They still sign blocks, so they are awaited for as long as any provider is.
+    found.wallet.conclude(&all, &[], &all, u32::MAX);
+    assert_eq!(found.balance(&world).coin.spendable, COIN.into());
+    found.place(&mut world, sell(1, 1_000));
+}
+
+#[test]
+fn a_rescan_leaves_the_history_as_it_is_meanwhile() {
+    let (mut world, lost, _) = veteran();
+    let mut found = lost.restored(&mut world, 0);
+    let items = found.items();
+    found.wallet.rescan(0);
+    found.save();
+    found.restart(&world);
+    found.wallet.follow(&world.shown());
+    assert_eq!(found.items(), items);
+}
+
+/// Searches with providers that have the blocks from these heights on, until none gets further.
+fn search_pruned(world: &World, trader: &mut Trader, firsts: &[u32], silent: usize) {
+    let all: Vec<_> = (1..=firsts.len() + silent).map(|number| [number as u8; 32]).collect();
+    trader.wallet.follow(&world.shown());
+    for _ in 0..4 {
+        for (&provider, &first) in all.iter().zip(firsts) {
+            if trader.wallet.pruned(provider, first).is_none() {
+                trader.search(world, provider, true);
+            }
+        }
+        trader.wallet.conclude(&all, &[], &all[..firsts.len()], 0);
+    }
+}
+
+#[test]
+fn pruned_providers_hold_back_nothing_that_another_has() {
+    let (mut world, mut lost, _) = veteran();
+    let mut found = lost.restored_unsynced(&world, 0);
+    search_pruned(&world, &mut found, &[8, 6, 0], 0);
+    assert_eq!(found.balance(&world), lost.balance(&world));
+    assert_eq!(found.facts(), lost.restored(&mut world, 0).facts());
+}
+
+#[test]
+fn a_restore_that_no_provider_can_finish_says_so_and_spends_what_came_later() {
+    let (mut world, mut lost, _) = market();
+    let (first, to) = (world.base.tip().height() + 1, lost.wallet.receive(false));
+    world.pay(&to.coin_script, 9_000, 0);
+    world.pay(&to.token_script, 546, 70);
+    world.mine(2);
+    let mut found = lost.restored_unsynced(&world, 0);
+    // While most providers are unheard, one of them may have the blocks.
+    search_pruned(&world, &mut found, &[first], 2);
+    assert!(found.balance(&world).coin.unknown.unwrap().contains("pruned below block"));
+    assert!(found.wallet.info().rescanning_from.is_some());
+
+    search_pruned(&world, &mut found, &[first, first + 1], 1);
+    found.save();
+    found.restart(&world);
+    let Balance { tokens, coin, .. } = found.balance(&world);
+    assert_eq!((tokens.total, tokens.spendable), (Units(1_070), Units(70)));
+    assert_eq!((coin.total, coin.spendable), (None, Units(9_000)));
+    assert!(found.wallet.info().gaps[0].contains(&format!("pruned below block {first}")));
+    found.place(&mut world, sell(70, 1_000));
+    found.wallet.rescan(0);
+    found.audit(&mut world);
+}
+
+#[test]
+fn a_second_rescan_from_a_later_height_skips_nothing_of_the_first() {
+    let (mut world, lost, _) = veteran();
+    let tip = world.base.tip().height();
+    let mut found = lost.restored(&mut world, tip);
+    found.wallet.rescan(0);
+    found.search(&world, LIAR, false);
+    found.wallet.conclude(&[LIAR, HONEST], &[], &[LIAR, HONEST], u32::MAX);
+    found.wallet.rescan(tip);
+    found.audit(&mut world);
 }

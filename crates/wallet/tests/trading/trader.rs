@@ -31,6 +31,9 @@ pub struct Trader {
     applied: Chain,
 }
 
+/// A data folder: the wallet's writes, and the last block that its node applied.
+pub struct Folder(Vec<Vec<u8>>, Chain);
+
 pub fn send(to: &str, amount: u64) -> Action {
     Action::Send { to: to.into(), amount: Some(amount.into()) }
 }
@@ -100,6 +103,15 @@ impl Trader {
             number: self.number,
             applied: self.applied.clone(),
         }
+    }
+
+    pub fn folder(&self) -> Folder {
+        Folder(self.writes.clone(), self.applied.clone())
+    }
+
+    pub fn put_back(&mut self, world: &World, Folder(writes, applied): &Folder) {
+        (self.writes, self.applied) = (writes.clone(), applied.clone());
+        self.restart(world);
     }
 
     /// The transaction that cancels an item. It is sent nowhere.

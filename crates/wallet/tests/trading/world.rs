@@ -20,6 +20,7 @@ pub struct Applied {
     pub bundle: Bundle,
     pub delta: Delta,
     pub indexed: Indexed,
+    pub transactions: Vec<Transaction>,
 }
 
 /// What a node shows.
@@ -106,7 +107,9 @@ impl World {
             ledger.commit(&delta);
         }
         let (chain, indexed) = (block.chain.clone(), Indexed::new(&raw, MARK).unwrap());
-        self.blocks.insert(chain.hash(), Applied { chain, ledger, bundle, delta, indexed }.into());
+        let transactions = bitcoin::consensus::deserialize::<bitcoin::Block>(&raw).unwrap().txdata;
+        let applied = Applied { chain, ledger, bundle, delta, indexed, transactions };
+        self.blocks.insert(applied.chain.hash(), applied.into());
     }
 
     pub fn shown(&self) -> Shown {
@@ -153,6 +156,13 @@ impl World {
     /// Mines a block with just these, whatever the mempool holds. The block must be valid.
     pub fn mine_only(&mut self, include: Vec<Transaction>) {
         self.mine_on(self.base.tip().hash(), include);
+    }
+
+    /// Mines a block of an earlier run again.
+    pub fn mine_at(&mut self, time: u32, include: Vec<Transaction>) {
+        self.time = time - 63;
+        self.sent.extend(include.iter().cloned());
+        self.mine_only(include);
     }
 
     /// Replaces the top `depth` blocks with one more, the first of which holds `include`.

@@ -1,0 +1,158 @@
+//! Wallets that release 5b2e521 wrote. Its code made the files in `fixtures/5b2e521` in this
+//! simulated world: each `.backup` holds a wallet's writes, and each `.json` the blocks that were
+//! mined and what that release then showed.
+
+use std::collections::BTreeMap;
+
+use bitcoin::consensus::encode::deserialize_hex;
+use kestrel_chain::BlockId;
+use kestrel_wallet::api::{Balance, Kind, Outcome, Units};
+use kestrel_wallet::{Action, Error, Ledger, Network, Order, Origin, backup};
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::trader::{Trader, send};
+use crate::world::{MARK, World};
+
+#[derive(Deserialize)]
+struct Fixture {
+    /// Each block's time and transactions.
+    blocks: Vec<(u32, Vec<String>)>,
+    tip: BlockId,
+    wallets: BTreeMap<String, Shown>,
+}
+
+#[derive(Deserialize)]
+struct Shown {
+    tokens: Units,
+    coin: Units,
+    items: Vec<BTreeMap<String, Value>>,
+}
+
+#[expect(clippy::disallowed_methods, reason = "the fixtures are files")]
+fn read(name: &str) -> String {
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/5b2e521");
+    std::fs::read_to_string(format!("{folder}/{name}")).unwrap()
+}
+
+/// The fixture's chain, with rings of the real size.
+fn replay(name: &str) -> (World, Fixture) {
+    let fixture: Fixture = serde_json::from_str(&read(&format!("{name}.json"))).unwrap();
+    let mut world = World::new();
+    world.network.ring_keys = Network::new([0; 32], "bcrt", MARK, 1).unwrap().ring_keys;
+    for (time, txs) in &fixture.blocks {
+        world.mine_at(*time, txs.iter().map(|tx| deserialize_hex(tx).unwrap()).collect());
+    }
+    assert_eq!(world.shown().block(), fixture.tip, "the simulated chain has changed");
+    (world, fixture)
+}
+
+fn upgraded(world: &World, name: &str) -> Trader {
+    let mut trader = Trader::with(world, 1, Origin::New { height: 0 });
+    trader.writes = backup::decode(&read(&format!("{name}.backup"))).unwrap();
+    trader.restart(world);
+    trader
+}
+
+#[track_caller]
+fn assert_shows(trader: &mut Trader, world: &World, old: &Shown) {
+    let balance = trader.balance(world);
+    assert_eq!((balance.tokens.total, balance.coin.total), (old.tokens, Some(old.coin)));
+    assert_eq!(trader.items().len(), old.items.len());
+    for (item, old) in trader.items().into_iter().zip(&old.items) {
+        let item = serde_json::to_value(item).unwrap();
+        old.iter().for_each(|(field, value)| assert_eq!(&item[field], value, "{field} of {item}"));
+    }
+}
+
+#[test]
+fn journals_and_backups_open_whole_and_go_on_trading() {
+    for (chain, name) in [("veteran", "veteran"), ("veteran", "restored"), ("heavy", "heavy")] {
+        let (mut world, fixture) = replay(chain);
+        let (mut trader, old) = (upgraded(&world, name), &fixture.wallets[name]);
+        let mut from_backup = trader.backed_up(&world);
+        assert_shows(&mut trader, &world, old);
+        trader.save();
+        trader.restart(&world);
+        assert_shows(&mut trader, &world, old);
+        from_backup.sync(&mut world);
+        assert_shows(&mut from_backup, &world, old);
+
+        let to = Trader::new(&mut world, 2).wallet.receive(false).token_address;
+        trader.place(&mut world, send(&to, 3));
+        world.mine(1);
+        trader.sync(&mut world);
+        assert_eq!(trader.balance(&world).tokens.total.0, old.tokens.0 - 3);
+    }
+}
+
+#[test]
+fn the_copy_that_showed_no_tokens_is_mended_by_the_upgrade_alone() {
+    let (mut world, fixture) = replay("misled");
+    assert_eq!(fixture.wallets["misled"].tokens, Units(0));
+    let mut trader = upgraded(&world, "misled");
+    let Balance { tokens, coin, .. } = trader.balance(&world);
+    assert_eq!(tokens.total, Units(99_999));
+    assert!(coin.block.height < fixture.tip.height, "what it passed blindly is searched again");
+    assert_eq!(trader.audit(&mut world).0, 99_999);
+}
+
+#[test]
+fn an_old_folder_and_the_words_have_tokens_from_past_the_ring_without_a_search() {
+    let (mut world, fixture) = replay("heavy");
+    world.network.far_keys = Network::new([0; 32], "bcrt", MARK, 1).unwrap().far_keys;
+    let old = &fixture.wallets["heavy"];
+    let mut early = upgraded(&world, "heavy-early");
+    assert_eq!(early.balance(&world).tokens.total, old.tokens);
+    early.sync(&mut world);
+    assert_eq!(early.balance(&world).coin.total, Some(old.coin));
+
+    let mut late = early.restored_unsynced(&world, fixture.tip.height);
+    // Such a wallet may have keys that only the search leads to.
+    assert!(matches!(late.wallet.balance(&world.shown()), Err(Error::Rescanning(_))));
+    late.sync(&mut world);
+    assert_eq!(late.balance(&world).tokens.total, old.tokens);
+}
+
+#[test]
+fn a_restore_follows_the_old_release_past_its_far_keys() {
+    let (mut world, fixture) = replay("heavy");
+    world.network.ring_keys = 50;
+    let mut found = Trader::with(&world, 1, Origin::Restored { from_height: 0 });
+    found.sync(&mut world);
+    let (balance, old) = (found.balance(&world), &fixture.wallets["heavy"]);
+    assert_eq!((balance.tokens.total, balance.coin.total), (old.tokens, Some(old.coin)));
+}
+
+#[test]
+fn a_migration_costs_what_it_previews_and_leaves_nothing_that_needs_far_keys() {
+    let (mut world, fixture) = replay("heavy");
+    let (mut trader, old) = (upgraded(&world, "heavy"), &fixture.wallets["heavy"]);
+    let outside = trader.balance(&world).outside_ring;
+    assert!(outside > 0);
+    let dry_run = Order { dry_run: true, ..Action::Migrate.into() };
+    let Ok(Outcome::Preview(preview)) = trader.wallet.place(&world.shown(), 0, &dry_run) else {
+        panic!("no preview")
+    };
+    let item = trader.place(&mut world, Action::Migrate);
+    assert_eq!((item.kind, item.tokens, item.fee), (Kind::Send, Some(Units(0)), Some(preview.fee)));
+    world.mine(1);
+    trader.sync(&mut world);
+    let moved = trader.balance(&world);
+    let left = Some(Units(old.coin.0 - preview.fee.0));
+    assert_eq!((moved.outside_ring, moved.tokens.total, moved.coin.total), (0, old.tokens, left));
+    assert!(matches!(trader.order(&mut world, Action::Migrate), Err(Error::WrongState(_))));
+
+    // A wallet that is made from the seed knows only its rings.
+    let mut rings = Trader::with(&world, 1, Origin::New { height: 0 });
+    rings.save();
+    rings.restart(&world);
+    assert_eq!(rings.balance(&world).tokens.total, old.tokens);
+    rings.sync(&mut world);
+    assert_eq!(rings.balance(&world).coin.spendable, moved.coin.spendable);
+    let next = trader.wallet.receive(true).token_script;
+    assert_eq!(
+        next,
+        Trader::with(&world, 1, Origin::New { height: 0 }).wallet.receive(true).token_script
+    );
+}
