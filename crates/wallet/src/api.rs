@@ -1,4 +1,6 @@
 //! What the wallet takes and gives over HTTP. Amounts are strings of digits, in the smallest unit.
+//!
+//! Replies give a default to each field that the last release lacks, so that the lab can play that build too.
 
 use std::fmt;
 
@@ -116,8 +118,10 @@ pub struct Info {
     /// When the wallet locks itself, in Unix seconds. Null if it is locked, or has no such timer.
     pub locks_at: Option<u64>,
     /// False until the owner is known to have the seed's words. Remind them until then.
+    #[serde(default)]
     pub words_backed_up: bool,
     /// Whether it came from words, and was not made new.
+    #[serde(default)]
     pub restored: bool,
     /// The newest block that the wallet has followed.
     #[schema(value_type = Option<Block>)]
@@ -160,6 +164,7 @@ pub struct Balance {
     pub tokens: TokenBalance,
     pub coin: CoinBalance,
     /// Outputs that release 5b2e521 left on keys outside the wallet's rings. `migrate` moves them in.
+    #[serde(default)]
     pub outside_ring: u32,
 }
 
@@ -171,8 +176,10 @@ pub struct TokenBalance {
     /// What a payment or an offer can use now, the unconfirmed change of payments included.
     pub spendable: Units,
     /// The part of `spendable` that a live swap can use, since the other side can check it.
+    #[serde(default)]
     pub swappable: Units,
     /// Held up until an unconfirmed swap, cancellation or replacement is mined.
+    #[serde(default)]
     pub waiting: Units,
     /// What the wallet's unconfirmed transactions would add or take away.
     pub pending: Units,
@@ -197,12 +204,16 @@ pub struct CoinBalance {
     /// What a payment can use now.
     pub spendable: Units,
     /// What a swap can use now: `spendable`, and the change of unconfirmed swaps.
+    #[serde(default)]
     pub swappable: Units,
     /// Held up until an unconfirmed swap, cancellation or replacement is mined.
+    #[serde(default)]
     pub waiting: Units,
     /// In the outputs that carry tokens, and on token addresses.
+    #[serde(default)]
     pub with_tokens: Units,
     /// Newly mined, or newly out of Litecoin's MWEB extension.
+    #[serde(default)]
     pub maturing: Units,
     /// What the wallet's unconfirmed transactions, and those found after `block`, add or take away.
     pub pending: Units,
