@@ -10,6 +10,7 @@ from kestrel_audit.judge.case import Case
 from kestrel_audit.judge.rules import RULES
 from kestrel_audit.judge.rules.amounts import unsold_offers_have_their_amounts
 from kestrel_audit.judge.rules.history import failed_items_moved_nothing
+from kestrel_audit.judge.rules.service import rosters_only_rise
 from kestrel_audit.judge.verdict import examine, report
 from kestrel_audit.record import Event, Mempool, Played, Upgraded
 
@@ -357,6 +358,15 @@ class Rules(unittest.TestCase):
             story.calls["forged"].reply["ledger_hash"] = "00"
             story.lines.append(Upgraded(upgraded))
             self.assertEqual(passes(story)[0], holds)
+
+    def test_a_roster_is_owed_after_a_restart_unless_the_disk_was_full(self) -> None:
+        for freed, holds in ((119, False), (150, True)):
+            story = Story()
+            story.change(115, "node", "fill_disk")
+            story.change(freed, "node", "free_disk")
+            reply("later providers", roster=1)(story)
+            checks = rosters_only_rise(Case(story.lines))
+            self.assertEqual(all(check.holds for check in checks), holds)
 
     def test_the_fee_of_what_ended_an_offer_counts_once(self) -> None:
         offer, payment = Story().items[2:4]

@@ -65,7 +65,11 @@ class Owner:
         if not call.ok:
             return body, None
         # An older build has no way to be held to a preview.
-        terms = {name: call.reply[name] for name in ("agreed", "max_fee") if name in call.reply}
+        terms = {
+            name: call.reply[name]
+            for name in ("fee_rate", "agreed", "max_fee")
+            if name in call.reply
+        }
         return body | terms, call.reply
 
     async def pay(self, to: str, amount: int) -> Json:

@@ -120,11 +120,15 @@ def repaired_providers_count_again(case: Case) -> Iterator[Check]:
 
 
 def rosters_only_rise(case: Case) -> Iterator[Check]:
-    """A node never has an older roster than its folder once had, and all end on the newest."""
+    """A node never has an older roster than its folder once had, and all end on the newest.
+
+    One that it took while its disk was full need last only as long as the process.
+    """
     newest = max((call.reply["roster"] for call in case.answers("/v1/roster")), default=1)
     steps: list[tuple[float, Call | Change]] = [(c.sent, c) for c in case.answers("/v1/providers")]
     steps += [(c.at, c) for life in case.timeline.lives.values() for c in life.changes]
     held: Counter[str] = Counter()
+    saved: Counter[str] = Counter()
     copied: Counter[str] = Counter()
     for _, step in sorted(steps, key=lambda pair: pair[0]):
         host = step.host
@@ -132,10 +136,14 @@ def rosters_only_rise(case: Case) -> Iterator[Check]:
             least = newest if step.sent >= case.settled else held[host]
             yield Check(step.reply["roster"] >= least, step, (least, step.reply["roster"]))
             held[host] = max(held[host], step.reply["roster"])
+            if not touched(case.timeline.lives[host].full_disk, step.sent, step.got):
+                saved[host] = held[host]
+        elif step.what == "start":
+            held[host] = saved[host]
         elif step.what == "copy_folder":
-            copied[host] = held[host]
+            copied[host] = saved[host]
         elif step.what in ("new_folder", "old_folder"):
-            held[host] = copied[host] if step.what == "old_folder" else 0
+            held[host] = saved[host] = copied[host] if step.what == "old_folder" else 0
 
 
 def new_rosters_spread(case: Case) -> Iterator[Check]:
