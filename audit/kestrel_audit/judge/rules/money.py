@@ -14,7 +14,7 @@ from ..timeline import touched
 
 _CSV = "/v1/wallet/history.csv"
 _COIN = 100_000_000
-_NOT_LINES = ("block", "total", "pending", "unheard_providers", "unknown")
+_NOT_LINES = ("block", "total", "pending", "swappable", "unheard_providers", "unknown")
 _PLAIN_ORDERS = ("/v1/wallet/send", "/v1/wallet/sell", "/v1/wallet/reattach")
 # Such a swap may have cost the fee of its cancellation, which the manual allows.
 _FAILED = ("cancelling", "cancelled", "conflicted")
@@ -51,13 +51,19 @@ def exports_add_up(case: Case) -> Iterator[Check]:
 
 
 def fees_keep_to_the_preview(case: Case) -> Iterator[Check]:
-    """An order that agrees to a preview pays no more in fees than that showed."""
+    """An order that agrees to a preview pays no more in fees than the most that it showed.
+
+    Taking an offer again gives the earlier item, which is no new order.
+    """
     for purse in case.purses:
+        earlier: set[int] = set()
         for call in purse.acknowledged():
-            if call.preview:
-                items = [item for item in placed_items(call) if item["state"] not in _FAILED]
-                paid = sum(int(item["fee"]) for item in items)
-                yield Check(paid <= int(call.preview["fee"]), call, (call.preview["fee"], paid))
+            items = [item for item in placed_items(call) if item["id"] not in earlier]
+            earlier |= {item["id"] for item in items}
+            if call.preview and items:
+                most = int(call.preview.get("max_fee") or call.preview["fee"])
+                paid = sum(int(item["fee"]) for item in items if item["state"] not in _FAILED)
+                yield Check(paid <= most, call, (most, paid))
 
 
 def live_payments_are_shown(case: Case) -> Iterator[Check]:
