@@ -70,9 +70,8 @@ pub const ASK_DIRECTLY: Duration = secs(15);
 pub const SILENCE: Duration = secs(45);
 /// How long a round waits for the rest, once most of the roster agree.
 pub const QUORUM_WAIT: Duration = ms(1_500);
-/// How long a round leaves it to relays to bring the answers, before it asks the providers.
-pub(crate) const RELAY_WAIT: Duration = secs(3);
 /// A provider that has not answered a round in this time has no vote until it is heard again.
+/// A node that has lacked the providers' block for as long is unsynced.
 pub const ROUND_DEADLINE: Duration = secs(10);
 /// How far a statement may run ahead of its provider's anchored clock.
 pub(crate) const CLOCK_SLACK: Duration = secs(5);
@@ -99,14 +98,13 @@ pub(crate) const DEAD_BRANCH_RATIO: u128 = 20;
 pub const FAR_GRACE: Duration = secs(15);
 /// How long a provider takes to hear of a branch, try it on its full node and dissent.
 pub(crate) const DISSENT_TAKES: Duration = secs(4);
-/// A provider that signs a block this long after the first is late once.
+/// A statement that takes this long is late. A round then stops leaving it to relays, and a provider
+/// that signs a block this long after the first has been late once.
 pub(crate) const LATE_AFTER: Duration = secs(3);
 /// A provider whose replay takes this long signs its full node's tip without a ledger hash.
 pub(crate) const REPLAY_TAKES: Duration = secs(2);
 /// Late blocks, less timely ones, that make a provider habitually late.
 pub(crate) const HABITUALLY_LATE: u8 = 3;
-/// How long a signed block may go without a header before its signer counts for nothing.
-pub(crate) const UNPROVEN_AFTER: Duration = secs(5);
 /// Blocks after which an overruled dissenter has its say again. For a provider that was
 /// overruled with a majority, it doubles each time.
 pub const CLEAN_RECORD_BLOCKS: u32 = 1_000;
@@ -118,8 +116,6 @@ pub const LONGEST_BLAME: Duration = secs(600);
 pub const PAROLE: Duration = secs(15);
 /// A node that has waited this long for a block asks blamed providers for it too.
 pub const STARVED_AFTER: Duration = secs(30);
-/// A node that can't get a block which most providers signed is unsynced after this long.
-pub const STALLED_AFTER: Duration = secs(10);
 /// Blocks between revalidations.
 pub const REVALIDATE_BLOCKS: u32 = 100;
 /// Applied blocks whose ledger hashes are kept for comparing.
@@ -149,6 +145,7 @@ pub(crate) const HEADERS_AHEAD: u32 = 6_000;
 pub(crate) const UNSIGNED_BRANCHES: usize = 8;
 /// Unknown blocks that one peer may have named.
 pub(crate) const WANTED_PER_PEER: usize = 4;
+/// A header that has not come in this time is not coming.
 pub(crate) const HEADERS_TIMEOUT: Duration = secs(5);
 /// After this much silence, the same thing is asked of another peer.
 pub(crate) const HEDGE_AFTER: Duration = ms(400);

@@ -9,7 +9,7 @@ use kestrel_chain::{BlockId, Chain};
 use super::choice::Choice;
 use super::growth::Growth;
 use super::watch::Watch;
-use crate::limits::{FIRST_BLAME, LONGEST_BLAME, PAROLE, SILENCE, UNPROVEN_AFTER};
+use crate::limits::{FIRST_BLAME, HEADERS_TIMEOUT, LONGEST_BLAME, PAROLE, SILENCE};
 use crate::sync::tree::Tree;
 use crate::timing::Alarm;
 use crate::{
@@ -185,7 +185,7 @@ impl Roster {
     fn unproven_at(&self, watch: &Watch) -> Duration {
         match watch.unresolved_since {
             Some(_) if watch.failed_to_prove => Duration::ZERO,
-            Some(since) => self.owes_header(since) + UNPROVEN_AFTER,
+            Some(since) => self.owes_header(since) + HEADERS_TIMEOUT,
             None => Duration::MAX,
         }
     }

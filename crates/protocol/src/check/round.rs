@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use crate::ProviderId;
-use crate::limits::{MAX_PROVIDERS, QUORUM_WAIT, RELAY_WAIT, ROUND_DEADLINE};
+use crate::limits::{LATE_AFTER, MAX_PROVIDERS, QUORUM_WAIT, ROUND_DEADLINE};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct ProviderSet(u64);
@@ -89,7 +89,7 @@ impl Round {
         self.missing.0 &= !tally.answered.0;
         let mut ask = ProviderSet::default();
         match self.stage {
-            Stage::Listening if now >= self.opened + RELAY_WAIT => {
+            Stage::Listening if now >= self.opened + LATE_AFTER => {
                 (self.stage, ask) = (Stage::Asked(now), self.missing);
             }
             Stage::Asked(at) if tally.last_signed >= Some(at) => {
@@ -108,7 +108,7 @@ impl Round {
             false => Duration::MAX,
         };
         let stage_ends = match self.stage {
-            Stage::Listening => self.opened + RELAY_WAIT,
+            Stage::Listening => self.opened + LATE_AFTER,
             Stage::Asked(_) => Duration::MAX,
             Stage::Closing => self.opened + ROUND_DEADLINE,
         };

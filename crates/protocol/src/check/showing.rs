@@ -9,7 +9,7 @@ use super::audit::Audit;
 use super::choice::Choice;
 use super::roster::Roster;
 use super::{CheckEvent, View};
-use crate::limits::{MAX_LAG, SHOWN_DEPTH, STALLED_AFTER};
+use crate::limits::{MAX_LAG, ROUND_DEADLINE, SHOWN_DEPTH};
 use crate::sync::tree::distance;
 use crate::timing::Alarm;
 
@@ -101,7 +101,7 @@ impl Showing {
         self.trailing_since = trails.then(|| self.trailing_since.unwrap_or(now));
         let is_stalled = self
             .trailing_since
-            .is_some_and(|since| !self.is_following || alarm.reached(now, since + STALLED_AFTER));
+            .is_some_and(|since| !self.is_following || alarm.reached(now, since + ROUND_DEADLINE));
         // The target may be a branch that nobody signs, beside the one that the providers follow.
         let is_outrun = roster.current().filter_map(|watch| watch.tip.as_ref()).any(|tip| {
             tip.work() > shown.work() && !choice.disputes(tip) && distance(tip, shown) > MAX_LAG
