@@ -7,6 +7,8 @@ combinations, so the logic had to run unchanged in a simulator that can try many
 function (`sync/review.rs`) whenever something changes, and not stepped through transitions. A missed transition then
 cannot leave a node `synced` by accident. Each part has one alarm, so a batch of inputs runs each part once.
 
+The waits for missing providers that are described below have since become [one round](one-round.md), and the function has moved to `check/`.
+
 Other choices, and what they replaced:
 
 | Question | Chosen | Not chosen, and why |
