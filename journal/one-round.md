@@ -26,6 +26,7 @@ passes. That one rule replaced the margin, the second median over fresh provider
 | Where does that statement come from in time? | Providers sign every 5 s while most of the roster is not with them, and a relay in a round passes heartbeats on at once | The usual heartbeat. It is signed 10 s after the block, so by arithmetic the wait would be over 12 s |
 | Is a closed connection an answer? | No. It only spares the 1.5 s when most agree | An overloaded provider sheds visits, and a fast minority would then end the round |
 | Does a round wait for a block? | It also opens when half of the voters are overdue | With rounds for blocks alone, the first block after a long silence would still pay 10 s |
+| Does a round about a dissent end when the dissent is withdrawn? | No | It did at first. With most providers gone, one liar could then restart it for ever |
 | What if an absent provider returns? | All absent ones are awaited again | Only that one. The first few to be heard after a partition would be the majority |
 
 Modelled at 20,000 nodes, p99, one seed each:

@@ -159,6 +159,17 @@ impl CrossCheck {
         self.alarm.ring();
     }
 
+    /// A long run of headers has moved on, so the providers owe none yet.
+    pub fn on_headers_coming(&mut self, now: Duration) {
+        self.roster.headers_are_coming(now);
+    }
+
+    /// A provider was asked for the header of this block, and did not give it.
+    pub fn on_header_withheld(&mut self, provider: ProviderId, block: BlockId) {
+        self.roster.failed_to_prove(provider, block);
+        self.alarm.ring();
+    }
+
     pub fn on_newer_version(&mut self) {
         self.met_newer_version = true;
         self.alarm.ring();

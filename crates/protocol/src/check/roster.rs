@@ -133,11 +133,11 @@ impl Roster {
         clocks.get(clocks.len() / 2).copied().unwrap_or_default()
     }
 
-    pub fn headers_are_coming(&mut self, now: Duration) {
+    pub(super) fn headers_are_coming(&mut self, now: Duration) {
         self.headers_came_at = now;
     }
 
-    pub fn failed_to_prove(&mut self, provider: ProviderId, block: BlockId) {
+    pub(super) fn failed_to_prove(&mut self, provider: ProviderId, block: BlockId) {
         let watch = &mut self[provider];
         watch.failed_to_prove |= watch.latest.as_ref().is_some_and(|s| s.claim.block == block);
     }

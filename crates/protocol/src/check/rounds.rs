@@ -194,9 +194,12 @@ impl Rounds {
             // With nobody in reach, the round waits for the first provider to be heard.
             return (open.is_some() || roster.is_any_heard(now)).then_some(Question::Tip);
         }
+        // This one never lapses, or a liar could restart it for ever by withdrawing its dissent.
+        if let Some(Question::Dissent(_)) = open {
+            return open.cloned();
+        }
         if let Some(branch) = &choice.to_poll {
-            let same = open.filter(|open| matches!(open, Question::Dissent(_)));
-            return Some(same.cloned().unwrap_or_else(|| Question::Dissent(branch.clone())));
+            return Some(Question::Dissent(branch.clone()));
         }
 
         let lacks_votes = |block: &BlockId| {

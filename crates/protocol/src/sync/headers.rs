@@ -124,7 +124,7 @@ impl Machine {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         if goes_on.is_some() {
             peer.headers.reached = goes_on;
-            self.check.roster.headers_are_coming(self.out.now);
+            self.check.on_headers_coming(self.out.now);
         } else {
             self.give_up_header(id, want);
         }
@@ -200,8 +200,7 @@ impl Machine {
         peer.headers.wanted.retain(|other| *other != block);
         (peer.headers.reached, peer.headers.search) = (None, None);
         if let Some(provider) = peer.provider().filter(|_| self.tree.find(block).is_none()) {
-            self.check.roster.failed_to_prove(provider, block);
-            self.alarms.review.ring();
+            self.check.on_header_withheld(provider, block);
         }
     }
 
@@ -231,7 +230,7 @@ impl Machine {
         }
         if self.target.height() >= self.replay.tip.height() + HEADERS_AHEAD {
             // The ledger must catch up first. The providers owe nothing meanwhile.
-            self.check.roster.headers_are_coming(now);
+            self.check.on_headers_coming(now);
             return self.alarms.headers.set(now + HEDGE_AFTER);
         }
 

@@ -204,6 +204,19 @@ fn providers_that_missed_a_deadline_are_asked_again_before_a_dissent_is_overrule
 }
 
 #[test]
+fn a_liar_that_withdraws_its_dissent_for_a_moment_does_not_restart_the_round() {
+    let mut bench = after_eleven_vanish();
+    bench.wait(100);
+    bench.reach(1..3, "a9");
+    for _ in 0..4 {
+        bench.change(0..1, |script| script.dissent = None);
+        bench.change(0..1, |script| script.dissent = Some("a2".into()));
+        bench.wait(4);
+    }
+    assert_eq!(bench.shows(), Ok("a9"));
+}
+
+#[test]
 fn after_an_outage_relayed_statements_answer_the_round_without_any_visit() {
     let mut bench = Bench::new(14);
     let relay = bench.meet_relay();
