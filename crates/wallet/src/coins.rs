@@ -9,7 +9,7 @@ use kestrel_ledger::{Entry, RECOVERY_BLOCKS};
 use crate::Wallet;
 use crate::api::Units;
 use crate::graph::Coin;
-use crate::keys::KeyId;
+use crate::keys::{Branch, KeyId};
 use crate::limits::{COINBASE_MATURITY_BLOCKS, PEGOUT_MATURITY_BLOCKS};
 use crate::pending::{Footing, Unmined};
 
@@ -80,8 +80,10 @@ impl Coins {
         let (spent, held) =
             (inputs(|tx| tx.footing > Footing::Losing), inputs(|tx| tx.holds_inputs));
         let is_searching = coverage.is_far_behind();
-        let or_claimed = |outpoint: &OutPoint, line| match outpoint {
-            _ if wallet.is_offered(outpoint) => Line::Offered,
+        let or_claimed = |outpoint: &OutPoint, key: Option<KeyId>, line| match key {
+            Some(KeyId { branch: Branch::Offer, .. }) | None if wallet.is_offered(outpoint) => {
+                Line::Offered
+            }
             _ if held.contains(outpoint) => Line::Waiting,
             _ if is_searching && line <= Line::Contested => Line::Waiting,
             _ => line,
@@ -104,14 +106,14 @@ impl Coins {
                 confirmed: true,
             };
             let line = if is_ripe { Line::Spendable } else { Line::Maturing };
-            coins.add(output, or_claimed(&outpoint, line), is_counted);
+            coins.add(output, or_claimed(&outpoint, Some(output.key), line), is_counted);
         }
         for (outpoint, entry, coin) in joined(&wallet.entries, &wallet.graph.coins) {
             if coin.is_none() && !spent.contains(outpoint) {
                 // An entry whose output is not spent waits for the search to find its transaction.
                 let line = match wallet.is_detached(outpoint) {
                     true => Line::Detached,
-                    false => or_claimed(outpoint, Line::Waiting),
+                    false => or_claimed(outpoint, None, Line::Waiting),
                 };
                 coins.tokens.add(line, entry.amount.0);
             }
@@ -138,7 +140,7 @@ impl Coins {
                 }
                 let output =
                     Spendable { outpoint, key, value, tokens, recovered: false, confirmed: false };
-                coins.add(output, or_claimed(&outpoint, line), true);
+                coins.add(output, or_claimed(&outpoint, Some(output.key), line), true);
             }
         }
         coins

@@ -150,6 +150,26 @@ impl Wallet {
         self.keys.script(self.keys.next(branch))
     }
 
+    /// Adds BIP371's fields, by which a signer finds its keys and knows its change. They are for the
+    /// owner alone, so a swap's other side never gets them.
+    pub(crate) fn with_key_origins(&self, mut psbt: Psbt) -> Psbt {
+        let fields = |output: Option<&TxOut>| {
+            let key = self.keys.owner(&output?.script_pubkey)?;
+            let (internal, origin) =
+                (self.keys.internal(key), self.keys.origin(key, self.network.coin_type));
+            Some((Some(internal), [(internal, (Vec::new(), origin))].into()))
+        };
+        for input in &mut psbt.inputs {
+            (input.tap_internal_key, input.tap_key_origins) =
+                fields(input.witness_utxo.as_ref()).unwrap_or_default();
+        }
+        for (output, paid) in psbt.outputs.iter_mut().zip(&psbt.unsigned_tx.output) {
+            (output.tap_internal_key, output.tap_key_origins) =
+                fields(Some(paid)).unwrap_or_default();
+        }
+        psbt
+    }
+
     pub(crate) fn carrier(&self, branch: Branch) -> TxOut {
         output(self.network.dust, self.next_script(branch))
     }

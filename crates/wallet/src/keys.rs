@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use bitcoin::NetworkKind;
-use bitcoin::bip32::{ChildNumber, DerivationPath, Xpriv, Xpub};
+use bitcoin::bip32::{ChildNumber, DerivationPath, Fingerprint, KeySource, Xpriv, Xpub};
 use bitcoin::key::{Keypair, TapTweak};
 use bitcoin::secp256k1::{All, Secp256k1};
 use bitcoin::{OutPoint, Script, ScriptBuf, Transaction, WitnessProgram, WitnessVersion};
@@ -65,31 +65,36 @@ pub struct KeyId {
 pub(crate) type OutputKey = [u8; 32];
 
 /// The private keys of the branches. It exists only while the wallet is unlocked.
-pub struct Signer([Xpriv; 5]);
+pub struct Signer {
+    branches: [Xpriv; 5],
+    /// Of the master key.
+    pub(crate) fingerprint: Fingerprint,
+}
 
 impl Signer {
     pub fn new(seed: &Seed, coin_type: u32) -> Self {
         let kind = if coin_type == 1 { NetworkKind::Test } else { NetworkKind::Main };
         let master = Xpriv::new_master(kind, seed.bytes().as_ref()).expect("odds of 2^-127");
-        Self(Branch::ALL.map(|branch| {
+        let branches = Branch::ALL.map(|branch| {
             master.derive_priv(&SECP, &branch.path(coin_type)).expect("odds of 2^-127")
-        }))
+        });
+        Self { branches, fingerprint: master.fingerprint(&SECP) }
     }
 
     pub(crate) fn public(&self) -> [Xpub; 5] {
-        self.0.each_ref().map(|branch| Xpub::from_priv(&SECP, branch))
+        self.branches.each_ref().map(|branch| Xpub::from_priv(&SECP, branch))
     }
 
     pub(crate) fn keypair(&self, key: KeyId) -> Keypair {
         let child = [ChildNumber::Normal { index: key.index }];
-        let private = self.0[key.branch as usize].derive_priv(&SECP, &child);
+        let private = self.branches[key.branch as usize].derive_priv(&SECP, &child);
         private.expect("odds of 2^-127").to_keypair(&SECP).tap_tweak(&SECP, None).to_keypair()
     }
 }
 
 impl Drop for Signer {
     fn drop(&mut self) {
-        self.0.iter_mut().for_each(|branch| branch.private_key.non_secure_erase());
+        self.branches.iter_mut().for_each(|branch| branch.private_key.non_secure_erase());
     }
 }
 
@@ -113,6 +118,8 @@ impl Extent {
 /// Every script that the wallet knows as its own.
 pub(crate) struct Keychain {
     public: [Xpub; 5],
+    /// Of the master key. Release 5b2e521 did not save it, so its wallets lack it until unlocked.
+    pub fingerprint: Option<Fingerprint>,
     branches: [Keys; 5],
     owners: Table<OutputKey, KeyId>,
     /// How many far keys each branch has. They are looked for in the ledger and in transactions, but
@@ -123,7 +130,13 @@ pub(crate) struct Keychain {
 impl Keychain {
     pub fn new(public: [Xpub; 5], ring: u32) -> Self {
         let keys = |_| Keys { derived: Vec::new(), ring: Ring::new(ring), top: 0 };
-        Self { public, branches: Branch::ALL.map(keys), owners: Table::default(), far: None }
+        Self {
+            public,
+            fingerprint: None,
+            branches: Branch::ALL.map(keys),
+            owners: Table::default(),
+            far: None,
+        }
     }
 
     pub fn keep_far_keys(&mut self, count: u32) {
@@ -235,13 +248,25 @@ impl Keychain {
     /// deriving them again would delay every start.
     pub fn missing(&self, branch: Branch) -> Vec<OutputKey> {
         let keys = &self.branches[branch as usize];
-        let derive = |index| {
-            let child = self.public[branch as usize].ckd_pub(&SECP, ChildNumber::Normal { index });
-            let internal = child.expect("odds of 2^-127").to_x_only_pub();
-            internal.tap_tweak(&SECP, None).0.serialize()
-        };
+        let derive =
+            |index| self.internal(KeyId { branch, index }).tap_tweak(&SECP, None).0.serialize();
         let wanted = self.watched_in(keys) + self.far.unwrap_or(0);
         (keys.derived.len() as u32..wanted.next_multiple_of(keys.ring.size())).map(derive).collect()
+    }
+
+    /// A key before its taproot tweak.
+    pub fn internal(&self, KeyId { branch, index }: KeyId) -> bitcoin::XOnlyPublicKey {
+        let child = self.public[branch as usize].ckd_pub(&SECP, ChildNumber::Normal { index });
+        child.expect("odds of 2^-127").to_x_only_pub()
+    }
+
+    /// Where a key comes from: the master key if its fingerprint is known, or else its branch.
+    pub fn origin(&self, key: KeyId, coin_type: u32) -> KeySource {
+        let (root, path) = match self.fingerprint {
+            Some(master) => (master, key.branch.path(coin_type)),
+            None => (self.public[key.branch as usize].fingerprint(), DerivationPath::master()),
+        };
+        (root, path.into_child(ChildNumber::Normal { index: key.index }))
     }
 
     pub fn extend(&mut self, branch: Branch, more: &[OutputKey]) {

@@ -109,7 +109,7 @@ impl Wallet {
                         fee_rate: rate as f64 / 1000.0,
                         to: if let Item::New { to, .. } = item { to } else { None },
                         advice: Advice::new(is_trade.then_some((tokens, coin)), warnings),
-                        psbt: Some(checked.psbt().to_string()),
+                        psbt: Some(self.with_key_origins(checked.psbt().clone()).to_string()),
                         ..preview
                     }));
                 }

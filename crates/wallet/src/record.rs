@@ -113,6 +113,8 @@ pub(crate) enum Record {
     Swept {
         id: u64,
     },
+    /// The master key's, for the key origins in PSBTs.
+    Fingerprint(bitcoin::bip32::Fingerprint),
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

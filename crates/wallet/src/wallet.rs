@@ -65,8 +65,9 @@ impl Wallet {
     pub fn create(network: Network, vault: Vault, signer: Signer, origin: Origin) -> Self {
         let birth = Birth { network: network.id, vault, public: signer.public() };
         let mut wallet = Self::born(network, &birth);
-        (wallet.signer, wallet.is_original) = (Some(signer), true);
         wallet.unsaved.push(Record::Born(birth.into()));
+        wallet.record(Record::Fingerprint(signer.fingerprint));
+        (wallet.signer, wallet.is_original) = (Some(signer), true);
         wallet.record(Record::Ringed);
         let genesis = network.genesis_height;
         wallet.search = match origin {
@@ -248,6 +249,7 @@ impl Wallet {
                 self.activities.edit(id)?.negotiation = Some(negotiation.into());
             }
             Record::Abandoned { id } => self.activities.edit(id)?.abandoned = true,
+            Record::Fingerprint(master) => self.keys.fingerprint = Some(master),
             Record::Swept { id } => self.activities.edit(id)?.is_sweep = true,
             Record::Stocked { id, is_live } => self.activities.edit(id)?.is_live = Some(is_live),
             Record::Keyed { key, request, id } => drop(self.keyed.insert(key, (request, id))),
@@ -302,6 +304,9 @@ impl Wallet {
     pub fn unlock(&mut self, signer: Signer) -> Result<(), Error> {
         if !self.keys.belongs_to(&signer) {
             return Err(Error::BadFile("its seed does not match its public keys".into()));
+        }
+        if self.keys.fingerprint.is_none() {
+            self.record(Record::Fingerprint(signer.fingerprint));
         }
         self.signer = Some(signer);
         Ok(())

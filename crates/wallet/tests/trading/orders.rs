@@ -1,5 +1,8 @@
 //! What an order may spend and cost, and the lines of the balance that say so.
 
+use bitcoin::bip32::Xpriv;
+use bitcoin::secp256k1::Secp256k1;
+use bitcoin::{NetworkKind, Psbt, Witness};
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, Agreed, Balance, Outcome, Preview, State, Units};
 use kestrel_wallet::{Action, Error, FeeLimit, Intent, Order, Seed, Side, Signer, Terms};
@@ -256,11 +259,30 @@ fn no_order_makes_a_chain_that_full_nodes_would_not_relay() {
     world.pay(&payer.wallet.receive(true).coin_script, COIN / 2, 0);
     confirm(&mut world, [&mut payer, &mut payee]);
     let to = payee.wallet.receive(false).coin_address;
-    // The first payment is too large for the smaller coin, which the next ones keep to.
-    for amount in [600_000].into_iter().chain([1_000; 29]) {
-        payer.place(&mut world, send(&to, amount));
+    // The smaller coin pays 14 of these, and the larger one the rest. A sweep joins the two chains.
+    (0..28).for_each(|_| drop(payer.place(&mut world, send(&to, 34_600))));
+    let sweep = Action::Send { to, amount: None };
+    let refusal = payer.order(&mut world, sweep.clone()).unwrap_err().to_string();
+    assert!(refusal.contains("than full nodes relay"), "{refusal}");
+    confirm(&mut world, [&mut payer, &mut payee]);
+    payer.place(&mut world, sweep);
+}
+
+#[test]
+fn other_software_with_the_seed_can_sign_a_previews_psbt() {
+    let (mut world, mut payer, mut payee) = market();
+    payer.restart(&world);
+    let action = send(&payee.wallet.receive(false).token_address, 5);
+    let mut psbt: Psbt =
+        preview(&mut payer, &world, action).unwrap().psbt.unwrap().parse().unwrap();
+    let change: Vec<_> = psbt.outputs.iter().map(|output| output.tap_key_origins.len()).collect();
+    assert_eq!(change, [0, 1, 0, 1]);
+    let master = Xpriv::new_master(NetworkKind::Test, payer.seed().bytes().as_slice()).unwrap();
+    psbt.sign(&master, &Secp256k1::new()).unwrap();
+    for input in &mut psbt.inputs {
+        input.final_script_witness = Some(Witness::p2tr_key_spend(&input.tap_key_sig.unwrap()));
     }
-    let refusal = payer.order(&mut world, Action::Send { to, amount: None });
-    let sweep = refusal.map(|item| world.transaction(item.txid.unwrap()).unwrap().input.len());
-    assert!(matches!(sweep, Ok(1) | Err(Error::WrongState(_))), "{sweep:?}");
+    world.send(psbt.extract_tx().unwrap()).unwrap();
+    world.mine(1);
+    assert_eq!(payee.audit(&mut world).0, 1_005);
 }

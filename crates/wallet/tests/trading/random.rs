@@ -106,7 +106,15 @@ fn play(
         }
     };
     me.sync(world);
-    me.order(world, action).map(drop)
+    // An order does just what its preview said, and is refused just as its preview was.
+    let shown = crate::orders::preview(me, world, action.clone());
+    let agreed = shown.as_ref().map(|it| it.agreed.clone()).unwrap_or_default();
+    let is_take = matches!(action, Action::Take(_));
+    let placed = me.order(world, kestrel_wallet::Order { agreed, ..action.into() }).map(drop);
+    // Taking an offer again gives the first purchase, whatever a second would have cost.
+    assert!(placed == shown.map(drop) || is_take && placed.is_ok(), "{placed:?}");
+    me.balance(world);
+    placed
 }
 
 /// What befalls a copy of the first trader's wallet, which does not trade.
