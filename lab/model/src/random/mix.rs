@@ -6,7 +6,7 @@ use kestrel_scenario::Timeline;
 use rand_chacha::ChaCha8Rng;
 
 use super::storm::Storm;
-use super::{crowds, general, providers, wallets};
+use super::{crowds, general, providers, releases, wallets};
 use crate::Stores;
 
 /// Which faults a seed is spent on.
@@ -49,6 +49,7 @@ impl Mix {
         providers::LONG_LEAD,
         providers::FAILING_RPC,
         crowds::CROWD,
+        releases::RELEASES,
         wallets::COPIES,
         wallets::OLD_FOLDERS,
     ];

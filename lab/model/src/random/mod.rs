@@ -7,6 +7,7 @@ mod crowds;
 mod general;
 mod mix;
 mod providers;
+mod releases;
 mod storm;
 mod wallets;
 
