@@ -95,6 +95,8 @@ pub struct Outcome {
     pub early_copies: f64,
     /// How many events the hosts handled.
     pub events: u64,
+    /// How many mined transactions touched a trader's wallet, on any branch.
+    pub wallet_movements: usize,
 }
 
 /// Plays the timeline on the current rayon pool. A broken promise is in the report, not an error.

@@ -1,6 +1,6 @@
 //! The model as a whole, and through it the product under faults.
 
-use kestrel_model::{Mix, Settings, Stores, Trial, play};
+use kestrel_model::{Mix, Outcome, Settings, Stores, Trial, play};
 use kestrel_scenario::{Host, Mode, Options, Promise, Report, Timeline};
 use rayon::prelude::*;
 
@@ -108,57 +108,103 @@ fn a_seed_repeats_its_run() {
 }
 
 /// Plays the seeds, and fails with the command that repeats each one that does.
-fn reports_of(mix: Mix, seeds: impl ParallelIterator<Item = u64>) -> Vec<Report> {
+fn outcomes_of(mix: Mix, seeds: impl ParallelIterator<Item = u64>) -> Vec<Outcome> {
     let runs: Vec<_> = seeds.map(|seed| (seed, Trial::new(mix, seed).run())).collect();
     let failures = runs.iter().flat_map(|(seed, (failures, _))| {
         failures.iter().map(move |failure| format!("{}: {failure}\n", mix.command(*seed)))
     });
     let failures: String = failures.collect();
     assert!(failures.is_empty(), "{failures}");
-    runs.into_iter().flat_map(|(_, (_, outcome))| outcome).map(|it| it.report).collect()
+    runs.into_iter().flat_map(|(_, (_, outcome))| outcome).collect()
 }
 
 #[test]
 fn every_promise_holds_under_random_faults_and_every_node_recovers() {
     // In the last, one provider withholds every block, and the other is repaired but still blamed.
-    let reports = reports_of(Mix::BROAD, (0..SEEDS).into_par_iter().chain([9_102_475]));
+    let outcomes = outcomes_of(Mix::BROAD, (0..SEEDS).into_par_iter().chain([9_102_475]));
     use Promise::{Balance, Conflict, Freshness, History, Recovery};
     for promise in [Balance, Freshness, Conflict, Recovery, History] {
-        let checks: u64 =
-            reports.iter().filter_map(|it| it.promises.get(&promise)).map(|it| it.checks).sum();
+        let checks: u64 = outcomes
+            .iter()
+            .filter_map(|it| it.report.promises.get(&promise))
+            .map(|it| it.checks)
+            .sum();
         assert!(checks > SEEDS, "{promise} was checked only {checks} times");
     }
 }
 
 #[test]
 fn a_minority_gets_no_invalid_block_shown_under_random_faults() {
-    reports_of(Mix::CONTESTED, (0..SEEDS).into_par_iter());
+    outcomes_of(Mix::CONTESTED, (0..SEEDS).into_par_iter());
 }
 
 #[test]
 fn every_promise_holds_under_random_faults_when_nodes_depend_on_relays() {
     // In the last three, a provider has a block only whole, and is first asked for its slices.
-    reports_of(Mix::SWARM, (0..SEEDS / 4).into_par_iter().chain([406, 7513, 9696]));
+    outcomes_of(Mix::SWARM, (0..SEEDS / 4).into_par_iter().chain([406, 7513, 9696]));
 }
 
-fn family(name: &str, seeds: impl IntoParallelIterator<Item = u64>) -> Vec<Report> {
-    reports_of(name.parse().unwrap(), seeds.into_par_iter())
+/// The seeds of each family include some that release 5b2e521 fails: see journal/random-families.md.
+fn family(name: &str, seeds: impl Iterator<Item = u64>) -> Vec<Outcome> {
+    outcomes_of(name.parse().unwrap(), seeds.collect::<Vec<_>>().into_par_iter())
+}
+
+#[test]
+fn a_minority_that_babbles_stops_nobody() {
+    family("babble", 0..60);
+}
+
+#[test]
+fn one_babbler_does_not_delay_a_start_or_a_wake() {
+    // In the last, it keeps signing a known block and then one whose header never comes.
+    family("lone-babbler", (0..40).chain([2_632]));
+}
+
+#[test]
+fn near_stale_providers_do_not_outrun_far_honest_ones() {
+    family("laggards", 0..40);
+}
+
+#[test]
+fn frozen_providers_keep_no_node_synced() {
+    family("frozen", 0..30);
+}
+
+#[test]
+fn no_lead_makes_a_minoritys_invalid_branch_shown() {
+    family("long-lead", 0..40);
 }
 
 #[test]
 fn a_provider_gets_over_failed_calls_to_its_full_node() {
-    family("failing-rpc", 0..100u64);
+    family("failing-rpc", 0..100);
+}
+
+#[test]
+fn a_crowd_drains() {
+    family("crowd", [0, 1, 10, 11].into_iter());
+}
+
+#[test]
+fn every_host_follows_a_reorganisation_below_the_release() {
+    family("releases", 0..40);
 }
 
 #[test]
 fn every_copy_of_a_wallet_gives_right_figures_or_none() {
-    // In the last, the original misses 45 payments that a reorganisation removes, and one more.
-    family("copies", (0..24).chain([190]).collect::<Vec<_>>());
+    // In the last, the original misses a run of payments that a reorganisation removes, and one more.
+    assert_wallets_were_busy(&family("copies", (0..24).chain([190])));
 }
 
 #[test]
 fn an_old_folder_or_a_restored_wallet_gives_right_figures_or_none() {
-    family("old-folders", 0..25u64);
+    assert_wallets_were_busy(&family("old-folders", 0..25));
+}
+
+/// A refused payment is no failure, so a wallet that refused them all would pass every check.
+fn assert_wallets_were_busy(outcomes: &[Outcome]) {
+    let busy = outcomes.iter().filter(|outcome| outcome.wallet_movements > 60).count();
+    assert!(busy >= 5, "only {busy} seeds had more transactions than a chain has keys");
 }
 
 #[test]

@@ -43,6 +43,7 @@ pub struct Director<'a> {
     checker: Checker<'a>,
     stopwatch: Stopwatch,
     early_copies: f64,
+    wallet_movements: usize,
     /// The offers of traders that have finished preparing.
     offers: Vec<(HostId, Vec<Offer>)>,
     /// The simulation's time at time zero, once that has come.
@@ -88,6 +89,7 @@ impl<'a> Director<'a> {
             checker: Checker::new(timeline),
             stopwatch: Stopwatch::default(),
             early_copies: 0.0,
+            wallet_movements: 0,
             offers: Vec::new(),
             zero: None,
             reported_s: 0,
@@ -121,6 +123,7 @@ impl<'a> Director<'a> {
             zero_s: zero as f64 / SECOND as f64,
             early_copies: self.early_copies,
             events: self.engine.steps(),
+            wallet_movements: self.wallet_movements,
         })
     }
 
@@ -233,6 +236,7 @@ impl<'a> Director<'a> {
             let outside = block.txs.iter().skip(1).filter(|tx| tx.origin() == Origin::Outside);
             let swaps = outside.map(|tx| Hash(tx.txid().to_byte_array())).collect();
             self.observe(now, Seen::Block(describe(&block.chain, !forged, swaps)));
+            self.wallet_movements += movements.len();
             if !movements.is_empty() {
                 let movements = movements.into_iter().map(Into::into).collect();
                 self.observe(now, Seen::Moved { block: hash_of(block.chain.hash()), movements });
