@@ -4,11 +4,13 @@ use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 
 use kestrel_network::Provider;
+use kestrel_protocol::limits::{PROVIDER_VISITORS, RELAY_VISITORS};
 
 use crate::bench::*;
 
 /// Many times a relay's places, and within the kernel's queue, so that every connection is made.
 const FLOOD: usize = 3_000;
+const SILENT_PLACES: usize = 512;
 
 fn is_open(mut socket: &TcpStream) -> bool {
     socket.set_nonblocking(true).unwrap();
@@ -33,13 +35,19 @@ fn connections_that_stay_silent_or_stall_in_the_handshake_keep_nobody_out() {
                 socket
             };
             let flood: Vec<TcpStream> = (0..FLOOD).map(connect).collect();
-            // A caller that shares the flood's address may be shed with it, for as long as it lasts.
-            std::thread::sleep(std::time::Duration::from_secs(2 * said.len() as u64));
-
             let callee = Provider { addresses: vec![address.into()], ..listed(*index) };
-            runtime.block_on(kestrel_node::visit(&bench.network, &callee)).unwrap();
+            let visit = || runtime.block_on(kestrel_node::visit(&bench.network, &callee));
+            // Silence costs a host nothing, so the first visit must succeed. Handshakes do cost it,
+            // and a caller at the flood's own address may be shed with the flood for a moment.
+            let most_kept = if said.is_empty() {
+                visit().unwrap();
+                SILENT_PLACES
+            } else {
+                eventually(|| visit().map_err(|error| error.to_string()));
+                SILENT_PLACES + [PROVIDER_VISITORS, RELAY_VISITORS][usize::from(*index)]
+            };
             let kept = flood.iter().filter(|socket| is_open(socket)).count();
-            assert!(!said.is_empty() || kept <= 512, "host {index} keeps {kept} silent sockets");
+            assert!(kept <= most_kept, "host {index} keeps {kept} sockets that said {said:?}");
             bench.expect_current(&bench.node(&format!("trader-{index}-{}", said.len())));
         }
     }
