@@ -246,6 +246,14 @@ fn relays_push_a_stripe_each_and_one_that_is_done_takes_over_from_one_that_sends
 }
 
 #[test]
+fn a_block_that_a_burst_has_made_old_is_fetched_whole_although_its_stripes_are_still_owed() {
+    let mut leaf = Leaf::striped();
+    leaf.hear(0, Message::Tip { tip: leaf.blocks["a40"].id(), headers: Vec::new() });
+    leaf.hear_holds(0, "a40");
+    assert_eq!(leaf.machine.stats().applied_height, 40);
+}
+
+#[test]
 fn a_relay_takes_over_nothing_while_it_owes_a_slice_or_the_other_owes_few() {
     for (first, second) in [(&[0, 2, 4, 6, 8][..], &[][..]), (&[0, 2, 4, 6, 8, 10], &[1, 3, 5])] {
         let mut leaf = Leaf::striped();

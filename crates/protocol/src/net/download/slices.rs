@@ -185,7 +185,10 @@ impl Machine {
                 suppliers().any(|it| it.serves_only_whole(height))
                     && suppliers().all(|it| (it.offers(spread) - spread.have).is_empty())
             };
-            !spread.is_complete() && (is_outrun && !spread.is_half_done() || is_refused())
+            // A relay that was asked to push such a block may never have had it as slices, and then
+            // neither sends nor refuses.
+            let is_old = height + FRESH_BLOCKS <= self.target.height();
+            !spread.is_complete() && (is_old || is_outrun && !spread.is_half_done() || is_refused())
         });
         for block in hopeless.map(|spread| spread.block.id()).collect::<Vec<_>>() {
             // A request left open would pass for one of the bundle, and its reply be thrown away.
