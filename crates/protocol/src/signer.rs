@@ -153,9 +153,10 @@ impl Machine {
         let heartbeat = self.heartbeat();
         let Some(signer) = &mut self.signer else { return Reason::NoFullNode };
         let (now, alarm) = (self.out.now, &mut self.alarms.review);
-        signer.ready = arrived || signer.ready && near;
         signer.admit_at = (!arrived).then(|| signer.admit_at.unwrap_or(now + REPLAY_TAKES));
         let is_slow = signer.admit_at.is_some_and(|at| alarm.reached(now, at));
+        // A tip whose header is slow to come may be on a fork of any depth.
+        signer.ready = arrived || signer.ready && near && (has_header || !is_slow);
         if arrived {
             signer.word = Some((announced, Some(self.check.ledger_hash())));
         } else if !has_header {

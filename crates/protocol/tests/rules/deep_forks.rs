@@ -28,6 +28,8 @@ struct Fleet {
     fallback: Chain,
     /// The landmarks show 32 times the work that these easy test blocks have.
     difficulty_rose: bool,
+    /// Headers are not served.
+    headers_withheld: bool,
     /// Bundles are not served.
     withheld: bool,
     links: BTreeMap<PeerId, ProviderId>,
@@ -62,6 +64,7 @@ impl Fleet {
             fallback: blocks["a0"].clone(),
             blocks,
             difficulty_rose: false,
+            headers_withheld: false,
             withheld: false,
             links: BTreeMap::new(),
             inputs: VecDeque::new(),
@@ -134,7 +137,7 @@ impl Fleet {
     }
 
     fn settle(&mut self) {
-        for _ in 0..1_000_000 {
+        for _ in 0..200_000 {
             while let Some(input) = self.inputs.pop_front() {
                 self.machine.handle(at(self.now), input);
             }
@@ -182,6 +185,7 @@ impl Fleet {
                 let welcome = Welcome { roster_number: 0, admission, fresh, referrals };
                 vec![Message::Welcome(Box::new(welcome)), Message::Holds { from: 0, to: tip.id() }]
             }
+            Message::GetHeaders { .. } if self.headers_withheld => vec![],
             Message::GetHeaders { mut want, mut locator } => {
                 if self.repeats_history == Some(provider)
                     && !locator.iter().any(|it| it.height >= 5_000)
@@ -291,6 +295,20 @@ fn a_provider_follows_its_full_node_across_the_release_and_signs_the_dead_fork_n
         fleet.signed.dedup();
         assert_eq!((fleet.shown(), &fleet.signed[..]), (Some(live.id()), &[live.id()][..]));
     }
+}
+
+#[test]
+fn a_provider_gives_up_its_old_tip_while_the_headers_of_a_deep_fork_are_slow_to_come() {
+    let mut fleet = Fleet::provider(5_000);
+    let live = fleet.fork(3, 5_101);
+    (fleet.tips[0], fleet.headers_withheld) = (live.clone(), true);
+    fleet.wait(3);
+    fleet.signed.clear();
+    fleet.wait(20);
+    assert_eq!((fleet.shown(), &fleet.signed[..]), (None, &[][..]));
+    fleet.headers_withheld = false;
+    fleet.wait(30);
+    assert_eq!(fleet.shown(), Some(live.id()));
 }
 
 #[test]
