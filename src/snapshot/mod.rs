@@ -85,7 +85,8 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
     };
     let (pin, bytes, block, ledger_hash) =
         (release.pin(), release.bytes(), release.block(), release.ledger_hash());
-    let undo_blocks = release.undo_steps().last().map_or(0, |it| block.height - it.block.height);
+    let undo_blocks =
+        release.undo_steps().last().map_or(0, |it| block.height.saturating_sub(it.block.height));
     context.show(&Facts { pin, bytes, block, ledger_hash, undo_blocks, reproduced }, |_| {
         format!("{verdict}.\npin          {pin}\nbytes        {bytes}\nblock        {block}\nledger hash  {ledger_hash}\nundo blocks  {undo_blocks}")
     })

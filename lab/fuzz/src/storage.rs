@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use kestrel_chain::Reader;
 use kestrel_protocol::Job;
-use kestrel_store::{Disk, Download, Journal, LedgerView, MemoryDisk, Piece, Release};
+use kestrel_store::{Disk, Download, Journal, LedgerView, MemoryDisk, Piece, Release, Stage};
 
 use crate::Target;
 use crate::fixture::{FIXTURE, feed};
@@ -20,7 +20,8 @@ const RECORDS: [&[u8]; 3] = [b"keys", b"an offer", b"a swap"];
 fn release() -> Vec<u8> {
     let (worker, _) = FIXTURE.open(FIXTURE.folder()).unwrap();
     let disk = MemoryDisk::new();
-    Release::build(worker.store().view(), &disk, "release").unwrap();
+    let earlier: Vec<Stage> = worker.store().recent().take(1).map(Stage::from).collect();
+    Release::build_undoable(worker.store().view(), &earlier, &disk, "release").unwrap();
     disk.map("release").unwrap().into()
 }
 
@@ -35,6 +36,8 @@ pub const RELEASE: Target = Target {
         if let Ok(asked) = postcard::from_bytes(data) {
             let _ = release.piece(asked);
         }
+        let _ =
+            (release.pin_with_steps(1), release.verify_undo("undo", &Bytes::copy_from_slice(data)));
         let mut download = Download::start(Arc::new(disk.clone()), release.pin()).unwrap();
         let _ = download.accept(Piece::Footer, Bytes::copy_from_slice(data));
         while let Some(&piece) = download.advance().unwrap().first() {

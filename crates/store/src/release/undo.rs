@@ -133,7 +133,7 @@ impl Release {
     /// Checks every byte of the file of undo steps, which errors call `name`.
     pub fn verify_undo(&self, name: &str, file: &Bytes) -> Result<()> {
         let steps = self.undo_steps();
-        if steps.iter().map(|step| step.bytes).sum::<u64>() != file.len() as u64 {
+        if total_bytes(steps.iter()) != file.len() as u64 {
             return Err(Error::damaged(name, "it has the wrong length for this release"));
         }
         steps.iter().try_for_each(|step| open_step(name, self.cut_out(step, file), step)?.scrub())
@@ -142,9 +142,9 @@ impl Release {
     /// A step's bytes in the file of them all, as far as that goes.
     fn cut_out(&self, step: &UndoStep, file: &Bytes) -> Bytes {
         let steps = self.undo_steps();
-        let start: u64 = steps.iter().take_while(|it| *it != step).map(|it| it.bytes).sum();
+        let start = total_bytes(steps.iter().take_while(|it| *it != step));
         let within = |offset: u64| offset.min(file.len() as u64) as usize;
-        file.slice(within(start)..within(start + step.bytes))
+        file.slice(within(start)..within(start.saturating_add(step.bytes)))
     }
 }
 
@@ -154,6 +154,10 @@ pub(super) fn encode_steps(steps: &[UndoStep]) -> Vec<u8> {
         [] => Vec::new(),
         steps => postcard::to_stdvec(steps).expect("plain data always encodes"),
     }
+}
+
+fn total_bytes<'a>(steps: impl Iterator<Item = &'a UndoStep>) -> u64 {
+    steps.fold(0, |sum, step| sum.saturating_add(step.bytes))
 }
 
 fn open_step(name: &str, bytes: Bytes, step: &UndoStep) -> Result<Table> {
