@@ -9,7 +9,7 @@ use crate::Order;
 /// The chain up to time zero. It reaches back to the release snapshot and to the oldest disk.
 pub fn history(timeline: &Timeline, end_time: u32) -> History {
     let world = &timeline.world;
-    let blocks = timeline.nodes.iter().fold(world.snapshot_age_blocks, |most, node| {
+    let blocks = timeline.nodes.iter().fold(world.history_blocks(), |most, node| {
         if let Start::Away { blocks } = node.start { most.max(blocks) } else { most }
     });
     let params = Params::simulated(world.block_interval_s, world.retarget_blocks);

@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError, RwLock};
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Bundle, BundleError, Chain, Outline, Pool, Slice};
 use kestrel_protocol::{Done, Form, Job, Piece, Resume, SliceSet, Stall, Verdict};
+use kestrel_store::{Limits, Stage};
 use kestrel_worker::limits::POOL_BYTES;
 
 use crate::catalogue::{Catalogue, Mined, headers_after};
@@ -20,6 +21,7 @@ pub struct Commons {
     pub mark: u8,
     /// The release snapshot's block.
     pub anchor: Chain,
+    pub genesis_height: u32,
     pub snapshot_blocks: u32,
     pub log_bytes: u64,
     pub pools: Mutex<BTreeMap<Vec<BlockId>, Arc<SharedPool>>>,
@@ -105,6 +107,15 @@ impl Saved {
 fn snapshot_below(chain: &Chain, height: u32, commons: &Commons) -> Chain {
     let height = (height - height % commons.snapshot_blocks).max(commons.anchor.height());
     chain.ancestor(height).unwrap_or(chain).clone()
+}
+
+/// The block that the release's undo steps lead to, for a fork at `fork`. Fetching them is free here.
+fn undone_to(fork: &Chain, commons: &Commons) -> Chain {
+    let limits = Limits { snapshot_blocks: commons.snapshot_blocks, ..Limits::default() };
+    let mut heights =
+        Stage::heights(&limits, commons.genesis_height, commons.anchor.height()).into_iter();
+    let height = heights.find(|height| *height <= fork.height()).unwrap_or(commons.genesis_height);
+    fork.ancestor(height).unwrap_or(fork).clone()
 }
 
 #[derive(Default)]
@@ -272,7 +283,13 @@ impl SharedWorker {
     fn rewind(&mut self, toward: &Chain, to_snapshot: bool, commons: &Commons) -> Done {
         let saved = &mut self.saved;
         let mut tip = saved.tip.fork_point(toward).unwrap_or(&commons.anchor).clone();
-        if to_snapshot {
+        let release = &commons.anchor;
+        if tip.height() < release.height() && saved.tip.contains(release.id()) {
+            tip = match tip == *toward {
+                true => release.clone(),
+                false => undone_to(&tip, commons),
+            };
+        } else if to_snapshot {
             tip = snapshot_below(&tip, tip.height().saturating_sub(1), commons);
         }
         let left = std::mem::replace(&mut saved.tip, tip.clone());

@@ -98,6 +98,7 @@ impl World {
                 catalogue,
                 mark,
                 anchor: past.anchor.clone(),
+                genesis_height: past.options.genesis.block.height,
                 snapshot_blocks: settings.limits.snapshot_blocks,
                 log_bytes: settings.log_bytes,
                 pools: Default::default(),

@@ -232,3 +232,15 @@ fn providers_ration_a_new_block_only_if_there_are_relays_and_only_for_a_time() {
     let (few, many) = (longest_wait(150, 0.1, 0), longest_wait(150, 0.5, 0));
     assert!(few < 9.0 && many < 15.0, "{few} {many}");
 }
+
+#[test]
+fn a_reorganisation_below_the_release_keeps_every_promise_on_real_stores() {
+    let scenario = include_str!("../../../scenarios/below-release.toml")
+        .replace("other_transactions = 200", "other_transactions = 5\nmean_transfers = 3")
+        .replace("small = 20_000", "small = 500");
+    let options = Options { mode: Mode::Model, nodes: Some(30), seed: 1, size: None };
+    let timeline = Timeline::parse("below-release", &scenario, options).unwrap();
+    let settings = Settings { stores: Stores::Own, ..Settings::new(&timeline) };
+    let report = play(&timeline, &settings).unwrap().report;
+    assert!(report.passed(), "{report}");
+}

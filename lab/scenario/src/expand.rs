@@ -43,8 +43,8 @@ pub(crate) fn expand(
     world.traders = world.traders.min(nodes);
     for group in &scenario.fleet {
         if let Start::Away { blocks } = group.get_ref().start {
-            let message = "the group left before the release snapshot: raise `snapshot_age_blocks`";
-            Mistake::unless(blocks <= world.snapshot_age_blocks, &group.span(), message)?;
+            let message = "the group left before the history begins: raise `snapshot_age_blocks`";
+            Mistake::unless(blocks <= world.history_blocks(), &group.span(), message)?;
         }
     }
 

@@ -183,6 +183,8 @@ pub struct World {
     pub live_outputs: u32,
     /// Blocks from the release snapshot to the tip at time zero.
     pub snapshot_age_blocks: u32,
+    /// Blocks of traffic before the release snapshot, for reorganisations that reach below it.
+    pub blocks_before_snapshot: u32,
     /// The size of those blocks.
     pub history: BlockSize,
     /// The first this many nodes have funded wallets.
@@ -190,6 +192,11 @@ pub struct World {
 }
 
 impl World {
+    /// Blocks of traffic up to time zero.
+    pub fn history_blocks(&self) -> u32 {
+        self.snapshot_age_blocks.saturating_add(self.blocks_before_snapshot)
+    }
+
     /// Token transactions in a block of this size.
     pub fn transfers(&self, size: BlockSize) -> u32 {
         match size {
@@ -211,6 +218,7 @@ impl Default for World {
             full_transfers: 3_000,
             live_outputs: 2_000_000,
             snapshot_age_blocks: 100,
+            blocks_before_snapshot: 0,
             history: BlockSize::Mean,
             traders: 0,
         }
