@@ -6,10 +6,10 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Wallet;
 use crate::graph::{Known, is_recovery};
 use crate::keys::Branch;
 use crate::limits::MAX_SIGNING_LAG_BLOCKS;
-use crate::{Error, Wallet};
 
 /// Why something may be missing from blocks that the search has left behind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,14 +85,6 @@ impl Coverage {
         })
     }
 
-    /// The height from which the history may lack something, and why.
-    pub fn incomplete(&self, genesis_height: u32) -> Option<(u32, String)> {
-        if self.gap.is_some() {
-            return Some((genesis_height, self.why_no_total()?));
-        }
-        (self.is_rescanning || self.lag() > 0).then(|| (self.seen + 1, self.searching()))
-    }
-
     pub fn searching(&self) -> String {
         match self.pruned_below {
             Some(below) => format!(
@@ -112,21 +104,23 @@ impl Wallet {
         self.search.coverage()
     }
 
-    /// Refuses unless the history has every item up to its block, with all that a search can tell of it.
-    pub(crate) fn require_whole_history(&self) -> Result<(), Error> {
+    /// The height from which the history may lack items or their amounts, and why.
+    pub(crate) fn incomplete(&self) -> Option<(u32, String)> {
         let coverage = self.coverage();
-        if coverage.is_rescanning || coverage.lag() > 0 || self.waits_for_most_providers() {
-            return Err(Error::Rescanning(coverage.seen_by_most));
+        if coverage.gap.is_some() {
+            return Some((self.network.genesis_height, coverage.why_no_total()?));
         }
-        let refusal = |why| Error::WrongState(format!("the history is not whole. {why}"));
-        coverage.why_no_total().map(refusal).map_or(Ok(()), Err)
+        let is_searching = coverage.is_rescanning || coverage.lag() > 0;
+        let searching = is_searching.then(|| (coverage.seen + 1, coverage.searching()));
+        self.waits_for_most_providers().or(searching)
     }
 
-    /// Whether some item has unknown amounts only because most providers are out of reach.
-    pub(crate) fn waits_for_most_providers(&self) -> bool {
+    /// The same if some item has unknown amounts only because most providers are out of reach.
+    pub(crate) fn waits_for_most_providers(&self) -> Option<(u32, String)> {
         let Coverage { seen, seen_by_most, gap, .. } = self.coverage();
         let mut later = self.graph.mined_between(seen_by_most, seen).into_iter();
-        gap.is_none() && later.any(|txid| self.may_lack_inputs(&self.graph.txs[&txid]))
+        let waits = gap.is_none() && later.any(|txid| self.may_lack_inputs(&self.graph.txs[&txid]));
+        waits.then(|| (seen_by_most + 1, format!("Most providers have been searched only up to block {seen_by_most}, so some later amounts are unknown.")))
     }
 
     /// Whether an input of this transaction may be the wallet's without its knowing. An input whose

@@ -9,7 +9,13 @@ impl Wallet {
     /// the token balance, and the coin less the fees to the coin balance. An unknown one is left empty.
     /// No cell holds text from another party, so none can be a spreadsheet formula.
     pub fn csv(&self) -> Result<String, Error> {
-        self.require_whole_history()?;
+        if let Some((from, why)) = self.incomplete() {
+            let coverage = self.coverage();
+            return Err(match coverage.gap.filter(|_| !coverage.is_rescanning) {
+                Some(_) => Error::WrongState(format!("the history is not whole. {why}")),
+                None => Error::Rescanning(self.scanned().min(from.saturating_sub(1))),
+            });
+        }
         let mut writer = ::csv::Writer::from_writer(Vec::new());
         let mut row =
             |cells: &[String]| writer.write_record(cells).expect("memory takes every write");
@@ -24,6 +30,10 @@ impl Wallet {
                 |units: Option<Units>, asset| cell(units.map(|units| units.decimal(asset)));
             let has_moved = matches!(item.state, State::Confirmed | State::Final);
             let moved = |leg| if has_moved { leg } else { Some(Units(0)) };
+            // A restored wallet reads some amounts from the ledger.
+            if moved(item.tokens).is_none() && !self.has_entries_at_tip() {
+                return Err(Error::Unsynced);
+            }
             row(&[
                 item.id.to_string(),
                 item.utc(),

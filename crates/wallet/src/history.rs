@@ -21,8 +21,7 @@ impl Wallet {
         let items: Vec<_> =
             ids.by_ref().take(limit).filter_map(|id| self.activity(id).ok()).collect();
         let next = ids.next().map(|id| id + 1);
-        let (incomplete_from, incomplete) =
-            self.coverage().incomplete(self.network.genesis_height).unzip();
+        let (incomplete_from, incomplete) = self.incomplete().unzip();
         History {
             block: self.search.tip(),
             incomplete_from,
@@ -196,10 +195,7 @@ impl Wallet {
         let coverage = self.coverage();
         let mut gaps = Vec::from_iter(coverage.why_no_total().filter(|_| !coverage.is_rescanning));
         gaps.extend(coverage.pruned_below.map(|_| coverage.searching()));
-        if self.waits_for_most_providers() {
-            let heard = coverage.seen_by_most;
-            gaps.push(format!("Most providers have been searched only up to block {heard}, so some later amounts are unknown."));
-        }
+        gaps.extend(self.waits_for_most_providers().map(|(_, why)| why));
         let Some(first) = coverage.first else { return gaps };
         let items = (1..=self.activities.last_id()).filter_map(|id| self.activities.get(id).ok());
         let (mut unpriced, mut unknown) = (0, 0);

@@ -338,4 +338,5 @@ fn amounts_that_need_the_ledger_say_so_after_a_restart() {
     found.restart(&world);
     assert!(found.items().iter().any(|item| item.tokens.is_none()));
     assert!(found.wallet.info().gaps.iter().any(|gap| gap.contains("until the node is synced")));
+    assert_eq!(found.wallet.csv(), Err(Error::Unsynced));
 }

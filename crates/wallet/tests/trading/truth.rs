@@ -88,6 +88,7 @@ impl Truth {
         assert_eq!(coin.total.is_none(), coin.unknown.is_some());
         assert_eq!(history.incomplete_from.is_some(), history.incomplete.is_some());
         assert!(coin.total.is_none_or(|it| it == self.holdings(coin.block.height).1), "{context}");
+        let complete = history.incomplete_from.unwrap_or(u32::MAX);
         for item in history.items.iter().filter(|item| has_moved(item)) {
             let effect = &self.0[&item.txid.unwrap()];
             assert_eq!(item.block.unwrap().height, effect.height, "{context}");
@@ -99,16 +100,16 @@ impl Truth {
                 "{} in {context}",
                 item.id
             );
+            assert!(item.coin.is_some() || complete <= effect.height, "{} in {context}", item.id);
             let is_receipt = item.kind == Kind::Receive;
             assert!(item.kind == Kind::Unknown || is_receipt != effect.spends_own, "{context}");
         }
-        let complete = history.incomplete_from.unwrap_or(u32::MAX);
         for (txid, _) in self.0.iter().filter(|(_, it)| it.height < complete && it.tokens != 0) {
             assert!(history.items.iter().any(|it| it.txid == Some(*txid)), "{txid} in {context}");
         }
         match copy.wallet.csv() {
             Ok(csv) => assert_eq!(sums(&csv), self.holdings(u32::MAX), "{csv}"),
-            Err(_) => assert!(complete < u32::MAX || !copy.wallet.info().gaps.is_empty()),
+            Err(_) => assert!(complete < u32::MAX),
         }
     }
 }
