@@ -79,7 +79,7 @@ impl Coverage {
                 self.first.unwrap_or(0)
             ),
             Gap::Pruned { below } => format!(
-                "The providers' full nodes are pruned below block {below}, so older blocks were not searched. Rescan once a provider has them."
+                "The providers' full nodes are pruned below block {below}, so older blocks were not searched. Rescan with no height once a provider has them."
             ),
             Gap::Unfound => "The search has not found all of the wallet's transactions, so providers may be hiding some. If that lasts, rescan.".into(),
         })

@@ -160,6 +160,11 @@ impl Wallet {
             let coverage = self.coverage();
             coverage.gap.is_none() && !coverage.is_far_behind() && !self.looks_own(known)
         };
+        // Its item becomes the offer's once the search has found where the offer was opened.
+        let ends_unfound_offer = || {
+            let mut lots = known.spends().filter(|from| !self.activities.listed.contains_key(from));
+            lots.any(|from| self.is_offered(&from))
+        };
         let spends = self.spends_own(known);
         match (legs.tokens.map(i128::signum), legs.coin.map(i128::signum)) {
             _ if is_recovery(&known.tx) => Kind::Reattach,
@@ -167,7 +172,7 @@ impl Wallet {
             (Some(-1), _) if is_sale() => Kind::Sell,
             (Some(1), _) if spends => Kind::Buy,
             (Some(1), _) if is_receipt() => Kind::Receive,
-            _ if self.may_lack_inputs(known) => Kind::Unknown,
+            _ if self.may_lack_inputs(known) || ends_unfound_offer() => Kind::Unknown,
             _ if !spends => Kind::Receive,
             _ if self.is_all_own(known) => Kind::Send,
             (Some(-1), _) => Kind::Sell,

@@ -41,10 +41,19 @@ pub(crate) struct Findings {
     seen_before: u32,
     /// The tip at which a restore from words first ended.
     restored_at: Option<u32>,
-    /// The search has had to skip blocks below this height, because no provider had them.
-    skipped_below: Option<u32>,
+    skipped: Option<Skipped>,
     /// How many providers there are. Zero until the driver has said.
     roster: usize,
+}
+
+/// Blocks that pruned providers were moved past. Only a rescan from `from` or lower undoes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Skipped {
+    from: u32,
+    /// How many providers lacked some of them.
+    providers: u32,
+    /// No provider had those below this height.
+    by_all_below: Option<u32>,
 }
 
 #[derive(Default)]
@@ -127,7 +136,7 @@ impl Search {
     }
 
     pub fn skipped_below(&self) -> Option<u32> {
-        self.findings.skipped_below
+        self.findings.skipped?.by_all_below
     }
 
     /// Whether the search covers what happens to an output of this height. A replay also shows
@@ -139,11 +148,12 @@ impl Search {
     pub fn coverage(&self) -> Coverage {
         let Findings { gap, seen_before, .. } = self.findings;
         let seen = self.searched().max(seen_before);
+        let unskipped = self.findings.skipped.map(|skipped| skipped.from.saturating_sub(1));
         Coverage {
             tip: self.tip().map(|tip| tip.height),
             seen,
             seen_by_most: self.searched_by_most().max(seen_before).min(seen),
-            seen_by_all: self.behind().min().unwrap_or(self.position.front),
+            seen_by_all: self.behind().chain(unskipped).min().unwrap_or(self.position.front),
             first: self.position.first,
             gap,
             missed_by: self.missed_by,
@@ -177,9 +187,11 @@ impl Search {
         self.position.cursors.values().copied().filter(|&cursor| cursor < self.position.front)
     }
 
-    /// How many providers have not been searched up to `height`.
+    /// How many providers have not been searched up to `height`, or lacked blocks on the way.
     pub fn unheard_providers(&self, height: u32) -> u32 {
-        self.behind().filter(|&cursor| cursor < height).count() as u32
+        let behind = self.behind().filter(|&cursor| cursor < height).count() as u32;
+        let pruned = self.findings.skipped.map_or(0, |skipped| skipped.providers);
+        behind.max((behind + pruned).min(self.findings.roster as u32))
     }
 
     /// The highest block up to `height` that both the trail and the ledger's chain are known to hold.
@@ -251,7 +263,9 @@ impl Search {
         let Coverage { seen_by_most, gap, .. } = self.coverage();
         self.fall_back(height.saturating_sub(1));
         self.findings.seen_before = if gap.is_none() { seen_by_most } else { 0 };
-        self.findings.skipped_below.take_if(|below| height < *below);
+        // A provider may have its blocks again.
+        self.pruned.clear();
+        self.findings.skipped.take_if(|skipped| height <= skipped.from);
         self.position.rescanning_from = Some(self.searched() + 1);
         self.position.first = self.position.first.min(Some(height));
     }
@@ -318,24 +332,29 @@ impl Search {
     /// Moves each pruned provider on to its first block, once the others have been searched that
     /// far. If most are pruned and no other answers, the search goes on without those blocks.
     fn skip_pruned(&mut self, providers: &[ProviderKey], answering: &[ProviderKey]) {
-        let mut reached = self.searched();
         let stuck: Vec<_> = providers.iter().filter(|key| self.lacks_next(key)).collect();
-        if let Some(below) = self.pruned_below(answering)
-            && 2 * stuck.len() > providers.len()
-        {
-            if self.coverage().seen + 1 < below {
-                (self.findings.gap, self.findings.skipped_below) =
-                    (Some(Gap::Pruned { below }), Some(below));
+        let below = self.pruned_below(answering).filter(|_| 2 * stuck.len() > providers.len());
+        let reached = self.searched().max(below.map_or(0, |below| below - 1));
+        let lost = below.filter(|below| self.coverage().seen + 1 < *below);
+        for key in stuck {
+            let last = self.pruned[key] - 1;
+            if last > reached {
+                continue;
             }
+            let (from, moved) = (self.cursor(key) + 1, self.pruned.len() as u32);
+            let earlier = self.findings.skipped;
+            self.findings.skipped = Some(Skipped {
+                from: earlier.map_or(from, |it| it.from.min(from)),
+                providers: earlier.map_or(moved, |it| it.providers.max(moved)),
+                by_all_below: lost.max(self.skipped_below()),
+            });
+            self.position.cursors.insert(*key, last);
+        }
+        if let Some(below) = lost {
+            self.findings.gap = Some(Gap::Pruned { below });
             if self.findings.restored_at.is_none() {
                 // Older coin that a replay shows may have been spent in the blocks that are skipped.
                 self.position.first = self.position.first.map(|first| first.max(below));
-            }
-            reached = reached.max(below - 1);
-        }
-        for key in stuck {
-            if self.pruned[key] - 1 <= reached {
-                self.position.cursors.insert(*key, self.pruned[key] - 1);
             }
         }
     }

@@ -201,7 +201,9 @@ fn pruned_providers_hold_back_nothing_that_another_has() {
     let (mut world, mut lost, _) = veteran();
     let mut found = lost.restored_unsynced(&world, 0);
     search_pruned(&world, &mut found, &[8, 6, 0], 0);
-    assert_eq!(found.balance(&world), lost.balance(&world));
+    let mut whole = lost.balance(&world);
+    whole.coin.unheard_providers = 2;
+    assert_eq!(found.balance(&world), whole);
     assert_eq!(found.facts(), lost.restored(&mut world, 0).facts());
 }
 
@@ -220,14 +222,18 @@ fn a_restore_that_no_provider_can_finish_says_so_and_spends_what_came_later() {
 
     search_pruned(&world, &mut found, &[first, first + 1], 1);
     found.save();
-    found.restart(&world);
+    let mut running = found.copied(&world);
+    std::mem::swap(&mut found, &mut running);
     let Balance { tokens, coin, .. } = found.balance(&world);
     assert_eq!((tokens.total, tokens.spendable), (Units(1_070), Units(70)));
     assert_eq!((coin.total, coin.spendable), (None, Units(9_000)));
     assert!(found.wallet.info().gaps[0].contains(&format!("pruned below block {first}")));
     found.place(&mut world, sell(70, 1_000));
-    found.wallet.rescan(0);
-    found.audit(&mut world);
+    // The providers have their blocks again, which a node that was not restarted must ask anew.
+    for mut trader in [found, running] {
+        trader.wallet.rescan(0);
+        trader.audit(&mut world);
+    }
 }
 
 #[test]
@@ -240,4 +246,44 @@ fn a_second_rescan_from_a_later_height_skips_nothing_of_the_first() {
     found.wallet.conclude(&[LIAR, HONEST], &[], &[LIAR, HONEST], u32::MAX);
     found.wallet.rescan(tip);
     found.audit(&mut world);
+}
+
+#[test]
+fn a_rescan_that_begins_inside_skipped_blocks_does_not_close_their_gap() {
+    let (mut world, mut away, _) = market();
+    world.pay(&away.wallet.receive(false).coin_script, 9_000, 0);
+    world.mine(10);
+    let tip = world.base.tip().height();
+    away.skip(&world);
+    search_pruned(&world, &mut away, &[tip], 0);
+    assert_eq!(away.balance(&world).coin.total, None);
+    away.save();
+    away.restart(&world);
+    away.wallet.rescan(tip - 2);
+    away.sync(&mut world);
+    let total = away.balance(&world).coin.total;
+    assert!(total.is_none_or(|total| total == Units(i128::from(COIN) + 9_546)), "{total:?}");
+}
+
+#[test]
+fn pruned_providers_do_not_count_as_heard_on_blocks_that_they_lack() {
+    let (mut world, mut away, _) = market();
+    world.pay(&away.wallet.receive(false).coin_script, 9_000, 0);
+    world.mine(10);
+    let tip = world.base.tip().height();
+    away.skip(&world);
+    away.wallet.follow(&world.shown());
+    let all = [HONEST, [3; 32], LIAR];
+    for _ in 0..4 {
+        for provider in [HONEST, [3; 32]] {
+            if away.wallet.pruned(provider, tip).is_none() {
+                away.search(&world, provider, true);
+            }
+        }
+        away.search(&world, LIAR, false);
+        away.wallet.conclude(&all, &[], &all, 0);
+    }
+    let coin = away.balance(&world).coin;
+    let is_right = coin.total.is_none_or(|total| total == Units(i128::from(COIN) + 9_546));
+    assert!(is_right || coin.unheard_providers > 0, "{coin:?}");
 }

@@ -347,11 +347,18 @@ impl Trader {
         if coin.pending == Units(0) {
             // A swap that providers refuse is not expected, and so counts in no balance.
             let is_expected = |item: &&Activity| item.rejected.is_none() || item.kind == Kind::Send;
-            let fees: i128 =
-                items.iter().filter(is_expected).filter_map(|item| item.fee).map(|fee| fee.0).sum();
-            // Nothing is pending also when the price of an unmined swap equals its fee.
+            // An offer whose cancellation they refuse has paid for its opening, once that is mined.
+            let opening = |item: &Activity| {
+                let txid = item.offer.as_ref()?.outpoint.txid;
+                world.base.utxo(&OutPoint::new(txid, 0), false)?;
+                Some(Units(world.fee_of(txid)))
+            };
+            let fees =
+                items.iter().filter_map(|it| if is_expected(&it) { it.fee } else { opening(it) });
+            let fees: i128 = fees.map(|fee| fee.0).sum();
+            // Nothing is pending also when unmined swaps and payments cancel out.
             let unmined = items.iter().filter(is_expected).filter(|item| {
-                matches!(item.kind, Kind::Buy | Kind::Sell)
+                matches!(item.kind, Kind::Buy | Kind::Sell | Kind::Send)
                     && matches!(item.state, State::Signed | State::Pending | State::Reorged)
                     && item.offer.is_none()
             });

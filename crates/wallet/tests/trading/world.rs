@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use bitcoin::{BlockHash, OutPoint, Script, Transaction, TxMerkleNode, Txid};
+use bitcoin::{Amount, BlockHash, OutPoint, Script, Transaction, TxMerkleNode, Txid};
 use kestrel_basechain::FullNode;
 use kestrel_chain::{BlockId, Bundle, Chain, Header, Params};
 use kestrel_ledger::{Delta, Entry, MemoryLedger, Owner, View, apply};
@@ -137,6 +137,13 @@ impl World {
 
     pub fn transaction(&self, txid: Txid) -> Option<&Transaction> {
         self.sent.iter().find(|tx| tx.compute_txid() == txid)
+    }
+
+    pub fn fee_of(&self, txid: Txid) -> i128 {
+        let outputs = |txid| &self.transaction(txid).unwrap().output;
+        let spent = self.transaction(txid).unwrap().input.iter().map(|input| input.previous_output);
+        let spent: Amount = spent.map(|from| outputs(from.txid)[from.vout as usize].value).sum();
+        (spent - outputs(txid).iter().map(|output| output.value).sum()).to_sat().into()
     }
 
     /// Has the faucet pay `script`, and gives the output.
