@@ -24,6 +24,10 @@ that a stranger can reach found these. The figures are from `tests/rules/shares.
 The services' mailboxes, a provider's places and turns for submissions and searches, a maker's calls, and the memory for large
 frames were first come, first served as well. Four callers that announced a 4 MB frame held all of that memory for 60 s.
 
+Silent connections were measured on loopback, with one provider, on a busy machine and in a test build. A script at the new nodes' own
+address kept 18,000 open, and replaced each that was closed. A fresh node took 0.6 s to get ready with no flood. During it, four nodes took 2.8 to 9.3 s
+before the change, and eight took 0.6 to 1.0 s after it.
+
 ## One mechanism
 
 `Shares` is a table that knows what each address and network group holds. It answers two questions: who gives way to this
