@@ -283,6 +283,7 @@ fn trade_beside_a_copy(
         copy.sync(&mut world);
     }
     assert_agrees(&world, &copy, &traders[0]);
+    assert!(copy.items().iter().all(|item| !has_moved(item) || item.kind != Kind::Unknown));
     let [theirs, ours] = [&mut copy, &mut traders[0]].map(|trader| trader.balance(&world));
     assert_eq!((theirs.coin.total, theirs.tokens.offered), (ours.coin.total, ours.tokens.offered));
     assert_eq!(sums(&copy.wallet.csv().unwrap()), (ours.tokens.total, ours.coin.total.unwrap()));
