@@ -4,7 +4,7 @@ use super::{
     condition::Condition,
     freshness::SILENCE_MS,
     node::Node,
-    roster::Outlook,
+    roster::{Outlook, Roster},
     tree::{BlockRef, Tree},
 };
 use crate::{Lie, Millis, Reply, State};
@@ -47,16 +47,21 @@ pub(super) fn check_shown(
     node: &Node,
     shown: BlockRef,
     now: Millis,
-    outlook: &Outlook,
+    roster: &Roster,
     tree: &Tree,
 ) -> Result<(), String> {
+    let outlook = roster.outlook(node.condition.side);
     let (block, height) = (&tree[shown], tree[shown].height);
     if outlook.unsettled_since.is_some_and(|s| block.published > s.max(node.moved) + ONSET_MS) {
         return Err(format!("confirms block {height}, where no provider signed its ledger hash"));
     }
     if let Some(invalid) = block.tainted_by.map(|invalid| &tree[invalid]) {
         // A node takes what it has heard along when it changes sides.
-        let backed = outlook.invalid_backed_until.max(node.left_backers) >= Some(invalid.published);
+        let backed = outlook.invalid_backed_until.max(node.left_backers);
+        // Only a node that a partition kept from a provider may have stopped awaiting it.
+        let backed_among_awaited = (outlook.awaited_backed_until.max(node.left_awaited_backers))
+            .min(roster.unawaited_by(&node.route));
+        let backed = backed.max(backed_among_awaited) >= Some(invalid.published);
         let was_gagged =
             node.shown_gagged == Some(shown) && was_gagged_within(node, SILENCE_MS, now);
         let lacked_majority =

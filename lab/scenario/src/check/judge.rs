@@ -141,6 +141,7 @@ impl<'a> Judge<'a> {
         node.steady = false;
         if node.condition.side != before.side {
             let stayed = now - std::mem::replace(&mut node.moved, now);
+            node.route.move_to(node.condition.side, now);
             if node.may_pass_on_statements() {
                 self.roster.carry(before.side, node.condition.side, now);
             }
@@ -148,14 +149,17 @@ impl<'a> Judge<'a> {
             // After a long stay the node no longer awaits the providers that it could not reach.
             let unawaited =
                 if stayed >= conflict::ANSWER_MS.into() { conflict::REDIAL_MS } else { 0 };
-            let backed = left.invalid_backed_until.map(|until| until.min(now + unawaited));
+            let backed = left.awaited_backed_until.map(|until| until.min(now + unawaited));
+            node.left_awaited_backers = node.left_awaited_backers.max(backed);
+            let backed = left.invalid_backed_until.map(|until| until.min(now));
             node.left_backers = node.left_backers.max(backed);
             node.left_honest_minority = node
                 .left_honest_minority
                 .max(left.honest_minority_until.map(|until| until.min(now)));
         }
         if node.condition.power == Power::Off {
-            (node.left_backers, node.left_honest_minority) = (None, None);
+            (node.left_backers, node.left_awaited_backers) = (None, None);
+            node.left_honest_minority = None;
         }
         if before.lies().iter().any(|lie| matches!(lie, Lie::Silent | Lie::Slow { .. })) {
             node.unmuted = now;
@@ -222,8 +226,7 @@ impl<'a> Judge<'a> {
             node.shown_gagged = is_exposed.then_some(shown);
         }
         (node.unready_since, node.caught_up) = (None, true);
-        let verdict =
-            conflict::check_shown(node, shown, self.meter.now, &self.outlook(node), &self.tree);
+        let verdict = conflict::check_shown(node, shown, self.meter.now, &self.roster, &self.tree);
         if self.rule(Promise::Conflict, who, verdict) && self.tree[shown].tainted_by.is_some() {
             self.meter.summary.invalid_shown += 1;
         }

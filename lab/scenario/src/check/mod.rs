@@ -14,6 +14,7 @@ mod node;
 mod receipts;
 mod recovery;
 mod roster;
+mod route;
 mod tree;
 mod wallet;
 

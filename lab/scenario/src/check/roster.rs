@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::condition::{Condition, Power};
 use super::conflict::{ANSWER_MS, ONSET_MS, REDIAL_MS};
 use super::freshness::{NEWS_MS, SILENCE_MS};
+use super::route::Route;
 use crate::{HostEvent, Lie, Millis};
 
 /// How long nodes hold a first proven lie against a provider. Each further one doubles the term.
@@ -26,6 +27,8 @@ pub(super) struct Outlook {
     pub unsettled_since: Option<Millis>,
     /// The last moment at which as many of them backed invalid blocks as were honest and unblamed.
     pub invalid_backed_until: Option<Millis>,
+    /// The same, leaving out the honest ones that have only just come back from a partition.
+    pub awaited_backed_until: Option<Millis>,
     /// The last moment at which the honest and unblamed ones were at most half of the roster.
     pub honest_minority_until: Option<Millis>,
     /// One of them backs invalid blocks, or its last word for them still stands.
@@ -39,6 +42,7 @@ pub(super) struct Roster {
     blames: BTreeMap<usize, u64>,
     /// For each that nodes may still blame, or not yet have heard since its return, when that ends.
     voiceless_until: BTreeMap<usize, Millis>,
+    routes: Vec<Route>,
     /// When each last left a side.
     left_at: BTreeMap<(usize, u8), Millis>,
     /// For each that was away for long enough to miss a deadline, when nodes must have found it again.
@@ -57,6 +61,7 @@ impl Roster {
             providers,
             blames,
             voiceless_until,
+            routes: vec![Route::default(); count],
             left_at,
             unawaited_until,
             backing_until,
@@ -87,6 +92,7 @@ impl Roster {
             }
             let (index, side) = (provider as usize, condition.side);
             if side != before.side {
+                self.routes[index].move_to(side, at);
                 self.left_at.insert((index, before.side), at);
                 let left_at = self.left_at.get(&(index, side)).copied().unwrap_or(0);
                 if at >= left_at + Millis::from(ANSWER_MS) {
@@ -167,6 +173,12 @@ impl Roster {
         self.sides.get(&side).copied().unwrap_or(never_visited)
     }
 
+    /// Until when a node may not be awaiting some provider that a partition kept from it.
+    pub fn unawaited_by(&self, node: &Route) -> Option<Millis> {
+        let reunions = self.routes.iter().map(|route| route.last_reunion(node, ANSWER_MS.into()));
+        reunions.flatten().max().map(|at| at + REDIAL_MS)
+    }
+
     pub fn most_dissent_falsely(&self) -> bool {
         let dissenters = self.providers.iter().filter(|(provider, _)| {
             provider.lies().iter().any(|lie| lie.may_include(Lie::FalseDissent))
@@ -205,13 +217,14 @@ impl Roster {
                 awaited += usize::from(!self.unawaited_until.contains_key(&index));
             }
         }
-        let backed = backers > 0 && backers >= awaited;
+        let outvote = |honest| backers > 0 && backers >= honest;
         let outlook = Outlook {
             honest_since: earliest(Condition::is_sound),
             informed_since: earliest(tells_the_tip),
             deserted_since: still(before.deserted_since, deserted),
             unsettled_since: still(before.unsettled_since, unsettled),
-            invalid_backed_until: lasts(before.invalid_backed_until, backed),
+            invalid_backed_until: lasts(before.invalid_backed_until, outvote(voices)),
+            awaited_backed_until: lasts(before.awaited_backed_until, outvote(awaited)),
             honest_minority_until: lasts(
                 before.honest_minority_until,
                 2 * voices <= self.providers.len(),

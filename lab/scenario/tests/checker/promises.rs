@@ -245,6 +245,17 @@ fn providers_that_missed_a_deadline_count_against_an_invalid_block_once_a_node_m
 }
 
 #[test]
+fn a_node_that_moves_with_the_honest_providers_has_missed_none_of_them() {
+    let backer = |event| Action::Host(Host::Provider(2), event);
+    let backing = Lying { lies: vec![Lie::InvalidBlocks], toward: 1.0, together: true, plot: 0 };
+    let away = Partition { side: 1 };
+    let start = Stage::new().step(backer(HostEvent::Lie(backing)), None).at(10.0);
+    let moved = start.providers(2, away.clone()).node(away.clone()).step(backer(away), None);
+    let mined = moved.at(20.0).mine_with(TIP, ('x', 101), |block| block.valid = false);
+    mined.shows(('x', 101)).breaks(Conflict, "invalid block");
+}
+
+#[test]
 fn an_invalid_branchs_lead_is_counted_in_work_and_not_in_height() {
     let heavy = || Stage::new().mine_with(TIP, ('a', 101), |block| block.work = 3);
     let shown = |stage: Stage, parent, tip| {
