@@ -67,6 +67,17 @@ Always replaying them would be simpler, and would cost the fleet a rollback for 
 
 More slack would lengthen the time in which a restart turns an unsynced node into a synced one. With 60 s, that time is a minute.
 
+## What a second reading found
+
+A model that had not written the code probed it, and six of its tests failed. A liar that answered a wake first could roll the ledger back to an
+old orphan, because its dissent held at any depth until the others were heard. One provider's slow clock could vouch for old blocks. A live majority
+gained nothing once the fork point had left memory. One provider that gossiped and answered no nonce brought all the absent back at each block. A liar that withdrew each
+dissent just in time was never overruled. Each now has its test.
+
+Two of 3,000 later `--contested` seeds met limits that 5b2e521 had too. In 2000382 both honest providers counted as late, so the backer alone was current. A
+dissent now clears a provider's lateness, which covers the second invalid branch of that seed but not a first one. In 2002045 the node delayed its own messages
+to half of its peers by 8 s, so two honest providers missed the deadline. That seed still fails, and the checker was not loosened for it.
+
 ## Counts
 
 | | 5b2e521 | Now |

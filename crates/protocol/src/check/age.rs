@@ -40,8 +40,13 @@ impl TipAge {
 
     /// `is_next` says that the node was following the chain when this block came.
     pub fn on_shown(&mut self, now: Duration, block: &Chain, roster: &Roster, is_next: bool) {
-        let left = self.time_left(block, roster.median_clock(now));
-        (self.shown_at, self.vouched_until) = (now, if is_next { now + left } else { now });
+        let credible = roster.iter().filter(|(_, watch)| watch.is_credible(now));
+        let mut clocks: Vec<_> = credible.filter_map(|(_, watch)| watch.clock(now)).collect();
+        clocks.sort_unstable();
+        // Most of the roster have a clock that reads this or earlier.
+        let clock = clocks.get(roster.ids().len() / 2).filter(|_| is_next);
+        let left = clock.map(|clock| self.time_left(block, *clock)).unwrap_or_default();
+        (self.shown_at, self.vouched_until) = (now, now + left);
     }
 
     /// The elapsed time from which the block is too old.

@@ -22,7 +22,14 @@ pub(crate) struct Choice {
     pub conflict: bool,
     /// Work would overrule a dissent from this branch, but providers that are not heard could yet
     /// make the dissenters a majority.
-    pub to_poll: Option<Chain>,
+    pub to_poll: Option<Poll>,
+}
+
+#[derive(Clone, PartialEq)]
+pub(crate) struct Poll {
+    pub branch: Chain,
+    /// The dissents that hold the branch back until the poll ends.
+    pub dissents: Vec<(ProviderId, BlockId)>,
 }
 
 impl Choice {
@@ -131,7 +138,8 @@ pub(crate) fn choose(
             if is_conflict {
                 conflict_work = conflict_work.max(Some(branch.work()));
             } else if lead > MAX_LAG {
-                choice.to_poll.get_or_insert_with(|| branch.clone());
+                let new = || Poll { branch: branch.clone(), dissents: Vec::new() };
+                choice.to_poll.get_or_insert_with(new).dissents.push((provider, block));
             }
         }
         candidates.extend(branch.ancestor(end));

@@ -61,9 +61,10 @@ impl ConflictRecord {
         let Some(base) = branch.ancestor(branch.height() - new).filter(|_| new > 0) else { return };
         (self.disputed, self.blocks) = (disputed, self.blocks.saturating_add(new));
         self.branch.add(base, branch);
-        // A dissenter gains nothing by moving along the disputed branch itself.
-        if let Some(fork) = rival.fork_point(branch) {
-            self.own_side.add(fork, rival);
+        // A dissenter gains nothing by moving along the disputed branch itself. In a long dispute
+        // the fork point leaves memory, and all that is left of the rival is then its own.
+        if let Some(base) = rival.fork_point(branch).or(rival.ancestor(rival.root_height())) {
+            self.own_side.add(base, rival);
         }
         if self.blocks < DEAD_BRANCH_BLOCKS {
             return;

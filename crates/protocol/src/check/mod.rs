@@ -46,8 +46,7 @@ pub(crate) struct View<'a> {
 
 /// What a lite node's review decides.
 pub(crate) struct Verdict {
-    /// The header that the ledger should move towards. It is the best undisputed one, except while
-    /// only a disputed block above that can confirm the replay.
+    /// The header that the ledger should move towards. Outside a dispute it is the best one.
     pub target: Chain,
     pub reason: Reason,
     /// Until when [`Reason::Current`] holds without further news.
@@ -263,6 +262,12 @@ impl CrossCheck {
         }
         let shown = self.showing.judge(view, &mut self.alarm, &self.roster, &choice, wanted);
         let (reason, valid_until) = self.state(view, &choice, shown);
+        // A dissent of any depth can hold until its poll or its conflict ends. Nothing is confirmed
+        // meanwhile, so the ledger need not pay for a rollback to a lighter branch.
+        let is_unsettled = choice.conflict || choice.to_poll.is_some();
+        if is_unsettled && choice.target.work() < applied.work() {
+            return Verdict { target: applied.clone(), reason, valid_until };
+        }
         let witness = wanted.and_then(|wanted| self.witness(view, &choice, wanted)).cloned();
         Verdict { target: witness.unwrap_or(choice.target), reason, valid_until }
     }

@@ -110,7 +110,7 @@ impl Roster {
             && self[provider].clock(now).is_none()
             && Duration::from_millis(time_ms).abs_diff(self.median_clock(now)) < SILENCE;
         if seems_back {
-            self.await_again(now);
+            self[provider].await_again();
         }
         self[provider].accept(now, statement);
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
 
-use super::choice::Choice;
+use super::choice::{Choice, Poll};
 use super::roster::Roster;
 use super::round::{Decision, ProviderSet, Round, Tally};
 use super::watch::Watch;
@@ -19,7 +19,7 @@ enum Question {
     /// Where the chain stands, after a start, a wake or a time with no provider.
     Tip,
     /// Whether the providers that are not heard would join a dissent from this branch.
-    Dissent(Chain),
+    Dissent(Poll),
     /// Whether the voters that have not signed this block are still there.
     Block(BlockId),
     /// Whether the voters whose heartbeats are overdue are still there.
@@ -153,7 +153,14 @@ impl Rounds {
                 absent.iter().for_each(|provider| roster[provider].miss_deadline(open.since));
                 match self.open.take().map(|open| open.question) {
                     Some(Question::Tip) => self.knows_tip = true,
-                    Some(Question::Dissent(branch)) => self.last_branch = Some(branch),
+                    Some(Question::Dissent(Poll { branch, dissents })) => {
+                        // A withdrawn dissent is overruled too, or a liar could stop the node anew
+                        // every few blocks. One that most of the roster has joined still holds.
+                        for (provider, block) in dissents {
+                            roster[provider].record.overrule(block);
+                        }
+                        self.last_branch = Some(branch);
+                    }
                     Some(Question::Block(block)) => self.last_block = Some(block),
                     Some(Question::Silence) | None => {}
                 }
@@ -198,8 +205,8 @@ impl Rounds {
         if let Some(Question::Dissent(_)) = open {
             return open.cloned();
         }
-        if let Some(branch) = &choice.to_poll {
-            return Some(Question::Dissent(branch.clone()));
+        if let Some(poll) = &choice.to_poll {
+            return Some(Question::Dissent(poll.clone()));
         }
 
         let lacks_votes = |block: &BlockId| {

@@ -193,8 +193,9 @@ impl Watch {
     ) -> Standing {
         let Some(tip) = &self.tip else { return Standing::Current };
         let target = &choice.target;
+        // Its lateness is forgiven too, since a miner of one invalid block may soon send another.
         if dissenting {
-            (self.far_since, self.lacking) = (None, None);
+            (self.far_since, self.lacking, self.lateness) = (None, None, 0);
             return Standing::Current;
         }
 

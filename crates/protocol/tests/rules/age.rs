@@ -88,3 +88,15 @@ fn providers_whose_clocks_are_fast_do_not_make_a_new_tip_old() {
     bench.reach(0..3, "a2");
     assert_eq!(bench.shows(), Ok("a2"));
 }
+
+#[test]
+fn one_providers_clock_does_not_make_a_drip_of_old_blocks_recent() {
+    let mut bench = Bench::starting_after(14, 6_000);
+    bench.providers[0].clock_error_s = -6_000;
+    bench.providers[1..].iter_mut().for_each(|script| script.mute = true);
+    bench.wait(30);
+    assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
+    bench.reach(0..1, "a2");
+    bench.wait(30);
+    assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
+}

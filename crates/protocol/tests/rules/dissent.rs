@@ -1,6 +1,6 @@
 //! What a dissent holds back, and when work overrules it.
 
-use kestrel_protocol::Reason;
+use kestrel_protocol::{Reason, Standing};
 
 use crate::bench::Bench;
 
@@ -150,4 +150,44 @@ fn providers_that_were_overruled_one_by_one_still_make_a_majority() {
     bench.reach(3..5, "a12");
     bench.wait(25);
     assert_eq!(bench.shows(), CONFLICT);
+}
+
+#[test]
+fn a_lying_majority_rolls_no_ledger_back_to_an_old_orphan() {
+    let mut bench = Bench::synced(14);
+    bench.reach(0..14, "a20");
+    bench.fork("x", "a1", 1);
+    bench.change(0..8, |it| (it.tip, it.dissent) = ("x2".into(), Some("a2".into())));
+    bench.wait(2);
+    assert_eq!((bench.shows(), &bench.rollbacks[..]), (Err(Reason::DisputedBranch), &[][..]));
+}
+
+#[test]
+fn a_live_majority_keeps_its_say_after_the_fork_has_left_memory() {
+    let mut bench = Bench::synced(14);
+    bench.fork("b", "a1", 5_000);
+    bench.fork("c", "a1", 5_000);
+    bench.change(1..14, |script| script.dissent = Some("b2".into()));
+    for height in (20..4_900).step_by(20) {
+        bench.reach(0..1, &format!("b{}", height + 10));
+        bench.reach(1..14, &format!("c{height}"));
+        bench.wait(1);
+        assert!(!bench.machine.providers()[1].overruled, "barred at {height}");
+    }
+}
+
+#[test]
+fn late_providers_that_dissent_have_their_vote_on_the_next_branch() {
+    let mut bench = Bench::synced(3);
+    for tip in ["a2", "a3", "a4", "a5"] {
+        bench.reach(0..1, tip);
+        bench.wait(4);
+        bench.reach(1..3, tip);
+    }
+    assert_eq!(bench.standing(1), Standing::Late);
+    bench.reach(0..1, "a6");
+    bench.change(1..3, |script| script.dissent = Some("a6".into()));
+    bench.fork("b", "a5", 2);
+    bench.reach(0..1, "b7");
+    assert_eq!(bench.shows(), Ok("a5"));
 }

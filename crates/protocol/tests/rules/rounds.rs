@@ -273,3 +273,55 @@ fn headers_lost_in_the_nodes_own_outage_cost_no_provider_its_say() {
     bench.wait(1);
     assert_eq!(bench.shows(), Ok("b2"));
 }
+
+#[test]
+fn a_provider_that_gossips_and_answers_no_nonce_does_not_bring_the_vanished_back_at_each_block() {
+    let mut bench = Bench::new(14);
+    bench.heartbeat = HEARTBEAT / 2;
+    bench.providers[2..].iter_mut().for_each(|script| script.mute = true);
+    bench.wait(60);
+    let mut delayed = 0;
+    for height in 2..10 {
+        let tip = format!("a{height}");
+        let word = Arc::new(bench.sign(2, None));
+        bench.relay(1, Message::Statements(vec![word]));
+        bench.reach(0..2, &tip);
+        delayed += u32::from(bench.shows() != Ok(&tip));
+        bench.wait(63);
+    }
+    assert!(delayed <= 1, "{delayed} of 8 blocks waited for a round");
+}
+
+#[test]
+fn a_liar_that_withdraws_each_dissent_just_in_time_stops_a_node_only_once() {
+    let mut bench = after_eleven_vanish();
+    bench.wait(100);
+    let mut stops = 0;
+    for height in [4, 7, 10, 13, 16, 19] {
+        bench.reach(0..3, &format!("a{height}"));
+        bench.wait(20);
+        bench.change(0..1, |it| {
+            (it.tip, it.dissent) = (format!("a{}", height - 3), Some(format!("a{}", height - 2)))
+        });
+        bench.wait(9);
+        stops += u32::from(bench.shows().is_err());
+        bench.change(0..1, |it| (it.tip, it.dissent) = (format!("a{height}"), None));
+        bench.wait(20);
+    }
+    assert!(stops <= 1, "{stops} stops of 9 s");
+}
+
+#[test]
+fn a_liar_that_answers_first_rolls_no_ledger_back_to_an_old_orphan() {
+    let mut bench = Bench::synced(14);
+    bench.reach(0..14, "a20");
+    bench.fork("x", "a1", 1);
+    (bench.providers[0].tip, bench.providers[0].dissent) = ("x2".into(), Some("a2".into()));
+    for script in &mut bench.providers[1..] {
+        script.dial_takes = Duration::from_millis(300);
+    }
+    bench.now += Duration::from_secs(90);
+    bench.give(Input::Woke);
+    bench.wait(2);
+    assert_eq!((bench.shows(), &bench.rollbacks[..]), (Ok("a20"), &[][..]));
+}
