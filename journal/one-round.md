@@ -76,7 +76,7 @@ dissent just in time was never overruled. Each now has its test.
 
 Two of 3,000 later `--contested` seeds met limits that 5b2e521 had too. In 2000382 both honest providers counted as late, so the backer alone was current. A
 dissent now clears a provider's lateness, which covers the second invalid branch of that seed but not a first one. In 2002045 the node delayed its own messages
-to half of its peers by 8 s, so two honest providers missed the deadline. That seed still fails, and the checker was not loosened for it.
+to half of its peers by 8 s, so two honest providers missed the deadline. Nothing was changed for it, in the product or the checker. It passes on later builds by chance, so its kind can come again.
 
 ## Counts
 
