@@ -34,7 +34,11 @@ pub fn run(Args { addresses }: Args, context: &Context) -> anyhow::Result<()> {
 fn describe(Balance { block, tokens, coin, outside_ring }: &Balance) -> String {
     let some = |units: Units| Some(units).filter(|units| units.0 != 0);
     let part = |units, asset, note: &str| some(units).map(|units| units.named(asset) + note);
-    let (token, waits) = (Asset::TOKEN, ", free once a swap, cancellation or higher fee is mined");
+    let token = Asset::TOKEN;
+    let waits = match coin.total {
+        None => ", free once the search of the chain has found them",
+        Some(_) => ", free after the next block, or once the search has caught up",
+    };
     let swaps = |can: Units, spendable, asset| match can == spendable {
         true => String::new(),
         false => format!("; a swap can use {}", can.named(asset)),

@@ -54,7 +54,10 @@ impl Wallet {
         let deal = deal.or(activity.txs.first().map(|(txid, _)| *txid));
         let fees = [Role::Split, Role::Deal, Role::Cancel].into_iter().filter_map(|role| {
             let (_, known) = self.version(activity, role)?;
-            (known.block.is_some() || !self.is_outranked(known)).then(|| self.fee(known))
+            // A buyer has most likely beaten an offer's cancellation that providers refuse.
+            let is_beaten = role == Role::Cancel && listing.is_some() && self.is_refused(known);
+            let is_expected = !is_beaten && !self.is_outranked(known);
+            (known.block.is_some() || is_expected).then(|| self.fee(known))
         });
         // Another copy's cancellation shows before the search has come to it and linked it.
         let lacks_fee = matches!(state, State::Cancelling | State::Cancelled)

@@ -56,7 +56,7 @@ export function balance() {
 function holding(asset, block, figures, more) {
   const { total, unknown, spendable, swappable, pending, waiting, maturing } = figures;
   /** @type {[string, Units][]} */
-  const parts = [["Waiting for a block", waiting], ...more, ["Maturing", maturing]];
+  const parts = [["Waiting for a block or the search", waiting], ...more, ["Maturing", maturing]];
   return h(
     "div.holding",
     { role: "group", "aria-label": `${ASSET_NAMES[asset]} balance` },

@@ -86,7 +86,9 @@ fn a_cancellation_that_a_buyer_beats_is_what_is_refused() {
     let (id, offer) = seller.list(&mut world, 400, 50_000);
     buyer.sync(&mut world);
     buyer.place(&mut world, Action::Take(offer));
+    let fee = seller.wallet.activity(id).unwrap().fee;
     let item = seller.order(&mut world, Action::Cancel(id)).unwrap();
+    assert_eq!(item.fee, fee);
     assert_eq!((item.state, refused(&item)), (State::Cancelling, Some(RefusedPart::Cancellation)));
     assert_eq!(seller.balance(&world).tokens.offered, Units(400));
     world.mine(1);
