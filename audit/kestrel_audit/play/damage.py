@@ -6,7 +6,7 @@ from pathlib import Path
 
 from .host import Host
 
-_LEDGER = ("*.table", "release-*", "bundles-*")
+_LEDGER = ("*.table", "release-*", "bundles-*", "undo-*", "abandoned-*")
 _FLIPS = 8
 
 

@@ -50,8 +50,9 @@ class Fleet:
         # The rest keep sound ledger files, so that promise 4 applies to them.
         self.damageable = self.providers[1:] + [n for i, n in enumerate(self.nodes) if i % 4 < 2]
 
-    def add_guest(self, name: str, *, hooked: bool) -> Host:
-        host = Host(self._world, name, hooked=hooked, relay=False)
+    def add_guest(self, name: str, *, hooked: bool, relay: bool) -> Host:
+        host = Host(self._world, name, hooked=hooked, relay=relay)
+        self.listeners += [host] * relay
         self.guests.append(host)
         self.hosts.append(host)
         return host

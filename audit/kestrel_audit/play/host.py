@@ -53,9 +53,10 @@ class Host:
         self.awake_since = 0.0
         # Whether it was last told to start, and not to stop.
         self.is_wanted = False
-        # These three take effect at its next start. A release is a folder with its two files.
+        # These four take effect at its next start. A release is a folder with its files.
         self.release = world.work
         self.is_archive = False
+        self.upload_cap_mbit: float = 95 if post else 19
         self.proxy_address: str | None = None
         self._process: Process | None = None
         self._is_starting = False
@@ -231,7 +232,7 @@ class Host:
             "api": f"{LOOPBACK}:{self.api_port}",
             "listen": f"{LOOPBACK}:{self.peer_port}",
             "is_reachable": self.relay,
-            "upload_bytes_per_s": 11_875_000 if self.post else 2_375_000,
+            "upload_bytes_per_s": round(self.upload_cap_mbit * 125_000),
             "threads": None,
             "provider": provider,
             "fragile_disk": True,

@@ -22,6 +22,7 @@ from .trader import Trader
 from .watch import WALLET_ROUTES, balances_route, watch_node, watch_stalls, watch_wallet
 from .world import World
 
+PROVIDERS_FOLDER = "providers"
 # Blame doubles each time, and a blamed provider's silence can cost a node a minute.
 _SETTLE_S = 150
 _PATIENCE_S = 90
@@ -138,9 +139,11 @@ class Stage:
         """Runs a task until the last readings."""
         self._watchers.append(self.tasks.create_task(task))
 
-    def guest(self, name: str, *, hooked: bool = False, gap_s: float = 0.4) -> Host:
+    def guest(
+        self, name: str, *, hooked: bool = False, relay: bool = False, gap_s: float = 0.4
+    ) -> Host:
         """A node that only the act starts and stops. A client asks it at the given interval."""
-        host = self.fleet.add_guest(name, hooked=hooked)
+        host = self.fleet.add_guest(name, hooked=hooked, relay=relay)
         self.keep(watch_node(host, gap_s))
         return host
 
@@ -210,16 +213,21 @@ class Stage:
                 await start_all(running)
 
     async def build_release(self, name: str) -> Path:
-        """Builds a release at its default depth, and gives the folder that holds its two files."""
-        folder = self.world.work / name
-        folder.mkdir()
+        """Builds a release at its default depth, and gives the folder that traders get.
+
+        All else that the build writes is in that folder's `PROVIDERS_FOLDER`.
+        """
+        folder = self.world.work / name / PROVIDERS_FOLDER
+        folder.mkdir(parents=True)
         shutil.copy(self.world.network_file, folder)
         await self.await_synced(self.fleet.anchor)
         files = [f"--out={folder / 'release.snapshot'}", f"--pin-in={folder / 'network.toml'}"]
         call = await Client(self.fleet.anchor).command(["snapshot", "build", *files], expect="ok")
         if not call.ok:
             raise StuckError("no release was built")
-        return folder
+        for file in ("release.snapshot", "network.toml"):
+            shutil.copy(folder / file, folder.parent)
+        return folder.parent
 
     async def _copy_wallets(self, owner: Owner, calm: asyncio.Event) -> None:
         dice = self.world.dice(f"copyist {owner.host.name}")

@@ -18,20 +18,28 @@ _HEAD_BYTES = (60_000, 380_000)
 
 
 async def crowd_arrives(stage: Stage) -> None:
-    crowd = [stage.guest(f"c{number}", gap_s=4) for number in range(_CROWD)]
+    crowd = [stage.guest(f"c{number}", relay=number % 5 == 0, gap_s=4) for number in range(_CROWD)]
     # They catch up first, so that the narrow lines have to carry greetings and no history.
     for host in crowd:
         await host.start()
     for host in crowd:
         await stage.await_synced(host)
-    await stage.await_service()
     await stop_all(crowd, "stop")
-    for provider in stage.fleet.providers:
-        provider.set_line(100, _UPLINK_MBIT, delay_ms=40)
+    await _set_uplinks(stage, _UPLINK_MBIT)
+    await stage.await_service()
     await start_all(crowd)
     await asyncio.sleep(100)
-    for provider in stage.fleet.providers:
-        provider.set_line(100, 100, delay_ms=20)
+    await _set_uplinks(stage, 100)
+
+
+async def _set_uplinks(stage: Stage, mbit: float) -> None:
+    """Each provider restarts with its cap just under its line, as the manual advises."""
+    providers = stage.fleet.providers
+    await stop_all(providers, "stop")
+    for provider in providers:
+        provider.set_line(100, mbit, delay_ms=40)
+        provider.upload_cap_mbit = 0.95 * mbit
+    await start_all(providers)
 
 
 async def callers_never_finish(stage: Stage) -> None:

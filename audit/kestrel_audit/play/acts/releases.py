@@ -10,7 +10,7 @@ from ..chain import LIGHT
 from ..fleet import start_all, stop_all
 from ..host import Host
 from ..setting import Setting
-from ..stage import Stage
+from ..stage import PROVIDERS_FOLDER, Stage
 from .run import Run
 
 # Longer than a sound node may stay unsynced.
@@ -39,7 +39,8 @@ async def start_afresh(hosts: Sequence[Host], release: Path) -> None:
     await stop_all(hosts, "stop")
     for host in hosts:
         damage.wipe_ledger(host)
-        host.release, host.is_archive = release, False
+        host.release = release / PROVIDERS_FOLDER if host.post else release
+        host.is_archive = False
     await start_all(hosts)
 
 
@@ -75,7 +76,7 @@ async def _undo_release(stage: Stage, name: str, providers: Sequence[Host]) -> N
 
 async def _restart_with(host: Host, release: Path) -> None:
     await host.stop("kill")
-    host.release = release
+    host.release = host.release if host.post else release
     await host.start()
 
 
