@@ -204,6 +204,7 @@ impl Computer {
             records: host.records.clone(),
         };
         let now = host.now(context.now, context.now);
+        let height = resume.tip.height();
         let machine = Machine::new(config, resume, world.verifier.clone(), now);
         let liar = self.lying.as_ref().map(|lying| {
             let mut liar = Liar::new(world.rules.network, world.commons.mark, signer);
@@ -212,7 +213,8 @@ impl Computer {
             liar.switch().set(lying.as_deref().cloned());
             Box::new(liar)
         });
-        let process = self.process.insert(Box::new(Process::new(machine, liar, jobs, context.now)));
+        let process =
+            self.process.insert(Box::new(Process::new(machine, liar, jobs, height, context.now)));
         process.keep_up(host, context);
         // A node opens its wallet as it starts, so that the wallet sees the blocks of the catch-up.
         if host.trader.is_some() {

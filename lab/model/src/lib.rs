@@ -105,6 +105,7 @@ pub fn play(timeline: &Timeline, settings: &Settings) -> anyhow::Result<Outcome>
         !timeline.has_market(),
         "`trade` steps use the HTTP API; play them with `lab run`"
     );
+    anyhow::ensure!(timeline.homes.is_none(), "`lab model` does not play `[homes]`");
     anyhow::ensure!(
         settings.stores == Stores::Own || !timeline.handles_wallets(),
         "steps on wallets and folders need `--stores own`"

@@ -95,6 +95,7 @@ pub(crate) fn load(
 ) -> Result<Timeline> {
     let timeline = Timeline::load(scenario, Options { mode: Mode::Real, nodes, seed, size })?;
     anyhow::ensure!(!timeline.slows_processors(), "only `lab model` plays `slow-cpu` steps");
+    anyhow::ensure!(timeline.homes.is_none(), "`lab run` does not play `[homes]`");
     Ok(timeline)
 }
 

@@ -10,7 +10,7 @@ use crate::{
     Action, ChainEvent, Event, EventId, Host, HostEvent, Millis, Options, Size, Start, Step,
     Timeline, World,
     file::{Mistake, Planned, Scenario, What},
-    fleet::{Fleet, check_line},
+    fleet::Fleet,
     millis,
 };
 
@@ -35,7 +35,17 @@ pub(crate) fn expand(
     let (providers, span) = or_default(&scenario.providers);
     let sane = (1..=MAX_PROVIDERS).contains(&providers.count);
     Mistake::unless(sane, &span, "the number of providers must be from 1 to 64")?;
-    check_line(&providers.line, &span)?;
+    providers.line.check(scenario.homes.is_some(), &span)?;
+
+    let table = scenario.homes.as_ref();
+    let mix = table.map(|table| table.get_ref().mix(&table.span())).transpose()?;
+    let homes = table.map(|table| table.get_ref().homes());
+    for limits in scenario.limits.iter().chain(scenario.events.values()) {
+        for name in limits.get_ref().by_line.keys() {
+            let is_known = homes.as_ref().is_some_and(|homes| homes.lines.contains(name));
+            Mistake::unless(is_known, &limits.span(), &format!("`[homes]` has no line `{name}`"))?;
+        }
+    }
 
     let (mut world, span) = or_default(&scenario.world);
     let sane = world.block_interval_s > 0 && world.retarget_blocks > 1 && world.miners > 0;
@@ -49,7 +59,14 @@ pub(crate) fn expand(
     }
 
     let mut rng = stream(options.seed, 0);
-    let fleet = Fleet::deal(&scenario.fleet, nodes, world.traders, providers.count, &mut rng)?;
+    let fleet = Fleet::deal(
+        &scenario.fleet,
+        mix.as_ref(),
+        nodes,
+        world.traders,
+        providers.count,
+        &mut rng,
+    )?;
     let events = events(scenario, planned)?;
     let mut expansion = Expansion {
         fleet: &fleet,
@@ -66,7 +83,7 @@ pub(crate) fn expand(
     for batch in [counted, open] {
         let horizon = expansion.steps.iter().map(|(_, step)| step.at).max().unwrap_or(0);
         for (number, step) in batch {
-            check(step, &world)?;
+            check(step, &world, homes.is_some())?;
             expansion.add(number, step, horizon, &mut stream(options.seed, number))?;
         }
     }
@@ -80,16 +97,17 @@ pub(crate) fn expand(
         seed: options.seed,
         run,
         world,
+        homes,
         providers: vec![providers.line; providers.count as usize],
         nodes: fleet.nodes,
         steps: steps.into_iter().map(|(_, step)| step).collect(),
         events,
-        limits: scenario.limits,
+        limits: or_default(&scenario.limits).0,
     })
 }
 
-fn or_default<T: Copy + Default>(table: &Option<Spanned<T>>) -> (T, Range<usize>) {
-    table.as_ref().map_or((T::default(), 0..0), |table| (*table.get_ref(), table.span()))
+fn or_default<T: Clone + Default>(table: &Option<Spanned<T>>) -> (T, Range<usize>) {
+    table.as_ref().map_or((T::default(), 0..0), |table| (table.get_ref().clone(), table.span()))
 }
 
 /// Each step draws from its own stream, so that editing one leaves the others' draws alone.
@@ -103,7 +121,7 @@ fn events(scenario: &Scenario, planned: &[Planned]) -> Result<Vec<Event>, Mistak
     let mut events: Vec<Event> = Vec::new();
     for name in planned.iter().filter_map(|step| step.schedule.event.as_ref()) {
         if events.iter().all(|event| event.name != *name) {
-            let limits = scenario.events.get(name).map(|limits| *limits.get_ref());
+            let limits = scenario.events.get(name).map(|limits| limits.get_ref().clone());
             events.push(Event { name: name.clone(), limits: limits.unwrap_or_default() });
         }
     }
@@ -115,7 +133,7 @@ fn events(scenario: &Scenario, planned: &[Planned]) -> Result<Vec<Event>, Mistak
 }
 
 /// Refuses steps that parse but cannot mean anything.
-fn check(step: &Planned, world: &World) -> Result<(), Mistake> {
+fn check(step: &Planned, world: &World, has_homes: bool) -> Result<(), Mistake> {
     let require = |holds, message| Mistake::unless(holds, &step.span, message);
     let schedule = &step.schedule;
     let gap = schedule.every_s.map(millis);
@@ -148,7 +166,7 @@ fn check(step: &Planned, world: &World) -> Result<(), Mistake> {
             require(!lying.lies.is_empty(), "`lies` is empty; `honest` ends a lie")?;
             require(lying.toward <= 1.0, "`toward` is a share, up to 1")
         }
-        What::Host(HostEvent::Line(line)) => check_line(line, &step.span),
+        What::Host(HostEvent::Line(line)) => line.check(has_homes, &step.span),
         What::Host(HostEvent::Swap {} | HostEvent::Trade { .. }) => {
             require(schedule.nodes.is_some() && world.traders > 1, "a swap needs two `traders`")
         }

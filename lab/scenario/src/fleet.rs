@@ -6,9 +6,13 @@ use rand::{Rng, seq::SliceRandom};
 use toml::Spanned;
 
 use crate::{
-    Host, Line, NodeSpec,
+    Host, Line, NodeSpec, Router,
     file::{Group, Mistake, Pick, Schedule},
+    homes::Mix,
 };
+
+/// The share of a group that accepts connections, in the standard world.
+const REACHABLE: f64 = 0.2;
 
 pub(crate) struct Fleet {
     pub nodes: Vec<NodeSpec>,
@@ -21,6 +25,7 @@ impl Fleet {
     /// a fair sample of the fleet.
     pub fn deal(
         groups: &[Spanned<Group>],
+        homes: Option<&Mix>,
         count: u32,
         traders: u32,
         providers: u32,
@@ -49,15 +54,25 @@ impl Fleet {
             let (span, group) = (group.span(), group.get_ref());
             shares += group.share.unwrap_or(0.0);
             Mistake::unless(shares <= 1.0 + 1e-9, &span, "the groups' shares add up to over 1")?;
-            Mistake::unless(group.reachable <= 1.0, &span, "`reachable` is a share, up to 1")?;
-            check_line(&group.line, &span)?;
+            let is_plain = group.line.is_none() && group.reachable.is_none();
+            let message = "`[homes]` deals the lines and routers: leave out `line` and `reachable`";
+            Mistake::unless(homes.is_none() || is_plain, &span, message)?;
+            let reachable = group.reachable.unwrap_or(REACHABLE);
+            Mistake::unless(reachable <= 1.0, &span, "`reachable` is a share, up to 1")?;
+            let (line, start) = (group.line.unwrap_or(Line::LAPTOP), group.start);
+            line.check(false, &span)?;
 
             let size = group.share.map_or(usize::MAX, |share| portion(share, count as usize));
             let members = undealt.split_off(undealt.len().saturating_sub(size));
-            let reachable = portion(group.reachable, members.len());
+            let reachable = portion(reachable, members.len());
             for (rank, &node) in members.iter().enumerate() {
-                let spec =
-                    NodeSpec { line: group.line, reachable: rank < reachable, start: group.start };
+                let spec = match homes.map(|mix| mix.deal(rank, members.len())) {
+                    Some((line, home)) => {
+                        let reachable = home.router == Router::Open;
+                        NodeSpec { line, reachable, start, home: Some(home) }
+                    }
+                    None => NodeSpec { line, reachable: rank < reachable, start, home: None },
+                };
                 nodes.insert(node, spec);
             }
             if named.insert(group.name.clone(), members).is_some() {
@@ -116,11 +131,6 @@ impl Fleet {
             }),
         }
     }
-}
-
-pub(crate) fn check_line(line: &Line, span: &Range<usize>) -> Result<(), Mistake> {
-    let moves = line.down_mbit > 0.0 && line.up_mbit > 0.0;
-    Mistake::unless(moves, span, "a line's speeds must be above 0; `partition` cuts a host off")
 }
 
 fn in_range<'a>(indices: &'a [u32], count: u32, span: &Range<usize>) -> Result<&'a [u32], Mistake> {

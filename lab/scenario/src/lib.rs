@@ -10,6 +10,7 @@ mod check;
 mod expand;
 mod file;
 mod fleet;
+mod homes;
 mod lie;
 mod record;
 mod replies;
@@ -26,13 +27,14 @@ pub use action::{
 };
 pub use check::{Checker, Truth};
 pub use file::ScenarioError;
+pub use homes::{Home, Homes, Router, Tcp, Wallets};
 pub use lie::{Lie, Lying};
 pub use record::{Block, Counters, Figures, Hash, Observation, Reply, Seen, State, SwapEntry};
 pub use report::{Checks, Report, Resources, WaitFigures};
 pub use summary::{Promise, Summary};
 pub use timeline::{
     Event, EventId, Limits, Line, Millis, Mode, NodeSpec, Options, Run, Size, Start, Step,
-    Timeline, World, millis,
+    Timeline, WaitLimits, World, millis,
 };
 pub use trading::{Books, Delivery, Holdings, Item, Move, Placed, Receipt};
 pub use wallet::{MinedItem, Movement, WalletBalance, WalletHistory, is_wallet_file};

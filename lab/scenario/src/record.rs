@@ -177,6 +177,13 @@ pub enum Seen {
         node: u32,
         history: WalletHistory,
     },
+    /// A node is ready for the first time since it started or woke. Since then it has received
+    /// this many bytes in all, its wallet's included, and moved on by this many blocks.
+    CaughtUp {
+        node: u32,
+        bytes: u64,
+        blocks: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, fmt, fs, io, path::Path};
 
 use serde::{Serialize, Serializer};
 
-use crate::{Limits, Mode, Promise, Size, Summary, Timeline, summary::Usage};
+use crate::{
+    Limits, Mode, Promise, Router, Size, Summary, Timeline, WaitLimits, Wallets, summary::Usage,
+    waits::Waits,
+};
 
 /// JSON has no infinity. A number above every limit fails comparisons that `null` could pass.
 const INFINITE_S: f64 = 1e308;
@@ -24,12 +27,14 @@ pub struct Report {
     pub violations: Vec<String>,
     /// Speed and resource limits that were exceeded.
     pub missed: Vec<String>,
-    /// Limits for which the player gave no figure.
+    /// Limits for which the player gave no figure, and parts of the scenario that it left out.
     pub unmeasured: Vec<String>,
     #[serde(flatten)]
     pub resources: Resources,
     /// The bytes ratio of the one following node that did worst.
     pub worst_bytes_ratio: Option<f64>,
+    /// All bytes that the nodes of `main` received while catching up, over the blocks.
+    pub catch_up_bytes_per_block: Option<f64>,
     pub busiest_host_cpu: Option<f64>,
     /// The longest that a process stood still although no step paused it.
     pub longest_stall_s: Option<f64>,
@@ -55,7 +60,7 @@ pub struct Resources {
     pub memory_mb: Option<f64>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct WaitFigures {
     #[serde(serialize_with = "finite")]
     pub p50_s: f64,
@@ -66,6 +71,11 @@ pub struct WaitFigures {
     pub count: u64,
     pub never: u64,
     pub interrupted: u64,
+    /// In a home world, the same for each line and each router that had a wait.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub by_line: BTreeMap<String, WaitFigures>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub by_router: BTreeMap<Router, WaitFigures>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -94,6 +104,7 @@ impl Report {
             unmeasured: Vec::new(),
             resources: Resources::of(&summary.whole),
             worst_bytes_ratio: summary.worst_bytes_ratio,
+            catch_up_bytes_per_block: None,
             busiest_host_cpu: summary.busiest_host_cpu,
             longest_stall_s: summary.longest_stall_s,
             invalid_blocks_shown: summary.invalid_shown,
@@ -130,11 +141,21 @@ impl Report {
             ));
         }
 
-        report.hold_to("run", &timeline.limits, &summary.whole);
+        if timeline.homes.as_ref().is_some_and(|homes| homes.wallets == Wallets::LeftOut) {
+            report.unmeasured.push("run: wallets, so every wait ends with the ledger".to_owned());
+        }
+
+        let lines = timeline.homes.as_ref().map_or(&[][..], |homes| &homes.lines);
+        let waits = WaitFigures::of(&summary.whole, lines);
+        report.hold_to("run", &timeline.limits, &summary.whole, &waits);
         for (event, usage) in timeline.events.iter().zip(&summary.events) {
-            report.waits.insert(event.name.clone(), WaitFigures::of(usage));
+            let waits = WaitFigures::of(usage, lines);
             report.events.insert(event.name.clone(), Resources::of(usage));
-            report.hold_to(&event.name, &event.limits, usage);
+            report.hold_to(&event.name, &event.limits, usage, &waits);
+            report.waits.insert(event.name.clone(), waits);
+            if event.name == "main" {
+                report.catch_up_bytes_per_block = usage.catch_up_bytes_per_block();
+            }
         }
         report
     }
@@ -150,25 +171,17 @@ impl Report {
         fs::write(dir.join("report.json"), serde_json::to_string_pretty(self)? + "\n")
     }
 
-    fn hold_to(&mut self, scope: &str, limits: &Limits, usage: &Usage) {
-        let (waits, resources) = (WaitFigures::of(usage), Resources::of(usage));
-        let ceilings = [
-            ("p50_s", limits.p50_s, Some(waits.p50_s)),
-            ("p99_s", limits.p99_s, Some(waits.p99_s)),
-            ("max_s", limits.max_s, Some(waits.max_s)),
-            ("copies", limits.copies, resources.copies),
-            ("bytes_ratio", limits.bytes_ratio, resources.bytes_ratio),
-            ("memory_mb", limits.memory_mb, resources.memory_mb),
-        ];
-        for (name, limit, figure) in ceilings {
-            match (limit, figure) {
-                (Some(limit), Some(figure)) if figure > limit => {
-                    self.missed.push(format!("{scope}: {name} is {figure:.3}, over {limit}"));
-                }
-                (Some(_), None) => self.unmeasured.push(format!("{scope}: {name}")),
-                _ => {}
-            }
+    fn hold_to(&mut self, scope: &str, limits: &Limits, usage: &Usage, waits: &WaitFigures) {
+        let (&Limits { p50_s, p99_s, max_s, .. }, resources) = (limits, Resources::of(usage));
+        self.hold_waits(scope, WaitLimits { p50_s, p99_s, max_s }, Some(waits));
+        for (line, &limits) in &limits.by_line {
+            self.hold_waits(&format!("{scope}, {line}"), limits, waits.by_line.get(line));
         }
+        self.hold(scope, "copies", limits.copies, resources.copies);
+        self.hold(scope, "bytes_ratio", limits.bytes_ratio, resources.bytes_ratio);
+        self.hold(scope, "memory_mb", limits.memory_mb, resources.memory_mb);
+        let (limit, figure) = (limits.catch_up_bytes_per_block, usage.catch_up_bytes_per_block());
+        self.hold(scope, "catch_up_bytes_per_block", limit, figure);
         let Resources { availability, rollbacks, .. } = resources;
         if let Some(limit) = limits.availability.filter(|&limit| availability < limit) {
             self.missed.push(format!("{scope}: availability is {availability:.5}, under {limit}"));
@@ -176,6 +189,22 @@ impl Report {
         // A rollback that a lie caused is a fault in the design, not a matter of speed.
         if let Some(limit) = limits.rollbacks.filter(|&limit| rollbacks > limit) {
             self.violations.push(format!("scenario: {scope}: {rollbacks} rollbacks, over {limit}"));
+        }
+    }
+
+    fn hold_waits(&mut self, scope: &str, limits: WaitLimits, waits: Option<&WaitFigures>) {
+        self.hold(scope, "p50_s", limits.p50_s, waits.map(|waits| waits.p50_s));
+        self.hold(scope, "p99_s", limits.p99_s, waits.map(|waits| waits.p99_s));
+        self.hold(scope, "max_s", limits.max_s, waits.map(|waits| waits.max_s));
+    }
+
+    fn hold(&mut self, scope: &str, name: &str, limit: Option<f64>, figure: Option<f64>) {
+        match (limit, figure) {
+            (Some(limit), Some(figure)) if figure > limit => {
+                self.missed.push(format!("{scope}: {name} is {figure:.3}, over {limit}"));
+            }
+            (Some(_), None) => self.unmeasured.push(format!("{scope}: {name}")),
+            _ => {}
         }
     }
 }
@@ -194,8 +223,19 @@ impl Resources {
 }
 
 impl WaitFigures {
-    fn of(usage: &Usage) -> Self {
-        let waits = &usage.waits;
+    fn of(usage: &Usage, lines: &[String]) -> Self {
+        let homes = || usage.waits.keys().flatten();
+        let behind = |router: Option<Router>| {
+            let homes = homes().filter(|home| router.is_none_or(|router| home.router == router));
+            let on = |line| WaitFigures::plain(&usage.waits_of(Some(line), router));
+            let by_line = homes.map(|home| (lines[home.line].clone(), on(home.line))).collect();
+            WaitFigures { by_line, ..WaitFigures::plain(&usage.waits_of(None, router)) }
+        };
+        let by_router = homes().map(|home| (home.router, behind(Some(home.router)))).collect();
+        WaitFigures { by_router, ..behind(None) }
+    }
+
+    fn plain(waits: &Waits) -> Self {
         WaitFigures {
             p50_s: waits.percentile_s(50),
             p99_s: waits.percentile_s(99),
@@ -203,7 +243,17 @@ impl WaitFigures {
             count: waits.count(),
             never: waits.never,
             interrupted: waits.interrupted,
+            by_line: BTreeMap::new(),
+            by_router: BTreeMap::new(),
         }
+    }
+}
+
+impl fmt::Display for WaitFigures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let WaitFigures { p50_s, p99_s, max_s, count, never, .. } = self;
+        write!(f, "p50 {p50_s:.2} s, p99 {p99_s:.2} s, max {max_s:.2} s")?;
+        write!(f, " ({count} waits, {never} never ended)")
     }
 }
 
@@ -221,9 +271,12 @@ impl fmt::Display for Report {
                 sides / 2
             )?;
         }
-        for (name, WaitFigures { p50_s, p99_s, max_s, count, never, .. }) in &self.waits {
-            write!(f, "wait {name}: p50 {p50_s:.2} s, p99 {p99_s:.2} s, max {max_s:.2} s")?;
-            writeln!(f, " ({count} waits, {never} never ended)")?;
+        for (name, waits) in &self.waits {
+            writeln!(f, "wait {name}: {waits}")?;
+            waits.by_line.iter().try_for_each(|(line, waits)| writeln!(f, "  {line}: {waits}"))?;
+            if let Some(waits) = waits.by_router.get(&Router::NoUdp) {
+                writeln!(f, "  without UDP: {waits}")?;
+            }
         }
         let Resources { rollbacks, availability, copies, bytes_ratio, memory_mb } = self.resources;
         write!(f, "availability {:.3}%, {rollbacks} rollbacks", availability * 100.0)?;
@@ -231,6 +284,7 @@ impl fmt::Display for Report {
             ("copies", copies),
             ("bytes ratio", bytes_ratio),
             ("memory MB", memory_mb),
+            ("catch-up KB a block", self.catch_up_bytes_per_block.map(|bytes| bytes / 1e3)),
             ("busiest host CPU", self.busiest_host_cpu),
         ];
         for (name, figure) in measured {
@@ -240,6 +294,7 @@ impl fmt::Display for Report {
         if let Some(seconds) = self.longest_stall_s {
             writeln!(f, "a process stood still for {seconds:.0} s, and no step paused it")?;
         }
+        self.unmeasured.iter().try_for_each(|what| writeln!(f, "unmeasured: {what}"))?;
         self.missed.iter().try_for_each(|miss| writeln!(f, "missed: {miss}"))?;
         self.violations.iter().try_for_each(|violation| writeln!(f, "VIOLATION {violation}"))?;
         let failed = "FAILED: see the violations above";

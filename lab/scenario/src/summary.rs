@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt};
 
 use serde::Serialize;
 
-use crate::{Millis, waits::Waits};
+use crate::{Home, Millis, Router, waits::Waits};
 
 /// Violations of one promise that are kept in words. The rest are only counted.
 const EXAMPLES: usize = 5;
@@ -71,7 +71,7 @@ pub(crate) struct Tally {
 /// What limits apply to, for the whole run or for one event.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Usage {
-    pub waits: Waits,
+    pub waits: BTreeMap<Option<Home>, Waits>,
     /// Summed over nodes: time awake and past catch-up, and the part of it spent synced.
     pub following_ms: u64,
     pub available_ms: u64,
@@ -80,6 +80,27 @@ pub(crate) struct Usage {
     pub bundle_bytes: u64,
     pub copies: Option<f64>,
     pub memory_bytes: u64,
+    pub catch_up_bytes: u64,
+    pub catch_up_blocks: u64,
+}
+
+impl Usage {
+    /// The waits of the nodes on this line and behind this router. `None` stands for all.
+    pub fn waits_of(&self, line: Option<usize>, router: Option<Router>) -> Waits {
+        let mut sum = Waits::default();
+        for (home, waits) in &self.waits {
+            if line.is_none_or(|line| home.is_some_and(|home| home.line == line))
+                && router.is_none_or(|router| home.is_some_and(|home| home.router == router))
+            {
+                sum.add(waits);
+            }
+        }
+        sum
+    }
+
+    pub fn catch_up_bytes_per_block(&self) -> Option<f64> {
+        (self.catch_up_blocks > 0).then(|| self.catch_up_bytes as f64 / self.catch_up_blocks as f64)
+    }
 }
 
 impl Summary {

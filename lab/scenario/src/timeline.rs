@@ -1,10 +1,10 @@
 //! A scenario made concrete for one node count and seed.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, BlockSize, Host, HostEvent};
+use crate::{Action, BlockSize, Home, Homes, Host, HostEvent, Router, Wallets, file::Mistake};
 
 /// Milliseconds since time zero: the moment when the providers and every node that starts as
 /// [`Start::Following`] are synced.
@@ -56,6 +56,8 @@ pub struct Timeline {
     pub seed: u64,
     pub run: Run,
     pub world: World,
+    /// Without it, connections lose nothing and no window limits a sender.
+    pub homes: Option<Homes>,
     /// Each provider's line. Providers run, honest, from before time zero.
     pub providers: Vec<Line>,
     pub nodes: Vec<NodeSpec>,
@@ -94,7 +96,21 @@ impl Timeline {
             }
             _ => None,
         });
-        (0..self.world.traders).map(|trader| (trader, trader)).chain(copies).collect()
+        let makers =
+            if self.awaits_wallets() { self.nodes.len() as u32 } else { self.world.traders };
+        (0..makers).map(|trader| (trader, trader)).chain(copies).collect()
+    }
+
+    /// Whether every node has a wallet, which must be ready before a wait ends.
+    pub fn awaits_wallets(&self) -> bool {
+        self.homes.as_ref().is_some_and(|homes| homes.wallets == Wallets::Everyone)
+    }
+
+    /// For a player that can't give every node a wallet. The report lists them as unmeasured.
+    pub fn leave_out_wallets(&mut self) {
+        if let Some(homes) = self.homes.as_mut().filter(|it| it.wallets == Wallets::Everyone) {
+            homes.wallets = Wallets::LeftOut;
+        }
     }
 
     /// Whether any step slows a processor.
@@ -129,7 +145,7 @@ pub struct Event {
 }
 
 /// Pass limits. Each one that is left out is not checked.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Limits {
     pub p50_s: Option<f64>,
@@ -144,6 +160,19 @@ pub struct Limits {
     /// Private memory of any one node.
     pub memory_mb: Option<f64>,
     pub rollbacks: Option<u64>,
+    /// Bytes that nodes receive while they catch up, over the blocks that they catch up.
+    pub catch_up_bytes_per_block: Option<f64>,
+    #[serde(default)]
+    pub by_line: BTreeMap<String, WaitLimits>,
+}
+
+/// Limits on the waits of the nodes on one named line.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WaitLimits {
+    pub p50_s: Option<f64>,
+    pub p99_s: Option<f64>,
+    pub max_s: Option<f64>,
 }
 
 /// The size and patience of a run.
@@ -233,16 +262,31 @@ pub struct Line {
     pub up_mbit: f64,
     /// The round trip between two hosts is the mean of their values.
     pub round_trip_ms: u32,
+    /// The share of packets that it loses, each way.
+    pub loss: f64,
 }
 
 impl Line {
-    pub const LAPTOP: Line = Line { down_mbit: 100.0, up_mbit: 20.0, round_trip_ms: 80 };
+    pub const LAPTOP: Line = Line { down_mbit: 100.0, up_mbit: 20.0, round_trip_ms: 80, loss: 0.0 };
     pub const PROVIDER: Line = Line { up_mbit: 100.0, ..Line::LAPTOP };
 
     /// The upload cap of a host on this line, in bytes a second. On the standard lines it is the
     /// product's default.
     pub fn upload_cap(&self) -> u64 {
         (self.up_mbit * 1e6 / 8.0 * 0.95) as u64
+    }
+
+    /// The share of packets lost between two hosts, in either direction. A packet crosses both lines.
+    pub fn loss_with(&self, other: &Line) -> f64 {
+        1.0 - (1.0 - self.loss) * (1.0 - other.loss)
+    }
+
+    pub(crate) fn check(&self, has_homes: bool, span: &Range<usize>) -> Result<(), Mistake> {
+        let require = |holds, message| Mistake::unless(holds, span, message);
+        let moves = self.down_mbit > 0.0 && self.up_mbit > 0.0;
+        require(moves, "a line's speeds must be above 0; `partition` cuts a host off")?;
+        require(self.loss <= 0.2, "`loss` is a share, up to 0.2; write 1% as 0.01")?;
+        require(has_homes || self.loss == 0.0, "`loss` needs a `[homes]` table")
     }
 }
 
@@ -255,9 +299,22 @@ impl Default for Line {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeSpec {
     pub line: Line,
-    /// Whether it accepts connections.
+    /// Whether anyone can dial it, with no help from its router.
     pub reachable: bool,
     pub start: Start,
+    /// Every node of a scenario with [`Homes`] has one.
+    pub home: Option<Home>,
+}
+
+impl NodeSpec {
+    /// Outside a home world, a node that is not reachable has no means to become so.
+    pub fn router(&self) -> Router {
+        match self.home {
+            Some(home) => home.router,
+            None if self.reachable => Router::Open,
+            None => Router::RandomPorts,
+        }
+    }
 }
 
 /// A node at time zero. Only a following one runs; the others wait for a `start` step.

@@ -25,6 +25,15 @@ impl Waits {
         self.longest = self.longest.max(wait);
     }
 
+    pub fn add(&mut self, other: &Waits) {
+        for (&wait, count) in &other.buckets {
+            *self.buckets.entry(wait).or_default() += count;
+        }
+        self.longest = self.longest.max(other.longest);
+        self.never += other.never;
+        self.interrupted += other.interrupted;
+    }
+
     pub fn count(&self) -> u64 {
         self.buckets.values().sum::<u64>() + self.never
     }

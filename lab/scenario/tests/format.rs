@@ -90,6 +90,28 @@ fn groups_get_their_shares_lines_and_reachable_nodes() {
     }
 }
 
+/// Of 10,000 nodes, those on each line (cable, DSL, fibre, mobile) and behind each router.
+fn homes(text: &str) -> ([u32; 4], [u32; 5]) {
+    let timeline = Timeline::parse("test", text, options(10_000, 1)).unwrap();
+    let (mut lines, mut routers) = ([0; 4], [0; 5]);
+    for node in &timeline.nodes {
+        let Home { line, router } = node.home.unwrap();
+        lines[line] += 1;
+        routers[router as usize] += 1;
+        assert_eq!(node.reachable, router == Router::Open);
+        assert!(node.line.down_mbit > 10.0 || router == Router::RandomPorts);
+    }
+    (lines, routers.map(|count: u32| (count + 5) / 10 * 10))
+}
+
+#[test]
+fn homes_have_their_shares_of_lines_and_routers() {
+    let (lines, routers) = ([5000, 2500, 1500, 1000], [300, 700, 6000, 2500, 500]);
+    assert_eq!(homes("[homes]"), (lines, routers));
+    assert_eq!(homes("homes.scale.cable = 0.5"), ([2500, 3750, 2250, 1500], routers));
+    assert_eq!(homes("homes.scale.random-ports = 2"), (lines, [200, 470, 4000, 5000, 330]));
+}
+
 #[test]
 fn a_timed_fault_is_undone_and_measured_from_its_end() {
     let timeline = parse(
@@ -158,6 +180,14 @@ fn errors_name_the_line_and_the_cause() {
             2,
             "one wallet",
         ),
+        ("\n[providers]\nline.loss = 0.01", 2, "needs a `[homes]` table"),
+        ("\n[homes]\nlines.wet = { share = 1, line.loss = 1 }", 2, "write 1% as 0.01"),
+        ("\n[homes]\nlines.dsl.share = 0.5", 2, "lines must add up to 1"),
+        ("\n[homes]\nrouters = { open = 0.5 }", 2, "routers must add up to 1"),
+        ("\n[homes]\nscale.cable = 3", 2, "after `scale`"),
+        ("\n[homes]\nscale.wifi = 2", 2, "`wifi`"),
+        ("[homes]\n[[fleet]]\nreachable = 0.5", 2, "leave out `line` and `reachable`"),
+        ("[homes]\n[limits]\nby_line.wifi.p99_s = 1", 2, "no line `wifi`"),
         ("\n[events.mian]\np99_s = 1", 2, "no step has `event = \"mian\"`"),
         ("[[fleet]]\n[[fleet]]\nname = 'b'", 2, "exactly one group"),
         ("\n[[fleet]]\nstart = { away = { blocks = 101 } }", 2, "snapshot_age_blocks"),

@@ -66,6 +66,11 @@ impl Process {
             if host.trader.is_some() {
                 host.sockets.later(context.now, Work::Errand(Errand::Review), context);
             }
+            if let Some((height, received)) = self.returned.take() {
+                let bytes = self.counters.bytes_received - received;
+                let blocks = status.block.height.saturating_sub(height);
+                context.note(Note::Seen(Seen::CaughtUp { node, bytes, blocks }));
+            }
             let marks = std::mem::take(&mut self.marks);
             context.note(Note::Ready { node, block: status.block, marks: Box::new(marks) });
         }

@@ -87,12 +87,20 @@ pub struct Process {
     replied: Option<(State, Option<BlockId>)>,
     marks: Marks,
     counters: Counters,
+    /// Its height and the bytes that it had received as it started or woke, until it is ready.
+    returned: Option<(u32, u64)>,
     /// A provider's bytes sent of each new block.
     sent: BTreeMap<BlockId, usize>,
 }
 
 impl Process {
-    pub fn new(machine: Machine, liar: Option<Box<Liar>>, jobs: Jobs, now: Nanos) -> Self {
+    pub fn new(
+        machine: Machine,
+        liar: Option<Box<Liar>>,
+        jobs: Jobs,
+        height: u32,
+        now: Nanos,
+    ) -> Self {
         Self {
             machine,
             liar,
@@ -107,6 +115,7 @@ impl Process {
             replied: None,
             marks: Marks::default(),
             counters: Counters::default(),
+            returned: Some((height, 0)),
             sent: BTreeMap::new(),
         }
     }
@@ -162,6 +171,8 @@ impl Process {
         self.replied = None;
         if noticed {
             self.marks = Marks::default();
+            let received = self.counters.bytes_received;
+            self.returned = self.returned.or(self.status.map(|it| (it.block.height, received)));
             self.handle(Input::Woke, host, context);
         }
     }

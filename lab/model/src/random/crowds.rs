@@ -24,7 +24,8 @@ fn shape(timeline: &mut Timeline, rng: &mut ChaCha8Rng) -> Tuning {
     let (crowd, reachable) = (rng.random_range(150..400), rng.random_range(0.15..0.5));
     let start = Start::Away { blocks: rng.random_range(0..4) };
     timeline.nodes.iter_mut().for_each(|node| node.start = Start::Following);
-    let node = |_| NodeSpec { line: line(rng), reachable: rng.random_bool(reachable), start };
+    let node =
+        |_| NodeSpec { line: line(rng), reachable: rng.random_bool(reachable), start, home: None };
     timeline.nodes.extend((0..crowd).map(node));
     let greeting_s = rng.random_range(3.0..MOST_GREETING_S);
     let up_mbit = f64::from(crowd) * GREETING_BYTES * 8.0 / greeting_s / 1e6;

@@ -114,6 +114,7 @@ fn fleet(seed: u64, rng: &mut ChaCha8Rng) -> Timeline {
             2 => Start::Empty,
             _ => Start::Following,
         },
+        home: None,
     };
     let mut nodes: Vec<_> = (0..rng.random_range(2..=10)).map(|_| node(rng)).collect();
     let traders = if rng.random_bool(0.25) { 2 } else { 0 };
@@ -136,6 +137,7 @@ fn fleet(seed: u64, rng: &mut ChaCha8Rng) -> Timeline {
             traders,
             ..World::default()
         },
+        homes: None,
         providers: (0..providers).map(|_| line(rng)).collect(),
         nodes,
         steps: Vec::new(),
@@ -149,5 +151,6 @@ fn line(rng: &mut ChaCha8Rng) -> Line {
         down_mbit: rng.random_range(2.0..100.0),
         up_mbit: rng.random_range(1.0..40.0),
         round_trip_ms: rng.random_range(10..300),
+        loss: 0.0,
     }
 }

@@ -16,7 +16,12 @@ fn shape(timeline: &mut Timeline, rng: &mut ChaCha8Rng) -> Tuning {
     timeline.world.snapshot_age_blocks = rng.random_range(0..HISTORY_BLOCKS / 2);
     // The history reaches back to the oldest disk, which is from before the release.
     for start in [Start::Away { blocks: HISTORY_BLOCKS }, Start::Release] {
-        timeline.nodes.push(NodeSpec { line: line(rng), reachable: rng.random(), start });
+        timeline.nodes.push(NodeSpec {
+            line: line(rng),
+            reachable: rng.random(),
+            start,
+            home: None,
+        });
     }
     Tuning::USUAL
 }

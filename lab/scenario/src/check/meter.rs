@@ -2,13 +2,31 @@
 
 use super::node::{Node, Wait};
 use crate::{
-    Counters, Delivery, EventId, Millis, Summary,
+    Counters, Delivery, EventId, Home, Millis, Summary,
     summary::{Usage, raise},
     waits::Waits,
 };
 
+/// What the meter remembers about one node.
+#[derive(Default)]
+pub(super) struct Metered {
+    home: Option<Home>,
+    /// The event of the step that last started or woke it.
+    pub returned_for: Option<EventId>,
+    /// When its wallet last gave both its balances rightly, and the work of the older one's block.
+    pub wallet: Option<(Millis, u128)>,
+}
+
+impl Metered {
+    pub fn new(home: Option<Home>) -> Self {
+        Metered { home, ..Metered::default() }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Meter {
+    /// Whether a wait ends only when the node's wallet is ready too.
+    pub awaits_wallets: bool,
     pub summary: Summary,
     pub now: Millis,
     /// The event of the latest step that named one.
@@ -37,14 +55,19 @@ impl Meter {
 
     /// Ends the node's waits for blocks with at most `work`.
     pub fn ready(&mut self, node: &mut Node, work: u128) {
-        let now = self.now;
+        let (now, home) = (self.now, node.metered.home);
+        let work = match node.metered.wallet.filter(|&(at, _)| at >= node.started) {
+            _ if !self.awaits_wallets => work,
+            Some((_, wallet)) => work.min(wallet),
+            None => return,
+        };
         for Wait { event, since, .. } in node.waits.extract_if(.., |wait| wait.work <= work) {
-            self.usage(Some(event), |usage| usage.waits.record(now - since));
+            self.waits(event, home, |waits| waits.record(now - since));
         }
     }
 
-    pub fn delivered(&mut self, event: EventId, delivery: Delivery) {
-        self.usage(Some(event), |Usage { waits, .. }| match delivery {
+    pub fn delivered(&mut self, event: EventId, home: Option<Home>, delivery: Delivery) {
+        self.waits(event, home, |waits| match delivery {
             Delivery::After(wait) => waits.record(wait),
             Delivery::Interrupted => waits.interrupted += 1,
             Delivery::Never => waits.never += 1,
@@ -54,7 +77,7 @@ impl Meter {
     /// Ends all of the node's waits without its having got ready.
     pub fn abandon(&mut self, node: &mut Node, count: fn(&mut Waits)) {
         for wait in node.waits.drain(..) {
-            self.usage(Some(wait.event), |usage| count(&mut usage.waits));
+            self.waits(wait.event, node.metered.home, count);
         }
     }
 
@@ -74,6 +97,17 @@ impl Meter {
         });
     }
 
+    pub fn caught_up(&mut self, node: &Node, bytes: u64, blocks: u32) {
+        // Catching up before time zero is no part of the run.
+        if self.now == 0 && node.metered.returned_for.is_none() {
+            return;
+        }
+        self.usage(node.metered.returned_for, |usage| {
+            usage.catch_up_bytes += bytes;
+            usage.catch_up_blocks += u64::from(blocks);
+        });
+    }
+
     pub fn copies(&mut self, copies: f64) {
         self.usage(self.event, |usage| raise(&mut usage.copies, Some(copies)));
     }
@@ -86,6 +120,10 @@ impl Meter {
             let ratio = received as f64 / (last.bundle_bytes - first.bundle_bytes) as f64;
             raise(&mut self.summary.worst_bytes_ratio, Some(ratio));
         }
+    }
+
+    fn waits(&mut self, event: EventId, home: Option<Home>, update: impl Fn(&mut Waits)) {
+        self.usage(Some(event), |usage| update(usage.waits.entry(home).or_default()));
     }
 
     fn usage(&mut self, event: Option<EventId>, update: impl Fn(&mut Usage)) {

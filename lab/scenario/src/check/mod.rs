@@ -23,7 +23,8 @@ use std::collections::BTreeMap;
 pub use self::balance::Truth;
 use self::{blame::FirstLies, judge::Judge, node::Node, wallet::Movements};
 use crate::{
-    Action, Host, HostEvent, Millis, Observation, Promise, Seen, Summary, Timeline, summary::raise,
+    Action, Host, HostEvent, Millis, Observation, Promise, Seen, Summary, Timeline, WalletBalance,
+    summary::raise,
 };
 
 /// Checks a stream of observations in memory that does not grow with the number of replies.
@@ -53,6 +54,7 @@ impl<'a> Checker<'a> {
         }
         let mut judge = Judge::new(timeline);
         judge.meter.summary.nodes = nodes.iter().flatten().count() as u64;
+        judge.meter.awaits_wallets = timeline.awaits_wallets();
         let (wallets, movements) = (timeline.wallets(), Movements::default());
         Checker { judge, first_lies: FirstLies::new(timeline), wallets, movements, nodes }
     }
@@ -110,7 +112,9 @@ impl<'a> Checker<'a> {
                 let check =
                     |wallet| self.movements.check_balance(wallet, balance, &self.judge.tree);
                 let verdict = self.wallet_of(*node).and_then(check);
-                self.judge.rule(Promise::Balance, Host::Node(*node), verdict);
+                if self.judge.rule(Promise::Balance, Host::Node(*node), verdict) {
+                    self.wallet_is_right(*node, balance);
+                }
             }
             Seen::WalletHistory { node, history } => {
                 let check =
@@ -139,8 +143,17 @@ impl<'a> Checker<'a> {
                 judge.rule(Promise::Trading, who, books.and_then(|books| node.orders.check(books)));
             }),
             Seen::Delivered { step, delivery } => {
-                let event = self.judge.timeline.steps.get(*step).and_then(|step| step.event);
-                event.into_iter().for_each(|event| self.judge.meter.delivered(event, *delivery));
+                let timeline = self.judge.timeline;
+                if let Some(step) = timeline.steps.get(*step)
+                    && let (Action::Host(Host::Node(node), _), Some(event)) =
+                        (&step.action, step.event)
+                {
+                    let home = timeline.nodes[*node as usize].home;
+                    self.judge.meter.delivered(event, home, *delivery);
+                }
+            }
+            Seen::CaughtUp { node, bytes, blocks } => {
+                self.on(*node, |judge, _, node| judge.meter.caught_up(node, *bytes, *blocks));
             }
             Seen::Counters { node, counters } => {
                 self.on(*node, |judge, _, node| judge.meter.counters(node, *counters));
@@ -183,6 +196,9 @@ impl<'a> Checker<'a> {
             Action::Host(Host::Node(node), event) => {
                 return self.on(*node, |judge, who, node| {
                     judge.strike(who, node, event);
+                    if let HostEvent::Start {} | HostEvent::Wake {} | HostEvent::Resume {} = event {
+                        node.metered.returned_for = step.event;
+                    }
                     step.event.into_iter().for_each(|event| judge.begin_wait(node, event));
                 });
             }
@@ -194,6 +210,17 @@ impl<'a> Checker<'a> {
         if let Some(event) = step.event {
             self.on_all(|judge, _, node| judge.begin_wait(node, event));
         }
+    }
+
+    /// Ends the waits for which only the node's wallet was missing.
+    fn wallet_is_right(&mut self, node: u32, balance: &WalletBalance) {
+        self.on(node, |Judge { tree, meter, .. }, _, node| {
+            let work = |block| tree[block].tainted_by.is_none().then_some(tree[block].total_work);
+            let work_at = |(hash, _)| work(tree.find(hash)?);
+            let both = work_at(balance.tokens).min(balance.coin.and_then(work_at));
+            node.metered.wallet = both.map(|work| (meter.now, work));
+            node.confirmed().and_then(work).into_iter().for_each(|work| meter.ready(node, work));
+        });
     }
 
     fn wallet_of(&self, node: u32) -> Result<u32, String> {

@@ -5,6 +5,7 @@ use super::{
     books::Orders,
     condition::{Condition, Power},
     history::Swaps,
+    meter::Metered,
     receipts::Receipts,
     recovery::Snapshots,
     tree::BlockRef,
@@ -54,6 +55,7 @@ pub(super) struct Node {
     /// Whether it has confirmed a block since it started or woke.
     pub caught_up: bool,
     pub waits: Vec<Wait>,
+    pub metered: Metered,
 
     /// A state that the scenario requires of its next reply.
     pub expected: Option<State>,
@@ -98,6 +100,7 @@ impl Node {
             unready_since: Some(0),
             caught_up: false,
             waits: Vec::new(),
+            metered: Metered::new(spec.home),
             expected: None,
             signed_unready: None,
             snapshots: Snapshots::default(),

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range};
 use serde::Deserialize;
 use toml::Spanned;
 
-use crate::{ChainEvent, HostEvent, Limits, Line, Run, Start, World};
+use crate::{ChainEvent, HostEvent, Limits, Line, Run, Start, World, homes};
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -15,8 +15,8 @@ pub(crate) struct Scenario {
     pub providers: Option<Spanned<Providers>>,
     #[serde(default)]
     pub fleet: Vec<Spanned<Group>>,
-    #[serde(default)]
-    pub limits: Limits,
+    pub homes: Option<Spanned<homes::Table>>,
+    pub limits: Option<Spanned<Limits>>,
     #[serde(default)]
     pub events: BTreeMap<String, Spanned<Limits>>,
 }
@@ -41,8 +41,8 @@ pub(crate) struct Group {
     /// Its share of the fleet. One group leaves this out and takes the rest.
     pub share: Option<f64>,
     /// The share of the group that accepts connections.
-    pub reachable: f64,
-    pub line: Line,
+    pub reachable: Option<f64>,
+    pub line: Option<Line>,
     pub start: Start,
 }
 
@@ -51,8 +51,8 @@ impl Default for Group {
         Group {
             name: "laptops".to_owned(),
             share: None,
-            reachable: 0.2,
-            line: Line::LAPTOP,
+            reachable: None,
+            line: None,
             start: Start::Following,
         }
     }

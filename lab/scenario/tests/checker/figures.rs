@@ -18,7 +18,7 @@ fn a_wait_ends_at_the_measured_block_or_a_later_one() {
     assert!(stage.checker(0..2).is_waiting());
     let stage = stage.mine(NEXT, ('a', 102)).at(3.0).node_shows(1, ('a', 102));
     assert!(!stage.checker(0..2).is_waiting());
-    let waits = stage.report().waits["main"];
+    let waits = &stage.report().waits["main"];
     assert_eq!((waits.p50_s, waits.p99_s, waits.max_s, waits.count), (0.2, 2.0, 2.0, 2));
 }
 
@@ -46,7 +46,7 @@ fn a_wrong_balance_ends_no_wait() {
 fn a_restart_has_its_own_wait_and_interrupts_others() {
     let start = Action::Host(Host::Node(0), Start {});
     let stage = new_block(1).node(Kill {}).at(5.0).step(start, Some(0)).at(5.25).shows(NEXT);
-    let waits = stage.report().waits["main"];
+    let waits = &stage.report().waits["main"];
     assert_eq!((waits.max_s, waits.count, waits.interrupted), (0.25, 1, 1));
 }
 
@@ -95,4 +95,66 @@ fn the_report_has_the_fixed_names() {
     for name in names.split_whitespace() {
         assert!(json.pointer(name).is_some(), "{name}");
     }
+}
+
+/// Node 0 is on DSL with no UDP, node 1 on DSL, and node 2 on fibre.
+fn at_home(wallets: Wallets) -> Stage {
+    let mut stage = new_block(3);
+    let lines = ["dsl", "fibre", "mobile"].map(String::from).into();
+    stage.timeline.homes = Some(Homes { tcp: Tcp::Cubic, wallets, lines });
+    let homes = [(0, Router::NoUdp), (0, Router::Open), (1, Router::Open)];
+    for (node, (line, router)) in stage.timeline.nodes.iter_mut().zip(homes) {
+        node.home = Some(Home { line, router });
+    }
+    stage
+}
+
+#[test]
+fn waits_are_reported_and_limited_by_line() {
+    let stage = at_home(Wallets::Traders).at(1.25).node_shows(2, NEXT).at(1.5).node_shows(1, NEXT);
+    let mut stage = stage.at(5.0).node_shows(0, NEXT);
+    let limits = WaitLimits { p99_s: Some(1.0), ..WaitLimits::default() };
+    stage.timeline.events[0].limits.by_line =
+        ["dsl", "fibre", "mobile"].map(|line| (line.to_owned(), limits)).into();
+    let report = stage.report();
+    assert_eq!(report.missed, ["main, dsl: p99_s is 4.000, over 1"]);
+    assert_eq!(report.unmeasured, ["main, mobile: p99_s"]);
+    let json = serde_json::to_value(report).unwrap();
+    let waits = &json["waits"]["main"];
+    assert_eq!(waits["by_line"]["dsl"]["p50_s"], 0.5);
+    assert_eq!(waits["by_line"]["fibre"]["max_s"], 0.25);
+    assert_eq!(waits["by_router"]["no-udp"]["p50_s"], 4.0);
+    assert_eq!(waits["by_router"]["open"]["by_line"]["dsl"]["max_s"], 0.5);
+}
+
+#[test]
+fn with_wallets_a_wait_ends_when_both_balances_are_right_at_the_block() {
+    let gives = |coin: Option<(Name, i64)>| {
+        let coin = coin.map(|(block, coin)| (crate::stage::hash(block), coin));
+        let balance = WalletBalance { tokens: (crate::stage::hash(NEXT), 0), coin };
+        Seen::WalletBalance { node: 0, balance }
+    };
+    let stage = at_home(Wallets::Everyone).at(1.5).shows(NEXT).see(gives(None));
+    let stage = stage.at(2.0).see(gives(Some((TIP, 0)))).at(2.5).see(gives(Some((NEXT, 7))));
+    let mut stage = stage.at(3.0).see(gives(Some((NEXT, 0))));
+    let wait = |stage: &Stage| stage.report().waits["main"].by_router[&Router::NoUdp].max_s;
+    assert_eq!(wait(&stage), 2.0);
+
+    stage.timeline.leave_out_wallets();
+    assert_eq!(wait(&stage), 0.5);
+    assert_eq!(stage.report().unmeasured, ["run: wallets, so every wait ends with the ledger"]);
+}
+
+#[test]
+fn catch_up_bytes_count_only_the_nodes_of_main() {
+    let to = |node, event| Action::Host(Host::Node(node), event);
+    let stage = Stage::of(2, Mode::Real).at(1.0).step(to(0, Kill {}), None);
+    let stage = stage.step(to(1, Kill {}), None).step(to(0, Start {}), Some(0));
+    let stage = stage.step(to(1, Start {}), None);
+    assert_eq!(stage.report().catch_up_bytes_per_block, None);
+    let stage = stage.see(Seen::CaughtUp { node: 0, bytes: 900, blocks: 10 });
+    let mut stage = stage.see(Seen::CaughtUp { node: 1, bytes: 5000, blocks: 1 });
+    stage.timeline.events[0].limits.catch_up_bytes_per_block = Some(33.0);
+    assert_eq!(stage.report().catch_up_bytes_per_block, Some(90.0));
+    assert_eq!(stage.report().missed, ["main: catch_up_bytes_per_block is 90.000, over 33"]);
 }
