@@ -74,8 +74,10 @@ old orphan, because its dissent held at any depth until the others were heard. O
 gained nothing once the fork point had left memory. One provider that gossiped and answered no nonce brought all the absent back at each block. A liar that withdrew each
 dissent just in time was never overruled. Each now has its test.
 
-Two of 3,000 later `--contested` seeds met limits that 5b2e521 had too. In 2000382 both honest providers counted as late, so the backer alone was current. A
-dissent now clears a provider's lateness, which covers the second invalid branch of that seed but not a first one. In 2002045 the node delayed its own messages
+Two of 3,000 later `--contested` seeds met limits that 5b2e521 had too. In 2000382 both honest providers counted as late, so the backer alone was current. At
+first a dissent cleared a provider's lateness, which covered the second invalid branch of that seed but not a first one. Then the count of habitual
+lateness went altogether. A block needs only most of the voters, so a slow minority never cost any time, and the count mattered only when half or more were slow.
+That is just when it let the quick ones outvote them. A slow majority now sets the pace, as it already could by being late for every other block. In 2002045 the node delayed its own messages
 to half of its peers by 8 s, so two honest providers missed the deadline. Nothing was changed for it, in the product or the checker. It passes on later builds by chance, so its kind can come again.
 
 ## Counts

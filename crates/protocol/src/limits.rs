@@ -98,13 +98,10 @@ pub(crate) const DEAD_BRANCH_RATIO: u128 = 20;
 pub const FAR_GRACE: Duration = secs(15);
 /// How long a provider takes to hear of a branch, try it on its full node and dissent.
 pub(crate) const DISSENT_TAKES: Duration = secs(4);
-/// A statement that takes this long is late. A round then stops leaving it to relays, and a provider
-/// that signs a block this long after the first has been late once.
+/// A statement that takes this long is late, and a round then stops leaving it to relays.
 pub(crate) const LATE_AFTER: Duration = secs(3);
 /// A provider whose replay takes this long signs its full node's tip without a ledger hash.
 pub(crate) const REPLAY_TAKES: Duration = secs(2);
-/// Late blocks, less timely ones, that make a provider habitually late.
-pub(crate) const HABITUALLY_LATE: u8 = 3;
 /// Blocks after which an overruled dissenter has its say again. For a provider that was
 /// overruled with a majority, it doubles each time.
 pub const CLEAN_RECORD_BLOCKS: u32 = 1_000;

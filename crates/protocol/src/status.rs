@@ -88,7 +88,7 @@ pub enum Standing {
     Silent,
     #[error("more than 2 blocks from the best chain")]
     Behind,
-    #[error("habitually late with new blocks")]
+    #[error("has lacked a new block for too long")]
     Late,
     #[error("signs a block whose header nobody supplies")]
     Unproven,

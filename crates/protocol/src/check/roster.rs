@@ -151,9 +151,7 @@ impl Roster {
                 continue;
             };
             if let Some(tip) = tree.find(latest.claim.block) {
-                if watch.tip.replace(tip.clone()).is_some_and(|old| old.work() < tip.work()) {
-                    watch.was_prompt();
-                }
+                watch.tip = Some(tip.clone());
                 (watch.unresolved_since, watch.failed_to_prove) = (None, false);
                 resolved.push(provider);
             } else if latest.claim.block.height <= tree.heaviest().root_height() {

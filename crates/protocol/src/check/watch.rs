@@ -8,9 +8,7 @@ use kestrel_chain::{BlockId, Chain};
 use super::choice::Choice;
 use super::dissent::Record;
 use super::growth::Growth;
-use crate::limits::{
-    CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, HABITUALLY_LATE, LATE_AFTER, MAX_LAG, SILENCE,
-};
+use crate::limits::{CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, MAX_LAG, SILENCE};
 use crate::timing::Alarm;
 use crate::{Blame, Standing, Statement};
 
@@ -47,7 +45,6 @@ pub(crate) struct Watch {
     far_since: Option<Duration>,
     /// Since when it has lacked the block at this height, which another provider signed.
     lacking: Option<(Duration, u32)>,
-    lateness: u8,
     /// How it keeps up, going by `tip`: current, late or behind.
     pub(super) pace: Standing,
     /// It missed the deadline of a round, and has proved no statement signed since this time.
@@ -72,7 +69,6 @@ impl Watch {
             replaying_at: None,
             far_since: None,
             lacking: None,
-            lateness: 0,
             pace: Standing::Current,
             absent_since: None,
             record: Record::default(),
@@ -193,24 +189,14 @@ impl Watch {
     ) -> Standing {
         let Some(tip) = &self.tip else { return Standing::Current };
         let target = &choice.target;
-        // Its lateness is forgiven too, since a miner of one invalid block may soon send another.
         if dissenting {
-            (self.far_since, self.lacking, self.lateness) = (None, None, 0);
+            (self.far_since, self.lacking) = (None, None);
             return Standing::Current;
         }
 
         // A fork of equal work is not lateness.
         let lacks = |block: &Chain| tip.work() < block.work();
-        if let Some((since, height)) = self.lacking
-            && !target.ancestor(height).is_some_and(lacks)
-        {
-            self.lacking = None;
-            // By when it signed, and not by when that arrived, which may be this node's own fault.
-            self.lateness = match self.heard > Some(since + LATE_AFTER) {
-                true => (self.lateness + 1).min(HABITUALLY_LATE + 1),
-                false => self.lateness.saturating_sub(1),
-            };
-        }
+        self.lacking.take_if(|(_, height)| !target.ancestor(*height).is_some_and(lacks));
         if let Some(reference) = reference.filter(|reference| lacks(reference)) {
             self.lacking.get_or_insert((now, reference.height()));
         }
@@ -236,13 +222,7 @@ impl Watch {
             }
         }
         let stuck = self.lacking.is_some_and(|(since, _)| alarm.reached(now, since + SILENCE));
-        if stuck || self.lateness >= HABITUALLY_LATE { Standing::Late } else { Standing::Current }
-    }
-
-    /// It signed a block before this node could hold that against anyone.
-    pub(super) fn was_prompt(&mut self) {
-        if self.lacking.is_none() {
-            self.lateness = self.lateness.saturating_sub(1);
-        }
+        // Mere slowness costs no vote, or the quickest provider would decide alone on an invalid block.
+        if stuck { Standing::Late } else { Standing::Current }
     }
 }

@@ -1,6 +1,6 @@
 //! What a dissent holds back, and when work overrules it.
 
-use kestrel_protocol::{Reason, Standing};
+use kestrel_protocol::Reason;
 
 use crate::bench::Bench;
 
@@ -177,15 +177,18 @@ fn a_live_majority_keeps_its_say_after_the_fork_has_left_memory() {
 }
 
 #[test]
-fn late_providers_that_dissent_have_their_vote_on_the_next_branch() {
+fn providers_that_are_always_slow_keep_their_vote_against_an_invalid_block() {
     let mut bench = Bench::synced(3);
     for tip in ["a2", "a3", "a4", "a5"] {
         bench.reach(0..1, tip);
         bench.wait(4);
         bench.reach(1..3, tip);
     }
-    assert_eq!(bench.standing(1), Standing::Late);
     bench.reach(0..1, "a6");
+    for _ in 0..12 {
+        assert_eq!(bench.shows(), Ok("a5"));
+        bench.wait(1);
+    }
     bench.change(1..3, |script| script.dissent = Some("a6".into()));
     bench.fork("b", "a5", 2);
     bench.reach(0..1, "b7");
