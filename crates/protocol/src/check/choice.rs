@@ -38,6 +38,12 @@ impl Choice {
         Self { target, disputed, contested, dissenting, conflict: false, to_poll: None }
     }
 
+    /// A dissent of any depth can hold until its poll or its conflict ends. The ledger does not go
+    /// back meanwhile, or a liar could make it pay for a rollback of that depth.
+    pub fn is_unsettled(&self) -> bool {
+        self.conflict || self.to_poll.is_some()
+    }
+
     /// Whether a dissent keeps the node off `chain`.
     pub fn disputes(&self, chain: &Chain) -> bool {
         self.disputed.iter().any(|block| chain.contains(*block))

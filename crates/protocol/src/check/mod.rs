@@ -262,10 +262,7 @@ impl CrossCheck {
         }
         let shown = self.showing.judge(view, &mut self.alarm, &self.roster, &choice, wanted);
         let (reason, valid_until) = self.state(view, &choice, shown);
-        // A dissent of any depth can hold until its poll or its conflict ends. Nothing is confirmed
-        // meanwhile, so the ledger need not pay for a rollback to a lighter branch.
-        let is_unsettled = choice.conflict || choice.to_poll.is_some();
-        if is_unsettled && choice.target.work() < applied.work() {
+        if choice.is_unsettled() && choice.target.work() < applied.work() {
             return Verdict { target: applied.clone(), reason, valid_until };
         }
         let witness = wanted.and_then(|wanted| self.witness(view, &choice, wanted)).cloned();

@@ -77,7 +77,9 @@ impl Showing {
             return None;
         }
         if wanted.height() < lowest && replay.tip.contains(wanted.id()) {
-            let is_needed = !covers(wanted) && distance(wanted, &choice.target) <= MAX_LAG;
+            let is_needed = !choice.is_unsettled()
+                && !covers(wanted)
+                && distance(wanted, &choice.target) <= MAX_LAG;
             return is_needed.then(|| CheckEvent::NeedsView(wanted.clone()));
         }
         let agreed = audit.agreed_height(wanted).filter(|height| *height >= lowest)?;

@@ -194,3 +194,19 @@ fn providers_that_are_always_slow_keep_their_vote_against_an_invalid_block() {
     bench.reach(0..1, "b7");
     assert_eq!(bench.shows(), Ok("a5"));
 }
+
+#[test]
+fn a_dissent_from_a_deep_block_makes_no_ledger_go_back_while_it_is_unsettled() {
+    for (liars, gone) in [(8, 0), (1, 11)] {
+        let mut bench = Bench::synced(14);
+        bench.fork("b", "a1", 90);
+        bench.reach(0..14, "b91");
+        bench.change(14 - gone..14, |script| script.mute = true);
+        bench.wait(100);
+        bench.change(0..liars, |it| (it.tip, it.dissent) = ("a1".into(), Some("b2".into())));
+        for _ in 0..15 {
+            assert_eq!(bench.machine.stats().applied_height, 91, "with {liars} liars");
+            bench.wait(1);
+        }
+    }
+}
