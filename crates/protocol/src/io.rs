@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Chain};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Blame, ConflictRecord, Done, Job, Machine, Message, Origin, ProviderId, Service, Status,
@@ -33,11 +34,41 @@ impl PeerId {
     }
 }
 
+/// The Ed25519 key that names a node. A lite node makes a new one at every start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeKey(pub [u8; 32]);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Transport {
+    Tcp,
+    /// Every QUIC connection of a node uses one UDP socket, so a router shows them all alike.
+    Quic,
+}
+
+/// What a finished handshake has shown about the other end of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Link {
+    pub transport: Transport,
+    /// The address at which the other end completed the handshake.
+    pub address: SocketAddr,
+    /// The key that the other end proved to hold. A node shows its own to lite nodes, whichever of
+    /// the two dialled, and never when it dials a provider.
+    pub key: Option<NodeKey>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Target {
-    /// The driver knows the address, and must check the provider's key.
+    /// The driver knows the address, and must check the provider's key. It tries QUIC and, a moment
+    /// later, TCP, and keeps the first connection that completes.
     Provider(ProviderId),
+    /// A node that anyone can dial. The driver tries both transports, as for a provider.
     Relay(SocketAddr),
+    /// A node that has just opened its router for this one. The driver tries QUIC alone, and must
+    /// check the key.
+    Punched { address: SocketAddr, key: NodeKey },
+    /// A node that may or may not be dialable. The driver tries TCP alone, because a router lets
+    /// in datagrams from anyone to whom the node has lately sent some.
+    Probe(SocketAddr),
     /// A provider's own full node. The driver plays this peer: there is no `Hello`. It sends `Tip`
     /// (headers may be empty) once connected, whenever the full node's tip changes, and otherwise
     /// every [`SOURCE_POLL`](crate::limits::SOURCE_POLL). It answers `GetHeaders` with `Headers`
@@ -58,6 +89,12 @@ pub enum Input {
         peer: PeerId,
         from: SocketAddr,
     },
+    /// A handshake is complete. This comes just before a dial's `Connected`, and before a caller's
+    /// first `Received`. A connection without it counts as TCP to a peer with no key.
+    Secured {
+        peer: PeerId,
+        link: Link,
+    },
     /// The connection ended, or its bytes did not decode. Not needed after `Output::Close`.
     Closed {
         peer: PeerId,
@@ -74,6 +111,12 @@ pub enum Input {
     Command(Command),
     /// The process was asleep or stopped. Give this before any other input after the gap.
     Woke,
+    /// The computer has joined another network, so every connection is dead.
+    Moved,
+    /// The router now forwards this outside port to the node, for TCP and UDP, or no longer any.
+    Mapped {
+        port: Option<u16>,
+    },
     /// The deadline has come.
     Tick,
 }
@@ -83,6 +126,11 @@ pub enum Output {
     Dial {
         peer: PeerId,
         target: Target,
+    },
+    /// Sends one datagram of one byte from the QUIC socket, with so short a time to live that it
+    /// dies on the way. That opens this node's own router for a caller at that address.
+    Punch {
+        to: SocketAddr,
     },
     /// The machine paces bulk data itself, so the driver sends at once and in order. Nothing is sent
     /// to a peer that is still being dialled.

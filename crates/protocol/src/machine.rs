@@ -161,7 +161,12 @@ impl Machine {
             Input::Done(done) => self.on_done(done),
             Input::Command(command) => self.on_command(command),
             Input::Woke => self.on_wake(gap),
-            Input::Tick => {}
+            Input::Moved => {
+                self.reconnect(true);
+                self.doubt_reach();
+            }
+            Input::Mapped { port } => self.on_mapped(port),
+            Input::Secured { .. } | Input::Tick => {}
         }
     }
 

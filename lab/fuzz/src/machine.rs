@@ -248,7 +248,7 @@ impl Node {
             Output::Event(Event::Asked { peer, call, .. }) => {
                 Some(Input::Command(Command::Answer { peer, call, body: None }))
             }
-            Output::Status(_) | Output::Event(_) => None,
+            Output::Punch { .. } | Output::Status(_) | Output::Event(_) => None,
         }
     }
 }

@@ -206,7 +206,11 @@ impl Links {
         let private = self.driver.handle.network().private_addresses;
         let route = match target {
             Target::Source => return self.dial_source(peer),
-            Target::Relay(address) => Route { endpoints: vec![address.into()], pin: None, private },
+            // The driver speaks only TCP, so the machine has no cause to ask for this.
+            Target::Punched { .. } => return self.engine.input(Input::Closed { peer }),
+            Target::Relay(address) | Target::Probe(address) => {
+                Route { endpoints: vec![address.into()], pin: None, private }
+            }
             Target::Provider(id) => {
                 let Some(listed) = self.roster.get(id) else {
                     return self.engine.input(Input::Closed { peer });

@@ -190,6 +190,7 @@ impl Session {
     fn carry_out(&mut self, output: Output) {
         match output {
             Output::Dial { peer, target } => self.links.dial(peer, target),
+            Output::Punch { .. } => {}
             Output::Send { peer, message, confirm } => self.links.send(peer, message, confirm),
             Output::Close { peer } => self.links.close(peer),
             Output::Job(job) => {

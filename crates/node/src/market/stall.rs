@@ -152,7 +152,7 @@ impl Keeper {
             .filter_map(|(&peer, about)| match about.dialled? {
                 Target::Relay(address) => Some((Host::Relay(address), random::<32>().ok()?, peer)),
                 Target::Provider(id) => Some((Host::Provider(id), random::<32>().ok()?, peer)),
-                Target::Source => None,
+                Target::Punched { .. } | Target::Probe(_) | Target::Source => None,
             })
             .collect();
         if rotate && self.lodged.len() == MAX_ROUTES && !hosts.is_empty() {

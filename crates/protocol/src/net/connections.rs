@@ -87,7 +87,7 @@ impl Machine {
 
     fn probe(&mut self, address: SocketAddr, probe: Probe) {
         if self.dialler.book.may_dial(address) {
-            let target = Target::Relay(address);
+            let target = Target::Probe(address);
             let hello = Hello { join: probe == Probe::Invite, ..self.hello(target, Errand::Probe) };
             let id = self.dial(target, Errand::Probe, Some(hello));
             self.directory.on_probe_started(id, address, probe);
@@ -114,7 +114,9 @@ impl Machine {
         let id = self.peers.next_dial();
         let (kind, address) = match target {
             Target::Provider(_) => (Kind::Provider, None),
-            Target::Relay(address) => (Kind::Relay, Some(address)),
+            Target::Relay(address) | Target::Punched { address, .. } | Target::Probe(address) => {
+                (Kind::Relay, Some(address))
+            }
             Target::Source => (Kind::Source, None),
         };
         let mut peer = Peer::new(self.out.now, kind, address, Origin::own(id.0));

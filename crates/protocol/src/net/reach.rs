@@ -13,6 +13,8 @@ use crate::{Config, Event, Machine, PeerId, Reach, Role, Target};
 /// A lite node's listening socket.
 pub(crate) struct Listener {
     port: u16,
+    /// The outside port that the router forwards to it.
+    mapped: Option<u16>,
     max_members: usize,
     /// When it will have gone too long without a caller.
     lapses: Duration,
@@ -23,6 +25,7 @@ impl Listener {
         let Role::Listener { port } = config.role else { return None };
         Some(Self {
             port,
+            mapped: None,
             max_members: Members::relay_places(config),
             lapses: now + PROOF_OF_REACH_LASTS,
         })
@@ -36,12 +39,21 @@ impl Listener {
 impl Machine {
     /// What a `Hello` says of this node's port.
     pub(crate) fn reach(&self, target: Target, errand: Errand) -> Reach {
-        let Some(&Listener { port, .. }) = self.listener.as_ref() else { return Reach::Closed };
+        let Some(listener) = &self.listener else { return Reach::Closed };
+        let port = listener.mapped.unwrap_or(listener.port);
         match (&self.host, target) {
             _ if errand == Errand::Call => Reach::Closed,
             (Some(_), _) => Reach::Relays(port),
             (None, Target::Provider(_)) if errand.joins() => Reach::Listens(port),
             (None, _) => Reach::Closed,
+        }
+    }
+
+    pub(crate) fn on_mapped(&mut self, port: Option<u16>) {
+        let Some(listener) = &mut self.listener else { return };
+        if std::mem::replace(&mut listener.mapped, port) != port {
+            self.doubt_reach();
+            self.dialler.ask_to_be_called();
         }
     }
 

@@ -274,7 +274,7 @@ impl Bench {
             Output::Status(status) => self.status = Some(status),
             Output::Event(Event::RolledBack { cause, .. }) => self.rollbacks.push(cause),
             Output::Event(Event::ConflictCounted(record)) => self.conflicts.push(*record),
-            Output::Event(_) => {}
+            Output::Punch { .. } | Output::Event(_) => {}
         }
     }
 

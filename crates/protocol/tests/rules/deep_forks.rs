@@ -172,7 +172,7 @@ impl Fleet {
                 self.inputs.extend(done.map(Input::Done));
             }
             Output::Status(status) => self.status = Some(status),
-            Output::Event(_) => {}
+            Output::Punch { .. } | Output::Event(_) => {}
         }
     }
 

@@ -139,7 +139,7 @@ fn a_provider_refers_others_only_to_a_node_that_answered_its_call() {
         |rig: &mut Rig| rig.call(address(3, 1), hello(true, Reach::Closed)).unwrap().referrals;
     assert_eq!(referrals(&mut provider), []);
     provider.give(Input::Closed { peer: provider.dials[0].0 });
-    provider.admit(Target::Relay(address(2, PORT)), &[]);
+    provider.admit(Target::Probe(address(2, PORT)), &[]);
     assert_eq!(referrals(&mut provider), [address(2, PORT)]);
 }
 
@@ -159,7 +159,7 @@ fn a_provider_calls_back_within_limits_and_never_to_a_system_port_or_a_private_a
         provider.call(address(host, 1), hello(true, Reach::Listens(PORT)));
     }
     let open = provider.dials.iter().filter(|(peer, _)| !provider.closed.contains(peer));
-    let newest = (1..=CALL_BACKS).map(|host| Target::Relay(address(host, PORT)));
+    let newest = (1..=CALL_BACKS).map(|host| Target::Probe(address(host, PORT)));
     assert!(open.map(|(_, target)| *target).eq(newest));
 }
 

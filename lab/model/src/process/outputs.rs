@@ -33,9 +33,13 @@ impl Process {
             Output::Dial { peer, target: Target::Provider(id) } => {
                 host.sockets.dial(peer, Some(id.into()), context);
             }
-            Output::Dial { peer, target: Target::Relay(address) } => {
+            Output::Dial { peer, target: Target::Relay(address) | Target::Probe(address) } => {
                 host.sockets.dial(peer, world.listener(address), context);
             }
+            Output::Dial { peer, target: Target::Punched { .. } } => {
+                host.sockets.dial(peer, None, context)
+            }
+            Output::Punch { .. } => {}
             Output::Send { peer, message, confirm } if is_source(peer) => {
                 let answer = |tip| full_node::answer(message, tip, &world.commons.catalogue);
                 if let Some((message, cost)) = host.full_node.as_ref().and_then(answer) {
