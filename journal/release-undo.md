@@ -52,6 +52,10 @@ Sizes for a release of 253 MB, with 140 token transactions in each block:
 A node does not wait for the steps. It starts from its older snapshot or the genesis at once, and whichever is first wins. That needs no time-out and no
 guess about whether anyone has them.
 
+At first a node reloaded itself to take up the undone snapshot, as it does for a fetched release. Every provider then dropped its peers just after it had
+announced the new branch. In a run of 8 nodes and 3 providers, some nodes confirmed the dead tip for 11 s more, and the p99 wait was 12.7 s. The ledger now
+jumps in place, and the same run waits 0.8 s. For the same reason, a node that drops its headers to replay from far back still serves the branch that it announced.
+
 ## Remembering the verdict
 
 A dead release has more work than a ledger that is still replaying, so a restart would prefer it and throw the replay away. Renaming the release's file
@@ -64,7 +68,7 @@ the release is 10,000 blocks deep. That costs the disk space of one more ledger 
 
 ## Measured
 
-`kestrel lab run`, one run each, with every provider and node started from the release. The machine was saturated by other work, so the waits show only that
+`kestrel lab run`, one run each, with every provider and node started from the release, and before that reload was removed. The machine was saturated by other work, so the waits show only that
 each path ends. Every promise held in each.
 
 | Run | Depth | Way back | p99 wait |

@@ -99,7 +99,7 @@ pub enum Done {
     },
     /// The ledger now stands at `tip`, and the log holds the bundles of the branch asked for up to
     /// height `held_to`. This answers `Rewind` and `Revalidate`. It may also answer an `Apply`, or
-    /// come unasked, when the store found damage and fell back.
+    /// come unasked, when the store found damage and fell back, or has undone its release.
     Rewound {
         tip: Chain,
         ledger: LedgerHash,

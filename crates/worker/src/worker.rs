@@ -127,6 +127,15 @@ impl Worker {
         done
     }
 
+    /// Jumps ahead to a snapshot at `height` that has been put on the disk, unless the ledger has got
+    /// that far. Give the machine the result.
+    pub fn skip_to(&mut self, height: u32, observer: &mut dyn Observer) -> Option<Done> {
+        let stood_at = Some(self.store.chain().clone()).filter(|tip| tip.height() < height)?;
+        let done = self.go_back(|store, _| store.reopen(), &stood_at, observer);
+        self.reader.follow(&self.store);
+        Some(done)
+    }
+
     /// Stops at the first bundle that is missing or damaged. The machine fetches the rest.
     fn replay_log(&mut self, observer: &mut dyn Observer) {
         let mut headers = Vec::new().into_iter();

@@ -265,7 +265,7 @@ impl Machine {
         if locator.len() > MAX_LOCATOR {
             return self.expel(id);
         }
-        let branch = self.tree.find(want);
+        let branch = self.tree.find_to_serve(want);
         let in_memory: Option<(BlockId, Vec<Header>)> = branch.and_then(|branch| {
             let parent = locator.iter().find(|block| branch.contains(**block))?;
             let blocks = blocks_after(branch, parent.height, MAX_HEADERS);

@@ -170,9 +170,16 @@ impl Replay {
         self.refused = has_stayed.then(|| toward.id());
         self.rewound_to = tip.height();
         self.held_from = self.held_from.min(tip.height() + 1);
+        let passed = self
+            .held
+            .extract_if(.., |block| tip.contains(*block) || block.height < tip.root_height());
+        passed.for_each(|block| out.job(Job::Forget { block }));
         let from = std::mem::replace(&mut self.tip, tip).id();
         let (Rewind::Rollback(cause), false) = (why, has_stayed) else { return None };
-        out.event(Event::RolledBack { from, to: self.tip.id(), cause });
+        // A jump ahead, to a snapshot that has just arrived, is no news of damage.
+        if cause != RollbackCause::Damage || self.tip.height() <= from.height {
+            out.event(Event::RolledBack { from, to: self.tip.id(), cause });
+        }
         Some(cause)
     }
 

@@ -8,18 +8,21 @@ use crate::limits::{HEADERS_BEHIND, MAX_LOCATOR, UNSIGNED_BRANCHES};
 pub(crate) struct Tree {
     /// No tip is an ancestor of another. Heaviest first.
     tips: Vec<Chain>,
+    /// The heaviest branch before the last reset. Peers were told of it and will ask for it, and it
+    /// may be what shows them that their own is dead.
+    dropped: Option<Chain>,
     /// Blocks of the applied chain from which a branch can start below the others' roots.
     pub landmarks: Landmarks,
 }
 
 impl Tree {
     pub fn new(tip: Chain) -> Self {
-        Self { tips: vec![tip], landmarks: Landmarks::default() }
+        Self { tips: vec![tip], dropped: None, landmarks: Landmarks::default() }
     }
 
     /// Forgets every branch but this one.
     pub fn reset(&mut self, tip: Chain) {
-        self.tips = vec![tip];
+        self.dropped = std::mem::replace(&mut self.tips, vec![tip]).into_iter().next();
         self.landmarks.forget();
     }
 
@@ -34,6 +37,12 @@ impl Tree {
     pub fn find(&self, block: BlockId) -> Option<&Chain> {
         let mut at_height = self.tips.iter().map(|tip| tip.ancestor(block.height));
         at_height.find_map(|found| found.filter(|found| found.hash() == block.hash))
+    }
+
+    /// As [`Tree::find`], for a peer that asks for the block's headers.
+    pub fn find_to_serve(&self, block: BlockId) -> Option<&Chain> {
+        let dropped = self.dropped.as_ref().and_then(|tip| tip.ancestor(block.height));
+        self.find(block).or(dropped.filter(|found| found.hash() == block.hash))
     }
 
     /// Adds a branch. Past the cap, the lightest one goes for which `pinned` is false.
@@ -53,6 +62,7 @@ impl Tree {
     /// Frees headers far below the ledger's tip, so that memory does not grow with history.
     /// Returns whether it did.
     pub fn trim(&mut self, applied: &Chain) -> bool {
+        self.dropped.take_if(|dropped| dropped.work() <= applied.work());
         let overgrown = |tip: &Chain| {
             tip.root_height() + 2 * HEADERS_BEHIND < applied.height() && tip.contains(applied.id())
         };

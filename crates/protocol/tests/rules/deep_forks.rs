@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_chain::{BlockId, Chain};
+use kestrel_chain::{BlockHash, BlockId, Chain};
 use kestrel_protocol::*;
 
 use crate::world::{Blocks, NETWORK, START, at, key, true_ledger};
@@ -41,6 +41,10 @@ struct Fleet {
     headers_sent: usize,
     /// What it has signed with a ledger hash, as a provider.
     signed: Vec<BlockId>,
+    /// The last header that it has served.
+    served: Option<BlockHash>,
+    /// The ledger applies nothing.
+    is_held_up: bool,
 }
 
 impl Fleet {
@@ -74,6 +78,8 @@ impl Fleet {
             rewinds: 0,
             headers_sent: 0,
             signed: Vec::new(),
+            served: None,
+            is_held_up: false,
         };
         fleet.wait(5);
         assert_eq!(fleet.shown(), Some(fleet.tips[0].id()));
@@ -161,6 +167,9 @@ impl Fleet {
                 let claims = told.iter().map(|statement| &statement.claim);
                 self.signed.extend(claims.filter(|it| it.ledger.is_some()).map(|it| it.block));
             }
+            Output::Send { message: Message::Headers { headers, .. }, .. } => {
+                self.served = headers.last().map(|header| header.block_hash());
+            }
             Output::Send { peer, message, .. } => {
                 let provider = self.links.get(&peer).copied();
                 let replies = provider.map(|it| self.reply(it, message)).unwrap_or_default();
@@ -223,6 +232,7 @@ impl Fleet {
                 }
                 Done::Landmarks(landmarks)
             }
+            Job::Apply { .. } if self.is_held_up => return None,
             Job::Apply { block } => {
                 assert_eq!(block.header().prev_blockhash, self.ledger.hash());
                 self.ledger = self.whole(&block);
@@ -309,6 +319,19 @@ fn a_provider_gives_up_its_old_tip_while_the_headers_of_a_deep_fork_are_slow_to_
     fleet.headers_withheld = false;
     fleet.wait(30);
     assert_eq!(fleet.shown(), Some(live.id()));
+}
+
+#[test]
+fn a_provider_that_replays_from_the_genesis_still_proves_the_branch_that_it_announced() {
+    let mut fleet = Fleet::provider(7_000);
+    let (live, locator) = (fleet.fork(6_990, 7_101), vec![fleet.blocks["a6900"].id()]);
+    (fleet.tips[0], fleet.is_held_up) = (live.clone(), true);
+    fleet.wait(2);
+    assert_eq!(fleet.ledger.height(), 0);
+    let message = Message::GetHeaders { want: live.id(), locator };
+    fleet.inputs.push_back(Input::Received { peer: PeerId(1), message });
+    fleet.wait(1);
+    assert_eq!(fleet.served, Some(live.hash()));
 }
 
 #[test]

@@ -221,11 +221,13 @@ fn undo_data_from_one_provider_takes_everyone_back_though_nobody_has_the_first_b
     eventually(|| (undo_steps_in(&bench, "p1") == 3).then_some(()).ok_or("p1 lacks steps".into()));
     assert_eq!(undo_steps_in(&bench, "trader"), 0);
     bench.stop(first);
+    let opened = second.handle().storage().resumed;
 
     bench.mine(Order::reorganise(bench.tip().height - 14, LOAD, 50));
     bench.expect_current(&second);
     bench.expect_current(&node);
     assert_eq!(undo_steps_in(&bench, "trader"), 2);
+    assert_eq!(second.handle().storage().resumed, opened, "a reload would drop its peers");
 
     // It has only the network file, and so fetches the dead release too.
     bench.expect_current(&Node::start(bench.config("latecomer"), hooks()).unwrap());

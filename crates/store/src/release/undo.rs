@@ -206,7 +206,7 @@ impl Undo {
         self.read(&step, |table| piece_of(table, piece)).ok()?
     }
 
-    /// Writes the ledger at the last step's block as a snapshot, for the next [`crate::Store::open`].
+    /// Writes the ledger at the last step's block as a snapshot, for [`crate::Store::reopen`].
     /// `steps` are the first few of the release's.
     pub fn apply(&self, steps: &[UndoStep]) -> Result<()> {
         let tables = steps.iter().map(|step| self.open(step)).collect::<Result<Vec<_>>>()?;

@@ -201,6 +201,12 @@ impl Store {
         Ok(ledger)
     }
 
+    /// Goes to the snapshot that a start would take, such as one that [`crate::Undo`] has written.
+    pub fn reopen(&mut self) -> Result<()> {
+        self.finish_flushes(0);
+        self.resume(&BTreeSet::new(), |_| true)
+    }
+
     /// If any read, on any thread, has found damage: goes back to the newest snapshot without it,
     /// and returns true. Otherwise it costs next to nothing.
     pub fn repair(&mut self) -> Result<bool> {

@@ -75,7 +75,7 @@ impl<'a> Undoer<'a> {
         std::future::pending().await
     }
 
-    /// Reopens the ledger at the last step's block, unless the replay gets there first.
+    /// Moves the ledger to the last step's block, unless the replay gets there first.
     async fn race_the_replay(&self, steps: Vec<UndoStep>) -> kestrel_store::Result<()> {
         let Some(height) = steps.last().map(|step| step.block.height) else { return Ok(()) };
         let is_ahead = || ledger_height(self.handle).is_some_and(|applied| applied < height);
@@ -91,10 +91,9 @@ impl<'a> Undoer<'a> {
         }
         let undo = self.undo.clone();
         blocking(move || undo.apply(&steps)).await?;
-        if is_ahead() {
-            tracing::info!(height, "the release is off the best chain, and has been undone");
-            self.handle.reload().await;
-        }
+        tracing::info!(height, "the release is off the best chain, and has been undone");
+        // A reload would drop every connection, just when peers need to hear of the new branch.
+        self.handle.errand(move |worker, observer| worker.skip_to(height, observer)).await;
         Ok(())
     }
 
