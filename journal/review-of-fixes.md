@@ -2,7 +2,7 @@
 
 A model that wrote none of the code under review did this, by reading and by writing tests. It covers the changes since release 5b2e521
 to the cross-check, to forks below a release, to the wallet's ring, coverage and orders, to fair shares, to the provider's RPC calls and to the API's server.
-It also covers every test and checker rule that was changed or removed. The reviewer wrote the two tightenings and the last fix below.
+It also covers every test and checker rule that was changed or removed. The reviewer wrote the three tightenings below, and the fix for the second finding.
 
 ## Findings
 
@@ -36,7 +36,7 @@ Reading found no fault in the undo data, in orders, in fair shares, in the provi
 |---|---|
 | Promise 3: a provider counts only 35 s after a partition of 7 s | It follows from not awaiting absent providers, but it was too wide. It excused every node on a side that a provider moved to, even one that had moved with it. **Tightened** to nodes that were really apart from a provider, with a test that the wider rule fails. The tighter rule held on 4,000 `contested`, 1,200 `broad` and 1,200 `long-lead` seeds |
 | Promise 3: a dead branch excuses an invalid block, and a lead of 6 does so only without an honest majority | Stricter than before, and as narrow as the rule of 100 blocks and a twentieth |
-| Promises 2 and 3: a gag counts from 7 s, blame lasts 10 minutes, a wake has no grace, and a block has a greatest age | All stricter |
+| Promises 2 and 3: a gag counts from 7 s, blame lasts 10 minutes, a wake has no grace, and a block has a greatest age | All stricter. The rule on age skipped any node whose clock was ever set back, even by 5 s. **Tightened** to allow only that much more |
 | A babbler counts as a backer and a false dissenter, and a replaced wallet owes nothing that it once said | Both apply only to new kinds of step. Such a wallet is held to the reference instead |
 | Audit: `rosters_only_rise` forgets, at a restart, a roster that was seen only while the disk was full | Sound. The rule is about what the folder had. Within a process, and at the end of a run, it is unchanged |
 | Audit: the rules for late restores were replaced | Stricter. Those wallets are now held to the rules for all others, and two excuses are gone |
@@ -50,4 +50,7 @@ Reading found no fault in the undo data, in orders, in fair shares, in the provi
 | Protocol: the tests of the roll call, of outlasting and of a lead of 6 were replaced, and two tests allow for the round's deadline | They follow from the one round and from the rule on a majority's dissent |
 | Store: a node keeps its own state beside a release on another branch | It follows from the release being a cache. The old outcome is still checked where the release has more work |
 | Provider: a visit during a flood of stalled handshakes may be retried | **Weaker**, since the handshakes time out by themselves. The half with silent sockets is unchanged, and `rules/shares.rs` checks shedding and eviction with no clock |
+| Node: the tests of callers' places, of room for frames and of a slow service's queue | The mechanisms went. The new tests bound bytes, and `rules/shares.rs` covers places |
+| Protocol: the test of a live majority lets a second pass in each step | Needed. As the reviewer wrote it, it failed with or without the fix. It now fails only without |
+| Wallet: pruned providers count as unheard, and a copy gives a cancelled offer's fee sooner | Each expects an exact, true figure |
 | The model's four pinned seeds, and five planted faults | The seeds play the same steps as on 5b2e521. The patches changed only to apply to the new code |

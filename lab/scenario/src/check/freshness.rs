@@ -49,7 +49,8 @@ pub(super) fn check_shown(
         return Err(format!("is still synced at block {height} after {} s", unchanged / 1000));
     }
     let age = at.saturating_sub(tree[shown].published);
-    if age > quiet_limit(timeline) + MINER_CLOCK_MS + SILENCE_MS && !node.had_slow_clock {
+    if age.saturating_sub(node.slowest_clock) > quiet_limit(timeline) + MINER_CLOCK_MS + SILENCE_MS
+    {
         return Err(format!("is synced at block {height}, which is {} s old", age / 1000));
     }
 

@@ -125,7 +125,10 @@ impl<'a> Judge<'a> {
             HostEvent::Damage { .. } | HostEvent::PutBack { only_wallet: false } => {
                 node.snapshots.forget()
             }
-            HostEvent::Clock { offset_s } => node.had_slow_clock |= *offset_s < 0,
+            HostEvent::Clock { offset_s: behind @ ..0 } => {
+                node.slowest_clock =
+                    node.slowest_clock.max(behind.unsigned_abs().saturating_mul(1_000));
+            }
             HostEvent::Expect { state } if node.is_measured() => {
                 node.expected = Some(*state);
                 if self.replies_hold() {

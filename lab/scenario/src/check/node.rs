@@ -42,8 +42,8 @@ pub(super) struct Node {
     pub route: Route,
     /// When it last started, or woke from a freeze long enough for it to notice.
     pub returned: Millis,
-    /// Its wall clock has been set back, which makes every block look younger to it.
-    pub had_slow_clock: bool,
+    /// The most that its wall clock has been set back. A block may look that much younger to it.
+    pub slowest_clock: Millis,
 
     /// Its last answer since it started or woke.
     pub state: Option<State>,
@@ -93,7 +93,7 @@ impl Node {
             left_honest_minority: None,
             route: Route::default(),
             returned: 0,
-            had_slow_clock: false,
+            slowest_clock: 0,
             state: None,
             shown: None,
             shown_since: 0,

@@ -109,6 +109,10 @@ fn a_restart_or_a_drip_of_old_blocks_makes_no_tip_younger() {
     let restarted = |at| frozen().at(500.0).node(Kill {}).node(Start {}).at(at).shows(TIP);
     restarted(930.0).passes();
     restarted(940.0).breaks(Freshness, "s old");
+    let slow = || frozen().node(HostEvent::Clock { offset_s: -5 });
+    let slow = |at| slow().at(500.0).node(Kill {}).node(Start {}).at(at).shows(TIP);
+    slow(935.0).passes();
+    slow(945.0).breaks(Freshness, "s old");
     frozen().at(500.0).shows(('a', 101)).at(940.0).shows(('a', 102)).breaks(Freshness, "s old");
 }
 
