@@ -2,9 +2,10 @@
 
 use std::future::Future;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use kestrel_protocol::{NoTap, Tap};
 use kestrel_store::Disk;
@@ -13,6 +14,7 @@ use tokio::net::TcpStream;
 
 use crate::clock::{Clock, SystemClock};
 use crate::limits::{STALL_TIMEOUT, UNSENT_BYTES};
+use crate::net::udp::Udp;
 
 /// A byte stream, under TLS.
 pub type Stream = Box<dyn Duplex>;
@@ -23,15 +25,71 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
 
 pub type Dialling = Pin<Box<dyn Future<Output = io::Result<Stream>> + Send>>;
 
+/// Datagrams to or from one address, laid end to end.
+#[derive(Clone, Copy, Debug)]
+pub struct Batch<'a> {
+    pub remote: SocketAddr,
+    /// The address of this computer at which they arrived, or from which they must leave.
+    pub local: Option<IpAddr>,
+    pub bytes: &'a [u8],
+    /// The length of each datagram. The last may be shorter.
+    pub stride: usize,
+}
+
+impl<'a> Batch<'a> {
+    pub fn datagrams(self) -> impl Iterator<Item = &'a [u8]> {
+        self.bytes.chunks(self.stride.max(1))
+    }
+}
+
+/// A UDP socket, under QUIC. An error concerns one batch, and the socket goes on working.
+pub trait Datagrams: Send {
+    /// The node calls this whenever the waker has been woken, and until it is pending.
+    fn poll_receive(&mut self, cx: &mut Context) -> Poll<io::Result<Batch<'_>>>;
+
+    /// Takes the whole batch, or nothing.
+    fn poll_send(&mut self, cx: &mut Context, batch: Batch) -> Poll<io::Result<()>>;
+
+    /// How many datagrams a batch to be sent may hold.
+    fn most_in_batch(&self) -> usize;
+
+    /// Sends one byte that passes this computer's own routers and dies before it reaches `to`.
+    fn punch(&mut self, to: SocketAddr) -> io::Result<()>;
+}
+
 /// Makes the streams between nodes. It is called on the node's network runtime.
 pub trait Transport: Send + Sync {
     fn dial(&self, address: SocketAddr) -> Dialling;
 
     /// The socket is already [tuned](Tcp::tune). An error drops the caller.
     fn accepted(&self, socket: TcpStream) -> io::Result<Stream>;
+
+    /// Takes the node's one UDP socket, which has its listener's port. `None` leaves the node on
+    /// TCP alone, so that no datagram can go round a bench that knows only streams.
+    fn datagrams(&self, _socket: Udp) -> Option<Box<dyn Datagrams>> {
+        None
+    }
 }
 
-/// Plain TCP.
+/// The system's TCP and UDP, with nothing in between.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Direct;
+
+impl Transport for Direct {
+    fn dial(&self, address: SocketAddr) -> Dialling {
+        Tcp.dial(address)
+    }
+
+    fn accepted(&self, socket: TcpStream) -> io::Result<Stream> {
+        Tcp.accepted(socket)
+    }
+
+    fn datagrams(&self, socket: Udp) -> Option<Box<dyn Datagrams>> {
+        Some(Box::new(socket))
+    }
+}
+
+/// Plain TCP alone.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tcp;
 
@@ -75,7 +133,7 @@ pub struct Hooks {
 impl Default for Hooks {
     fn default() -> Self {
         Self {
-            transport: Arc::new(Tcp),
+            transport: Arc::new(Direct),
             clock: Arc::new(SystemClock),
             disk: None,
             tap: Box::new(NoTap),

@@ -33,6 +33,10 @@ pub const LISTEN_BACKLOG: i32 = 4_096;
 
 /// The kernel's queue of bytes that it has not yet sent, for each socket.
 pub const UNSENT_BYTES: u32 = 16 << 10;
+/// The kernel's queue of datagrams that the node has not yet read.
+pub const UDP_RECEIVE_BYTES: usize = 2 << 20;
+/// A punch passes two routers, as in a home with its own behind the carrier's, and dies at the third.
+pub const PUNCH_HOPS: u32 = 3;
 /// A peer that lets more than this queue up is dropped.
 pub const OUTBOX_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 /// A caller's socket may hold this many bytes of frames. Those that hold more share [`CALLER_FRAME_BYTES`].

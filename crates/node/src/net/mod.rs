@@ -2,6 +2,7 @@
 
 pub mod link;
 pub mod tls;
+pub mod udp;
 pub mod visit;
 
 use std::io;
