@@ -24,8 +24,11 @@ const NOTICED_PAUSE: Nanos = 3 * SECOND;
 pub type Context<'a> = engine::Context<'a, Computer>;
 
 pub enum Event {
-    /// Its last byte has reached the host's line.
-    Packet(Packet),
+    /// Its last byte has reached the host's line, as its first did at `began`.
+    Packet {
+        packet: Packet,
+        began: Nanos,
+    },
     Work {
         run: u32,
         work: Work,
@@ -83,7 +86,7 @@ impl Computer {
         let id = world.id(who);
         let hardware = Hardware {
             who,
-            sockets: Sockets::new(&world.place(id).line),
+            sockets: Sockets::new(id, world),
             storage,
             clock_offset_s: 0,
             slowdown: 1,
@@ -109,13 +112,28 @@ impl Computer {
         self.process.as_deref()
     }
 
-    fn on_packet(&mut self, packet: Packet, context: &mut Context) {
-        let sockets = &mut self.hardware.sockets;
-        let is_asleep = self.frozen.as_ref().is_some_and(|frozen| frozen.asleep);
+    fn is_asleep(&self) -> bool {
+        self.frozen.as_ref().is_some_and(|frozen| frozen.asleep)
+    }
+
+    fn process_alarm(&self) -> Nanos {
+        self.process().filter(|_| self.frozen.is_none()).map_or(NEVER, Process::alarm)
+    }
+
+    fn on_packet(&mut self, packet: Packet, began: Nanos, context: &mut Context) {
+        let arrived = match self.process.is_some() && !self.is_asleep() {
+            true => self.hardware.sockets.arrive(context.now, packet, began),
+            false => Some((packet, context.now)),
+        };
+        arrived.into_iter().for_each(|(packet, whole_at)| self.take(packet, whole_at, context));
+    }
+
+    /// Hands a packet that has come through the line to the process, if there is one for it.
+    fn take(&mut self, packet: Packet, whole_at: Nanos, context: &mut Context) {
+        let (is_asleep, sockets) = (self.is_asleep(), &mut self.hardware.sockets);
         let Some(process) = self.process.as_mut().filter(|_| !is_asleep) else {
             return sockets.refuse(packet, is_asleep || !self.has_power, context);
         };
-        let whole_at = sockets.arrival(context.now, &packet);
         let turn = process.cpu.receive(whole_at, &packet, self.hardware.slowdown);
         if turn > context.now {
             sockets.later(turn, Work::Packet(packet), context);
@@ -284,7 +302,7 @@ impl engine::Host for Computer {
 
     fn on_event(&mut self, event: Event, context: &mut Context) {
         match event {
-            Event::Packet(packet) => self.on_packet(packet, context),
+            Event::Packet { packet, began } => self.on_packet(packet, began, context),
             Event::Work { run, work } if run == self.hardware.sockets.run() => {
                 self.on_work(work, context)
             }
@@ -314,9 +332,15 @@ impl engine::Host for Computer {
     }
 
     fn on_alarm(&mut self, context: &mut Context) {
-        if let Some(process) = &mut self.process {
+        while let Some((packet, whole_at)) = self.hardware.sockets.admit(context.now) {
+            self.take(packet, whole_at, context);
+        }
+        if self.process_alarm() <= context.now
+            && let Some(process) = &mut self.process
+        {
             process.on_alarm(&mut self.hardware, context);
         }
+        self.hardware.sockets.pump(context);
     }
 
     fn warm(&self) {
@@ -325,6 +349,6 @@ impl engine::Host for Computer {
     }
 
     fn alarm(&self) -> Nanos {
-        self.process().filter(|_| self.frozen.is_none()).map_or(NEVER, Process::alarm)
+        self.process_alarm().min(self.hardware.sockets.alarm())
     }
 }

@@ -105,7 +105,9 @@ pub fn play(timeline: &Timeline, settings: &Settings) -> anyhow::Result<Outcome>
         !timeline.has_market(),
         "`trade` steps use the HTTP API; play them with `lab run`"
     );
-    anyhow::ensure!(timeline.homes.is_none(), "`lab model` does not play `[homes]`");
+    let mut timeline = timeline.clone();
+    timeline.leave_out_wallets();
+    let timeline = &timeline;
     anyhow::ensure!(
         settings.stores == Stores::Own || !timeline.handles_wallets(),
         "steps on wallets and folders need `--stores own`"

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use kestrel_protocol::{Rules, Verifier};
-use kestrel_scenario::{Host, Line, Timeline};
+use kestrel_scenario::flow::Path;
+use kestrel_scenario::{Host, Line, Tcp, Timeline};
 
 use crate::engine::{HostId, Nanos};
 use crate::oracle::Watched;
@@ -55,6 +56,8 @@ pub struct World {
     pub coin: kestrel_wallet::Network,
     /// The providers', then the nodes'.
     pub places: Vec<Place>,
+    /// In a home world, the kernels' TCP. Elsewhere connections have no windows and lose nothing.
+    pub tcp: Option<Tcp>,
     /// The hosts that a partition has moved, and their sides. All others are on side 0.
     sides: BTreeMap<HostId, u8>,
     /// Whether jobs take uneven times, so that they overtake each other.
@@ -106,6 +109,7 @@ impl World {
             store: past.options.clone(),
             watched: past.oracle.watched.clone(),
             places: providers.chain(nodes).collect(),
+            tcp: timeline.homes.as_ref().map(|homes| homes.tcp),
             sides: BTreeMap::new(),
             erratic: settings.erratic,
             provider_places: settings.provider_places,
@@ -153,6 +157,10 @@ impl World {
 
     pub fn delay(&self, a: HostId, b: HostId) -> Nanos {
         (one_way(&self.place(a).line) + one_way(&self.place(b).line)) / 2
+    }
+
+    pub fn path(&self, from: HostId, to: HostId) -> Path {
+        Path::new(&self.place(from).line, &self.place(to).line)
     }
 
     /// Bytes that depend on the run's seed, on what they are for, and on nothing else.

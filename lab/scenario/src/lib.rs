@@ -10,6 +10,7 @@ mod check;
 mod expand;
 mod file;
 mod fleet;
+pub mod flow;
 mod homes;
 mod lie;
 mod record;

@@ -1,14 +1,23 @@
 //! A host's line to the internet: a queue in each direction, and what framing adds to a message.
 
+mod downlink;
+#[cfg(test)]
+mod spike;
+mod uplink;
+
+use kestrel_scenario::flow::{SEGMENT_BYTES, SEGMENT_OVERHEAD_BYTES};
+
+pub use self::downlink::{Arrival, Downlink};
+pub use self::uplink::{Progress, Uplink};
 use crate::engine::Nanos;
+use crate::world::MS;
 
 /// The most that one TLS record carries, and what it adds: header, content type and tag.
 const TLS_RECORD_BYTES: u64 = 16_384;
 const TLS_RECORD_OVERHEAD_BYTES: u64 = 22;
 
-/// The most that one TCP segment carries at an MTU of 1,500, and its IP and TCP headers.
-const SEGMENT_BYTES: u64 = 1_448;
-const SEGMENT_OVERHEAD_BYTES: u64 = 52;
+/// The queue that a busy home line keeps: half of a buffer of 100 ms, which senders fill and drain.
+const STANDING_QUEUE: Nanos = 50 * MS;
 
 /// What a frame of `bytes` takes in a TLS stream. Each is charged as if it were written alone.
 pub fn sealed(bytes: u64) -> u64 {
@@ -38,6 +47,11 @@ impl Pipe {
 
     fn time_for(&self, bytes: u64) -> Nanos {
         (bytes * 8).saturating_mul(1_000_000_000) / self.bits_per_s
+    }
+
+    /// When its queue is short enough for a home's connections to add to it.
+    pub fn has_room_at(&self) -> Nanos {
+        self.free_at.saturating_sub(STANDING_QUEUE)
     }
 
     /// Queues `bytes` for sending at `now`, and returns when the last of them leaves.
