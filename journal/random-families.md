@@ -25,7 +25,7 @@ Each family ran on the product code of 5b2e521 with the new lab. Seeds count fro
 | A stale balance after waking | `laggards` | 4 | 7 of 40 |
 | Synced on a frozen tip | `frozen` | 2 | 12 of 40 |
 | One provider's long invalid branch is confirmed | `long-lead` | 0 | 12 of 40, once the checker no longer excused a lead of 6 |
-| One liar keeps a starting node unsynced | `lone-babbler` | 2,632 | Traced in that seed. About 10 more of some 10,000 stall in the same state |
+| One liar keeps a starting node unsynced | `lone-babbler` | 2,632 | Traced in that seed. Nine later ones, up to 10,915, stall in the same state |
 | A crowd never drains | `crowd` | 1 | 13 of 40 |
 | One failed `getblock` stalls a provider | `failing-rpc` | 14 | 5 of 40 |
 | New: one dissenter keeps a starting node unsynced until more blocks come | `lone-babbler` | 17 | 8 of 2,000 |
@@ -58,7 +58,7 @@ peer has, so nearly every message would fail the first check. An exhaustive matc
 | Derive until 20 in a row are unused, as the market's audit does | A cancelled run of 45 payments leaves a longer gap, so the checker would miss what the wallet misses |
 | Derive a fixed 10,000 on each chain | Seconds for each seed, and still a limit |
 
-Generated traffic has no taproot outputs. So the reference derives keys, eight at a time on every chain, until each taproot output has an
+Generated traffic has no taproot outputs. So the reference derives keys, eight at a time on the chain with the fewest unused ones, until each taproot output has an
 owner, and fails the run if one has none. That is exact, and costs only as many keys as the run used.
 
 The payer's cancellation is a real double spend of the faucet's coin in the new branch. Merely leaving the displaced payments out would not

@@ -144,7 +144,7 @@ fn every_promise_holds_under_random_faults_when_nodes_depend_on_relays() {
     outcomes_of(Mix::SWARM, (0..SEEDS / 4).into_par_iter().chain([406, 7513, 9696]));
 }
 
-/// The seeds of each family include some that release 5b2e521 fails: see journal/random-families.md.
+/// The seeds of each family but `babble` include some that release 5b2e521 fails: see journal/random-families.md.
 fn family(name: &str, seeds: impl Iterator<Item = u64>) -> Vec<Outcome> {
     outcomes_of(name.parse().unwrap(), seeds.collect::<Vec<_>>().into_par_iter())
 }

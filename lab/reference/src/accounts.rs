@@ -29,12 +29,15 @@ struct KeyChain {
     wallet: u32,
     key: Xpub,
     derived: u32,
+    /// One past the highest index that has been paid.
+    used: u32,
 }
 
 #[derive(Default)]
 pub struct Accounts {
     chains: Vec<KeyChain>,
-    owners: HashMap<ScriptBuf, u32>,
+    /// Each derived script's place in `chains`, and its index there.
+    owners: HashMap<ScriptBuf, (usize, u32)>,
     /// Each wallet's outputs on any branch, spent or not, with their coin.
     outputs: HashMap<OutPoint, (u32, i64)>,
 }
@@ -46,7 +49,7 @@ impl Accounts {
             let key = descriptor.strip_prefix("tr(").and_then(|rest| rest.split_once("/*)"));
             let key = key.and_then(|(key, _)| key.parse().ok());
             let key = key.ok_or_else(|| Error::Descriptor(descriptor.clone()))?;
-            self.chains.push(KeyChain { wallet, key, derived: 0 });
+            self.chains.push(KeyChain { wallet, key, derived: 0, used: 0 });
         }
         Ok(())
     }
@@ -83,15 +86,18 @@ impl Accounts {
 
     fn owner(&mut self, script: &Script) -> Result<u32, Error> {
         loop {
-            if let Some(&wallet) = self.owners.get(script) {
-                return Ok(wallet);
+            if let Some(&(place, index)) = self.owners.get(script) {
+                let chain = &mut self.chains[place];
+                chain.used = chain.used.max(index + 1);
+                return Ok(chain.wallet);
             }
-            let chain = self.chains.iter_mut().min_by_key(|chain| chain.derived);
-            let chain = chain.filter(|chain| chain.derived < MAX_KEYS);
-            let chain = chain.ok_or_else(|| Error::NoOwner(script.into()))?;
+            // The owner is most likely on the chain with the fewest unused keys.
+            let open = self.chains.iter_mut().enumerate().filter(|(_, it)| it.derived < MAX_KEYS);
+            let chain = open.min_by_key(|(_, chain)| chain.derived - chain.used);
+            let (place, chain) = chain.ok_or_else(|| Error::NoOwner(script.into()))?;
             let secp = Secp256k1::verification_only();
             let scripts = (chain.derived..chain.derived + BATCH_KEYS)
-                .map(|index| (script_at(&secp, &chain.key, index), chain.wallet));
+                .map(|index| (script_at(&secp, &chain.key, index), (place, index)));
             self.owners.extend(scripts);
             chain.derived += BATCH_KEYS;
         }

@@ -33,6 +33,9 @@ const COIN_SATS: u64 = 2 * LOT_PRICE_SATS;
 /// Further coins of each kind for a trader in the market, who has several orders open at once.
 const MARKET_COINS: usize = 3;
 
+/// More wallets than this are each asked less often, so that the asking slows no swap.
+const WATCHED_AT_ONCE: usize = 4;
+
 const ENROL_TIMEOUT: Duration = Duration::from_secs(180);
 /// How often a block is mined while offers wait for one.
 const ENROL_BLOCK_GAP: Duration = Duration::from_secs(2);
@@ -76,10 +79,12 @@ impl Traders {
                 anyhow::Ok((node, made, desk.payments(lots.max(1), buys + lots + 1).await?))
             });
         }
+        // The demo has neither kind of step, and its visitors may pay wallets that are no trader's.
+        let is_watched = timeline.handles_wallets() || timeline.has_market();
         let mut words = BTreeMap::new();
         for created in creating.join_all().await {
             let (node, made, payments) = created?;
-            if timeline.handles_wallets() {
+            if is_watched {
                 chain.enrol(node, made.descriptors).await?;
             }
             words.insert(node, made.words);
@@ -113,9 +118,11 @@ impl Traders {
         for desk in traders.desks.values() {
             traders.historians.spawn(desk.clone().keep_history());
         }
-        for (node, maker) in timeline.wallets().into_iter().filter(|_| timeline.handles_wallets()) {
+        let wallets = timeline.wallets();
+        let gap = POLL * wallets.len().div_ceil(WATCHED_AT_ONCE) as u32;
+        for (node, maker) in wallets.into_iter().filter(|_| is_watched) {
             let desk = Desk::at(stage, node)?;
-            traders.historians.spawn(desk.clone().watch_wallet());
+            traders.historians.spawn(desk.clone().watch_wallet(gap));
             traders.holders.insert(node, (desk, words[&maker].clone()));
         }
         Ok(traders)

@@ -1,6 +1,7 @@
 //! The steps that fund, spend from and restore a wallet, and a watch on what it then says.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use kestrel_basechain::Client;
@@ -10,7 +11,7 @@ use serde_json::json;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use crate::desk::{Desk, POLL};
+use crate::desk::Desk;
 use crate::historian::WHOLE_HISTORY;
 
 impl Desk {
@@ -39,9 +40,9 @@ impl Desk {
         Ok(())
     }
 
-    /// Records each new balance and history that the wallet gives, until it is cancelled. It asks
-    /// often, because a wrong answer may last only until a search ends.
-    pub async fn watch_wallet(self: Arc<Self>) {
+    /// Records each new balance and history that the wallet gives, until it is cancelled. A wrong
+    /// answer may last only until a search ends, so `gap` should be short.
+    pub async fn watch_wallet(self: Arc<Self>, gap: Duration) {
         let (node, mut last) = (self.node, [None, None]);
         loop {
             let balance = self.read::<Balance>("/v1/wallet/balance").await.ok();
@@ -55,7 +56,7 @@ impl Desk {
                     *last = seen;
                 }
             }
-            sleep(POLL).await;
+            sleep(gap).await;
         }
     }
 }

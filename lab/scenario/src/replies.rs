@@ -34,9 +34,9 @@ fn mined(item: &Activity) -> MinedItem {
         txid: item.txid.map_or(Hash::default(), |txid| Hash(txid.to_byte_array())),
         block: item.block.map_or(Hash::default(), |block| Hash(block.hash.to_byte_array())),
         tokens: item.tokens.map(|tokens| tokens.0 as i64),
-        // A sale's fee was paid by the earlier transaction that set its tokens apart.
+        // A standing offer's fee was paid by the earlier transaction that set its tokens apart.
         coin: item.coin.map(|coin| match item.kind {
-            Kind::Sell => coin.0 as i64,
+            Kind::Sell if item.offer.is_some() => coin.0 as i64,
             _ => (coin.0 - fee.0) as i64,
         }),
     }
