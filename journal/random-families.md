@@ -30,6 +30,13 @@ Each family ran on the product code of 5b2e521 with the new lab. Seeds count fro
 | One failed `getblock` stalls a provider | `failing-rpc` | 14 | 5 of 40 |
 | New: one dissenter keeps a starting node unsynced until more blocks come | `lone-babbler` | 17 | 8 of 2,000 |
 
+With real processes, `scenarios/wallet-copies.toml` gives the first fault on that code too: 0 tokens for 999, and a send of 1,000 for one
+of 1. The scenario's first version passed there, because its reorganisation spared the receipt that most payments came from.
+
+On the fixed product, `releases` failed 5 of 9,500 fresh seeds, all for one reason. When the release's branch won again, the store dropped the
+other branch's snapshots and its own note against the release, and synced neither. A power cut then brought the dead branch back, or with a full
+disk left only the genesis. The store now syncs the folder after such a rollback.
+
 ## The babbler
 
 The aim was a liar with no script that would find the starting stall by itself. That stall needs a provider to sign a known block and then

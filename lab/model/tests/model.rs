@@ -187,7 +187,8 @@ fn a_crowd_drains() {
 
 #[test]
 fn every_host_follows_a_reorganisation_below_the_release() {
-    family("releases", 0..40);
+    // In the last two, the power fails soon after the release's branch has won again.
+    family("releases", (0..40).chain([100_513, 204_073]));
 }
 
 #[test]

@@ -122,6 +122,11 @@ impl Store {
         }
         self.resume(&BTreeSet::new(), is_on_branch)?;
         self.retire_orphans();
+        // The notes and removals decide which branch the next start takes, and the next snapshot
+        // may be far off. If the sync fails, a power cut costs only this rollback over again.
+        if let Err(error) = disk.sync_names() {
+            tracing::warn!(%error, "cannot make the change of branch durable");
+        }
         Ok(())
     }
 

@@ -121,6 +121,20 @@ fn a_branch_that_wins_after_all_brings_its_releases_back() {
 }
 
 #[test]
+fn a_return_to_the_release_outlasts_a_power_cut() {
+    let (mut world, template, dead, live) = forked();
+    world.follow(&mut world.open(&template), &live);
+    let revived = world.grow(&dead, 30);
+    for seed in 0..20 {
+        let disk = template.fork();
+        let mut store = world.open(&disk);
+        store.rewind(&revived).unwrap();
+        disk.lose_power(seed);
+        assert_eq!(world.open(&disk).chain(), dead.ancestor(60).unwrap(), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_branch_that_only_ends_below_the_release_does_not_cost_the_release() {
     let (world, disk, dead, _) = forked();
     let (mut store, release) = (world.open(&disk), dead.ancestor(60).unwrap());
