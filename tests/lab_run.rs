@@ -187,9 +187,11 @@ impl Machines {
     /// Time zero is `lead_s` from now, and every machine is given `options`.
     fn playing(folder: TempDir, lead_s: u64, options: &'static str) -> Self {
         succeed(lab(folder.path(), "run test.toml --out out --prepare-only").spawn().unwrap());
-        // Below the ports of runs on one machine.
-        let mut ports = (8000..10_000).step_by(200);
-        let claim = ports.find_map(|port| TcpListener::bind(("127.0.0.1", port)).ok()).unwrap();
+        // Below the ports of runs on one machine. The whole row must be free, since other programs
+        // take no claim.
+        let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+        let claim_row = |first| bind(first).filter(|_| (1..200).all(|i| bind(first + i).is_some()));
+        let claim = (3000..10_000).step_by(200).find_map(claim_row).unwrap();
         Self { folder, claim, start_at: unix_s() + lead_s, options }
     }
 
@@ -206,6 +208,14 @@ impl Machines {
     fn merge(&self, args: &str) -> Output {
         lab(self.folder.path(), &format!("merge test.toml --out out {args}")).output().unwrap()
     }
+}
+
+fn cut_power(mut machine: Child) {
+    if machine.try_wait().unwrap().is_some() {
+        panic!("it ended by itself: {}", said(&machine.wait_with_output().unwrap()));
+    }
+    machine.kill().unwrap();
+    machine.wait().unwrap();
 }
 
 fn succeed(child: Child) {
@@ -246,10 +256,9 @@ fn a_run_waits_for_the_last_one_to_give_up_its_port_and_frees_it_in_turn() {
 #[test]
 fn a_machine_that_dies_can_rejoin_and_the_merge_must_be_told() {
     let machines = Machines::new();
-    let [server, steady, mut doomed] = [0, 1, 2].map(|index| machines.start(index, ""));
+    let [server, steady, doomed] = [0, 1, 2].map(|index| machines.start(index, ""));
     eventually("the run is under way", || unix_s() >= machines.start_at + 4);
-    doomed.kill().unwrap();
-    doomed.wait().unwrap();
+    cut_power(doomed);
     [machines.start(2, " --rejoin"), server, steady].into_iter().for_each(succeed);
 
     let untold = said(&machines.merge("."));
@@ -262,10 +271,9 @@ fn a_machine_that_dies_can_rejoin_and_the_merge_must_be_told() {
 #[test]
 fn traders_on_a_machine_that_dies_are_held_to_what_they_acknowledged() {
     let machines = Machines::playing(market(), 30, "--wait 40 --remote-traders");
-    let [server, steady, mut doomed] = [0, 1, 2].map(|index| machines.start(index, ""));
+    let [server, steady, doomed] = [0, 1, 2].map(|index| machines.start(index, ""));
     eventually("trading is under way", || unix_s() >= machines.start_at + 20);
-    doomed.kill().unwrap();
-    doomed.wait().unwrap();
+    cut_power(doomed);
     [machines.start(2, " --rejoin"), server, steady].into_iter().for_each(succeed);
 
     let report = report(machines.folder.path(), machines.merge(". --power-loss"));
