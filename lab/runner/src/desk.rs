@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use kestrel_node::api::ErrorBody;
 use kestrel_scenario::{Host, Millis};
 use serde::de::DeserializeOwned;
@@ -147,10 +147,7 @@ impl Desk {
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        self.persist("GET", path, None, "")
-            .await?
-            .reply
-            .ok()
-            .with_context(|| format!("{path} was refused"))
+        let reply = self.persist("GET", path, None, "").await?.reply;
+        reply.map_err(|it| anyhow!("{path} was refused with {}: {}", it.code, it.message))
     }
 }
