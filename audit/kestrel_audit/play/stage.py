@@ -270,6 +270,10 @@ class Stage:
 
 async def _confirmed(host: Host, *, has_wallet: bool) -> record.Json:
     """The block at which a host confirms balances, or its wallet's base coin."""
+    if host.post:
+        # A provider is asked only now and then, and its balances would look like a long wait.
+        call = await Client(host).call("/v1/status")
+        return call.reply["block"] if call.ok and call.reply["state"] == "synced" else None
     call = await Client(host).call("/v1/wallet/balance" if has_wallet else balances_route(host))
     figures = call.reply.get("coin", call.reply) if call.ok else None
     return figures["block"] if figures and figures.get("total", "") is not None else None

@@ -88,7 +88,7 @@ class Trader:
         while True:
             call = await self._attempt(order)
             if call.ok:
-                self._placed.append(order)
+                self._placed.append(replace(order, preview=None))
                 return call
             is_unsure |= call.code in UNSURE_CODES
             if call.code == "locked":

@@ -34,8 +34,12 @@ def complete_histories_are_whole(case: Case) -> Iterator[Check]:
 
 
 def unknown_figures_have_reasons(case: Case) -> Iterator[Check]:
-    """An unknown total, an incomplete history and an unknown amount or kind each say why."""
+    """An unknown total, an incomplete history and an unknown amount or kind each say why.
+
+    An amount's reason is in the wallet's `gaps`, as the same process gives them before or after.
+    """
     for purse in case.purses:
+        life = case.timeline.lives[purse.wallet.host]
         for call in purse.answers("/v1/wallet/balance"):
             if call.reply["coin"]["total"] is None:
                 yield Check(bool(call.reply["coin"].get("unknown")), call, call.reply["coin"])
@@ -49,7 +53,7 @@ def unknown_figures_have_reasons(case: Case) -> Iterator[Check]:
                 if None in (item["tokens"], item["coin"]) or item["kind"] == "unknown"
             ]:
                 around = _readings_around(purse, view.call)
-                if len(around) == 2:
+                if len(around) == 2 and life.last(["start"], around[1].got) < around[0].sent:
                     has_gaps = any(call.reply["gaps"] for call in around)
                     yield Check(has_gaps, view.call, (purse.wallet.origin, unknown))
 

@@ -53,6 +53,7 @@ async def _undo_release(stage: Stage, name: str, providers: Sequence[Host]) -> N
     holder = await stage.guest_wallet(f"{name}-holder", tokens=[5000])
     async with chain.turn:
         release, height = await next_release(stage, f"release-{name}")
+        await stage.await_synced(holder.host, has_wallet=True)
         await holder.pay_a_stranger(7)
         await stage.mine_for(holder)
         await start_afresh([*providers, fresh, asleep, holder.host], release)
