@@ -40,7 +40,7 @@ def _parser() -> argparse.ArgumentParser:
     player.add_argument("--jobs", type=int, default=_JOBS, help="runs at a time (default: 3)")
     ports = sum(run.setting.ports for run in RUNS)
     player.add_argument(
-        "--port", type=int, default=8000, help=f"the first of {ports} ports (default: 8000)"
+        "--port", type=int, default=2000, help=f"the first of {ports} ports (default: 2000)"
     )
     player.add_argument(
         "--upgrade-from", type=Path, metavar="BINARY", help="start on this older build"
