@@ -13,7 +13,7 @@ use crate::full_node::Tips;
 use crate::oracle::hash_of;
 use crate::phases::Marks;
 use crate::process::{Hardware, Process, Work, trace};
-use crate::sockets::{Packet, Sockets};
+use crate::sockets::{Packet, Parting, Sockets};
 use crate::storage::Storage;
 use crate::trader::{Errand, Need};
 use crate::world::{PORT, SECOND, World};
@@ -121,8 +121,11 @@ impl Computer {
     }
 
     fn on_packet(&mut self, packet: Packet, began: Nanos, context: &mut Context) {
+        if !self.hardware.sockets.admits(&packet, context) {
+            return;
+        }
         let arrived = match self.process.is_some() && !self.is_asleep() {
-            true => self.hardware.sockets.arrive(context.now, packet, began),
+            true => self.hardware.sockets.wire.arrive(context.now, packet, began),
             false => Some((packet, context.now)),
         };
         arrived.into_iter().for_each(|(packet, whole_at)| self.take(packet, whole_at, context));
@@ -158,13 +161,14 @@ impl Computer {
         let host = &mut self.hardware;
         match event {
             HostEvent::Start {} if self.process.is_none() => self.start(context),
-            HostEvent::Stop {} | HostEvent::Kill {} => self.end(false, context),
-            HostEvent::PowerLoss {} => self.end(true, context),
+            HostEvent::Stop {} => self.end(Parting::Orderly, context),
+            HostEvent::Kill {} => self.end(Parting::Killed, context),
+            HostEvent::PowerLoss {} => self.end(Parting::Silent, context),
             HostEvent::Pause {} => self.freeze(false, context),
             HostEvent::Sleep {} => self.freeze(true, context),
             HostEvent::Resume {} | HostEvent::Wake {} => self.thaw(context),
             HostEvent::Clock { offset_s } => host.clock_offset_s = offset_s,
-            HostEvent::Line(line) => host.sockets.set_line(&line),
+            HostEvent::Line(line) => host.sockets.wire.set_line(&line),
             HostEvent::SlowCpu { times } => host.slowdown = times.get().into(),
             HostEvent::FillDisk {} => host.storage.set_full(true),
             HostEvent::FreeDisk {} => host.storage.set_full(false),
@@ -234,6 +238,7 @@ impl Computer {
         let process =
             self.process.insert(Box::new(Process::new(machine, liar, jobs, height, context.now)));
         process.keep_up(host, context);
+        host.sockets.map_port(context);
         // A node opens its wallet as it starts, so that the wallet sees the blocks of the catch-up.
         if host.trader.is_some() {
             process.work(Work::Errand(Errand::Look), host, context);
@@ -241,11 +246,11 @@ impl Computer {
         process.settle(host, context);
     }
 
-    fn end(&mut self, lose_power: bool, context: &mut Context) {
+    fn end(&mut self, parting: Parting, context: &mut Context) {
         let Some(mut process) = self.process.take() else { return };
-        let host = &mut self.hardware;
+        let (host, lose_power) = (&mut self.hardware, parting == Parting::Silent);
         process.count(host.who, context);
-        host.sockets.close_all(lose_power, context);
+        host.sockets.close_all(parting, context);
         host.sockets.next_run();
         host.storage.close(process.jobs, lose_power, context.world, &mut host.rng);
         (self.frozen, self.has_power) = (None, !lose_power);
@@ -253,8 +258,11 @@ impl Computer {
 
     fn freeze(&mut self, asleep: bool, context: &mut Context) {
         if self.process.is_some() && self.frozen.is_none() {
-            let broken =
-                if asleep { self.hardware.sockets.close_all(true, context) } else { Vec::new() };
+            let broken = if asleep {
+                self.hardware.sockets.close_all(Parting::Silent, context)
+            } else {
+                Vec::new()
+            };
             let backlog =
                 broken.into_iter().map(|peer| Work::Input(Input::Closed { peer })).collect();
             self.frozen = Some(Box::new(Frozen { since: context.now, asleep, backlog }));
@@ -332,7 +340,7 @@ impl engine::Host for Computer {
     }
 
     fn on_alarm(&mut self, context: &mut Context) {
-        while let Some((packet, whole_at)) = self.hardware.sockets.admit(context.now) {
+        while let Some((packet, whole_at)) = self.hardware.sockets.wire.admit(context.now) {
             self.take(packet, whole_at, context);
         }
         if self.process_alarm() <= context.now
@@ -349,6 +357,6 @@ impl engine::Host for Computer {
     }
 
     fn alarm(&self) -> Nanos {
-        self.process_alarm().min(self.hardware.sockets.alarm())
+        self.process_alarm().min(self.hardware.sockets.wire.alarm())
     }
 }

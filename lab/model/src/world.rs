@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
-use kestrel_protocol::{Rules, Verifier};
-use kestrel_scenario::flow::Path;
-use kestrel_scenario::{Host, Line, Tcp, Timeline};
+use kestrel_protocol::{NodeKey, Rules, Transport, Verifier};
+use kestrel_scenario::flow::{Control, Path};
+use kestrel_scenario::{Host, Line, Router, Tcp, Timeline};
 
 use crate::engine::{HostId, Nanos};
 use crate::oracle::Watched;
@@ -41,7 +41,7 @@ const GATHER: u32 = 0x0e8b_2f51;
 #[derive(Clone, Copy)]
 pub struct Place {
     pub line: Line,
-    pub reachable: bool,
+    pub router: Router,
 }
 
 pub struct World {
@@ -71,9 +71,8 @@ impl World {
     pub fn new(timeline: &Timeline, settings: &Settings, past: &Past) -> anyhow::Result<Self> {
         let key = |index| SigningKey::from_bytes(&draw(timeline.seed, "key", index, 0));
         let keys: Vec<_> = (0..timeline.providers.len() as HostId).map(key).collect();
-        let providers = timeline.providers.iter().map(|&line| Place { line, reachable: true });
-        let nodes =
-            timeline.nodes.iter().map(|it| Place { line: it.line, reachable: it.reachable });
+        let providers = timeline.providers.iter().map(|&line| Place { line, router: Router::Open });
+        let nodes = timeline.nodes.iter().map(|it| Place { line: it.line, router: it.router() });
         let catalogue = past.oracle.catalogue.clone();
         let shares_chains = settings.stores == Stores::Shared;
         let network = draw(timeline.seed, "network", keys.len() as HostId, 0);
@@ -147,16 +146,30 @@ impl World {
         self.sides.get(&a) == self.sides.get(&b)
     }
 
-    /// The host that accepts connections at `address`.
+    pub fn is_provider(&self, id: HostId) -> bool {
+        (id as usize) < self.keys.len()
+    }
+
+    /// The key that a lite node makes at its start.
+    pub fn node_key(&self, id: HostId, run: u32) -> Option<NodeKey> {
+        (!self.is_provider(id)).then(|| NodeKey(self.draw("node key", id, run)))
+    }
+
+    /// The host at `address`, unless its router never lets a caller in.
     pub fn listener(&self, address: SocketAddr) -> Option<HostId> {
         let SocketAddr::V4(v4) = address else { return None };
         let id = v4.ip().to_bits().wrapping_mul(GATHER) & HOST_BITS;
-        let listens = self.places.get(id as usize)?.reachable;
+        let listens = self.places.get(id as usize)?.router.lets_callers_in();
         (listens && address_of(id) == address).then_some(id)
     }
 
     pub fn delay(&self, a: HostId, b: HostId) -> Nanos {
         (one_way(&self.place(a).line) + one_way(&self.place(b).line)) / 2
+    }
+
+    /// What limits a sender, in a home world.
+    pub fn control(&self, transport: Transport) -> Option<Control> {
+        self.tcp.map(|tcp| if transport == Transport::Quic { Control::Quic } else { tcp.into() })
     }
 
     pub fn path(&self, from: HostId, to: HostId) -> Path {

@@ -245,3 +245,13 @@ fn a_reorganisation_below_the_release_keeps_every_promise_on_real_stores() {
     let report = play(&timeline, &settings).unwrap().report;
     assert!(report.passed(), "{report}");
 }
+
+#[test]
+fn the_home_world_gives_one_result_on_any_number_of_threads() {
+    let run = |threads| report_of(&format!("[homes]\n{SCENARIO}"), Stores::Shared, threads);
+    let report = run(1);
+    assert_eq!(serde_json::to_string(&report).unwrap(), serde_json::to_string(&run(3)).unwrap());
+    let by_line = &report.waits["main"].by_line;
+    assert!(by_line["fibre"].p50_s < by_line["mobile"].p50_s, "{report}");
+    assert_eq!(report.unmeasured, ["run: wallets, so every wait ends with the ledger"]);
+}

@@ -22,6 +22,13 @@ pub enum Router {
     NoUdp,
 }
 
+impl Router {
+    /// Whether its node can be called at all, if need be after mapping a port or punching a hole.
+    pub fn lets_callers_in(self) -> bool {
+        !matches!(self, Router::RandomPorts | Router::NoUdp)
+    }
+}
+
 impl fmt::Display for Router {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.serialize(f)

@@ -182,7 +182,9 @@ impl Process {
         let input = match work {
             Work::Packet(packet) => {
                 self.counters.bytes_received += packet.bytes();
-                host.sockets.receive(packet, context)
+                let [news, input] = host.sockets.receive(packet, context);
+                news.into_iter().for_each(|news| self.handle(news, host, context));
+                input
             }
             Work::Input(input) => Some(input),
             Work::Job(job) => {

@@ -30,16 +30,8 @@ impl Process {
                 host.sockets.later(context.now, Work::Input(Input::Connected { peer }), context);
                 self.announce_tip(host, context);
             }
-            Output::Dial { peer, target: Target::Provider(id) } => {
-                host.sockets.dial(peer, Some(id.into()), context);
-            }
-            Output::Dial { peer, target: Target::Relay(address) | Target::Probe(address) } => {
-                host.sockets.dial(peer, world.listener(address), context);
-            }
-            Output::Dial { peer, target: Target::Punched { .. } } => {
-                host.sockets.dial(peer, None, context)
-            }
-            Output::Punch { .. } => {}
+            Output::Dial { peer, target } => host.sockets.dial(peer, target, context),
+            Output::Punch { to } => host.sockets.punch(to, context.now),
             Output::Send { peer, message, confirm } if is_source(peer) => {
                 let answer = |tip| full_node::answer(message, tip, &world.commons.catalogue);
                 if let Some((message, cost)) = host.full_node.as_ref().and_then(answer) {

@@ -20,7 +20,7 @@ pub(super) struct Wait {
 }
 
 pub(super) struct Node {
-    reachable: bool,
+    can_be_called: bool,
     pub condition: Condition,
     /// When its condition last changed, when it last changed sides, and when it last started.
     pub changed: Millis,
@@ -80,7 +80,7 @@ impl Node {
     pub fn new(spec: &NodeSpec) -> Self {
         let following = spec.start == Start::Following;
         Node {
-            reachable: spec.reachable,
+            can_be_called: spec.router().lets_callers_in(),
             condition: Condition::new(if following { Power::On } else { Power::Off }),
             changed: 0,
             moved: 0,
@@ -116,7 +116,7 @@ impl Node {
 
     /// Only a relay does, and statements are kept in memory alone.
     pub fn may_pass_on_statements(&self) -> bool {
-        self.reachable && self.condition.power != Power::Off
+        self.can_be_called && self.condition.power != Power::Off
     }
 
     /// Whether its speed is measured. A lying peer's is not: its peers may rightly shun it.

@@ -32,6 +32,9 @@ const QUIC_ACK_DELAY: Nanos = 25 * MS;
 /// Three times the round trip that the product's QUIC assumes at first.
 const QUIC_HELLO_TIMEOUT: Nanos = 300 * MS;
 const QUIC_PROBES: u8 = 2;
+/// quinn sends a window in four fifths of a round trip, in bursts of the larger of these.
+const QUIC_BURST_SEGMENTS: u64 = 10;
+const QUIC_BURST_TIME: Nanos = 2 * MS;
 const MAX_BACKOFF_BITS: u8 = 8;
 
 /// A transport with its congestion control.
@@ -142,8 +145,10 @@ pub struct Flow {
     used: (usize, Nanos),
     /// When the window last shrank. It ignores what becomes of segments that were sent before.
     shrunk_at: Nanos,
-    /// When the receiver's downlink can take another segment.
+    /// When the receiver's downlink and the pacer allow another segment.
     free_at: Nanos,
+    /// When the next segment would go if the pacer allowed no bursts.
+    paced_at: Nanos,
     /// The last transmission or acknowledgement, from which time-outs run.
     active_at: Nanos,
     /// Time-outs since the last acknowledgement.
@@ -166,6 +171,7 @@ impl Flow {
             used: (0, 0),
             shrunk_at: 0,
             free_at: 0,
+            paced_at: 0,
             active_at: 0,
             timeouts: 0,
             probes: 0,
@@ -238,9 +244,20 @@ impl Flow {
         if self.flight.len() >= self.used.0 || now > self.used.1 + self.round_trip.mean {
             self.used = (self.flight.len(), now);
         }
-        self.free_at = now + ((bytes + SEGMENT_OVERHEAD_BYTES) as f64 * self.path.byte_ns) as Nanos;
+        self.pace(now, bytes + SEGMENT_OVERHEAD_BYTES);
         (self.active_at, self.probes) = (now, self.probes.saturating_sub(1));
         Some(left)
+    }
+
+    fn pace(&mut self, now: Nanos, bytes: u64) {
+        self.free_at = now + (bytes as f64 * self.path.byte_ns) as Nanos;
+        if self.control == Control::Quic {
+            let gap = self.round_trip.mean * 4 / 5 / self.window.segments() as u64;
+            self.paced_at =
+                self.paced_at.max(now) + gap * bytes / (SEGMENT_BYTES + SEGMENT_OVERHEAD_BYTES);
+            let burst = (gap * (QUIC_BURST_SEGMENTS - 1)).max(QUIC_BURST_TIME);
+            self.free_at = self.free_at.max(self.paced_at.saturating_sub(burst));
+        }
     }
 
     fn may_send(&self) -> bool {

@@ -41,15 +41,20 @@ fn slow_start_doubles_the_window_in_each_round_trip() {
         [10, 11, 30, 31, 70].map(|count| time(Control::Cubic, count)),
         [0, 80, 80, 160, 160]
     );
-    assert_eq!([28, 29, 84].map(|count| time(Control::Quic, count)), [0, 80, 80]);
+}
+
+#[test]
+fn quic_paces_all_but_the_start_of_its_first_window() {
+    let time = |count| send(&mut Flow::new(Control::Quic, PATH), 0, count, &mut Script(0, &[]));
+    assert_eq!([10, 28, 29].map(time), [0, 41, 80]);
 }
 
 #[test]
 fn only_cubic_starts_afresh_after_idling() {
-    for (control, again) in [(Control::Cubic, 160), (Control::Bbr, 0), (Control::Quic, 0)] {
+    for (control, round_trips) in [(Control::Cubic, 2), (Control::Bbr, 0), (Control::Quic, 0)] {
         let (mut flow, rng) = (Flow::new(control, PATH), &mut Script(0, &[]));
         send(&mut flow, 0, 150, rng);
-        assert_eq!(send(&mut flow, 60_000, 60, rng), again, "{control:?}");
+        assert_eq!(send(&mut flow, 60_000, 60, rng) / 80, round_trips, "{control:?}");
     }
 }
 

@@ -1,0 +1,158 @@
+//! Carries packets over a host's line.
+
+use kestrel_protocol::{Input, PeerId};
+use kestrel_scenario::Line;
+use kestrel_scenario::flow::Flow;
+use rand::{SeedableRng, rngs::SmallRng};
+
+use super::{End, Packet, reaches};
+use crate::computer::{Context, Event};
+use crate::engine::{HostId, NEVER, Nanos};
+use crate::line::{Arrival, Downlink, Pipe, Progress, Uplink, on_the_wire};
+use crate::process::Work;
+use crate::world::World;
+
+/// A packet on its way out of a connection.
+pub(super) struct Outgoing {
+    pub to: End,
+    pub delay: Nanos,
+    pub packet: Packet,
+}
+
+/// How the connections of a home share its line.
+struct Shares {
+    up: Uplink<Outgoing>,
+    down: Downlink<Packet>,
+}
+
+pub struct Wire {
+    uplink: Pipe,
+    downlink: Pipe,
+    /// `None` in the standard world, where each packet goes straight into the line's queue.
+    shares: Option<Box<Shares>>,
+}
+
+fn bits_per_s(mbit: f64) -> u64 {
+    (mbit * 1e6) as u64
+}
+
+impl Wire {
+    pub(super) fn new(id: HostId, world: &World) -> Self {
+        let line = &world.place(id).line;
+        let shares = |_| {
+            let up = Uplink::new(SmallRng::from_seed(world.draw("loss", id, 0)));
+            Box::new(Shares { up, down: Downlink::new() })
+        };
+        Self {
+            uplink: Pipe::new(bits_per_s(line.up_mbit)),
+            downlink: Pipe::new(bits_per_s(line.down_mbit)),
+            shares: world.tcp.map(shares),
+        }
+    }
+
+    pub fn set_line(&mut self, line: &Line) {
+        self.uplink.set_speed(bits_per_s(line.up_mbit));
+        self.downlink.set_speed(bits_per_s(line.down_mbit));
+    }
+
+    /// What decides the fate of a home's packets.
+    pub(super) fn luck(&mut self) -> Option<&mut SmallRng> {
+        Some(&mut self.shares.as_mut()?.up.rng)
+    }
+
+    /// Puts a packet straight into the line's queue, and returns when it has left.
+    pub(super) fn transmit(
+        &mut self,
+        to: HostId,
+        delay: Nanos,
+        packet: Packet,
+        context: &mut Context,
+    ) -> Nanos {
+        let left = self.uplink.send(context.now, on_the_wire(packet.bytes()));
+        context.send(to, left + delay, Event::Packet { packet, began: left + delay });
+        left
+    }
+
+    pub(super) fn open(&mut self, peer: PeerId, to: End, context: &Context) {
+        if let Some((shares, control)) =
+            self.shares.as_mut().zip(context.world.control(to.transport))
+        {
+            shares.up.open(peer, Flow::new(control, context.world.path(context.id, to.host)));
+        }
+    }
+
+    /// Sends a packet on a connection, after those before it. With `confirm`, that run of the
+    /// process hears when the packet has left.
+    pub(super) fn write(&mut self, from: End, out: Outgoing, confirm: bool, context: &mut Context) {
+        if let Some(shares) = &mut self.shares {
+            let bytes = out.packet.bytes();
+            return shares.up.write(context.now, from.peer, out, bytes, confirm);
+        }
+        let left = self.transmit(out.to.host, out.delay, out.packet, context);
+        confirm.then(|| flushed(from.run, from.peer, left, context));
+    }
+
+    /// Ends a connection once what is queued on it has gone. False if packets have no such queues.
+    pub(super) fn close(&mut self, peer: PeerId, to: End, delay: Nanos, now: Nanos) -> bool {
+        let Some(shares) = &mut self.shares else { return false };
+        shares.up.close(now, peer, Outgoing { to, delay, packet: Packet::Reset { to } });
+        shares.down.retain(|it| !matches!(it, Packet::Data { to, .. } if to.peer == peer));
+        true
+    }
+
+    pub(super) fn abort(&mut self, peer: PeerId) {
+        self.shares.iter_mut().for_each(|shares| shares.up.abort(peer));
+    }
+
+    /// Drops all that is queued, and returns the resets of connections that were closing.
+    pub(super) fn abort_all(&mut self) -> Vec<Outgoing> {
+        let Some(shares) = &mut self.shares else { return Vec::new() };
+        shares.down.retain(|packet| !matches!(packet, Packet::Data { .. }));
+        shares.up.abort_all()
+    }
+
+    /// When a home's line next has something to send or to [admit](Self::admit).
+    pub fn alarm(&self) -> Nanos {
+        let alarm = |it: &Shares| it.up.alarm(&self.uplink).min(it.down.alarm(&self.downlink));
+        self.shares.as_deref().map_or(NEVER, alarm)
+    }
+
+    /// Sends what the windows allow, and returns the packets that met a partition.
+    pub(super) fn pump(&mut self, run: u32, context: &mut Context) -> Vec<(PeerId, Outgoing)> {
+        let (mut progress, mut cut) = (Vec::new(), Vec::new());
+        if let Some(shares) = &mut self.shares {
+            shares.up.pump(context.now, &mut self.uplink, &mut progress);
+        }
+        for progress in progress {
+            match progress {
+                Progress::Flushed { peer, at } => flushed(run, peer, at, context),
+                Progress::Whole { message: Outgoing { to, delay, packet }, began, at, .. }
+                    if reaches(to.host, context) =>
+                {
+                    let event = Event::Packet { packet, began: began + delay };
+                    context.send(to.host, at + delay, event);
+                }
+                Progress::Whole { peer, message, .. } => cut.push((peer, message)),
+            }
+        }
+        cut
+    }
+
+    /// Returns a packet that reaches the line now, and when it is whole, unless it must wait its turn.
+    pub fn arrive(&mut self, now: Nanos, packet: Packet, began: Nanos) -> Option<(Packet, Nanos)> {
+        let (peer, bytes) = (packet.peer(), on_the_wire(packet.bytes()));
+        let Some(shares) = &mut self.shares else {
+            return Some((packet, self.downlink.receive(now, bytes)));
+        };
+        shares.down.arrive(now, peer, Arrival { message: packet, bytes, began }, &mut self.downlink)
+    }
+
+    /// The same for a packet whose turn has come.
+    pub fn admit(&mut self, now: Nanos) -> Option<(Packet, Nanos)> {
+        self.shares.as_mut()?.down.admit(now, &mut self.downlink)
+    }
+}
+
+fn flushed(run: u32, peer: PeerId, at: Nanos, context: &mut Context) {
+    context.schedule(at, Event::Work { run, work: Work::Input(Input::Flushed { peer }) });
+}
