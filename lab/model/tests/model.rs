@@ -150,6 +150,11 @@ fn family(name: &str, seeds: impl Iterator<Item = u64>) -> Vec<Outcome> {
 }
 
 #[test]
+fn every_promise_holds_under_random_faults_on_lossy_lines_behind_routers() {
+    outcomes_of("homes".parse().unwrap(), (0..60).into_par_iter());
+}
+
+#[test]
 fn a_minority_that_babbles_stops_nobody() {
     family("babble", 0..60);
 }
@@ -250,7 +255,7 @@ fn a_reorganisation_below_the_release_keeps_every_promise_on_real_stores() {
 fn the_home_world_gives_one_result_on_any_number_of_threads() {
     let run = |threads| report_of(&format!("[homes]\n{SCENARIO}"), Stores::Shared, threads);
     let report = run(1);
-    assert_eq!(serde_json::to_string(&report).unwrap(), serde_json::to_string(&run(3)).unwrap());
+    assert_eq!(format!("{report:?}"), format!("{:?}", run(3)));
     let by_line = &report.waits["main"].by_line;
     assert!(by_line["fibre"].p50_s < by_line["mobile"].p50_s, "{report}");
     assert_eq!(report.unmeasured, ["run: wallets, so every wait ends with the ledger"]);

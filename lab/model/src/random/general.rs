@@ -1,6 +1,6 @@
 //! The families that mix every kind of fault.
 
-use kestrel_scenario::{ChainEvent, Lie, NodeSpec, Timeline};
+use kestrel_scenario::{ChainEvent, Home, Homes, Lie, NodeSpec, Router, Tcp, Timeline, Wallets};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -24,6 +24,23 @@ pub const CONTESTED: Mix = Mix {
 
 /// Providers admit so few nodes that most depend on relays.
 pub const SWARM: Mix = Mix { name: "swarm", shape: swarm, plan: broad };
+
+/// The same on lines that lose packets, behind every kind of router.
+pub const HOMES: Mix = Mix { name: "homes", shape: homes, plan: broad };
+
+fn homes(timeline: &mut Timeline, rng: &mut ChaCha8Rng) -> Tuning {
+    use Router::{Mapping, NoUdp, Open, Punchable, RandomPorts};
+    let tuning = swarm(timeline, rng);
+    let lines = vec!["random".to_owned()];
+    timeline.homes = Some(Homes { tcp: Tcp::Cubic, wallets: Wallets::Traders, lines });
+    for node in &mut timeline.nodes {
+        let routers = [Open, Mapping, Punchable, Punchable, Punchable, RandomPorts, NoUdp];
+        let router = *routers.choose(rng).expect("it is not empty");
+        (node.home, node.reachable) = (Some(Home { line: 0, router }), router == Open);
+        node.line.loss = rng.random_range(0.0..0.03);
+    }
+    tuning
+}
 
 /// More nodes, and blocks of several slices.
 pub fn swarm(timeline: &mut Timeline, rng: &mut ChaCha8Rng) -> Tuning {

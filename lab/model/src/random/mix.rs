@@ -52,6 +52,7 @@ impl Mix {
         releases::RELEASES,
         wallets::COPIES,
         wallets::OLD_FOLDERS,
+        general::HOMES,
     ];
 
     /// The command that plays one seed.
