@@ -19,7 +19,11 @@ Each was shown by a test that failed, and each test is now in the suite. The ran
 | A wallet stated too low a base-coin total, with honest providers | A rescan from inside the blocks that pruning had skipped closed their whole gap | `a_rescan_that_begins_inside_skipped_blocks_does_not_close_their_gap` |
 | A total that rested on one liar reported no unheard provider | Pruned providers counted as searched for blocks that they lacked | `pruned_providers_do_not_count_as_heard_on_blocks_that_they_lack` |
 
-Reading found no fault in the undo data, in orders, in fair shares, in the provider or in the API's server. The reviewer wrote no tests for those parts.
+Reading found no fault in orders, in fair shares, in the provider or in the API's server. The reviewer wrote no tests for those parts.
+
+The tests of the undo data had never been seen to fail, so the reviewer planted faults. They caught a step too few, a step that is not subtracted, steps
+that outlive their release, and wrong depths. They missed a step that is not compared with its pin, which now has a test. Another new test follows a wallet's
+totals across a fork below the release, and found no fault. A copy of Litecoin's `consensus.h` confirms that a peg-out matures after 6 blocks.
 
 ## Seen by reading, and left
 
@@ -53,4 +57,8 @@ Reading found no fault in the undo data, in orders, in fair shares, in the provi
 | Node: the tests of callers' places, of room for frames and of a slow service's queue | The mechanisms went. The new tests bound bytes, and `rules/shares.rs` covers places |
 | Protocol: the test of a live majority lets a second pass in each step | Needed. As the reviewer wrote it, it failed with or without the fix. It now fails only without |
 | Wallet: pruned providers count as unheard, and a copy gives a cancelled offer's fee sooner | Each expects an exact, true figure |
+| Protocol: the test of late providers became one of providers that are always slow | Stricter. They now keep their vote before they dissent, too |
+| Protocol: the bench of deep forks gives up on a loop sooner | As strict. Two of its tests were changed before their first commit, so only their present form could be judged |
+| Wallet: `Trader::list` mines first if a swap holds up its coins | It follows from keeping payments off contested transactions |
+| `wallet-copies.toml` reorganises 8 blocks, and not 4 | Harder. Its payments used to be mined again, and are now removed |
 | The model's four pinned seeds, and five planted faults | The seeds play the same steps as on 5b2e521. The patches changed only to apply to the new code |

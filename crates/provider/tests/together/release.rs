@@ -9,9 +9,11 @@ use kestrel_ledger::Tokens;
 use kestrel_node::{Audit, Config, Error, Hooks, Node, store_options};
 use kestrel_protocol::{Command, Input, Machine, Message, Now, Tap};
 use kestrel_store::{Folder, MemoryDisk, Pin, Release, Stage, Store};
-use kestrel_traffic::World;
+use kestrel_traffic::{Payment, World};
+use kestrel_wallet::api::Units;
 
 use crate::bench::{Bench, LOAD, eventually, rpc};
+use crate::trader::Trader;
 
 const RELEASE_HEIGHT: u32 = 20;
 
@@ -231,6 +233,30 @@ fn undo_data_from_one_provider_takes_everyone_back_though_nobody_has_the_first_b
 
     // It has only the network file, and so fetches the dead release too.
     bench.expect_current(&Node::start(bench.config("latecomer"), hooks()).unwrap());
+}
+
+#[test]
+fn a_wallet_loses_what_the_dead_fork_paid_it_and_finds_what_the_new_one_does() {
+    let mut bench = Bench::new(1);
+    let shipped = pin_undoable_release(&mut bench, false, &[16, 12, 4]);
+    let config = Config { snapshot: Some(shipped), ..bench.config("p0") };
+    // Without the first blocks, the trader can get anywhere only by the release and its undo steps.
+    let hooks = Hooks { tap: Box::new(Pruned(12)), ..bench.hooks() };
+    let _provider = bench.provider_with(0, config, rpc(&bench.base), hooks);
+    let trader = Trader::funded(&bench, "trader", &MemoryDisk::new(), "");
+    let totals = || {
+        let balance = trader.expect(|balance| balance.coin.total.is_some());
+        (balance.tokens.total, balance.coin.total.unwrap())
+    };
+    assert_eq!(totals(), (Units(1_000), Units(1_001_000)));
+
+    bench.mine(Order { mempool: false, ..Order::reorganise(bench.tip().height - 14, LOAD, 0) });
+    assert_eq!(totals(), (Units(0), Units(0)));
+    let payment = Payment { script: trader.addresses().token_script, sats: 700, tokens: 70 };
+    bench.base.client().faucet(&[payment]).unwrap();
+    // The dead fork's payments went back to the mempool, so this block has them too.
+    bench.mine(Order::extend(1, LOAD));
+    assert_eq!(totals(), (Units(1_070), Units(1_001_700)));
 }
 
 #[test]

@@ -149,6 +149,16 @@ fn a_step_is_fetched_in_checked_pieces_and_a_damaged_one_is_neither_served_nor_u
 }
 
 #[test]
+fn a_sound_table_that_the_pin_does_not_name_is_not_taken_for_a_step() {
+    let shipment = Shipment::new();
+    let (disk, steps) = (&shipment.disk, shipment.release.undo_steps());
+    let undo = shipment.undo(disk);
+    shipment.take_from_file(&undo, &steps[..2]).unwrap();
+    replace_file(disk, &steps[0].file_name(), &disk.map(&steps[1].file_name()).unwrap()).unwrap();
+    assert!(undo.apply(&steps[..1]).is_err() && !undo.has(&steps[0]));
+}
+
+#[test]
 fn the_steps_go_with_their_release() {
     let mut shipment = Shipment::new();
     let (disk, steps) = (shipment.disk.clone(), shipment.release.undo_steps());
