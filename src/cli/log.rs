@@ -4,7 +4,8 @@ use std::io::IsTerminal;
 
 use anyhow::Context as _;
 use serde::{Deserialize, Serialize};
-use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
 
 #[derive(Clone, Copy, Default, clap::ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -28,9 +29,11 @@ pub fn start(level: LevelFilter, format: LogFormat) {
         .with_writer(std::io::stderr)
         .log_internal_errors(false)
         .with_max_level(level);
+    // The QUIC library warns of each bad packet, so a stranger could fill the log.
+    let targets = Targets::new().with_default(level).with_target("quinn_proto", LevelFilter::OFF);
     match format {
-        LogFormat::Text => log.with_ansi(colour).with_target(false).init(),
-        LogFormat::Json => log.json().flatten_event(true).init(),
+        LogFormat::Text => log.with_ansi(colour).with_target(false).finish().with(targets).init(),
+        LogFormat::Json => log.json().flatten_event(true).finish().with(targets).init(),
     }
 }
 

@@ -1,6 +1,6 @@
 //! What a node is told when it starts.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -28,7 +28,7 @@ pub struct Config {
     pub api: Option<SocketAddr>,
     /// Whether the API takes any free port if its own is in use.
     pub api_on_any_port: bool,
-    /// Where to accept other nodes. The node relays once one has reached it there.
+    /// Where to accept other nodes, over TCP and UDP. The node relays once one has reached it there.
     pub listen: Option<SocketAddr>,
     /// Whether the node makes do if it can't listen there: with IPv4, with any free port, or with none.
     pub listen_if_able: bool,
@@ -54,18 +54,23 @@ impl Config {
         self.bundle_bytes.is_none()
     }
 
-    /// Listens where a provider's call back would arrive. On a network whose providers are all on
-    /// this machine that is loopback, and nothing is open to the outside.
+    /// Listens where a provider's call back would arrive.
     pub fn listen_as_usual(&mut self) {
+        self.listen = Some((self.usual_ip(), LITE_PORT).into());
+        self.listen_if_able = true;
+    }
+
+    /// On a network whose providers are all on this machine it is loopback, so that nothing is open
+    /// to the outside.
+    pub(crate) fn usual_ip(&self) -> IpAddr {
         let providers = self.network.roster.providers.iter();
         let loopbacks: Option<Vec<_>> =
             providers.flat_map(|provider| &provider.addresses).map(Endpoint::loopback).collect();
-        self.listen = Some(match loopbacks.as_deref() {
-            None => (Ipv6Addr::UNSPECIFIED, LITE_PORT).into(),
-            Some([ip, ..]) if ip.is_ipv6() => (Ipv6Addr::LOCALHOST, LITE_PORT).into(),
-            Some(_) => (Ipv4Addr::LOCALHOST, LITE_PORT).into(),
-        });
-        self.listen_if_able = true;
+        match loopbacks.as_deref() {
+            None => Ipv6Addr::UNSPECIFIED.into(),
+            Some([ip, ..]) if ip.is_ipv6() => Ipv6Addr::LOCALHOST.into(),
+            Some(_) => Ipv4Addr::LOCALHOST.into(),
+        }
     }
 
     /// A node that accepts no connections and serves no API.

@@ -15,8 +15,15 @@ pub const CAUSES_PER_TURN: usize = 64;
 pub const FRAMES_PER_TURN: usize = 32;
 pub const BYTES_PER_TURN: usize = 128 << 10;
 pub const MAIL_PER_TURN: usize = 32;
+/// What it takes from the UDP socket and gives to it, and what one connection sends before the next.
+pub const DATAGRAMS_PER_TURN: usize = 256;
+pub const DATAGRAMS_PER_BATCH: usize = 16;
 
-/// For a name look-up, and for TCP and TLS together at one address.
+/// A dial tries TCP as well when QUIC has not connected in this time (RFC 8305, section 5).
+pub const QUIC_HEAD_START: Duration = Duration::from_millis(250);
+/// How many addresses are remembered at which TCP won.
+pub const TCP_ONLY_ADDRESSES: usize = 64;
+/// For a name look-up, and for the whole handshake at one address.
 pub const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// For a caller's TLS handshake.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -31,7 +38,28 @@ pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 pub const IDLE_SOCKETS: usize = 512;
 pub const LISTEN_BACKLOG: i32 = 4_096;
 
-/// The kernel's queue of bytes that it has not yet sent, for each socket.
+/// QUIC callers that may be answered at a time before they have proved their addresses.
+pub const UNPROVEN_CALLERS: usize = 16;
+/// A QUIC connection sends something after this much silence. Routers forget a UDP flow after 30 s.
+pub const KEEP_ALIVE: Duration = Duration::from_secs(10);
+/// It ends when a packet has drawn no answer for this long. This must be longer than `KEEP_ALIVE`.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// A lost first packet is sent again after three of these.
+pub const INITIAL_RTT: Duration = Duration::from_millis(100);
+/// The least time between two stateless resets.
+pub const RESET_INTERVAL: Duration = Duration::from_millis(1);
+/// The most that every IPv6 path must carry.
+pub const DATAGRAM_BYTES: u16 = 1_232;
+/// The bytes that a QUIC sender may have in flight: at first, and the least and the most.
+pub const INITIAL_WINDOW: u64 = 40_000;
+pub const CONGESTION_WINDOW: std::ops::RangeInclusive<u64> = 6_000..=2 << 20;
+/// The bytes that a QUIC peer may send beyond what this node has read. A peer that leaves a gap
+/// can make the node hold them, so visitors get little. Members are few, and are shared out.
+pub const VISITOR_WINDOW: u32 = SMALL_FRAME_BYTES as u32;
+pub const MEMBER_WINDOW: u32 = 512 << 10;
+pub const DIALLED_WINDOW: u32 = 2 << 20;
+
+/// The queue of bytes that the kernel or QUIC has not yet sent, for each connection.
 pub const UNSENT_BYTES: u32 = 16 << 10;
 /// The kernel's queue of datagrams that the node has not yet read.
 pub const UDP_RECEIVE_BYTES: usize = 2 << 20;

@@ -7,7 +7,7 @@ use std::thread::JoinHandle;
 use tokio::runtime::{self, Runtime};
 use tokio::task::JoinSet;
 
-use crate::driver::{Driver, Ledger, Observers};
+use crate::driver::{Driver, Ledger, Observers, Sockets};
 use crate::folder::LockedFolder;
 use crate::limits::{IDLE_THREAD, SERVICE_THREADS, STOP_TIMEOUT};
 use crate::setup::Task;
@@ -56,6 +56,7 @@ impl Node {
         };
         let (api_address, listen) =
             (api.as_ref().map(|it| it.address), listener.as_ref().map(|it| it.address));
+        let udp = net::bind_udp(listen.unwrap_or((config.usual_ip(), 0).into()));
 
         let (handle, requests) = Handle::new(config, hooks.clock);
         let mut setup = Setup::new(handle.clone(), disk.clone());
@@ -69,8 +70,7 @@ impl Node {
             tasks.push(Box::pin(api::serve(socket, routes, handle.clone(), folder.token()?)));
         }
         let (transport, tap) = (hooks.transport, hooks.tap);
-        let driver =
-            Driver { handle: handle.clone(), disk, transport, mailboxes, source, listener };
+        let driver = Driver { handle: handle.clone(), disk, transport, mailboxes, source };
 
         let network = runtime("check", handle.config().threads.max(1))?;
         let services = runtime("service", SERVICE_THREADS)?;
@@ -83,7 +83,7 @@ impl Node {
             folder,
         };
         node.spawn("network", network, move |runtime| {
-            runtime.block_on(driver.run(ledger, tap, requests))
+            runtime.block_on(driver.run(Sockets { listener, udp }, ledger, tap, requests))
         })?;
         node.spawn("services", services, move |runtime| {
             runtime.block_on(run_services(handle, tasks))

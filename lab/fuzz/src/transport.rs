@@ -2,7 +2,7 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::{Arc, LazyLock};
 
 use ed25519_dalek::Signer as _;
@@ -10,9 +10,8 @@ use kestrel_market::message::{Refusal, Reply, Request, decode, encode};
 use kestrel_node::parsers::{Inbox, channel, tls};
 use kestrel_protocol::Message;
 use kestrel_protocol::limits::MAX_MESSAGE_BYTES;
-use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::sign::{CertifiedKey, Signer, SigningKey};
-use rustls::{ServerConfig, SignatureAlgorithm, SignatureScheme};
+use rustls::{SignatureAlgorithm, SignatureScheme};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, duplex, join, sink};
 
 use crate::files::key;
@@ -20,6 +19,7 @@ use crate::fixture::{FIXTURE, block_on};
 use crate::{Target, machine, market};
 
 const PIPE_BYTES: usize = 1 << 17;
+const ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 1);
 
 /// A stream that gives these bytes and ends, and takes whatever is written.
 fn saying(bytes: &[u8]) -> kestrel_node::Stream {
@@ -28,7 +28,11 @@ fn saying(bytes: &[u8]) -> kestrel_node::Stream {
 
 async fn call(stream: kestrel_node::Stream, pinned: bool) -> io::Result<()> {
     let pin = pinned.then(|| key().verifying_key().to_bytes());
-    tls::connect(stream, Ipv4Addr::LOCALHOST.into(), pin).await.map(drop)
+    tls::connect(stream, ADDRESS, &tls::Keys { pin, own: None }).await.map(drop)
+}
+
+async fn answer(stream: kestrel_node::Stream) -> io::Result<()> {
+    tls::Identity::new(key()).accept(stream, ADDRESS).await.map(drop)
 }
 
 /// All that a true caller and a true provider send each other.
@@ -46,7 +50,7 @@ fn handshake() -> Vec<Vec<u8>> {
     let (.., up, down) = block_on(async {
         tokio::join!(
             async { call(Box::new(caller), true).await.unwrap() },
-            async { drop(tls::acceptor(key()).accept(callee).await.unwrap()) },
+            async { answer(Box::new(callee)).await.unwrap() },
             overhear(from_near, to_far),
             overhear(from_far, to_near)
         )
@@ -59,7 +63,7 @@ pub const TLS: Target = Target {
     name: "tls",
     run: |data| {
         block_on(async {
-            assert!(tls::acceptor(key()).accept(saying(data)).await.is_err());
+            assert!(answer(saying(data)).await.is_err());
             assert!(call(saying(data), false).await.is_err());
         })
     },
@@ -100,7 +104,7 @@ fn true_identity() -> Vec<u8> {
     [&prefix[..], key().verifying_key().as_bytes()].concat()
 }
 
-/// A callee's key and signature, which travel encrypted, out of reach of [`TLS`]. The input is a
+/// Either end's key and signature, which travel encrypted, out of reach of [`TLS`]. The input is a
 /// byte of flags, the key's length, the key, and the signature.
 pub const TLS_IDENTITY: Target = Target {
     name: "tls_identity",
@@ -109,21 +113,27 @@ pub const TLS_IDENTITY: Target = Target {
         let (shown, extra) = rest.split_at(rest.len().min((*length).into()));
         let (holds_key, pinned) = (flags & 1 == 1, flags & 2 == 2);
         let forger = Arc::new(Forger { holds_key, extra: extra.to_vec() });
-        let identity = Arc::new(CertifiedKey::new(vec![shown.to_vec().into()], forger));
-        let mut config = ServerConfig::clone(tls::acceptor(key()).config());
-        config.cert_resolver = Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity));
-        let (acceptor, (near, far)) =
-            (tokio_rustls::TlsAcceptor::from(Arc::new(config)), duplex(PIPE_BYTES));
-        let (called, _) =
-            block_on(async { tokio::join!(call(Box::new(near), pinned), acceptor.accept(far)) });
+        let certified = CertifiedKey::new(vec![shown.to_vec().into()], forger);
+        let (forged, (near, far)) =
+            (tls::Identity::showing(certified, [0; 32]), duplex(PIPE_BYTES));
+        let (near, far) = (Box::new(near), Box::new(far));
         let is_true = holds_key && extra.is_empty() && shown == true_identity();
-        assert!(!pinned || called.is_ok() == is_true, "{called:?}");
+        if flags & 4 == 0 {
+            let (called, _) =
+                block_on(async { tokio::join!(call(near, pinned), forged.accept(far, ADDRESS)) });
+            assert_eq!(called.is_ok(), is_true, "{called:?}");
+        } else {
+            let keys = tls::Keys { pin: None, own: Some(forged) };
+            let (_, answered) =
+                block_on(async { tokio::join!(tls::connect(near, ADDRESS, &keys), answer(far)) });
+            assert_eq!(answered.is_ok(), is_true, "{answered:?}");
+        }
     },
     seeds: || {
         let identity = true_identity();
         let seed =
             |flags, extra: &[u8]| [&[flags, identity.len() as u8], &*identity, extra].concat();
-        vec![seed(3, &[]), seed(2, &[5; 64]), seed(0, &[5; 64])]
+        vec![seed(3, &[]), seed(2, &[5; 64]), seed(0, &[5; 64]), seed(5, &[]), seed(4, &[5; 64])]
     },
 };
 

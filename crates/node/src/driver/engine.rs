@@ -1,7 +1,7 @@
 //! The machine with its tap and its clock.
 //!
 //! Connections share the machine's thread, so they call it directly. No queue lies between a socket and the
-//! machine, and a peer that sends faster than the machine works is held back by TCP.
+//! machine, and a peer that sends faster than the machine works is held back by flow control.
 
 use std::cell::{Cell, RefCell};
 use std::task::Waker;

@@ -9,20 +9,22 @@ use std::sync::Arc;
 
 use kestrel_network::Roster;
 use kestrel_protocol::{Input, Message, Origin, PeerId, Target};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{AbortHandle, spawn_local, yield_now};
 use tokio::time::{Instant, timeout};
-use tokio_rustls::TlsAcceptor;
 
 use super::bells::Bells;
 use super::callers::Callers;
 use super::engine::Engine;
-use super::socket::{Socket, Stream};
+use super::ports::Ports;
+use super::socket::Socket;
 use super::{Cause, Driver};
 use crate::SourceLink;
 use crate::limits::{CAUSES_PER_TURN, HANDSHAKE_TIMEOUT, PULSE};
-use crate::net::{self, Route};
+use crate::net::dial::{Over, Route};
+use crate::net::tls::Keys;
+use crate::net::{self, Secured};
 
 enum Link {
     /// A caller that has sent nothing yet. The machine does not know of it.
@@ -35,6 +37,7 @@ enum Link {
 
 pub struct Links {
     driver: Rc<Driver>,
+    ports: Rc<Ports>,
     engine: Rc<Engine>,
     bells: Rc<Bells<Cause>>,
     /// The roster that the machine's provider ids refer to.
@@ -45,6 +48,8 @@ pub struct Links {
     unflushed: RefCell<Vec<PeerId>>,
     next_stall_check: Cell<Instant>,
     callers: RefCell<Callers>,
+    /// How many callers there have been.
+    accepted: Cell<u64>,
     /// Lets the handshakes of this turn's callers begin, once the machine has had its say.
     unanswered: RefCell<Vec<oneshot::Sender<()>>>,
 }
@@ -52,12 +57,15 @@ pub struct Links {
 impl Links {
     pub fn new(
         driver: Rc<Driver>,
+        ports: Rc<Ports>,
         engine: Rc<Engine>,
         bells: Rc<Bells<Cause>>,
         roster: Arc<Roster>,
     ) -> Rc<Self> {
+        ports.quic.iter().for_each(|quic| quic.set_waker(bells.add(Cause::Datagrams)));
         Rc::new(Self {
             driver,
+            ports,
             engine,
             bells,
             roster,
@@ -65,6 +73,7 @@ impl Links {
             unflushed: RefCell::default(),
             next_stall_check: Cell::new(Instant::now()),
             callers: RefCell::default(),
+            accepted: Cell::default(),
             unanswered: RefCell::default(),
         })
     }
@@ -145,6 +154,25 @@ impl Links {
                 socket.send(|| self.engine.input(Input::Flushed { peer }))
             });
         }
+        self.ports.quic.iter().for_each(|quic| quic.transmit());
+    }
+
+    /// When [`Links::flush`] must next be called.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.ports.quic.as_ref()?.deadline()
+    }
+
+    /// The machine has made the peer a member, or has become a member of it.
+    pub fn note_lasting(&self, peer: PeerId) {
+        if let Some(Link::Socket(socket)) = self.all.borrow_mut().get_mut(&peer) {
+            socket.stream.note_lasting();
+        }
+    }
+
+    pub fn punch(&self, to: SocketAddr) {
+        if let Some(Err(error)) = self.ports.quic.as_ref().map(|quic| quic.punch(to)) {
+            tracing::debug!(%to, %error, "cannot open the router for a caller");
+        }
     }
 
     /// One look at every socket in each pulse takes the place of a timer for each frame.
@@ -197,39 +225,25 @@ impl Links {
         }
     }
 
-    fn add_socket(&self, peer: PeerId, stream: Stream, caller: Option<Origin>) {
-        let socket = Socket::new(stream, self.bells.add(Cause::Socket(peer)), caller);
+    fn add_socket(&self, peer: PeerId, Secured { channel, link }: Secured, caller: Option<Origin>) {
+        tracing::debug!(peer = peer.0, address = %link.address, over = ?link.transport, "connected");
+        let socket = Socket::new(channel, self.bells.add(Cause::Socket(peer)), caller);
         self.all.borrow_mut().insert(peer, Link::Socket(Box::new(socket)));
+        self.engine.input(Input::Secured { peer, link });
     }
 
     pub fn dial(self: &Rc<Self>, peer: PeerId, target: Target) {
-        let private = self.driver.handle.network().private_addresses;
-        let route = match target {
-            Target::Source => return self.dial_source(peer),
-            // The driver speaks only TCP, so the machine has no cause to ask for this.
-            Target::Punched { .. } => return self.engine.input(Input::Closed { peer }),
-            Target::Relay(address) | Target::Probe(address) => {
-                Route { endpoints: vec![address.into()], pin: None, private }
-            }
-            Target::Provider(id) => {
-                let Some(listed) = self.roster.get(id) else {
-                    return self.engine.input(Input::Closed { peer });
-                };
-                // The provider may have moved since the session began.
-                let newest = self.driver.handle.roster();
-                let provider = newest.find(&listed.key).unwrap_or(listed);
-                Route {
-                    endpoints: provider.addresses.clone(),
-                    pin: Some(listed.key.0.to_bytes()),
-                    private,
-                }
-            }
+        if target == Target::Source {
+            return self.dial_source(peer);
+        }
+        let Some(route) = self.route(target) else {
+            return self.engine.input(Input::Closed { peer });
         };
         let links = self.clone();
         let task = spawn_local(async move {
-            match net::dial(&*links.driver.transport, &route).await {
-                Ok(stream) => {
-                    links.add_socket(peer, stream.into(), None);
+            match links.ports.dialler.dial(&route).await {
+                Ok(secured) => {
+                    links.add_socket(peer, secured, None);
                     links.engine.input(Input::Connected { peer });
                 }
                 Err(error) => {
@@ -240,6 +254,25 @@ impl Links {
             }
         });
         self.all.borrow_mut().insert(peer, Link::Opening(task.abort_handle()));
+    }
+
+    fn route(&self, target: Target) -> Option<Route> {
+        let private = self.driver.handle.network().private_addresses;
+        let (address, pin, over) = match target {
+            Target::Source => return None,
+            Target::Relay(address) => (address, None, Over::Either),
+            Target::Probe(address) => (address, None, Over::Tcp),
+            Target::Punched { address, key } => (address, Some(key.0), Over::Quic),
+            Target::Provider(id) => {
+                // The provider may have moved since the session began.
+                let (listed, newest) = (self.roster.get(id)?, self.driver.handle.roster());
+                let endpoints = newest.find(&listed.key).unwrap_or(listed).addresses.clone();
+                let keys = Keys { pin: Some(listed.key.0.to_bytes()), own: None };
+                return Some(Route { endpoints, keys, over: Over::Either, private });
+            }
+        };
+        let keys = Keys { pin, own: Some(self.ports.identity.clone()) };
+        Some(Route { endpoints: vec![address.into()], keys, over, private })
     }
 
     fn dial_source(self: &Rc<Self>, peer: PeerId) {
@@ -261,25 +294,50 @@ impl Links {
         });
     }
 
-    /// Accepts callers for ever. It never waits for a place, since the kernel's queue knows no shares.
-    pub async fn accept(self: Rc<Self>, listener: Rc<TcpListener>, tls: TlsAcceptor) {
-        for peer in (0..).map(PeerId::accepted) {
-            let (socket, from) = net::accept(&listener).await;
-            self.driver.handle.0.metrics.callers.inc();
-            let (links, tls) = (self.clone(), tls.clone());
-            let task = spawn_local(async move {
-                let answered = timeout(HANDSHAKE_TIMEOUT, links.answer(peer, socket, from, tls));
-                if let Err(error) = answered.await.unwrap_or_else(|late| Err(late.into())) {
-                    links.lose(peer, &error);
-                }
-            });
-            self.all.borrow_mut().insert(peer, Link::Silent(task.abort_handle()));
+    /// Accepts TCP callers for ever. It never waits for a place, since the kernel's queue knows no shares.
+    pub async fn accept(self: Rc<Self>) {
+        let Some(listener) = &self.ports.listener else { return };
+        for count in 0usize.. {
+            let (socket, from) = net::accept(listener).await;
+            let answer = async move |links: &Self, peer| links.answer(peer, socket, from).await;
+            let peer = self.add_caller(Link::Silent, from, answer);
             self.note_idle(peer, Origin::of(from.ip()));
             // A caller that has spoken is noticed before a flood behind it can push it out.
-            if peer.0 % (2 * CAUSES_PER_TURN as u64) == 1 {
+            if count % CAUSES_PER_TURN == 0 {
                 yield_now().await;
             }
         }
+    }
+
+    /// Passes a turn's share of datagrams to their connections, and takes up the new callers.
+    pub fn receive_datagrams(self: &Rc<Self>) {
+        for caller in self.ports.quic.iter().flat_map(|quic| quic.receive()) {
+            self.add_caller(Link::Opening, caller.from, async move |links: &Self, peer| {
+                links.await_admission(peer, caller.from).await?;
+                caller.answer().await
+            });
+        }
+    }
+
+    /// Gives the caller an id, and runs its handshake as a task.
+    fn add_caller(
+        self: &Rc<Self>,
+        state: fn(AbortHandle) -> Link,
+        from: SocketAddr,
+        answer: impl AsyncFnOnce(&Self, PeerId) -> io::Result<Secured> + 'static,
+    ) -> PeerId {
+        let peer = PeerId::accepted(self.accepted.replace(self.accepted.get() + 1));
+        self.driver.handle.0.metrics.callers.inc();
+        let links = self.clone();
+        let task = spawn_local(async move {
+            let answered = timeout(HANDSHAKE_TIMEOUT, answer(&links, peer)).await;
+            match answered.unwrap_or_else(|late| Err(late.into())) {
+                Ok(secured) => links.add_socket(peer, secured, Some(Origin::of(from.ip()))),
+                Err(error) => links.lose(peer, &error),
+            }
+        });
+        self.all.borrow_mut().insert(peer, state(task.abort_handle()));
+        peer
     }
 
     async fn answer(
@@ -287,8 +345,7 @@ impl Links {
         peer: PeerId,
         socket: TcpStream,
         from: SocketAddr,
-        tls: TlsAcceptor,
-    ) -> io::Result<()> {
+    ) -> io::Result<Secured> {
         if socket.peek(&mut [0]).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
@@ -298,13 +355,16 @@ impl Links {
         {
             *link = Link::Opening(task.clone());
         }
+        self.await_admission(peer, from).await?;
+        self.ports.identity.accept(self.driver.transport.accepted(socket)?, from).await
+    }
+
+    /// Tells the machine of a caller, and waits for the turn's end. If the machine sheds the caller,
+    /// its task ends here.
+    async fn await_admission(&self, peer: PeerId, from: SocketAddr) -> io::Result<()> {
         let (begin, turn_ended) = oneshot::channel();
         self.unanswered.borrow_mut().push(begin);
         self.engine.input(Input::Accepted { peer, from });
-        // If the machine sheds the caller, this task ends here.
-        turn_ended.await.map_err(io::Error::other)?;
-        let stream = tls.accept(self.driver.transport.accepted(socket)?).await?;
-        self.add_socket(peer, stream.into(), Some(Origin::of(from.ip())));
-        Ok(())
+        turn_ended.await.map_err(io::Error::other)
     }
 }

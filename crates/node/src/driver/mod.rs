@@ -5,6 +5,7 @@ mod callers;
 mod engine;
 mod jobs;
 mod links;
+mod ports;
 mod readiness;
 mod session;
 mod socket;
@@ -20,16 +21,19 @@ use tokio::task::LocalSet;
 use tokio::task::coop::unconstrained;
 
 pub use jobs::{Errand, Ledger, Observers, store_options};
+use ports::Ports;
+pub use ports::Sockets;
 use session::{End, Session};
 
 use crate::handle::Request;
-use crate::net::Bound;
 use crate::{Error, Handle, Mail, SourceLink, Transport, fair};
 
 /// What a turn of the driver can have to attend to.
 #[derive(Clone, Copy)]
 enum Cause {
     Socket(PeerId),
+    /// The UDP socket has datagrams or room for more, or a QUIC connection has something to send.
+    Datagrams,
     /// The machine has had an input from outside a turn, and may have outputs.
     Input,
     Alarm,
@@ -44,28 +48,22 @@ pub struct Driver {
     pub transport: Arc<dyn Transport>,
     pub mailboxes: BTreeMap<Service, fair::Sender<Mail>>,
     pub source: Option<mpsc::Sender<SourceLink>>,
-    pub listener: Option<Bound>,
 }
 
 impl Driver {
     /// Runs one session after another, until the node stops.
     pub async fn run(
-        mut self,
+        self,
+        sockets: Sockets,
         mut ledger: Ledger,
         mut tap: Box<dyn Tap>,
         mut requests: mpsc::Receiver<Request>,
     ) -> Result<(), Error> {
-        let listener = self
-            .listener
-            .take()
-            .map(Bound::listen)
-            .transpose()
-            .map_err(Error::System)?
-            .map(Rc::new);
+        let ports = Rc::new(Ports::open(&self, sockets)?);
         let driver = Rc::new(self);
         loop {
             let tasks = LocalSet::new();
-            let mut session = Session::new(driver.clone(), listener.clone(), ledger, tap)?;
+            let mut session = Session::new(driver.clone(), ports.clone(), ledger, tap)?;
             // A turn bounds its own work. Under the runtime's budget, a busy one could read and then not write.
             let end = tasks.run_until(unconstrained(session.run(&mut requests))).await;
             driver.handle.board().withdraw();

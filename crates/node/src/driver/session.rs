@@ -8,12 +8,11 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use kestrel_network::{Roster, SigningKey};
+use kestrel_network::Roster;
 use kestrel_protocol::{
     Command, Config, DirectVerifier, Event, Input, Machine, Origin, Output, PeerId, Role,
     RollbackCause, Service, Tap,
 };
-use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep_until};
@@ -22,11 +21,11 @@ use super::bells::Bells;
 use super::engine::{self, Engine};
 use super::jobs::{Jobs, Ledger, Observers};
 use super::links::Links;
+use super::ports::Ports;
 use super::readiness::Readiness;
 use super::{Cause, Driver};
 use crate::handle::Request;
 use crate::limits::{CAUSES_PER_TURN, MAIL_PER_TURN, PULSE};
-use crate::net::tls;
 use crate::platform::random;
 use crate::services::blame;
 use crate::{Call, Error, Mail, Peer, Report};
@@ -36,12 +35,6 @@ pub enum End {
     Reload,
 }
 
-/// What a session needs in order to accept callers.
-struct Door {
-    listener: Rc<TcpListener>,
-    key: SigningKey,
-}
-
 pub struct Session {
     driver: Rc<Driver>,
     roster: Arc<Roster>,
@@ -49,7 +42,6 @@ pub struct Session {
     engine: Rc<Engine>,
     links: Rc<Links>,
     jobs: Jobs,
-    door: Option<Door>,
     readiness: Readiness,
     /// The services' calls that await an answer.
     calls: HashMap<u64, oneshot::Sender<Option<Bytes>>>,
@@ -59,19 +51,15 @@ pub struct Session {
 impl Session {
     pub fn new(
         driver: Rc<Driver>,
-        listener: Option<Rc<TcpListener>>,
+        ports: Rc<Ports>,
         ledger: Ledger,
         tap: Box<dyn Tap>,
     ) -> Result<Self, Error> {
         let handle = driver.handle.clone();
         let (config, roster) = (handle.config(), handle.roster());
-        let bound_port =
-            listener.as_ref().and_then(|listener| listener.local_addr().ok()).map(|it| it.port());
-        let role = role(config, &roster, bound_port);
+        let role = role(config, &roster, ports.listening_port());
         let is_provider = matches!(role, Role::Provider { .. });
         handle.0.relaying.store(is_provider, Ordering::Relaxed);
-        let key = config.provider_key.clone().unwrap_or(SigningKey::from_bytes(&random()?));
-        let door = listener.map(|listener| Door { listener, key });
 
         let config = Config {
             rules: Arc::new(config.network.rules(&roster)),
@@ -86,7 +74,8 @@ impl Session {
         let machine = Machine::new(config, resume, Arc::new(DirectVerifier), now);
         let bells = Rc::new(Bells::new());
         let engine = Rc::new(Engine::new(handle, machine, tap, now, bells.add(Cause::Input)));
-        let links = Links::new(driver.clone(), engine.clone(), bells.clone(), roster.clone());
+        let links =
+            Links::new(driver.clone(), ports, engine.clone(), bells.clone(), roster.clone());
         let readiness = Readiness::new(now.elapsed);
         Ok(Self {
             driver,
@@ -95,7 +84,6 @@ impl Session {
             engine,
             links,
             jobs,
-            door,
             readiness,
             calls: HashMap::new(),
             next_call: 0,
@@ -103,9 +91,7 @@ impl Session {
     }
 
     pub async fn run(&mut self, requests: &mut mpsc::Receiver<Request>) -> Result<End, Error> {
-        if let Some(Door { listener, key }) = self.door.take() {
-            spawn_local(self.links.clone().accept(listener, tls::acceptor(key)));
-        }
+        spawn_local(self.links.clone().accept());
         let (handle, engine) = (self.driver.handle.clone(), self.engine.clone());
         let mut stopping = pin!(handle.stopping());
         let mut alarm = pin!(sleep_until(Instant::now()));
@@ -119,6 +105,7 @@ impl Session {
                 match self.bells.next() {
                     None => break,
                     Some(Cause::Socket(peer)) => self.links.attend(peer),
+                    Some(Cause::Datagrams) => self.links.receive_datagrams(),
                     Some(Cause::Input) => {}
                     Some(Cause::Alarm) => alarm_rang = true,
                     Some(Cause::Mail) => {
@@ -137,6 +124,7 @@ impl Session {
             // An alarm that rings early costs one idle turn, which is less than moving it at every turn.
             let now = Instant::now();
             let due = now + engine.deadline().saturating_sub(engine.elapsed()).min(PULSE);
+            let due = self.links.deadline().map_or(due, |links| links.min(due));
             if alarm_rang || due < alarm.deadline() {
                 alarm.as_mut().reset(due);
                 if alarm.as_mut().poll(&mut Context::from_waker(&alarm_bell)).is_ready() {
@@ -190,7 +178,7 @@ impl Session {
     fn carry_out(&mut self, output: Output) {
         match output {
             Output::Dial { peer, target } => self.links.dial(peer, target),
-            Output::Punch { .. } => {}
+            Output::Punch { to } => self.links.punch(to),
             Output::Send { peer, message, confirm } => self.links.send(peer, message, confirm),
             Output::Close { peer } => self.links.close(peer),
             Output::Job(job) => {
@@ -234,6 +222,7 @@ impl Session {
         let shared = &self.driver.handle.0;
         match event {
             Event::PeerUp { peer, dialled, relays } => {
+                self.links.note_lasting(peer);
                 shared.peers.send_modify(|peers| _ = peers.insert(peer, Peer { dialled, relays }));
             }
             Event::PeerDown { peer } => shared.peers.send_modify(|peers| _ = peers.remove(&peer)),

@@ -7,12 +7,11 @@ use kestrel_protocol::{Message, Origin};
 use tokio::time::Instant;
 
 use crate::limits::{BYTES_PER_TURN, FRAMES_PER_TURN};
+use crate::net::Channel;
 use crate::net::link::{Inbox, Outbox};
 
-pub type Stream = tokio_rustls::TlsStream<crate::Stream>;
-
 pub struct Socket {
-    stream: Stream,
+    pub stream: Box<dyn Channel>,
     inbox: Inbox,
     pub outbox: Outbox,
     /// Rings when either direction can go on.
@@ -22,7 +21,7 @@ pub struct Socket {
 }
 
 impl Socket {
-    pub fn new(stream: Stream, bell: Waker, caller: Option<Origin>) -> Self {
+    pub fn new(stream: Box<dyn Channel>, bell: Waker, caller: Option<Origin>) -> Self {
         // Frames may have come with the end of the handshake.
         bell.wake_by_ref();
         Self { stream, inbox: Inbox::default(), outbox: Outbox::default(), bell, caller }
@@ -30,7 +29,7 @@ impl Socket {
 
     /// The bytes that it holds of frames on their way in and out.
     pub fn buffered(&self) -> usize {
-        self.inbox.buffered() + self.outbox.buffered()
+        self.inbox.buffered() + self.outbox.buffered() + self.stream.held()
     }
 
     pub fn is_open(&self) -> bool {
@@ -71,24 +70,23 @@ impl Socket {
 
 #[cfg(test)]
 mod tests {
-    use std::net::Ipv4Addr;
-
-    use kestrel_network::SigningKey;
     use kestrel_protocol::Service;
 
     use super::*;
     use crate::driver::bells::Bells;
     use crate::net::tls;
+    use crate::net::tls::tests::{ADDRESS, identity};
 
     /// Two ends of a connection, with the keys 0 and 1.
     async fn pair(bells: &Bells<u8>) -> [Socket; 2] {
         let (near, far) = tokio::io::duplex(1 << 22);
+        let (keys, callee) = (tls::Keys::default(), identity(1));
         let (near, far) = tokio::join!(
-            tls::connect(Box::new(near), Ipv4Addr::LOCALHOST.into(), None),
-            tls::acceptor(SigningKey::from_bytes(&[1; 32])).accept(Box::new(far) as crate::Stream)
+            tls::connect(Box::new(near), ADDRESS, &keys),
+            callee.accept(Box::new(far), ADDRESS)
         );
-        [(0, near.unwrap().into()), (1, far.unwrap().into())]
-            .map(|(key, stream)| Socket::new(stream, bells.add(key), None))
+        [(0, near), (1, far)]
+            .map(|(key, end)| Socket::new(end.unwrap().channel, bells.add(key), None))
     }
 
     #[tokio::test]

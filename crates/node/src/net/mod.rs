@@ -1,22 +1,39 @@
-//! Sockets, TLS and frames.
+//! Sockets, TLS, QUIC and frames.
 
+pub mod dial;
 pub mod link;
+pub mod quic;
 pub mod tls;
 pub mod udp;
 pub mod visit;
 
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
-use kestrel_network::{Endpoint, is_public};
-use socket2::{Domain, Type};
+use kestrel_protocol::Link;
+use socket2::{Domain, Socket, Type};
+use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::oneshot;
-use tokio::time::timeout;
-use tokio_rustls::client::TlsStream;
 
-use crate::limits::{ACCEPT_PAUSE, DIAL_TIMEOUT, LISTEN_BACKLOG};
-use crate::{Error, Stream, Tcp, Transport};
+use crate::limits::{ACCEPT_PAUSE, LISTEN_BACKLOG};
+use crate::{Error, Tcp};
+
+/// An encrypted byte stream to another node, over either transport.
+pub trait Channel: AsyncBufRead + AsyncWrite + Unpin {
+    /// The bytes that this process keeps for the peer after a write has taken them.
+    fn held(&self) -> usize {
+        0
+    }
+
+    /// The peer is more than a visitor, so it may have more bytes on their way here.
+    fn note_lasting(&mut self) {}
+}
+
+/// A connection whose handshake is complete.
+pub struct Secured {
+    pub channel: Box<dyn Channel>,
+    pub link: Link,
+}
 
 /// A listening socket that belongs to no runtime yet.
 pub struct Bound {
@@ -26,13 +43,9 @@ pub struct Bound {
 
 pub fn bind(whom: &'static str, address: SocketAddr) -> Result<Bound, Error> {
     let bind = || {
-        let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        let socket = unbound(address, Type::STREAM)?;
         // It lets a restarted node have its port back. On Windows it would let anyone take the port.
         socket.set_reuse_address(cfg!(unix))?;
-        if address.is_ipv6() {
-            socket.set_only_v6(false)?;
-        }
-        socket.set_nonblocking(true)?;
         socket.bind(&address.into())?;
         socket.listen(LISTEN_BACKLOG)?;
         let socket = std::net::TcpListener::from(socket);
@@ -41,14 +54,39 @@ pub fn bind(whom: &'static str, address: SocketAddr) -> Result<Bound, Error> {
     bind().map_err(|cause| Error::Listen { whom, address, cause })
 }
 
-/// For other nodes: at `address`, or as near to it as the system allows.
-pub fn bind_if_able(address: SocketAddr) -> Option<Bound> {
+/// An IPv6 socket serves IPv4 as well.
+fn unbound(address: SocketAddr, kind: Type) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), kind, None)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    socket.set_nonblocking(true)?;
+    Ok(socket)
+}
+
+/// The address, and then what will do in its place: IPv4 alone, and any free port.
+fn substitutes(address: SocketAddr) -> impl Iterator<Item = SocketAddr> {
     let without_ipv6 =
         (address.ip() == Ipv6Addr::UNSPECIFIED).then_some(Ipv4Addr::UNSPECIFIED.into());
     let ips = [Some(address.ip()), without_ipv6].into_iter().flatten();
-    let choices = [address.port(), 0].map(|port| ips.clone().map(move |ip| (ip, port).into()));
-    choices.into_iter().flatten().find_map(|address| {
+    [address.port(), 0]
+        .into_iter()
+        .flat_map(move |port| ips.clone().map(move |ip| (ip, port).into()))
+}
+
+/// For other nodes: at `address`, or as near to it as the system allows.
+pub fn bind_if_able(address: SocketAddr) -> Option<Bound> {
+    substitutes(address).find_map(|address| {
         bind("other nodes", address).inspect_err(|error| tracing::info!("{error}")).ok()
+    })
+}
+
+/// The same for QUIC. On another port than the listener's it still dials, and callers use TCP.
+pub fn bind_udp(wanted: SocketAddr) -> Option<UdpSocket> {
+    substitutes(wanted).find_map(|address| {
+        let bound = unbound(address, Type::DGRAM)
+            .and_then(|socket| socket.bind(&address.into()).map(|()| socket.into()));
+        bound.inspect_err(|error| tracing::info!("cannot use UDP at {address}: {error}")).ok()
     })
 }
 
@@ -74,50 +112,4 @@ pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
             }
         }
     }
-}
-
-/// Whom to call.
-pub struct Route {
-    pub endpoints: Vec<Endpoint>,
-    /// The key that the callee must hold.
-    pub pin: Option<[u8; 32]>,
-    /// Whether loopback and private addresses may be called.
-    pub private: bool,
-}
-
-/// Tries the endpoints in turn.
-pub async fn dial(transport: &dyn Transport, route: &Route) -> io::Result<TlsStream<Stream>> {
-    let mut failure = io::Error::other("it has no address that this network allows");
-    for endpoint in &route.endpoints {
-        let addresses = resolve(endpoint).await.unwrap_or_else(|error| {
-            failure = error;
-            Vec::new()
-        });
-        // A provider chooses its own address, and must not be able to aim nodes at their home networks.
-        for address in
-            addresses.into_iter().filter(|address| route.private || is_public(address.ip()))
-        {
-            let attempt = async {
-                tls::connect(transport.dial(address).await?, address.ip(), route.pin).await
-            };
-            match timeout(DIAL_TIMEOUT, attempt).await.unwrap_or_else(|late| Err(late.into())) {
-                Ok(stream) => return Ok(stream),
-                Err(error) => failure = io::Error::new(error.kind(), format!("{address}: {error}")),
-            }
-        }
-    }
-    Err(failure)
-}
-
-async fn resolve(endpoint: &Endpoint) -> io::Result<Vec<SocketAddr>> {
-    let name = match endpoint {
-        Endpoint::Ip(address) => return Ok(vec![*address]),
-        Endpoint::Name(host, port) => (host.clone(), *port),
-    };
-    // The system's resolver blocks, and on the runtime's own pool it would hold up the checking of blocks.
-    let (found, result) = oneshot::channel();
-    std::thread::Builder::new().name("resolver".into()).spawn(move || {
-        let _ = found.send(std::net::ToSocketAddrs::to_socket_addrs(&name).map(Vec::from_iter));
-    })?;
-    timeout(DIAL_TIMEOUT, result).await?.map_err(io::Error::other)?
 }

@@ -2,22 +2,27 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::sync::Arc;
 
 use kestrel_network::{Network, Provider};
 use kestrel_protocol::{Hello, Message, VERSION, Welcome};
 use tokio::time::timeout;
 
+use super::dial::{Dialler, Over, Route};
 use super::link::{Inbox, Outbox};
-use super::{Route, dial};
+use super::tls::Keys;
 use crate::Tcp;
 use crate::limits::DIAL_TIMEOUT;
 
 /// Dials a provider, checks its key, and asks for a fresh statement, as a node does when it starts.
 pub async fn visit(network: &Network, provider: &Provider) -> io::Result<Welcome> {
-    let pin = Some(provider.key.0.to_bytes());
-    let route =
-        Route { endpoints: provider.addresses.clone(), pin, private: network.private_addresses };
-    let mut stream = dial(&Tcp, &route).await?;
+    let route = Route {
+        endpoints: provider.addresses.clone(),
+        keys: Keys { pin: Some(provider.key.0.to_bytes()), own: None },
+        over: Over::Tcp,
+        private: network.private_addresses,
+    };
+    let mut stream = Dialler::new(Arc::new(Tcp), None).dial(&route).await?.channel;
 
     let nonce = crate::platform::random().map_err(io::Error::other)?;
     let hello =

@@ -1,0 +1,49 @@
+//! The node's sockets and its key, which outlive a reload.
+
+use std::net::UdpSocket;
+
+use kestrel_network::SigningKey;
+use tokio::net::TcpListener;
+
+use super::Driver;
+use crate::Error;
+use crate::net::Bound;
+use crate::net::dial::Dialler;
+use crate::net::quic::Quic;
+use crate::net::tls::Identity;
+use crate::net::udp::Udp;
+use crate::platform::random;
+
+/// They are bound, and belong to no runtime yet.
+pub struct Sockets {
+    pub listener: Option<Bound>,
+    pub udp: Option<UdpSocket>,
+}
+
+pub struct Ports {
+    pub identity: Identity,
+    pub listener: Option<TcpListener>,
+    pub quic: Option<Quic>,
+    pub dialler: Dialler,
+}
+
+impl Ports {
+    /// Joins the current runtime.
+    pub fn open(driver: &Driver, Sockets { listener, udp }: Sockets) -> Result<Self, Error> {
+        let key = driver.handle.config().provider_key.clone();
+        let identity = Identity::new(key.unwrap_or(SigningKey::from_bytes(&random()?)));
+        let listener = listener.map(Bound::listen).transpose().map_err(Error::System)?;
+        let udp = udp.map(Udp::new).transpose().unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot use UDP, so this node uses TCP alone");
+            None
+        });
+        let socket = udp.and_then(|udp| driver.transport.datagrams(udp));
+        let quic = socket.map(|socket| Quic::new(socket, &identity, listener.is_some()));
+        let dialler = Dialler::new(driver.transport.clone(), quic.clone());
+        Ok(Self { identity, listener, quic, dialler })
+    }
+
+    pub fn listening_port(&self) -> Option<u16> {
+        Some(self.listener.as_ref()?.local_addr().ok()?.port())
+    }
+}

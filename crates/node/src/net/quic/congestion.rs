@@ -1,0 +1,189 @@
+//! A congestion controller that takes random loss for what it is.
+//!
+//! CUBIC gives up three tenths of its window at every loss, so 1% loss holds it to about 2 Mbit/s
+//! at 80 ms. This window follows the rate at which the path delivers instead, as BBR's does. It is
+//! never smaller than CUBIC's, or a TCP flow that fills the line's buffer would starve it.
+//! `journal/transport.md` has the alternatives and their figures.
+
+use std::any::Any;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quinn_proto::RttEstimator;
+use quinn_proto::congestion::{Controller, ControllerFactory, Cubic};
+
+use crate::limits::{CONGESTION_WINDOW, DATAGRAM_BYTES, INITIAL_WINDOW};
+
+/// The window over the path's bandwidth-delay product. The surplus finds a rate that has risen,
+/// and stands in the line's buffer for half a round trip at most.
+const GAIN: f64 = 1.5;
+/// The best delivery rate of this many rounds counts.
+const RATE_ROUNDS: usize = 6;
+/// Slow start ends when a queue has lengthened the round trip by this factor.
+const QUEUED_RTT: f64 = 1.25;
+/// Timers and schedulers are too coarse to measure a rate over less.
+const SHORTEST_ROUND: Duration = Duration::from_millis(5);
+/// A round that loses more than this share, and more than these few datagrams, met congestion.
+const CONGESTED_LOSS: f64 = 0.1;
+const CHANCE_LOSSES: u64 = 4;
+/// What is then left of the window. It is CUBIC's factor (RFC 9438, section 4.6).
+const BACKOFF: f64 = 0.7;
+
+pub struct LossTolerant;
+
+impl ControllerFactory for LossTolerant {
+    fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
+        Box::new(AtLeastCubic {
+            by_rate: RateWindow::new(now),
+            cubic: Cubic::new(Arc::default(), now, mtu),
+        })
+    }
+}
+
+#[derive(Clone)]
+struct RateWindow {
+    bytes: u64,
+    in_slow_start: bool,
+    round: Round,
+    /// In bytes a second, newest first.
+    rates: VecDeque<f64>,
+}
+
+/// A round ends when a packet that was sent after it began is acknowledged.
+#[derive(Clone)]
+struct Round {
+    began: Instant,
+    acked: u64,
+    lost: u64,
+    /// The sender ran out of data, so the path may be faster than this round shows.
+    app_limited: bool,
+}
+
+impl Round {
+    fn new(began: Instant, app_limited: bool) -> Self {
+        Self { began, acked: 0, lost: 0, app_limited }
+    }
+
+    fn met_congestion(&self) -> bool {
+        self.lost > CHANCE_LOSSES * u64::from(DATAGRAM_BYTES)
+            && self.lost as f64 > CONGESTED_LOSS * (self.acked + self.lost) as f64
+    }
+}
+
+/// One packet's acknowledgement.
+struct Ack {
+    sent: Instant,
+    bytes: u64,
+    app_limited: bool,
+    smoothed_rtt: Duration,
+    least_rtt: Duration,
+}
+
+impl RateWindow {
+    fn new(now: Instant) -> Self {
+        let round = Round::new(now, true);
+        Self { bytes: INITIAL_WINDOW, in_slow_start: true, round, rates: VecDeque::new() }
+    }
+
+    fn set(&mut self, bytes: u64) {
+        self.bytes = bytes.clamp(*CONGESTION_WINDOW.start(), *CONGESTION_WINDOW.end());
+    }
+
+    fn best_rate(&self) -> f64 {
+        self.rates.iter().copied().fold(0.0, f64::max)
+    }
+
+    fn on_ack(&mut self, now: Instant, ack: Ack) {
+        let least_rtt = ack.least_rtt.max(SHORTEST_ROUND);
+        self.round.acked += ack.bytes;
+        self.round.app_limited |= ack.app_limited;
+        if self.in_slow_start && !ack.app_limited {
+            self.set(self.bytes + ack.bytes);
+            self.in_slow_start = ack.smoothed_rtt < least_rtt.mul_f64(QUEUED_RTT);
+        }
+        if ack.sent > self.round.began && now >= self.round.began + SHORTEST_ROUND {
+            let ended = std::mem::replace(&mut self.round, Round::new(now, ack.app_limited));
+            self.end_round(&ended, now, least_rtt);
+        }
+    }
+
+    fn end_round(&mut self, round: &Round, now: Instant, least_rtt: Duration) {
+        if round.met_congestion() {
+            self.in_slow_start = false;
+            self.rates.clear();
+            return self.set((self.bytes as f64 * BACKOFF) as u64);
+        }
+        let rate = round.acked as f64 / (now - round.began).max(least_rtt).as_secs_f64();
+        if round.app_limited && rate <= self.best_rate() {
+            return;
+        }
+        self.rates.push_front(rate);
+        self.rates.truncate(RATE_ROUNDS);
+        let wanted = (GAIN * self.best_rate() * least_rtt.as_secs_f64()) as u64;
+        let may_shrink = !self.in_slow_start && !round.app_limited;
+        self.set(wanted.clamp(if may_shrink { 0 } else { self.bytes }, 2 * self.bytes));
+    }
+
+    fn on_loss(&mut self, bytes: u64, is_persistent: bool) {
+        self.round.lost += bytes;
+        if is_persistent {
+            self.in_slow_start = true;
+            self.rates.clear();
+            self.set(0);
+        }
+    }
+}
+
+#[derive(Clone)]
+struct AtLeastCubic {
+    by_rate: RateWindow,
+    cubic: Cubic,
+}
+
+impl Controller for AtLeastCubic {
+    fn on_ack(
+        &mut self,
+        now: Instant,
+        sent: Instant,
+        bytes: u64,
+        app_limited: bool,
+        rtt: &RttEstimator,
+    ) {
+        // CUBIC's window must not grow on where it is capped, or a loss would not bring it down.
+        let is_capped = self.cubic.window() >= *CONGESTION_WINDOW.end();
+        self.cubic.on_ack(now, sent, bytes, app_limited || is_capped, rtt);
+        let (smoothed_rtt, least_rtt) = (rtt.get(), rtt.min());
+        let was_in_slow_start = self.by_rate.in_slow_start;
+        self.by_rate.on_ack(now, Ack { sent, bytes, app_limited, smoothed_rtt, least_rtt });
+        // The library's CUBIC would go on doubling until it had overflowed the line's buffer.
+        if was_in_slow_start && !self.by_rate.in_slow_start {
+            self.cubic.on_congestion_event(now, sent, false, 0);
+        }
+    }
+
+    fn on_congestion_event(&mut self, now: Instant, sent: Instant, is_persistent: bool, lost: u64) {
+        self.cubic.on_congestion_event(now, sent, is_persistent, lost);
+        self.by_rate.on_loss(lost, is_persistent);
+    }
+
+    fn on_mtu_update(&mut self, mtu: u16) {
+        self.cubic.on_mtu_update(mtu);
+    }
+
+    fn window(&self) -> u64 {
+        self.by_rate.bytes.max(self.cubic.window())
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn initial_window(&self) -> u64 {
+        INITIAL_WINDOW
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}

@@ -1,0 +1,202 @@
+//! One QUIC connection with its one stream, and whoever waits on it.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, Waker};
+use std::time::Instant;
+
+use bytes::Bytes;
+use quinn_proto::{
+    ConnectionError, Dir, Event, ReadError, Side, StreamEvent, StreamId, TransportErrorCode,
+    WriteError,
+};
+
+use crate::limits::{SMALL_FRAME_BYTES, UNSENT_BYTES};
+
+pub struct Connection {
+    pub quic: quinn_proto::Connection,
+    /// Where it stands in the endpoint's timers, and whether it is in the endpoint's queue.
+    pub timer: Option<Instant>,
+    pub is_queued: bool,
+    is_established: bool,
+    failure: Option<(io::ErrorKind, String)>,
+    /// One task or one socket of the driver owns both directions.
+    owner: Option<Waker>,
+    /// Bytes that were taken from the owner, and for which the library has no room yet.
+    waiting: Bytes,
+    held: Arc<AtomicUsize>,
+    /// The owner was last told that more than a small frame's worth is held.
+    owner_saw_much: bool,
+    /// How many packets have been lost, and until when the last of them may leave a gap.
+    losses: (u64, Instant),
+}
+
+fn the_stream() -> StreamId {
+    StreamId::new(Side::Client, Dir::Bi, 0)
+}
+
+impl Connection {
+    pub fn new(quic: quinn_proto::Connection, now: Instant) -> Self {
+        Self {
+            quic,
+            timer: None,
+            is_queued: false,
+            is_established: false,
+            failure: None,
+            owner: None,
+            waiting: Bytes::new(),
+            held: Arc::default(),
+            owner_saw_much: false,
+            losses: (0, now),
+        }
+    }
+
+    pub fn is_established(&self) -> bool {
+        self.is_established
+    }
+
+    pub fn fail(&mut self, kind: io::ErrorKind, cause: impl ToString) {
+        self.failure.get_or_insert_with(|| (kind, cause.to_string()));
+        self.wake_owner();
+    }
+
+    fn wake_owner(&self) {
+        self.owner.iter().for_each(Waker::wake_by_ref);
+    }
+
+    /// Acts on what datagrams and timers have changed, and wakes the owner if it can go on.
+    pub fn settle(&mut self, now: Instant) {
+        while let Some(event) = self.quic.poll() {
+            match event {
+                Event::Connected => {
+                    self.is_established = true;
+                    if self.quic.side().is_client() && self.quic.streams().open(Dir::Bi).is_none() {
+                        self.fail(io::ErrorKind::InvalidData, "it allows no stream");
+                    }
+                    self.wake_owner();
+                }
+                Event::ConnectionLost { reason } => self.fail(kind_of(&reason), reason),
+                Event::Stream(StreamEvent::Opened { .. } | StreamEvent::Readable { .. }) => {
+                    self.wake_owner()
+                }
+                _ => {}
+            }
+        }
+        let has_room = !self.waiting.is_empty() && self.hand_over(now);
+        let has_let_go = self.owner_saw_much && self.held.load(Relaxed) <= SMALL_FRAME_BYTES;
+        if has_room || has_let_go {
+            self.wake_owner();
+        }
+    }
+
+    /// Gives the library what waits, and says whether it took all.
+    ///
+    /// The library gets little more than it may have in flight, so that a new block does not queue
+    /// behind history. It also counts what the peer has acknowledged beyond a gap, so it gets
+    /// twice as much while a loss is being repaired.
+    fn hand_over(&mut self, now: Instant) -> bool {
+        let path = self.quic.stats().path;
+        if path.lost_packets > self.losses.0 {
+            self.losses = (path.lost_packets, now + 2 * path.rtt);
+        }
+        let windows = if now < self.losses.1 { 2 } else { 1 };
+        self.quic.set_send_window(windows * path.cwnd + 2 * u64::from(UNSENT_BYTES));
+        let waiting = std::slice::from_mut(&mut self.waiting);
+        match self.quic.send_stream(the_stream()).write_chunks(waiting) {
+            Ok(_) | Err(WriteError::Blocked) => {}
+            Err(error) => self.fail(io::ErrorKind::BrokenPipe, error),
+        }
+        self.waiting.is_empty()
+    }
+
+    /// The bytes that the peer has yet to acknowledge. With TCP the kernel would hold them.
+    pub fn held(&mut self) -> usize {
+        let held = self.held.load(Relaxed);
+        self.owner_saw_much = held > SMALL_FRAME_BYTES;
+        held
+    }
+
+    fn check(&self) -> io::Result<()> {
+        self.failure.as_ref().map_or(Ok(()), |(kind, cause)| Err(io::Error::new(*kind, &**cause)))
+    }
+
+    fn wait<T>(&mut self, cx: &Context) -> Poll<io::Result<T>> {
+        self.check()?;
+        self.owner.get_or_insert_with(|| cx.waker().clone()).clone_from(cx.waker());
+        Poll::Pending
+    }
+
+    pub fn poll_established(&mut self, cx: &Context) -> Poll<io::Result<()>> {
+        if self.is_established { Poll::Ready(self.check()) } else { self.wait(cx) }
+    }
+
+    /// The next bytes, which are none at the end. What came before a failure can still be read.
+    pub fn poll_read(&mut self, cx: &Context) -> Poll<io::Result<Bytes>> {
+        let next = match self.quic.recv_stream(the_stream()).read(true) {
+            Ok(mut chunks) => chunks.next(usize::MAX),
+            // The library forgets a stream once it has reported its end.
+            Err(_) => Ok(None),
+        };
+        match next {
+            Ok(chunk) => Poll::Ready(Ok(chunk.map_or_else(Bytes::new, |chunk| chunk.bytes))),
+            Err(ReadError::Blocked) => self.wait(cx),
+            Err(error) => Poll::Ready(Err(io::Error::new(io::ErrorKind::ConnectionReset, error))),
+        }
+    }
+
+    pub fn poll_write(&mut self, cx: &Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        std::task::ready!(self.poll_flush(cx))?;
+        let taken = bytes.len().min(UNSENT_BYTES as usize);
+        self.waiting = Bytes::from_owner(Counted::new(&bytes[..taken], &self.held));
+        self.hand_over(super::now());
+        Poll::Ready(Ok(taken))
+    }
+
+    pub fn poll_flush(&mut self, cx: &Context) -> Poll<io::Result<()>> {
+        if self.waiting.is_empty() { Poll::Ready(self.check()) } else { self.wait(cx) }
+    }
+
+    pub fn poll_finish(&mut self, cx: &Context) -> Poll<io::Result<()>> {
+        std::task::ready!(self.poll_flush(cx))?;
+        Poll::Ready(self.quic.send_stream(the_stream()).finish().map_err(io::Error::other))
+    }
+}
+
+fn kind_of(error: &ConnectionError) -> io::ErrorKind {
+    match error {
+        ConnectionError::ConnectionClosed(close)
+            if close.error_code == TransportErrorCode::CONNECTION_REFUSED =>
+        {
+            io::ErrorKind::ConnectionRefused
+        }
+        ConnectionError::TimedOut => io::ErrorKind::TimedOut,
+        _ => io::ErrorKind::ConnectionReset,
+    }
+}
+
+/// Bytes that count towards a total for as long as the library keeps them.
+struct Counted {
+    bytes: Box<[u8]>,
+    total: Arc<AtomicUsize>,
+}
+
+impl Counted {
+    fn new(bytes: &[u8], total: &Arc<AtomicUsize>) -> Self {
+        total.fetch_add(bytes.len(), Relaxed);
+        Self { bytes: bytes.into(), total: total.clone() }
+    }
+}
+
+impl AsRef<[u8]> for Counted {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.bytes.len(), Relaxed);
+    }
+}

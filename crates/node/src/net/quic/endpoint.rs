@@ -1,0 +1,272 @@
+//! Carries datagrams between the one socket and all connections, and keeps their timers.
+
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Instant;
+
+use bytes::{Bytes, BytesMut};
+use quinn_proto::{ConnectionHandle, DatagramEvent, EndpointEvent, Incoming, Transmit};
+
+use super::config;
+use super::connection::Connection;
+use super::unproven::Unproven;
+use crate::hooks::{Batch, Datagrams};
+use crate::limits::{DATAGRAMS_PER_BATCH, DATAGRAMS_PER_TURN};
+use crate::net::tls::{Identity, Keys};
+
+pub struct Endpoint {
+    quic: quinn_proto::Endpoint,
+    socket: Box<dyn Datagrams>,
+    /// A connection stays until its stream is dropped, so its handle is not reused before that.
+    connections: HashMap<ConnectionHandle, Box<Connection>>,
+    /// Connections that may have something to send. They take turns.
+    queue: VecDeque<ConnectionHandle>,
+    timers: BTreeSet<(Instant, ConnectionHandle)>,
+    unproven: Unproven,
+    /// A batch for which the socket had no room. No other is made until it has left.
+    blocked: Option<(Transmit, Vec<u8>)>,
+    scratch: Vec<u8>,
+    /// Asks the driver for a turn.
+    pub waker: Waker,
+}
+
+impl Endpoint {
+    pub fn new(socket: Box<dyn Datagrams>, identity: &Identity, accepts: bool) -> Self {
+        let callee = accepts.then(|| Arc::new(config::callee(identity)));
+        let config = Arc::new(config::endpoint(identity));
+        Self {
+            quic: quinn_proto::Endpoint::new(config, callee, false, None),
+            socket,
+            connections: HashMap::new(),
+            queue: VecDeque::new(),
+            timers: BTreeSet::new(),
+            unproven: Unproven::default(),
+            blocked: None,
+            scratch: Vec::new(),
+            waker: Waker::noop().clone(),
+        }
+    }
+
+    /// Reads one turn's share of datagrams, and returns the new callers among them.
+    pub fn receive(&mut self) -> Vec<Incoming> {
+        let (mut callers, mut count) = (Vec::new(), 0);
+        let (waker, now) = (self.waker.clone(), super::now());
+        while count < DATAGRAMS_PER_TURN {
+            let Poll::Ready(batch) = self.socket.poll_receive(&mut Context::from_waker(&waker))
+            else {
+                return callers;
+            };
+            count += 1;
+            // Some systems report here that an earlier datagram reached nobody.
+            let Ok(batch @ Batch { remote, local, .. }) = batch else { continue };
+            // Each gets its own allocation, so that a few bytes that wait cannot pin a whole batch.
+            let datagrams = Vec::from_iter(batch.datagrams().map(BytesMut::from));
+            count += datagrams.len().saturating_sub(1);
+            for datagram in datagrams {
+                let mut reply = Vec::new();
+                match self.quic.handle(now, remote, local, None, datagram, &mut reply) {
+                    Some(DatagramEvent::ConnectionEvent(handle, event)) => {
+                        self.deliver(now, handle, event)
+                    }
+                    Some(DatagramEvent::NewConnection(caller)) => {
+                        callers.extend(self.screen(now, caller))
+                    }
+                    Some(DatagramEvent::Response(transmit)) => self.reply(&transmit, &reply),
+                    None => {}
+                }
+            }
+        }
+        waker.wake();
+        callers
+    }
+
+    fn deliver(
+        &mut self,
+        now: Instant,
+        handle: ConnectionHandle,
+        event: quinn_proto::ConnectionEvent,
+    ) {
+        let connection = self.connection(handle);
+        let was_established = connection.is_established();
+        connection.quic.handle_event(event);
+        connection.settle(now);
+        if !was_established && connection.is_established() && connection.quic.side().is_server() {
+            let from = connection.quic.remote_address();
+            self.unproven.note_proven(from);
+        }
+        self.enqueue(handle);
+    }
+
+    /// Lets a caller through, or asks it to prove its address first.
+    fn screen(&mut self, now: Instant, caller: Incoming) -> Option<Incoming> {
+        if caller.remote_address_validated() || self.unproven.admit(now, caller.remote_address()) {
+            return Some(caller);
+        }
+        let mut reply = Vec::new();
+        match self.quic.retry(caller, &mut reply) {
+            Ok(transmit) => self.reply(&transmit, &reply),
+            Err(error) => self.quic.ignore(error.into_incoming()),
+        }
+        None
+    }
+
+    /// Sends a datagram that nothing will send again, if the socket has room.
+    fn reply(&mut self, transmit: &Transmit, bytes: &[u8]) {
+        let _ = send(&mut *self.socket, &self.waker, transmit, bytes);
+    }
+
+    /// Runs the timers that are due, and sends one turn's share of datagrams.
+    pub fn transmit(&mut self, now: Instant) {
+        while let Some(&(due, handle)) = self.timers.first()
+            && due <= now
+        {
+            self.timers.pop_first();
+            let connection = self.connection(handle);
+            connection.timer = None;
+            connection.quic.handle_timeout(now);
+            connection.settle(now);
+            self.enqueue(handle);
+        }
+        if let Some((transmit, bytes)) = &self.blocked
+            && send(&mut *self.socket, &self.waker, transmit, bytes).is_ready()
+        {
+            self.blocked = None;
+        }
+        let mut count = 0;
+        while self.blocked.is_none()
+            && let Some(handle) = self.queue.pop_front()
+        {
+            count += self.send_batch(now, handle);
+            if count >= DATAGRAMS_PER_TURN {
+                return self.waker.wake_by_ref();
+            }
+        }
+    }
+
+    /// Returns how many datagrams the connection made. If it made any, it goes back in the queue.
+    fn send_batch(&mut self, now: Instant, handle: ConnectionHandle) -> usize {
+        let Some(connection) = self.connections.get_mut(&handle) else { return 0 };
+        while let Some(event) = connection.quic.poll_endpoint_events() {
+            if !event.is_drained()
+                && let Some(answer) = self.quic.handle_event(handle, event)
+            {
+                connection.quic.handle_event(answer);
+            }
+        }
+        self.scratch.clear();
+        let most = self.socket.most_in_batch().clamp(1, DATAGRAMS_PER_BATCH);
+        let transmit = connection.quic.poll_transmit(now, most, &mut self.scratch);
+        let due = connection.quic.poll_timeout();
+        if due != connection.timer {
+            if let Some(old) = std::mem::replace(&mut connection.timer, due) {
+                self.timers.remove(&(old, handle));
+            }
+            self.timers.extend(due.map(|due| (due, handle)));
+        }
+        let Some(transmit) = transmit else {
+            connection.is_queued = false;
+            return 0;
+        };
+        self.queue.push_back(handle);
+        let count = transmit.segment_size.map_or(1, |stride| transmit.size.div_ceil(stride));
+        match send(&mut *self.socket, &self.waker, &transmit, &self.scratch) {
+            Poll::Pending => self.blocked = Some((transmit, std::mem::take(&mut self.scratch))),
+            // A dial with no route fails at once. Later, an error is one more lost datagram.
+            Poll::Ready(Err(error)) if connection.quic.stats().udp_rx.datagrams == 0 => {
+                connection.fail(error.kind(), error)
+            }
+            Poll::Ready(_) => {}
+        }
+        count
+    }
+
+    /// When [`Endpoint::transmit`] must next be called.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.timers.first().map(|&(due, _)| due)
+    }
+
+    pub fn connection(&mut self, handle: ConnectionHandle) -> &mut Connection {
+        self.connections.get_mut(&handle).expect("a connection lasts as long as its handle")
+    }
+
+    fn enqueue(&mut self, handle: ConnectionHandle) -> bool {
+        let was_queued = std::mem::replace(&mut self.connection(handle).is_queued, true);
+        self.queue.extend((!was_queued).then_some(handle));
+        !was_queued
+    }
+
+    /// The connection's owner has changed something, which the next turn must send.
+    pub fn note_changed(&mut self, handle: ConnectionHandle) {
+        if self.enqueue(handle) {
+            self.waker.wake_by_ref();
+        }
+    }
+
+    fn add(&mut self, handle: ConnectionHandle, quic: quinn_proto::Connection) -> ConnectionHandle {
+        self.connections.insert(handle, Box::new(Connection::new(quic, super::now())));
+        self.note_changed(handle);
+        handle
+    }
+
+    pub fn connect(&mut self, address: SocketAddr, keys: &Keys) -> io::Result<ConnectionHandle> {
+        let (config, name) = (config::caller(keys), address.ip().to_string());
+        let (handle, quic) =
+            self.quic.connect(super::now(), config, address, &name).map_err(io::Error::other)?;
+        Ok(self.add(handle, quic))
+    }
+
+    pub fn accept(&mut self, caller: Incoming) -> io::Result<ConnectionHandle> {
+        let mut reply = Vec::new();
+        match self.quic.accept(caller, super::now(), &mut reply, None) {
+            Ok((handle, quic)) => Ok(self.add(handle, quic)),
+            Err(error) => {
+                error.response.inspect(|transmit| self.reply(transmit, &reply));
+                Err(io::Error::other(error.cause))
+            }
+        }
+    }
+
+    pub fn refuse(&mut self, caller: Incoming) {
+        let mut reply = Vec::new();
+        let transmit = self.quic.refuse(caller, &mut reply);
+        self.reply(&transmit, &reply);
+    }
+
+    /// Tells the peer once, and keeps nothing. If the peer misses that, its next packet draws a
+    /// stateless reset (RFC 9000, section 10.2).
+    pub fn close(&mut self, handle: ConnectionHandle) {
+        let Some(mut connection) = self.connections.remove(&handle) else { return };
+        let (now, mut bytes) = (super::now(), Vec::new());
+        connection.quic.close(now, 0u32.into(), Bytes::new());
+        if let Some(transmit) = connection.quic.poll_transmit(now, 1, &mut bytes) {
+            self.reply(&transmit, &bytes);
+        }
+        connection.timer.inspect(|&due| _ = self.timers.remove(&(due, handle)));
+        if connection.is_queued {
+            self.queue.retain(|&queued| queued != handle);
+        }
+        self.quic.handle_event(handle, EndpointEvent::drained());
+    }
+
+    pub fn punch(&mut self, to: SocketAddr) -> io::Result<()> {
+        self.socket.punch(to)
+    }
+}
+
+fn send(
+    socket: &mut dyn Datagrams,
+    waker: &Waker,
+    transmit: &Transmit,
+    bytes: &[u8],
+) -> Poll<io::Result<()>> {
+    let batch = Batch {
+        remote: transmit.destination,
+        local: transmit.src_ip,
+        bytes: &bytes[..transmit.size],
+        stride: transmit.segment_size.unwrap_or(transmit.size),
+    };
+    socket.poll_send(&mut Context::from_waker(waker), batch)
+}

@@ -1,0 +1,346 @@
+//! Real endpoints on simulated lines, in simulated time.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::mpsc;
+use tokio::task::{JoinHandle, LocalSet, spawn_local};
+use tokio::time::{Sleep, sleep, sleep_until, timeout};
+
+use super::*;
+use crate::hooks::Batch;
+use crate::limits::{
+    HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, KEEP_ALIVE, SMALL_FRAME_BYTES, UNPROVEN_CALLERS, UNSENT_BYTES,
+    VISITOR_WINDOW,
+};
+use crate::net::tls::tests::{check_keys, identity};
+
+const DELAY: Duration = Duration::from_millis(40);
+/// 20 Mbit/s.
+const BYTE_TIME: Duration = Duration::from_nanos(400);
+const BUFFER: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Default)]
+struct Net(Arc<Mutex<Lines>>);
+
+#[derive(Default)]
+struct Lines {
+    hosts: HashMap<SocketAddr, Line>,
+    /// Of every thousand datagrams.
+    lost: u64,
+    /// A full buffer holds the sender back, as a network card does, and drops nothing.
+    holds_back: bool,
+    count: u64,
+}
+
+#[derive(Default)]
+struct Line {
+    arriving: BTreeMap<(Instant, u64), (SocketAddr, Vec<u8>)>,
+    waker: Option<Waker>,
+    busy_until: Option<Instant>,
+    is_deaf: bool,
+    sent: Vec<(Instant, usize)>,
+    overflowed: usize,
+}
+
+struct Plug {
+    net: Net,
+    address: SocketAddr,
+    received: Vec<u8>,
+    arrival: Pin<Box<Sleep>>,
+    room: Pin<Box<Sleep>>,
+}
+
+impl Datagrams for Plug {
+    fn poll_receive(&mut self, cx: &mut Context) -> Poll<io::Result<Batch<'_>>> {
+        let mut lines = self.net.0.lock().unwrap();
+        let line = lines.hosts.get_mut(&self.address).unwrap();
+        line.waker = Some(cx.waker().clone());
+        let Some(first) = line.arriving.first_entry() else { return Poll::Pending };
+        if first.key().0 > Instant::now() {
+            self.arrival.as_mut().reset(first.key().0);
+            ready!(self.arrival.as_mut().poll(cx));
+        }
+        let remote;
+        (remote, self.received) = first.remove();
+        let bytes = &self.received;
+        Poll::Ready(Ok(Batch { remote, local: None, bytes, stride: bytes.len() }))
+    }
+
+    fn poll_send(&mut self, cx: &mut Context, batch: Batch) -> Poll<io::Result<()>> {
+        let (mut lines, now) = (self.net.0.lock().unwrap(), Instant::now());
+        let Lines { hosts, lost, holds_back, count } = &mut *lines;
+        if *holds_back && hosts[&self.address].busy_until > Some(now + BUFFER / 10) {
+            self.room.as_mut().reset(now + BUFFER / 20);
+            ready!(self.room.as_mut().poll(cx));
+        }
+        for datagram in batch.datagrams() {
+            let line = hosts.get_mut(&self.address).unwrap();
+            line.sent.push((now, datagram.len()));
+            let starts = line.busy_until.unwrap_or(now).max(now);
+            if starts > now + BUFFER {
+                line.overflowed += 1;
+                continue;
+            }
+            let leaves = *line.busy_until.insert(starts + BYTE_TIME * datagram.len() as u32);
+            *count += 1;
+            let luck = *blake3::hash(&count.to_le_bytes()).as_bytes().first_chunk().unwrap();
+            let far = hosts.get_mut(&batch.remote).unwrap();
+            if u64::from_le_bytes(luck) % 1_000 >= *lost && !far.is_deaf {
+                far.arriving.insert((leaves + DELAY, *count), (self.address, datagram.to_vec()));
+                far.waker.iter().for_each(Waker::wake_by_ref);
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn most_in_batch(&self) -> usize {
+        10
+    }
+
+    fn punch(&mut self, _: SocketAddr) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+struct Host {
+    net: Net,
+    address: SocketAddr,
+    quic: Quic,
+    callers: mpsc::UnboundedReceiver<Caller>,
+    turns: JoinHandle<()>,
+}
+
+impl Net {
+    fn host(&self, number: u8) -> Host {
+        self.host_with(number, &identity(number))
+    }
+
+    fn host_with(&self, number: u8, identity: &Identity) -> Host {
+        let address = SocketAddr::from(([192, 0, 2, number], 7413));
+        self.0.lock().unwrap().hosts.insert(address, Line::default());
+        let [arrival, room, mut alarm] = [(); 3].map(|()| Box::pin(sleep_until(Instant::now())));
+        let plug = Plug { net: self.clone(), address, received: Vec::new(), arrival, room };
+        let quic = Quic::new(Box::new(plug), identity, true);
+        let ((called, callers), driven) = (mpsc::unbounded_channel(), quic.clone());
+        let turns = spawn_local(poll_fn(move |cx| {
+            driven.0.borrow_mut().waker = cx.waker().clone();
+            driven.receive().into_iter().for_each(|caller| drop(called.send(caller)));
+            driven.transmit();
+            if let Some(due) = driven.deadline() {
+                alarm.as_mut().reset(due.max(Instant::now() + Duration::from_micros(1)));
+                assert!(alarm.as_mut().poll(cx).is_pending());
+            }
+            Poll::Pending
+        }));
+        Host { net: self.clone(), address, quic, callers, turns }
+    }
+}
+
+impl Host {
+    fn line<T>(&self, read: impl FnOnce(&mut Line) -> T) -> T {
+        read(self.net.0.lock().unwrap().hosts.get_mut(&self.address).unwrap())
+    }
+
+    fn bytes_sent(&self) -> usize {
+        self.line(|line| line.sent.iter().map(|(_, bytes)| bytes).sum())
+    }
+
+    async fn shake(&self, callee: &mut Host, keys: &Keys) -> io::Result<[Secured; 2]> {
+        let address = callee.address;
+        let answer = async { callee.callers.recv().await.unwrap().answer().await };
+        let (near, far) = tokio::join!(self.quic.dial(address, keys), answer);
+        Ok([near?, far?])
+    }
+
+    async fn call(&self, callee: &mut Host) -> [Box<dyn Channel>; 2] {
+        self.shake(callee, &Keys::default()).await.unwrap().map(|end| end.channel)
+    }
+}
+
+fn simulate<T>(test: impl AsyncFnOnce(Net) -> T) -> T {
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+    let test = async { timeout(Duration::from_secs(3_600), test(Net::default())).await.unwrap() };
+    LocalSet::new().block_on(&runtime.unwrap(), test)
+}
+
+#[test]
+fn each_end_learns_only_a_key_that_the_other_holds() {
+    simulate(async |net| {
+        check_keys(async |keys, callee| {
+            let (caller, mut callee) = (net.host(1), net.host_with(2, &callee));
+            let ends = caller.shake(&mut callee, &keys).await;
+            [caller, callee].iter().for_each(|host| host.turns.abort());
+            ends.map(|ends| ends.map(|end| end.link.key))
+        })
+        .await
+    });
+}
+
+/// One relay's share of a night's blocks, at 20 Mbit/s and 80 ms. Gives the seconds that it takes,
+/// and the share of the datagrams that overflow the line's buffer.
+fn download(lost: u64, holds_back: bool) -> (f64, f64) {
+    simulate(async |net| {
+        let (leaf, mut relay) = (net.host(1), net.host(2));
+        let [mut near, mut far] = leaf.call(&mut relay).await;
+        net.0.lock().map(|mut lines| (lines.lost, lines.holds_back) = (lost, holds_back)).unwrap();
+        let sent = Vec::from_iter((0..6_000_000u32).map(|place| (place % 251) as u8));
+        let (mut received, began) = (Vec::new(), Instant::now());
+        let send = async { far.write_all(&sent).await.and(far.shutdown().await) };
+        tokio::try_join!(send, near.read_to_end(&mut received)).unwrap();
+        assert!(received == sent);
+        let overflowed = relay.line(|line| line.overflowed as f64 / line.sent.len() as f64);
+        (began.elapsed().as_secs_f64(), overflowed)
+    })
+}
+
+#[test]
+fn random_loss_costs_a_download_little_and_the_line_is_not_flooded() {
+    let [none, some, much] = [0, 10, 30].map(|lost| download(lost, false));
+    println!("seconds and overflow at 0, 1 and 3% loss: {none:?} {some:?} {much:?}");
+    // The bytes alone take 2.4 s.
+    assert!(none.0 < 2.9 && some.0 < 1.2 * none.0 && much.0 < 1.5 * none.0);
+    assert!([none, some, much].iter().all(|&(_, overflowed)| overflowed < 0.03));
+}
+
+#[test]
+fn a_full_socket_holds_the_sender_back_and_loses_nothing() {
+    let (seconds, overflowed) = download(0, true);
+    assert!(seconds < 2.9 && overflowed == 0.0, "{seconds} {overflowed}");
+}
+
+#[test]
+fn forged_callers_get_few_places_and_fewer_bytes_than_they_cost_and_a_true_one_still_connects() {
+    simulate(async |net| {
+        let mut callee = net.host(0);
+        // To the callee, a caller that hears nothing is the same as a forged address.
+        let forgers = Vec::from_iter((2..=200).map(|number| net.host(number)));
+        for forger in &forgers {
+            forger.line(|line| line.is_deaf = true);
+            let (quic, to) = (forger.quic.clone(), callee.address);
+            spawn_local(async move { timeout(DELAY, quic.dial(to, &Keys::default())).await });
+        }
+        sleep(3 * DELAY).await;
+        let admitted = Vec::from_iter(std::iter::from_fn(|| callee.callers.try_recv().ok()));
+        assert_eq!(admitted.len(), UNPROVEN_CALLERS);
+        admitted
+            .into_iter()
+            .for_each(|it| drop(spawn_local(timeout(HANDSHAKE_TIMEOUT, it.answer()))));
+
+        let (honest, began) = (net.host(1), Instant::now());
+        honest.call(&mut callee).await;
+        assert!(began.elapsed() > 5 * DELAY, "it did not prove its address first");
+        sleep(2 * HANDSHAKE_TIMEOUT).await;
+        assert!(callee.bytes_sent() < forgers.iter().map(Host::bytes_sent).sum::<usize>() / 2);
+
+        // True callers give their places back, so none of these needs a second round trip.
+        for _ in 0..2 * UNPROVEN_CALLERS {
+            let began = Instant::now();
+            honest.call(&mut callee).await;
+            assert!(began.elapsed() < 4 * DELAY);
+        }
+        assert_eq!(callee.quic.deadline(), None);
+    });
+}
+
+#[test]
+fn a_caller_that_is_shed_learns_so_in_one_round_trip() {
+    simulate(async |net| {
+        let (caller, mut callee, began) = (net.host(1), net.host(2), Instant::now());
+        callee.callers.close();
+        let error = caller.quic.dial(callee.address, &Keys::default()).await.err().unwrap();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
+        assert!(began.elapsed() < 3 * DELAY && callee.bytes_sent() < 100);
+    });
+}
+
+#[test]
+fn an_idle_connection_keeps_its_routers_open_and_ends_when_the_peer_vanishes() {
+    simulate(async |net| {
+        let (caller, mut callee) = (net.host(1), net.host(2));
+        let [mut near, _far] = caller.call(&mut callee).await;
+        assert!(timeout(Duration::from_secs(300), near.read_u8()).await.is_err());
+        for host in [&caller, &callee] {
+            let gap = |line: &mut Line| line.sent.windows(2).map(|two| two[1].0 - two[0].0).max();
+            assert!(host.line(gap).unwrap() < Duration::from_secs(15));
+        }
+        callee.turns.abort();
+        let ended = timeout(KEEP_ALIVE + IDLE_TIMEOUT + DELAY, near.read_u8()).await.unwrap();
+        assert_eq!(ended.unwrap_err().kind(), io::ErrorKind::TimedOut);
+    });
+}
+
+#[test]
+fn a_provider_that_restarts_resets_the_connections_of_its_last_run() {
+    simulate(async |net| {
+        let (caller, mut provider) = (net.host(1), net.host(2));
+        let [mut near, _far] = caller.call(&mut provider).await;
+        sleep(10 * DELAY).await;
+        provider.turns.abort();
+        let _again = net.host(2);
+        near.write_all(&[0; 20]).await.unwrap();
+        let ended = timeout(3 * DELAY, near.read_u8()).await.unwrap();
+        assert_eq!(ended.unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    });
+}
+
+#[test]
+fn bytes_that_came_before_a_close_are_read_and_the_close_follows() {
+    simulate(async |net| {
+        let (caller, mut callee) = (net.host(1), net.host(2));
+        let [mut near, mut far] = caller.call(&mut callee).await;
+        far.write_u8(7).await.unwrap();
+        sleep(DELAY / 2).await;
+        drop(far);
+        sleep(2 * DELAY).await;
+        assert_eq!(near.read_u8().await.unwrap(), 7);
+        assert!(timeout(DELAY, near.read_u8()).await.unwrap().is_err());
+    });
+}
+
+/// How much a stream takes before it stays full.
+async fn fill(stream: &mut Box<dyn Channel>) -> usize {
+    let mut total = 0;
+    while let Ok(taken) = timeout(20 * DELAY, stream.write(&[0; 1_000])).await {
+        total += taken.unwrap();
+    }
+    total
+}
+
+#[test]
+fn a_visitor_can_leave_little_unread_and_a_member_more() {
+    simulate(async |net| {
+        let (caller, mut callee) = (net.host(1), net.host(2));
+        let [mut near, mut far] = caller.call(&mut callee).await;
+        let as_visitor = fill(&mut near).await;
+        assert_eq!(as_visitor.abs_diff(VISITOR_WINDOW as usize) / 1_000, 0);
+        far.note_lasting();
+        assert_eq!(
+            (as_visitor + fill(&mut near).await).abs_diff(MEMBER_WINDOW as usize) / 1_000,
+            0
+        );
+    });
+}
+
+#[test]
+fn what_a_caller_does_not_acknowledge_is_bounded_and_counted_until_it_does() {
+    simulate(async |net| {
+        let (caller, mut callee) = (net.host(1), net.host(2));
+        let [_near, mut far] = caller.call(&mut callee).await;
+        caller.line(|line| line.is_deaf = true);
+        let taken = fill(&mut far).await;
+        assert!((SMALL_FRAME_BYTES..8 * UNSENT_BYTES as usize).contains(&taken));
+        assert_eq!(far.held(), taken);
+
+        // Only a wake-up makes the driver look again, and see that the caller's share is free.
+        caller.line(|line| line.is_deaf = false);
+        let let_go = spawn_local(poll_fn(move |cx| {
+            assert!(Pin::new(&mut far).poll_fill_buf(cx).is_pending());
+            if far.held() > SMALL_FRAME_BYTES { Poll::Pending } else { Poll::Ready(()) }
+        }));
+        timeout(KEEP_ALIVE, let_go).await.unwrap().unwrap();
+    });
+}
