@@ -1,6 +1,6 @@
-//! Holds the lines and windows to a measurement of real TCP and QUIC; see `journal/home-world.md`.
+//! Holds the lines and windows to measurements of real TCP and QUIC; see `journal/home-world.md`.
 //!
-//! Eight senders at 20 Mbit/s serve one receiver at 100, with round trips of 80 ms.
+//! One receiver asks eight senders for pieces, and each sender has 20 Mbit/s.
 
 use std::collections::BTreeMap;
 
@@ -11,39 +11,55 @@ use rand::{SeedableRng, rngs::SmallRng};
 
 use super::{Arrival, Downlink, Pipe, Progress, Uplink, on_the_wire, sealed};
 use crate::engine::{NEVER, Nanos};
-use crate::world::{MS, SECOND};
+use crate::world::{SECOND, one_way};
 
 const SENDERS: usize = 8;
-const ONE_WAY: Nanos = 40 * MS;
+const PIECE_BYTES: u64 = 250_000;
+const SMALL_BYTES: u64 = 75_000;
+const REQUEST_BYTES: u64 = 4;
 /// The receiver reads this much at a time.
 const CHUNK_BYTES: u64 = 16_384;
 
+/// Bytes between the receiver and one sender. The last chunk of a piece leads to a request.
+#[derive(Clone, Copy)]
+struct Chunk {
+    sender: usize,
+    bytes: u64,
+    is_last: bool,
+}
+
 enum Happening {
+    Ask { sender: usize },
     Asked { sender: usize },
-    Arrived { sender: usize, arrival: Arrival<Option<usize>> },
+    Arrived(Arrival<Chunk>),
 }
 
 struct Bench {
     now: Nanos,
-    /// A message is a chunk with its bytes, and says whether it ends a piece.
-    senders: Vec<(Uplink<(u64, bool)>, Pipe)>,
-    /// The last chunk of a piece names its sender.
-    receiver: (Downlink<Option<usize>>, Pipe),
+    one_way: Nanos,
+    /// The senders', and then the receiver's. A connection has the number of its sender.
+    uplinks: Vec<(Uplink<Chunk>, Pipe)>,
+    downlink: (Downlink<Chunk>, Pipe),
     agenda: BTreeMap<(Nanos, u64), Happening>,
     planned: u64,
 }
 
 impl Bench {
-    fn new(control: Control, loss: f64, seed: u64) -> Self {
-        let sender = |index| {
-            let mut uplink = Uplink::new(SmallRng::seed_from_u64(seed * 100 + index as u64));
-            let path = Path::new(&Line { loss, ..Line::LAPTOP }, &Line::LAPTOP);
-            uplink.open(PeerId::accepted(0), Flow::new(control, path));
+    fn new(control: Control, line: Line, seed: u64) -> Self {
+        let path = Path::new(&Line { loss: 0.0, ..line }, &line);
+        let uplink = |host| {
+            let mut uplink = Uplink::new(SmallRng::seed_from_u64(seed * 100 + host));
+            (0..SENDERS as u64).for_each(|it| uplink.open(PeerId(it), Flow::new(control, path)));
             (uplink, Pipe::new(20_000_000))
         };
-        let (senders, receiver) =
-            ((0..SENDERS).map(sender).collect(), (Downlink::new(), Pipe::new(100_000_000)));
-        Bench { now: 0, senders, receiver, agenda: BTreeMap::new(), planned: 0 }
+        Bench {
+            now: 0,
+            one_way: one_way(&line),
+            uplinks: (0..=SENDERS as u64).map(uplink).collect(),
+            downlink: (Downlink::new(), Pipe::new((line.down_mbit * 1e6) as u64)),
+            agenda: BTreeMap::new(),
+            planned: 0,
+        }
     }
 
     fn plan(&mut self, at: Nanos, happening: Happening) {
@@ -55,78 +71,106 @@ impl Bench {
     fn pull(&mut self, count: usize, bytes: u64, depth: usize) -> f64 {
         let (began, mut ended) = (self.now, self.now);
         (0..SENDERS * depth)
-            .for_each(|it| self.plan(began + ONE_WAY, Happening::Asked { sender: it % SENDERS }));
+            .for_each(|it| self.plan(began, Happening::Ask { sender: it % SENDERS }));
         let mut unasked = count - SENDERS * depth;
         while let Some(next) = self.next() {
             self.now = self.now.max(next);
-            for (piece, whole_at) in self.step(bytes) {
+            for (Chunk { sender, is_last, .. }, whole_at) in self.receive(bytes) {
                 ended = whole_at;
-                if let Some(sender) = piece.filter(|_| unasked > 0) {
+                if is_last && unasked > 0 {
                     unasked -= 1;
-                    self.plan(whole_at + ONE_WAY, Happening::Asked { sender });
+                    self.plan(whole_at, Happening::Ask { sender });
                 }
             }
+            self.send();
         }
         self.now = ended;
         (ended - began) as f64 / SECOND as f64
     }
 
     fn next(&self) -> Option<Nanos> {
-        let alarms = self.senders.iter().map(|(uplink, pipe)| uplink.alarm(pipe));
+        let alarms = self.uplinks.iter().map(|(uplink, pipe)| uplink.alarm(pipe));
         let planned = self.agenda.keys().next().map(|&(at, _)| at);
-        let all = alarms.chain(planned).chain([self.receiver.0.alarm(&self.receiver.1)]);
+        let all = alarms.chain(planned).chain([self.downlink.0.alarm(&self.downlink.1)]);
         all.min().filter(|&next| next < NEVER)
     }
 
-    /// Does all that is due, and returns the chunks that the receiver's line has taken.
-    fn step(&mut self, piece_bytes: u64) -> Vec<(Option<usize>, Nanos)> {
-        let (now, (downlink, line)) = (self.now, &mut self.receiver);
-        let mut taken = Vec::from_iter(downlink.admit(now, line));
+    fn write(&mut self, host: usize, chunk: Chunk) {
+        self.uplinks[host].0.write(
+            self.now,
+            PeerId(chunk.sender as u64),
+            chunk,
+            chunk.bytes,
+            false,
+        );
+    }
+
+    /// Takes all that is due, and returns the chunks that the receiver's line has admitted.
+    fn receive(&mut self, piece_bytes: u64) -> Vec<(Chunk, Nanos)> {
+        let now = self.now;
+        let mut taken = Vec::from_iter(self.downlink.0.admit(now, &mut self.downlink.1));
         while let Some(entry) = self.agenda.first_entry().filter(|entry| entry.key().0 <= now) {
             match entry.remove() {
+                Happening::Ask { sender } => {
+                    self.write(
+                        SENDERS,
+                        Chunk { sender, bytes: sealed(REQUEST_BYTES), is_last: true },
+                    );
+                }
                 Happening::Asked { sender } => {
                     for start in (0..piece_bytes).step_by(CHUNK_BYTES as usize) {
                         let bytes = sealed(CHUNK_BYTES.min(piece_bytes - start));
-                        let chunk = (bytes, start + CHUNK_BYTES >= piece_bytes);
-                        self.senders[sender].0.write(now, PeerId::accepted(0), chunk, bytes, false);
+                        let is_last = start + CHUNK_BYTES >= piece_bytes;
+                        self.write(sender, Chunk { sender, bytes, is_last });
                     }
                 }
-                Happening::Arrived { sender, arrival } => {
-                    let peer = Some(PeerId::accepted(sender as u64));
-                    taken.extend(downlink.arrive(now, peer, arrival, line));
+                Happening::Arrived(arrival) => {
+                    let peer = Some(PeerId(arrival.message.sender as u64));
+                    taken.extend(self.downlink.0.arrive(now, peer, arrival, &mut self.downlink.1));
                 }
-            }
-        }
-        for sender in 0..SENDERS {
-            let ((uplink, pipe), mut progress) = (&mut self.senders[sender], Vec::new());
-            uplink.pump(now, pipe, &mut progress);
-            for progress in progress {
-                let Progress::Whole { message: (bytes, is_last), began, at, .. } = progress else {
-                    continue;
-                };
-                let (message, bytes) = (is_last.then_some(sender), on_the_wire(bytes));
-                let arrival = Arrival { message, bytes, began: began + ONE_WAY };
-                self.plan(at + ONE_WAY, Happening::Arrived { sender, arrival });
             }
         }
         taken
     }
+
+    fn send(&mut self) {
+        for host in 0..=SENDERS {
+            let ((uplink, pipe), mut progress) = (&mut self.uplinks[host], Vec::new());
+            uplink.pump(self.now, pipe, &mut progress);
+            for progress in progress {
+                let Progress::Whole { message, began, at, .. } = progress else { continue };
+                let (bytes, began) = (on_the_wire(message.bytes), began + self.one_way);
+                let happening = match host {
+                    SENDERS => Happening::Asked { sender: message.sender },
+                    _ => Happening::Arrived(Arrival { message, bytes, began }),
+                };
+                self.plan(at + self.one_way, happening);
+            }
+        }
+    }
 }
 
-/// The median seconds for 46 MB, and for 75 KB from each sender after a minute of idling.
-fn medians(control: Control, loss: f64) -> [f64; 2] {
+/// Compares the median seconds for `pieces`, and for a small piece from each sender after a minute
+/// of idling, with the real ones. Returns the real figures that the model misses by over a fifth.
+fn misses(control: Control, line: Line, pieces: usize, real: [f64; 2]) -> Vec<f64> {
     let run = |seed| {
-        let mut bench = Bench::new(control, loss, seed);
-        bench.pull(SENDERS, 75_000, 1);
-        let bulk = bench.pull(184, 250_000, 4);
+        let mut bench = Bench::new(control, line, seed);
+        bench.pull(SENDERS, SMALL_BYTES, 1);
+        let bulk = bench.pull(pieces, PIECE_BYTES, 4);
         bench.now += 60 * SECOND;
-        [bulk, bench.pull(SENDERS, 75_000, 1)]
+        [bulk, bench.pull(SENDERS, SMALL_BYTES, 1)]
     };
-    let mut runs: Vec<_> = (0..21).map(run).collect();
-    [0, 1].map(|column| {
+    let mut runs: Vec<_> = (0..41).map(run).collect();
+    let modelled = [0, 1].map(|column| {
         runs.sort_by(|a, b| a[column].total_cmp(&b[column]));
         runs[runs.len() / 2][column]
-    })
+    });
+    println!("{control:?} at {}: {modelled:.2?} s, measured {real:?}", line.loss);
+    let pairs = real.into_iter().zip(modelled);
+    pairs
+        .filter(|(real, modelled)| !(0.8..1.2).contains(&(modelled / real)))
+        .map(|it| it.0)
+        .collect()
 }
 
 #[test]
@@ -136,15 +180,21 @@ fn transfers_take_about_as_long_as_real_ones() {
         (Control::Bbr, [3.9, 4.0, 4.0, 4.1], [0.13, 0.17, 0.20, 0.21]),
         (Control::Quic, [4.1, 4.2, 4.2, 4.2], [0.13, 0.20, 0.20, 0.31]),
     ];
-    let mut misses = Vec::new();
+    let mut missed = Vec::new();
     for (control, bulk, idled) in measured {
         for (index, loss) in [0.0, 0.002, 0.01, 0.03].into_iter().enumerate() {
-            let (modelled, real) = (medians(control, loss), [bulk[index], idled[index]]);
-            println!("{control:?} at {loss}: {modelled:.2?} s, measured {real:?}");
-            let is_near = |column: usize| (0.8..1.2).contains(&(modelled[column] / real[column]));
-            misses.extend((0..2).filter(|&it| !is_near(it)).map(|it| (control, loss, real[it])));
+            let line = Line { loss, ..Line::LAPTOP };
+            missed.extend(misses(control, line, 184, [bulk[index], idled[index]]));
         }
     }
-    // The journal gives the one figure that the model is known to miss.
-    assert_eq!(misses, [(Control::Quic, 0.03, 0.31)]);
+    // At 0.2%, half of QUIC's runs lose nothing, and the model's median is one of those.
+    assert_eq!(missed, [0.20]);
+}
+
+#[test]
+fn so_do_transfers_to_a_mobile_line() {
+    let line = Line { down_mbit: 10.0, round_trip_ms: 140, loss: 0.025, ..Line::LAPTOP };
+    assert_eq!(misses(Control::Cubic, line, 40, [20.5, 1.87]), [0.0; 0]);
+    // Eight QUIC senders that start at once overflow the real line's buffer, and not the model's.
+    assert_eq!(misses(Control::Quic, line, 40, [9.16, 0.88]), [0.88]);
 }
