@@ -61,12 +61,12 @@ fn wait(context: &Context, timeout: Duration) -> anyhow::Result<StatusReply> {
     Ok(status)
 }
 
-fn describe(StatusReply { condition, block, target, relaying, .. }: &StatusReply) -> String {
+fn describe(StatusReply { condition, block, target, relaying, reach, .. }: &StatusReply) -> String {
     let label = if condition.state == State::Synced { "block" } else { "last verified block" };
     let behind = match target.height.saturating_sub(block.height) {
         0 => String::new(),
         blocks => format!(", {blocks} behind the best header"),
     };
     let relaying = if *relaying { "\nrelaying to other nodes" } else { "" };
-    format!("{condition}\n{label} {} ({}){behind}{relaying}", block.height, block.hash)
+    format!("{condition}\n{label} {} ({}){behind}\n{reach}{relaying}", block.height, block.hash)
 }

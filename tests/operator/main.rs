@@ -161,6 +161,8 @@ fn nodes_relay_by_default_on_whatever_port_is_free_unless_told_not_to() {
     eventually(|| (relays("a") && relays("b")).then_some(()).ok_or("no call back came"));
     assert!(listens("a").unwrap().is_loopback() && listens("b").unwrap().is_loopback());
     assert_eq!((relays("c"), listens("c")), (false, None));
+    let reach = |name| site.json(&format!("status --data-dir {name}"))["reach"].clone();
+    assert!(reach("a") == "direct" && reach("c") != "direct", "{} and {}", reach("a"), reach("c"));
 }
 
 #[test]

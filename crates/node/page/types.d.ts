@@ -17,6 +17,8 @@ interface Status {
   cursor: string;
   block: Block;
   target: Block;
+  relaying: boolean;
+  reach_reason: string;
   network: string;
   version: string;
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use kestrel_chain::BlockId;
 use kestrel_network::{Network, Roster};
 use kestrel_protocol::{
-    Callee, Command, Done, Event, PeerId, ProviderReport, Service, Stats, Target,
+    Callee, Command, Done, Event, PeerId, ProviderReport, Reach, Service, Stats, Target,
 };
 use kestrel_worker::{Observer, Reader, Worker};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
@@ -35,6 +35,7 @@ pub(crate) struct Shared {
     pub roster: watch::Sender<Arc<Roster>>,
     pub peers: watch::Sender<BTreeMap<PeerId, Peer>>,
     pub relaying: AtomicBool,
+    pub reach: watch::Sender<Reach>,
     pub events: broadcast::Sender<Event>,
     pub storage: watch::Sender<Storage>,
     /// The pinned release snapshot, while the store holds it whole.
@@ -80,6 +81,7 @@ impl Handle {
             reader: ArcSwapOption::empty(),
             peers: watch::Sender::default(),
             relaying: AtomicBool::new(false),
+            reach: watch::Sender::default(),
             events: broadcast::Sender::new(EVENT_QUEUE),
             storage: watch::Sender::default(),
             release: watch::Sender::default(),
@@ -147,6 +149,11 @@ impl Handle {
     /// Whether it serves others, as a provider does and a lite node that they can reach.
     pub fn is_relaying(&self) -> bool {
         self.0.relaying.load(Ordering::Relaxed)
+    }
+
+    /// How other nodes can reach it.
+    pub fn reach(&self) -> Reach {
+        *self.0.reach.borrow()
     }
 
     /// `Blamed`, `RolledBack` and `Doubt`, from now on. A slow listener is told what it missed.

@@ -31,8 +31,8 @@ pub struct Rules {
 pub enum Role {
     /// A lite node that accepts no connections.
     Leaf,
-    /// A lite node that accepts connections on this port. It is a leaf until one has come, and a
-    /// relay from then on.
+    /// A lite node that accepts connections on this port. It relays once it finds that others can
+    /// reach it.
     Listener { port: u16 },
     /// Follows its own full node, and signs what it replays.
     Provider { id: ProviderId, key: Box<SigningKey> },

@@ -8,7 +8,7 @@ use kestrel_chain::{BlockId, Chain};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blame, ConflictRecord, Done, Job, Machine, Message, Origin, ProviderId, Service, Status,
+    Blame, ConflictRecord, Done, Job, Machine, Message, Origin, ProviderId, Reach, Service, Status,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -175,7 +175,8 @@ pub enum Command {
 
 #[derive(Clone, Debug)]
 pub enum Event {
-    /// A lasting peer. `dialled` is where it accepts connections, if this node dialled it.
+    /// A lasting peer. `dialled` is where it accepts connections, if this node dialled it. The event
+    /// comes again if the peer says that it has changed.
     PeerUp {
         peer: PeerId,
         dialled: Option<Target>,
@@ -186,6 +187,8 @@ pub enum Event {
     },
     /// A [`Role::Listener`](crate::Role::Listener) has become a relay, or a leaf again.
     Relaying(bool),
+    /// How other nodes can reach this lite node, over the better of IPv4 and IPv6.
+    Reached(Reach),
     Asked {
         peer: PeerId,
         /// Whose share of the service's queues the call counts against.

@@ -34,6 +34,8 @@ pub(crate) const BYTES_PER_HEADER_BYTE: usize = 26;
 pub(crate) const MESSAGE_BURST: u32 = 4_000;
 /// ...and one more in each of these.
 pub(crate) const MESSAGE_INTERVAL: Duration = Duration::from_micros(500);
+/// A `Profile` counts as this many messages.
+pub(crate) const PROFILE_COST: u32 = 200;
 
 // Shares
 
@@ -41,7 +43,9 @@ pub(crate) const MESSAGE_INTERVAL: Duration = Duration::from_micros(500);
 pub(crate) const BUDGET_PERIOD: Duration = secs(1);
 /// What greeting a visitor sends: the TCP and TLS handshakes, a `Welcome` and the close.
 pub(crate) const VISIT_BYTES: u64 = 1_200;
-/// The handshakes' part of that, which the driver sends.
+/// What a greeting over QUIC sends beyond that, because its first flight is padded.
+pub(crate) const QUIC_PADDING_BYTES: u64 = 1_200;
+/// The handshakes' part of `VISIT_BYTES`, which the driver sends.
 pub(crate) const HANDSHAKE_BYTES: u64 = 700;
 /// The part of a host's upload cap that greetings may take. It sheds the other callers.
 pub(crate) const VISIT_UPLINK_PERCENT: u64 = 67;
@@ -175,6 +179,11 @@ pub(crate) const QUEUED_ANSWER_BYTES: usize = 8_000_000;
 pub const OUTBOUND_RELAYS: usize = 8;
 /// With fewer outbound peers than this, a node that was turned away counts as needy.
 pub(crate) const NEEDY_BELOW: usize = 3;
+/// A needy node with no relay may stretch a host's places this many times, one with one relay half
+/// as far, and one with two a third as far.
+pub(crate) const NEEDY_STRETCH: usize = 6;
+/// A node's outbound relays from one public network group.
+pub const RELAYS_PER_GROUP: usize = 3;
 /// Providers that a lite node stays connected to, unless it has nobody else or is needed.
 pub(crate) const KEPT_PROVIDERS: usize = 2;
 /// Lite nodes that a provider admits. Each takes a new block at most once.
@@ -196,6 +205,11 @@ pub(crate) const MUTE_AFTER: Duration = secs(8);
 /// A node that is not needy tries this many relays at once, and then one in each interval.
 pub(crate) const JOIN_BURST: u32 = 64;
 pub(crate) const JOIN_INTERVAL: Duration = secs(20);
+/// The same for a needy node, so that false referrals cannot keep it dialling a stranger.
+pub const NEEDY_JOIN_BURST: u32 = 256;
+pub const NEEDY_JOIN_INTERVAL: Duration = ms(500);
+/// A try by a node that can punch counts as this many, since it has other relays to turn to.
+pub(crate) const PUNCHED_JOIN_COST: u32 = 4;
 /// The longest wait before a node that is short of peers asks for more.
 pub(crate) const LONGEST_SEARCH: Duration = secs(120);
 /// Spreads the moment at which a fleet asks a silent provider.
@@ -236,6 +250,25 @@ pub(crate) const BALANCE_GAP: Duration = ms(500);
 pub(crate) const LOAD_MARGIN_PERCENT: u8 = 6;
 /// ...at most this many to any one.
 pub(crate) const MOVES_PER_NEIGHBOUR: u8 = 8;
+
+// Routers
+
+/// Hosts that must agree on a node's outside address before it believes them.
+pub(crate) const AGREEING_REPORTS: usize = 2;
+/// Relays whose reports count beside the providers'.
+pub(crate) const RELAY_REPORTS: usize = 4;
+/// Those of its outbound relays that a node finds by introduction, if its router can be punched.
+pub const PUNCHED_RELAYS: usize = 6;
+/// Those of them that one network group may lead it to, directly or through others.
+pub const RELAYS_PER_SPONSOR: usize = 3;
+/// A node asks for this many introductions at once, and then for one in each interval.
+pub const INTRODUCTION_BURST: u32 = 32;
+pub const INTRODUCTION_INTERVAL: Duration = secs(5);
+/// Introductions that a host makes, and callers for which a relay opens its router.
+pub const INTRODUCTIONS_PER_SECOND: u64 = 32;
+pub const PUNCHES_PER_SECOND: u64 = 8;
+/// `Expect`s that one relay may have left unanswered.
+pub(crate) const OPEN_EXPECTS: usize = 4;
 
 // Gossip
 

@@ -7,7 +7,9 @@ use std::time::Duration;
 use kestrel_chain::Chain;
 
 use crate::check::CrossCheck;
-use crate::limits::{LONG_SLEEP, MAX_PROVIDERS, MESSAGE_BURST, MESSAGE_EFFORT, MESSAGE_INTERVAL};
+use crate::limits::{
+    LONG_SLEEP, MAX_PROVIDERS, MESSAGE_BURST, MESSAGE_EFFORT, MESSAGE_INTERVAL, PROFILE_COST,
+};
 use crate::net::admission::{Members, Visitors};
 use crate::net::announce::Announcer;
 use crate::net::balance::Balancer;
@@ -18,9 +20,10 @@ use crate::net::download::Downloads;
 use crate::net::effort::Effort;
 use crate::net::feeds::Feeds;
 use crate::net::gossip::Gossip;
+use crate::net::introducer::Introducer;
 use crate::net::payback::Payback;
 use crate::net::peers::Peers;
-use crate::net::reach::Listener;
+use crate::net::reach::Reachability;
 use crate::net::upload::Uploads;
 use crate::outbox::Outbox;
 use crate::signer::Signer;
@@ -85,9 +88,12 @@ pub struct Machine {
     pub(crate) peers: Peers,
     /// `None` on a leaf.
     pub(crate) host: Option<Members>,
+    /// How many members a lite node admits while it relays.
+    pub(crate) relay_places: usize,
     pub(crate) visitors: Visitors,
     pub(crate) effort: Effort,
-    pub(crate) listener: Option<Listener>,
+    pub(crate) reach: Reachability,
+    pub(crate) introducer: Introducer,
     pub(crate) dialler: Dialler,
     pub(crate) directory: Directory,
     pub(crate) balancer: Balancer,
@@ -108,7 +114,8 @@ impl Machine {
         assert!(config.rules.roster.len() <= MAX_PROVIDERS, "the roster is too long");
         let mut out = Outbox::new(now, config.seed, config.upload_rate);
         let (host, visitors) = (Members::of_provider(&config), Visitors::new(&config));
-        let listener = Listener::new(&config, now.elapsed);
+        let relay_places = Members::relay_places(&config);
+        let reach = Reachability::new(&config.role, now.elapsed);
         let Config { rules, role, records, .. } = config;
         let directory =
             Directory::new(host.as_ref().map_or(0, Members::places) * rules.roster.len());
@@ -128,9 +135,11 @@ impl Machine {
             },
             peers: Peers::default(),
             host,
+            relay_places,
             visitors,
             effort: Effort::default(),
-            listener,
+            reach,
+            introducer: Introducer::new(rules.private_addresses),
             dialler: Dialler::new(&mut out.rng, rules.roster.len(), rules.private_addresses),
             directory,
             balancer: Balancer::default(),
@@ -155,18 +164,16 @@ impl Machine {
         match input {
             Input::Connected { peer } => self.on_connected(peer),
             Input::Accepted { peer, from } => self.on_accepted(peer, from),
+            Input::Secured { peer, link } => self.on_secured(peer, link),
             Input::Closed { peer } => self.forget_peer(peer),
             Input::Received { peer, message } => self.on_message(peer, message),
             Input::Flushed { peer } => self.on_flushed(peer),
             Input::Done(done) => self.on_done(done),
             Input::Command(command) => self.on_command(command),
             Input::Woke => self.on_wake(gap),
-            Input::Moved => {
-                self.reconnect(true);
-                self.doubt_reach();
-            }
-            Input::Mapped { port } => self.on_mapped(port),
-            Input::Secured { .. } | Input::Tick => {}
+            Input::Moved => self.reconnect(true),
+            Input::Mapped { port } => self.reach.on_mapped(port),
+            Input::Tick => {}
         }
     }
 
@@ -217,6 +224,8 @@ impl Machine {
             Message::Statements(statements) => 1 + statements.len() as u32,
             // Requests bound these, and a fast line may carry any number.
             Message::Bundle { .. } | Message::GetBundle { .. } => 0,
+            // It may cost the host a new seating of its members, and a provider a call.
+            Message::Profile(_) => PROFILE_COST,
             _ => 1,
         };
         let within_rate = peer.allowance.take(self.out.now, cost, MESSAGE_BURST, MESSAGE_INTERVAL);
@@ -268,13 +277,18 @@ impl Machine {
                 self.on_slice(id, block, index, form, bytes);
             }
             Message::Cancel { block, slice } => self.on_cancel(id, block, slice),
-            Message::Load(percent) => self.on_load(id, percent),
+            Message::Load(percent) => self.balancer.on_load(id, percent),
             Message::Move(address) => self.on_move(id, address),
             Message::Push { block, slices, outline, form } => {
                 self.on_push(id, block, slices, outline, form)
             }
             Message::GetPeers => self.on_get_peers(id),
             Message::Peers(addresses) => self.on_peers(id, &addresses),
+            Message::Profile(profile) => self.on_profile(id, profile),
+            Message::GetIntroduction => self.on_get_introduction(id),
+            Message::Introduction(contact) => self.dialler.on_introduction(id, contact),
+            Message::Expect(caller) => self.on_expect(id, caller),
+            Message::Expecting(has_punched) => self.on_expecting(id, has_punched),
             Message::Hello(_) | Message::Welcome(_) | Message::WrongVersion { .. } => {
                 self.expel(id)
             }
@@ -318,9 +332,6 @@ impl Machine {
         self.drop_silent_source();
         self.reconnect(slept >= LONG_SLEEP);
         self.check.on_wake(self.out.now);
-        if slept >= LONG_SLEEP {
-            self.doubt_reach();
-        }
         self.alarms = Alarms::default();
     }
 }

@@ -8,10 +8,12 @@ use kestrel_chain::{BlockId, Header};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_MESSAGE_BYTES;
-use crate::{NetworkId, Nonce, ProviderId, SliceSet, Statement};
+use crate::{NetworkId, NodeKey, Nonce, ProviderId, SliceSet, Statement};
 
 /// Peers with another version are refused, and a node that meets only newer ones says "upgrade".
-pub const VERSION: u16 = 3;
+pub const VERSION: u16 = 4;
+/// The number of [`Message::Hello`] on the wire.
+const HELLO: u8 = 0;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -126,6 +128,17 @@ pub enum Message {
     NoSlices {
         block: BlockId,
     },
+
+    /// Replaces what a member said of itself in its `Hello`.
+    Profile(Profile),
+    /// Asks to be introduced to a relay that is behind a router.
+    GetIntroduction,
+    /// The reply: a relay that has just opened its router for the receiver, if there is one.
+    Introduction(Option<Contact>),
+    /// Asks a relay to open its router for this caller.
+    Expect(Contact),
+    /// The reply to the oldest open `Expect`: whether the sender has done so.
+    Expecting(bool),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,22 +151,69 @@ pub struct Hello {
     pub nonce: Option<Nonce>,
     /// Whether the sender asks to stay as a peer, or only visits.
     pub join: bool,
-    pub reach: Reach,
-    /// The sender has been turned away and has few peers, so it may be admitted over the usual cap.
-    pub needy: bool,
+    pub profile: Profile,
+    /// The sender has been turned away and has only this many relays, so it may be admitted over the
+    /// usual cap.
+    pub needy: Option<u8>,
     /// Who the sender says it is, with no proof. With `join`, a relay takes it as an invitation.
     pub provider: Option<ProviderId>,
 }
 
-/// Whether a dialler accepts connections, at the address that it dials from.
+/// What a dialler says of itself. The host gives it a place to match.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    /// Whether it serves blocks to its peers.
+    pub relays: bool,
+    /// How others reach it, over the IP version of this connection.
+    pub reach: Reach,
+    /// The TCP port at which it is dialable. If it is not yet, its `Hello` asks a provider to try this.
+    pub port: Option<u16>,
+}
+
+/// How other nodes can reach a node, from the worst way to the best. Serde gives the stable code,
+/// and `Display` the sentence.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    thiserror::Error,
+)]
+#[serde(rename_all = "snake_case")]
 pub enum Reach {
     #[default]
-    Closed,
-    /// It has been called on this port, and serves others.
-    Relays(u16),
-    /// It is a leaf that would relay, and asks a provider to call it on this port.
-    Listens(u16),
+    #[error("not yet known whether other nodes can reach this one")]
+    Unknown,
+    #[error("other nodes cannot reach this one: nobody can dial it, and it has only TCP")]
+    TcpOnly,
+    #[error("other nodes cannot reach this one: its router picks ports at random")]
+    RandomPorts,
+    #[error("other nodes can reach this one by hole punching")]
+    Punched,
+    #[error("other nodes can dial this one, at a port that its router has mapped")]
+    Mapped,
+    #[error("other nodes can dial this one")]
+    Direct,
+}
+
+impl Reach {
+    /// Whether anyone can connect, with no introduction.
+    pub fn is_dialable(self) -> bool {
+        self >= Self::Mapped
+    }
+}
+
+/// A node behind a router, as an introducer sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contact {
+    pub key: NodeKey,
+    pub address: SocketAddr,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -162,8 +222,10 @@ pub struct Welcome {
     pub admission: Admission,
     /// A provider's answer to the nonce. `None` from a relay, or from a provider that lacks its full node's tip.
     pub fresh: Option<Statement>,
-    /// Relays to try.
+    /// Dialable relays to try.
     pub referrals: Vec<SocketAddr>,
+    /// The address from which the host sees the dialler come.
+    pub seen: SocketAddr,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -224,9 +286,17 @@ impl Message {
         if bytes.len() > MAX_MESSAGE_BYTES {
             return Err(DecodeError::TooLong(bytes.len()));
         }
-        match postcard::take_from_bytes(bytes)? {
-            (message, []) => Ok(message),
-            (_, rest) => Err(DecodeError::Trailing(rest.len())),
+        let error = match postcard::take_from_bytes(bytes) {
+            Ok((message, [])) => return Ok(message),
+            Ok((_, rest)) => DecodeError::Trailing(rest.len()),
+            Err(error) => error.into(),
+        };
+        // Only the start of a `Hello` is the same in every version, and its sender must be told so.
+        match postcard::from_bytes(bytes) {
+            Ok((HELLO, version)) if version != VERSION => {
+                Ok(Self::Hello(Box::new(Hello { version, ..Hello::default() })))
+            }
+            _ => Err(error),
         }
     }
 

@@ -6,7 +6,7 @@ use ed25519_dalek::SigningKey;
 use kestrel_chain::BlockId;
 use kestrel_ledger::LedgerHash;
 use kestrel_protocol::limits::MAX_MESSAGE_BYTES;
-use kestrel_protocol::{Claim, DecodeError, Form, Message, SliceSet};
+use kestrel_protocol::{Claim, DecodeError, Form, Message, SliceSet, VERSION};
 use proptest::prelude::*;
 
 const NETWORK: [u8; 32] = [0x11; 32];
@@ -56,6 +56,15 @@ fn a_missing_ledger_hash_is_written_as_zeros() {
 #[test]
 fn a_version_refusal_has_the_same_bytes_for_ever() {
     assert_eq!(encoded(&Message::WrongVersion { speaks: 9 }), [1, 9]);
+}
+
+#[test]
+fn a_hello_of_the_last_release_is_read_far_enough_to_refuse_it() {
+    // Version 3, a network, roster 0, no nonce, joins, listens on port 7413, not needy, no provider.
+    let old = [&[0, 3][..], &NETWORK, &[0, 0, 1, 2, 0xf5, 0x39, 0, 0]].concat();
+    assert!(matches!(Message::decode(&old), Ok(Message::Hello(hello)) if hello.version == 3));
+    let mislabelled = [&[0, VERSION as u8], &old[2..]].concat();
+    assert!(Message::decode(&mislabelled).is_err());
 }
 
 #[test]

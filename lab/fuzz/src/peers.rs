@@ -53,6 +53,7 @@ impl Honest {
                     admission,
                     fresh,
                     referrals,
+                    seen: SocketAddr::from(([10, 0, 2, 1], 2_000)),
                 }));
                 [vec![welcome], if hello.join { self.news(who) } else { Vec::new() }].concat()
             }
@@ -94,13 +95,15 @@ impl Honest {
     /// A message of every kind, a greeting first.
     pub fn samples(&self) -> Vec<Message> {
         let (block, body) = (self.tip.chain.id(), Bytes::from_static(b"body"));
+        let profile = Profile { relays: true, reach: Reach::Punched, port: Some(2) };
         let hello = Hello {
             version: VERSION,
             nonce: Some([1; 16]),
             join: true,
-            reach: Reach::Relays(2),
+            profile,
             ..Hello::default()
         };
+        let contact = Contact { key: NodeKey([5; 32]), address: ([10, 0, 1, 4], 2_000).into() };
         let mut samples = vec![
             Message::Hello(Box::new(hello)),
             Message::Subscribe(Feed::Everything),
@@ -118,6 +121,11 @@ impl Honest {
             Message::Push { block, slices: SliceSet::first(1), outline: true, form: Form::Plain },
             Message::Load(90),
             Message::Move(SocketAddr::from(([10, 0, 1, 3], 1))),
+            Message::Profile(Profile { reach: Reach::Direct, ..profile }),
+            Message::GetIntroduction,
+            Message::Introduction(Some(contact)),
+            Message::Expect(contact),
+            Message::Expecting(true),
             Message::GetPeers,
             Message::Peers(vec![SocketAddr::from(([10, 0, 1, 2], 1))]),
             Message::Ask { call: 0, service: Service::Wallet, body: body.clone() },

@@ -21,7 +21,7 @@ use crate::flood;
 use crate::headers::FalseBranch;
 use crate::plot::Plot;
 use crate::post::{Post, Waiter};
-use crate::wallets;
+use crate::{routers, wallets};
 
 /// A trickler's gap between pieces: just under the silence after which a node asks another peer.
 const TRICKLE_GAP: Duration = Duration::from_millis(350);
@@ -185,11 +185,12 @@ impl Liar {
             Some(babbler) => babbler.intercept(now, peer, message),
             None => Some(message),
         };
-        let Some(message) = kept else { return false };
+        let Some(mut message) = kept else { return false };
         let Some(plot) = self.plot.as_ref().filter(|plot| plot.targets(peer)) else {
             self.post.send(peer, message, waiter, now.elapsed, Duration::ZERO);
             return true;
         };
+        routers::rewrite(plot, &mut message);
         let is_data = matches!(
             message,
             Message::Bundle { .. } | Message::Slice { .. } | Message::Outline { .. }
@@ -286,6 +287,7 @@ impl Tap for Liar {
                     machine.handle(now, Input::Command(Command::Answer { peer, call, body }));
                     continue;
                 }
+                Output::Punch { .. } if self.tells(Lie::FalseIntroductions) => continue,
                 Output::Job(ref job) => self.contents.watch(job),
                 Output::Close { peer } => self.post.close(peer),
                 _ => {}

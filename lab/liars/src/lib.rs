@@ -15,6 +15,7 @@ mod headers;
 mod liar;
 mod plot;
 mod post;
+mod routers;
 mod wallets;
 
 pub use cover_up::Replayed;

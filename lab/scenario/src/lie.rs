@@ -47,6 +47,10 @@ pub enum Lie {
     FalseDissent,
     /// Follows, signs and serves the branch of the invalid miner, when that has the most work.
     InvalidBlocks,
+    /// Tells each caller that it comes from another address than it does.
+    FalseAddress,
+    /// Introduces nodes under false keys, and says that it has opened its router when it has not.
+    FalseIntroductions,
     /// Sends arbitrary well-formed, well-signed messages, and drops, delays or repeats its honest
     /// ones. The plot decides which, and when.
     Babble,

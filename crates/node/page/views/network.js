@@ -3,7 +3,7 @@
 import { openDialog } from "../dialog.js";
 import { h } from "../dom.js";
 import { count, dateTime, duration, sentence } from "../format.js";
-import { feeds } from "../state.js";
+import { feeds, state } from "../state.js";
 import { badge, blockTag, button, card, copyButton, facts, table, unknown } from "../widgets.js";
 import { forks, loneChip } from "./forks.js";
 import { forkOf, standingOf } from "./standings.js";
@@ -37,7 +37,14 @@ export function network() {
         table("Standings", ["Provider", "Standing", "Signed", "Heard", "Why"], rows),
       ),
     ),
+    state.status && card("This node", null, relaying(state.status)),
   );
+}
+
+/** @param {Status} status */
+function relaying({ relaying, reach_reason }) {
+  const part = relaying ? "It relays new blocks." : "It relays no new blocks.";
+  return h("p", {}, `${sentence(reach_reason)} ${part}`);
 }
 
 /** @param {Provider[]} providers */

@@ -81,12 +81,15 @@ async fn status(
     RawQuery(query): RawQuery,
 ) -> Result<Json<StatusReply>, ApiError> {
     let view = Poll::parse(query, |_, _| Ok(()))?.view(&handle).await;
+    let reach = handle.reach();
     Ok(Json(StatusReply {
         condition: Condition::from(&view),
         block: view.block().into(),
         target: view.target.into(),
         storage: handle.storage(),
         relaying: handle.is_relaying(),
+        reach,
+        reach_reason: reach.to_string(),
         network: handle.network().name.clone(),
         version: env!("CARGO_PKG_VERSION").to_owned(),
     }))

@@ -5,7 +5,7 @@ use std::fmt;
 
 use kestrel_chain::{BlockHash, BlockId};
 use kestrel_ledger::{LedgerHash, Tokens};
-use kestrel_protocol::{Evidence, Reason, Standing, State};
+use kestrel_protocol::{Evidence, Reach, Reason, Standing, State};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -88,6 +88,13 @@ pub struct StatusReply {
     pub storage: Storage,
     /// Whether it serves other nodes, as a lite node does once they have reached it.
     pub relaying: bool,
+    /// How other nodes can reach it: `direct`, `mapped`, `punched`, `random_ports`, `tcp_only` or `unknown`.
+    #[schema(value_type = String, example = "punched")]
+    #[serde(default)]
+    pub reach: Reach,
+    /// The same, for people.
+    #[serde(default)]
+    pub reach_reason: String,
     /// The network's name.
     pub network: String,
     /// The node's release.

@@ -10,7 +10,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use kestrel_network::Roster;
 use kestrel_protocol::{
-    Command, Config, DirectVerifier, Event, Input, Machine, Origin, Output, PeerId, Role,
+    Command, Config, DirectVerifier, Event, Input, Machine, Origin, Output, PeerId, Reach, Role,
     RollbackCause, Service, Tap,
 };
 use tokio::sync::{mpsc, oneshot};
@@ -60,6 +60,7 @@ impl Session {
         let role = role(config, &roster, ports.listening_port());
         let is_provider = matches!(role, Role::Provider { .. });
         handle.0.relaying.store(is_provider, Ordering::Relaxed);
+        handle.0.reach.send_replace(if is_provider { Reach::Direct } else { Reach::Unknown });
 
         let config = Config {
             rules: Arc::new(config.network.rules(&roster)),
@@ -230,6 +231,7 @@ impl Session {
                 tracing::info!(relaying, "a node relays for as long as others can reach it");
                 shared.relaying.store(relaying, Ordering::Relaxed);
             }
+            Event::Reached(reach) => _ = shared.reach.send_replace(reach),
             Event::Told { peer, origin, service, body } => {
                 self.post(service, Mail::Note { peer, origin, body })
             }

@@ -301,13 +301,18 @@ impl Purse {
             .collect()
     }
 
-    /// The relays that this node has dialled.
+    /// The dialable relays that this node has dialled, or else its punched ones. The dialable are
+    /// fewer, so fewer of them pass a question on to the providers.
     fn relays(&self) -> Vec<(PeerId, SocketAddr)> {
-        let relay = |(id, peer): (&PeerId, &Peer)| match peer.dialled? {
-            Target::Relay(address) => Some((*id, address)),
-            _ => None,
-        };
-        self.0.handle.peers().borrow().iter().filter_map(relay).collect()
+        let (mut dialable, mut punched) = (Vec::new(), Vec::new());
+        for (&id, &Peer { dialled, .. }) in self.0.handle.peers().borrow().iter() {
+            match dialled {
+                Some(Target::Relay(address)) => dialable.push((id, address)),
+                Some(Target::Punched { address, .. }) => punched.push((id, address)),
+                _ => {}
+            }
+        }
+        if dialable.is_empty() { punched } else { dialable }
     }
 
     async fn ask(&self, callee: Callee, question: &Query) -> Option<Answer> {

@@ -4,10 +4,11 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use super::address::is_public;
-use super::peer::Kind;
+use super::balance::Occupancy;
 use crate::limits::{
-    MEMBERS_PER_ADDRESS, MOST_VISITS_PER_SECOND, NEEDED_BELOW, PROVIDER_MEMBERS, PROVIDER_VISITORS,
-    RELAY_MEMBERS, RELAY_VISITORS, UPLOAD_PER_PEER, VISIT_BYTES, VISIT_UPLINK_PERCENT,
+    MEMBERS_PER_ADDRESS, MOST_VISITS_PER_SECOND, NEEDED_BELOW, NEEDY_STRETCH, PROVIDER_MEMBERS,
+    PROVIDER_VISITORS, RELAY_MEMBERS, RELAY_VISITORS, UPLOAD_PER_PEER, VISIT_BYTES,
+    VISIT_UPLINK_PERCENT,
 };
 use crate::share::{Budget, Origin, Shares};
 use crate::{Admission, Config, PeerId, Role};
@@ -51,9 +52,9 @@ impl Visitors {
         Reception::Greeted { evicts }
     }
 
-    /// The host has made a connection of its own because a visitor asked it to.
-    pub fn charge_call(&mut self, now: Duration, origin: Origin) {
-        self.uplink.charge(now, origin, VISIT_BYTES);
+    /// A visitor has cost the host more than a greeting over TCP does.
+    pub fn charge(&mut self, now: Duration, origin: Origin, bytes: u64) {
+        self.uplink.charge(now, origin, bytes);
     }
 
     /// The caller has left, or has become a member.
@@ -62,13 +63,24 @@ impl Visitors {
     }
 }
 
+/// The kinds of place that a host has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Seat {
+    /// For a node that relays to nobody, or that has no other hosts to turn to.
+    Leaf,
+    /// At a dialable host, for a node that could use relays behind routers instead.
+    Guest,
+    Relay,
+    Provider,
+}
+
 /// A caller that asks to stay.
 pub(crate) struct Applicant {
     pub id: PeerId,
-    pub kind: Kind,
+    pub seat: Seat,
     pub ip: IpAddr,
-    /// It has few peers, and may have a place over a relay's usual cap.
-    pub needy: bool,
+    /// It has only this many relays, and may have a place over a relay's usual cap.
+    pub needy: Option<u8>,
 }
 
 /// The places that a relay or a provider has for callers that stay.
@@ -76,21 +88,12 @@ pub(crate) struct Members {
     places: usize,
     /// On a provider, the places that other providers have beside those. `None` on a relay.
     provider_places: Option<usize>,
-    /// Leaves, relays and providers.
-    by_kind: [Shares<PeerId>; 3],
-}
-
-fn slot(kind: Kind) -> usize {
-    match kind {
-        Kind::Leaf => 0,
-        Kind::Relay => 1,
-        Kind::Provider | Kind::Source => 2,
-    }
+    by_seat: [Shares<PeerId>; 4],
 }
 
 impl Members {
     pub fn of_relay(places: usize) -> Self {
-        Self { places, provider_places: None, by_kind: Default::default() }
+        Self { places, provider_places: None, by_seat: Default::default() }
     }
 
     /// `None` on a lite node, which has no places until it has been called.
@@ -111,65 +114,101 @@ impl Members {
         self.places
     }
 
-    pub fn count(&self, kind: Kind) -> usize {
-        self.by_kind[slot(kind)].len()
+    pub fn count(&self, seat: Seat) -> usize {
+        self.by_seat[seat as usize].len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.by_seat.iter().all(Shares::is_empty)
+    }
+
+    pub fn occupancy(&self) -> Occupancy {
+        let relays = self.count(Seat::Relay) + self.count(Seat::Guest);
+        Occupancy { places: self.places, leaves: self.count(Seat::Leaf), relays }
     }
 
     /// Oldest first.
-    pub fn of_kind(&self, kind: Kind) -> impl Iterator<Item = PeerId> {
-        self.by_kind[slot(kind)].values().copied()
+    pub fn seated(&self, seat: Seat) -> impl Iterator<Item = PeerId> {
+        self.by_seat[seat as usize].values().copied()
     }
 
     pub fn forget(&mut self, id: PeerId) {
-        self.by_kind.iter_mut().for_each(|members| _ = members.remove(id.0));
+        self.by_seat.iter_mut().for_each(|members| _ = members.remove(id.0));
     }
 
     /// Gives the applicant a place if it may have one. Also returns the member that must go for it.
     pub fn admit(&mut self, applicant: &Applicant) -> (Admission, Option<PeerId>) {
-        let &Applicant { id, kind, ip, .. } = applicant;
+        let &Applicant { id, seat, ip, needy } = applicant;
         let origin = Origin::of(ip);
         // A provider's few members carry its word to the whole fleet, so one address may not hold
         // them even while nobody else is asking. A test network is all one private address.
-        let held: usize = self.by_kind.iter().map(|members| members.held_by(origin)).sum();
+        let held: usize = self.by_seat.iter().map(|members| members.held_by(origin)).sum();
         if self.provider_places.is_some() && is_public(ip) && held >= MEMBERS_PER_ADDRESS {
             return (Admission::Visitor, None);
         }
-        let [leaves, relays] = [Kind::Leaf, Kind::Relay].map(|kind| self.count(kind));
+        let is_needed = self.provider_places.is_some()
+            && seat != Seat::Provider
+            && self.count(seat) + self.seated_before(seat) < NEEDED_BELOW;
         let mut displaced = None;
-        if self.count(kind) >= self.places_for(applicant) {
-            displaced = self.by_kind[slot(kind)].displace(origin, 1);
+        if self.count(seat) >= self.places_for(seat, needy) {
+            displaced = self.by_seat[seat as usize].displace(origin, 1);
             if displaced.is_none() {
                 return (Admission::Visitor, None);
             }
-        } else if self.provider_places.is_some()
-            && kind == Kind::Relay
-            && leaves + relays >= self.places
-        {
-            displaced = self.of_kind(Kind::Leaf).next();
-            displaced.into_iter().for_each(|leaf| self.forget(leaf));
         }
-        self.by_kind[slot(kind)].insert(id.0, origin, 1, id);
-        let is_needed = match kind {
-            Kind::Relay => relays < NEEDED_BELOW,
-            Kind::Leaf => leaves + relays < NEEDED_BELOW,
-            Kind::Provider | Kind::Source => false,
+        self.by_seat[seat as usize].insert(id.0, origin, 1, id);
+        let displaced = displaced.or_else(|| self.squeeze_out());
+        (if is_needed { Admission::Needed } else { Admission::Admitted }, displaced)
+    }
+
+    /// Moves a member to another kind of place, if one is free. Returns the member that must go for it.
+    pub fn reseat(&mut self, id: PeerId, origin: Origin, seat: Seat) -> Option<PeerId> {
+        if self.count(seat) >= self.places_for(seat, None) {
+            return None;
+        }
+        self.forget(id);
+        self.by_seat[seat as usize].insert(id.0, origin, 1, id);
+        self.squeeze_out()
+    }
+
+    /// Unseats the oldest member of a kind whose places have shrunk below its number.
+    fn squeeze_out(&mut self) -> Option<PeerId> {
+        let yielding: &[Seat] = if self.provider_places.is_some() {
+            &[Seat::Leaf, Seat::Guest]
+        } else {
+            &[Seat::Guest]
         };
-        match is_needed && self.provider_places.is_some() {
-            true => (Admission::Needed, displaced),
-            false => (Admission::Admitted, displaced),
+        let seat =
+            *yielding.iter().find(|seat| self.count(**seat) > self.places_for(**seat, None))?;
+        let oldest = self.seated(seat).next()?;
+        self.forget(oldest);
+        Some(oldest)
+    }
+
+    /// How many of a provider's members take precedence over this kind. Dialable relays come first,
+    /// because the provider has reached them itself, and leaves last, because they pass nothing on.
+    fn seated_before(&self, seat: Seat) -> usize {
+        match seat {
+            Seat::Leaf => self.count(Seat::Relay) + self.count(Seat::Guest),
+            Seat::Guest => self.count(Seat::Relay),
+            Seat::Relay | Seat::Provider => 0,
         }
     }
 
-    /// A provider takes relays before leaves, because each passes a block on. A relay keeps a third
-    /// of its places for relays, whose links hold the swarm together.
-    fn places_for(&self, applicant: &Applicant) -> usize {
-        let stretch = if applicant.needy { 2 } else { 1 };
-        match (self.provider_places, applicant.kind) {
-            (Some(_), Kind::Relay) => self.places,
-            (Some(_), Kind::Leaf) => self.places.saturating_sub(self.count(Kind::Relay)),
-            (None, Kind::Relay) => stretch * (self.places / 3),
-            (None, Kind::Leaf) => stretch * (self.places - self.places / 3),
-            (places, Kind::Provider | Kind::Source) => places.unwrap_or(0),
+    /// A relay keeps a third of its places for relays, whose links hold the swarm together. Guests get
+    /// what the others leave free, but always a few, so that the relay has someone to introduce.
+    fn places_for(&self, seat: Seat, needy: Option<u8>) -> usize {
+        let stretch = needy.map_or(1, |has| (NEEDY_STRETCH / (usize::from(has) + 1)).max(1));
+        let (places, third) = (self.places, self.places / 3);
+        match (self.provider_places, seat) {
+            (places, Seat::Provider) => places.unwrap_or(0),
+            (Some(_), _) => places.saturating_sub(self.seated_before(seat)),
+            (None, Seat::Relay) => stretch * third,
+            (None, Seat::Leaf) => stretch * (places - third),
+            (None, Seat::Guest) => {
+                let free = places.saturating_sub(self.count(Seat::Leaf) + self.count(Seat::Relay));
+                free.min(third).max(places.div_ceil(8))
+            }
         }
     }
 }

@@ -2,19 +2,22 @@
 //!
 //! Leaves can dial only the relays that came before them, so old relays fill up while new ones
 //! stand idle, and a full block is as slow as the busiest. Relays therefore tell each other their
-//! load, and a busy one asks some of its leaves to move to a neighbour.
+//! load, and a busy one asks some of its leaves to move to a dialable neighbour.
 
-use std::net::SocketAddr;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rand::Rng;
 use rand::seq::IteratorRandom;
 
-use super::peer::{Errand, Kind};
+use super::peer::Kind;
+use super::peers::Peers;
 use crate::limits::{BALANCE_GAP, LOAD_MARGIN_PERCENT, MOVES_PER_NEIGHBOUR, OUTBOUND_RELAYS};
-use crate::{Machine, Message, PeerId, Target};
+use crate::{Message, PeerId, Target};
 
+/// What has passed between this node and one member.
 #[derive(Default)]
-pub(crate) struct PeerLoad {
+struct Dealings {
     /// A neighbouring relay's load, and what it was last told of this one's.
     theirs: Option<u8>,
     told: Option<u8>,
@@ -23,88 +26,116 @@ pub(crate) struct PeerLoad {
     /// This leaf has been asked to move, or this relay has asked.
     asked: bool,
     /// The relay that this one was dialled to replace.
-    pub replaces: Option<PeerId>,
+    replaces: Option<PeerId>,
+}
+
+/// How full a relay is.
+#[derive(Clone, Copy)]
+pub(crate) struct Occupancy {
+    pub places: usize,
+    pub leaves: usize,
+    pub relays: usize,
 }
 
 #[derive(Default)]
 pub(crate) struct Balancer {
+    dealings: BTreeMap<PeerId, Dealings>,
     changed: bool,
     ran_at: Duration,
 }
 
 impl Balancer {
+    /// When [`Balancer::balance`] next has work.
     pub fn deadline(&self) -> Duration {
         if self.changed { self.ran_at + BALANCE_GAP } else { Duration::MAX }
     }
-}
 
-impl Machine {
-    pub(crate) fn on_members_changed(&mut self) {
-        if self.host.is_some() && self.signer.is_none() {
-            self.balancer.changed = true;
-        }
+    /// What a neighbour says of its load. One that has said nothing yet is new, and so idle.
+    pub fn load_of(&self, id: PeerId) -> u8 {
+        self.dealings.get(&id).and_then(|it| it.theirs).unwrap_or(0)
     }
 
-    pub(crate) fn on_load(&mut self, id: PeerId, percent: u8) {
-        self.peers.update(id, |peer| peer.load.theirs = Some(percent));
-        self.on_members_changed();
+    /// The relay that this one was dialled to replace.
+    pub fn replaced_by(&self, id: PeerId) -> Option<PeerId> {
+        self.dealings.get(&id)?.replaces
     }
 
-    pub(crate) fn balance(&mut self) {
-        let now = self.out.now;
-        if now < self.balancer.deadline() {
-            return;
+    pub fn on_members_changed(&mut self) {
+        self.changed = true;
+    }
+
+    pub fn on_load(&mut self, id: PeerId, percent: u8) {
+        self.with(id).theirs = Some(percent);
+        self.changed = true;
+    }
+
+    pub fn forget(&mut self, id: PeerId) {
+        self.dealings.remove(&id);
+    }
+
+    fn with(&mut self, id: PeerId) -> &mut Dealings {
+        self.dealings.entry(id).or_default()
+    }
+
+    /// Returns the messages to send.
+    pub fn balance(
+        &mut self,
+        now: Duration,
+        peers: &Peers,
+        Occupancy { places, leaves, relays }: Occupancy,
+        rng: &mut impl Rng,
+    ) -> Vec<(PeerId, Message)> {
+        let (mut messages, mut lighter) = (Vec::new(), Vec::new());
+        if now < self.deadline() {
+            return messages;
         }
-        self.balancer = Balancer { changed: false, ran_at: now };
-        let places = self.max_members().max(1);
+        (self.changed, self.ran_at) = (false, now);
         // A relay gives as well as takes, so it weighs half as much as a leaf.
-        let weight = 2 * self.admitted(Kind::Leaf) + self.admitted(Kind::Relay);
-        let mut load = u8::try_from(50 * weight / places).unwrap_or(u8::MAX);
-        let step = u8::try_from(100 / places).unwrap_or(u8::MAX).max(1);
+        let mut load = u8::try_from(50 * (2 * leaves + relays) / places.max(1)).unwrap_or(u8::MAX);
+        let step = u8::try_from(100 / places.max(1)).unwrap_or(u8::MAX).max(1);
+        let members = |kind| peers.iter().filter(move |(_, it)| it.is_member() && it.kind == kind);
 
-        let mut lighter = Vec::new();
-        for (&id, peer) in
-            self.peers.iter_mut().filter(|(_, p)| p.is_member() && p.kind == Kind::Relay)
-        {
-            if peer.load.told.is_none_or(|told| told.abs_diff(load) >= LOAD_MARGIN_PERCENT / 2) {
-                peer.load.told = Some(load);
-                self.out.send(id, Message::Load(load));
+        for (&id, peer) in members(Kind::Relay) {
+            let dealings = self.with(id);
+            if dealings.told.is_none_or(|told| told.abs_diff(load) >= LOAD_MARGIN_PERCENT / 2) {
+                dealings.told = Some(load);
+                messages.push((id, Message::Load(load)));
             }
-            lighter.extend(peer.load.theirs.zip(peer.address).map(|(theirs, at)| (theirs, id, at)));
+            let known = dealings.theirs.zip(peer.dialable_at());
+            lighter.extend(known.map(|(theirs, address)| (theirs, id, address)));
         }
         lighter.sort_unstable();
         for (theirs, neighbour, address) in lighter {
             if load < theirs.saturating_add(LOAD_MARGIN_PERCENT.max(step.saturating_mul(2))) {
                 break;
             }
-            if self.peers[&neighbour].load.moves == MOVES_PER_NEIGHBOUR {
+            if self.with(neighbour).moves == MOVES_PER_NEIGHBOUR {
                 continue;
             }
-            let leaves = self
-                .peers
-                .iter_mut()
-                .filter(|(_, p)| p.is_member() && p.kind == Kind::Leaf && !p.load.asked);
-            let Some((&leaf, peer)) = leaves.choose(&mut self.out.rng) else { break };
-            peer.load.asked = true;
-            self.out.send(leaf, Message::Move(address));
-            self.peers.update(neighbour, |peer| peer.load.moves += 1);
+            let is_unasked = |id| self.dealings.get(id).is_none_or(|it| !it.asked);
+            let movable =
+                members(Kind::Leaf).filter(|(id, it)| is_unasked(*id) && it.can_use(address));
+            let Some((&leaf, _)) = movable.choose(rng) else { continue };
+            self.with(leaf).asked = true;
+            self.with(neighbour).moves += 1;
+            messages.push((leaf, Message::Move(address)));
             load -= step;
         }
+        messages
     }
 
-    /// A load is only a claim, and liars could draw leaves to themselves with it. So half of a
-    /// leaf's relays are always of its own choosing.
-    pub(crate) fn on_move(&mut self, id: PeerId, address: SocketAddr) {
+    /// Whether the node does as this relay asks. A load is only a claim, and liars could draw leaves
+    /// to themselves with it, so half of a leaf's relays are always of its own choosing.
+    pub fn accepts_move(&mut self, peers: &Peers, id: PeerId) -> bool {
         let moved =
-            self.peers.iter().filter(|(other, peer)| **other != id && peer.load.replaces.is_some());
-        let may_move = moved.count() < OUTBOUND_RELAYS / 2
-            && self.dialler.book.may_dial(address)
-            && !self.dialler.book.avoids(&self.peers, address);
-        let Some(peer) = self.peers.get_mut(&id) else { return };
+            self.dealings.iter().filter(|(other, it)| **other != id && it.replaces.is_some());
+        let has_room = moved.count() < OUTBOUND_RELAYS / 2;
+        let peer = &peers[&id];
         let is_own_relay = peer.is_member() && matches!(peer.dialled, Some(Target::Relay(_)));
-        if is_own_relay && !std::mem::replace(&mut peer.load.asked, true) && may_move {
-            let new = self.visit(Target::Relay(address), Errand::Join);
-            self.peers.update(new, |peer| peer.load.replaces = Some(id));
-        }
+        is_own_relay && !std::mem::replace(&mut self.with(id).asked, true) && has_room
+    }
+
+    pub fn on_moving(&mut self, from: PeerId, to: PeerId) {
+        self.with(to).replaces = Some(from);
     }
 }

@@ -4,14 +4,15 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use super::admission::Reception;
+use super::address::canonical;
+use super::admission::{Reception, Seat};
 use super::dialler::{self, Needs, Progress, View};
 use super::directory::{Action, Probe};
 use super::peer::{Errand, Kind, Peer, Phase};
-use crate::limits::{SLOW_DIAL, VISIT_LINGER};
+use crate::limits::{QUIC_PADDING_BYTES, SLOW_DIAL, VISIT_BYTES, VISIT_LINGER};
 use crate::{
-    Event, Evidence, Feed, Hello, Machine, Message, Origin, Output, PeerId, ProviderId, Reach,
-    Target,
+    Event, Evidence, Feed, Hello, Link, Machine, Message, Origin, Output, PeerId, ProviderId,
+    Reach, Target,
 };
 
 impl Machine {
@@ -19,21 +20,20 @@ impl Machine {
     pub(crate) fn tend_connections(&mut self) {
         self.expire_connections();
         if self.signer.is_some() {
-            let free = self.max_members().saturating_sub(self.admitted(Kind::Relay));
+            let free = self.host.as_ref().map_or(0, |it| it.places() - it.count(Seat::Relay));
             self.directory.tick(self.out.now, &mut self.out.rng, free);
             self.serve_directory();
         } else {
             self.tend_reach();
-            self.balance();
         }
         self.serve_dialler();
     }
 
     pub(crate) fn connections_deadline(&self) -> Duration {
-        let by_role = match &self.listener {
+        let by_role = match &self.host {
             _ if self.signer.is_some() => self.directory.deadline(),
-            Some(listener) => listener.deadline().min(self.balancer.deadline()),
-            None => Duration::MAX,
+            Some(_) => self.reach.deadline().min(self.balancer.deadline()),
+            None => self.reach.deadline(),
         };
         by_role.min(self.peers.deadline()).min(self.dialler.deadline())
     }
@@ -52,7 +52,8 @@ impl Machine {
             };
             let (peers, roster, target) = (&self.peers, &self.check.roster, &self.target);
             let (now, lateness) = (self.out.now, self.out.lateness);
-            let view = View { now, lateness, peers, roster, target, needs };
+            let reach = self.reach.profile().reach;
+            let view = View { now, lateness, peers, roster, target, reach, needs };
             match self.dialler.poll(&view, &mut self.out.rng) {
                 None => return,
                 Some(dialler::Action::Dial(Target::Source, errand)) => {
@@ -60,7 +61,14 @@ impl Machine {
                     self.signer.iter_mut().for_each(|signer| signer.source = Some(source));
                 }
                 Some(dialler::Action::Dial(target, errand)) => _ = self.visit(target, errand),
+                Some(dialler::Action::DialPunched(target, lineage)) => {
+                    let id = self.visit(target, Errand::Join);
+                    self.peers.update(id, |peer| peer.lineage = Some(lineage));
+                }
                 Some(dialler::Action::Close(id)) => self.close(id),
+                Some(dialler::Action::AskForIntroduction(id)) => {
+                    self.out.send(id, Message::GetIntroduction);
+                }
                 Some(dialler::Action::AskForPeers(id)) => {
                     self.peers.update(id, |peer| peer.asked_for_peers = true);
                     self.out.send(id, Message::GetPeers);
@@ -71,7 +79,7 @@ impl Machine {
 
     fn serve_directory(&mut self) {
         while let Some(action) = self.directory.poll() {
-            let relays = || self.host.iter().flat_map(|members| members.of_kind(Kind::Relay));
+            let relays = || self.host.iter().flat_map(|members| members.seated(Seat::Relay));
             let unwanted = match action {
                 Action::Probe(address, probe) => {
                     self.probe(address, probe);
@@ -101,10 +109,12 @@ impl Machine {
 
     /// After a wake. Answers to earlier nonces may be as old as the sleep, so those visits end.
     pub(crate) fn reconnect(&mut self, all_dead: bool) {
-        let ended = self.peers.iter().filter(|(_, peer)| all_dead || peer.nonce.is_some());
-        for id in ended.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.close(id);
+        self.close_where(|peer| all_dead || peer.nonce.is_some());
+        match all_dead {
+            true => self.reach.start_over(self.out.now),
+            false => self.reach.on_short_sleep(self.out.now),
         }
+        self.follow_reach();
         self.peers.on_wake();
         self.dialler.on_wake(all_dead);
     }
@@ -122,25 +132,47 @@ impl Machine {
         let mut peer = Peer::new(self.out.now, kind, address, Origin::own(id.0));
         (peer.dialled, peer.errand, peer.phase) = (Some(target), errand, Phase::Dialling);
         peer.nonce = hello.as_ref().and_then(|hello| Some((hello.nonce?, self.out.now)));
+        peer.reach = match target {
+            Target::Punched { .. } => Reach::Punched,
+            _ => Reach::Direct,
+        };
+        peer.was_needy = hello.as_ref().is_some_and(|hello| hello.needy.is_some());
         peer.hello = hello.map(Box::new);
         self.peers.insert(id, peer);
         self.out.queue.push_back(Output::Dial { peer: id, target });
         id
     }
 
+    pub(crate) fn on_secured(&mut self, id: PeerId, link: Link) {
+        // A node has several addresses, and may be a peer already at another.
+        let is_joining = self.peers.get(&id).is_some_and(Peer::is_joining_relay);
+        if is_joining && link.key.is_some_and(|key| self.peers.linked_to(key).is_some()) {
+            return self.close(id);
+        }
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        peer.link = Some(Link { address: canonical(link.address), ..link });
+        if peer.is_visiting() && peer.is_quic() {
+            self.visitors.charge(self.out.now, peer.origin, QUIC_PADDING_BYTES);
+        }
+    }
+
     pub(crate) fn on_connected(&mut self, id: PeerId) {
-        // The node may have become a relay since it dialled.
-        let reach = self.peers.get(&id).and_then(|it| Some(self.reach(it.dialled?, it.errand)));
-        let Some((peer, reach)) = self.peers.get_mut(&id).zip(reach) else { return };
+        let Some(peer) = self.peers.get_mut(&id) else { return };
         let Some(mut hello) = peer.hello.take() else {
             peer.phase = Phase::Member;
             return self.enlist(id);
         };
         peer.phase = Phase::Greeting;
         if let Some(address) = peer.address.filter(|_| peer.errand == Errand::Probe) {
-            self.visitors.charge_call(self.out.now, Origin::of(address.ip()));
+            self.visitors.charge(self.out.now, Origin::of(address.ip()), VISIT_BYTES);
         }
-        (hello.reach, peer.as_relay) = (reach, matches!(reach, Reach::Relays(_)));
+        if peer.errand != Errand::Call {
+            peer.said = self.reach.profile_towards(peer.remote());
+            hello.profile = peer.said;
+            if peer.kind == Kind::Provider && hello.join {
+                hello.profile.port = self.reach.outside_port();
+            }
+        }
         peer.nonce = hello.nonce.map(|nonce| (nonce, self.out.now));
         self.out.send(id, Message::Hello(hello));
         if peer.errand == Errand::Fetch {
@@ -155,7 +187,7 @@ impl Machine {
 
     pub(crate) fn on_accepted(&mut self, id: PeerId, from: SocketAddr) {
         let (origin, listens) =
-            (Origin::of(from.ip()), self.host.is_some() || self.listener.is_some());
+            (Origin::of(from.ip()), self.host.is_some() || self.reach.listens());
         let reception = listens.then(|| self.visitors.receive(self.out.now, id, origin));
         let Some(Reception::Greeted { evicts }) = reception else {
             self.stats.callers_shed += 1;
@@ -163,8 +195,7 @@ impl Machine {
         };
         evicts.into_iter().for_each(|evicted| self.close(evicted));
         self.out.count_handshake();
-        let from = SocketAddr::new(from.ip().to_canonical(), from.port());
-        let peer = Peer::new(self.out.now, Kind::Leaf, Some(from), origin);
+        let peer = Peer::new(self.out.now, Kind::Leaf, Some(canonical(from)), origin);
         self.peers.insert(id, peer);
     }
 
@@ -198,6 +229,13 @@ impl Machine {
         if self.peers.contains(&id) {
             self.out.queue.push_back(Output::Close { peer: id });
             self.forget_peer(id);
+        }
+    }
+
+    pub(crate) fn close_where(&mut self, is_ended: impl Fn(&Peer) -> bool) {
+        let ended = self.peers.iter().filter(|(_, peer)| is_ended(peer));
+        for id in ended.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.close(id);
         }
     }
 
@@ -238,13 +276,17 @@ impl Machine {
             self.signer.iter_mut().for_each(|signer| signer.on_source_lost());
         } else if peer.is_member() {
             self.out.event(Event::PeerDown { peer: id });
-            self.on_members_changed();
+            self.balancer.on_members_changed();
+        }
+        self.balancer.forget(id);
+        for caller in self.introducer.forget(id) {
+            self.send_if_open(caller, Message::Introduction(None));
         }
         if peer.errand == Errand::Probe {
             self.directory.on_probe_ended(self.out.now, id, peer.is_greeted());
         } else if peer.dialled.is_some() {
             self.alarms.review.ring();
-            self.dialler.on_closed(&peer);
+            self.dialler.on_closed(id, &peer);
         }
         if let Some(provider) = peer.provider().filter(|_| peer.nonce.is_some()) {
             self.check.on_visit_failed(provider);

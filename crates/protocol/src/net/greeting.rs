@@ -6,14 +6,17 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use super::admission::{Applicant, Members};
+use super::address::canonical;
+use super::admission::{Applicant, Members, Seat};
 use super::peer::{Errand, Kind, Phase};
+use super::reach::{Report, Reporter};
 use crate::limits::{
-    FRESH_BLOCKS, KEPT_PROVIDERS, MAX_REFERRALS, OUTBOUND_RELAYS, RESCUE_RELAYS, VISIT_LINGER,
+    FRESH_BLOCKS, KEPT_PROVIDERS, MAX_REFERRALS, OUTBOUND_RELAYS, PUNCHED_RELAYS, RESCUE_RELAYS,
+    VISIT_LINGER,
 };
 use crate::{
     Admission, Event, Feed, Hello, Machine, Message, Origin, PeerId, Reach, Shares, Target,
-    VERSION, Welcome,
+    Transport, VERSION, Welcome,
 };
 
 impl Machine {
@@ -26,21 +29,16 @@ impl Machine {
             roster_number: self.rules.roster_number,
             nonce: asks_nonce.then(|| self.out.rng.random()),
             join,
-            // Said once the dial succeeds.
-            reach: Reach::Closed,
-            needy: join && self.dialler.is_needy(&self.peers),
+            needy: self.dialler.neediness(&self.peers).filter(|_| join),
             provider: self.signer.as_ref().map(|signer| signer.id),
+            // The rest is filled in once the dial succeeds, when the node knows more of its router.
+            ..Hello::default()
         }
     }
 
     /// Zero on a leaf.
     pub(crate) fn max_members(&self) -> usize {
         self.host.as_ref().map_or(0, Members::places)
-    }
-
-    /// How many inbound members are of this kind.
-    pub(crate) fn admitted(&self, kind: Kind) -> usize {
-        self.host.as_ref().map_or(0, |members| members.count(kind))
     }
 
     pub(crate) fn on_greeting(&mut self, id: PeerId, message: Message) {
@@ -65,32 +63,32 @@ impl Machine {
         if hello.network != self.rules.network {
             return self.close(id);
         }
-        self.on_reached();
+        let peer = &self.peers[&id];
+        let Some(seen) = peer.remote() else { return };
+        if !peer.is_quic() {
+            self.reach.on_called(self.out.now, seen.ip());
+            self.follow_reach();
+        }
         let Some(peer) = self.peers.get_mut(&id) else { return };
         peer.other_roster = hello.roster_number != self.rules.roster_number;
         peer.ration.wants_new = hello.join;
-        match (hello.provider, hello.reach) {
-            (Some(_), _) => peer.kind = Kind::Provider,
-            (None, Reach::Relays(port)) => {
-                peer.kind = Kind::Relay;
-                peer.address.iter_mut().for_each(|address| address.set_port(port));
-            }
-            (None, Reach::Closed | Reach::Listens(_)) => {}
+        match hello.provider {
+            Some(_) => peer.kind = Kind::Provider,
+            None => peer.take_profile(hello.profile),
         }
-        let (kind, address) = (peer.kind, peer.address);
-        let admission = match address.filter(|_| hello.join) {
-            Some(address) => self.admit(id, kind, address, hello.needy),
-            None => Admission::Visitor,
-        };
+        let (kind, is_dialable) = (peer.kind, peer.reach.is_dialable());
+        let listens_at = hello.profile.port.map(|port| SocketAddr::new(seen.ip(), port));
+        let admission =
+            if hello.join { self.admit(id, seen, hello.needy) } else { Admission::Visitor };
         let fresh = hello.nonce.and_then(|nonce| self.sign_nonce(nonce));
         let wants_referrals = hello.join && kind != Kind::Provider;
         let referrals =
             match wants_referrals && (self.signer.is_some() || admission == Admission::Visitor) {
-                true => self.referrals(kind, address),
+                true => self.referrals(id),
                 false => Vec::new(),
             };
-        let welcome =
-            Welcome { roster_number: self.rules.roster_number, admission, fresh, referrals };
+        let roster_number = self.rules.roster_number;
+        let welcome = Welcome { roster_number, admission, fresh, referrals, seen };
         self.out.send(id, Message::Welcome(Box::new(welcome)));
 
         if admission == Admission::Visitor {
@@ -99,36 +97,58 @@ impl Machine {
             self.visitors.forget(id);
             self.make_member(id);
         }
-        match (hello.provider, hello.reach, address.filter(|_| self.signer.is_some())) {
-            (Some(provider), ..) if hello.join => self.dialler.on_invitation(provider),
-            (None, Reach::Relays(_), Some(address)) => self.directory.on_relay(address),
-            (None, Reach::Listens(port), Some(from)) => {
-                self.directory.on_listener((from.ip(), port).into());
-            }
+        match (hello.provider, listens_at.filter(|_| self.signer.is_some())) {
+            (Some(provider), _) if hello.join => self.dialler.on_invitation(provider),
+            (None, Some(address)) if is_dialable => self.directory.on_relay(address),
+            (None, Some(address)) => self.directory.on_listener(address),
             _ => {}
         }
     }
 
-    fn admit(&mut self, id: PeerId, kind: Kind, address: SocketAddr, needy: bool) -> Admission {
+    fn admit(&mut self, id: PeerId, from: SocketAddr, needy: Option<u8>) -> Admission {
+        let peer = &self.peers[&id];
+        // Callers show a provider no key, which spares it a search of its many connections.
+        let twin = peer.key().and_then(|key| self.peers.linked_to(key));
         let is_avoided = self.signer.is_none()
-            && kind == Kind::Relay
-            && self.dialler.book.avoids(&self.peers, address);
-        let Some(members) = self.host.as_mut().filter(|_| !is_avoided) else {
+            && peer.kind == Kind::Relay
+            && twin.is_none()
+            && peer.address.is_some_and(|address| self.dialler.book.avoids(&self.peers, address));
+        let is_dialled = twin.is_some_and(|twin| self.peers[&twin].dialled.is_some());
+        if is_avoided || is_dialled {
             return Admission::Visitor;
-        };
-        let (admission, displaced) =
-            members.admit(&Applicant { id, kind, ip: address.ip(), needy });
+        }
+        let seat = self.seat_for(id, needy.is_some());
+        // A member that calls again has lost its connection, perhaps with its old address.
+        twin.into_iter().for_each(|twin| self.close(twin));
+        let Some(members) = &mut self.host else { return Admission::Visitor };
+        let (admission, displaced) = members.admit(&Applicant { id, seat, ip: from.ip(), needy });
         displaced.into_iter().for_each(|member| self.close(member));
         admission
     }
 
-    fn referrals(&mut self, asker: Kind, address: Option<SocketAddr>) -> Vec<SocketAddr> {
+    pub(super) fn seat_for(&self, id: PeerId, is_needy: bool) -> Seat {
+        let (peer, is_provider) = (&self.peers[&id], self.signer.is_some());
+        let is_scarce = is_provider || self.reach.profile().reach.is_dialable();
+        match peer.kind {
+            Kind::Provider | Kind::Source => Seat::Provider,
+            Kind::Relay if peer.reach.is_dialable() || !is_scarce => Seat::Relay,
+            Kind::Relay if is_provider => Seat::Guest,
+            _ if peer.reach == Reach::Punched && is_scarce && !is_provider && !is_needy => {
+                Seat::Guest
+            }
+            Kind::Relay | Kind::Leaf => Seat::Leaf,
+        }
+    }
+
+    fn referrals(&mut self, id: PeerId) -> Vec<SocketAddr> {
+        let asker = &self.peers[&id];
+        let is_usable = |address| Some(address) != asker.address && asker.can_use(address);
         if self.signer.is_some() {
-            return self.directory.refer(&mut self.out.rng, asker, address);
+            return self.directory.refer(&mut self.out.rng, asker.kind, is_usable);
         }
         let relays =
             self.peers.values().filter(|peer| peer.is_member() && peer.kind == Kind::Relay);
-        let others = relays.filter_map(|peer| peer.address).filter(|other| Some(*other) != address);
+        let others = relays.filter_map(|peer| peer.dialable_at()).filter(|it| is_usable(*it));
         let mut others: Vec<SocketAddr> = others.collect();
         others.shuffle(&mut self.out.rng);
         let mut turns = Shares::default();
@@ -137,8 +157,7 @@ impl Machine {
     }
 
     pub(crate) fn on_get_peers(&mut self, id: PeerId) {
-        let (kind, address) = (self.peers[&id].kind, self.peers[&id].address);
-        let referrals = self.referrals(kind, address);
+        let referrals = self.referrals(id);
         self.send_reply(id, Message::Peers(referrals));
     }
 
@@ -163,9 +182,14 @@ impl Machine {
             return self.close(id);
         }
         self.dialler.book.learn(&welcome.referrals);
+        self.take_report(id, welcome.seen);
         let admitted = welcome.admission != Admission::Visitor;
-        if admitted && self.wants_to_stay(id, welcome.admission) {
+        let stays = admitted && self.wants_to_stay(id, welcome.admission);
+        if stays {
+            self.dialler.on_joined(&self.peers[&id]);
             self.make_member(id);
+        } else if errand == Errand::Join {
+            self.dialler.on_turned_away(&self.peers[&id]);
         } else if errand == Errand::Rescue {
             self.enlist_visited(id);
             // A provider must hear of a branch before it can dissent from it.
@@ -177,7 +201,12 @@ impl Machine {
         } else if errand == Errand::Fetch {
             self.enlist_visited(id);
         }
-        let linger = if errand == Errand::Call { VISIT_LINGER } else { Duration::ZERO };
+        // A relay that has no place for this node can still introduce it to another.
+        let may_introduce = !admitted
+            && provider.is_none()
+            && self.peers.get(&id).is_some_and(|peer| peer.said.reach == Reach::Punched);
+        let linger =
+            if errand == Errand::Call || may_introduce { VISIT_LINGER } else { Duration::ZERO };
         self.peers.keep_until(id, self.out.now + linger);
         if let Some(provider) = provider.filter(|_| errand == Errand::Fetch) {
             self.dialler.on_visit_served(provider);
@@ -185,6 +214,20 @@ impl Machine {
         if let (Some(provider), Some(nonce), Some(fresh)) = (provider, nonce, welcome.fresh) {
             self.on_fresh_statement(id, provider, nonce, fresh);
         }
+    }
+
+    fn take_report(&mut self, id: PeerId, seen: SocketAddr) {
+        let (peer, seen) = (&self.peers[&id], canonical(seen));
+        let by = match (peer.provider(), peer.address) {
+            _ if self.signer.is_some() => return,
+            // A host may speak only for the IP version that it was reached over.
+            _ if peer.remote().is_some_and(|remote| remote.is_ipv6() != seen.is_ipv6()) => return,
+            (Some(provider), _) => Reporter::Provider(provider),
+            (None, Some(address)) => Reporter::Relay(Origin::of(address.ip())),
+            (None, None) => return,
+        };
+        let transport = peer.link.map_or(Transport::Tcp, |link| link.transport);
+        self.reach.on_report(Report { by, transport, seen });
     }
 
     /// A host that is only visited supplies blocks too. A node that is far behind leaves the newest
@@ -200,7 +243,11 @@ impl Machine {
         let (relays, providers) =
             (self.peers.outbound(Kind::Relay), self.peers.outbound(Kind::Provider));
         let Some(provider) = peer.provider() else {
-            let replaces = peer.load.replaces.is_some_and(|old| self.peers.contains(&old));
+            if peer.lineage.is_some() {
+                return self.peers.punched() < PUNCHED_RELAYS;
+            }
+            let replaces =
+                self.balancer.replaced_by(id).is_some_and(|old| self.peers.contains(&old));
             return peer.errand == Errand::Join && (relays < OUTBOUND_RELAYS || replaces);
         };
         if matches!(peer.errand, Errand::Call | Errand::Fetch)
@@ -228,7 +275,7 @@ impl Machine {
         if self.host.is_some() || is_rescue {
             self.introduce(id);
         }
-        self.on_members_changed();
-        self.peers[&id].load.replaces.into_iter().for_each(|old| self.close(old));
+        self.balancer.on_members_changed();
+        self.balancer.replaced_by(id).into_iter().for_each(|old| self.close(old));
     }
 }

@@ -39,7 +39,7 @@ impl Machine {
     /// Tells each relay that is far behind this leaf, and has not been told lately, what it holds.
     pub(crate) fn offer_history(&mut self) {
         // A node that does not even listen has been told to serve nobody.
-        if self.host.is_some() || self.listener.is_none() || self.payback.owed_bytes == 0 {
+        if self.host.is_some() || !self.reach.listens() || self.payback.owed_bytes == 0 {
             return;
         }
         let (from, to) = (self.replay.held_from, self.replay.tip.id());

@@ -3,14 +3,17 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use super::balance::PeerLoad;
+use super::dialler::Lineage;
 use super::feeds::PeerFeed;
 use super::ration::PeerRation;
 use super::upload::PeerUpload;
 use crate::limits::{GREETING_TIMEOUT, VISIT_LINGER, VISITOR_IDLE};
 use crate::sync::headers::PeerHeaders;
 use crate::timing::Allowance;
-use crate::{Feed, Hello, Nonce, Origin, ProviderId, Target};
+use crate::{
+    Contact, Feed, Hello, Link, NodeKey, Nonce, Origin, Profile, ProviderId, Reach, Target,
+    Transport,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
@@ -61,8 +64,13 @@ pub(crate) struct Peer {
     pub dialled: Option<Target>,
     pub errand: Errand,
     pub kind: Kind,
-    /// Where a relay accepts connections, or where a leaf's connection comes from.
+    /// Where it was dialled, where a dialable caller accepts connections, or else where it called from.
     pub address: Option<SocketAddr>,
+    pub link: Option<Link>,
+    /// How others reach it. For a peer that dialled this node, it is only a claim.
+    pub reach: Reach,
+    /// `None` unless this node dialled it after an introduction.
+    pub lineage: Option<Lineage>,
     /// Whose share it counts against.
     pub origin: Origin,
     pub phase: Phase,
@@ -74,8 +82,9 @@ pub(crate) struct Peer {
     pub last_message_at: Duration,
     /// What to say once the dial succeeds.
     pub(super) hello: Option<Box<Hello>>,
-    /// This node dialled it as a relay.
-    pub as_relay: bool,
+    /// What this node last said of itself, and whether it asked for a place over the cap.
+    pub said: Profile,
+    pub was_needy: bool,
     /// The nonce that it owes an answer to, and when that was sent.
     pub nonce: Option<(Nonce, Duration)>,
     /// It has a newer or an older roster, so a statement of its that fails is no fault.
@@ -88,7 +97,6 @@ pub(crate) struct Peer {
     pub told: u64,
     /// What it wants pushed.
     pub subscription: Feed,
-    pub load: PeerLoad,
     pub feed: PeerFeed,
     pub headers: PeerHeaders,
     pub upload: PeerUpload,
@@ -107,6 +115,9 @@ impl Peer {
             errand: Errand::Call,
             kind,
             address,
+            link: None,
+            reach: Reach::Unknown,
+            lineage: None,
             origin,
             phase: Phase::Greeting,
             since: now,
@@ -114,7 +125,8 @@ impl Peer {
             reviewed_at: Duration::MAX,
             last_message_at: now,
             hello: None,
-            as_relay: false,
+            said: Profile::default(),
+            was_needy: false,
             nonce: None,
             other_roster: false,
             asked_for_peers: false,
@@ -122,7 +134,6 @@ impl Peer {
             open_calls: 0,
             told: 0,
             subscription: Feed::Nothing,
-            load: PeerLoad::default(),
             feed: PeerFeed::default(),
             headers: PeerHeaders::default(),
             upload: PeerUpload::default(),
@@ -151,6 +162,49 @@ impl Peer {
             Some(Target::Provider(provider)) => Some(provider),
             _ => None,
         }
+    }
+
+    /// Notes what a lite node that dialled this one says of itself. It can name only a port, since
+    /// the IP address must be the one that it calls from.
+    pub fn take_profile(&mut self, Profile { relays, reach, port }: Profile) {
+        let port = port.filter(|_| relays && reach.is_dialable());
+        self.address.iter_mut().zip(port).for_each(|(address, port)| address.set_port(port));
+        self.reach = if reach.is_dialable() && port.is_none() { Reach::Unknown } else { reach };
+        self.kind = if relays { Kind::Relay } else { Kind::Leaf };
+    }
+
+    pub fn key(&self) -> Option<NodeKey> {
+        self.link?.key
+    }
+
+    pub fn is_quic(&self) -> bool {
+        self.link.is_some_and(|link| link.transport == Transport::Quic)
+    }
+
+    /// The address at the other end of the connection, as far as it is known.
+    pub fn remote(&self) -> Option<SocketAddr> {
+        self.link.map(|link| link.address).or(self.address)
+    }
+
+    /// Where anyone can dial it.
+    pub fn dialable_at(&self) -> Option<SocketAddr> {
+        self.address.filter(|_| self.reach.is_dialable())
+    }
+
+    /// Whether it can be sent to this address. Only a peer that came over IPv6 is known to have it.
+    pub fn can_use(&self, address: SocketAddr) -> bool {
+        address.is_ipv4() || self.remote().is_some_and(|remote| remote.is_ipv6())
+    }
+
+    /// How another node can meet it, if its router can be punched.
+    pub fn contact(&self) -> Option<Contact> {
+        let Link { address, key, .. } = self.link?;
+        (self.reach == Reach::Punched && self.is_quic()).then_some(Contact { key: key?, address })
+    }
+
+    /// Whether it is a lasting peer, or has been dialled to be one and has yet to answer.
+    pub fn is_linked(&self) -> bool {
+        self.is_member() || self.errand == Errand::Join && !self.is_greeted()
     }
 
     pub fn is_source(&self) -> bool {

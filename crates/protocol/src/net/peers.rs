@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::peer::{Errand, Kind, Peer};
 use crate::limits::MUTE_AFTER;
-use crate::{PeerId, ProviderId};
+use crate::{NodeKey, PeerId, ProviderId};
 
 #[derive(Default)]
 pub(crate) struct Peers {
@@ -72,6 +72,16 @@ impl Peers {
     /// How many members of this kind the node dialled.
     pub fn outbound(&self, kind: Kind) -> usize {
         self.chosen().filter(|(_, peer)| peer.is_member() && peer.kind == kind).count()
+    }
+
+    /// How many members the node dialled after an introduction.
+    pub fn punched(&self) -> usize {
+        self.chosen().filter(|(_, peer)| peer.is_member() && peer.lineage.is_some()).count()
+    }
+
+    /// The lasting connection to the node with this key, at whichever of its addresses.
+    pub fn linked_to(&self, key: NodeKey) -> Option<PeerId> {
+        self.iter().find(|(_, it)| it.is_linked() && it.key() == Some(key)).map(|(id, _)| *id)
     }
 
     pub fn member_provider(&self, provider: ProviderId) -> Option<PeerId> {

@@ -1,119 +1,225 @@
-//! Whether a node that listens is a relay.
+//! How other nodes can reach this one, and so whether it relays.
 //!
-//! Most laptops are behind a router that lets nobody in, and a node cannot see that from inside. So
-//! it is a leaf until somebody has called it, and asks each provider that it visits to do so.
+//! A node cannot see its router from inside. It is dialable once somebody has called it over TCP.
+//! Otherwise it goes by the address at which the hosts that it dials say that they see it: a router
+//! that shows the same UDP port to all of them can be punched. The reports are only claims, and
+//! false ones can cost the node its part as a relay, but never a right answer.
 
+use std::collections::VecDeque;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use super::admission::Members;
-use super::peer::{Errand, Kind};
-use crate::limits::PROOF_OF_REACH_LASTS;
-use crate::{Config, Event, Machine, PeerId, Reach, Role, Target};
+use crate::limits::{AGREEING_REPORTS, PROOF_OF_REACH_LASTS, RELAY_REPORTS};
+use crate::{Origin, Profile, ProviderId, Reach, Role, Transport};
 
-/// A lite node's listening socket.
-pub(crate) struct Listener {
-    port: u16,
-    /// The outside port that the router forwards to it.
-    mapped: Option<u16>,
-    max_members: usize,
-    /// When it will have gone too long without a caller.
-    lapses: Duration,
+/// Who has reported an address. All the relays at one address have one voice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Reporter {
+    Provider(ProviderId),
+    Relay(Origin),
 }
 
-impl Listener {
-    pub fn new(config: &Config, now: Duration) -> Option<Self> {
-        let Role::Listener { port } = config.role else { return None };
-        Some(Self {
-            port,
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Report {
+    pub by: Reporter,
+    pub transport: Transport,
+    pub seen: SocketAddr,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Change {
+    /// The best way in which the node is reached, or whether it relays, has changed.
+    Profile(Profile),
+    /// The node has a new address, so the connections that it made before this time are dead.
+    Moved { at: Duration },
+    /// Some provider should be visited, so that it calls the node back.
+    WantsCall,
+}
+
+/// Where the rest of the network sees the node. Only a router that keeps one port has a port here.
+#[derive(Clone, Copy)]
+struct Outside {
+    ip: IpAddr,
+    port: Option<u16>,
+}
+
+impl Outside {
+    fn differs_from(self, other: Self) -> bool {
+        self.ip != other.ip || self.port.zip(other.port).is_some_and(|(one, other)| one != other)
+    }
+}
+
+/// What the node knows of its way in over IPv4, or over IPv6.
+#[derive(Default)]
+struct Family {
+    called_at: Option<Duration>,
+    /// A reporter's first word stands, so that liars cannot make the verdict swing for ever.
+    reports: Vec<Report>,
+    /// The verdicts, which outlast the reports until new ones are enough to replace them.
+    router: Reach,
+    outside: Option<Outside>,
+}
+
+/// The value that more than half have, if enough do.
+fn majority<T: Copy + PartialEq>(values: impl Iterator<Item = T> + Clone) -> Option<T> {
+    let needed = AGREEING_REPORTS.max(values.clone().count() / 2 + 1);
+    values.clone().find(|value| values.clone().filter(|other| other == value).count() >= needed)
+}
+
+impl Family {
+    fn add(&mut self, report: Report) {
+        let is_relay = |report: &Report| matches!(report.by, Reporter::Relay(_));
+        let alike = || self.reports.iter().filter(|it| it.transport == report.transport);
+        if alike().any(|it| it.by == report.by)
+            || is_relay(&report) && alike().filter(|it| is_relay(it)).count() == RELAY_REPORTS
+        {
+            return;
+        }
+        self.reports.push(report);
+        let udp = self.reports.iter().filter(|it| it.transport == Transport::Quic);
+        let kept = majority(udp.clone().map(|it| it.seen));
+        self.router = match (kept, udp.count()) {
+            (Some(_), _) => Reach::Punched,
+            (None, AGREEING_REPORTS..) => Reach::RandomPorts,
+            (None, 0) if self.reports.len() >= AGREEING_REPORTS => Reach::TcpOnly,
+            (None, _) => self.router,
+        };
+        if let Some(ip) = majority(self.reports.iter().map(|it| it.seen.ip())) {
+            self.outside = Some(Outside { ip, port: kept.map(|address| address.port()) });
+        }
+    }
+}
+
+pub(crate) struct Reachability {
+    /// The port that the node listens on. A node without one has been told to serve nobody.
+    port: Option<u16>,
+    /// The outside port that the router forwards to it.
+    mapped: Option<u16>,
+    families: [Family; 2],
+    /// When the node will have gone too long without a caller.
+    lapses: Duration,
+    /// The end of a short sleep, until the node finds that it has moved.
+    woke_at: Option<Duration>,
+    announced: Profile,
+    changes: VecDeque<Change>,
+}
+
+fn family(ip: IpAddr) -> usize {
+    usize::from(ip.to_canonical().is_ipv6())
+}
+
+impl Reachability {
+    pub fn new(role: &Role, now: Duration) -> Self {
+        Self {
+            port: if let Role::Listener { port } = role { Some(*port) } else { None },
             mapped: None,
-            max_members: Members::relay_places(config),
+            families: Default::default(),
             lapses: now + PROOF_OF_REACH_LASTS,
-        })
+            woke_at: None,
+            announced: Profile::default(),
+            changes: VecDeque::new(),
+        }
+    }
+
+    pub fn listens(&self) -> bool {
+        self.port.is_some()
+    }
+
+    /// The port at which strangers would call the node.
+    pub fn outside_port(&self) -> Option<u16> {
+        self.port.map(|port| self.mapped.unwrap_or(port))
+    }
+
+    fn reach_of(&self, family: &Family) -> Reach {
+        match (family.called_at, self.mapped) {
+            (Some(_), Some(_)) => Reach::Mapped,
+            (Some(_), None) => Reach::Direct,
+            (None, _) => family.router,
+        }
+    }
+
+    /// Goes by the better of IPv4 and IPv6.
+    pub fn profile(&self) -> Profile {
+        self.profile_with(self.best())
+    }
+
+    /// What holds on a connection to this address. Without one, it is taken to be IPv4.
+    pub fn profile_towards(&self, address: Option<SocketAddr>) -> Profile {
+        self.profile_with(self.reach_of(&self.families[address.map_or(0, |it| family(it.ip()))]))
+    }
+
+    fn best(&self) -> Reach {
+        self.reach_of(&self.families[0]).max(self.reach_of(&self.families[1]))
+    }
+
+    fn profile_with(&self, reach: Reach) -> Profile {
+        let relays = self.listens() && self.best() >= Reach::Punched;
+        Profile { relays, reach, port: self.outside_port().filter(|_| reach.is_dialable()) }
+    }
+
+    pub fn poll(&mut self) -> Option<Change> {
+        let profile = self.profile();
+        if std::mem::replace(&mut self.announced, profile) != profile {
+            return Some(Change::Profile(profile));
+        }
+        self.changes.pop_front()
     }
 
     pub fn deadline(&self) -> Duration {
-        self.lapses
+        if self.listens() { self.lapses } else { Duration::MAX }
     }
-}
 
-impl Machine {
-    /// What a `Hello` says of this node's port.
-    pub(crate) fn reach(&self, target: Target, errand: Errand) -> Reach {
-        let Some(listener) = &self.listener else { return Reach::Closed };
-        let port = listener.mapped.unwrap_or(listener.port);
-        match (&self.host, target) {
-            _ if errand == Errand::Call => Reach::Closed,
-            (Some(_), _) => Reach::Relays(port),
-            (None, Target::Provider(_)) if errand.joins() => Reach::Listens(port),
-            (None, _) => Reach::Closed,
+    /// A node whose callers have stayed needs no new one.
+    pub fn tick(&mut self, now: Duration, has_callers: bool) {
+        if now < self.deadline() {
+            return;
+        }
+        self.lapses = now + PROOF_OF_REACH_LASTS;
+        if !(has_callers && self.profile().reach.is_dialable()) {
+            self.doubt_port();
         }
     }
 
-    pub(crate) fn on_mapped(&mut self, port: Option<u16>) {
-        let Some(listener) = &mut self.listener else { return };
-        if std::mem::replace(&mut listener.mapped, port) != port {
-            self.doubt_reach();
-            self.dialler.ask_to_be_called();
+    fn doubt_port(&mut self) {
+        self.families.iter_mut().for_each(|family| family.called_at = None);
+        self.changes.push_back(Change::WantsCall);
+    }
+
+    /// A node of this network has called over TCP, which proves that others can.
+    pub fn on_called(&mut self, now: Duration, from: IpAddr) {
+        if self.listens() {
+            self.families[family(from)].called_at = Some(now);
+            self.lapses = now + PROOF_OF_REACH_LASTS;
         }
     }
 
-    /// A node of this network has called, which proves that others can.
-    pub(crate) fn on_reached(&mut self) {
-        let Some(listener) = &mut self.listener else { return };
-        listener.lapses = self.out.now + PROOF_OF_REACH_LASTS;
-        if self.host.is_none() {
-            self.host = Some(Members::of_relay(listener.max_members));
-            self.on_role_changed();
-            for provider in self.check.roster.ids() {
-                if self.check.roster[provider].unresolved_since.is_none() {
-                    self.on_statement_resolved(provider);
-                }
-            }
+    pub fn on_mapped(&mut self, port: Option<u16>) {
+        if self.listens() && std::mem::replace(&mut self.mapped, port) != port {
+            self.doubt_port();
         }
     }
 
-    /// Goes back to being a leaf, because the node may be on another line by now.
-    pub(crate) fn doubt_reach(&mut self) {
-        let Some(listener) = &mut self.listener else { return };
-        listener.lapses = self.out.now + PROOF_OF_REACH_LASTS;
-        if self.host.is_some() {
-            let callers = self.peers.iter().filter(|(_, peer)| peer.dialled.is_none());
-            for id in callers.map(|(id, _)| *id).collect::<Vec<_>>() {
-                self.close(id);
-            }
-            self.host = None;
-            self.on_role_changed();
+    pub fn on_report(&mut self, report: Report) {
+        let family = &mut self.families[family(report.seen.ip())];
+        let before = family.outside;
+        family.add(report);
+        let has_moved = before.zip(family.outside).is_some_and(|(old, new)| old.differs_from(new));
+        // Only a wake lets reports end connections, and only once, so liars gain little by it.
+        if let Some(at) = self.woke_at.take_if(|_| has_moved) {
+            family.called_at.take_if(|called_at| *called_at < at);
+            self.changes.push_back(Change::Moved { at });
         }
     }
 
-    fn on_role_changed(&mut self) {
-        self.out.event(Event::Relaying(self.host.is_some()));
-        self.alarms.feeds.ring();
+    /// After a short sleep the node carries on as it was, unless new reports show that it has moved.
+    pub fn on_short_sleep(&mut self, now: Duration) {
+        self.woke_at = Some(now);
+        self.families.iter_mut().for_each(|family| family.reports.clear());
     }
 
-    pub(crate) fn tend_reach(&mut self) {
-        let Some(&Listener { lapses, .. }) = self.listener.as_ref() else { return };
-        if self.out.now >= lapses {
-            if self.admitted(Kind::Leaf) + self.admitted(Kind::Relay) > 0 {
-                self.on_reached();
-            } else {
-                self.doubt_reach();
-                self.dialler.ask_to_be_called();
-            }
-        }
-        self.rejoin();
-    }
-
-    /// A host gives a leaf's place or a relay's for as long as the connection lasts, so the node
-    /// dials again wherever it has the wrong one.
-    fn rejoin(&mut self) {
-        let relays = self.host.is_some();
-        let misplaced = self.peers.chosen().filter(|(_, p)| p.is_member() && p.as_relay != relays);
-        let misplaced: Vec<(PeerId, Target, Errand)> =
-            misplaced.filter_map(|(id, peer)| Some((id, peer.dialled?, peer.errand))).collect();
-        for (id, target, errand) in misplaced {
-            self.close(id);
-            self.visit(target, errand);
-        }
+    /// The node may be on any line by now.
+    pub fn start_over(&mut self, now: Duration) {
+        (self.families, self.woke_at) = Default::default();
+        self.lapses = now + PROOF_OF_REACH_LASTS;
     }
 }

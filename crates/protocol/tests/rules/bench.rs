@@ -10,7 +10,7 @@ use kestrel_chain::Chain;
 use kestrel_ledger::LedgerHash;
 use kestrel_protocol::*;
 
-use crate::world::{Blocks, NETWORK, START, at, key, true_ledger, welcome};
+use crate::world::{Blocks, NETWORK, START, at, key, seen, true_ledger, welcome};
 
 const TRUE_BUNDLE: &[u8] = b"true";
 
@@ -286,6 +286,7 @@ impl Bench {
             Message::Hello(hello) => {
                 let fresh = hello.nonce.map(|nonce| self.sign(provider, Some(nonce)));
                 let welcome = Welcome {
+                    seen: seen(),
                     roster_number: 0,
                     admission: if script.full { Admission::Visitor } else { Admission::Needed },
                     fresh,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use kestrel_chain::{BlockHash, BlockId, Chain};
 use kestrel_protocol::*;
 
-use crate::world::{Blocks, NETWORK, START, at, key, true_ledger};
+use crate::world::{Blocks, NETWORK, START, at, key, seen, true_ledger};
 
 /// How many ancestors a store gives a chain.
 const ANCESTORS: u32 = 2_000;
@@ -191,7 +191,8 @@ impl Fleet {
             Message::Hello(hello) => {
                 let fresh = hello.nonce.map(|nonce| self.sign(provider, Some(nonce)));
                 let (admission, referrals) = (Admission::Needed, Vec::new());
-                let welcome = Welcome { roster_number: 0, admission, fresh, referrals };
+                let welcome =
+                    Welcome { roster_number: 0, admission, fresh, referrals, seen: seen() };
                 vec![Message::Welcome(Box::new(welcome)), Message::Holds { from: 0, to: tip.id() }]
             }
             Message::GetHeaders { .. } if self.headers_withheld => vec![],

@@ -1,19 +1,24 @@
 //! How hard a node looks for relays and providers when they are all full, and whom it picks.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use kestrel_protocol::*;
 
-use crate::world::{Blocks, NETWORK, START, at, key, true_ledger, welcome};
+use crate::world::{Blocks, NETWORK, START, at, key, seen, true_ledger, welcome};
 
 const ROUND_TRIP: Duration = Duration::from_millis(100);
 
+fn relay_in(network: u32) -> SocketAddr {
+    ((network << 8 | 1).to_be_bytes(), 7413).into()
+}
+
 /// The dials to relays in each of five minutes, if only the first `places` of them are admitted.
-/// Every answer names two relays that the node has not met.
+/// Every answer names two relays that the node has not met, each in a network of its own.
 fn dials_by_minute(places: usize) -> [usize; 5] {
     let mut machine = Blocks::new().machine(Role::Leaf, 1);
-    let (mut dials, mut relays, mut named) = ([0; 5], BTreeSet::new(), 11 << 24);
+    let (mut dials, mut relays, mut named) = ([0; 5], BTreeSet::new(), 11 << 16);
     let mut inputs = VecDeque::new();
     for round in 0..5 * 600 {
         machine.handle(at(START + ROUND_TRIP * round), Input::Tick);
@@ -33,8 +38,7 @@ fn dials_by_minute(places: usize) -> [usize; 5] {
                         false => Admission::Visitor,
                     };
                     named += 2;
-                    let referrals =
-                        [named, named + 1].map(|ip| (u32::to_be_bytes(ip), 7413).into());
+                    let referrals = [named, named + 1].map(relay_in);
                     let message = welcome(admission, referrals.into());
                     inputs.push_back(Input::Received { peer, message });
                 }
@@ -60,7 +64,7 @@ fn a_needy_node_does_not_slow_down() {
 /// The relays that a node dials in 5 s, if it meets each deadline so late and no relay answers.
 fn dials_into_silence(lateness: Duration) -> usize {
     let mut machine = Blocks::new().machine(Role::Leaf, 8);
-    let (mut now, mut dials, mut named) = (START, 0, 11 << 24);
+    let (mut now, mut dials, mut named) = (START, 0, 11 << 16);
     let mut inputs = VecDeque::new();
     while now < START + Duration::from_secs(5) {
         machine.handle(at(now), inputs.pop_front().unwrap_or(Input::Tick));
@@ -69,8 +73,7 @@ fn dials_into_silence(lateness: Duration) -> usize {
                 Output::Dial { target: Target::Relay(_), .. } => dials += 1,
                 Output::Dial { peer, .. } => inputs.push_back(Input::Connected { peer }),
                 Output::Send { peer, message: Message::Hello(_), .. } => {
-                    let referrals =
-                        (named..named + 8).map(|ip| (u32::to_be_bytes(ip), 7413).into());
+                    let referrals = (named..named + 8).map(relay_in);
                     let message = welcome(Admission::Visitor, referrals.collect());
                     inputs.push_back(Input::Received { peer, message });
                     named += 8;
@@ -122,8 +125,13 @@ fn visits_to_a_provider_that_sheds(seconds: u64) -> Vec<Duration> {
                     };
                     let (admission, fresh) =
                         (Admission::Visitor, Some(claim.sign(&NETWORK, &key(0))));
-                    let welcome =
-                        Welcome { roster_number: 0, admission, fresh, referrals: Vec::new() };
+                    let welcome = Welcome {
+                        roster_number: 0,
+                        admission,
+                        fresh,
+                        referrals: Vec::new(),
+                        seen: seen(),
+                    };
                     inputs.push_back(Input::Received {
                         peer,
                         message: Message::Welcome(welcome.into()),

@@ -89,7 +89,8 @@ impl Provider {
     /// Lets it list this many relays.
     pub fn meet_relays(&mut self, count: u16) {
         for port in 2_000..2_000 + count {
-            self.visit(Hello { reach: Reach::Listens(port), ..Hello::default() });
+            let profile = Profile { port: Some(port), ..Profile::default() };
+            self.visit(Hello { profile, ..Hello::default() });
         }
         self.closed.clear();
     }

@@ -10,7 +10,7 @@ use kestrel_chain::{BlockId, Chain, Header, HeaderError};
 use kestrel_protocol::*;
 
 use crate::provider::{MEMBER, Provider};
-use crate::world::{Blocks, NETWORK, START, at, key};
+use crate::world::{Blocks, NETWORK, START, at, dialable, key};
 
 const GREEDY: [u8; 4] = [13, 0, 0, 1];
 const MODEST: [u8; 4] = [14, 0, 0, 1];
@@ -191,9 +191,9 @@ fn an_address_with_thousands_of_ports_gets_the_referrals_of_one_relay() {
     let honest = (0..200).map(|host| SocketAddr::from(([12, 0, 0, host], 7413)));
     for address in honest.chain((1_024..7_024).map(|port| (GREEDY, port).into())) {
         callers += 1;
-        let (peer, reach) = (PeerId::accepted(callers), Reach::Relays(address.port()));
+        let peer = PeerId::accepted(callers);
         provider.give(Input::Accepted { peer, from: address });
-        provider.hear(peer, hello(Hello { reach, ..Hello::default() }));
+        provider.hear(peer, hello(dialable(address.port())));
         provider.give(Input::Closed { peer });
         provider.pass(Duration::from_millis(4));
     }
@@ -284,7 +284,7 @@ fn a_visitors_requests_for_slices_wait_behind_a_members() {
     let mut provider = Provider::new();
     provider.slice_bytes = 10_000;
     let (block, slices) = (provider.blocks["a1"].id(), SliceSet::first(40));
-    let relay = Hello { reach: Reach::Relays(7413), ..Hello::default() };
+    let relay = dialable(7413);
     let visitor = provider.visit(relay);
     provider.hear(visitor, Message::GetSlices { block, slices, outline: false, form: Form::Thin });
     let slices = SliceSet::first(1);
@@ -309,7 +309,7 @@ fn a_relay_that_asks_for_a_new_block_without_end_cannot_keep_it_from_a_leaf() {
             .filter(|it| matches!(it, Message::Slice { form, .. } if *form == wanted))
             .count()
     };
-    let relay = provider.visit(Hello { reach: Reach::Relays(7413), ..joining() });
+    let relay = provider.visit(Hello { join: true, ..dialable(7413) });
     let mut open = 40 - count(&provider.hear(relay, pull(40, Form::Thin)), Form::Thin);
     let mut to_leaf = count(&provider.hear(MEMBER, pull(20, Form::Plain)), Form::Plain);
     for _ in 0..2_000 {

@@ -33,7 +33,19 @@ pub fn at(elapsed: Duration) -> Now {
 
 /// A host's answer to a `Hello` that had no nonce, or that it declines to sign.
 pub fn welcome(admission: Admission, referrals: Vec<SocketAddr>) -> Message {
-    Message::Welcome(Box::new(Welcome { roster_number: 0, admission, fresh: None, referrals }))
+    let welcome = Welcome { roster_number: 0, admission, fresh: None, referrals, seen: seen() };
+    Message::Welcome(Box::new(welcome))
+}
+
+/// Where hosts see the node under test.
+pub fn seen() -> SocketAddr {
+    ([14, 0, 0, 1], 40_000).into()
+}
+
+/// What a relay says of itself if anyone can dial it at this port.
+pub fn dialable(port: u16) -> Hello {
+    let profile = Profile { relays: true, reach: Reach::Direct, port: Some(port) };
+    Hello { profile, ..Hello::default() }
 }
 
 fn header(params: &Params, parent: BlockHash, after_s: u32, name: &str) -> Header {

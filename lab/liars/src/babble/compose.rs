@@ -13,8 +13,8 @@ use kestrel_chain::{BlockHash, BlockId, Header};
 use kestrel_ledger::LedgerHash;
 use kestrel_protocol::limits::MAX_DISSENTS;
 use kestrel_protocol::{
-    Admission, Claim, Feed, Form, Hello, Message, NetworkId, Nonce, ProviderId, Reach, Service,
-    SliceSet, Statement, VERSION, Welcome,
+    Admission, Claim, Contact, Feed, Form, Hello, Message, NetworkId, NodeKey, Nonce, Profile,
+    ProviderId, Reach, Service, SliceSet, Statement, VERSION, Welcome,
 };
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -96,6 +96,11 @@ impl Composer<'_> {
             Kind::Answer => Message::Answer { call: self.call(), body: self.maybe(Self::body) },
             Kind::Tell => Message::Tell { service: self.service(), body: self.body() },
             Kind::NoSlices => Message::NoSlices { block },
+            Kind::Profile => Message::Profile(self.profile()),
+            Kind::GetIntroduction => Message::GetIntroduction,
+            Kind::Introduction => Message::Introduction(self.maybe(Self::contact)),
+            Kind::Expect => Message::Expect(self.contact()),
+            Kind::Expecting => Message::Expecting(self.style.random()),
         }
     }
 
@@ -145,17 +150,25 @@ impl Composer<'_> {
         (last, headers)
     }
 
-    fn hello(&mut self) -> Hello {
+    fn profile(&mut self) -> Profile {
         // A provider calls this port back, so it is the babbler's own or one that nobody can have.
         let port = self.pick(&[self.memory.port, 0]);
+        Profile {
+            relays: self.style.random(),
+            reach: self.pick(&[Reach::Unknown, Reach::RandomPorts, Reach::Punched, Reach::Direct]),
+            port: self.pick(&[None, Some(port), Some(port)]),
+        }
+    }
+
+    fn hello(&mut self) -> Hello {
         Hello {
             version: self.pick(&[VERSION, VERSION, VERSION, VERSION + 1]),
             network: self.identity.network,
             roster_number: self.roster_number(),
             nonce: self.nonce(),
             join: self.style.random(),
-            reach: self.pick(&[Reach::Closed, Reach::Relays(port), Reach::Listens(port)]),
-            needy: self.style.random(),
+            profile: self.profile(),
+            needy: self.pick(&[None, None, Some(0), Some(u8::MAX)]),
             provider: self.pick(&[None, None, Some(0), Some(u8::MAX)]),
         }
     }
@@ -175,6 +188,7 @@ impl Composer<'_> {
             admission: self.pick(&[Admission::Visitor, Admission::Admitted, Admission::Needed]),
             fresh: self.style.random_bool(0.8).then(|| Arc::unwrap_or_clone(fresh)),
             referrals: self.several(0, 5, Self::address),
+            seen: self.address(),
         }
     }
 
@@ -264,6 +278,12 @@ impl Composer<'_> {
     fn service(&mut self) -> Service {
         use Service::*;
         self.pick(&[Wallet, Market, Snapshot, Roster, Blocks])
+    }
+
+    fn contact(&mut self) -> Contact {
+        let unknown = NodeKey(self.noise.random());
+        let heard = self.memory.keys.any(self.noise).unwrap_or(unknown);
+        Contact { key: self.pick(&[heard, unknown]), address: self.address() }
     }
 
     /// Only a host of the run, or port 0, which takes no connections. So a real node that believes

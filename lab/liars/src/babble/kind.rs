@@ -57,4 +57,9 @@ kinds! {
     Answer: 1,
     Tell: 1,
     NoSlices: 2,
+    Profile: 1,
+    GetIntroduction: 1,
+    Introduction: 1,
+    Expect: 1,
+    Expecting: 1,
 }

@@ -8,7 +8,7 @@ use bitcoin::hashes::Hash;
 use bytes::Bytes;
 use kestrel_chain::{BlockHash, BlockId, Header};
 use kestrel_ledger::LedgerHash;
-use kestrel_protocol::{Message, Nonce, Reach, Statement};
+use kestrel_protocol::{Message, NodeKey, Nonce, Statement};
 use rand::Rng;
 
 /// How many it keeps of each sort of thing.
@@ -59,6 +59,7 @@ pub struct Memory {
     pub bodies: Recent<Bytes>,
     pub calls: Recent<u64>,
     pub addresses: Recent<SocketAddr>,
+    pub keys: Recent<NodeKey>,
     /// The port that its own machine listens on, or 0.
     pub port: u16,
     pub roster_number: u32,
@@ -83,9 +84,7 @@ impl Memory {
         match message {
             Message::Hello(hello) => {
                 self.roster_number = hello.roster_number;
-                if let Reach::Relays(port) | Reach::Listens(port) = hello.reach {
-                    self.port = port;
-                }
+                self.port = hello.profile.port.unwrap_or(self.port);
             }
             Message::Welcome(welcome) => self.roster_number = welcome.roster_number,
             Message::Tip { tip, .. } | Message::Holds { to: tip, .. } => self.tips.note(tip),
@@ -115,6 +114,10 @@ impl Memory {
                 self.pieces.note(bytes);
             }
             Move(address) => self.addresses.note(address),
+            Expect(contact) | Introduction(Some(contact)) => {
+                self.addresses.note(&contact.address);
+                self.keys.note(&contact.key);
+            }
             Peers(addresses) => addresses.iter().for_each(|address| self.addresses.note(address)),
             Ask { call, body, .. } => {
                 self.calls.note(call);

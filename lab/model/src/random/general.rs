@@ -1,6 +1,8 @@
 //! The families that mix every kind of fault.
 
-use kestrel_scenario::{ChainEvent, Home, Homes, Lie, NodeSpec, Router, Tcp, Timeline, Wallets};
+use kestrel_scenario::{
+    ChainEvent, Home, Homes, Host, HostEvent, Lie, Lying, NodeSpec, Router, Tcp, Timeline, Wallets,
+};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -27,6 +29,41 @@ pub const SWARM: Mix = Mix { name: "swarm", shape: swarm, plan: broad };
 
 /// The same on lines that lose packets, behind every kind of router.
 pub const HOMES: Mix = Mix { name: "homes", shape: homes, plan: broad };
+
+/// In that world, many hosts lie to the end about addresses and introductions, and some nodes babble.
+pub const INTRODUCERS: Mix = Mix { name: "introducers", shape: homes, plan: introducers };
+
+fn introducers(storm: &mut Storm) {
+    let (share, shared_plot) = (storm.pick(&[0.2, 0.5, 1.0]), storm.rng.random());
+    for host in storm.providers().chain(storm.nodes()) {
+        if !storm.rng.random_bool(share) {
+            continue;
+        }
+        let mut lies = vec![Lie::FalseAddress, Lie::FalseIntroductions];
+        lies.retain(|_| storm.rng.random_bool(0.7));
+        if matches!(host, Host::Node(_)) && storm.rng.random_bool(0.3 * (1.0 - share)) {
+            lies.push(storm.pick(&[Lie::Babble, Lie::Withhold, Lie::Corrupt]));
+        }
+        let own_plot = storm.rng.random();
+        let (plot, at) = (storm.pick(&[shared_plot, own_plot]), storm.pick(&[0, 0, 5_000]));
+        if !lies.is_empty() {
+            storm.host(
+                at,
+                host,
+                HostEvent::Lie(Lying { lies, toward: 1.0, together: false, plot }),
+            );
+            storm.incurable.push(host);
+        }
+    }
+    storm.rage(&[Storm::fork, Storm::crash, Storm::freeze, Storm::partition]);
+    // A node judges its router afresh when it returns, with the liars already at work.
+    for _ in 0..3 {
+        let at = storm.moment();
+        storm.absence(at, 4_000..90_000);
+    }
+    storm.go_about_business();
+    storm.heal();
+}
 
 fn homes(timeline: &mut Timeline, rng: &mut ChaCha8Rng) -> Tuning {
     use Router::{Mapping, NoUdp, Open, Punchable, RandomPorts};

@@ -53,6 +53,7 @@ impl Mix {
         wallets::COPIES,
         wallets::OLD_FOLDERS,
         general::HOMES,
+        general::INTRODUCERS,
     ];
 
     /// The command that plays one seed.

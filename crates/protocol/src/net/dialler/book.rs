@@ -1,16 +1,17 @@
 //! The addresses of relays that a lite node may try, and of those that it avoids.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use crate::limits::{BOOK_SIZE, MAX_REFERRALS};
-use crate::net::address::may_dial;
+use crate::limits::{BOOK_SIZE, MAX_REFERRALS, RELAYS_PER_GROUP};
+use crate::net::address::{may_dial, public_group};
 use crate::net::peer::{Errand, Peer};
 use crate::net::peers::Peers;
-use crate::share::{Origin, Shares};
+use crate::share::Origin;
 
 pub(crate) struct AddressBook {
     private_addresses: bool,
@@ -38,20 +39,40 @@ impl AddressBook {
             || peers.values().any(|peer| peer.address == Some(address) && linked(peer))
     }
 
+    /// Whether the node may dial this address for a lasting relay.
+    pub fn may_join(&self, peers: &Peers, address: SocketAddr) -> bool {
+        let neighbours = |group| {
+            let linked = peers.chosen().filter(|(_, peer)| peer.is_linked());
+            linked.filter(|(_, peer)| peer.address.and_then(public_group) == Some(group)).count()
+        };
+        self.may_dial(address)
+            && !self.avoids(peers, address)
+            && public_group(address).is_none_or(|group| neighbours(group) < RELAYS_PER_GROUP)
+    }
+
     pub fn learn(&mut self, addresses: &[SocketAddr]) {
         for &address in addresses.iter().take(MAX_REFERRALS) {
-            if !self.may_dial(address) || self.untried.contains(&address) {
-                continue;
+            if self.may_dial(address) && !self.untried.contains(&address) {
+                self.untried.push(address);
             }
-            if self.untried.len() == BOOK_SIZE {
-                // The book is small and seldom full, so it keeps no count of shares between times.
-                let mut shares = Shares::default();
-                self.untried.iter().for_each(|it| _ = shares.push(Origin::of(it.ip()), 1, *it));
-                let evicted = shares.evict(Origin::of(address.ip()));
-                self.untried.retain(|other| Some(*other) != evicted);
-            }
-            self.untried.push(address);
         }
+        while self.untried.len() > BOOK_SIZE {
+            self.untried.remove(self.most_expendable());
+        }
+    }
+
+    /// The oldest entry of the most common address in the most common network group. The book is too
+    /// small to be worth a table of shares, which took most of a starting node's processor time.
+    fn most_expendable(&self) -> usize {
+        let origin = |address: &SocketAddr| Origin::of(address.ip());
+        let mut entries: Vec<_> = self.untried.iter().map(origin).zip(0..).collect();
+        entries.sort_unstable();
+        let groups = entries.chunk_by(|one, other| one.0.group() == other.0.group());
+        let ranked = groups.flat_map(|group| {
+            let addresses = group.chunk_by(|one, other| one.0 == other.0);
+            addresses.map(|same| (group.len(), same.len(), Reverse(same[0].1)))
+        });
+        ranked.max().map_or(0, |(_, _, Reverse(place))| place)
     }
 
     pub fn shun(&mut self, address: SocketAddr) {

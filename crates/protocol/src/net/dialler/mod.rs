@@ -5,6 +5,7 @@
 //! turn. So nothing has to tell it that a connection has ended or that a block is overdue.
 
 mod book;
+mod introductions;
 mod providers;
 mod relays;
 mod rescue;
@@ -17,15 +18,17 @@ use kestrel_chain::Chain;
 use rand_chacha::ChaCha8Rng;
 
 pub(crate) use self::book::AddressBook;
+use self::introductions::Introductions;
+pub(crate) use self::introductions::Lineage;
 use self::providers::ProviderVisits;
-use self::relays::RelaySearch;
+use self::relays::{RelaySearch, release_dialable};
 use self::rescue::Rescue;
 use super::peer::{Errand, Kind, Peer};
 use super::peers::Peers;
 use crate::check::roster::Roster;
 use crate::limits::{FIRST_RETRY, NEEDY_BELOW};
 use crate::timing::{Alarm, Backoff, Lateness};
-use crate::{PeerId, ProviderId, Target};
+use crate::{Contact, PeerId, ProviderId, Reach, Target};
 
 /// What the dialler reads of the rest of the machine.
 pub(crate) struct View<'a> {
@@ -34,6 +37,7 @@ pub(crate) struct View<'a> {
     pub peers: &'a Peers,
     pub roster: &'a Roster,
     pub target: &'a Chain,
+    pub reach: Reach,
     pub needs: Needs,
 }
 
@@ -60,7 +64,10 @@ pub(crate) struct Progress {
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Action {
     Dial(Target, Errand),
+    /// Dials a relay that has opened its router, to join it.
+    DialPunched(Target, Lineage),
     Close(PeerId),
+    AskForIntroduction(PeerId),
     AskForPeers(PeerId),
 }
 
@@ -84,6 +91,7 @@ impl Plan<'_> {
 pub(crate) struct Dialler {
     pub book: AddressBook,
     providers: ProviderVisits,
+    introductions: Introductions,
     relays: RelaySearch,
     rescue: Rescue,
     source: Backoff,
@@ -96,6 +104,7 @@ impl Dialler {
         Self {
             book: AddressBook::new(private_addresses),
             providers: ProviderVisits::new(rng, providers),
+            introductions: Introductions::default(),
             relays: RelaySearch::default(),
             rescue: Rescue::new(rng),
             source: Backoff::default(),
@@ -115,7 +124,7 @@ impl Dialler {
     }
 
     fn plan(&mut self, view: &View, rng: &mut ChaCha8Rng) {
-        let Self { book, providers, relays, rescue, source, actions, alarm } = self;
+        let Self { book, providers, introductions, relays, rescue, source, actions, alarm } = self;
         let plan = &mut Plan { actions, alarm, rng };
         providers.plan(view, plan);
         match view.needs {
@@ -127,7 +136,11 @@ impl Dialler {
             }
             Needs::Lite(progress) => {
                 if plan.is_empty() {
-                    relays.plan(view, plan, book, providers);
+                    release_dialable(view, progress, plan);
+                }
+                let expected = plan.is_empty().then(|| introductions.plan(view, plan, book));
+                if let Some(expected) = expected.filter(|_| plan.is_empty()) {
+                    relays.plan(view, expected, plan, book, providers);
                 }
                 if plan.is_empty() {
                     rescue.plan(view, progress, plan, book, providers);
@@ -141,9 +154,24 @@ impl Dialler {
         self.alarm.at()
     }
 
-    /// Whether the node may ask for a place over a relay's usual cap.
-    pub fn is_needy(&self, peers: &Peers) -> bool {
-        self.relays.was_turned_away && peers.outbound(Kind::Relay) < NEEDY_BELOW
+    /// If the node may ask for a place over a relay's usual cap, how many relays it has or has asked
+    /// for in that way.
+    pub fn neediness(&self, peers: &Peers) -> Option<u8> {
+        let relays = peers.outbound(Kind::Relay);
+        let is_pending =
+            |peer: &Peer| peer.was_needy && peer.is_joining_relay() && !peer.is_greeted();
+        let pending = peers.chosen().filter(|(_, peer)| is_pending(peer)).count();
+        (self.relays.was_turned_away && relays < NEEDY_BELOW)
+            .then(|| (relays + pending).min(NEEDY_BELOW - 1) as u8)
+    }
+
+    pub fn on_introduction(&mut self, introducer: PeerId, contact: Option<Contact>) {
+        self.introductions.on_answer(introducer, contact);
+    }
+
+    /// A host that this node dialled has become a lasting peer.
+    pub fn on_joined(&mut self, peer: &Peer) {
+        self.introductions.on_joined(peer);
     }
 
     /// The cross-check wants this provider's answer to a new nonce.
@@ -176,8 +204,16 @@ impl Dialler {
         self.rescue.on_progress();
     }
 
-    pub fn on_closed(&mut self, peer: &Peer) {
-        self.relays.was_turned_away |= peer.is_joining_relay() && !peer.is_member();
+    /// A connection that this node dialled for a lasting relay has not become one.
+    pub fn on_turned_away(&mut self, peer: &Peer) {
+        self.relays.was_turned_away |= peer.is_joining_relay() && peer.lineage.is_none();
+    }
+
+    pub fn on_closed(&mut self, id: PeerId, peer: &Peer) {
+        self.introductions.on_closed(id);
+        if !peer.is_greeted() {
+            self.on_turned_away(peer);
+        }
     }
 
     /// After a long sleep, the addresses that the node had learned are stale too.

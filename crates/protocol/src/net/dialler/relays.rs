@@ -1,23 +1,25 @@
-//! Keeps a node's outbound relays up to strength.
+//! Keeps a node's outbound relays up to strength, with dialable ones until punched ones take over.
 
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::providers::ProviderVisits;
-use super::{Action, AddressBook, Plan, View};
-use crate::Target;
+use super::{Action, AddressBook, Plan, Progress, View};
 use crate::limits::{
-    JOIN_BURST, JOIN_INTERVAL, KEPT_PROVIDERS, LONGEST_SEARCH, NEEDY_BELOW, OUTBOUND_RELAYS,
-    SLOW_DIAL, TURNS_PER_DIAL,
+    JOIN_BURST, JOIN_INTERVAL, KEPT_PROVIDERS, LONGEST_SEARCH, NEEDY_BELOW, NEEDY_JOIN_BURST,
+    NEEDY_JOIN_INTERVAL, OUTBOUND_RELAYS, PUNCHED_JOIN_COST, PUNCHED_RELAYS, SLOW_DIAL,
+    TURNS_PER_DIAL,
 };
 use crate::net::peer::{Errand, Kind, Peer};
 use crate::timing::{Allowance, Backoff};
+use crate::{Reach, Target};
 
 #[derive(Default)]
 pub(super) struct RelaySearch {
-    /// A relay refused this node or could not be reached.
+    /// A dialable relay refused this node or could not be reached.
     pub was_turned_away: bool,
-    /// Dials for a lasting relay, by a node that has a few already.
+    /// Dials for a lasting relay, by a node that has a few already and by one that has not.
     joins: Allowance,
+    needy_joins: Allowance,
     /// Requests for more addresses.
     backoff: Backoff,
 }
@@ -27,31 +29,40 @@ impl RelaySearch {
         (self.was_turned_away, self.backoff) = (false, Backoff::NEW);
     }
 
+    /// `introductions` counts the relays that the node expects to be introduced to.
     pub fn plan(
         &mut self,
         view: &View,
+        introductions: usize,
         plan: &mut Plan,
         book: &mut AddressBook,
         providers: &mut ProviderVisits,
     ) {
         let (now, peers) = (view.now, view.peers);
-        let relays = peers.outbound(Kind::Relay);
+        let (relays, punched) = (peers.outbound(Kind::Relay), peers.punched());
+        if relays >= OUTBOUND_RELAYS || punched >= PUNCHED_RELAYS {
+            release_providers(view, plan);
+        }
         if relays >= OUTBOUND_RELAYS {
-            self.backoff.succeeded();
-            return release_providers(view, plan);
+            return self.backoff.succeeded();
         }
         let slow = view.lateness.stretch(SLOW_DIAL, TURNS_PER_DIAL);
         let joining = peers.chosen().filter(|(_, it)| it.is_joining_relay() && !it.is_greeted());
         let prompt = joining.filter(|(_, it)| !plan.alarm.reached(now, it.since + slow)).count();
-        if relays + prompt >= OUTBOUND_RELAYS {
+        if relays + prompt + introductions >= OUTBOUND_RELAYS || !plan.is_empty() {
             return;
         }
         while !book.is_empty() {
             // Each refusal brings more addresses, so in a full swarm they never run out.
-            if relays >= NEEDY_BELOW && !self.joins.take(now, 1, JOIN_BURST, JOIN_INTERVAL) {
-                return plan.alarm.set(now + JOIN_INTERVAL);
+            let cost = if view.reach == Reach::Punched { PUNCHED_JOIN_COST } else { 1 };
+            let (allowance, cost, burst, interval) = match relays {
+                ..NEEDY_BELOW => (&mut self.needy_joins, 1, NEEDY_JOIN_BURST, NEEDY_JOIN_INTERVAL),
+                _ => (&mut self.joins, cost, JOIN_BURST, JOIN_INTERVAL),
+            };
+            if !allowance.take(now, cost, burst, interval) {
+                return plan.alarm.set(now + interval);
             }
-            if let Some(address) = book.take(peers, plan.rng).filter(|it| !book.avoids(peers, *it))
+            if let Some(address) = book.take(peers, plan.rng).filter(|it| book.may_join(peers, *it))
             {
                 return plan.dial(Target::Relay(address), Errand::Join);
             }
@@ -73,6 +84,22 @@ impl RelaySearch {
             providers.visit_some(view, plan, 1, Errand::Join);
         }
     }
+}
+
+/// Dialable relays are scarce, and some nodes can reach no others. So a node that has punched ones
+/// gives back the places that it took in need, and those that it can spare, once it has caught up.
+pub(super) fn release_dialable(view: &View, progress: Progress, plan: &mut Plan) {
+    if progress.is_far_behind || view.peers.punched() < NEEDY_BELOW {
+        return;
+    }
+    let dialable = || {
+        let members = view.peers.chosen().filter(|(_, peer)| peer.is_member());
+        members.filter(|(_, peer)| matches!(peer.dialled, Some(Target::Relay(_))))
+    };
+    let is_spare = view.peers.outbound(Kind::Relay) > OUTBOUND_RELAYS;
+    let taken_in_need = dialable().find(|(_, it)| it.was_needy && it.said.reach == Reach::Punched);
+    let released = taken_in_need.or_else(|| is_spare.then(|| dialable().choose(plan.rng))?);
+    plan.actions.extend(released.map(|(id, _)| Action::Close(id)));
 }
 
 /// The first nodes of a network stay with every provider. Once they have relays they make room,

@@ -87,7 +87,7 @@ impl Directory {
         &mut self,
         rng: &mut impl Rng,
         kind: Kind,
-        asker: Option<SocketAddr>,
+        is_usable: impl Fn(SocketAddr) -> bool,
     ) -> Vec<SocketAddr> {
         let mut referrals = Vec::new();
         for _ in 0..PROVIDER_REFERRALS.min(2 * self.len()) {
@@ -97,7 +97,7 @@ impl Directory {
             let mut referred = |address| self.listings.listing(address).referred;
             let prefers_other = kind == Kind::Leaf && referred(other) < referred(one);
             let address = if prefers_other { other } else { one };
-            if Some(address) != asker && !referrals.contains(&address) {
+            if is_usable(address) && !referrals.contains(&address) {
                 let referred = &mut self.listings.listing(address).referred;
                 *referred = referred.saturating_add(u32::from(kind == Kind::Leaf));
                 referrals.push(address);
