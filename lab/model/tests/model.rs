@@ -187,7 +187,8 @@ fn a_provider_gets_over_failed_calls_to_its_full_node() {
 
 #[test]
 fn a_crowd_drains() {
-    family("crowd", [0, 1, 10, 11].into_iter());
+    // In the last, providers shed a synced node that has found no relay, while three blocks come.
+    family("crowd", [0, 1, 10, 11, 21_006_340].into_iter());
 }
 
 #[test]

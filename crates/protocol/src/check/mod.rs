@@ -31,7 +31,7 @@ use self::mismatch::Mismatch;
 use self::roster::Roster;
 use self::rounds::Rounds;
 use self::showing::{Showing, Shown};
-use crate::limits::{MAX_LAG, QUIET_INTERVALS, SILENCE};
+use crate::limits::{MAX_LAG, QUIET_INTERVALS, SILENCE, UNFED_SILENCE};
 use crate::sync::replay::Replay;
 use crate::sync::tree::{Tree, distance};
 use crate::timing::Alarm;
@@ -42,6 +42,15 @@ pub(crate) struct View<'a> {
     pub now: Now,
     pub tree: &'a Tree,
     pub replay: &'a Replay,
+    /// Whether some peer pushes statements to the node, so that silence suggests a quiet chain.
+    pub is_fed: bool,
+}
+
+impl View<'_> {
+    /// How long after a provider's last word the node still takes it to know where the chain stands.
+    fn silence(&self) -> Duration {
+        if self.is_fed { SILENCE } else { UNFED_SILENCE }
+    }
 }
 
 /// What a lite node's review decides.
@@ -230,6 +239,9 @@ impl CrossCheck {
     pub fn review(&mut self, view: &View) -> Verdict {
         self.begin_review(view);
         let (now, applied) = (view.now.elapsed, &view.replay.tip);
+        if self.is_out_of_touch(view) {
+            self.rounds.forget_tip();
+        }
         // The end of a round changes who has a vote, and may let work overrule a dissent.
         let (choice, wanted) = loop {
             let choice = choose(view.tree, &mut self.roster, applied, now, self.rounds.polled());
@@ -267,6 +279,12 @@ impl CrossCheck {
         }
         let witness = wanted.and_then(|wanted| self.witness(view, &choice, wanted)).cloned();
         Verdict { target: witness.unwrap_or(choice.target), reason, valid_until }
+    }
+
+    /// Whether no provider has been heard for so long that the chain may have moved on unnoticed.
+    fn is_out_of_touch(&mut self, view: &View) -> bool {
+        let heard = self.roster.iter().filter_map(|(_, watch)| watch.heard).max();
+        heard.is_none_or(|heard| self.alarm.reached(view.now.elapsed, heard + view.silence()))
     }
 
     /// A block above the target that must be replayed before `wanted` can be shown. A dissent may
@@ -321,7 +339,7 @@ impl CrossCheck {
             false => Reason::CatchingUp,
         };
         let is_deserted =
-            !self.roster.is_any_heard(now) && !self.rounds.has_just_asked(now, &mut self.alarm);
+            self.is_out_of_touch(view) && !self.rounds.has_just_asked(now, &mut self.alarm);
         let reason = match (self.roster.last_heard(), shown) {
             _ if self.mismatch.holds() => Reason::LedgerMismatch,
             _ if choice.conflict => Reason::DisputedBranch,
@@ -333,7 +351,7 @@ impl CrossCheck {
             (None, _) | (_, Shown::Trailing) => waiting,
             (_, Shown::Old) => Reason::ChainQuiet,
             (Some(heard), Shown::Recent { until }) => {
-                return (Reason::Current, until.min(heard + SILENCE));
+                return (Reason::Current, until.min(heard + view.silence()));
             }
         };
         (reason, now)

@@ -36,6 +36,8 @@ pub(crate) struct Feeds {
     unconfirmed: Option<(BlockId, Option<Duration>)>,
     /// Heartbeats up to this time have been missed already.
     missed_until: Duration,
+    /// Whether any peer pushes statements to this node.
+    pub is_fed: bool,
 }
 
 impl Machine {
@@ -84,6 +86,9 @@ impl Machine {
         }
         let members = self.peers.iter_mut().filter(|(_, peer)| peer.is_member() && peer.supplies());
         let mut ranked: Vec<_> = members.collect();
+        if std::mem::replace(&mut self.feeds.is_fed, !ranked.is_empty()) != self.feeds.is_fed {
+            self.alarms.review.ring();
+        }
         ranked.sort_by_key(|(_, peer)| {
             let news = if narrowing.is_some() { peer.feed.news } else { 0 };
             let at_source = peer.kind == Kind::Provider;

@@ -13,7 +13,8 @@ use crate::{Event, Machine, Output, Reason, RollbackCause, Status};
 impl Machine {
     pub(crate) fn review(&mut self) {
         let source_target = self.signer.is_some().then(|| self.source_target());
-        let view = View { now: self.out.time(), tree: &self.tree, replay: &self.replay };
+        let (now, is_fed) = (self.out.time(), self.feeds.is_fed);
+        let view = View { now, tree: &self.tree, replay: &self.replay, is_fed };
         let (reason, valid_until) = match source_target {
             Some(target) => {
                 self.check.review_as_provider(&view, &target);

@@ -325,3 +325,20 @@ fn a_liar_that_answers_first_rolls_no_ledger_back_to_an_old_orphan() {
     bench.wait(2);
     assert_eq!((bench.shows(), &bench.rollbacks[..]), (Ok("a20"), &[][..]));
 }
+
+#[test]
+fn a_node_that_no_peer_feeds_is_unsynced_before_it_can_have_missed_20_s_of_blocks() {
+    for (is_fed, after_20_s) in [(true, Ok("a1")), (false, Err(Reason::NoProvider))] {
+        let mut bench = Bench::new(3);
+        bench.change(0..3, |script| script.full = true);
+        bench.wait(1);
+        is_fed.then(|| bench.meet_relay());
+        assert_eq!(bench.shows(), Ok("a1"));
+        bench.change(0..3, |script| script.mute = true);
+        bench.wait(19);
+        assert_eq!(bench.shows(), after_20_s);
+        bench.change(0..3, |script| (script.tip, script.mute) = ("a5".into(), false));
+        bench.wait(30);
+        assert_eq!(bench.shows(), Ok("a5"));
+    }
+}
