@@ -69,6 +69,11 @@ impl Work {
         result
     }
 
+    /// Keeps it from ever beginning. If another thread is at it, this waits.
+    pub fn cancel(&self) {
+        self.output.get_or_init(|| None);
+    }
+
     /// Whether it has neither succeeded nor failed yet.
     pub fn is_due(&self) -> bool {
         self.output.get().is_none()

@@ -107,6 +107,8 @@ impl Store {
             return Ok(());
         }
 
+        // A snapshot of the old branch that came after the sweep would win the next start.
+        self.running.take().inspect(|snapshot| snapshot.cancel());
         let is_on_branch = |block: BlockId| match block.height <= fork.height {
             true => old.contains(block).unwrap_or(false),
             false => !old.contains(block).unwrap_or(true) && toward.contains(block),

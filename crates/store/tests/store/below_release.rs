@@ -135,6 +135,22 @@ fn a_return_to_the_release_outlasts_a_power_cut() {
 }
 
 #[test]
+fn a_snapshot_that_was_due_on_the_losing_branch_is_not_written_after_the_return() {
+    let (mut world, disk, dead, live) = forked();
+    let mut store = world.open(&disk);
+    world.follow(&mut store, live.ancestor(62).unwrap());
+    while store.chain().height() < 90 {
+        world.step(&mut store, &live).unwrap();
+    }
+    let tasks: Vec<_> = std::iter::from_fn(|| store.next_task()).collect();
+    store.rewind(&world.grow(&dead, 30)).unwrap();
+    let before = names(&disk);
+    tasks.into_iter().for_each(|task| task.run().unwrap());
+    assert_eq!(names(&disk), before);
+    assert_eq!(world.open(&disk).chain(), dead.ancestor(60).unwrap());
+}
+
+#[test]
 fn a_branch_that_only_ends_below_the_release_does_not_cost_the_release() {
     let (world, disk, dead, _) = forked();
     let (mut store, release) = (world.open(&disk), dead.ancestor(60).unwrap());
