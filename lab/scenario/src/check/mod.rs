@@ -88,7 +88,11 @@ impl<'a> Checker<'a> {
                 }
             }
             Seen::Snapshot { node, block } => self.on(*node, |judge, _, node| {
-                judge.tree.find(*block).into_iter().for_each(|b| node.snapshots.completed(b));
+                judge
+                    .tree
+                    .find(*block)
+                    .into_iter()
+                    .for_each(|b| node.snapshots.completed(b, &judge.tree));
             }),
             Seen::Resumed { node, block, ledger_hash } => self.on(*node, |judge, who, node| {
                 let verdict =

@@ -15,15 +15,17 @@ const REMEMBERED: usize = 2;
 pub(super) struct Snapshots(Vec<BlockRef>);
 
 impl Snapshots {
-    pub fn completed(&mut self, block: BlockRef) {
-        self.0.retain(|&earlier| earlier != block);
+    /// A snapshot on another fork than a dead one shows that the node has left that, as a reply would.
+    pub fn completed(&mut self, block: BlockRef, tree: &Tree) {
+        let was_left = |earlier| !tree.is_current(earlier) && !on_one_chain(earlier, block, tree);
+        self.0.retain(|&earlier| earlier != block && !was_left(earlier));
         self.0.push(block);
         self.0.drain(..self.0.len().saturating_sub(REMEMBERED));
     }
 
     /// A node that moves to another fork may drop the snapshots of the one it left.
     pub fn switched_to(&mut self, shown: BlockRef, tree: &Tree) {
-        self.0.retain(|&block| tree.contains(shown, block) || tree.contains(block, shown));
+        self.0.retain(|&block| on_one_chain(block, shown, tree));
     }
 
     /// After damage, or a conflict that makes the node distrust its disk.
@@ -54,4 +56,8 @@ impl Snapshots {
         let height = tree[newest].height;
         Err(format!("resumed from block {block}, though its snapshot at {height} was complete"))
     }
+}
+
+fn on_one_chain(a: BlockRef, b: BlockRef, tree: &Tree) -> bool {
+    tree.contains(a, b) || tree.contains(b, a)
 }

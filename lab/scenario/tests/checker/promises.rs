@@ -507,6 +507,18 @@ fn a_node_resumes_from_its_newest_complete_snapshot() {
 }
 
 #[test]
+fn a_snapshot_on_the_winning_fork_shows_that_a_node_has_left_the_other() {
+    let snapshot = |name| Seen::Snapshot { node: 0, block: hash(name) };
+    let lost = Stage::new().see(snapshot(('a', 90))).mine(('a', 80), ('b', 101));
+    let won_again = |stage: Stage| stage.node(Kill {}).mine(('a', 100), ('a', 102));
+    resumes(won_again(lost.clone().see(snapshot(('b', 85)))), ('b', 85), ('b', 85)).passes();
+    resumes(won_again(lost), ('b', 85), ('b', 85)).breaks(Recovery, "snapshot at 90");
+    let lighter = Stage::new().see(snapshot(('a', 90))).mine(('a', 80), ('b', 90));
+    resumes(lighter.see(snapshot(('b', 85))).node(Kill {}), ('a', 10), ('a', 10))
+        .breaks(Recovery, "snapshot at 90");
+}
+
+#[test]
 fn a_partial_snapshot_is_never_used() {
     resumes(with_snapshots(&[], Stage::new()), ('a', 90), ('a', 89))
         .breaks(Recovery, "ledger hash");
