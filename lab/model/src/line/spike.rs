@@ -187,8 +187,7 @@ fn transfers_take_about_as_long_as_real_ones() {
             missed.extend(misses(control, line, 184, [bulk[index], idled[index]]));
         }
     }
-    // At 0.2%, half of QUIC's runs lose nothing, and the model's median is one of those.
-    assert_eq!(missed, [0.20]);
+    assert_eq!(missed, [0.0; 0]);
 }
 
 #[test]

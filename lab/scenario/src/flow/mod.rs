@@ -18,10 +18,12 @@ pub type Nanos = u64;
 const MS: Nanos = 1_000_000;
 const SECOND: Nanos = 1_000 * MS;
 
-/// The most that one segment carries at an MTU of 1,500, and its IP and TCP headers. QUIC's
-/// packets are within 2% of this.
+/// The most that one TCP segment carries at an MTU of 1,500, and its IP and TCP headers.
 pub const SEGMENT_BYTES: u64 = 1_448;
 pub const SEGMENT_OVERHEAD_BYTES: u64 = 52;
+/// The same for the product's QUIC datagrams of 1,232 bytes, which the model also calls segments.
+const QUIC_SEGMENT_BYTES: u64 = 1_200;
+const QUIC_OVERHEAD_BYTES: u64 = 60;
 
 /// The least that Linux's retransmission time-out adds to the round trip.
 const TCP_MARGIN: Nanos = 200 * MS;
@@ -44,6 +46,16 @@ pub enum Control {
     Bbr,
     /// QUIC with a controller that tolerates loss.
     Quic,
+}
+
+impl Control {
+    /// The most that a segment carries, and what its headers add.
+    fn framing(self) -> (u64, u64) {
+        match self {
+            Control::Cubic | Control::Bbr => (SEGMENT_BYTES, SEGMENT_OVERHEAD_BYTES),
+            Control::Quic => (QUIC_SEGMENT_BYTES, QUIC_OVERHEAD_BYTES),
+        }
+    }
 }
 
 impl From<Tcp> for Control {
@@ -221,16 +233,17 @@ impl Flow {
         if self.flight.is_empty() && self.holes.is_empty() {
             self.window.on_idle(now.saturating_sub(self.active_at) / self.round_trip.timeout());
         }
+        let (most, overhead) = self.control.framing();
         let (start, bytes) = match self.holes.iter().position(|hole| hole.is_due) {
             Some(index) => {
                 let Hole { start, bytes, .. } = self.holes.remove(index);
                 (start, bytes)
             }
             // With nothing new to send, this is an empty probe.
-            None => (self.sent, SEGMENT_BYTES.min(self.written - self.sent)),
+            None => (self.sent, most.min(self.written - self.sent)),
         };
         self.sent = self.sent.max(start + bytes);
-        let left = uplink(bytes + SEGMENT_OVERHEAD_BYTES);
+        let left = uplink(bytes + overhead);
         let is_lost = rng.random_bool(self.path.loss);
         if is_lost && bytes > 0 {
             let index = self.holes.partition_point(|hole| hole.start < start);
@@ -244,7 +257,7 @@ impl Flow {
         if self.flight.len() >= self.used.0 || now > self.used.1 + self.round_trip.mean {
             self.used = (self.flight.len(), now);
         }
-        self.pace(now, bytes + SEGMENT_OVERHEAD_BYTES);
+        self.pace(now, bytes + overhead);
         (self.active_at, self.probes) = (now, self.probes.saturating_sub(1));
         Some(left)
     }
@@ -254,7 +267,7 @@ impl Flow {
         if self.control == Control::Quic {
             let gap = self.round_trip.mean * 4 / 5 / self.window.segments() as u64;
             self.paced_at =
-                self.paced_at.max(now) + gap * bytes / (SEGMENT_BYTES + SEGMENT_OVERHEAD_BYTES);
+                self.paced_at.max(now) + gap * bytes / (QUIC_SEGMENT_BYTES + QUIC_OVERHEAD_BYTES);
             let burst = (gap * (QUIC_BURST_SEGMENTS - 1)).max(QUIC_BURST_TIME);
             self.free_at = self.free_at.max(self.paced_at.saturating_sub(burst));
         }

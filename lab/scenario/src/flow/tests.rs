@@ -26,7 +26,7 @@ const PATH: Path = Path { round_trip: 80 * MS, loss: 0.5, byte_ns: 0.0 };
 /// Milliseconds from `from_ms` until the segment leaves that completes `segments` more.
 fn send(flow: &mut Flow, from_ms: u64, segments: u64, rng: &mut impl Rng) -> u64 {
     let mut now = from_ms * MS;
-    flow.write(segments * SEGMENT_BYTES);
+    flow.write(segments * flow.control.framing().0);
     while let Some(due) = flow.due() {
         now = now.max(due);
         flow.transmit(now, rng, |_| now);
@@ -46,7 +46,7 @@ fn slow_start_doubles_the_window_in_each_round_trip() {
 #[test]
 fn quic_paces_all_but_the_start_of_its_first_window() {
     let time = |count| send(&mut Flow::new(Control::Quic, PATH), 0, count, &mut Script(0, &[]));
-    assert_eq!([10, 28, 29].map(time), [0, 41, 80]);
+    assert_eq!([10, 32, 33].map(time), [0, 44, 80]);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use super::{Control, Nanos, SECOND};
 /// RFC 6928.
 const TCP_INITIAL: f64 = 10.0;
 /// The product's 40,000 bytes.
-const QUIC_INITIAL: f64 = 28.0;
+const QUIC_INITIAL: f64 = 32.0;
 const LEAST: f64 = 2.0;
 
 /// CUBIC's constants, as in RFC 9438 and Linux.

@@ -1,0 +1,77 @@
+# The home world in the model
+
+## The problem
+
+Every figure so far came from a world in which no packet is lost, every line is alike, and a fifth of the laptops accept connections. On real machines, 1% loss
+took a night's catch-up from 5.3 s to 22 s, and the model could not show that: its connections had no windows. Nor could it show routers, so it could
+judge neither hole punching nor QUIC.
+
+## The format
+
+An empty `[homes]` table is the whole home world, so that six scenarios don't each repeat nine shares. Lines and routers are dealt to every group evenly and not
+drawn, because the p99 of the 20 mobile nodes in a small run should not also depend on how many there happen to be.
+
+A line's loss is its own, and a path crosses two lines. Two cable lines then lose 1%, which is the loss of the real runs. Taking the mean, as for round trips, would have
+made a provider's clean line halve a mobile node's loss.
+
+The settings are not part of `[world]`, because `lab run --binary` hands that table to other builds, which refuse keys that they don't know.
+
+## Connections
+
+| Option | Outcome |
+|---|---|
+| Every packet and acknowledgement as an event between hosts | The most faithful. A release storm has 17 billion segments, each of which would wake two cold hosts. Not built |
+| A formula for each message, from Mathis's rate and slow start | It has no tail: the p99 of a block is set by single lost packets and time-outs. Not built |
+| Each message planned to its end as it is queued | It needs no timers, but a later message could not overtake on the uplink, so there would be no fair sharing. Not built |
+| **The sender draws each segment's fate** | Kept |
+
+A sender that knows which segments are lost also knows when each acknowledgement will come, and when the receiver's stream is whole. So it runs the real
+algorithms segment by segment, on its own alarm, and still only one event crosses between hosts for each message. That part is `lab/scenario/src/flow`.
+
+The price is that a sender never hears that the receiver's line is full. Its rate is capped at that line's speed, and what several senders send beyond it waits at the
+receiver, where connections take turns. So lines never overflow, and a controller that goes by the delivery rate has nothing to do after its slow start. **The model can
+therefore not compare two loss-tolerant controllers, or say how fair one is to other traffic.**
+
+The constants are those of Linux, quinn and the RFCs. None was fitted. The one guess is the standing queue of 50 ms, which was not varied.
+
+## Against measurements
+
+**Whole fleets.** Release 5b2e521 with this model added, at 1,000 nodes and seed 1, against single runs of it on 56 machines. The scenarios are `full-block` and `wake`,
+with one line of 100/20 Mbit/s and 80 ms, a fifth of the routers open, and half of the loss on every line, the providers' too.
+
+| p99, modelled and measured | Full block | Wake |
+|---|---|---|
+| CUBIC, no loss | 1.76 s, 1.9 s | 5.09 s, 5.3 s |
+| CUBIC, 1% loss | 2.05 s, 2.3 s | 21.1 s, 22 s |
+| BBR, 1% loss | 1.78 s, 2.1 s | 5.57 s, 5.9 s |
+
+All six are 4 to 15% too short. These were the model's first runs.
+
+**Transfers.** Eight senders at 20 Mbit/s and one receiver at 100, 80 ms apart, through an emulated link with a buffer of 100 ms. The real figures are medians of five,
+with Linux's TCP and with quinn and a sketch of the product's controller. The model's are medians of 41, from the tests in `lab/model/src/line/spike.rs`.
+
+| Seconds, at 0, 0.2, 1 and 3% loss | | 46 MB | 75 KB from each, after idling |
+|---|---|---|---|
+| CUBIC | Measured | 4.0, 7.0, 28, 61 | 0.27, 0.33, 0.66, 1.27 |
+| | Modelled | 3.9, 5.8, 25, 52 | 0.26, 0.33, 0.65, 1.05 |
+| BBR | Measured | 3.9, 4.0, 4.0, 4.1 | 0.13, 0.17, 0.20, 0.21 |
+| | Modelled | 3.9, 3.9, 4.0, 4.0 | 0.13, 0.16, 0.19, 0.24 |
+| QUIC | Measured | 4.1, 4.2, 4.2, 4.2 | 0.13, 0.20, 0.20, 0.31 |
+| | Modelled | 3.9, 3.9, 4.0, 4.0 | 0.13, 0.18, 0.19, 0.25 |
+
+All 24 are within 20%. CUBIC under loss is the furthest off, by up to 18%, perhaps for want of delayed acknowledgements. QUIC's 0.18 s is on a knife's edge, since half of such
+runs lose nothing; with another packet size it was 0.13 s.
+
+**A wrong guess.** At first QUIC's last figure was 0.19 s, and I put the gap down to a median of five. Fifteen more real runs gave 0.34 s. The comparison had left out that
+the eight requests are lost too, which gives 0.25 s. Against those fifteen runs the model is still 26% too fast.
+
+**A row that nobody had seen.** The same link, measured after the model was written, as a mobile node sees cable ones: 10 Mbit/s, 140 ms and 2.5% loss. Medians of seven, on a busy machine.
+
+| Modelled and measured | 10 MB | 75 KB from each, after idling |
+|---|---|---|
+| CUBIC | 18.0 s, 20.5 s | 1.61 s, 1.87 s |
+| QUIC | 8.5 s, 9.2 s | **0.64 s, 0.88 s: a miss of 27%** |
+
+The real link dropped 3% of QUIC's packets for lack of room, and hardly any of CUBIC's. So the likely cause is the overflow that the model leaves out. Expect
+real mobile nodes to wait longer for a new block than the model says.
+
