@@ -62,8 +62,8 @@ pub struct RestoreArgs {
     /// Words given here by mistake, so that the refusal can say what to do
     #[arg(hide = true)]
     more: Vec<String>,
-    /// With words: a block from before the wallet's first use [default: the token's genesis]
-    #[arg(long, value_name = "HEIGHT", value_parser = typed::height)]
+    /// Has no effect: a restore searches every block
+    #[arg(long, hide = true, value_name = "HEIGHT", value_parser = typed::height)]
     from_height: Option<u32>,
     /// With words: ask for the BIP39 passphrase that another wallet made them with
     #[arg(long)]
@@ -215,15 +215,11 @@ impl Waiting {
     }
 }
 
-fn words(Created { words, from_height }: &Created) -> String {
-    let hint = from_height.map(|height| {
-        format!("Note block {height} with them: `--from-height {height}` makes a restore quick.")
-    });
+fn words(Created { words, .. }: &Created) -> String {
     format!(
         "Write these words down, in order, and keep them off this machine.\n\
-         Whoever has them has the wallet.\n\n  {}\n\n{}",
-        words.as_str(),
-        hint.unwrap_or_default()
+         Whoever has them has the wallet.\n\n  {}\n",
+        words.as_str()
     )
 }
 

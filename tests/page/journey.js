@@ -271,11 +271,9 @@ export function journey(world, browser) {
     });
     await other.press("Restore");
     await other.sees("That is not a seed");
-    await other.fill({ "Seed words": words, "First block to search (optional)": "1" });
+    await other.fill({ "Seed words": words });
     await other.review("restore");
-    const asked = other.page.waitForRequest("**/v1/wallet/restore");
     await other.press("Restore");
-    assert.equal((await asked).postDataJSON().from_height, 1);
     await holds(tokens, other);
     await other.page.close();
   });

@@ -122,28 +122,10 @@ pub const SUBMISSIONS_AT_ONCE: usize = 8;
 /// The pause before each try to hand a provider a transaction.
 pub const SUBMIT_PAUSES: [Duration; 4] =
     [Duration::ZERO, Duration::from_millis(500), Duration::from_secs(3), Duration::from_secs(10)];
-/// A wallet that nobody has asked about for this long, and that expects nothing, searches filters this often.
-pub const IDLE_SEARCH: Duration = Duration::from_secs(600);
-/// How long the base-coin balance waits for slower providers before it moves on without them.
-pub const SEARCH_GRACE: Duration = Duration::from_secs(5);
 /// How long an order waits for a search that an absence has left far behind.
 pub const ORDER_SEARCH_WAIT: Duration = Duration::from_secs(20);
 /// How long a call for the wallet's balance or history waits for the search to reach the newest block.
 pub const BALANCE_PATIENCE: Duration = Duration::from_millis(1_500);
-/// The first and the longest pause before a provider whose search failed is tried again.
-pub const SEARCH_BACKOFF: std::ops::Range<Duration> =
-    Duration::from_secs(1)..Duration::from_secs(60);
-/// How often a provider that lacks the block is asked, and the pause between.
-pub const LAGGARD_TRIES: u32 = 4;
-pub const LAGGARD_PAUSE: Duration = Duration::from_millis(500);
-/// How long a search waits for another's download of filters before it starts its own.
-pub const DOWNLOAD_TURN: Duration = Duration::from_secs(2);
-/// Relays asked for a filter before its provider is, and how long each gets.
-pub const FILTER_RELAYS_ASKED: usize = 3;
-pub const FILTER_RELAY_PATIENCE: Duration = Duration::from_millis(500);
-/// Relays between a wallet and a provider on the way to a digest, and the time allowed for each.
-pub const DIGEST_HOPS: u8 = 2;
-pub const DIGEST_PATIENCE: Duration = Duration::from_millis(750);
 /// A relay fetches and keeps digests for this many of the newest blocks.
 pub const DIGEST_BLOCKS: u32 = 4;
 /// Filters that a relay with a wallet keeps for others: about half an hour's.

@@ -4,6 +4,7 @@ mod base;
 mod cache;
 mod check;
 mod doubt;
+mod index;
 mod limits;
 mod offers;
 mod rpc;
@@ -28,7 +29,8 @@ pub fn start(mut config: Config, key: SigningKey, rpc: Rpc, hooks: Hooks) -> Res
         source::attach(setup, base.clone());
         doubt::attach(setup, base.clone());
         offers::attach(setup, base.clone());
-        wallets::attach(setup, base.clone());
+        let index = index::attach(setup, base.clone());
+        wallets::attach(setup, base.clone(), index);
         Ok(())
     })
 }

@@ -33,11 +33,19 @@ pub const WALLET_CALL_BYTES: usize = 32 << 10;
 /// Calls to the full node at once, for wallets' transactions and for their filters.
 pub const PARALLEL_SUBMISSIONS: usize = 4;
 pub const PARALLEL_INDEXING: usize = 2;
-/// A query for filters is answered with those made in this time.
+/// A query for filters, or a lookup, is answered with the blocks that are ready in this time.
 pub const INDEXING_BUDGET: Duration = Duration::from_secs(2);
 /// Whole blocks kept for proofs, at about 2 MB each, and filters, at about 20 KB.
 pub const CACHED_BLOCKS: usize = 16;
 pub const CACHED_FILTERS: usize = 4_096;
+/// The blocks in each size of the index's segments, and in the smallest that is written to disk.
+pub const SEGMENT_BLOCKS: [u32; 5] = [8, 64, 512, 4_096, 32_768];
+pub const SAVED_SEGMENT_BLOCKS: u32 = 32;
+/// The full node is asked how far it is pruned after this many blocks are indexed, or this long.
+pub const INDEX_BATCH_BLOCKS: usize = 16;
+pub const PRUNING_CHECK: Duration = Duration::from_secs(10);
+/// Lookups in the index at once. Each may wait for the disk.
+pub const PARALLEL_LOOKUPS: usize = 4;
 /// Wallets are told the fee rate that should confirm within this many blocks, as of this long ago at most.
 pub const FEE_TARGET_BLOCKS: u32 = 2;
 pub const FEE_LIFETIME: Duration = Duration::from_secs(30);

@@ -1,4 +1,4 @@
-//! Answers wallets: relays their transactions, and serves filters, proofs and a fee rate.
+//! Answers wallets: relays their transactions, and serves lookups, filters, proofs and a fee rate.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -7,26 +7,31 @@ use bitcoin::{OutPoint, TxOut};
 use kestrel_chain::{BlockHash, BlockId};
 use kestrel_network::SigningKey;
 use kestrel_node::fair::{Tasks, Turns};
-use kestrel_node::{Mail, Setup, blocking};
+use kestrel_node::{Handle, Mail, Setup, blocking};
 use kestrel_protocol::{Origin, Service};
 use kestrel_wallet::Digest;
 use kestrel_wallet::filter::{self, Indexed};
 use kestrel_wallet::limits::{
     MAX_PARCEL_TRANSACTIONS, MAX_QUERY_BLOCKS, MAX_QUERY_OUTPUTS, REPLY_BYTES,
 };
+use kestrel_wallet::lookup::Lookup;
 use kestrel_wallet::query::{self, Answer, Query};
+use tokio::time::timeout_at;
 
 use crate::cache::Cache;
+use crate::index::{Chain, Index};
 use crate::limits::{
     CACHED_BLOCKS, CACHED_FILTERS, FEE_LIFETIME, FEE_TARGET_BLOCKS, INDEXING_BUDGET,
-    PARALLEL_INDEXING, PARALLEL_SUBMISSIONS, WAITING_WALLET_CALLS, WALLET_CALL_BYTES,
+    PARALLEL_INDEXING, PARALLEL_LOOKUPS, PARALLEL_SUBMISSIONS, WAITING_WALLET_CALLS,
+    WALLET_CALL_BYTES,
 };
 use crate::{BaseNode, RpcError};
 
-pub fn attach(setup: &mut Setup, base: BaseNode) {
+pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>) {
     let (handle, mut mailbox) = (setup.handle(), setup.mailbox(Service::Wallet));
     let desk = Arc::new(Desk {
         base,
+        index,
         network: handle.network().id(),
         mark: handle.network().mark,
         key: handle.config().provider_key.clone().expect("a provider has a key"),
@@ -35,6 +40,8 @@ pub fn attach(setup: &mut Setup, base: BaseNode) {
         fee_rate: Default::default(),
         indexing: Turns::new(PARALLEL_INDEXING),
         submitting: Turns::new(PARALLEL_SUBMISSIONS),
+        looking_up: Turns::new(PARALLEL_LOOKUPS),
+        handle,
     });
     // Searches have their own queue, so that no flood of them delays a swap.
     let [searches, submissions] = [(); 2].map(|()| Tasks::new(WAITING_WALLET_CALLS));
@@ -68,7 +75,9 @@ struct Filter {
 }
 
 struct Desk {
+    handle: Handle,
     base: BaseNode,
+    index: Arc<Index>,
     network: [u8; 32],
     mark: u8,
     key: SigningKey,
@@ -77,6 +86,7 @@ struct Desk {
     fee_rate: tokio::sync::Mutex<Option<(Instant, Option<u64>)>>,
     indexing: Turns,
     submitting: Turns,
+    looking_up: Turns,
 }
 
 /// The desk, as it works for one call.
@@ -123,13 +133,30 @@ impl Caller {
                 };
                 Some(Answer::Filters(filters.take_while(fits).collect()))
             }
-            Query::Proofs { block, tags, from } => {
-                let block = self.block(block).await?;
-                let prove = move |_: &Desk| block.proofs(&tags, from);
-                let (proofs, next) = self.in_turn(&self.desk.indexing, prove).await;
-                Some(Answer::Proofs { proofs, next })
+            Query::Proofs { height, hash, fingerprints, from } => {
+                let own = || Some(self.desk.handle.view().ledger.block_at(height)?.hash);
+                let block = self.block(hash.or_else(own)?).await?;
+                let prove = move |_: &Desk| block.prove(&fingerprints, from);
+                Some(self.in_turn(&self.desk.indexing, prove).await)
             }
+            Query::Lookup(lookup) => self.look_up(lookup).await,
         }
+    }
+
+    async fn look_up(&self, lookup: Lookup) -> Option<Answer> {
+        let Desk { index, handle, .. } = &*self.desk;
+        let (mut changes, deadline) = (index.changes(), Instant::now() + INDEXING_BUDGET);
+        // The index is a moment behind after each block, and after a start.
+        while lookup.first >= index.floor()
+            && !index.is_ready_for(&lookup, &handle.view().ledger)
+            && timeout_at(deadline.into(), changes.changed()).await.is_ok()
+        {}
+        if lookup.first < index.floor() {
+            return Some(Answer::Pruned { first: index.floor() });
+        }
+        let look_up = move |desk: &Desk| desk.index.look_up(&lookup, &desk.handle.view().ledger);
+        let listing = self.in_turn(&self.desk.looking_up, look_up).await?;
+        Some(Answer::Listing { listing, fee_rate: self.fee_rate().await })
     }
 
     /// None if the full node gave no verdict, so that the wallet tries again.

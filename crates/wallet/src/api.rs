@@ -59,7 +59,7 @@ pub struct Created {
     /// The BIP39 seed.
     #[schema(value_type = String)]
     pub words: Zeroizing<String>,
-    /// For a new wallet, the `from_height` that makes its restore quick.
+    /// For a new wallet, a block from before its first use. A restore does not need it.
     pub from_height: Option<u32>,
 }
 
@@ -79,7 +79,7 @@ pub struct Restore {
     /// The BIP39 passphrase, for words that were made with one.
     #[schema(value_type = Option<String>)]
     pub extension: Option<Zeroizing<String>>,
-    /// With words: the first block to search. The default is the token's genesis.
+    /// It has no effect: a restore searches every block since the token's genesis.
     pub from_height: Option<u32>,
     /// The text of a backup file.
     pub backup: Option<String>,

@@ -1,7 +1,7 @@
 //! For which blocks the wallet has seen everything. Balances, the history, its export and signing
 //! all read this one fact, so that each figure is right, or is unknown and says why.
 //!
-//! A replay shows every token transaction, but only a search of filters shows plain ones. So it is
+//! A replay shows every token transaction, but only a search shows plain ones. So it is
 //! the search that completes a block, and one of the providers that answer must be honest for that.
 
 use serde::{Deserialize, Serialize};
@@ -14,8 +14,6 @@ use crate::limits::MAX_SIGNING_LAG_BLOCKS;
 /// Why something may be missing from blocks that the search has left behind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Gap {
-    /// A restore began after the genesis, and the wallet may have been in use by then.
-    LateStart,
     /// What the wallet has found shows that there is more.
     Unfound,
     /// No provider had the blocks below this height.
@@ -74,12 +72,8 @@ impl Coverage {
             return Some(self.searching());
         }
         Some(match self.gap? {
-            Gap::LateStart => format!(
-                "Blocks before {} were not searched, and the wallet may have been in use by then. Rescan from an earlier block.",
-                self.first.unwrap_or(0)
-            ),
             Gap::Pruned { below } => format!(
-                "The providers' full nodes are pruned below block {below}, so older blocks were not searched. Rescan with no height once a provider has them."
+                "The providers' full nodes are pruned below block {below}, so older blocks were not searched. The wallet searches them by itself once a provider has them."
             ),
             Gap::Unfound => "The search has not found all of the wallet's transactions, so providers may be hiding some. If that lasts, rescan.".into(),
         })

@@ -1,27 +1,27 @@
-//! Block filters, with which a wallet finds what bundles don't show: unmarked transactions, and
-//! blocks from before it was watching.
+//! Block filters, with which a wallet finds what bundles don't show in the newest blocks.
 //!
 //! A filter is a BIP158 Golomb-coded set over a block's taproot output scripts and spent outpoints.
 //! Both come from the block alone. Each item begins with whether its transaction is marked, so a
 //! wallet that has read a block's bundle can ask only about the rest.
 
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
 use bitcoin::bip158::{GcsFilterReader, GcsFilterWriter};
 use bitcoin::consensus::Decodable;
 use bitcoin::hashes::{Hash, siphash24};
 use bitcoin::{BlockHash, OutPoint, Transaction, VarInt};
-use kestrel_chain::{Bundle, Header, RawBlock, is_marked};
+use kestrel_chain::{Bundle, Header, RawBlock, Tx, is_marked};
 use kestrel_ledger::SpendProof;
 
 use crate::limits::REPLY_BYTES;
+use crate::lookup::{FINGERPRINT_BITS, Fingerprint, Hit, MANY};
+use crate::query::Answer;
 
 /// BIP158's parameters: one false match in 784,931, at about 21 bits an item.
 const GOLOMB_P: u8 = 19;
 const GOLOMB_M: u64 = 784_931;
-/// A mean block has about two other items with the same tag, so a tag does not name its item.
-const TAG_MASK: u64 = 0xfff;
 
-/// A few bits of an item's hash, by which a wallet asks for transactions.
-pub type Tag = u16;
 /// Lets a wallet see that providers agree without fetching every one's filter.
 pub type FilterHash = [u8; 16];
 
@@ -43,14 +43,36 @@ pub(crate) fn script_item(marked: bool, key: &[u8; 32]) -> Item {
     item
 }
 
-fn items(transaction: &Transaction, mark: u8) -> impl Iterator<Item = Item> {
-    // Bundles list the coinbase apart, and wallets leave it to the filter.
-    let marked = !transaction.is_coinbase() && is_marked(transaction.compute_txid(), mark);
-    let spends =
-        transaction.input.iter().map(move |input| spend_item(marked, &input.previous_output));
-    let scripts = transaction.output.iter().map(|output| &output.script_pubkey);
-    let keys = scripts.filter(|script| script.is_p2tr()).flat_map(|it| it.as_bytes().last_chunk());
+fn items(tx: Tx<'_>, marked: bool) -> impl Iterator<Item = Item> {
+    let spent = tx.inputs().map(|input| input.outpoint).filter(|outpoint| !outpoint.is_null());
+    let spends = spent.map(move |outpoint| spend_item(marked, &outpoint));
+    let keys = tx.outputs().filter_map(|(_, it)| it.strip_prefix(&[0x51, 32])?.try_into().ok());
     spends.chain(keys.map(move |key| script_item(marked, key)))
+}
+
+/// It is the same in every block, and whether or not the item's transaction is marked.
+pub(crate) fn fingerprint(item: &Item) -> Fingerprint {
+    let is_script = (item[0] >> 1).into();
+    siphash24::Hash::hash_to_u64_with_keys(is_script, 0, &item[1..]) >> (64 - FINGERPRINT_BITS)
+}
+
+/// In order, and each once.
+pub(crate) fn fingerprints(tx: Tx<'_>) -> Vec<Fingerprint> {
+    sorted(items(tx, false).map(|item| fingerprint(&item)).collect())
+}
+
+fn sorted(mut fingerprints: Vec<Fingerprint>) -> Vec<Fingerprint> {
+    fingerprints.sort_unstable();
+    fingerprints.dedup();
+    fingerprints
+}
+
+/// What an index holds of a block: its fingerprints in order, each with the number of transactions
+/// that have it, up to [`MANY`].
+pub fn count_fingerprints(block: &RawBlock) -> Vec<(Fingerprint, u8)> {
+    let mut all: Vec<_> = block.transactions().flat_map(fingerprints).collect();
+    all.sort_unstable();
+    all.chunk_by(|a, b| a == b).map(|run| (run[0], run.len().min(MANY.into()) as u8)).collect()
 }
 
 fn keys(block: BlockHash) -> (u64, u64) {
@@ -58,20 +80,16 @@ fn keys(block: BlockHash) -> (u64, u64) {
     (u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1]))
 }
 
-fn tag((k0, k1): (u64, u64), item: &Item) -> Tag {
-    (siphash24::Hash::hash_to_u64_with_keys(k0, k1, item) & TAG_MASK) as Tag
-}
-
 pub fn hash(filter: &[u8]) -> FilterHash {
     *blake3::hash(filter).as_bytes().first_chunk().expect("32 bytes")
 }
 
-/// The tags of the items that `filter` holds, in order. None if it is malformed.
+/// The fingerprints of the items that `filter` holds, in order. None if it is malformed.
 pub(crate) fn matches(
     block: BlockHash,
     filter: &[u8],
     items: impl FnOnce() -> Vec<Item>,
-) -> Option<Vec<Tag>> {
+) -> Option<Vec<Fingerprint>> {
     // The reader multiplies this count without checking it.
     let VarInt(count) = VarInt::consensus_decode(&mut &filter[..]).ok()?;
     if count > filter.len() as u64 {
@@ -79,20 +97,18 @@ pub(crate) fn matches(
     }
     let (keys, items) = (keys(block), if count == 0 { Vec::new() } else { items() });
     let reader = GcsFilterReader::new(keys.0, keys.1, GOLOMB_M, GOLOMB_P);
-    let (mut tags, mut groups) = (Vec::new(), vec![&items[..]]);
+    let (mut found, mut groups) = (Vec::new(), vec![&items[..]]);
     while let Some(group) = groups.pop() {
         let query = group.iter().map(|item| item.as_slice());
         if group.is_empty() || !reader.match_any(&mut &filter[..], query).ok()? {
             continue;
         }
         match group {
-            [item] => tags.push(tag(keys, item)),
+            [item] => found.push(fingerprint(item)),
             _ => groups.extend(<[_; 2]>::from(group.split_at(group.len() / 2))),
         }
     }
-    tags.sort_unstable();
-    tags.dedup();
-    Some(tags)
+    Some(sorted(found))
 }
 
 /// The transaction in `proof`, if it is in the block with this header.
@@ -100,11 +116,18 @@ pub(crate) fn proven(header: &Header, proof: &SpendProof) -> Option<Transaction>
     proof.verify(header.merkle_root).map(|tx| tx.to_transaction())
 }
 
+/// About what a proof takes to send.
+pub(crate) fn proof_bytes(proof: &SpendProof) -> usize {
+    proof.spender.len() + proof.coinbase.len() + 64 * proof.branch.len()
+}
+
 /// A whole block, as a provider holds it to answer wallets.
 pub struct Indexed {
+    block: RawBlock,
     bundle: Bundle,
     filter: Vec<u8>,
-    transactions: Vec<(Transaction, Vec<Tag>)>,
+    /// Each with the position of a transaction that has it, in order.
+    fingerprints: Vec<(Fingerprint, u32)>,
 }
 
 impl Indexed {
@@ -113,16 +136,17 @@ impl Indexed {
         let block = RawBlock::read(raw).ok()?;
         let bundle = block.bundle(mark).ok()?;
         let keys = keys(bundle.block_hash());
-        let mut filter = Vec::new();
+        let (mut filter, mut all) = (Vec::new(), Vec::new());
         let mut writer = GcsFilterWriter::new(&mut filter, keys.0, keys.1, GOLOMB_M, GOLOMB_P);
-        let index = |transaction: Transaction| {
-            let items = items(&transaction, mark).inspect(|item| writer.add_element(item));
-            let tags = items.map(|item| tag(keys, &item)).collect();
-            (transaction, tags)
-        };
-        let transactions = block.transactions().map(|tx| tx.to_transaction()).map(index).collect();
+        for (position, tx) in (0..).zip(block.transactions()) {
+            // Bundles list the coinbase apart, and wallets leave it to the filter.
+            let marked = !tx.is_coinbase() && is_marked(tx.txid(), mark);
+            items(tx, marked).for_each(|item| writer.add_element(&item));
+            all.extend(fingerprints(tx).into_iter().map(|fingerprint| (fingerprint, position)));
+        }
         writer.finish().ok()?;
-        Some(Self { bundle, filter, transactions })
+        all.sort_unstable();
+        Some(Self { block, bundle, filter, fingerprints: all })
     }
 
     pub fn parent(&self) -> BlockHash {
@@ -133,21 +157,49 @@ impl Indexed {
         &self.filter
     }
 
-    /// Proofs of the transactions from position `from` on that have one of the sorted `tags`, and
-    /// the position to go on from if they did not all fit.
-    pub fn proofs(&self, tags: &[Tag], from: u32) -> (Vec<SpendProof>, Option<u32>) {
+    /// The block's part of the answer to a lookup with these `ranges`, found without an index.
+    pub fn hits(
+        &self,
+        height: u32,
+        ranges: &[RangeInclusive<Fingerprint>],
+    ) -> impl Iterator<Item = Hit> {
+        let mut ranges = ranges.iter().peekable();
+        self.fingerprints.chunk_by(|a, b| a.0 == b.0).filter_map(move |run| {
+            let (fingerprint, count) = (run[0].0, run.len().min(MANY.into()) as u8);
+            while ranges.next_if(|range| *range.end() < fingerprint).is_some() {}
+            ranges.peek()?.contains(&fingerprint).then_some(Hit { height, fingerprint, count })
+        })
+    }
+
+    /// Proofs of the transactions from position `from` on that have one of the sorted
+    /// `fingerprints`, and the position to go on from if they did not all fit.
+    pub fn proofs(
+        &self,
+        fingerprints: &[Fingerprint],
+        from: u32,
+    ) -> (Vec<SpendProof>, Option<u32>) {
+        let asked =
+            self.fingerprints.iter().filter(|(it, _)| fingerprints.binary_search(it).is_ok());
+        let positions: BTreeSet<_> = asked.map(|&(_, position)| position).collect();
         let (mut proofs, mut bytes) = (Vec::new(), 0);
-        for (position, (transaction, own)) in (0..).zip(&self.transactions).skip(from as usize) {
+        for (position, tx) in (0..).zip(self.block.transactions()).skip(from as usize) {
             if bytes >= REPLY_BYTES {
                 return (proofs, Some(position));
             }
-            if own.iter().any(|tag| tags.binary_search(tag).is_ok()) {
+            if positions.contains(&position) {
                 // The asker knows the height better than this provider need.
-                let proof = SpendProof::new(0, &self.bundle, transaction).expect("in this block");
-                bytes += proof.spender.len() + proof.coinbase.len() + 64 * proof.branch.len();
+                let proof = SpendProof::new(0, &self.bundle, &tx.to_transaction());
+                let proof = proof.expect("in this block");
+                bytes += proof_bytes(&proof);
                 proofs.push(proof);
             }
         }
         (proofs, None)
+    }
+
+    /// The same as an answer to a wallet.
+    pub fn prove(&self, fingerprints: &[Fingerprint], from: u32) -> Answer {
+        let (proofs, next) = self.proofs(fingerprints, from);
+        Answer::Proofs { header: *self.bundle.header(), proofs, next }
     }
 }

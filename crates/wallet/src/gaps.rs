@@ -7,7 +7,6 @@ use kestrel_ledger::Payload;
 use crate::Wallet;
 use crate::coverage::{Coverage, Gap};
 use crate::graph::Known;
-use crate::keys::Branch;
 
 impl Wallet {
     /// Looks for a gap once the search has reached the tip, which also ends a restore or a rescan.
@@ -29,23 +28,19 @@ impl Wallet {
     }
 
     pub(crate) fn find_gap(&self) -> Option<Gap> {
-        if let Some(below) = self.search.skipped_below() {
+        if let Some(below) = self.search.lost_below() {
             return Some(Gap::Pruned { below });
         }
-        let Coverage { first, seen_by_most, gap, missed_by, is_rescanning, .. } = self.coverage();
+        let Coverage { seen_by_most, gap, missed_by, is_rescanning, .. } = self.coverage();
         // Replayed blocks keep a wallet in step with the ledger, so a large one need not be compared each time.
         let belies_ledger =
             || (gap.is_some() || missed_by > 0 || is_rescanning) && self.belies_ledger();
-        let lacks_parents = |after| {
-            let mined = self.graph.mined_between(after, u32::MAX);
+        // Strangers can pay a change address too, so that alone must not outweigh most providers.
+        let lacks_parents = || {
+            let mined = self.graph.mined_between(seen_by_most, u32::MAX);
             mined.iter().any(|txid| self.lacks_parents(&self.graph.txs[txid]))
         };
-        match first.filter(|&first| first > self.network.genesis_height) {
-            Some(first) => (!self.shows_first_use(first) || belies_ledger() || lacks_parents(0))
-                .then_some(Gap::LateStart),
-            // Strangers can pay a change address too, so that alone must not outweigh most providers.
-            None => (belies_ledger() || lacks_parents(seen_by_most)).then_some(Gap::Unfound),
-        }
+        (belies_ledger() || lacks_parents()).then_some(Gap::Unfound)
     }
 
     /// Whether the ledger has an entry that no known transaction made, or lacks one that none spent.
@@ -91,22 +86,5 @@ impl Wallet {
         let most_returned = if amounts.len() > 1 { 0 } else { 2 * self.network.dust - 1 };
         let least_price = known.tx.output[0].value.to_sat().saturating_sub(most_returned);
         legs.coin.is_some_and(|coin| -coin >= least_price.into())
-    }
-
-    /// Whether the blocks that a restore has searched begin as a new wallet's do: the first deposit
-    /// of each kind goes to the first address, which a wallet stops giving out once it is paid.
-    fn shows_first_use(&self, first: u32) -> bool {
-        // Later on, the restored wallet may have given that address out again itself.
-        let last = self.search.restored_at().unwrap_or(u32::MAX);
-        let first_paid = |branch| {
-            self.graph.placed_between(0, last).find_map(|block| {
-                let txids = self.graph.blocks[&block].txids.iter();
-                let paid = txids.flat_map(|txid| self.keys.paid_by(&self.graph.txs[txid].tx));
-                paid.filter(|key| key.branch == branch).map(|key| key.index).min()
-            })
-        };
-        first_paid(Branch::Coin) == Some(0)
-            && first_paid(Branch::Token).is_none_or(|index| index == 0)
-            && self.graph.placed_between(0, first - 1).next().is_none()
     }
 }

@@ -204,7 +204,9 @@ impl Wallet {
         let mut gaps = Vec::from_iter(coverage.why_no_total().filter(|_| !coverage.is_rescanning));
         gaps.extend(coverage.pruned_below.map(|_| coverage.searching()));
         gaps.extend(self.waits_for_most_providers().map(|(_, why)| why));
-        let Some(first) = coverage.first else { return gaps };
+        if coverage.first.is_none() {
+            return gaps;
+        }
         let items = (1..=self.activities.last_id()).filter_map(|id| self.activities.get(id).ok());
         let (mut unpriced, mut unknown) = (0, 0);
         for activity in items {
@@ -217,9 +219,6 @@ impl Wallet {
         }
         let unfound =
             self.entries.keys().filter(|outpoint| self.graph.output(outpoint).is_none()).count();
-        if first > self.network.genesis_height && coverage.gap.is_none() {
-            gaps.push(format!("Blocks before {first} were not searched. The later ones begin with the wallet's first deposit, and show no sign of earlier use."));
-        }
         let counted = [
             (
                 unfound,
@@ -232,7 +231,7 @@ impl Wallet {
             (
                 unknown,
                 if self.has_entries_at_tip() {
-                    "Past transactions whose token amounts can't be told from the chain's filters"
+                    "Past transactions whose token amounts can't be told from the base chain"
                 } else {
                     "Past transactions whose token amounts are unknown until the node is synced"
                 },

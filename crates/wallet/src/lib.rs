@@ -1,7 +1,7 @@
 //! Keys, coins, offers and swaps, with no I/O, clock or randomness.
 //!
 //! A driver feeds a [`Wallet`] blocks ([`Wallet::observe`]), the node's confirmed view
-//! ([`Wallet::follow`]), what filters turn up ([`Wallet::found`]) and the trader's orders
+//! ([`Wallet::follow`]), what its [search](searcher) turns up and the trader's orders
 //! ([`Wallet::place`]). After each call it makes [`Wallet::save`] succeed before it replies to
 //! anyone. Only then does [`Wallet::poll_send`] release a transaction.
 
@@ -9,6 +9,7 @@ mod activity;
 mod adopt;
 mod amount;
 pub mod api;
+mod archive;
 pub mod backup;
 mod balance;
 mod check;
@@ -28,6 +29,7 @@ mod issue;
 mod keys;
 mod legs;
 pub mod limits;
+pub mod lookup;
 mod lots;
 mod migrate;
 mod network;
@@ -44,6 +46,7 @@ mod replace;
 mod ring;
 mod scan;
 mod search;
+pub mod searcher;
 mod seed;
 mod swap;
 pub mod typed;
@@ -51,6 +54,7 @@ mod voucher;
 mod wallet;
 
 pub use amount::Asset;
+pub use archive::Archive;
 pub use digest::Digest;
 pub use error::Error;
 pub use export::utc;

@@ -1,6 +1,7 @@
 //! Every limit of the wallet.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
 
 /// Blocks on top of a transaction that make it final.
 pub const FINAL_DEPTH: u32 = 6;
@@ -61,13 +62,44 @@ pub const UNSAVED_BUNDLE_BYTES: usize = 16_000_000;
 pub(crate) const MAX_MATCHED_FILTERS: usize = 2_048;
 /// Blocks between writes of the wallet's position, while nothing else changes.
 pub(crate) const QUIET_SAVE_BLOCKS: u32 = 50;
-/// How far a provider is searched past the search's front. One that hides all has nothing
-/// to send, and would otherwise reach the tip while the others had hardly begun.
-pub(crate) const MAX_LEAD_BLOCKS: u32 = 128;
 /// How far the search may lag while the wallet still signs. It always lags just after a block.
 pub(crate) const MAX_SIGNING_LAG_BLOCKS: u32 = 128;
-/// How far behind most providers one that is away may fall. It is not asked about older blocks.
-pub(crate) const MAX_AUDIT_BLOCKS: u32 = 10_000;
+
+/// A wallet that nobody has asked about for this long, and that expects nothing, searches this often.
+pub const IDLE_SEARCH: Duration = Duration::from_secs(600);
+/// It also searches once it is this far behind, while relays' digests still cover all its blocks.
+pub(crate) const IDLE_LAG_BLOCKS: u32 = 12;
+/// How long the base-coin balance waits for slower providers before it moves on without them, and
+/// the blocks of the quickest one's lead that add a second to that.
+pub const SEARCH_GRACE: Duration = Duration::from_secs(5);
+pub(crate) const GRACE_BLOCKS_PER_SECOND: u32 = 4_096;
+/// The first and the longest pause before a provider whose search failed is tried again.
+pub(crate) const SEARCH_BACKOFF: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(60);
+/// How often a provider that lacks the block is asked, and the pause between.
+pub const LAGGARD_TRIES: u32 = 4;
+pub const LAGGARD_PAUSE: Duration = Duration::from_millis(500);
+/// How long one provider's search waits for filters, or for proofs, that another's is fetching.
+pub(crate) const FILTER_TURN: Duration = Duration::from_secs(2);
+pub(crate) const PROOF_TURN: Duration = Duration::from_millis(500);
+/// Relays asked for a filter before its provider is, and how long each gets.
+pub(crate) const FILTER_RELAYS_ASKED: usize = 3;
+pub(crate) const FILTER_RELAY_PATIENCE: Duration = Duration::from_millis(500);
+/// Relays between a wallet and a provider on the way to a digest, and the time allowed for each.
+pub const DIGEST_HOPS: u8 = 2;
+pub const DIGEST_PATIENCE: Duration = Duration::from_millis(750);
+
+/// The most blocks and prefixes in one lookup. A listing stops growing at this many hits.
+pub const LOOKUP_BLOCKS: u32 = 65_536;
+pub const MAX_PREFIXES: usize = 16_384;
+pub const MAX_HITS: usize = 8_192;
+/// Lookups' answers that are held for each provider while the ledger catches up: four years' worth.
+pub(crate) const MAX_PAGES: usize = 32;
+/// Blocks whose proofs one provider is asked for at once.
+pub(crate) const PROOF_CALLS: usize = 4;
+/// Proofs that are held for each provider before the ledger has their blocks, and the outputs in
+/// all of those whose spends are looked up early.
+pub(crate) const MAX_UNVERIFIED_BYTES: usize = 512 << 10;
+pub(crate) const MAX_UNVERIFIED_OUTPUTS: usize = 1_024;
 
 /// Events kept for clients that resume a stream.
 pub(crate) const MAX_EVENTS: usize = 10_000;

@@ -1,15 +1,16 @@
 //! What wallets ask of providers and relays. No answer is trusted: each is proven, or only ever adds work.
 
 use bitcoin::{BlockHash, OutPoint, TxOut};
-use kestrel_chain::BlockId;
+use kestrel_chain::{BlockId, Header};
 use kestrel_ledger::SpendProof;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::filter::{FilterHash, Tag};
+use crate::filter::FilterHash;
+use crate::lookup::{Fingerprint, Listing, Lookup};
 use crate::{Digest, ProviderKey};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
@@ -17,10 +18,12 @@ pub enum Query {
     Submit(Vec<Vec<u8>>),
     Hashes(Vec<BlockHash>),
     Filters(Vec<BlockHash>),
-    /// `tags` is sorted, and `from` is the first position in the block to look at.
+    /// The transactions with one of the sorted `fingerprints`, from position `from` in a block on.
+    /// Without a `hash`, the block is the one at `height` on the provider's chain.
     Proofs {
-        block: BlockHash,
-        tags: Vec<Tag>,
+        height: u32,
+        hash: Option<BlockHash>,
+        fingerprints: Vec<Fingerprint>,
         from: u32,
     },
     /// Filters by their hashes, asked of another wallet's node.
@@ -34,6 +37,7 @@ pub enum Query {
         block: BlockId,
         hops: u8,
     },
+    Lookup(Lookup),
 }
 
 /// Lists answer as many of the blocks as the provider could, in order.
@@ -48,6 +52,7 @@ pub enum Answer {
     },
     Filters(Vec<Vec<u8>>),
     Proofs {
+        header: Header,
         proofs: Vec<SpendProof>,
         next: Option<u32>,
     },
@@ -57,6 +62,10 @@ pub enum Answer {
     /// The provider's full node has deleted the first block asked for, and all others below `first`.
     Pruned {
         first: u32,
+    },
+    Listing {
+        listing: Listing,
+        fee_rate: Option<u64>,
     },
 }
 

@@ -1,12 +1,16 @@
-//! Searching block filters: what to ask of a provider next, and what to make of its answers.
+//! The wallet's side of a search: what it watches for, and what it makes of filters and proofs.
 
+use std::collections::BTreeMap;
+
+use bitcoin::Txid;
 use kestrel_chain::{BlockId, Tx};
 use kestrel_ledger::SpendProof;
 
-use crate::filter::{self, FilterHash, Tag, script_item, spend_item};
+use crate::filter::{self, FilterHash, fingerprint, script_item, spend_item};
 use crate::limits::{
     FALLBACK_FEE_KVB, FEE_RATE_KVB, MAX_ESTIMATE_KVB, MAX_QUERY_BLOCKS, MAX_SIGNING_LAG_BLOCKS,
 };
+use crate::lookup::Fingerprint;
 use crate::record::Record;
 use crate::{Ledger, ProviderKey, Wallet};
 
@@ -15,8 +19,8 @@ use crate::{Ledger, ProviderKey, Wallet};
 pub enum Step {
     /// The block's filter, for [`Wallet::read_filter`].
     Filter(BlockId),
-    /// The block's transactions with these tags, for [`Wallet::found`].
-    Proofs(BlockId, Vec<Tag>),
+    /// The block's transactions with these fingerprints, for [`Wallet::found`].
+    Proofs(BlockId, Vec<Fingerprint>),
 }
 
 impl Wallet {
@@ -57,27 +61,33 @@ impl Wallet {
                 continue;
             }
             ledger.contains(block).filter(|&on_chain| on_chain)?;
-            let Some(tags) = self.search.matches(block, hash) else {
+            let Some(matched) = self.search.matches(block, hash) else {
                 return Some(Step::Filter(block));
             };
-            let step = Step::Proofs(block, tags.to_vec());
-            if !tags.is_empty() && done != Some(&step) {
+            let step = Step::Proofs(block, matched.to_vec());
+            if !matched.is_empty() && done != Some(&step) {
                 return Some(step);
             }
-            self.search.passed(provider, block.height);
-            if block.height <= self.search.front() {
-                // This provider may have shown more of what led up to the block than the others did.
-                self.adopt_searched(block.height - 1, block.height);
-                self.restate();
-            }
+            self.passed(provider, block.height);
         }
         None
     }
 
+    /// Notes that all up to `height` has been searched with `provider`.
+    pub(crate) fn passed(&mut self, provider: ProviderKey, height: u32) {
+        let (before, front) = (self.search.cursor(&provider), self.search.front());
+        self.search.passed(provider, height);
+        if before < front {
+            // This provider may have shown more of what led up to those blocks than the others did.
+            self.adopt_searched(before, height.min(front));
+            self.restate();
+        }
+    }
+
     /// Matches a block's filter against all that the wallet watches. None if it is malformed.
     pub fn read_filter(&mut self, block: BlockId, filter: &[u8]) -> Option<()> {
-        let tags = filter::matches(block.hash, filter, || self.watched(block))?;
-        self.search.remember_matches(block, filter::hash(filter), tags);
+        let matched = filter::matches(block.hash, filter, || self.watched(block))?;
+        self.search.remember_matches(block, filter::hash(filter), matched);
         Some(())
     }
 
@@ -93,6 +103,40 @@ impl Wallet {
             items.extend([false, true].map(|marked| spend_item(marked, &outpoint)));
         }
         items
+    }
+
+    /// All that a lookup of blocks up to height `last` must ask about. Until the wallet `is_placed`
+    /// on the ledger's chain, the transactions that it has replayed only look unconfirmed.
+    pub(crate) fn watched_up_to(&self, last: u32, is_placed: bool) -> Vec<Fingerprint> {
+        let coins = self.graph.coins.iter().filter(|(_, coin)| coin.height <= last);
+        let open = self.graph.open.iter().map(|txid| &self.graph.txs[txid]);
+        let open = open.filter(|known| is_placed || known.made.is_some() || known.was_mined);
+        let outpoints = coins.map(|(outpoint, _)| *outpoint).chain(open.flat_map(|it| it.spends()));
+        let scripts = self.keys.watched().map(|key| script_item(false, key));
+        let items = scripts.chain(outpoints.map(|outpoint| spend_item(false, &outpoint)));
+        items.map(|item| fingerprint(&item)).collect()
+    }
+
+    /// The transactions at this height about which a proof would tell the wallet nothing new.
+    pub(crate) fn fingerprints_at(&self, height: u32) -> BTreeMap<Txid, Vec<Fingerprint>> {
+        let mut known = BTreeMap::new();
+        for block in self.graph.placed_between(height.saturating_sub(1), height) {
+            let txids = self.graph.blocks[&block].txids.iter();
+            for &txid in txids.filter(|&&txid| !self.lacks_proof(block, txid)) {
+                let bytes = Tx::strip(&self.graph.txs[&txid].tx);
+                known.extend(Tx::parse(&bytes).map(|tx| (txid, filter::fingerprints(tx))));
+            }
+        }
+        known
+    }
+
+    /// Whether a transaction has detached tokens, and the wallet lacks the evidence to recover them.
+    fn lacks_proof(&self, block: BlockId, txid: Txid) -> bool {
+        // An entry that a recovery has moved comes back if the recovery's block is replaced.
+        let is_plain = !self.is_transfer(txid);
+        let detaches =
+            |from| self.entries.contains_key(&from) || is_plain && self.may_hold_tokens(&from);
+        !self.proofs.contains_key(&(block, txid)) && self.graph.txs[&txid].spends().any(detaches)
     }
 
     /// Takes in what a provider sent for a [`Step::Proofs`].
@@ -122,15 +166,11 @@ impl Wallet {
                 self.distrust_seen();
             }
             self.learn(&transaction);
-            // An entry that a recovery has moved comes back if the recovery's block is replaced.
-            let is_plain = !self.is_transfer(txid);
-            let detached = self.graph.txs[&txid].spends().any(|from| {
-                self.entries.contains_key(&from) || is_plain && self.may_hold_tokens(&from)
-            });
-            if is_held && (!detached || self.proofs.contains_key(&(block, txid))) {
+            let detached = self.lacks_proof(block, txid);
+            if is_held && !detached {
                 continue;
             }
-            // Keys of the rings are looked for in every filter, so no honest provider passes them.
+            // Keys of the rings are looked for in every block, so no honest provider passes them.
             if !is_held && self.keys.paid_by(&transaction).any(|key| self.keys.is_in_ring(key)) {
                 self.search.found_payment(block.height);
             }

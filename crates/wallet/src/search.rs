@@ -2,17 +2,16 @@
 //! turn up is pooled, so one honest provider is enough, even if it answers last or comes back later.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
 use crate::coverage::{Coverage, Gap};
-use crate::filter::{FilterHash, Tag};
-use crate::limits::{
-    FINAL_DEPTH, MAX_AUDIT_BLOCKS, MAX_LEAD_BLOCKS, MAX_MATCHED_FILTERS, QUIET_SAVE_BLOCKS,
-};
+use crate::filter::FilterHash;
+use crate::limits::{FINAL_DEPTH, MAX_MATCHED_FILTERS, QUIET_SAVE_BLOCKS};
+use crate::lookup::Fingerprint;
 use crate::record::Record;
 
 /// Tells providers apart across restarts and rosters.
@@ -29,31 +28,25 @@ pub(crate) struct Position {
     cursors: BTreeMap<ProviderKey, u32>,
     /// Where a restore or a rescan began, while it is under way.
     rescanning_from: Option<u32>,
-    /// The first height searched for a restored seed. None if the seed was made here.
+    /// The first height searched for a restored seed: the genesis, unless blocks were lost to
+    /// pruning. None if the seed was made here.
     first: Option<u32>,
 }
 
 /// What the wallet has concluded about the blocks behind its position. It is saved too.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Findings {
     gap: Option<Gap>,
     /// How far the wallet had seen before the rescan that is under way.
     seen_before: u32,
-    /// The tip at which a restore from words first ended.
-    restored_at: Option<u32>,
-    skipped: Option<Skipped>,
+    /// Whether a restore from words has ended.
+    is_restored: bool,
+    /// The pruned providers that were moved past blocks, each with the first of those.
+    skipped: BTreeMap<ProviderKey, u32>,
+    /// Blocks that no provider had.
+    lost: Option<Range<u32>>,
     /// How many providers there are. Zero until the driver has said.
     roster: usize,
-}
-
-/// Blocks that pruned providers were moved past. Only a rescan from `from` or lower undoes it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Skipped {
-    from: u32,
-    /// How many providers lacked some of them.
-    providers: u32,
-    /// No provider had those below this height.
-    by_all_below: Option<u32>,
 }
 
 #[derive(Default)]
@@ -72,8 +65,8 @@ pub(crate) struct Search {
     missed_by: u32,
     /// The first block that each pruned provider still has.
     pruned: BTreeMap<ProviderKey, u32>,
-    /// The tags that each filter read so far has matched.
-    matched: BTreeMap<(BlockId, FilterHash), Vec<Tag>>,
+    /// The fingerprints that each filter read so far has matched.
+    matched: BTreeMap<(BlockId, FilterHash), Vec<Fingerprint>>,
 }
 
 impl Search {
@@ -82,10 +75,10 @@ impl Search {
         Self { position: Position { front: height, ..Position::default() }, ..Self::default() }
     }
 
-    pub fn restoring(first: u32, genesis_height: u32) -> Self {
+    /// For a seed that may have been in use since the block at height `first`.
+    pub fn restoring(first: u32) -> Self {
         let mut search = Self::after(first.saturating_sub(1));
         (search.position.first, search.position.rescanning_from) = (Some(first), Some(first));
-        search.findings.gap = (first > genesis_height).then_some(Gap::LateStart);
         search
     }
 
@@ -94,7 +87,7 @@ impl Search {
     }
 
     pub fn load_findings(&mut self, findings: Findings) {
-        (self.saved.1, self.findings) = (findings, findings);
+        (self.saved.1, self.findings) = (findings.clone(), findings);
     }
 
     /// What to add to the next write. A small step is not worth a write by itself, since losing it
@@ -107,7 +100,8 @@ impl Search {
             || now.rescanning_from != saved.rescanning_from
             || saved.trail.is_empty() != now.trail.is_empty();
         let position = (is_due && now != saved).then(|| Record::Followed(now.clone()));
-        let findings = (self.findings != *findings).then_some(Record::Reviewed(self.findings));
+        let findings =
+            (self.findings != *findings).then(|| Record::Reviewed(self.findings.clone()));
         position.into_iter().chain(findings).collect()
     }
 
@@ -131,12 +125,9 @@ impl Search {
         self.position.rescanning_from
     }
 
-    pub fn restored_at(&self) -> Option<u32> {
-        self.findings.restored_at
-    }
-
-    pub fn skipped_below(&self) -> Option<u32> {
-        self.findings.skipped?.by_all_below
+    /// No provider had the blocks just below this height.
+    pub fn lost_below(&self) -> Option<u32> {
+        self.findings.lost.as_ref().map(|lost| lost.end)
     }
 
     /// Whether the search covers what happens to an output of this height. A replay also shows
@@ -148,7 +139,7 @@ impl Search {
     pub fn coverage(&self) -> Coverage {
         let Findings { gap, seen_before, .. } = self.findings;
         let seen = self.searched().max(seen_before);
-        let unskipped = self.findings.skipped.map(|skipped| skipped.from.saturating_sub(1));
+        let unskipped = self.findings.skipped.values().map(|from| from.saturating_sub(1));
         Coverage {
             tip: self.tip().map(|tip| tip.height),
             seen,
@@ -189,9 +180,13 @@ impl Search {
 
     /// How many providers have not been searched up to `height`, or lacked blocks on the way.
     pub fn unheard_providers(&self, height: u32) -> u32 {
-        let behind = self.behind().filter(|&cursor| cursor < height).count() as u32;
-        let pruned = self.findings.skipped.map_or(0, |skipped| skipped.providers);
-        behind.max((behind + pruned).min(self.findings.roster as u32))
+        let cursors = self.position.cursors.iter();
+        let behind = cursors.filter(|&(_, &cursor)| cursor < height.min(self.position.front));
+        behind
+            .map(|(key, _)| key)
+            .chain(self.findings.skipped.keys())
+            .collect::<BTreeSet<_>>()
+            .len() as u32
     }
 
     /// The highest block up to `height` that both the trail and the ledger's chain are known to hold.
@@ -221,7 +216,8 @@ impl Search {
                 position.front = front.max(ledger.genesis_height());
             }
         }
-        let depths = [0, 1, 2].into_iter().chain((1..16).map(|power| 1 << (2 * power)));
+        // A shallow reorganisation must set the search back so little that filters still cover it.
+        let depths = (0..=8).chain([12]).chain((2..16).map(|power| 1 << (2 * power)));
         let heights = depths.filter_map(|depth| height.checked_sub(depth));
         position.trail = heights
             .filter_map(|height| Some(BlockId { height, hash: ledger.hash_at(height)? }))
@@ -229,7 +225,6 @@ impl Search {
         if let Some(fork) = fork {
             self.fall_back(fork);
         }
-        self.position.first = self.position.first.min(Some(self.position.front.saturating_add(1)));
     }
 
     /// Notes that the wallet has missed token transactions of its own, at or below the tip.
@@ -265,16 +260,16 @@ impl Search {
         self.findings.seen_before = if gap.is_none() { seen_by_most } else { 0 };
         // A provider may have its blocks again.
         self.pruned.clear();
-        self.findings.skipped.take_if(|skipped| height <= skipped.from);
+        self.findings.skipped.retain(|_, from| *from < height);
+        self.findings.lost.take_if(|lost| height <= lost.start);
         self.position.rescanning_from = Some(self.searched() + 1);
         self.position.first = self.position.first.min(Some(height));
     }
 
     /// Notes the outcome of a review at the tip, which ends a restore or a rescan.
     pub fn reviewed(&mut self, gap: Option<Gap>) {
-        let restored_at = self.position.first.and(self.tip()).map(|tip| tip.height);
-        let restored_at = self.findings.restored_at.or(restored_at);
-        self.findings = Findings { gap, seen_before: 0, restored_at, ..self.findings };
+        let findings = &mut self.findings;
+        (findings.gap, findings.seen_before, findings.is_restored) = (gap, 0, true);
         self.position.rescanning_from = None;
         self.hiding.clear();
         self.missed_by = 0;
@@ -292,8 +287,7 @@ impl Search {
     /// The heights that can be searched with `provider` now.
     pub fn unsearched(&self, provider: &ProviderKey) -> RangeInclusive<u32> {
         let tip = self.tip().map_or(0, |tip| tip.height);
-        let furthest = self.position.front.saturating_add(MAX_LEAD_BLOCKS);
-        let last = if self.lacks_next(provider) { 0 } else { tip.min(furthest) };
+        let last = if self.lacks_next(provider) { 0 } else { tip };
         self.cursor(provider).saturating_add(1)..=last
     }
 
@@ -319,7 +313,26 @@ impl Search {
         self.failed.remove(&provider);
     }
 
-    fn lacks_next(&self, provider: &ProviderKey) -> bool {
+    /// The first block that the wallet would still like to search with `provider`, if it had it.
+    pub fn lacked(&self, provider: &ProviderKey) -> Option<u32> {
+        let Findings { lost, skipped, .. } = &self.findings;
+        let next = self.lacks_next(provider).then(|| self.cursor(provider) + 1);
+        lost.as_ref().map(|lost| lost.start).or(skipped.get(provider).copied()).or(next)
+    }
+
+    /// Notes that `provider` has the block that it [lacked](Self::lacked), and takes it back there.
+    /// If no provider had that block, this gives the height to rescan from.
+    pub fn regained(&mut self, provider: ProviderKey) -> Option<u32> {
+        if let Some(lost) = &self.findings.lost {
+            return Some(lost.start);
+        }
+        self.pruned.remove(&provider);
+        let cursor = (self.findings.skipped.remove(&provider)? - 1).min(self.cursor(&provider));
+        self.position.cursors.insert(provider, cursor);
+        None
+    }
+
+    pub fn lacks_next(&self, provider: &ProviderKey) -> bool {
         self.pruned.get(provider).is_some_and(|&first| first > self.cursor(provider) + 1)
     }
 
@@ -335,28 +348,24 @@ impl Search {
         let stuck: Vec<_> = providers.iter().filter(|key| self.lacks_next(key)).collect();
         let below = self.pruned_below(answering).filter(|_| 2 * stuck.len() > providers.len());
         let reached = self.searched().max(below.map_or(0, |below| below - 1));
-        let lost = below.filter(|below| self.coverage().seen + 1 < *below);
+        let lost = below.map(|below| self.coverage().seen + 1..below).filter(|it| !it.is_empty());
         for key in stuck {
-            let last = self.pruned[key] - 1;
-            if last > reached {
-                continue;
-            }
-            let (from, moved) = (self.cursor(key) + 1, self.pruned.len() as u32);
-            let earlier = self.findings.skipped;
-            self.findings.skipped = Some(Skipped {
-                from: earlier.map_or(from, |it| it.from.min(from)),
-                providers: earlier.map_or(moved, |it| it.providers.max(moved)),
-                by_all_below: lost.max(self.skipped_below()),
-            });
-            self.position.cursors.insert(*key, last);
-        }
-        if let Some(below) = lost {
-            self.findings.gap = Some(Gap::Pruned { below });
-            if self.findings.restored_at.is_none() {
-                // Older coin that a replay shows may have been spent in the blocks that are skipped.
-                self.position.first = self.position.first.map(|first| first.max(below));
+            let (from, last) = (self.cursor(key) + 1, self.pruned[key] - 1);
+            if last <= reached {
+                self.findings.skipped.entry(*key).or_insert(from);
+                self.position.cursors.insert(*key, last);
             }
         }
+        let Some(mut lost) = lost else { return };
+        if let Some(first) = self.position.first.as_mut().filter(|_| !self.findings.is_restored) {
+            // Older coin that a replay shows may have been spent in the blocks that are skipped.
+            (lost.start, *first) = (lost.start.min(*first), lost.end.max(*first));
+        }
+        if let Some(earlier) = &self.findings.lost {
+            lost = earlier.start.min(lost.start)..earlier.end.max(lost.end);
+        }
+        (self.findings.gap, self.findings.lost) =
+            (Some(Gap::Pruned { below: lost.end }), Some(lost));
     }
 
     /// See [`crate::Wallet::conclude`].
@@ -373,6 +382,7 @@ impl Search {
             .filter(credible)
             .filter(|key| !self.failed.contains(*key) && !self.hiding.contains(*key));
         let mut answering: Vec<_> = answering.copied().collect();
+        self.findings.skipped.retain(|key, _| providers.contains(key));
         self.skip_pruned(providers, &answering);
         if self.pruned_below(&answering).is_none() {
             answering.retain(|key| !self.lacks_next(key));
@@ -387,24 +397,26 @@ impl Search {
         let able = awaited.iter().filter(credible).filter(|key| !self.lacks_next(key));
         let agreed = able.map(cursor).min().unwrap_or(0);
         let front = agreed.max(overdue).min(lead).max(self.position.front);
-        let oldest = self.searched_by_most().saturating_sub(MAX_AUDIT_BLOCKS);
-        let cursors = providers.iter().map(|provider| {
-            (*provider, cursor(provider).max(if awaited.contains(provider) { 0 } else { oldest }))
-        });
+        let cursors = providers.iter().map(|provider| (*provider, cursor(provider)));
         self.position.cursors = cursors.filter(|&(_, cursor)| cursor != front).collect();
         self.position.front = front;
         (lead > front).then_some(lead)
     }
 
-    pub fn matches(&self, block: BlockId, filter: FilterHash) -> Option<&[Tag]> {
+    pub fn matches(&self, block: BlockId, filter: FilterHash) -> Option<&[Fingerprint]> {
         self.matched.get(&(block, filter)).map(Vec::as_slice)
     }
 
-    pub fn remember_matches(&mut self, block: BlockId, filter: FilterHash, tags: Vec<Tag>) {
+    pub fn remember_matches(
+        &mut self,
+        block: BlockId,
+        filter: FilterHash,
+        found: Vec<Fingerprint>,
+    ) {
         if self.matched.len() >= MAX_MATCHED_FILTERS {
             self.matched.pop_first();
         }
-        self.matched.insert((block, filter), tags);
+        self.matched.insert((block, filter), found);
     }
 
     /// New keys and coins may match filters that have been read.

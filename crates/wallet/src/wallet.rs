@@ -8,6 +8,7 @@ use kestrel_ledger::{Entry, SpendProof};
 
 use crate::activity::{Activities, Activity};
 use crate::api::{Addresses, Change, Info};
+use crate::coverage::Gap;
 use crate::follow::Seen;
 use crate::graph::Graph;
 use crate::keys::{Branch, KeyId, Keychain, owner};
@@ -20,12 +21,10 @@ use crate::{Error, Network, Signer, Vault};
 #[derive(Clone, Copy, Debug)]
 pub enum Origin {
     /// No block up to this height can hold anything for it.
-    New {
-        height: u32,
-    },
-    Restored {
-        from_height: u32,
-    },
+    New { height: u32 },
+    /// It may have been in use since the genesis. Nobody's word on that is taken, since too late
+    /// a start would hide coin.
+    Restored,
 }
 
 pub struct Wallet {
@@ -69,13 +68,12 @@ impl Wallet {
         wallet.record(Record::Fingerprint(signer.fingerprint));
         (wallet.signer, wallet.is_original) = (Some(signer), true);
         wallet.record(Record::Ringed);
-        let genesis = network.genesis_height;
         wallet.search = match origin {
             Origin::New { height } => Search::after(height),
-            Origin::Restored { from_height } => {
+            Origin::Restored => {
                 // Words don't say which release has used them.
                 wallet.record(Record::ReachedFar);
-                Search::restoring(from_height.max(genesis), genesis)
+                Search::restoring(network.genesis_height)
             }
         };
         wallet.derive();
@@ -123,7 +121,13 @@ impl Wallet {
         self.record(Record::Ringed);
         self.record(Record::ReachedFar);
         self.derive();
-        self.search.presume(self.find_gap());
+        if self.search.first() > Some(self.network.genesis_height) {
+            // That release believed the height of a restore.
+            self.search.presume(Some(Gap::Unfound));
+            self.rescan(0);
+        } else {
+            self.search.presume(self.find_gap());
+        }
     }
 
     /// Opens a backup. The wallet may have been used since, so it signs nothing until it has caught up.

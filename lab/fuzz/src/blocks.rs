@@ -6,11 +6,12 @@ use bitcoin::consensus::{deserialize, serialize};
 use bitcoin::hashes::Hash;
 use bytes::Bytes;
 use kestrel_chain::{
-    Bundle, Chain, Checkpoint, Header, Leaf, Outline, Params, Pool, Reader, Slice, Tx, is_marked,
-    merkle_root,
+    Bundle, Chain, Checkpoint, Header, Leaf, Outline, Params, Pool, RawBlock, Reader, Slice, Tx,
+    is_marked, merkle_root,
 };
 use kestrel_ledger::{Payload, SpendProof, apply};
 use kestrel_reference::Validator;
+use kestrel_wallet::filter::{Indexed, count_fingerprints};
 
 use crate::Target;
 use crate::fixture::{FIXTURE, MARK};
@@ -53,7 +54,7 @@ pub const RAW_BLOCK: Target = Target {
     name: "raw_block",
     run: |data| {
         let Ok(mut block) = deserialize::<bitcoin::Block>(data) else {
-            let _ = kestrel_wallet::filter::Indexed::new(data, MARK);
+            let _ = Indexed::new(data, MARK);
             return;
         };
         block.header.merkle_root = block.compute_merkle_root().unwrap_or(block.header.merkle_root);
@@ -66,9 +67,9 @@ pub const RAW_BLOCK: Target = Target {
                 .eq(block.txdata.iter().map(|tx| tx.compute_txid()))
         );
         assert_travels_whole(&bundle);
-        let tags: Vec<_> = (0..4096).step_by(7).collect();
-        let (proofs, _) =
-            kestrel_wallet::filter::Indexed::new(&raw, MARK).unwrap().proofs(&tags, 0);
+        let counts = count_fingerprints(&RawBlock::read(&raw).unwrap());
+        let asked: Vec<_> = counts.iter().step_by(7).map(|(fingerprint, _)| *fingerprint).collect();
+        let (proofs, _) = Indexed::new(&raw, MARK).unwrap().proofs(&asked, 0);
         assert!(proofs.iter().all(|proof| proof.verify(block.header.merkle_root).is_some()));
     },
     seeds: || [0, 1].map(|depth| FIXTURE.below_tip(depth).raw.to_vec()).into(),

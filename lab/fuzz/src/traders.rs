@@ -18,10 +18,12 @@ use crate::fixture::{END_TIME, FIXTURE, MARK};
 pub const TIME: u64 = END_TIME as u64;
 pub const TERMS: Terms = Terms { side: Side::Sell, tokens: Tokens(100), price: 50_000 };
 
+#[derive(Clone)]
 pub struct Shown {
-    ledger: MemoryLedger,
+    pub is_synced: bool,
+    pub ledger: MemoryLedger,
     /// From height 1.
-    headers: Vec<Header>,
+    pub headers: Vec<Header>,
 }
 
 impl View for Shown {
@@ -47,7 +49,7 @@ impl Ledger for Shown {
     }
 
     fn is_synced(&self) -> bool {
-        true
+        self.is_synced
     }
 
     fn header(&self, height: u32) -> Option<Header> {
@@ -133,7 +135,8 @@ fn funding(ledger: &MemoryLedger, wallets: &mut [Wallet]) -> Transaction {
 impl Traders {
     fn new() -> Self {
         let headers = FIXTURE.main.iter().map(|known| *known.chain.header()).collect();
-        let mut shown = Shown { ledger: FIXTURE.below_tip(0).ledger.clone(), headers };
+        let mut shown =
+            Shown { is_synced: true, ledger: FIXTURE.below_tip(0).ledger.clone(), headers };
         let mut wallets = [1, 2].map(|number| {
             let (seed, origin) =
                 (Seed::from_entropy([number; 16]), Origin::New { height: shown.block().height });

@@ -7,11 +7,14 @@ use kestrel_ledger::Tokens;
 use kestrel_market::message::{Call, Note, Reply, Request, decode, encode};
 use kestrel_market::{Book, Firm, Gossip, Listing, Maker, Sheet, Stall, Step};
 use kestrel_protocol::{Now, PeerId};
+use kestrel_wallet::filter;
+use kestrel_wallet::lookup::{FINGERPRINT_BITS, Listing as Hits, Lookup};
 use kestrel_wallet::query::{self, Answer, Query};
+use kestrel_wallet::searcher::{Provider, Searcher, Situation};
 use kestrel_wallet::{Action, Ledger, Wallet};
 
 use crate::Target;
-use crate::traders::{TERMS, TIME, TRADERS, network};
+use crate::traders::{Shown, TERMS, TIME, TRADERS, network};
 
 const NOW: Now = Now { elapsed: Duration::ZERO, unix: Duration::from_secs(TIME) };
 const PEER: PeerId = PeerId(1);
@@ -36,42 +39,56 @@ pub const WALLET_FILE: Target = Target {
     seeds: || vec![postcard::to_stdvec(&TRADERS.maker_file).unwrap()],
 };
 
-/// A wallet's query to a provider, and a provider's answer.
+/// A wallet's query to a provider, or a provider's answers to a wallet that searches the whole chain
+/// or its last block.
 pub const WALLET_QUERY: Target = Target {
     name: "wallet_query",
     run: |data| {
-        if let Some(Query::Proofs { tags, from, .. }) = query::decode(data) {
-            TRADERS.indexed.proofs(&tags, from);
-        }
-        let block = TRADERS.shown.block();
-        let Some(answer @ (Answer::Filters(_) | Answer::Proofs { .. } | Answer::Hashes { .. })) =
-            query::decode(data)
-        else {
-            return;
-        };
-        let mut wallet = TRADERS.taker();
-        match answer {
-            Answer::Filters(filters) => {
-                filters.iter().take(4).for_each(|filter| _ = wallet.read_filter(block, filter))
+        match query::decode(data) {
+            Some(Query::Proofs { fingerprints, from, .. }) => {
+                _ = TRADERS.indexed.proofs(&fingerprints, from)
             }
-            Answer::Proofs { proofs, .. } => _ = wallet.found(&TRADERS.shown, block, proofs),
-            Answer::Hashes { fee_rate: Some(rate), .. } => wallet.estimated([0; 32], rate),
+            Some(Query::Lookup(lookup)) => {
+                let ranges = lookup.ranges().unwrap_or_default();
+                let hits = TRADERS.indexed.hits(lookup.first, &ranges).collect();
+                lookup.listing(hits, lookup.last, |_| None);
+            }
             _ => {}
+        }
+        let Some((from, answers)) = query::decode::<(u32, Vec<Answer>)>(data) else { return };
+        let (mut wallet, mut searcher) = (TRADERS.taker(), Searcher::default());
+        wallet.rescan(from);
+        let mut answers = answers.into_iter();
+        for seconds in 0..8 {
+            let now = Duration::from_secs(seconds);
+            let providers = vec![Provider { key: [0; 32], is_blamed: false, heard_at: Some(now) }];
+            // The chain is too short for a lookup, unless the node seems to be catching up.
+            let ledger = Shown { is_synced: from > 0 || seconds > 2, ..TRADERS.shown.clone() };
+            let situation =
+                Situation { now, attended_at: now, target: 17, providers, relays: vec![] };
+            for request in searcher.poll(&mut wallet, &ledger, &situation) {
+                searcher.answer(request.id, answers.next());
+            }
         }
         use_wallet(&mut wallet);
     },
     seeds: || {
-        let tags: Vec<_> = (0..4096).collect();
-        let (proofs, next) = TRADERS.indexed.proofs(&tags, 0);
+        let (block, indexed) = (TRADERS.shown.block(), &TRADERS.indexed);
+        let hits: Vec<_> = indexed.hits(block.height, &[0..=1 << FINGERPRINT_BITS]).collect();
+        let fingerprints: Vec<_> = hits.iter().map(|hit| hit.fingerprint).collect();
+        let (proofs, fee_rate) = (indexed.prove(&fingerprints, 0), Some(2_000));
+        let by_filter = vec![
+            Answer::Hashes { hashes: vec![filter::hash(indexed.filter())], fee_rate },
+            Answer::Filters(vec![indexed.filter().to_vec()]),
+            proofs.clone(),
+        ];
+        let by_lookup =
+            vec![Answer::Listing { listing: Hits { last: block, hits }, fee_rate }, proofs];
         vec![
-            query::encode(&Query::Proofs {
-                block: TRADERS.shown.block().hash,
-                tags: vec![1, 2],
-                from: 0,
-            }),
-            query::encode(&Answer::Filters(vec![TRADERS.indexed.filter().to_vec()])),
-            query::encode(&Answer::Proofs { proofs, next }),
-            query::encode(&Answer::Hashes { hashes: vec![[0; 16]], fee_rate: Some(2_000) }),
+            query::encode(&Query::Lookup(Lookup::new(1..=99, 99, &fingerprints))),
+            query::encode(&Query::Proofs { height: 1, hash: None, fingerprints, from: 0 }),
+            query::encode(&(block.height, by_filter)),
+            query::encode(&(0u32, by_lookup)),
         ]
     },
 };
@@ -98,7 +115,12 @@ fn gossip(note: Note) -> Gossip {
 
 fn listings() -> Vec<Listing> {
     let (offer, height) = (&TRADERS.offer, TRADERS.shown.block().height);
-    let (proofs, _) = TRADERS.indexed.proofs(&Vec::from_iter(0..4096), 1);
+    let spends = TRADERS
+        .indexed
+        .hits(0, &[0..=1 << FINGERPRINT_BITS])
+        .map(|hit| hit.fingerprint)
+        .collect::<Vec<_>>();
+    let (proofs, _) = TRADERS.indexed.proofs(&spends, 1);
     vec![
         Listing::offer(offer.clone(), height),
         Listing::Sheet(

@@ -239,6 +239,13 @@ impl Tap for Liar {
             Input::Closed { peer } => self.post.close(*peer),
             Input::Flushed { peer } if self.post.flushed(*peer) == Some(Waiter::Liar) => return,
             Input::Done(done) => self.watch(done),
+            &Input::Command(Command::Answer { peer, call, body: Some(ref body) }) => {
+                let plot = self.plot.as_ref().filter(|plot| plot.targets(peer));
+                if let body @ Some(_) = plot.and_then(|plot| wallets::alter(plot, body)) {
+                    return machine
+                        .handle(now, Input::Command(Command::Answer { peer, call, body }));
+                }
+            }
             Input::Received { peer, message: Message::GetHeaders { want, .. } } => {
                 if let Some(branch) = self.false_branch.as_ref().filter(|it| it.tip == *want) {
                     return self.post.send(

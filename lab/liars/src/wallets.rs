@@ -19,9 +19,6 @@ pub fn answer(
     let answer = match query::decode(body)? {
         Query::Submit(_) if plot.tells(Lie::DropSwaps) => Answer::Accepted,
         Query::Unspent(_) if plot.tells(Lie::DropSwaps) => Answer::Unspent(false),
-        Query::Proofs { .. } if plot.tells(Lie::Omit) => {
-            Answer::Proofs { proofs: Vec::new(), next: None }
-        }
         // An empty filter is well formed, and hides every deposit.
         Query::Hashes(blocks) if plot.tells(Lie::Truncate) => {
             let hashes = vec![kestrel_wallet::filter::hash(&[0]); blocks.len()];
@@ -38,5 +35,20 @@ pub fn answer(
         }
         _ => return None,
     };
+    Some(query::encode(&answer).into())
+}
+
+/// The lie that takes the place of an honest provider's answer to a wallet.
+pub fn alter(plot: &Plot, body: &[u8]) -> Option<Bytes> {
+    let mut answer = query::decode(body)?;
+    match &mut answer {
+        Answer::Proofs { proofs, next, .. } if plot.tells(Lie::Omit) => {
+            (*proofs, *next) = (Vec::new(), None)
+        }
+        Answer::Listing { listing, fee_rate } if plot.tells(Lie::Truncate) => {
+            (listing.hits, *fee_rate) = (Vec::new(), Some(u64::MAX))
+        }
+        _ => return None,
+    }
     Some(query::encode(&answer).into())
 }

@@ -47,7 +47,6 @@ pub enum Errand {
     Pay(u32),
     Restore {
         words_of: u32,
-        late: bool,
     },
 }
 
@@ -58,8 +57,9 @@ impl Errand {
             (HostEvent::Swap {}, _) => Self::Swap,
             (HostEvent::Fund {}, _) => Self::Fund,
             (&HostEvent::Pay { payments }, _) => Self::Pay(payments),
-            (&HostEvent::Restore { words_of, late }, Host::Node(node)) => {
-                Self::Restore { words_of: words_of.unwrap_or(node), late }
+            // A restore takes no notice of a height, so a late one is no different.
+            (&HostEvent::Restore { words_of, .. }, Host::Node(node)) => {
+                Self::Restore { words_of: words_of.unwrap_or(node) }
             }
             _ => return None,
         })
@@ -193,10 +193,9 @@ fn set_up(errand: Errand, node: u32, height: u32, file: &mut WalletFile, context
             context.note(Note::Wallet(wallet.info().descriptors));
             file.install(wallet, Vec::new()).expect("the disk is sound");
         }
-        Errand::Restore { words_of, late } => {
-            let origin = Origin::Restored { from_height: if late { height } else { 0 } };
+        Errand::Restore { words_of } => {
             // A full disk refuses the restore, and the node goes on without a wallet.
-            file.install(create(words_of, origin, world), Vec::new()).ok();
+            file.install(create(words_of, Origin::Restored, world), Vec::new()).ok();
         }
         _ => {}
     }
@@ -236,11 +235,11 @@ fn search(wallet: &mut Wallet, ledger: &dyn Ledger, world: &World) -> Option<()>
         while let Some(step) = wallet.search(ledger, SEARCHED_WITH, &claims, done.as_ref()) {
             match &step {
                 Step::Filter(block) => wallet.read_filter(*block, indexed(*block)?.filter())?,
-                Step::Proofs(block, tags) => {
+                Step::Proofs(block, fingerprints) => {
                     let mut from = Some(0);
                     while let Some(position) = from {
                         let proofs;
-                        (proofs, from) = indexed(*block)?.proofs(tags, position);
+                        (proofs, from) = indexed(*block)?.proofs(fingerprints, position);
                         wallet.found(ledger, *block, proofs)?;
                     }
                 }

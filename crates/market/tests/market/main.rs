@@ -4,6 +4,9 @@
 #[path = "../../../wallet/tests/trading/cheat.rs"]
 mod cheat;
 #[allow(dead_code)]
+#[path = "../../../wallet/tests/trading/providers.rs"]
+mod providers;
+#[allow(dead_code)]
 #[path = "../../../wallet/tests/trading/trader.rs"]
 mod trader;
 #[allow(dead_code)]

@@ -10,18 +10,18 @@ import { badge, button, card, field, form, note, submitButton } from "../widgets
 const CHECKED_WORDS = 3;
 
 const task = new Task();
-/** @type {{ words: string[], height: number | null, asked: number[], hidden: boolean } | undefined} */
+/** @type {{ words: string[], asked: number[], hidden: boolean } | undefined} */
 let seed;
 
 /** @param {Seed} reply */
-export function showSeed({ words: text, from_height: height }) {
+export function showSeed({ words: text }) {
   const words = text.split(" ");
   const part = Math.floor(words.length / CHECKED_WORDS);
   const asked = Array.from(
     { length: CHECKED_WORDS },
     (_, index) => index * part + Math.floor(Math.random() * part),
   );
-  seed = { words, height, asked, hidden: false };
+  seed = { words, asked, hidden: false };
 }
 
 export function forgetSeed() {
@@ -90,7 +90,7 @@ function hide(hidden) {
 }
 
 /** @param {NonNullable<typeof seed>} shown */
-function writeDown({ words, height }) {
+function writeDown({ words }) {
   const close = () => {
     forgetSeed();
     redraw();
@@ -106,7 +106,6 @@ function writeDown({ words, height }) {
       { translate: "no" },
       words.map((word) => h("li", {}, word)),
     ),
-    height !== null && h("p", {}, `Note block ${height} with them. It makes a restore quick.`),
     button("I have written them down", () => hide(true), { class: "primary" }),
   );
 }

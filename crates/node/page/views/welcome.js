@@ -1,11 +1,11 @@
 // What comes before trading: the token, and a new or restored wallet.
 
-import { adoptToken, post, readNumber } from "../api.js";
+import { adoptToken, post } from "../api.js";
 import { h } from "../dom.js";
 import { feeds } from "../state.js";
 import { Task } from "../task.js";
 import { refresh } from "../watch.js";
-import { card, field, form, heightField, segments, submitButton } from "../widgets.js";
+import { card, field, form, segments, submitButton } from "../widgets.js";
 import { extensionFields, readExtension, seedStep, showSeed } from "./seed.js";
 
 /** @typedef {Record<string, string>} Values */
@@ -113,7 +113,6 @@ function wordsForm() {
     restore({
       words: values.words,
       extension: readExtension(values) || undefined,
-      from_height: await readNumber(values.height, "height"),
       passphrase: readPassphrase(values),
     });
   return form(
@@ -121,8 +120,6 @@ function wordsForm() {
     task,
     submit,
     field("Seed words", "words", { tag: "textarea", rows: 3 }),
-    heightField(),
-    h("p.hint", {}, "A block from before the wallet’s first use makes the search much shorter."),
     h("details", {}, h("summary", {}, "The words came from another wallet"), extensionFields()),
     passphraseFields(),
     task.problem(),

@@ -8,15 +8,17 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use kestrel_chain::BlockId;
-use kestrel_protocol::Callee;
+use kestrel_protocol::{Callee, PeerId};
+use kestrel_wallet::limits::{DIGEST_HOPS, DIGEST_PATIENCE, LAGGARD_PAUSE, LAGGARD_TRIES};
 use kestrel_wallet::query::{self, Answer, Query};
+use kestrel_wallet::searcher::Relay;
 use kestrel_wallet::{Digest, ProviderKey};
 use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
 
 use super::Purse;
 use crate::Call;
-use crate::limits::{DIGEST_BLOCKS, DIGEST_HOPS, DIGEST_PATIENCE, LAGGARD_PAUSE, LAGGARD_TRIES};
+use crate::limits::DIGEST_BLOCKS;
 
 /// One fetch for each number of hops left, so that relays that ask each other don't wait on each
 /// other. A failure is kept too, which bounds the work that callers can cause.
@@ -25,11 +27,6 @@ type Fetches = [OnceCell<Option<Digest>>; DIGEST_HOPS as usize];
 /// What a relay has fetched for the newest blocks.
 #[derive(Default)]
 pub(super) struct Rack(Mutex<BTreeMap<(BlockId, ProviderKey), Arc<Fetches>>>);
-
-/// The digest that a wallet needs, if a relay gives it in time.
-pub(super) async fn fetch(purse: &Purse, provider: ProviderKey, block: BlockId) -> Option<Digest> {
-    ask_relay(purse, provider, block, DIGEST_HOPS).await
-}
 
 /// Answers in the background, and in time to free the caller's place for another call.
 pub(super) fn serve(purse: Purse, call: Call, provider: ProviderKey, block: BlockId, hops: u8) {
@@ -46,7 +43,7 @@ pub(super) fn serve(purse: Purse, call: Call, provider: ProviderKey, block: Bloc
 }
 
 async fn obtain(purse: Purse, provider: ProviderKey, block: BlockId, hops: u8) -> Option<Digest> {
-    let (id, _) = purse.providers().into_iter().find(|(_, key)| *key == provider)?;
+    let id = purse.provider_id(provider)?;
     // The caller may be a moment ahead.
     let tip = purse.0.handle.wait_for(|view| view.ledger.chain().contains(block)).await.block();
     let is_new = |block: &BlockId| block.height + DIGEST_BLOCKS > tip.height;
@@ -85,9 +82,7 @@ async fn ask_relay(
     relays: u8,
 ) -> Option<Digest> {
     let hops = relays.checked_sub(1)?;
-    // Nobody knows the block's hash in time to choose an address that comes first.
-    let rank = |address| *blake3::hash(&query::encode(&(block, provider, address))).as_bytes();
-    let (peer, _) = purse.relays().into_iter().min_by_key(|(_, address)| rank(*address))?;
+    let peer = PeerId(Relay::first_for(&purse.relays(), &provider, block)?);
     let answer = ask(purse, Callee::Peer(peer), provider, block, hops);
     timeout(DIGEST_PATIENCE * relays.into(), answer).await.ok()??
 }

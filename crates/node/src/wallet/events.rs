@@ -7,6 +7,7 @@ use axum::response::sse::{self, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use kestrel_wallet::api::Event;
+use kestrel_wallet::limits::IDLE_SEARCH;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
@@ -15,7 +16,6 @@ use utoipa_axum::routes;
 use super::Purse;
 use super::http::{Refusal, bad_request};
 use crate::api::ApiError;
-use crate::limits::IDLE_SEARCH;
 
 pub(super) fn routes() -> OpenApiRouter<Purse> {
     OpenApiRouter::new().routes(routes!(events))

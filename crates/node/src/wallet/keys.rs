@@ -123,9 +123,8 @@ async fn restore(
     let restored = purse.stretch(move |network| {
         if let Some(words) = &body.words {
             let seed = Seed::from_words(words, body.extension.as_ref().map_or("", |text| text))?;
-            let origin = Origin::Restored { from_height: body.from_height.unwrap_or(0) };
             let mut wallet =
-                from_seed(network, &seed, &body.passphrase, body.kdf_memory_mib, origin)?;
+                from_seed(network, &seed, &body.passphrase, body.kdf_memory_mib, Origin::Restored)?;
             wallet.mark_words_backed_up();
             return Ok((wallet, Vec::new()));
         }
@@ -148,7 +147,8 @@ struct Extension {
     /// The BIP39 passphrase to try. The empty string is none.
     #[schema(value_type = String)]
     extension: Zeroizing<String>,
-    /// The first block to search. The default is the token's genesis.
+    /// It has no effect: every block since the token's genesis is searched.
+    #[expect(dead_code, reason = "programs may give it, and unknown fields are refused")]
     from_height: Option<u32>,
 }
 
@@ -162,9 +162,8 @@ async fn extension(State(purse): State<Purse>, Body(body): Body<Extension>) -> R
     let vault = purse.serve(|wallet, _| Ok(wallet.vault().clone())).await?;
     let restored = purse.stretch(move |network| {
         let seed = vault.open(&body.passphrase)?.with_extension(&body.extension);
-        let origin = Origin::Restored { from_height: body.from_height.unwrap_or(0) };
         let passphrase = if vault.is_encrypted() { body.passphrase.as_str() } else { "" };
-        from_seed(network, &seed, passphrase, vault.memory_mib(), origin)
+        from_seed(network, &seed, passphrase, vault.memory_mib(), Origin::Restored)
     });
     let mut wallet = restored.await?;
     let replace = purse.with_file(move |purse, file| {

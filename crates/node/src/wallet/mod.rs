@@ -8,21 +8,20 @@ mod http;
 mod keys;
 mod relay;
 mod routes;
-mod schedule;
 mod search;
 mod submit;
 mod unspent;
 
-use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use kestrel_chain::{BlockId, Bundle};
 use kestrel_ledger::Delta;
-use kestrel_protocol::{Callee, PeerId, ProviderId, Service, Target};
+use kestrel_protocol::{Callee, ProviderId, Service, Target};
 use kestrel_store::LedgerView;
 use kestrel_wallet::query::{self, Answer, Query};
+use kestrel_wallet::searcher::Relay;
 use kestrel_wallet::{Error, Ledger, Network, Parcel, ProviderKey, Wallet};
 use kestrel_worker::Observer;
 use kestrel_worker::wallet::{Shown, WalletFile};
@@ -106,7 +105,7 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
         setup.spawn(relay::serve(purse.clone(), mailbox));
     }
     setup.spawn(purse.clone().follow());
-    setup.spawn(schedule::run(purse.clone()));
+    setup.spawn(search::run(purse.clone()));
     setup.spawn(submit::run(purse.clone(), outgoing));
     Ok(purse)
 }
@@ -271,9 +270,8 @@ impl Purse {
         let _ = self.progress().wait_for(Option::is_some).await;
     }
 
-    fn unattended_for(&self) -> Duration {
-        let attended = Duration::from_secs(self.0.attended.load(Ordering::Relaxed));
-        self.0.handle.clock().elapsed().saturating_sub(attended)
+    fn attended_at(&self) -> Duration {
+        Duration::from_secs(self.0.attended.load(Ordering::Relaxed))
     }
 
     async fn follow(self) {
@@ -301,14 +299,19 @@ impl Purse {
             .collect()
     }
 
+    fn provider_id(&self, key: ProviderKey) -> Option<ProviderId> {
+        self.providers().into_iter().find(|(_, its)| *its == key).map(|(id, _)| id)
+    }
+
     /// The dialable relays that this node has dialled, or else its punched ones. The dialable are
     /// fewer, so fewer of them pass a question on to the providers.
-    fn relays(&self) -> Vec<(PeerId, SocketAddr)> {
+    fn relays(&self) -> Vec<Relay> {
         let (mut dialable, mut punched) = (Vec::new(), Vec::new());
         for (&id, &Peer { dialled, .. }) in self.0.handle.peers().borrow().iter() {
+            let relay = |address| Relay { peer: id.0, name: query::encode(&address) };
             match dialled {
-                Some(Target::Relay(address)) => dialable.push((id, address)),
-                Some(Target::Punched { address, .. }) => punched.push((id, address)),
+                Some(Target::Relay(address)) => dialable.push(relay(address)),
+                Some(Target::Punched { address, .. }) => punched.push(relay(address)),
                 _ => {}
             }
         }
@@ -322,7 +325,7 @@ impl Purse {
 }
 
 /// It writes nothing and seldom waits, so that neither the disk nor a long call holds up the ledger.
-/// What a crash loses, filters find again.
+/// What a crash loses, the search finds again.
 impl Observer for Purse {
     fn applied(&mut self, view: &LedgerView, bundle: &Bundle, delta: &Delta) {
         if !self.exists() {

@@ -4,13 +4,12 @@
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};
 
-use kestrel_protocol::Callee;
 use kestrel_wallet::filter::{self, FilterHash};
 use kestrel_wallet::limits::MAX_QUERY_BLOCKS;
 use kestrel_wallet::query::{self, Answer, Query};
 
 use super::{Purse, digests};
-use crate::limits::{FILTER_RELAY_PATIENCE, FILTER_RELAYS_ASKED, RELAYED_FILTER_BYTES};
+use crate::limits::RELAYED_FILTER_BYTES;
 use crate::{Mail, Mailbox};
 
 /// The filters that this node fetched last, oldest first.
@@ -33,8 +32,8 @@ impl Shelf {
         held.collect()
     }
 
-    pub fn keep(&self, hash: FilterHash, filter: &[u8]) {
-        let mut filters = self.filters();
+    pub fn keep(&self, filter: &[u8]) {
+        let (hash, mut filters) = (filter::hash(filter), self.filters());
         filters.push_back((hash, filter.to_vec()));
         let mut bytes: usize = filters.iter().map(|(hash, filter)| hash.len() + filter.len()).sum();
         while bytes > RELAYED_FILTER_BYTES {
@@ -56,28 +55,4 @@ pub(super) async fn serve(purse: Purse, mut mailbox: Mailbox) {
             _ => {}
         }
     }
-}
-
-/// The first few of the filters with these hashes, if a relay has the very first.
-pub(super) async fn fetch(purse: &Purse, hashes: &[FilterHash]) -> Option<Vec<Vec<u8>>> {
-    let mut relays = purse.relays();
-    let spread = usize::from(hashes.first()?[0]).checked_rem(relays.len())?;
-    relays.rotate_left(spread);
-    let query = Query::Relayed(hashes.to_vec());
-    for (peer, _) in relays.into_iter().take(FILTER_RELAYS_ASKED) {
-        let answer =
-            tokio::time::timeout(FILTER_RELAY_PATIENCE, purse.ask(Callee::Peer(peer), &query));
-        if let Ok(Some(Answer::Filters(filters))) = answer.await
-            && are(&filters, hashes)
-        {
-            return Some(filters);
-        }
-    }
-    None
-}
-
-/// Whether there are some filters, and each has the hash that it should.
-pub(super) fn are(filters: &[Vec<u8>], hashes: &[FilterHash]) -> bool {
-    (1..=hashes.len()).contains(&filters.len())
-        && filters.iter().zip(hashes).all(|(filter, hash)| filter::hash(filter) == *hash)
 }

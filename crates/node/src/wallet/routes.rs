@@ -6,6 +6,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use kestrel_wallet::api::{Activity, Addresses, Balance, History, Receive};
+use kestrel_wallet::limits::SEARCH_GRACE;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
@@ -14,7 +15,7 @@ use utoipa_axum::routes;
 use super::Purse;
 use super::http::{Body, Refusal, Reply, bad_request};
 use crate::api::ApiError;
-use crate::limits::{BALANCE_PATIENCE, HISTORY_PAGE, LONGEST_HISTORY_PAGE, SEARCH_GRACE};
+use crate::limits::{BALANCE_PATIENCE, HISTORY_PAGE, LONGEST_HISTORY_PAGE};
 
 pub(super) fn routes() -> OpenApiRouter<Purse> {
     OpenApiRouter::new()

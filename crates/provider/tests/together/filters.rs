@@ -27,22 +27,24 @@ fn a_wallet_takes_filters_from_a_relay_that_has_them() {
     let filters = |query| if let Query::Filters(blocks) = query { blocks.len() } else { 0 };
     let hooks = Hooks { tap: Box::new(Count(asked.clone(), filters)), ..bench.hooks() };
     let _provider = bench.provider_with(0, bench.config("p0"), rpc(&bench.base), hooks);
-    let restore = json!({ "words": "abandon ".repeat(11) + "about", "passphrase": "", "from_height": bench.tip().height - 19 });
+    let restore = json!({ "words": "abandon ".repeat(11) + "about", "passphrase": "" });
+    let again = json!({ "from_height": bench.tip().height - 15 });
     let relay = Trader::with(&bench, bench.relay("relay"), "relay");
     relay.ok("/restore", restore.clone());
-    relay.balance();
-    assert_eq!(asked.load(Ordering::SeqCst), 20);
+    relay.expect(|balance| balance.coin.total.is_some());
+    relay.ok("/rescan", again.clone());
+    relay.expect(|balance| balance.coin.total.is_some());
+    assert_eq!(asked.load(Ordering::SeqCst), 16);
 
     let leaf = Trader::start(&bench, "leaf", &MemoryDisk::new());
     await_relay(&leaf);
-    let again = json!({ "from_height": restore["from_height"] });
     leaf.ok("/restore", restore);
-    leaf.balance();
+    leaf.expect(|balance| balance.coin.total.is_some());
     // On a busy machine the relay may miss its short turn, and then the provider is asked.
     eventually(|| {
         let before = asked.load(Ordering::SeqCst);
         leaf.ok("/rescan", again.clone());
-        leaf.balance();
+        leaf.expect(|balance| balance.coin.total.is_some());
         (asked.load(Ordering::SeqCst) == before)
             .then_some(())
             .ok_or("the provider was asked".into())

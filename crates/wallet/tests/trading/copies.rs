@@ -153,9 +153,9 @@ fn what_a_replay_adds_to_a_known_block_is_announced_before_the_node_is_synced() 
     buyer.place(&mut world, Action::Take(offer));
     world.mine(1);
     // The seller has missed the block, and is shown the deposit in it but not the sale.
-    let (shown, tags) = (world.shown(), (0..4096).collect::<Vec<_>>());
+    let shown = world.shown();
     seller.wallet.follow(&shown);
-    let mut proofs = shown.at.indexed.proofs(&tags, 0).0;
+    let mut proofs = shown.at.proofs(0);
     proofs.pop();
     seller.wallet.found(&shown, shown.block(), proofs).unwrap();
     seller.save();

@@ -1,4 +1,5 @@
-//! Restores that miss the wallet's early transactions, and so some inputs and the use of some keys.
+//! Restores that miss the wallet's early transactions, because providers have pruned them. They so
+//! lack some inputs and the use of some keys.
 
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, Kind, Units};
@@ -33,13 +34,12 @@ fn states_no_wrong_amount(trade: impl Fn(&mut World, &mut Trader, &mut Trader)) 
         trade(&mut world, &mut lost, &mut other);
         world.mine(1);
 
-        let [mut whole, mut timely] = [0, born].map(|from| lost.restored(&mut world, from));
+        let mut whole = lost.restored(&mut world, 0);
         let whole_total = whole.balance(&world).coin.total;
-        assert_eq!(timely.facts(), whole.facts(), "it is not too late");
-        assert_eq!(timely.audit(&mut world), whole.audit(&mut world));
+        assert_eq!(whole.audit(&mut world), lost.audit(&mut world));
         let truth = whole.items().remove(0);
         let has_change = truth.kind != Kind::Send;
-        for from in born + 1..=truth.block.unwrap().height {
+        for from in born..=truth.block.unwrap().height {
             let mut late = lost.restored(&mut world, from);
             let (total, items) = (late.balance(&world).coin.total, late.items());
             assert_eq!(total.or(whole_total), whole_total, "deposit {first} first, from {from}");
@@ -185,7 +185,7 @@ fn coin_that_was_never_touched_is_unknown_after_a_late_restore_even_once_more_ha
     for spendable in [0, 5_000] {
         let coin = late.balance(&world).coin;
         assert_eq!((coin.total, coin.spendable), (None, Units(spendable)));
-        assert!(coin.unknown.unwrap().contains(&format!("before {tip} were not searched")));
+        assert!(coin.unknown.unwrap().contains(&format!("pruned below block {tip}")));
         assert_eq!(late.wallet.history(None, 1, false).incomplete_from, Some(1));
         assert!(matches!(late.wallet.csv(), Err(Error::WrongState(_))));
         // It gives out the first address again.
@@ -194,7 +194,7 @@ fn coin_that_was_never_touched_is_unknown_after_a_late_restore_even_once_more_ha
         late.restart(&world);
         late.sync(&mut world);
     }
-    late.wallet.rescan(0);
+    late.unprune();
     late.audit(&mut world);
 }
 
@@ -246,7 +246,7 @@ fn coin_from_a_replayed_block_before_the_search_is_neither_counted_nor_spent() {
     assert_eq!((coin.total, coin.spendable), (None, Units(5_000)));
     let refusal = late.order(&mut world, send(&to.coin_address, 500_000));
     assert!(matches!(refusal, Err(Error::InsufficientCoin { .. })), "{refusal:?}");
-    late.wallet.rescan(0);
+    late.unprune();
     assert_eq!(late.audit(&mut world), lost.audit(&mut world));
 }
 

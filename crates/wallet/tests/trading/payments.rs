@@ -295,7 +295,7 @@ fn a_proof_from_another_block_or_with_other_bytes_is_refused() {
     world.mine(2);
     let (shown, paid) = (world.shown(), world.shown_at(world.base.tip().height() - 1));
     trader.wallet.follow(&shown);
-    let proofs = paid.at.indexed.proofs(&(0..4096).collect::<Vec<_>>(), 1).0;
+    let proofs = paid.at.proofs(1);
     let mut altered = proofs.clone();
     altered[0].spender[10] ^= 1;
     assert_eq!(trader.wallet.found(&shown, shown.block(), proofs.clone()), None);

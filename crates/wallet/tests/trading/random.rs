@@ -122,7 +122,7 @@ fn play(
 enum Fate {
     FromWords,
     FromBackup,
-    /// From words and a height that may be too late.
+    /// From words, beside a provider that has pruned the older blocks.
     Late,
     /// A data folder from some earlier step is put back.
     OldFolder,
@@ -162,7 +162,12 @@ impl Copy<'_> {
             Fate::FromWords => *copy = first.restored_unsynced(world, 0),
             Fate::FromBackup => *copy = first.backed_up(world),
             Fate::Late => {
-                *copy = first.restored_unsynced(world, draw % world.shown().block().height)
+                *copy = first.restored_unsynced(world, 0);
+                copy.wallet.follow(&world.shown());
+                let (all, height) =
+                    ([honest, &[LIAR][..]].concat(), draw % world.shown().block().height);
+                all.iter().for_each(|provider| _ = copy.wallet.pruned(*provider, height));
+                copy.wallet.conclude(&all, &[], &all, 0);
             }
             Fate::OldFolder => copy.put_back(world, &folders[draw as usize % folders.len()]),
             Fate::Rescan => copy.wallet.rescan(draw % world.shown().block().height),
@@ -278,10 +283,6 @@ fn trade_beside_a_copy(
     let mut copy = twin.trader;
     copy.sync(&mut world);
     Truth::of(&world, &traders[0]).check_searched(&world, &mut copy);
-    if copy.wallet.info().gaps.iter().any(|gap| gap.contains("may have been in use")) {
-        copy.wallet.rescan(0);
-        copy.sync(&mut world);
-    }
     assert_agrees(&world, &copy, &traders[0]);
     assert!(copy.items().iter().all(|item| !has_moved(item) || item.kind != Kind::Unknown));
     let [theirs, ours] = [&mut copy, &mut traders[0]].map(|trader| trader.balance(&world));

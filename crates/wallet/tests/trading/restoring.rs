@@ -73,6 +73,7 @@ fn a_restore_that_starts_too_late_names_the_gap_and_a_rescan_closes_it() {
     assert_eq!((partial.coin.total, partial.tokens.offered), (None, whole.tokens.offered));
     assert_eq!(found.wallet.info().gaps.len(), 2);
 
+    found.unprune();
     found.wallet.rescan(0);
     assert_eq!(found.order(&mut world, sell(1, 1_000)), Err(Error::Rescanning(0)));
     assert_eq!(found.audit(&mut world), lost.audit(&mut world));
@@ -101,7 +102,7 @@ fn an_old_backup_keeps_its_offers_and_catches_up() {
     lost.place(&mut world, send(&other.wallet.receive(false).token_address, 3));
     world.mine(3);
 
-    let mut found = lost.restored(&mut world, u32::MAX);
+    let mut found = lost.restored(&mut world, 0);
     found.writes = backup::decode(&text).unwrap();
     found.restart(&world);
     assert_eq!(found.audit(&mut world), lost.audit(&mut world));

@@ -57,12 +57,12 @@ fn what_a_liar_shows_first_leaves_no_mark_on_the_history() {
 }
 
 #[test]
-fn a_rescan_after_a_late_restore_gives_the_history_of_a_whole_one() {
+fn a_late_restore_gives_the_history_of_a_whole_one_once_the_provider_has_the_blocks() {
     let (mut world, mut lost, _) = veteran();
     let whole = lost.restored(&mut world, 0).facts();
     for from in 2..=world.base.tip().height() {
         let mut found = lost.restored(&mut world, from);
-        found.wallet.rescan(0);
+        found.unprune();
         found.audit(&mut world);
         assert_eq!(found.facts(), whole, "from {from}");
         assert_eq!(found.balance(&world), lost.balance(&world), "from {from}");
@@ -78,7 +78,7 @@ fn a_late_restore_does_not_take_its_own_change_for_an_amount_received() {
     let mut found = lost.restored(&mut world, from);
     let item = found.items().remove(0);
     assert_eq!((item.tokens, item.coin, item.fee), (None, None, None));
-    found.wallet.rescan(0);
+    found.unprune();
     found.sync(&mut world);
     let item = found.wallet.activity(item.id).unwrap();
     assert_eq!((item.kind, item.tokens), (Kind::Send, Some(Units(-5))));
@@ -241,6 +241,7 @@ fn a_second_rescan_from_a_later_height_skips_nothing_of_the_first() {
     let (mut world, lost, _) = veteran();
     let tip = world.base.tip().height();
     let mut found = lost.restored(&mut world, tip);
+    found.unprune();
     found.wallet.rescan(0);
     found.search(&world, LIAR, false);
     found.wallet.conclude(&[LIAR, HONEST], &[], &[LIAR, HONEST], u32::MAX);

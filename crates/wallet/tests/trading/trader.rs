@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use bitcoin::bip32::{ChildNumber, Xpub};
 use bitcoin::secp256k1::Secp256k1;
@@ -14,6 +15,7 @@ use kestrel_wallet::{
     filter,
 };
 
+use crate::providers::{Line, Provider};
 use crate::world::{Shown, World};
 
 pub const HONEST: ProviderKey = [1; 32];
@@ -29,6 +31,8 @@ pub struct Trader {
     number: u8,
     /// The last block that its node applied.
     applied: Chain,
+    /// The first block that its provider has.
+    first_block: u32,
 }
 
 /// A data folder: the wallet's writes, and the last block that its node applied.
@@ -74,22 +78,28 @@ impl Trader {
         trader
     }
 
-    /// The same seed on a machine that has seen no block.
-    pub fn restored(&self, world: &mut World, from_height: u32) -> Self {
-        let mut trader = self.restored_unsynced(world, from_height);
+    /// The same seed on a machine that has seen no block, whose provider has pruned those below
+    /// `first_block`.
+    pub fn restored(&self, world: &mut World, first_block: u32) -> Self {
+        let mut trader = self.restored_unsynced(world, first_block);
         trader.sync(world);
         trader
     }
 
-    pub fn restored_unsynced(&self, world: &World, from_height: u32) -> Self {
-        Self::with(world, self.number, Origin::Restored { from_height })
+    pub fn restored_unsynced(&self, world: &World, first_block: u32) -> Self {
+        Self { first_block, ..Self::with(world, self.number, Origin::Restored) }
+    }
+
+    /// Its provider has every block again, which the next [`Trader::sync`] finds out.
+    pub fn unprune(&mut self) {
+        self.first_block = 0;
     }
 
     /// A backup made now, restored on a machine that will see only the blocks to come.
     pub fn backed_up(&self, world: &World) -> Self {
         let wallet = Wallet::restore(world.network, &self.writes).unwrap();
         let (writes, applied) = (self.writes.clone(), world.base.tip().clone());
-        let mut copy = Self { wallet, writes, number: self.number, applied };
+        let mut copy = Self { wallet, writes, number: self.number, applied, first_block: 0 };
         copy.save();
         copy
     }
@@ -102,6 +112,7 @@ impl Trader {
             writes: self.writes.clone(),
             number: self.number,
             applied: self.applied.clone(),
+            first_block: 0,
         }
     }
 
@@ -129,7 +140,13 @@ impl Trader {
         let seed = Seed::from_entropy([number; 16]);
         let vault = Vault::seal(&seed, "", 0, [number; 24]).unwrap();
         let wallet = Wallet::create(world.network, vault, Signer::new(&seed, 1), origin);
-        Self { wallet, writes: Vec::new(), number, applied: world.base.tip().clone() }
+        Self {
+            wallet,
+            writes: Vec::new(),
+            number,
+            applied: world.base.tip().clone(),
+            first_block: 0,
+        }
     }
 
     /// Loses all that was not saved.
@@ -208,9 +225,9 @@ impl Trader {
                     Step::Filter(block) => {
                         self.wallet.read_filter(*block, indexed(*block).filter()).unwrap()
                     }
-                    Step::Proofs(block, tags) if tells(block.height) => {
+                    Step::Proofs(block, fingerprints) if tells(block.height) => {
                         self.wallet
-                            .found(&shown, *block, indexed(*block).proofs(tags, 0).0)
+                            .found(&shown, *block, indexed(*block).proofs(fingerprints, 0).0)
                             .unwrap();
                     }
                     Step::Proofs(..) => {}
@@ -222,14 +239,9 @@ impl Trader {
 
     pub fn sync(&mut self, world: &mut World) {
         self.observe(world, &world.shown());
-        self.wallet.follow(&world.shown());
-        loop {
-            self.search(world, HONEST, true);
-            self.wallet.conclude(&[HONEST], &[], &[HONEST], 0);
-            if !self.wallet.is_unsearched(&world.shown(), &HONEST) {
-                break;
-            }
-        }
+        let provider = Provider::pruned(self.first_block.min(world.base.tip().height()));
+        let (mut line, time) = (Line::to([provider]), Duration::from_secs(120));
+        line.run((world, &world.shown()), &mut self.wallet, time, |_| {});
         self.flush(world);
     }
 

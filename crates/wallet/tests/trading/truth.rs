@@ -61,7 +61,7 @@ impl Truth {
         Self(effects)
     }
 
-    fn holdings(&self, height: u32) -> (Units, Units) {
+    pub fn holdings(&self, height: u32) -> (Units, Units) {
         let effects = || self.0.values().filter(|effect| effect.height <= height);
         (Units(effects().map(|it| it.tokens).sum()), Units(effects().map(|it| it.coin).sum()))
     }

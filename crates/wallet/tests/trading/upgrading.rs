@@ -118,7 +118,7 @@ fn an_old_folder_and_the_words_have_tokens_from_past_the_ring_without_a_search()
 fn a_restore_follows_the_old_release_past_its_far_keys() {
     let (mut world, fixture) = replay("heavy");
     world.network.ring_keys = 50;
-    let mut found = Trader::with(&world, 1, Origin::Restored { from_height: 0 });
+    let mut found = Trader::with(&world, 1, Origin::Restored);
     found.sync(&mut world);
     let (balance, old) = (found.balance(&world), &fixture.wallets["heavy"]);
     assert_eq!((balance.tokens.total, balance.coin.total), (old.tokens, Some(old.coin)));

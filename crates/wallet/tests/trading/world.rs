@@ -6,7 +6,7 @@ use std::rc::Rc;
 use bitcoin::{Amount, BlockHash, OutPoint, Script, Transaction, TxMerkleNode, Txid};
 use kestrel_basechain::FullNode;
 use kestrel_chain::{BlockId, Bundle, Chain, Header, Params};
-use kestrel_ledger::{Delta, Entry, MemoryLedger, Owner, View, apply};
+use kestrel_ledger::{Delta, Entry, MemoryLedger, Owner, SpendProof, View, apply};
 use kestrel_traffic::{Block, History, Load, Payment, Recipe};
 use kestrel_wallet::filter::Indexed;
 use kestrel_wallet::{Ledger, Network};
@@ -21,6 +21,15 @@ pub struct Applied {
     pub delta: Delta,
     pub indexed: Indexed,
     pub transactions: Vec<Transaction>,
+}
+
+impl Applied {
+    /// Of every transaction from position `from` on that spends or has a taproot output.
+    pub fn proofs(&self, from: u32) -> Vec<SpendProof> {
+        let all =
+            self.indexed.hits(0, &[0..=u64::MAX]).map(|hit| hit.fingerprint).collect::<Vec<_>>();
+        self.indexed.proofs(&all, from).0
+    }
 }
 
 /// What a node shows.

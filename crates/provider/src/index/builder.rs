@@ -1,0 +1,75 @@
+//! Keeps the index in step with the provider's ledger, by reading blocks from the full node.
+
+use std::sync::Arc;
+
+use kestrel_chain::RawBlock;
+use kestrel_node::{Handle, Setup, blocking};
+use kestrel_wallet::filter::count_fingerprints;
+use tokio::time::{sleep, timeout};
+
+use super::Index;
+use crate::limits::{INDEX_BATCH_BLOCKS, PRUNING_CHECK, RETRY_PAUSE};
+use crate::{BaseNode, RpcError};
+
+#[derive(Debug, thiserror::Error)]
+enum Trouble {
+    #[error(transparent)]
+    Rpc(#[from] RpcError),
+    #[error("the full node's block {0} does not match its header")]
+    BadBlock(u32),
+    #[error(transparent)]
+    Disk(#[from] std::io::Error),
+}
+
+pub fn attach(setup: &mut Setup, base: BaseNode) -> Arc<Index> {
+    let handle = setup.handle();
+    let index = Arc::new(Index::new(setup.disk(), handle.network().genesis.block.height));
+    setup.spawn(run(handle, base, index.clone()));
+    index
+}
+
+async fn run(handle: Handle, base: BaseNode, index: Arc<Index>) {
+    let (mut is_loaded, mut complaint, mut changes) = (false, None, index.changes());
+    loop {
+        changes.mark_unchanged();
+        let seen = handle.view().block();
+        let (node, base, index) = (handle.clone(), base.clone(), index.clone());
+        let result;
+        (result, is_loaded) = blocking(move || match is_loaded {
+            true => (read_blocks(&node, &base, &index), true),
+            false => match index.load() {
+                Ok(()) => (read_blocks(&node, &base, &index), true),
+                Err(error) => (Err(error.into()), false),
+            },
+        })
+        .await;
+        if let Err(cause) = result {
+            let cause = cause.to_string();
+            if complaint.replace(cause.clone()) != Some(cause.clone()) {
+                tracing::warn!(cause, "the index of wallets' transactions can't go on for now");
+            }
+            sleep(RETRY_PAUSE).await;
+            continue;
+        }
+        complaint = None;
+        // A batch that has added anything has rung `changes`, so the next follows at once.
+        tokio::select! {
+            _ = changes.changed() => {}
+            _ = timeout(PRUNING_CHECK, handle.wait_for(|view| view.block() != seen)) => {}
+        }
+    }
+}
+
+fn read_blocks(handle: &Handle, base: &BaseNode, index: &Index) -> Result<(), Trouble> {
+    index.set_floor(base.chain_info()?.pruneheight.unwrap_or(0));
+    for _ in 0..INDEX_BATCH_BLOCKS {
+        let chain = handle.view().ledger;
+        index.tidy(&chain)?;
+        let Some(wanted) = index.wanted(&chain) else { break };
+        let block = RawBlock::read(&base.raw_block(wanted.hash)?).ok().filter(|block| {
+            block.bundle(handle.network().mark).is_ok_and(|it| it.block_hash() == wanted.hash)
+        });
+        index.add(wanted, &count_fingerprints(&block.ok_or(Trouble::BadBlock(wanted.height))?));
+    }
+    Ok(())
+}

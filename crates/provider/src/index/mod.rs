@@ -1,0 +1,248 @@
+//! The index in which wallets look up their scripts and coins, over every block since the genesis.
+//!
+//! Each block starts as a segment of its own, and eight segments are merged into one once they are
+//! deep enough. A segment names its last block, and counts only while the chain has that block. So
+//! a reorganisation, a crash and a damaged file all have one cure: the heights that no sound segment
+//! covers are read from the full node again.
+
+mod builder;
+mod segment;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use itertools::Itertools;
+use kestrel_chain::BlockId;
+use kestrel_store::{Disk, LedgerView};
+use kestrel_wallet::lookup::{Fingerprint, Listing, Lookup};
+use tokio::sync::watch;
+
+use self::segment::{Damaged, MergeError, Segment, Span};
+use crate::limits::{SAVED_SEGMENT_BLOCKS, SEGMENT_BLOCKS};
+pub use builder::attach;
+
+const DRAFT: &str = "index.draft";
+
+/// The chain that the index is to cover.
+pub trait Chain {
+    fn height(&self) -> u32;
+    fn block_at(&self, height: u32) -> Option<BlockId>;
+}
+
+impl Chain for LedgerView {
+    fn height(&self) -> u32 {
+        self.block().height
+    }
+
+    fn block_at(&self, height: u32) -> Option<BlockId> {
+        Some(BlockId { height, hash: self.header(height).ok()??.block_hash() })
+    }
+}
+
+/// One thread adds and merges, and any number look up.
+pub struct Index {
+    disk: Arc<dyn Disk>,
+    genesis_height: u32,
+    /// By their first heights. No two overlap.
+    segments: Mutex<BTreeMap<u32, Arc<Segment>>>,
+    /// The first block that the full node still has.
+    floor: AtomicU32,
+    /// Rings when a segment comes or goes.
+    changes: watch::Sender<()>,
+}
+
+impl Index {
+    /// An index with nothing in it, until it is [loaded](Index::load).
+    pub fn new(disk: Arc<dyn Disk>, genesis_height: u32) -> Self {
+        let (segments, floor, changes) = Default::default();
+        Self { disk, genesis_height, segments, floor, changes }
+    }
+
+    /// Takes up the saved segments, and removes those that a crash in a merge has left behind.
+    pub fn load(&self) -> io::Result<()> {
+        let files = self.disk.list()?;
+        let spans = files.iter().filter_map(|file| Span::parse(&file.name));
+        let mut next = self.genesis_height;
+        for span in spans.sorted_by_key(|span| (span.first, std::cmp::Reverse(span.last.height))) {
+            match self.map(span) {
+                Ok(segment) if span.first >= next => {
+                    next = span.last.height.saturating_add(1);
+                    self.replace(&[], Some(segment));
+                }
+                Err(error) if error.kind() != io::ErrorKind::InvalidData => return Err(error),
+                _ => self.disk.remove(&span.file_name())?,
+            }
+        }
+        Ok(())
+    }
+
+    fn map(&self, span: Span) -> io::Result<Segment> {
+        Segment::new(span, self.disk.map(&span.file_name())?)
+            .ok_or(io::ErrorKind::InvalidData.into())
+    }
+
+    fn segments(&self) -> MutexGuard<'_, BTreeMap<u32, Arc<Segment>>> {
+        self.segments.lock().expect("nothing panics under this lock")
+    }
+
+    fn all(&self) -> Vec<Arc<Segment>> {
+        self.segments().values().cloned().collect()
+    }
+
+    fn replace(&self, old: &[Span], new: Option<Segment>) {
+        let mut segments = self.segments();
+        segments.retain(|_, segment| !old.contains(&segment.span));
+        segments.extend(new.map(|segment| (segment.span.first, Arc::new(segment))));
+        drop(segments);
+        // A file that stays behind is removed by the next start.
+        old.iter().filter(|it| is_saved(it)).for_each(|it| _ = self.disk.remove(&it.file_name()));
+        self.changes.send_replace(());
+    }
+
+    fn condemn(&self, Damaged(span): Damaged) {
+        tracing::warn!(
+            file = span.file_name(),
+            "a file of the index is damaged, and is made again"
+        );
+        self.replace(&[span], None);
+    }
+
+    pub fn changes(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
+    }
+
+    pub fn floor(&self) -> u32 {
+        self.floor.load(Ordering::Relaxed).max(self.genesis_height)
+    }
+
+    pub fn set_floor(&self, height: u32) {
+        self.floor.store(height, Ordering::Relaxed);
+    }
+
+    /// The block to add next. The newest come first, since most wallets were away for a short time.
+    pub fn wanted(&self, chain: &impl Chain) -> Option<BlockId> {
+        let mut height = chain.height();
+        for (&first, segment) in self.segments().range(..=height).rev() {
+            if segment.span.last.height < height {
+                break;
+            }
+            height = first.checked_sub(1)?;
+        }
+        chain.block_at(Some(height).filter(|&height| height >= self.floor())?)
+    }
+
+    /// `block` must be the one that was [wanted](Index::wanted).
+    pub fn add(&self, block: BlockId, counts: &[(Fingerprint, u8)]) {
+        self.replace(&[], Some(Segment::of_block(block, counts)));
+    }
+
+    /// Drops the segments of dead forks, and makes the merges that are due. Segments above the
+    /// chain's tip stay, because a ledger that is being rebuilt will come back to them.
+    pub fn tidy(&self, chain: &impl Chain) -> io::Result<()> {
+        let spans = self.all().into_iter().map(|segment| segment.span);
+        let dead =
+            spans.filter(|it| chain.block_at(it.last.height).is_some_and(|at| at != it.last));
+        let dead: Vec<_> = dead.collect();
+        if !dead.is_empty() {
+            self.replace(&dead, None);
+        }
+        for size in SEGMENT_BLOCKS {
+            for group in self.all().chunk_by(|a, b| a.span.first / size == b.span.first / size) {
+                let parts: Vec<_> = group.iter().map(|part| &**part).collect();
+                match Span::joining(&parts).filter(|span| self.is_due(span, size, &parts, chain)) {
+                    Some(span) => self.merge(span, &parts)?,
+                    None => continue,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether `parts` fill a whole run of `size` blocks, on this chain. The run must be a quarter of
+    /// its size deep, so that a reorganisation costs at most a few times its depth in reading.
+    fn is_due(&self, span: &Span, size: u32, parts: &[&Segment], chain: &impl Chain) -> bool {
+        let start = span.first - span.first % size;
+        parts.len() > 1
+            && (span.first, span.last.height)
+                == (start.max(self.genesis_height), start + (size - 1))
+            && chain.height().saturating_sub(span.last.height) >= size / 4
+            && parts.array_windows().all(|[a, b]| a.span.last.height + 1 == b.span.first)
+            && parts.iter().all(|part| is_on(chain, part))
+    }
+
+    fn merge(&self, span: Span, parts: &[&Segment]) -> io::Result<()> {
+        match self.write(span, parts) {
+            Ok(merged) => self.replace(&parts.iter().map(|it| it.span).collect_vec(), Some(merged)),
+            Err(MergeError::Damaged(damaged)) => self.condemn(damaged),
+            Err(MergeError::Write(error)) => {
+                // The disk may be full, and the ledger needs the room more.
+                let _ = self.disk.remove(DRAFT);
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    fn write(&self, span: Span, parts: &[&Segment]) -> Result<Segment, MergeError> {
+        if !is_saved(&span) {
+            let mut bytes = Vec::new();
+            Segment::merge(span, parts, |more| io::Write::write_all(&mut bytes, more))?;
+            return Ok(Segment::new(span, bytes.into()).expect("it was just made"));
+        }
+        let mut file = self.disk.create(DRAFT).map_err(MergeError::Write)?;
+        Segment::merge(span, parts, |more| file.append(more))?;
+        let publish = || {
+            file.sync()?;
+            drop(file);
+            self.disk.rename(DRAFT, &span.file_name())?;
+            self.disk.sync_names()?;
+            self.map(span)
+        };
+        publish().map_err(MergeError::Write)
+    }
+
+    /// The sound segments that follow one another from height `first` on, as far as `last`.
+    fn covering(&self, first: u32, last: u32, chain: &impl Chain) -> Vec<Arc<Segment>> {
+        let (mut segments, mut next) = (self.all(), first);
+        segments.retain(|it| it.span.last.height >= first && it.span.first <= last);
+        let follows = |segment: &Arc<Segment>| {
+            let follows = segment.span.first <= next && is_on(chain, segment);
+            next = segment.span.last.height.saturating_add(1);
+            follows
+        };
+        segments.into_iter().take_while(follows).collect()
+    }
+
+    /// Whether it has all that the chain has of a lookup's blocks.
+    pub fn is_ready_for(&self, lookup: &Lookup, chain: &impl Chain) -> bool {
+        let last = lookup.last.min(chain.height());
+        self.covering(lookup.first, last, chain)
+            .last()
+            .is_some_and(|it| it.span.last.height >= last)
+    }
+
+    /// None if the lookup is unsound, or the index lacks its first block.
+    pub fn look_up(&self, lookup: &Lookup, chain: &impl Chain) -> Option<Listing> {
+        let (ranges, mut hits) = (lookup.ranges()?, Vec::new());
+        let segments = self.covering(lookup.first, lookup.last, chain);
+        let last = segments.last()?.span.last.height.min(lookup.last);
+        for segment in segments {
+            let result = segment.look_up(&ranges, &(lookup.first..=last), &mut hits);
+            result.map_err(|damaged| self.condemn(damaged)).ok()?;
+        }
+        lookup.listing(hits, last, |height| chain.block_at(height))
+    }
+}
+
+fn is_on(chain: &impl Chain, segment: &Segment) -> bool {
+    chain.block_at(segment.span.last.height) == Some(segment.span.last)
+}
+
+/// Smaller segments stay in memory, since they are quickly made again.
+fn is_saved(span: &Span) -> bool {
+    span.last.height - span.first >= SAVED_SEGMENT_BLOCKS - 1
+}

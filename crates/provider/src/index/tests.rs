@@ -1,0 +1,148 @@
+use bitcoin::BlockHash;
+use bitcoin::hashes::Hash;
+use kestrel_store::MemoryDisk;
+use kestrel_wallet::lookup::{FINGERPRINT_BITS, Hit};
+use twox_hash::XxHash3_64;
+
+use super::*;
+
+const GENESIS: u32 = 3;
+
+/// Each block is known by the number of the fork that it was mined on.
+struct Forks(Vec<u8>);
+
+impl Chain for Forks {
+    fn height(&self) -> u32 {
+        self.0.len() as u32 - 1
+    }
+
+    fn block_at(&self, height: u32) -> Option<BlockId> {
+        let name = [&[*self.0.get(height as usize)?], &height.to_le_bytes()[..]].concat();
+        Some(BlockId { height, hash: BlockHash::hash(&name) })
+    }
+}
+
+/// Some are in every block, some crowd together, and some blocks have none.
+fn contents(block: BlockId) -> Vec<(Fingerprint, u8)> {
+    let draw = |seed| XxHash3_64::oneshot_with_seed(seed, block.hash.as_ref());
+    let own =
+        (0..draw(99) % 40).map(|seed| draw(seed) >> (64 - FINGERPRINT_BITS + seed as u8 % 3 * 9));
+    let common = [0, 77 << 30, (1 << FINGERPRINT_BITS) - 1].into_iter().take(draw(98) as usize % 4);
+    own.chain(common).sorted().dedup().map(|it| (it, 1 + (it % 15) as u8)).collect()
+}
+
+/// Gives the number of blocks that it read.
+fn build(index: &Index, chain: &Forks) -> io::Result<u32> {
+    let mut read = 0;
+    loop {
+        index.tidy(chain)?;
+        let Some(block) = index.wanted(chain) else { return Ok(read) };
+        index.add(block, &contents(block));
+        read += 1;
+    }
+}
+
+fn open(disk: &MemoryDisk) -> Index {
+    let index = Index::new(Arc::new(disk.clone()), GENESIS);
+    index.load().unwrap();
+    index
+}
+
+/// Whatever the index answers is all that the blocks hold. Says whether it answered in full.
+#[track_caller]
+fn is_whole(index: &Index, chain: &Forks, first: u32) -> bool {
+    let blocks = || (first..=chain.height()).filter_map(|height| chain.block_at(height));
+    let asked =
+        blocks().flat_map(contents).map(|(it, _)| it).filter(|it| it % 5 == 0 && it >> 30 > 0);
+    let lookup = Lookup::new(first..=first + 9_999, 1 << 16, &asked.sorted().dedup().collect_vec());
+    let Some(listing) = index.look_up(&lookup, chain) else { return false };
+    let ranges = lookup.ranges().unwrap();
+    let hits = blocks().filter(|block| block.height <= listing.last.height).flat_map(|block| {
+        let hit = move |(fingerprint, count)| Hit { height: block.height, fingerprint, count };
+        contents(block).into_iter().map(hit)
+    });
+    let hits = hits.filter(|hit| ranges.iter().any(|range| range.contains(&hit.fingerprint)));
+    assert_eq!(listing.hits, hits.collect_vec());
+    assert_eq!(Some(listing.last), chain.block_at(listing.last.height));
+    listing.last.height == chain.height()
+}
+
+#[test]
+fn a_lookup_finds_what_the_blocks_hold_across_merges_and_a_restart_reads_few_blocks() {
+    let (disk, chain) = (MemoryDisk::new(), Forks(vec![0; 700]));
+    let index = open(&disk);
+    assert_eq!(build(&index, &chain).unwrap(), 700 - GENESIS);
+    assert!(index.all().len() < 25, "{} segments", index.all().len());
+    for first in [GENESIS, 8, 511, 512, 640, 699] {
+        assert!(is_whole(&index, &chain, first));
+    }
+    let index = open(&disk);
+    assert_eq!(build(&index, &chain).unwrap(), 60);
+    assert!(is_whole(&index, &chain, GENESIS));
+}
+
+#[test]
+fn a_dead_fork_is_never_served_and_costs_a_few_times_its_depth() {
+    for depth in [1, 2, 7, 30, 77, 200] {
+        let (index, mut chain) = (open(&MemoryDisk::new()), Forks(vec![0; 700]));
+        build(&index, &chain).unwrap();
+        chain.0.truncate(700 - depth);
+        chain.0.resize(701, 1);
+        assert!(!is_whole(&index, &chain, GENESIS));
+        assert!(build(&index, &chain).unwrap() as usize <= 5 * depth + 1, "depth {depth}");
+        assert!(is_whole(&index, &chain, GENESIS));
+    }
+}
+
+#[test]
+fn a_power_cut_at_any_write_leaves_an_index_that_is_right_and_can_be_finished() {
+    let chain = Forks(vec![0; 650]);
+    for writes in 0.. {
+        let disk = MemoryDisk::new();
+        let index = open(&disk);
+        disk.fail_after(writes);
+        let is_done = build(&index, &chain).is_ok();
+        disk.lose_power(writes as _);
+        let index = open(&disk);
+        is_whole(&index, &chain, 520);
+        build(&index, &chain).unwrap();
+        assert!(is_whole(&index, &chain, GENESIS), "after {writes} writes");
+        let files = disk.list().unwrap().into_iter().filter(|file| file.name != DRAFT);
+        assert_eq!(files.count(), 2, "after {writes} writes");
+        if is_done {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_damaged_file_gives_no_answer_and_is_made_again() {
+    let damages: [fn(&mut Vec<u8>); 3] = [
+        |bytes| bytes.iter_mut().step_by(500).for_each(|it| *it ^= 1),
+        |bytes| bytes.rotate_left(512),
+        |bytes| bytes.truncate(1_024),
+    ];
+    for damage in damages {
+        let (disk, chain) = (MemoryDisk::new(), Forks(vec![0; 700]));
+        build(&open(&disk), &chain).unwrap();
+        let file = disk.list().unwrap().into_iter().max_by_key(|file| file.bytes).unwrap();
+        let mut bytes = disk.map(&file.name).unwrap().to_vec();
+        damage(&mut bytes);
+        kestrel_store::replace_file(&disk, &file.name, &bytes).unwrap();
+        let index = open(&disk);
+        assert!(!is_whole(&index, &chain, GENESIS));
+        build(&index, &chain).unwrap();
+        assert!(is_whole(&index, &chain, GENESIS));
+    }
+}
+
+#[test]
+fn blocks_that_a_pruned_full_node_regains_are_added() {
+    let (index, chain) = (open(&MemoryDisk::new()), Forks(vec![0; 300]));
+    index.set_floor(100);
+    assert_eq!(build(&index, &chain).unwrap(), 200);
+    assert!(is_whole(&index, &chain, 100) && !is_whole(&index, &chain, 99));
+    index.set_floor(0);
+    assert_eq!(build(&index, &chain).unwrap(), 100 - GENESIS);
+    assert!(is_whole(&index, &chain, GENESIS));
+}

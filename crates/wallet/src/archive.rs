@@ -1,0 +1,47 @@
+//! What an honest provider answers a search, worked out from whole blocks with no index. Simulations
+//! use it in a provider's place.
+
+use bitcoin::BlockHash;
+use kestrel_chain::BlockId;
+
+use crate::filter::{self, Indexed};
+use crate::query::{Answer, Query};
+
+pub trait Archive {
+    /// The height of the provider's tip.
+    fn height(&self) -> u32;
+    /// The block at this height on the provider's chain.
+    fn block_at(&self, height: u32) -> Option<BlockId>;
+    /// A block on any branch.
+    fn indexed(&self, block: BlockHash) -> Option<&Indexed>;
+
+    /// None for a question that is no part of a search, or that relays answer.
+    fn answer(&self, query: &Query) -> Option<Answer> {
+        let filters = |blocks: &[BlockHash]| -> Vec<_> {
+            blocks.iter().map_while(|&block| Some(self.indexed(block)?.filter())).collect()
+        };
+        Some(match query {
+            Query::Hashes(blocks) => {
+                let hashes = filters(blocks).into_iter().map(filter::hash).collect();
+                Answer::Hashes { hashes, fee_rate: None }
+            }
+            Query::Filters(blocks) => {
+                Answer::Filters(filters(blocks).into_iter().map(<[u8]>::to_vec).collect())
+            }
+            Query::Proofs { height, hash, fingerprints, from } => {
+                let hash = hash.or_else(|| Some(self.block_at(*height)?.hash))?;
+                self.indexed(hash)?.prove(fingerprints, *from)
+            }
+            Query::Lookup(lookup) => {
+                let (ranges, last) = (lookup.ranges()?, lookup.last.min(self.height()));
+                let mut hits = Vec::new();
+                for height in lookup.first..=last {
+                    hits.extend(self.indexed(self.block_at(height)?.hash)?.hits(height, &ranges));
+                }
+                let listing = lookup.listing(hits, last, |height| self.block_at(height))?;
+                Answer::Listing { listing, fee_rate: None }
+            }
+            _ => return None,
+        })
+    }
+}

@@ -1,0 +1,322 @@
+//! Runs a wallet's search for base coin: what to ask of whom, and when to stop waiting.
+//!
+//! Each provider has a lane, which goes at its own pace. A lane that is far behind [looks up](pages)
+//! whole runs of blocks, and does so while the ledger is still catching up. A lane that is near the
+//! tip reads [filters], which relays can share.
+
+mod calls;
+mod filters;
+mod pages;
+mod pool;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kestrel_chain::BlockId;
+
+use self::calls::{Calls, Purpose};
+use self::filters::{FilterSearch, Filters};
+use self::pages::Pages;
+use self::pool::Pool;
+use crate::limits::{
+    GRACE_BLOCKS_PER_SECOND, IDLE_LAG_BLOCKS, IDLE_SEARCH, LAGGARD_PAUSE, LAGGARD_TRIES,
+    SEARCH_BACKOFF, SEARCH_GRACE,
+};
+use crate::lookup::Lookup;
+use crate::query::{self, Answer, Query};
+use crate::{Ledger, ProviderKey, Wallet};
+pub use calls::{Recipient, Request};
+
+/// What the driver knows of the node, at one instant.
+pub struct Situation {
+    /// Elapsed time, like every time here.
+    pub now: Duration,
+    /// When a client last asked about the wallet.
+    pub attended_at: Duration,
+    /// The height that the ledger is catching up to.
+    pub target: u32,
+    pub providers: Vec<Provider>,
+    pub relays: Vec<Relay>,
+}
+
+pub struct Provider {
+    pub key: ProviderKey,
+    pub is_blamed: bool,
+    /// When the node last had a statement from it.
+    pub heard_at: Option<Duration>,
+}
+
+pub struct Relay {
+    /// The driver's number for the connection.
+    pub peer: u64,
+    /// What every node calls this relay.
+    pub name: Vec<u8>,
+}
+
+impl Relay {
+    /// The relay to ask for a provider's digest. All nodes rank relays alike, so that the questions
+    /// gather at a few. Nobody knows the block's hash in time to choose a name that comes first.
+    pub fn first_for(relays: &[Self], provider: &ProviderKey, block: BlockId) -> Option<u64> {
+        let rank = |name| *blake3::hash(&query::encode(&(block, provider, name))).as_bytes();
+        relays.iter().min_by_key(|relay| rank(&relay.name)).map(|relay| relay.peer)
+    }
+}
+
+/// A driver calls [`Searcher::poll`] after each answer, whenever the ledger or its target moves, when
+/// a client asks about the wallet, and at the [deadline](Searcher::deadline). It must start a new
+/// searcher if the wallet's changes could not be saved.
+#[derive(Default)]
+pub struct Searcher {
+    lanes: BTreeMap<ProviderKey, Lane>,
+    shared: Shared,
+    /// A height that some provider has reached, and when the others have had their time to.
+    lead: Option<(u32, Duration)>,
+}
+
+#[derive(Default)]
+struct Shared {
+    calls: Calls,
+    pool: Pool,
+    filters: Filters,
+    /// When a lane last began on new blocks.
+    last_round: Duration,
+}
+
+#[derive(Default)]
+struct Lane {
+    pages: Pages,
+    filters: FilterSearch,
+    /// Whether the provider has been asked anything. The first question brings its fee rate.
+    is_tried: bool,
+    /// Setbacks since the provider last moved on.
+    setbacks: u32,
+    paused_until: Duration,
+    /// When the search failed, and how many times in a row. Nobody waits for such a provider.
+    failure: Option<(Duration, u32)>,
+    /// When to ask next whether a pruned provider has its blocks again, and how often it was asked.
+    probe: (Duration, u32),
+}
+
+/// Why a lane starts again.
+#[derive(Clone, Copy)]
+enum Setback {
+    /// The provider may be a moment behind, or on a fork that is about to die.
+    Lagging,
+    Failed,
+}
+
+type Outcome = Result<(), Setback>;
+
+/// All that one lane works with.
+struct Context<'a> {
+    provider: ProviderKey,
+    wallet: &'a mut Wallet,
+    ledger: &'a dyn Ledger,
+    situation: &'a Situation,
+    shared: &'a mut Shared,
+    /// Whether the wallet stands at a block that the node confirms. Only then does it take in anything.
+    is_ready: bool,
+    /// Whether to begin on new blocks. Each search costs others something, so idle wallets wait.
+    is_wanted: bool,
+}
+
+impl Searcher {
+    /// Takes the answer to a request, or None if the call has failed. Every request needs one.
+    pub fn answer(&mut self, request: u64, answer: Option<Answer>) {
+        self.shared.calls.answer(request, answer);
+    }
+
+    /// When to poll again if nothing else happens.
+    pub fn deadline(&self) -> Option<Duration> {
+        self.shared.calls.deadline().into_iter().chain(self.lead.map(|(_, due)| due)).min()
+    }
+
+    /// Takes the search as far as it can go, and gives the requests to send.
+    pub fn poll(
+        &mut self,
+        wallet: &mut Wallet,
+        ledger: &dyn Ledger,
+        situation: &Situation,
+    ) -> Vec<Request> {
+        let (now, is_ready) = (situation.now, ledger.is_synced() && wallet.is_at(ledger));
+        self.follow_roster(situation);
+        self.shared.calls.expire(now);
+        let goal = if is_ready { ledger.block().height } else { situation.target };
+        let is_wanted = wallet.is_expecting()
+            || goal.saturating_sub(wallet.search.front()) >= IDLE_LAG_BLOCKS
+            || now < situation.attended_at + IDLE_SEARCH
+            || now >= self.shared.last_round + IDLE_SEARCH;
+        let misled = if is_ready { self.shared.pool.verify(ledger) } else { Vec::new() };
+        let (mut misled, mut before) = (misled, None);
+        loop {
+            for (&provider, lane) in &mut self.lanes {
+                let shared = &mut self.shared;
+                let mut context =
+                    Context { provider, wallet, ledger, situation, shared, is_ready, is_wanted };
+                lane.run(&mut context, misled.contains(&provider));
+            }
+            misled.clear();
+            self.conclude(wallet, situation);
+            // A lane that has moved may have moved the front, and so let others go on.
+            let cursors = self.lanes.keys().map(|provider| wallet.search.cursor(provider));
+            let after = Some((wallet.search.front(), cursors.collect::<Vec<_>>()));
+            if after == before {
+                break;
+            }
+            before = after;
+        }
+        let lanes = || self.lanes.values();
+        self.shared.pool.retain(|height| lanes().any(|lane| lane.pages.has_hit_at(height)));
+        self.shared.filters.retain(|hash, _| lanes().any(|lane| lane.filters.claims(hash)));
+        self.shared.calls.take_requests()
+    }
+
+    fn follow_roster(&mut self, situation: &Situation) {
+        let is_listed = |key: &ProviderKey| situation.providers.iter().any(|it| it.key == *key);
+        self.lanes.retain(|key, _| is_listed(key));
+        self.shared.calls.retain(|provider, _| is_listed(provider));
+        for provider in &situation.providers {
+            let lane = self.lanes.entry(provider.key).or_default();
+            let is_back = |(since, _): &mut _| provider.heard_at > Some(*since);
+            // It may be the one honest provider, and the node may be synced through it alone.
+            if !provider.is_blamed && lane.failure.take_if(is_back).is_some() {
+                lane.paused_until = Duration::ZERO;
+            }
+        }
+    }
+
+    fn conclude(&mut self, wallet: &mut Wallet, situation: &Situation) {
+        // A payment exposes those who passed it as soon as it is proven, before its page is whole.
+        if let Some(height) = self.shared.pool.first_new_payment(wallet) {
+            wallet.search.found_payment(height);
+        }
+        let keys = |pick: &dyn Fn(&Provider) -> bool| -> Vec<_> {
+            situation.providers.iter().filter(|it| pick(it)).map(|it| it.key).collect()
+        };
+        let awaited = keys(&|it| self.lanes[&it.key].failure.is_none());
+        let overdue = self.lead.filter(|(_, due)| *due <= situation.now).map_or(0, |lead| lead.0);
+        let lead = wallet.conclude(&keys(&|_| true), &keys(&|it| it.is_blamed), &awaited, overdue);
+        let front = wallet.search.front();
+        let earlier = self.lead.filter(|&(height, _)| height > front && overdue == 0);
+        self.lead = lead.map(|height| {
+            let extra = Duration::from_secs(((height - front) / GRACE_BLOCKS_PER_SECOND).into());
+            earlier.unwrap_or((height, situation.now + SEARCH_GRACE + extra))
+        });
+    }
+}
+
+impl Lane {
+    /// `is_misled` says that the provider has given proofs for a block that is not on the chain.
+    fn run(&mut self, context: &mut Context, is_misled: bool) {
+        let before = context.cursor();
+        let outcome = if is_misled { Err(Setback::Lagging) } else { self.advance(context) };
+        if context.cursor() > before {
+            (self.setbacks, self.failure) = (0, None);
+        }
+        if let Err(setback) = outcome {
+            self.set_back(setback, context);
+        }
+        if self.paused_until > context.situation.now {
+            context.shared.calls.wake_at(self.paused_until);
+        }
+    }
+
+    fn advance(&mut self, context: &mut Context) -> Outcome {
+        while let Some((purpose, answer)) = context.shared.calls.take_answer(&context.provider) {
+            match (purpose, answer) {
+                (Purpose::Probe, Some(Answer::Listing { .. })) => context.regained(),
+                (Purpose::Probe, _) => {}
+                (Purpose::Filters(call), answer) => self.filters.take(call, answer, context)?,
+                (Purpose::Pages(call), answer) => self.pages.take(call, answer, context)?,
+            }
+        }
+        self.probe(context);
+        if context.situation.now < self.paused_until {
+            return Ok(());
+        }
+        if !context.is_ready {
+            self.filters = FilterSearch::default();
+        }
+        if self.filters.is_idle(context) {
+            self.pages.advance(context)?;
+        }
+        if !self.pages.is_idle(context) {
+            self.is_tried = true;
+        } else if context.is_ready {
+            self.filters.advance(context, !std::mem::replace(&mut self.is_tried, true))?;
+        }
+        Ok(())
+    }
+
+    /// Asks ever less often whether the provider now has the first block that was missing.
+    fn probe(&mut self, context: &mut Context) {
+        let lacked = context.wallet.search.lacked(&context.provider);
+        let Some(height) = lacked.filter(|_| context.is_ready) else { return };
+        let ((due, times), now) = (&mut self.probe, context.situation.now);
+        if *due <= now {
+            (*due, *times) = (now + doubled(*times).min(IDLE_SEARCH), *times + 1);
+            context.ask(Query::Lookup(Lookup::new(height..=height, 1, &[])), Purpose::Probe);
+        }
+        context.shared.calls.wake_at(*due);
+    }
+
+    fn set_back(&mut self, setback: Setback, context: &mut Context) {
+        let (provider, now) = (context.provider, context.situation.now);
+        (self.pages, self.filters) = Default::default();
+        context.shared.calls.retain(|asker, _| *asker != provider);
+        context.shared.pool.drop_unverified(&provider);
+        self.setbacks = self.setbacks.saturating_add(1);
+        if matches!(setback, Setback::Lagging) && self.setbacks < LAGGARD_TRIES {
+            self.paused_until = now + LAGGARD_PAUSE;
+            return;
+        }
+        let times = self.failure.map_or(0, |(_, times)| times);
+        self.failure = Some((now, times.saturating_add(1)));
+        self.paused_until = now + doubled(times).min(SEARCH_BACKOFF.end);
+        context.wallet.search_failed(provider);
+    }
+}
+
+fn doubled(times: u32) -> Duration {
+    SEARCH_BACKOFF.start.saturating_mul(2u32.saturating_pow(times))
+}
+
+impl Context<'_> {
+    fn cursor(&self) -> u32 {
+        self.wallet.search.cursor(&self.provider)
+    }
+
+    fn ask(&mut self, query: Query, purpose: Purpose) {
+        self.shared.calls.ask(self.provider, query, purpose, None);
+    }
+
+    fn ask_relay(&mut self, peer: u64, query: Query, purpose: Purpose, patience: Duration) {
+        let relay = (peer, self.situation.now + patience);
+        self.shared.calls.ask(self.provider, query, purpose, Some(relay));
+    }
+
+    /// Whether to leave to another lane what it is already fetching. `until` holds the end of the
+    /// wait, so that all other providers together can hold this one back for only `patience`.
+    fn defers(&mut self, until: &mut Option<Duration>, patience: Duration) -> bool {
+        let until = *until.get_or_insert(self.situation.now + patience);
+        let defers = self.situation.now < until;
+        if defers {
+            self.shared.calls.wake_at(until);
+        }
+        defers
+    }
+
+    fn estimated(&mut self, fee_rate: Option<u64>) {
+        fee_rate.into_iter().for_each(|rate| self.wallet.estimated(self.provider, rate));
+    }
+
+    fn pruned(&mut self, first: u32) -> Outcome {
+        self.wallet.pruned(self.provider, first).ok_or(Setback::Failed)
+    }
+
+    fn regained(&mut self) {
+        if let Some(height) = self.wallet.search.regained(self.provider) {
+            self.wallet.rescan(height);
+        }
+    }
+}

@@ -1,0 +1,345 @@
+//! One provider's search of many blocks, by lookups in its index.
+//!
+//! A *page* is a run of blocks with the provider's hits in it. It is whole once every hit is
+//! explained by known transactions, and the provider has been asked about all that the wallet
+//! watches, the outputs of those transactions included. None of that needs the ledger, so it is done
+//! during the catch-up. The wallet takes a whole page in once the ledger has its last block.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use kestrel_chain::{BlockId, Header};
+use kestrel_ledger::SpendProof;
+
+use super::calls::Purpose;
+use super::pool::Fetched;
+use super::{Context, Outcome, Setback};
+use crate::limits::{
+    LOOKUP_BLOCKS, MAX_PAGES, MAX_PREFIXES, MAX_PROOF_PAGES, MAX_QUERY_BLOCKS, PROOF_CALLS,
+    PROOF_TURN,
+};
+use crate::lookup::{Fingerprint, Listing, Lookup, MANY};
+use crate::query::{Answer, Query};
+
+/// Filters are the cheaper way for this many blocks.
+const NEAR_BLOCKS: u32 = MAX_QUERY_BLOCKS as u32;
+
+pub(super) enum Call {
+    /// The answer must reach height `goal`.
+    Lookup {
+        lookup: Lookup,
+        asked: Vec<Fingerprint>,
+        goal: u32,
+    },
+    Proofs {
+        height: u32,
+        fingerprints: Vec<Fingerprint>,
+        replies: usize,
+    },
+}
+
+/// Pages that follow one another, from the provider's place on.
+#[derive(Default)]
+pub(super) struct Pages {
+    pages: VecDeque<Page>,
+    /// The pool has no room for more of this provider's proofs until the ledger can verify them.
+    awaits_ledger: bool,
+}
+
+#[derive(Default)]
+struct Page {
+    first: u32,
+    last: u32,
+    /// The last block of each listing. The hits are worth nothing unless the chain has them all.
+    anchors: Vec<BlockId>,
+    /// Sorted.
+    asked: Vec<Fingerprint>,
+    hits: BTreeMap<u32, BTreeMap<Fingerprint, u8>>,
+    /// The heights whose hits were not explained when they were last looked at.
+    open: BTreeSet<u32>,
+    /// The hits for which this provider itself has given all its proofs.
+    proven: BTreeSet<(u32, Fingerprint)>,
+    /// It was whole when it was last looked at, which is done again before it is taken in.
+    was_whole: bool,
+    defers_until: Option<Duration>,
+}
+
+/// The calls of all lanes, and whether each is this lane's.
+fn calls<'a>(context: &'a Context) -> impl Iterator<Item = (bool, &'a Call)> {
+    context.shared.calls.iter().filter_map(|(lane, purpose)| match purpose {
+        Purpose::Pages(call) => Some((*lane == context.provider, call)),
+        _ => None,
+    })
+}
+
+fn is_looking_up(context: &Context) -> bool {
+    calls(context).any(|(is_own, call)| is_own && matches!(call, Call::Lookup { .. }))
+}
+
+impl Pages {
+    pub fn is_idle(&self, context: &Context) -> bool {
+        self.pages.is_empty() && !is_looking_up(context)
+    }
+
+    pub fn has_hit_at(&self, height: u32) -> bool {
+        self.pages.iter().any(|page| page.hits.contains_key(&height))
+    }
+
+    pub fn advance(&mut self, context: &mut Context) -> Outcome {
+        self.drop_outdated(context)?;
+        self.awaits_ledger &= !context.is_ready;
+        while let Some(page) = self.pages.front_mut()
+            && context.is_ready
+            // A provider that hides everything is the quickest, so none may lead by over a page.
+            && context.cursor() <= context.wallet.search.front()
+            && page.complete(context)
+        {
+            page.take_in(context)?;
+            self.drop_outdated(context)?;
+        }
+        for page in self.pages.iter_mut().filter(|page| !page.was_whole && !self.awaits_ledger) {
+            page.complete(context);
+        }
+        self.extend(context);
+        Ok(())
+    }
+
+    fn drop_outdated(&mut self, context: &mut Context) -> Outcome {
+        let (provider, cursor) = (context.provider, context.cursor());
+        self.pages.retain(|page| page.last > cursor);
+        let mut is_sound = self.pages.front().is_none_or(|page| page.first <= cursor + 1);
+        for anchor in self.pages.iter().flat_map(|page| &page.anchors).filter(|_| context.is_ready)
+        {
+            match context.ledger.contains(*anchor) {
+                Some(true) => {}
+                Some(false) => return Err(Setback::Lagging),
+                None => is_sound = false,
+            }
+        }
+        if !is_sound {
+            self.pages.clear();
+            let calls = &mut context.shared.calls;
+            calls.retain(|lane, call| *lane != provider || !matches!(call, Purpose::Pages(_)));
+        }
+        Ok(())
+    }
+
+    fn end(&self, context: &Context) -> u32 {
+        self.pages.back().map_or(context.cursor(), |page| page.last)
+    }
+
+    /// Asks for the next page, unless filters can cover the rest.
+    fn extend(&mut self, context: &mut Context) {
+        let (end, tip) = (self.end(context), context.ledger.block().height);
+        // Before the ledger is there, headers may still be coming, so the provider's tip sets the end.
+        let (goal, limit, room) = match context.is_ready {
+            true => (tip, tip, 1),
+            false => (context.situation.target, u32::MAX, MAX_PAGES),
+        };
+        if goal.saturating_sub(end) <= NEAR_BLOCKS
+            || self.pages.len() >= room
+            || !context.is_wanted
+            || context.wallet.search.lacks_next(&context.provider)
+            || is_looking_up(context)
+        {
+            return;
+        }
+        context.shared.last_round = context.situation.now;
+        let last = end.saturating_add(LOOKUP_BLOCKS).min(limit);
+        // A provider may lack the newest few blocks, and filters cover those.
+        let goal = (goal - NEAR_BLOCKS).min(last);
+        look_up((end + 1, last), goal, watched(last, context), context);
+    }
+
+    pub fn take(&mut self, call: Call, answer: Option<Answer>, context: &mut Context) -> Outcome {
+        match (call, answer) {
+            (Call::Lookup { lookup, asked, goal }, Some(Answer::Listing { listing, fee_rate })) => {
+                context.estimated(fee_rate);
+                if !lookup.is_met_by(&listing, goal) {
+                    return Err(Setback::Lagging);
+                }
+                self.add(lookup.first, listing, asked, context);
+                Ok(())
+            }
+            (Call::Lookup { .. }, Some(Answer::Pruned { first })) => {
+                self.pages.clear();
+                context.pruned(first)
+            }
+            (
+                Call::Proofs { height, fingerprints, replies },
+                Some(Answer::Proofs { header, proofs, next }),
+            ) => {
+                if !self.keep((height, &header), proofs, &fingerprints, context)? {
+                    return Ok(());
+                }
+                match (next, self.pages.iter_mut().find(|page| page.hits.contains_key(&height))) {
+                    (_, None) => {}
+                    (Some(_), _) if replies + 1 == MAX_PROOF_PAGES => return Err(Setback::Failed),
+                    (Some(from), _) => prove(height, fingerprints, from, replies + 1, context),
+                    (None, Some(page)) => {
+                        page.proven.extend(fingerprints.iter().map(|&it| (height, it)));
+                        let left = page.unexplained(height, context);
+                        // An index counts exactly what proofs show, so this hit was not in that block.
+                        if left.iter().any(|it| fingerprints.contains(it)) {
+                            return Err(Setback::Lagging);
+                        }
+                    }
+                }
+                Ok(())
+            }
+            _ => Err(Setback::Failed),
+        }
+    }
+
+    /// Puts a reply into the pool, and says whether it had room.
+    fn keep(
+        &mut self,
+        block: (u32, &Header),
+        proofs: Vec<SpendProof>,
+        asked: &[Fingerprint],
+        context: &mut Context,
+    ) -> Result<bool, Setback> {
+        let reply = Fetched::read(context.provider, block, proofs, asked, context.wallet);
+        let reply = reply.ok_or(Setback::Failed)?;
+        let is_kept = context.shared.pool.add(reply, context.ledger, !context.is_ready);
+        self.awaits_ledger |= !is_kept;
+        if is_kept || !context.is_ready { Ok(is_kept) } else { Err(Setback::Lagging) }
+    }
+
+    /// Starts a page with a listing, or adds the listing to the page that it was asked for.
+    fn add(&mut self, first: u32, listing: Listing, asked: Vec<Fingerprint>, context: &Context) {
+        let last = listing.last.height;
+        if first == self.end(context) + 1 {
+            self.pages.push_back(Page { first, last, ..Page::default() });
+        }
+        let Some(at) = self.pages.iter().position(|page| page.first == first) else { return };
+        if last < self.pages[at].last {
+            self.pages.truncate(at + 1);
+        }
+        let page = &mut self.pages[at];
+        page.last = page.last.min(last);
+        page.anchors.push(listing.last);
+        for hit in listing.hits.iter().filter(|hit| asked.binary_search(&hit.fingerprint).is_ok()) {
+            page.hits.entry(hit.height).or_default().insert(hit.fingerprint, hit.count);
+            page.open.insert(hit.height);
+        }
+        page.hits.retain(|&height, _| height <= page.last);
+        page.asked.extend(asked);
+        page.asked.sort_unstable();
+    }
+}
+
+impl Page {
+    /// Asks for whatever the page lacks, and says whether it is whole.
+    fn complete(&mut self, context: &mut Context) -> bool {
+        self.was_whole = false;
+        if !self.explain(context) || is_looking_up(context) {
+            return false;
+        }
+        // What explained a hit may since have proved to be invented, or have left the chain.
+        self.open.extend(self.hits.keys());
+        if !self.explain(context) {
+            return false;
+        }
+        let mut missing = watched(self.last, context);
+        missing.retain(|it| self.asked.binary_search(it).is_err());
+        self.was_whole = missing.is_empty();
+        if !self.was_whole {
+            look_up((self.first, self.last), self.last, missing, context);
+        }
+        self.was_whole
+    }
+
+    /// Asks for proofs of the open hits, and says whether none is left. Blocks that no other lane is
+    /// asking about come first, which spreads the work over the providers.
+    fn explain(&mut self, context: &mut Context) -> bool {
+        let (mut own, mut others) = (BTreeSet::new(), BTreeSet::new());
+        for (is_own, call) in calls(context) {
+            if let Call::Proofs { height, .. } = call {
+                if is_own { &mut own } else { &mut others }.insert(*height);
+            }
+        }
+        let mut room = PROOF_CALLS.saturating_sub(own.len());
+        let open = self.open.iter().copied().filter(|height| !own.contains(height));
+        let (taken, free): (Vec<_>, Vec<_>) = open.partition(|height| others.contains(height));
+        for height in free.into_iter().chain(taken) {
+            if room == 0 {
+                break;
+            }
+            let fingerprints = self.unexplained(height, context);
+            if fingerprints.is_empty() {
+                self.open.remove(&height);
+            } else if !others.contains(&height)
+                || !context.defers(&mut self.defers_until, PROOF_TURN)
+            {
+                prove(height, fingerprints, 0, 0, context);
+                room -= 1;
+            }
+        }
+        self.open.is_empty()
+    }
+
+    /// The fingerprints for which the provider claims more transactions than are known.
+    fn unexplained(&self, height: u32, context: &Context) -> Vec<Fingerprint> {
+        let known = context.shared.pool.counts(height, context.wallet);
+        let hits = self.hits.get(&height).into_iter().flatten();
+        let unexplained = hits.filter(|&(fingerprint, &count)| {
+            known.get(fingerprint).copied().unwrap_or(0) < count.into()
+                || count == MANY && !self.proven.contains(&(height, *fingerprint))
+        });
+        unexplained.map(|(fingerprint, _)| *fingerprint).collect()
+    }
+
+    /// Gives the wallet a whole page's transactions, oldest first, and moves the provider past it.
+    /// It stops short if the wallet comes to watch more keys, which the provider must be asked about.
+    fn take_in(&self, context: &mut Context) -> Outcome {
+        let state = |context: &Context| (context.cursor(), context.wallet.keys.watched_extent());
+        let before = state(context);
+        for &height in self.hits.keys().filter(|&&height| height > before.0) {
+            let proofs = context.shared.pool.news(height, context.wallet);
+            if proofs.is_empty() {
+                continue;
+            }
+            let hash = context.ledger.hash_at(height).ok_or(Setback::Lagging)?;
+            let found = context.wallet.found(context.ledger, BlockId { height, hash }, proofs);
+            found.ok_or(Setback::Lagging)?;
+            if state(context) != before {
+                return Ok(());
+            }
+        }
+        context.wallet.passed(context.provider, self.last);
+        Ok(())
+    }
+}
+
+/// All that a page which ends at height `last` must be asked about, in order.
+fn watched(last: u32, context: &Context) -> Vec<Fingerprint> {
+    let mut watched = context.wallet.watched_up_to(last, context.is_ready);
+    watched.extend(context.shared.pool.spends(last));
+    watched.sort_unstable();
+    watched.dedup();
+    watched
+}
+
+fn look_up(
+    (first, last): (u32, u32),
+    goal: u32,
+    mut asked: Vec<Fingerprint>,
+    context: &mut Context,
+) {
+    asked.truncate(MAX_PREFIXES);
+    let lookup = Lookup::new(first..=last, goal + 1 - first, &asked);
+    context
+        .ask(Query::Lookup(lookup.clone()), Purpose::Pages(Call::Lookup { lookup, asked, goal }));
+}
+
+fn prove(
+    height: u32,
+    fingerprints: Vec<Fingerprint>,
+    from: u32,
+    replies: usize,
+    context: &mut Context,
+) {
+    let query = Query::Proofs { height, hash: None, fingerprints: fingerprints.clone(), from };
+    context.ask(query, Purpose::Pages(Call::Proofs { height, fingerprints, replies }));
+}

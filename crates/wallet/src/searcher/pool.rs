@@ -1,0 +1,161 @@
+//! Transactions that lookups have led to, held until the wallet takes them in the chain's order.
+//!
+//! All lanes share them, so each is fetched from one provider only. One that comes before the ledger
+//! has reached its block is *unverified*: it serves only to ask the next questions early.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{OutPoint, Txid};
+use kestrel_chain::{BlockId, Header};
+use kestrel_ledger::SpendProof;
+
+use crate::filter::{self, fingerprint, fingerprints, spend_item};
+use crate::limits::{MAX_UNVERIFIED_BYTES, MAX_UNVERIFIED_OUTPUTS};
+use crate::lookup::Fingerprint;
+use crate::{Ledger, ProviderKey, Wallet};
+
+#[derive(Default)]
+pub(super) struct Pool {
+    blocks: BTreeMap<u32, Vec<Fetched>>,
+    /// The ledger's block when all were last verified.
+    verified_at: Option<BlockId>,
+}
+
+/// One reply of one provider.
+pub(super) struct Fetched {
+    provider: ProviderKey,
+    block: BlockId,
+    is_verified: bool,
+    transactions: Vec<Proven>,
+}
+
+struct Proven {
+    txid: Txid,
+    proof: SpendProof,
+    fingerprints: Vec<Fingerprint>,
+    /// What a spend of each output that pays the wallet would have.
+    spends: Vec<Fingerprint>,
+    pays_ring: bool,
+}
+
+impl Fetched {
+    /// None unless every proof holds for `header`, and has one of the fingerprints that were `asked`.
+    pub fn read(
+        provider: ProviderKey,
+        (height, header): (u32, &Header),
+        proofs: Vec<SpendProof>,
+        asked: &[Fingerprint],
+        wallet: &Wallet,
+    ) -> Option<Self> {
+        let read = |proof: SpendProof| {
+            let (tx, keys) = (filter::proven(header, &proof)?, &wallet.keys);
+            let txid = tx.compute_txid();
+            let fingerprints = fingerprints(proof.verify(header.merkle_root)?);
+            fingerprints.iter().find(|it| asked.binary_search(it).is_ok())?;
+            let own =
+                (0..).zip(&tx.output).filter(|(_, to)| keys.owner(&to.script_pubkey).is_some());
+            let spend = |(vout, _)| fingerprint(&spend_item(false, &OutPoint::new(txid, vout)));
+            let pays_ring = keys.paid_by(&tx).any(|key| keys.is_in_ring(key));
+            Some(Proven { txid, proof, fingerprints, spends: own.map(spend).collect(), pays_ring })
+        };
+        let transactions = proofs.into_iter().map(read).collect::<Option<_>>()?;
+        let block = BlockId { height, hash: header.block_hash() };
+        Some(Self { provider, block, is_verified: false, transactions })
+    }
+
+    fn unverified_bytes(&self, provider: &ProviderKey) -> usize {
+        let counts = !self.is_verified && self.provider == *provider;
+        let proofs = self.transactions.iter().filter(|_| counts);
+        proofs.map(|it| filter::proof_bytes(&it.proof)).sum()
+    }
+}
+
+impl Pool {
+    /// Says whether the reply is kept. One that the ledger can't verify yet is kept only if it may
+    /// come `early`, and while its provider has not sent too many such.
+    pub fn add(&mut self, mut reply: Fetched, ledger: &dyn Ledger, early: bool) -> bool {
+        reply.is_verified = ledger.contains(reply.block) == Some(true);
+        if !reply.is_verified {
+            let replies = self.blocks.values().flatten().chain([&reply]);
+            let bytes: usize = replies.map(|it| it.unverified_bytes(&reply.provider)).sum();
+            if !early || bytes > MAX_UNVERIFIED_BYTES {
+                return false;
+            }
+        }
+        // It may be from a fork that the ledger is about to leave.
+        self.verified_at.take_if(|_| early);
+        if !reply.transactions.is_empty() {
+            self.blocks.entry(reply.block.height).or_default().push(reply);
+        }
+        true
+    }
+
+    /// Drops all that is not on the ledger's chain, and names the providers that sent it.
+    pub fn verify(&mut self, ledger: &dyn Ledger) -> Vec<ProviderKey> {
+        let mut misled = Vec::new();
+        if self.verified_at.replace(ledger.block()) == Some(ledger.block()) {
+            return misled;
+        }
+        for replies in self.blocks.values_mut() {
+            replies.retain_mut(|reply| {
+                reply.is_verified = ledger.contains(reply.block) == Some(true);
+                misled.extend(Some(reply.provider).filter(|_| !reply.is_verified));
+                reply.is_verified
+            });
+        }
+        misled
+    }
+
+    pub fn drop_unverified(&mut self, provider: &ProviderKey) {
+        for replies in self.blocks.values_mut() {
+            replies.retain(|reply| reply.is_verified || reply.provider != *provider);
+        }
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(u32) -> bool) {
+        self.blocks.retain(|&height, _| keep(height));
+    }
+
+    fn at(&self, height: u32) -> impl Iterator<Item = &Proven> {
+        self.blocks.get(&height).into_iter().flatten().flat_map(|reply| &reply.transactions)
+    }
+
+    /// How many transactions with each fingerprint the pool and the wallet have of one block.
+    pub fn counts(&self, height: u32, wallet: &Wallet) -> BTreeMap<Fingerprint, usize> {
+        let mut known = wallet.fingerprints_at(height);
+        known.extend(self.at(height).map(|it| (it.txid, it.fingerprints.clone())));
+        let mut counts = BTreeMap::new();
+        known.into_values().flatten().for_each(|it| *counts.entry(it).or_default() += 1);
+        counts
+    }
+
+    /// The proofs at this height that the wallet has not taken in yet.
+    pub fn news(&self, height: u32, wallet: &Wallet) -> Vec<SpendProof> {
+        let mut seen = wallet.fingerprints_at(height);
+        let news = self.at(height).filter(|it| seen.insert(it.txid, Vec::new()).is_none());
+        news.map(|it| it.proof.clone()).collect()
+    }
+
+    /// What the spends of the wallet's outputs up to height `last` would have. A liar can invent
+    /// unverified outputs, so only a few of those are worth asking every provider about.
+    pub fn spends(&self, last: u32) -> impl Iterator<Item = Fingerprint> {
+        let spends = move |is_verified| {
+            let replies = self.blocks.range(..=last).flat_map(|(_, replies)| replies);
+            let replies = replies.filter(move |reply| reply.is_verified == is_verified);
+            replies.flat_map(|reply| &reply.transactions).flat_map(|it| &it.spends).copied()
+        };
+        spends(true).chain(spends(false).take(MAX_UNVERIFIED_OUTPUTS))
+    }
+
+    /// The lowest height with a proven payment to the wallet's rings that it has yet to take in.
+    pub fn first_new_payment(&self, wallet: &Wallet) -> Option<u32> {
+        let mut replies = self.blocks.values().flatten().filter(|reply| reply.is_verified);
+        let has_news = |reply: &&Fetched| {
+            reply
+                .transactions
+                .iter()
+                .any(|it| it.pays_ring && !wallet.graph.holds(reply.block, it.txid))
+        };
+        replies.find(has_news).map(|reply| reply.block.height)
+    }
+}

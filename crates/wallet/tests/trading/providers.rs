@@ -1,0 +1,139 @@
+//! Providers of every temper, which answer a wallet's searcher over a line with a delay.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bitcoin::BlockHash;
+use kestrel_chain::BlockId;
+use kestrel_wallet::filter::{self, Indexed};
+use kestrel_wallet::query::{self, Answer, Query};
+use kestrel_wallet::searcher::{self, Recipient, Searcher, Situation};
+use kestrel_wallet::{Archive, Ledger, Wallet};
+
+use crate::world::{Shown, World};
+
+pub const ROUND_TRIP: Duration = Duration::from_millis(100);
+
+impl Archive for World {
+    fn height(&self) -> u32 {
+        self.base.tip().height()
+    }
+
+    fn block_at(&self, height: u32) -> Option<BlockId> {
+        Some(self.base.tip().ancestor(height)?.id())
+    }
+
+    fn indexed(&self, block: BlockHash) -> Option<&Indexed> {
+        Some(&self.blocks.get(&block)?.indexed)
+    }
+}
+
+type Behaviour = Box<dyn FnMut(&World, &Query) -> Option<Answer>>;
+
+pub struct Provider {
+    pub behaviour: Behaviour,
+    pub delay: Duration,
+    pub asked: Vec<Query>,
+}
+
+impl Provider {
+    pub fn new(behaviour: impl FnMut(&World, &Query) -> Option<Answer> + 'static) -> Self {
+        Self { behaviour: Box::new(behaviour), delay: ROUND_TRIP, asked: Vec::new() }
+    }
+
+    pub fn honest() -> Self {
+        Self::pruned(0)
+    }
+
+    /// It has the blocks from height `first` on.
+    pub fn pruned(first: u32) -> Self {
+        Self::new(move |world, query| {
+            let oldest = match query {
+                Query::Lookup(lookup) => Some(lookup.first),
+                Query::Hashes(blocks) => blocks.first().map(|it| world.blocks[it].chain.height()),
+                _ => None,
+            };
+            let is_pruned = oldest.is_some_and(|oldest| oldest < first);
+            if is_pruned { Some(Answer::Pruned { first }) } else { world.answer(query) }
+        })
+    }
+
+    /// It alters each honest answer.
+    pub fn altering(mut alter: impl FnMut(&mut Answer) + 'static) -> Self {
+        Self::new(move |world, query| world.answer(query).map(|mut it| (alter(&mut it), it).1))
+    }
+
+    /// It says that no block holds anything.
+    pub fn hiding() -> Self {
+        Self::altering(|answer| match answer {
+            Answer::Listing { listing, .. } => listing.hits.clear(),
+            Answer::Hashes { hashes, .. } => hashes.fill(filter::hash(&[0])),
+            Answer::Filters(filters) => filters.fill(vec![0]),
+            _ => {}
+        })
+    }
+}
+
+/// A searcher and its providers. Provider `n` has the key `[n + 1; 32]`.
+#[derive(Default)]
+pub struct Line {
+    pub providers: Vec<Provider>,
+    pub now: Duration,
+    /// Both ways.
+    pub bytes: usize,
+    searcher: Searcher,
+    answers: BTreeMap<(Duration, u64), Option<Answer>>,
+}
+
+impl Line {
+    pub fn to(providers: impl IntoIterator<Item = Provider>) -> Self {
+        Self { providers: providers.into_iter().collect(), ..Self::default() }
+    }
+
+    pub fn count(&self, pick: impl Fn(&Query) -> bool) -> usize {
+        self.providers.iter().flat_map(|it| &it.asked).filter(|query| pick(query)).count()
+    }
+
+    /// Lets time pass while the node shows `shown`, and calls `watch` after each poll.
+    pub fn run(
+        &mut self,
+        (world, shown): (&World, &Shown),
+        wallet: &mut Wallet,
+        time: Duration,
+        mut watch: impl FnMut(&mut Wallet),
+    ) {
+        let end = self.now + time;
+        loop {
+            self.poll(world, shown, wallet);
+            watch(wallet);
+            let answer = self.answers.keys().next().map(|(due, _)| *due);
+            let next = answer.into_iter().chain(self.searcher.deadline()).min();
+            let Some(next) = next.filter(|&next| next <= end) else { return self.now = end };
+            self.now = self.now.max(next);
+            while let Some(entry) = self.answers.first_entry().filter(|it| it.key().0 <= self.now) {
+                let ((_, id), answer) = entry.remove_entry();
+                self.searcher.answer(id, answer);
+            }
+        }
+    }
+
+    fn poll(&mut self, world: &World, shown: &Shown, wallet: &mut Wallet) {
+        let provider = |n| searcher::Provider { key: [n; 32], is_blamed: false, heard_at: None };
+        let situation = Situation {
+            now: self.now,
+            attended_at: self.now,
+            target: world.shown().block().height,
+            providers: (1..=self.providers.len() as u8).map(provider).collect(),
+            relays: Vec::new(),
+        };
+        wallet.follow(shown);
+        for request in self.searcher.poll(wallet, shown, &situation) {
+            let Recipient::Provider([number, ..]) = request.to else { panic!("there is no relay") };
+            let provider = &mut self.providers[usize::from(number) - 1];
+            let answer = (provider.behaviour)(world, &request.query);
+            self.bytes += query::encode(&request.query).len() + query::encode(&answer).len();
+            self.answers.insert((self.now + provider.delay, request.id), answer);
+            provider.asked.push(request.query);
+        }
+    }
+}
