@@ -12,10 +12,16 @@ _ASKING_S = 45
 
 
 def complete_histories_are_whole(case: Case) -> Iterator[Check]:
-    """A history lists all that was mined below its `incomplete_from`, and without one, all."""
+    """A history lists all that was mined below its `incomplete_from`, and without one, all.
+
+    With no honest provider, liars may lead a search that is under way past what they hide.
+    """
     for purse in case.purses:
         for view in purse.views:
             admitted = view.call.reply["incomplete_from"]
+            call = view.call
+            if admitted is not None and not case.timeline.is_served(call.host, call.sent, call.got):
+                continue
             below = view.tip.height + 1 if admitted is None else admitted
             listed = view.by_txid().keys()
             # An offer's first transaction and a cancellation belong to the item that they serve.

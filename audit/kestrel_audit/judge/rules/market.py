@@ -161,11 +161,12 @@ def _is_fair(item: Json, side: str, tokens: int, price: int) -> bool:
 
 
 def _offers(case: Case) -> dict[str, Json]:
-    """The sellers' items, by their offers' texts."""
+    """The sellers' items, by their offers' texts. A restored copy may not know the amounts."""
     return {
         item["offer"]["text"]: item
         for purse in case.purses
         for view in purse.views
         for item in view.items.values()
         if item["offer"] and item["offer"]["text"] and item["state"] == "signed"
+        if item["tokens"] and item["coin"]
     }

@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import suppress
 
+from ..chain import EMPTY
 from ..fleet import start_all, stop_all
 from ..http import LOOPBACK
 from ..setting import Setting
@@ -25,10 +26,15 @@ async def crowd_arrives(stage: Stage) -> None:
     for host in crowd:
         await stage.await_synced(host)
     await stop_all(crowd, "stop")
-    await _set_uplinks(stage, _UPLINK_MBIT)
-    await stage.await_service()
-    await start_all(crowd)
-    await asyncio.sleep(100)
+    # Following the chain costs a provider the same on any line, so blocks keep their real pace.
+    async with stage.chain.turn:
+        await _set_uplinks(stage, _UPLINK_MBIT)
+        await stage.await_service()
+        await stage.chain.mine(load=EMPTY)
+        await start_all(crowd)
+        await asyncio.sleep(stage.world.setting.spacing_s)
+        await stage.chain.mine(load=EMPTY)
+        await asyncio.sleep(37)
     await _set_uplinks(stage, 100)
 
 

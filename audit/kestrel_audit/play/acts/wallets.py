@@ -13,6 +13,7 @@ from .run import Run
 # A wallet chains at most 20 unconfirmed transactions.
 _BATCH = 15
 _WATCH_S = 25
+_UNPAID_ADDRESSES = 15
 
 
 async def payments_are_undone(stage: Stage) -> None:
@@ -57,11 +58,14 @@ async def payments_are_undone(stage: Stage) -> None:
 async def addresses_outlast_the_ring(stage: Stage) -> None:
     """A merchant hands out more addresses than a ring has. An older build goes on past it."""
     merchant = await stage.guest_wallet("merchant")
-    for number in range(1, 2 * RING_KEYS):
+    for number in range(1, RING_KEYS + 80):
         addresses = await merchant.addresses(fresh=True)
-        if number % 30 == 0:
+        # A wallet hands out only so many addresses past the last that it has seen paid.
+        if number % _UNPAID_ADDRESSES == 0:
             await stage.chain.pay(addresses["coin_script"], sats=100_000)
             await stage.chain.pay(addresses["token_script"], tokens=number)
+            await stage.chain.mine()
+            await stage.await_synced(merchant.host, has_wallet=True)
     await stage.chain.mine(10)
     await stage.await_synced(merchant.host, has_wallet=True)
     await stage.upgrade()
