@@ -21,6 +21,9 @@ pub struct Connection {
     pub timer: Option<Instant>,
     pub is_queued: bool,
     is_established: bool,
+    /// The library counts a stream only once it is opened or accepted, and panics when it frees one
+    /// that it has not counted. So a callee sends nothing until the caller has spoken.
+    has_stream: bool,
     failure: Option<(io::ErrorKind, String)>,
     /// One task or one socket of the driver owns both directions.
     owner: Option<Waker>,
@@ -44,6 +47,7 @@ impl Connection {
             timer: None,
             is_queued: false,
             is_established: false,
+            has_stream: false,
             failure: None,
             owner: None,
             waiting: Bytes::new(),
@@ -72,15 +76,20 @@ impl Connection {
             match event {
                 Event::Connected => {
                     self.is_established = true;
-                    if self.quic.side().is_client() && self.quic.streams().open(Dir::Bi).is_none() {
-                        self.fail(io::ErrorKind::InvalidData, "it allows no stream");
+                    if self.quic.side().is_client() {
+                        match self.quic.streams().open(Dir::Bi) {
+                            Some(_) => self.has_stream = true,
+                            None => self.fail(io::ErrorKind::InvalidData, "it allows no stream"),
+                        }
                     }
                     self.wake_owner();
                 }
                 Event::ConnectionLost { reason } => self.fail(kind_of(&reason), reason),
-                Event::Stream(StreamEvent::Opened { .. } | StreamEvent::Readable { .. }) => {
-                    self.wake_owner()
+                Event::Stream(StreamEvent::Opened { dir }) => {
+                    self.has_stream |= self.quic.streams().accept(dir).is_some();
+                    self.wake_owner();
                 }
+                Event::Stream(StreamEvent::Readable { .. }) => self.wake_owner(),
                 _ => {}
             }
         }
@@ -155,7 +164,8 @@ impl Connection {
     }
 
     pub fn poll_flush(&mut self, cx: &Context) -> Poll<io::Result<()>> {
-        if self.waiting.is_empty() { Poll::Ready(self.check()) } else { self.wait(cx) }
+        let is_done = self.has_stream && self.waiting.is_empty();
+        if is_done { Poll::Ready(self.check()) } else { self.wait(cx) }
     }
 
     pub fn poll_finish(&mut self, cx: &Context) -> Poll<io::Result<()>> {

@@ -155,8 +155,16 @@ impl Host {
         Ok([near?, far?])
     }
 
-    async fn call(&self, callee: &mut Host) -> [Box<dyn Channel>; 2] {
+    async fn call_silently(&self, callee: &mut Host) -> [Box<dyn Channel>; 2] {
         self.shake(callee, &Keys::default()).await.unwrap().map(|end| end.channel)
+    }
+
+    /// The caller speaks first, as it does in the protocol.
+    async fn call(&self, callee: &mut Host) -> [Box<dyn Channel>; 2] {
+        let [mut near, mut far] = self.call_silently(callee).await;
+        near.write_u8(0).await.unwrap();
+        far.read_u8().await.unwrap();
+        [near, far]
     }
 }
 
@@ -231,7 +239,7 @@ fn forged_callers_get_few_places_and_fewer_bytes_than_they_cost_and_a_true_one_s
             .for_each(|it| drop(spawn_local(timeout(HANDSHAKE_TIMEOUT, it.answer()))));
 
         let (honest, began) = (net.host(1), Instant::now());
-        honest.call(&mut callee).await;
+        honest.call_silently(&mut callee).await;
         assert!(began.elapsed() > 5 * DELAY, "it did not prove its address first");
         sleep(2 * HANDSHAKE_TIMEOUT).await;
         assert!(callee.bytes_sent() < forgers.iter().map(Host::bytes_sent).sum::<usize>() / 2);
@@ -239,7 +247,7 @@ fn forged_callers_get_few_places_and_fewer_bytes_than_they_cost_and_a_true_one_s
         // True callers give their places back, so none of these needs a second round trip.
         for _ in 0..2 * UNPROVEN_CALLERS {
             let began = Instant::now();
-            honest.call(&mut callee).await;
+            honest.call_silently(&mut callee).await;
             assert!(began.elapsed() < 4 * DELAY);
         }
         assert_eq!(callee.quic.deadline(), None);
@@ -343,4 +351,66 @@ fn what_a_caller_does_not_acknowledge_is_bounded_and_counted_until_it_does() {
         }));
         timeout(KEEP_ALIVE, let_go).await.unwrap().unwrap();
     });
+}
+
+/// The library panics if the end of a stream is acknowledged that it has not been told to accept.
+#[test]
+fn a_callee_can_end_the_stream_whether_or_not_the_caller_has_spoken() {
+    for speaks in [true, false] {
+        simulate(async |net| {
+            let (caller, mut callee) = (net.host(1), net.host(2));
+            let [mut near, mut far] = caller.call_silently(&mut callee).await;
+            if speaks {
+                near.write_u8(0).await.unwrap();
+            }
+            let _ = timeout(10 * DELAY, far.shutdown()).await;
+            near.shutdown().await.unwrap();
+            far.read_to_end(&mut Vec::new()).await.unwrap();
+            far.shutdown().await.or_else(|error| if speaks { Ok(()) } else { Err(error) }).unwrap();
+            assert_eq!(near.read(&mut [0]).await.unwrap(), 0);
+            sleep(10 * DELAY).await;
+            assert!(!callee.turns.is_finished() && !caller.turns.is_finished());
+        });
+    }
+}
+
+/// A peer may do to its streams whatever QUIC allows, in any order, while this end does what a driver does.
+#[test]
+fn no_use_of_streams_by_a_peer_panics_this_end() {
+    use quinn_proto::{Dir, Side, StreamId};
+    for seed in 0..400u32 {
+        simulate(async |net| {
+            let (caller, mut callee) = (net.host(1), net.host(2));
+            let [near, far] = caller.call_silently(&mut callee).await;
+            net.0.lock().unwrap().lost = 100;
+            let (peer, own, mut stream, _peers) = if seed % 2 == 0 {
+                (&caller, &callee, far, near)
+            } else {
+                (&callee, &caller, near, far)
+            };
+            let (handle, mut id) = (ConnectionHandle(0), StreamId::new(Side::Client, Dir::Bi, 0));
+            for choice in blake3::hash(&seed.to_le_bytes()).as_bytes() {
+                let mut act = |mut endpoint: std::cell::RefMut<Endpoint>| {
+                    let quic = &mut endpoint.connection(handle).quic;
+                    match choice % 12 {
+                        0 | 1 => drop(quic.send_stream(id).write(&[0; 3_000])),
+                        2 => drop(quic.send_stream(id).finish()),
+                        3 => drop(quic.send_stream(id).reset(1u8.into())),
+                        4 => drop(quic.recv_stream(id).stop(1u8.into())),
+                        5 => id = quic.streams().open(Dir::Bi).unwrap_or(id),
+                        _ => {}
+                    }
+                    endpoint.note_changed(handle);
+                };
+                act(peer.quic.0.borrow_mut());
+                let _ = match choice % 12 {
+                    6 | 7 => timeout(DELAY, stream.read(&mut [0; 9_000])).await.map(drop),
+                    8 => timeout(DELAY, stream.write(&[0; 9_000])).await.map(drop),
+                    9 => timeout(DELAY, stream.shutdown()).await.map(drop),
+                    _ => timeout(DELAY * u32::from(choice / 64), std::future::pending()).await,
+                };
+            }
+            assert!(!own.turns.is_finished(), "seed {seed}");
+        });
+    }
 }
