@@ -80,6 +80,14 @@ lateness went altogether. A block needs only most of the voters, so a slow minor
 That is just when it let the quick ones outvote them. A slow majority now sets the pace, as it already could by being late for every other block. In 2002045 the node delayed its own messages
 to half of its peers by 8 s, so two honest providers missed the deadline. Nothing was changed for it, in the product or the checker. It passes on later builds by chance, so its kind can come again.
 
+## The deadline doubles on evidence
+
+Two of 8,000 `laggards` seeds confirmed a stale minority's tip at the deadline. In 21000401, sleeps too short to be noticed broke the node's dials twice,
+so it was online for only a few of the 10 s. In 21003457 it dropped a request for headers by redialling. Both nodes held signed statements of far higher blocks from the
+providers that they were about to give up on. Such a statement proves nothing, since its header has not come, but it can make a node wait. If the minority that answered and
+the signers of higher blocks are most of the roster, the round now gets 20 s. One liar among providers that answer can't cause that, and 13 can't make it longer.
+Restarting the round when all connections break at once was the other option. A liar whose connection is the only one could do that for ever.
+
 ## Counts
 
 | | 5b2e521 | Now |

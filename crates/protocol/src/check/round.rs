@@ -3,7 +3,8 @@
 //! A round ends when all have answered, after [`QUORUM_WAIT`] if most of the roster agree, and
 //! otherwise at its deadline. Each provider answers once, so nothing that it sends later can hold
 //! the round open. The deadline counts only if some provider was heard after the others were
-//! asked, because otherwise the silence may be the node's own.
+//! asked, because otherwise the silence may be the node's own. It doubles if most of the roster
+//! show signs that the minority which answered is stale.
 
 use std::time::Duration;
 
@@ -53,6 +54,8 @@ pub(super) struct Round {
 pub(super) struct Tally {
     pub answered: ProviderSet,
     pub most_agree: bool,
+    /// Those that answered are a minority, and would not be with those that have signed higher blocks.
+    pub looks_stale: bool,
     /// When the newest statement of any provider was signed.
     pub last_signed: Option<Duration>,
 }
@@ -110,6 +113,7 @@ impl Round {
         let stage_ends = match self.stage {
             Stage::Listening => self.opened + LATE_AFTER,
             Stage::Asked(_) => Duration::MAX,
+            Stage::Closing if tally.looks_stale => self.opened + 2 * ROUND_DEADLINE,
             Stage::Closing => self.opened + ROUND_DEADLINE,
         };
         if self.missing.0 == 0 || now >= quorum_at {

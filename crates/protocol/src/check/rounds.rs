@@ -68,7 +68,15 @@ impl Open {
             let is_near = |tip: &Chain| distance(tip, target) <= MAX_LAG;
             watch.unresolved_since.is_none() && watch.tip.as_ref().is_some_and(is_near)
         };
+        let is_ahead = |watch: &Watch| {
+            let height = watch.latest.as_ref().map(|latest| latest.claim.block.height);
+            height > Some(target.height() + MAX_LAG)
+        };
+        let known = roster.iter().filter(|(_, it)| self.has_answered(now, it) || is_ahead(it));
         let tally = Tally {
+            looks_stale: self.question == Question::Tip
+                && !roster.is_majority(answered().count())
+                && roster.is_majority(known.count()),
             answered: answered().map(|(provider, _)| provider).collect(),
             // The other questions lapse by themselves once enough providers have spoken.
             most_agree: self.question == Question::Tip

@@ -67,6 +67,24 @@ fn a_minority_is_believed_at_the_deadline() {
 }
 
 #[test]
+fn a_minority_is_believed_later_if_the_others_are_known_to_have_signed_higher_blocks() {
+    let mut bench = Bench::synced(5);
+    for script in &mut bench.providers[1..] {
+        (script.tip, script.mute) = ("a9".into(), true);
+    }
+    bench.providers[0].teases = true;
+    sleep(&mut bench, 90);
+    let statements = (1..5).map(|provider| Arc::new(bench.sign(provider, None))).collect();
+    bench.relay(0, Message::Statements(statements));
+    for _ in 0..19 {
+        bench.wait(1);
+        assert_eq!(bench.shows(), Err(Reason::Starting));
+    }
+    bench.wait(1);
+    assert_eq!(bench.shows(), Ok("a1"));
+}
+
+#[test]
 fn a_node_that_wakes_offline_gives_the_rest_a_whole_round_after_the_first_answer() {
     let mut bench = Bench::synced(3);
     bench.change(0..3, |script| script.mute = true);
