@@ -6,7 +6,8 @@ use crate::{Asset, Error, Wallet};
 impl Wallet {
     /// One row for each item, oldest first, with amounts in whole tokens and coins. It is refused
     /// unless the history is whole. The amounts are what has moved on the chain, so the tokens sum to
-    /// the token balance, and the coin less the fees to the coin balance. An unknown one is left empty.
+    /// the token balance, and the coin less the fees to the coin balance. An unknown amount of tokens is
+    /// left empty, and a last row then has the sum of all such amounts.
     /// No cell holds text from another party, so none can be a spreadsheet formula.
     pub fn csv(&self) -> Result<String, Error> {
         if let Some((from, why)) = self.incomplete() {
@@ -24,16 +25,15 @@ impl Wallet {
             "txid", "to",
         ]
         .map(String::from));
+        let (mut known_tokens, mut has_unknown) = (0, false);
         for item in (1..).map_while(|id| self.activity(id).ok()) {
             let cell = |value: Option<String>| value.unwrap_or_default();
             let amount =
                 |units: Option<Units>, asset| cell(units.map(|units| units.decimal(asset)));
             let has_moved = matches!(item.state, State::Confirmed | State::Final);
             let moved = |leg| if has_moved { leg } else { Some(Units(0)) };
-            // A restored wallet reads some amounts from the ledger.
-            if moved(item.tokens).is_none() && !self.has_entries_at_tip() {
-                return Err(Error::Unsynced);
-            }
+            known_tokens += moved(item.tokens).map_or(0, |tokens| tokens.0);
+            has_unknown |= moved(item.tokens).is_none();
             row(&[
                 item.id.to_string(),
                 item.utc(),
@@ -48,6 +48,15 @@ impl Wallet {
                 cell(item.txid.map(|txid| txid.to_string())),
                 cell(item.to.clone()),
             ]);
+        }
+        if has_unknown {
+            // A restored wallet reads some amounts from the ledger.
+            if !self.has_entries_at_tip() {
+                return Err(Error::Unsynced);
+            }
+            let total: i128 = self.entries.values().map(|entry| i128::from(entry.amount.0)).sum();
+            let rest = Units(total - known_tokens).decimal(Asset::TOKEN);
+            row(&["", "", "unknown", &rest, "0", "0", "", "", "", "", "", ""].map(String::from));
         }
         let bytes = writer.into_inner().expect("memory takes every write");
         Ok(String::from_utf8(bytes).expect("made of strings"))

@@ -204,9 +204,6 @@ impl Wallet {
         let mut gaps = Vec::from_iter(coverage.why_no_total().filter(|_| !coverage.is_rescanning));
         gaps.extend(coverage.pruned_below.map(|_| coverage.searching()));
         gaps.extend(self.waits_for_most_providers().map(|(_, why)| why));
-        if coverage.first.is_none() {
-            return gaps;
-        }
         let items = (1..=self.activities.last_id()).filter_map(|id| self.activities.get(id).ok());
         let (mut unpriced, mut unknown) = (0, 0);
         for activity in items {

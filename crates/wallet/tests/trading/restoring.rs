@@ -3,7 +3,8 @@
 use kestrel_wallet::api::{Activity, Balance, Kind, State, Units};
 use kestrel_wallet::{Action, Error, Network, Wallet, backup};
 
-use crate::trader::{HONEST, Trader, market, sell, send};
+use crate::cheat::{Cheat, build, output, payload};
+use crate::trader::{COIN, HONEST, TOKENS, Trader, market, sell, send};
 use crate::truth::sums;
 use crate::world::{MARK, World};
 
@@ -340,4 +341,33 @@ fn amounts_that_need_the_ledger_say_so_after_a_restart() {
     assert!(found.items().iter().any(|item| item.tokens.is_none()));
     assert!(found.wallet.info().gaps.iter().any(|gap| gap.contains("until the node is synced")));
     assert_eq!(found.wallet.csv(), Err(Error::Unsynced));
+}
+
+#[test]
+fn amounts_that_no_transaction_spells_out_are_named_as_a_gap_and_the_csv_still_sums() {
+    let (mut world, mut lost, mut other) = market();
+    let backup = lost.backed_up(&world);
+    // Other software pays the wallet with a remainder, which the wallet then spends.
+    let (payer, to) = (Cheat::new(&other), lost.wallet.receive(false).token_script);
+    let outputs = vec![
+        output(546, &to),
+        output(COIN - 9_000, &other.wallet.receive(false).coin_script),
+        payload(&[], 0),
+    ];
+    let payment = build(&[payer.tokens(&world), payer.coin(&world)], outputs);
+    world.send(payer.sign(&world, payment)).unwrap();
+    world.mine(1);
+    lost.sync(&mut world);
+    lost.place(&mut world, send(&other.wallet.receive(false).token_address, TOKENS + 1));
+    world.mine(1);
+    lost.sync(&mut world);
+
+    let Balance { tokens, coin, .. } = lost.balance(&world);
+    for mut found in [backup, lost.restored_unsynced(&world, 0)] {
+        found.skip(&world);
+        found.sync(&mut world);
+        assert!(found.items().iter().any(|item| item.tokens.is_none()));
+        assert!(found.wallet.info().gaps.iter().any(|gap| gap.contains("can't be told")));
+        assert_eq!(sums(&found.wallet.csv().unwrap()), (tokens.total, coin.total.unwrap()));
+    }
 }

@@ -123,7 +123,7 @@ pub fn sums(csv: &str) -> (Units, Units) {
             let places = if asset == Asset::COIN { 8 } else { 0 };
             format!("{whole}{fraction:0<places$}").parse::<i128>().unwrap()
         };
-        cells.filter(|cell| index != 5 || !cell.is_empty()).map(units).sum()
+        cells.filter(|cell| index == 4 || !cell.is_empty()).map(units).sum()
     };
     (Units(column(3, Asset::TOKEN)), Units(column(4, Asset::COIN) - column(5, Asset::COIN)))
 }
