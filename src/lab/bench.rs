@@ -39,6 +39,11 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         block: Option<PathBuf>,
     },
+    /// Make and check one run proof, over as many of the blocks as it holds
+    Proof {
+        #[command(flatten)]
+        traffic: Traffic,
+    },
 }
 
 #[derive(clap::Args)]
@@ -82,12 +87,18 @@ pub fn run(command: Command, context: &Context) -> Result<()> {
                 Some(file) => Sizes::of_block(&crate::inspect::read(&file)?)?,
                 None => Sizes::of_traffic(&traffic.shape())?,
             };
-            context.show(&serde_json::to_value(sizes)?, |sizes| {
-                let sizes = sizes.as_object().into_iter().flatten();
-                sizes.map(|(name, bytes)| format!("{name:24} {:>8}\n", bytes.to_string())).collect()
-            })
+            context.show(&serde_json::to_value(sizes)?, fields_text)
+        }
+        Command::Proof { traffic } => {
+            let report = kestrel_bench::proof(&traffic.shape())?;
+            context.show(&serde_json::to_value(report)?, fields_text)
         }
     }
+}
+
+fn fields_text(report: &serde_json::Value) -> String {
+    let fields = report.as_object().into_iter().flatten();
+    fields.map(|(name, value)| format!("{name:24} {:>8}\n", value.to_string())).collect()
 }
 
 fn wallet_text(report: &kestrel_bench::WalletReport) -> String {

@@ -3,11 +3,13 @@
 pub mod history;
 mod jobs;
 mod plain;
+mod proof;
 mod replay;
 mod sizes;
 mod wallet;
 mod workload;
 
+pub use proof::{ProofReport, proof};
 pub use replay::{Phases, ReplayReport, Round, replay};
 pub use sizes::Sizes;
 pub use wallet::{WalletReport, wallet};

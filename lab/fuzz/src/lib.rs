@@ -11,6 +11,7 @@ mod kept;
 mod machine;
 mod market;
 mod peers;
+mod proofs;
 mod rpc;
 mod storage;
 mod traders;
@@ -28,6 +29,7 @@ pub const TARGETS: &[Target] = &[
     blocks::RAW_BLOCK,
     blocks::BUNDLE,
     blocks::TRANSACTIONS,
+    proofs::RUN_PROOF,
     machine::MESSAGE,
     machine::MACHINE,
     market::MARKET,

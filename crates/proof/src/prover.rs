@@ -1,0 +1,151 @@
+//! Makes a proof, in the steps that the verifier takes.
+
+use bitcoin::hashes::Hash as _;
+use kestrel_chain::Bundle;
+use p3_binary_pcs::{BooleanMultilinearPcs, PackedWords};
+use p3_field::PrimeCharacteristicRing;
+
+use crate::circuit::{
+    self, GATES, Gates, LOG_COLUMNS, LOG_SLOT_BITS, LOG_SLOTS, SLOT_BITS, WIRED_COLUMNS,
+};
+use crate::commitment::{self, LOG_PACKING};
+use crate::format::Proof;
+use crate::sumcheck::{self, draw, eq_table};
+use crate::trace::{Trace, climb};
+use crate::verifier::read_operands;
+use crate::wiring::Folding;
+use crate::{Element, Statement, StatementError, zerocheck};
+
+/// Proves the statement that [`Statement::push_bundle`] makes of these bundles, on the calling thread.
+/// The same bundles always give the same bytes.
+pub fn prove(mark: u8, bundles: &[Bundle]) -> Result<Vec<u8>, StatementError> {
+    let (mut statement, mut rows) = (Statement::new(mark), Vec::new());
+    for bundle in bundles {
+        statement.push_bundle(bundle)?;
+        let leaves: Vec<_> = bundle.leaves().map(|leaf| leaf.txid().to_byte_array()).collect();
+        climb(&leaves, &mut rows);
+    }
+    let trace = Trace::inputs(&statement, &rows).completed();
+    Ok(prove_trace(&statement, trace, |_, _| ()).encode())
+}
+
+/// A sumcheck, by its step in the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Step {
+    Gates,
+    Columns,
+    Wires,
+}
+
+/// It checks nothing, and shows `inspect` each sumcheck's tables first, so that tests can cheat with it.
+pub(crate) fn prove_trace(
+    statement: &Statement,
+    trace: Trace,
+    mut inspect: impl FnMut(Step, &mut [Vec<Element>]),
+) -> Proof {
+    const SOUND: &str = "the trace has the scheme's size";
+    let (log_rows, transcript) = (statement.log_rows(), &mut commitment::transcript(statement));
+    let (scheme, height) = (commitment::scheme(log_rows), 1 << (log_rows - LOG_PACKING));
+    let mut packed = PackedWords::zeroed(height << LOG_COLUMNS).expect(SOUND);
+    trace.transpose_into(packed.words_mut());
+    let wired = packed.words_mut()[..WIRED_COLUMNS * height].to_vec();
+    let (commitment, committed) = scheme.commit_packed(packed, transcript).expect(SOUND);
+
+    let (rows, mut values) = zerocheck::prove(trace, transcript);
+    let reduced =
+        zerocheck::verify(&rows, log_rows, transcript).expect("its rounds are well formed");
+    values.resize(1 << LOG_COLUMNS, Element::ZERO);
+
+    let mut tables = [(); 4].map(|()| vec![Element::ZERO; 1 << LOG_COLUMNS]);
+    tables[0] = reduced.alpha.powers().collect_n(1 << LOG_COLUMNS);
+    read_operands(&values, |gate, operands| {
+        tables[1..].iter_mut().zip(operands).for_each(|(table, operand)| table[gate] = operand);
+    });
+    inspect(Step::Gates, &mut tables);
+    let gates = sumcheck::prove(tables, |[weight, a, b, c]| weight * (a * b + c), transcript);
+    let [_, operands @ ..] = gates.values;
+
+    let mut tables = [column_weights(&gates.point, draw(transcript, &operands)), values];
+    inspect(Step::Columns, &mut tables);
+    let columns = sumcheck::prove(tables, |[weight, value]| weight * value, transcript);
+    let gate_value = columns.values[1];
+
+    let beta = draw(transcript, &[gate_value]);
+    let gamma = [(); LOG_SLOT_BITS].map(|()| draw(transcript, &[]));
+    let folding = Folding::new(beta, &gamma);
+    let mut weights = vec![Element::ZERO; 1 << (LOG_SLOTS + log_rows)];
+    let _ = folding.fold(statement, |index, term| weights[index] += term);
+    let mut tables = [weights, slot_values(&wired, log_rows, &folding)];
+    inspect(Step::Wires, &mut tables);
+    let wires = sumcheck::prove(tables, |[weight, value]| weight * value, transcript);
+
+    let points = commitment::points((&columns.point, &reduced.row), &gamma, &wires.point);
+    let (_, opening) = scheme.open_at_points(committed, &points, transcript).expect(SOUND);
+    Proof {
+        commitment,
+        rows,
+        gates: gates.rounds,
+        operands,
+        columns: columns.rounds,
+        gate_value,
+        wires: wires.rounds,
+        wire_value: wires.values[1],
+        opening,
+    }
+}
+
+/// Every slot of every row, with its bits folded into one value. `wired` has the slots' columns in turn.
+fn slot_values(wired: &[u64], log_rows: usize, folding: &Folding) -> Vec<Element> {
+    let mut values = vec![Element::ZERO; 1 << (LOG_SLOTS + log_rows)];
+    for (column, words) in wired.chunks(1 << (log_rows - LOG_PACKING)).enumerate() {
+        let slot = &mut values[(column / SLOT_BITS) << log_rows..];
+        for (rows, mut word) in slot.chunks_mut(1 << LOG_PACKING).zip(words.iter().copied()) {
+            while word != 0 {
+                rows[word.trailing_zeros() as usize] += folding.bit_weights[column % SLOT_BITS];
+                word &= word - 1;
+            }
+        }
+    }
+    values
+}
+
+/// Each column's coefficient in `a + rho·b + rho²·c`, at the gate `point`.
+fn column_weights(point: &[Element], rho: Element) -> Vec<Element> {
+    let mut gates = eq_table(point);
+    gates.truncate(GATES);
+    let mut weigher = Weigher { gates, rho, columns: vec![Element::ZERO; 1 << LOG_COLUMNS] };
+    circuit::run(&mut weigher);
+    weigher.columns
+}
+
+/// Runs the circuit on lists of the columns that each sum holds. A column that is listed twice cancels.
+struct Weigher {
+    /// The weights of the gates that are still to come, the next one last.
+    gates: Vec<Element>,
+    rho: Element,
+    columns: Vec<Element>,
+}
+
+impl Gates for Weigher {
+    type Bit = Vec<usize>;
+
+    fn zero(&self) -> Vec<usize> {
+        Vec::new()
+    }
+
+    fn column(&self, column: usize) -> Vec<usize> {
+        vec![column]
+    }
+
+    fn xor(x: &Vec<usize>, y: &Vec<usize>) -> Vec<usize> {
+        [&x[..], y].concat()
+    }
+
+    fn gate(&mut self, column: usize, a: &Vec<usize>, b: &Vec<usize>, c: &Vec<usize>) {
+        let mut weight = self.gates.pop().expect("there is a weight for each gate");
+        for operand in [a, b, &Self::xor(c, &vec![column])] {
+            operand.iter().for_each(|&column| self.columns[column] += weight);
+            weight *= self.rho;
+        }
+    }
+}
