@@ -108,7 +108,7 @@ impl Caller {
 
     async fn answer(&self, query: Query) -> Option<Answer> {
         match query {
-            Query::Relayed(_) => None,
+            Query::Relayed { .. } => None,
             Query::Submit(transactions) => self.submit(transactions).await,
             Query::Unspent(outputs) => self.unspent(outputs).await,
             Query::Hashes(blocks) => {

@@ -50,6 +50,11 @@ impl Digest {
         Some(self.hashes.get(..count)?.iter().rev().copied().collect())
     }
 
+    /// How many blocks below its own lies the one whose filter has this hash.
+    pub fn depth_of(&self, filter: &FilterHash) -> Option<u32> {
+        self.hashes.iter().position(|hash| hash == filter).map(|depth| depth as u32)
+    }
+
     fn signed_bytes(&self, network: &[u8; 32], block: BlockId) -> Vec<u8> {
         postcard::to_extend(&(block, &self.hashes, self.fee_rate), [DOMAIN, network].concat())
             .expect("plain data always encodes")

@@ -42,6 +42,7 @@ pub mod query;
 mod quote;
 mod record;
 mod rehearsal;
+pub mod relay;
 mod replace;
 mod ring;
 mod scan;

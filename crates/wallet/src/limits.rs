@@ -76,17 +76,18 @@ pub(crate) const GRACE_BLOCKS_PER_SECOND: u32 = 4_096;
 /// The first and the longest pause before a provider whose search failed is tried again.
 pub(crate) const SEARCH_BACKOFF: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(60);
 /// How often a provider that lacks the block is asked, and the pause between.
-pub const LAGGARD_TRIES: u32 = 4;
-pub const LAGGARD_PAUSE: Duration = Duration::from_millis(500);
+pub(crate) const LAGGARD_TRIES: u32 = 4;
+pub(crate) const LAGGARD_PAUSE: Duration = Duration::from_millis(500);
 /// How long one provider's search waits for filters, or for proofs, that another's is fetching.
 pub(crate) const FILTER_TURN: Duration = Duration::from_secs(2);
 pub(crate) const PROOF_TURN: Duration = Duration::from_millis(500);
-/// Relays asked for a filter before its provider is, and how long each gets.
-pub(crate) const FILTER_RELAYS_ASKED: usize = 3;
-pub(crate) const FILTER_RELAY_PATIENCE: Duration = Duration::from_millis(500);
-/// Relays between a wallet and a provider on the way to a digest, and the time allowed for each.
-pub const DIGEST_HOPS: u8 = 2;
-pub const DIGEST_PATIENCE: Duration = Duration::from_millis(750);
+/// Relays between a wallet and a provider on the way to a digest or a filter, and the time allowed for each.
+pub(crate) const RELAY_HOPS: u8 = 2;
+pub(crate) const RELAY_PATIENCE: Duration = Duration::from_millis(750);
+/// A relay fetches and keeps digests for this many of the newest blocks.
+pub(crate) const RELAYED_BLOCKS: u32 = 4;
+/// Filters that a relay keeps for others: about half an hour's.
+pub(crate) const RELAYED_FILTER_BYTES: usize = 512 << 10;
 
 /// The most blocks and prefixes in one lookup. A listing stops growing at this many hits.
 pub const LOOKUP_BLOCKS: u32 = 65_536;

@@ -26,8 +26,11 @@ pub enum Query {
         fingerprints: Vec<Fingerprint>,
         from: u32,
     },
-    /// Filters by their hashes, asked of another wallet's node.
-    Relayed(Vec<FilterHash>),
+    /// Filters by their hashes, asked of a relay. One that lacks the first fetches it as it does a digest.
+    Relayed {
+        hashes: Vec<FilterHash>,
+        hops: u8,
+    },
     /// Whether all of these outputs are as described, and unspent in the chain and the mempool.
     Unspent(Vec<(OutPoint, TxOut)>),
     /// A provider's digest for a new block, asked of it or of a relay. A relay that lacks it asks

@@ -2,7 +2,6 @@
 //!
 //! Until a node has a wallet, this costs it one atomic read for each block and a few parked tasks.
 
-mod digests;
 mod events;
 mod http;
 mod keys;
@@ -18,17 +17,18 @@ use std::time::Duration;
 
 use kestrel_chain::{BlockId, Bundle};
 use kestrel_ledger::Delta;
-use kestrel_protocol::{Callee, ProviderId, Service, Target};
+use kestrel_protocol::{Callee, PeerId, ProviderId, Service, Target};
 use kestrel_store::LedgerView;
 use kestrel_wallet::query::{self, Answer, Query};
-use kestrel_wallet::searcher::Relay;
+use kestrel_wallet::relay::Relay;
+use kestrel_wallet::searcher::{Recipient, Request};
 use kestrel_wallet::{Error, Ledger, Network, Parcel, ProviderKey, Wallet};
 use kestrel_worker::Observer;
 use kestrel_worker::wallet::{Shown, WalletFile};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::timeout;
 
-use crate::limits::{BALANCE_PATIENCE, ORDER_SEARCH_WAIT, UNREAD_BUNDLE_BYTES};
+use crate::limits::{BALANCE_PATIENCE, FETCHED_FILTERS, ORDER_SEARCH_WAIT, UNREAD_BUNDLE_BYTES};
 use crate::{Handle, Peer, Setup};
 pub(crate) use http::{Body, Keyed, Refusal, Reply, bad_request, idempotency_key};
 
@@ -42,8 +42,8 @@ struct Shared {
     file: Mutex<WalletFile>,
     exists: AtomicBool,
     unread: Mutex<Unread>,
-    shelf: relay::Shelf,
-    rack: digests::Rack,
+    /// Takes the filters that the search fetches to the relay's service.
+    fetched: mpsc::Sender<Vec<u8>>,
     /// The number of the newest saved event. None while there is no wallet.
     progress: watch::Sender<Option<u64>>,
     /// Whether the wallet can sign.
@@ -78,6 +78,7 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
     let file = WalletFile::new(setup.disk(), network);
     let exists = file.may_exist();
     let (parcels, outgoing) = mpsc::unbounded_channel();
+    let (fetched, filters) = mpsc::channel(FETCHED_FILTERS);
     let purse = Purse(Arc::new(Shared {
         attended: handle.clock().elapsed().as_secs().into(),
         handle,
@@ -85,8 +86,7 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
         file: Mutex::new(file),
         exists: exists.into(),
         unread: Mutex::default(),
-        shelf: relay::Shelf::default(),
-        rack: digests::Rack::default(),
+        fetched,
         progress: watch::Sender::new(None),
         is_unlocked: watch::Sender::new(false),
         parcels,
@@ -102,7 +102,7 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
     // A provider answers wallets from its full node.
     if purse.0.handle.config().provider_key.is_none() {
         let mailbox = setup.mailbox(Service::Wallet);
-        setup.spawn(relay::serve(purse.clone(), mailbox));
+        setup.spawn(relay::serve(purse.clone(), mailbox, filters));
     }
     setup.spawn(purse.clone().follow());
     setup.spawn(search::run(purse.clone()));
@@ -299,23 +299,23 @@ impl Purse {
             .collect()
     }
 
-    fn provider_id(&self, key: ProviderKey) -> Option<ProviderId> {
-        self.providers().into_iter().find(|(_, its)| *its == key).map(|(id, _)| id)
+    fn relays(&self) -> Vec<Relay> {
+        let relay = |(&PeerId(peer), it): (&PeerId, &Peer)| match it.dialled? {
+            Target::Relay(address) => Some(Relay { peer, address, is_dialable: true }),
+            Target::Punched { address, .. } => Some(Relay { peer, address, is_dialable: false }),
+            _ => None,
+        };
+        self.0.handle.peers().borrow().iter().filter_map(relay).collect()
     }
 
-    /// The dialable relays that this node has dialled, or else its punched ones. The dialable are
-    /// fewer, so fewer of them pass a question on to the providers.
-    fn relays(&self) -> Vec<Relay> {
-        let (mut dialable, mut punched) = (Vec::new(), Vec::new());
-        for (&id, &Peer { dialled, .. }) in self.0.handle.peers().borrow().iter() {
-            let relay = |address| Relay { peer: id.0, name: query::encode(&address) };
-            match dialled {
-                Some(Target::Relay(address)) => dialable.push(relay(address)),
-                Some(Target::Punched { address, .. }) => punched.push(relay(address)),
-                _ => {}
+    async fn send(&self, Request { to, query, .. }: &Request) -> Option<Answer> {
+        let callee = match *to {
+            Recipient::Relay(peer) => Callee::Peer(PeerId(peer)),
+            Recipient::Provider(key) => {
+                Callee::Provider(self.providers().into_iter().find(|(_, its)| *its == key)?.0)
             }
-        }
-        if dialable.is_empty() { punched } else { dialable }
+        };
+        self.ask(callee, query).await
     }
 
     async fn ask(&self, callee: Callee, question: &Query) -> Option<Answer> {

@@ -1,58 +1,77 @@
-//! Wallets pass filters to each other, which spares the providers most of those bytes. A filter is
-//! asked for by the hash that a provider gave, so a relay can only withhold it.
+//! Drives [`Relaying`], by which a relay passes digests and filters on to wallets.
 
-use std::collections::VecDeque;
-use std::sync::{Mutex, MutexGuard};
+use std::collections::BTreeMap;
 
-use kestrel_wallet::filter::{self, FilterHash};
-use kestrel_wallet::limits::MAX_QUERY_BLOCKS;
-use kestrel_wallet::query::{self, Answer, Query};
+use kestrel_chain::BlockId;
+use kestrel_wallet::query;
+use kestrel_wallet::relay::{Action, Relaying, Situation};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
 
-use super::{Purse, digests};
-use crate::limits::RELAYED_FILTER_BYTES;
-use crate::{Mail, Mailbox};
+use super::Purse;
+use crate::{Call, Mail, Mailbox};
 
-/// The filters that this node fetched last, oldest first.
-#[derive(Default)]
-pub(super) struct Shelf(Mutex<VecDeque<(FilterHash, Vec<u8>)>>);
-
-impl Shelf {
-    fn filters(&self) -> MutexGuard<'_, VecDeque<(FilterHash, Vec<u8>)>> {
-        self.0.lock().expect("nothing panics under this lock")
-    }
-
-    /// The filters with these hashes, up to the first that it lacks.
-    fn first_of(&self, hashes: &[FilterHash]) -> Vec<Vec<u8>> {
-        let (filters, mut room) = (self.filters(), RELAYED_FILTER_BYTES);
-        let held = hashes.iter().take(MAX_QUERY_BLOCKS).map_while(|hash| {
-            let (_, filter) = filters.iter().find(|(its, _)| its == hash)?;
-            room = room.checked_sub(filter.len())?;
-            Some(filter.clone())
-        });
-        held.collect()
-    }
-
-    pub fn keep(&self, filter: &[u8]) {
-        let (hash, mut filters) = (filter::hash(filter), self.filters());
-        filters.push_back((hash, filter.to_vec()));
-        let mut bytes: usize = filters.iter().map(|(hash, filter)| hash.len() + filter.len()).sum();
-        while bytes > RELAYED_FILTER_BYTES {
-            bytes -= filters.pop_front().map_or(bytes, |(hash, filter)| hash.len() + filter.len());
+/// `fetched` brings the filters that the node's own wallet gets.
+pub(super) async fn serve(
+    purse: Purse,
+    mut mailbox: Mailbox,
+    mut fetched: mpsc::Receiver<Vec<u8>>,
+) {
+    let (handle, mut relaying) = (&purse.0.handle, Relaying::new(purse.network().id));
+    let (mut callers, mut last_call, mut requests) =
+        (BTreeMap::<u64, Call>::new(), 0, JoinSet::new());
+    loop {
+        let (now, tip) = (handle.clock().elapsed(), handle.view().block());
+        for action in purse.poll_relaying(&mut relaying) {
+            match action {
+                Action::Reply { call, answer } => {
+                    if let Some((call, answer)) = callers.remove(&call).zip(answer) {
+                        call.answer(query::encode(&answer).into());
+                    }
+                }
+                Action::Ask(request) => {
+                    let purse = purse.clone();
+                    requests.spawn(async move { (request.id, purse.send(&request).await) });
+                }
+            }
+        }
+        let pause = relaying.deadline().map(|due| due.saturating_sub(now));
+        tokio::select! {
+            mail = mailbox.recv() => {
+                let Some(mail) = mail else { return };
+                for mail in [mail].into_iter().chain(std::iter::from_fn(|| mailbox.try_recv())) {
+                    if let Mail::Call(mut call) = mail
+                        && handle.is_relaying()
+                        && let Some(query) = query::decode(&std::mem::take(&mut call.body))
+                    {
+                        last_call += 1;
+                        relaying.asked(last_call, query);
+                        callers.insert(last_call, call);
+                    }
+                }
+            }
+            Some(filter) = fetched.recv() => relaying.keep(filter),
+            Some(Ok((id, answer))) = requests.join_next() => {
+                relaying.answer(id, answer, handle.clock().elapsed())
+            }
+            _ = handle.wait_for(|view| view.block() != tip), if !callers.is_empty() => {}
+            () = sleep(pause.unwrap_or_default()), if pause.is_some() => {}
         }
     }
 }
 
-pub(super) async fn serve(purse: Purse, mut mailbox: Mailbox) {
-    while let Some(mail) = mailbox.recv().await {
-        let Mail::Call(call) = mail else { continue };
-        match query::decode(&call.body) {
-            Some(Query::Relayed(hashes)) => {
-                call.answer(query::encode(&Answer::Filters(purse.0.shelf.first_of(&hashes))).into())
-            }
-            Some(Query::Digest { provider, block, hops }) => {
-                digests::serve(purse.clone(), call, provider, block, hops)
-            }
-            _ => {}
-        }
+impl Purse {
+    fn poll_relaying(&self, relaying: &mut Relaying) -> Vec<Action> {
+        let (handle, ledger) = (&self.0.handle, self.0.handle.view().ledger);
+        let block_at = |height| -> Option<BlockId> { Some(ledger.chain().ancestor(height)?.id()) };
+        let providers: Vec<_> = self.providers().into_iter().map(|(_, key)| key).collect();
+        relaying.poll(&Situation {
+            now: handle.clock().elapsed(),
+            tip: ledger.block().height,
+            block_at: &block_at,
+            providers: &providers,
+            relays: &self.relays(),
+        })
     }
 }

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::{Callee, PeerId, Standing};
+use kestrel_protocol::Standing;
 use kestrel_wallet::query::Answer;
-use kestrel_wallet::searcher::{Provider, Recipient, Request, Searcher, Situation};
+use kestrel_wallet::searcher::{Provider, Request, Searcher, Situation};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -30,7 +30,7 @@ pub(super) async fn run(purse: Purse) {
         });
         for request in requests {
             let purse = purse.clone();
-            calls.spawn(async move { (request.id, purse.send(request).await) });
+            calls.spawn(async move { (request.id, purse.search_call(&request).await) });
         }
         let pause = searcher.deadline().map(|due| due.saturating_sub(handle.clock().elapsed()));
         tokio::select! {
@@ -69,16 +69,13 @@ impl Purse {
         })
     }
 
-    async fn send(&self, Request { to, query, .. }: Request) -> Option<Answer> {
-        let callee = match to {
-            Recipient::Relay(peer) => Callee::Peer(PeerId(peer)),
-            Recipient::Provider(key) => Callee::Provider(self.provider_id(key)?),
-        };
-        let answer = self.ask(callee, &query).await?;
+    /// A relay keeps the filters that its own wallet fetches, for others.
+    async fn search_call(&self, request: &Request) -> Option<Answer> {
+        let answer = self.send(request).await?;
         if let Answer::Filters(filters) = &answer
             && self.0.handle.is_relaying()
         {
-            filters.iter().for_each(|filter| self.0.shelf.keep(filter));
+            filters.iter().for_each(|filter| _ = self.0.fetched.try_send(filter.clone()));
         }
         Some(answer)
     }

@@ -52,9 +52,10 @@ fn a_wallet_takes_filters_from_a_relay_that_has_them() {
 }
 
 #[test]
-fn wallets_behind_a_relay_cost_a_provider_one_question_for_a_blocks_hash() {
+fn wallets_behind_a_relay_cost_a_provider_one_question_for_a_blocks_hash_and_one_for_its_filter() {
     let (bench, asked) = (Bench::new(1), Arc::new(AtomicUsize::new(0)));
-    let hashes = |query| matches!(query, Query::Hashes(_) | Query::Digest { .. }).into();
+    let hashes =
+        |query| matches!(query, Query::Hashes(_) | Query::Digest { .. } | Query::Filters(_)).into();
     let hooks = Hooks { tap: Box::new(Count(asked.clone(), hashes)), ..bench.hooks() };
     let _provider = bench.provider_with(0, bench.config("p0"), rpc(&bench.base), hooks);
     let relay = bench.relay("relay");
@@ -70,7 +71,7 @@ fn wallets_behind_a_relay_cost_a_provider_one_question_for_a_blocks_hash() {
         bench.mine(Order::extend(1, LOAD));
         leaves.iter().for_each(|leaf| _ = leaf.balance());
         let questions = asked.load(Ordering::SeqCst) - before;
-        (questions == 1).then_some(()).ok_or(format!("{questions} questions"))
+        (questions == 2).then_some(()).ok_or(format!("{questions} questions"))
     });
 }
 

@@ -18,7 +18,7 @@ pub struct Request {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Recipient {
     Provider(ProviderKey),
-    /// By its [`super::Relay::peer`].
+    /// By its [`crate::relay::Relay::peer`].
     Relay(u64),
 }
 

@@ -10,10 +10,7 @@ use super::calls::Purpose;
 use super::{Context, Outcome, Relay, Setback};
 use crate::Step;
 use crate::filter::{self, FilterHash};
-use crate::limits::{
-    DIGEST_HOPS, DIGEST_PATIENCE, FILTER_RELAY_PATIENCE, FILTER_RELAYS_ASKED, FILTER_TURN,
-    MAX_PROOF_PAGES, MAX_QUERY_BLOCKS,
-};
+use crate::limits::{FILTER_TURN, MAX_PROOF_PAGES, MAX_QUERY_BLOCKS, RELAY_HOPS};
 use crate::lookup::Fingerprint;
 use crate::query::{Answer, Query};
 
@@ -23,16 +20,8 @@ pub(super) type Filters = BTreeMap<FilterHash, Vec<u8>>;
 pub(super) enum Call {
     Digest(Vec<BlockId>),
     Hashes(Vec<BlockId>),
-    /// `relays` have been asked before this.
-    Filters {
-        claims: Vec<(BlockId, FilterHash)>,
-        relays: usize,
-    },
-    Proofs {
-        block: BlockId,
-        fingerprints: Vec<Fingerprint>,
-        replies: usize,
-    },
+    Filters { claims: Vec<(BlockId, FilterHash)>, is_relayed: bool },
+    Proofs { block: BlockId, fingerprints: Vec<Fingerprint>, replies: usize },
 }
 
 #[derive(Default)]
@@ -99,7 +88,7 @@ impl FilterSearch {
             matches!(call, Purpose::Filters(Call::Filters { claims: theirs, .. }) if theirs.contains(&claims[0]))
         });
         if !is_coming || !context.defers(&mut self.defers_until, FILTER_TURN) {
-            fetch(claims, 0, context);
+            fetch(claims, context);
         }
     }
 
@@ -127,9 +116,7 @@ impl FilterSearch {
             {
                 context.shared.filters.extend(claims.into_iter().map(|it| it.1).zip(filters));
             }
-            (Call::Filters { claims, relays }, _) if relays < FILTER_RELAYS_ASKED => {
-                fetch(claims, relays + 1, context)
-            }
+            (Call::Filters { claims, is_relayed: true }, _) => ask_filters(claims, context),
             (
                 Call::Proofs { block, fingerprints, replies },
                 Some(Answer::Proofs { proofs, next, .. }),
@@ -167,9 +154,8 @@ fn begin(context: &mut Context, needs_fee_rate: bool) {
     context.shared.last_round = context.situation.now;
     match Relay::first_for(&context.situation.relays, &provider, tip) {
         Some(peer) if blocks.last() == Some(&tip) => {
-            let query = Query::Digest { provider, block: tip, hops: DIGEST_HOPS - 1 };
-            let patience = DIGEST_PATIENCE * DIGEST_HOPS.into();
-            context.ask_relay(peer, query, Purpose::Filters(Call::Digest(blocks)), patience);
+            let query = Query::Digest { provider, block: tip, hops: RELAY_HOPS - 1 };
+            context.ask_relay(peer, query, Purpose::Filters(Call::Digest(blocks)));
         }
         _ => ask_hashes(blocks, context),
     }
@@ -180,17 +166,20 @@ fn ask_hashes(blocks: Vec<BlockId>, context: &mut Context) {
     context.ask(query, Purpose::Filters(Call::Hashes(blocks)));
 }
 
-/// Asks the next relay for the filters, or the provider once enough `relays` have been asked.
-fn fetch(claims: Vec<(BlockId, FilterHash)>, relays: usize, context: &mut Context) {
-    let known = &context.situation.relays;
-    if relays < known.len().min(FILTER_RELAYS_ASKED) {
-        let peer = known[(usize::from(claims[0].1[0]) + relays) % known.len()].peer;
-        let query = Query::Relayed(claims.iter().map(|(_, hash)| *hash).collect());
-        let purpose = Purpose::Filters(Call::Filters { claims, relays });
-        return context.ask_relay(peer, query, purpose, FILTER_RELAY_PATIENCE);
-    }
+/// Asks the relay that gave the digest, since it has the provider's word for these hashes.
+fn fetch(claims: Vec<(BlockId, FilterHash)>, context: &mut Context) {
+    let (newest, _) = claims[claims.len() - 1];
+    let Some(peer) = Relay::first_for(&context.situation.relays, &context.provider, newest) else {
+        return ask_filters(claims, context);
+    };
+    let hashes = claims.iter().map(|(_, hash)| *hash).collect();
+    let purpose = Purpose::Filters(Call::Filters { claims, is_relayed: true });
+    context.ask_relay(peer, Query::Relayed { hashes, hops: RELAY_HOPS - 1 }, purpose);
+}
+
+fn ask_filters(claims: Vec<(BlockId, FilterHash)>, context: &mut Context) {
     let query = Query::Filters(claims.iter().map(|(block, _)| block.hash).collect());
-    context.ask(query, Purpose::Filters(Call::Filters { claims, relays: FILTER_RELAYS_ASKED }));
+    context.ask(query, Purpose::Filters(Call::Filters { claims, is_relayed: false }));
 }
 
 /// Whether there are some filters, and each has the hash that it should.

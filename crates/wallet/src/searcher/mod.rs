@@ -12,18 +12,17 @@ mod pool;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_chain::BlockId;
-
 use self::calls::{Calls, Purpose};
 use self::filters::{FilterSearch, Filters};
 use self::pages::Pages;
 use self::pool::Pool;
 use crate::limits::{
     GRACE_BLOCKS_PER_SECOND, IDLE_LAG_BLOCKS, IDLE_SEARCH, LAGGARD_PAUSE, LAGGARD_TRIES,
-    SEARCH_BACKOFF, SEARCH_GRACE,
+    RELAY_HOPS, RELAY_PATIENCE, SEARCH_BACKOFF, SEARCH_GRACE,
 };
 use crate::lookup::Lookup;
-use crate::query::{self, Answer, Query};
+use crate::query::{Answer, Query};
+use crate::relay::Relay;
 use crate::{Ledger, ProviderKey, Wallet};
 pub use calls::{Recipient, Request};
 
@@ -44,22 +43,6 @@ pub struct Provider {
     pub is_blamed: bool,
     /// When the node last had a statement from it.
     pub heard_at: Option<Duration>,
-}
-
-pub struct Relay {
-    /// The driver's number for the connection.
-    pub peer: u64,
-    /// What every node calls this relay.
-    pub name: Vec<u8>,
-}
-
-impl Relay {
-    /// The relay to ask for a provider's digest. All nodes rank relays alike, so that the questions
-    /// gather at a few. Nobody knows the block's hash in time to choose a name that comes first.
-    pub fn first_for(relays: &[Self], provider: &ProviderKey, block: BlockId) -> Option<u64> {
-        let rank = |name| *blake3::hash(&query::encode(&(block, provider, name))).as_bytes();
-        relays.iter().min_by_key(|relay| rank(&relay.name)).map(|relay| relay.peer)
-    }
 }
 
 /// A driver calls [`Searcher::poll`] after each answer, whenever the ledger or its target moves, when
@@ -290,8 +273,8 @@ impl Context<'_> {
         self.shared.calls.ask(self.provider, query, purpose, None);
     }
 
-    fn ask_relay(&mut self, peer: u64, query: Query, purpose: Purpose, patience: Duration) {
-        let relay = (peer, self.situation.now + patience);
+    fn ask_relay(&mut self, peer: u64, query: Query, purpose: Purpose) {
+        let relay = (peer, self.situation.now + RELAY_PATIENCE * RELAY_HOPS.into());
         self.shared.calls.ask(self.provider, query, purpose, Some(relay));
     }
 
