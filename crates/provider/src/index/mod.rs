@@ -6,6 +6,10 @@
 //! covers are read from the full node again.
 
 mod builder;
+#[cfg(test)]
+mod measure;
+#[cfg(test)]
+mod runs;
 mod segment;
 #[cfg(test)]
 mod tests;
