@@ -59,7 +59,7 @@ settings! {
         /// In the file only; the flag is the global --api
         #[arg(skip)]
         api: SocketAddr,
-        /// Relay blocks to other nodes, if they can reach this one. A provider always does [default: true]
+        /// Relay blocks to other nodes, and ask the router for a port. A provider always relays [default: true]
         #[arg(long, env = "KESTREL_RELAY", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
         #[arg(value_parser = BoolishValueParser::new())]
         relay: bool,

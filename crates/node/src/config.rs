@@ -32,7 +32,8 @@ pub struct Config {
     pub listen: Option<SocketAddr>,
     /// Whether the node makes do if it can't listen there: with IPv4, with any free port, or with none.
     pub listen_if_able: bool,
-    /// The port that others should dial, if a router maps another one to `listen`.
+    /// The port that others should dial, if a router maps another one to `listen`. Without it, a lite
+    /// node on a public network asks the router for one.
     pub public_port: Option<u16>,
     /// In bytes a second.
     pub upload_rate: u64,
@@ -58,6 +59,16 @@ impl Config {
     pub fn listen_as_usual(&mut self) {
         self.listen = Some((self.usual_ip(), LITE_PORT).into());
         self.listen_if_able = true;
+    }
+
+    /// Whether to ask the router for a port. A provider's is in the roster, so its operator forwards
+    /// it. A router forwards IPv4 to this computer's own address, so the node must listen there.
+    pub(crate) fn wants_mapping(&self, listen: SocketAddr) -> bool {
+        let ip = listen.ip().to_canonical();
+        self.provider_key.is_none()
+            && self.public_port.is_none()
+            && !self.network.private_addresses
+            && (ip.is_unspecified() || ip.is_ipv4() && !ip.is_loopback())
     }
 
     /// On a network whose providers are all on this machine it is loopback, so that nothing is open

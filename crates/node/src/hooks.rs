@@ -69,9 +69,23 @@ pub trait Transport: Send + Sync {
     fn datagrams(&self, _socket: Udp) -> Option<Box<dyn Datagrams>> {
         None
     }
+
+    fn gateway(&self) -> Gateway {
+        Gateway::Absent
+    }
 }
 
-/// The system's TCP and UDP, with nothing in between.
+/// Whom a node asks to forward a port.
+#[derive(Clone, Copy, Debug)]
+pub enum Gateway {
+    Absent,
+    /// The computer's real router, if the network is public.
+    System,
+    /// A bench's router, which forwards this outside port unasked.
+    Forwards(u16),
+}
+
+/// The system's TCP, UDP and router, with nothing in between.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Direct;
 
@@ -86,6 +100,10 @@ impl Transport for Direct {
 
     fn datagrams(&self, socket: Udp) -> Option<Box<dyn Datagrams>> {
         Some(Box::new(socket))
+    }
+
+    fn gateway(&self) -> Gateway {
+        Gateway::System
     }
 }
 

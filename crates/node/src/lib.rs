@@ -39,7 +39,9 @@ pub use config::{Config, DEFAULT_PORT};
 pub use driver::store_options;
 pub use error::Error;
 pub use handle::{Handle, Peer, Report};
-pub use hooks::{Batch, Datagrams, Dialling, Direct, Duplex, Hooks, Stream, Tcp, Transport};
+pub use hooks::{
+    Batch, Datagrams, Dialling, Direct, Duplex, Gateway, Hooks, Stream, Tcp, Transport,
+};
 pub use limits::LEASE;
 pub use market::Market;
 pub use net::udp::Udp;
@@ -55,7 +57,7 @@ pub use view::View;
 #[doc(hidden)]
 pub mod parsers {
     pub use crate::market::channel;
-    pub use crate::net::{link::Inbox, tls};
+    pub use crate::net::{link::Inbox, quic::Quic, tls};
     pub use crate::services::blame::load as load_blame;
     pub use crate::services::roster::book::{Book, Notices};
 }

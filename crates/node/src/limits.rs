@@ -59,6 +59,20 @@ pub const VISITOR_WINDOW: u32 = SMALL_FRAME_BYTES as u32;
 pub const MEMBER_WINDOW: u32 = 512 << 10;
 pub const DIALLED_WINDOW: u32 = 2 << 20;
 
+/// How long the router is asked to forward a port. A node that crashes leaves it open that long.
+pub const MAPPING_LIFETIME: Duration = Duration::from_secs(1_200);
+/// The least time between renewals, however little the router grants.
+pub const MAPPING_RENEWAL: Duration = Duration::from_secs(5);
+/// How long a stop waits for the router to take the port back.
+pub const MAPPING_RELEASE: Duration = Duration::from_secs(3);
+/// How many outside ports are asked for, while the router says that each is taken.
+pub const MAPPING_TRIES: usize = 3;
+/// The first wait for an answer by PCP or NAT-PMP, which doubles at each retry (RFC 6886, section 3.1).
+pub const ROUTER_TIMEOUT: Duration = Duration::from_millis(250);
+pub const ROUTER_RETRIES: usize = 3;
+/// A UPnP device may delay its answer by 3 s.
+pub const UPNP_SEARCH: Duration = Duration::from_secs(6);
+
 /// The queue of bytes that the kernel or QUIC has not yet sent, for each connection.
 pub const UNSENT_BYTES: u32 = 16 << 10;
 /// The kernel's queue of datagrams that the node has not yet read.

@@ -10,9 +10,10 @@ use tokio::task::JoinSet;
 use crate::driver::{Driver, Ledger, Observers, Sockets};
 use crate::folder::LockedFolder;
 use crate::limits::{IDLE_THREAD, SERVICE_THREADS, STOP_TIMEOUT};
+use crate::net::mapping::{Mapper, Mapping};
 use crate::setup::Task;
 use crate::view::Board;
-use crate::{Config, Error, Handle, Hooks, Setup, api, net, platform, services};
+use crate::{Config, Error, Gateway, Handle, Hooks, Setup, api, net, platform, services};
 
 /// A running node. Dropping it stops it.
 pub struct Node {
@@ -57,6 +58,13 @@ impl Node {
         let (api_address, listen) =
             (api.as_ref().map(|it| it.address), listener.as_ref().map(|it| it.address));
         let udp = net::bind_udp(listen.unwrap_or((config.usual_ip(), 0).into()));
+        let (mapper, mapping) = match (hooks.transport.gateway(), listen) {
+            (Gateway::System, Some(listen)) if config.wants_mapping(listen) => {
+                Mapper::new(listen.port(), udp.as_ref()).unzip()
+            }
+            (Gateway::Forwards(port), Some(_)) => (None, Some(Mapping::fixed(port))),
+            _ => (None, None),
+        };
 
         let (handle, requests) = Handle::new(config, hooks.clock);
         let mut setup = Setup::new(handle.clone(), disk.clone());
@@ -83,8 +91,15 @@ impl Node {
             folder,
         };
         node.spawn("network", network, move |runtime| {
-            runtime.block_on(driver.run(Sockets { listener, udp }, ledger, tap, requests))
+            runtime.block_on(driver.run(Sockets { listener, udp, mapping }, ledger, tap, requests))
         })?;
+        if let Some(mapper) = mapper {
+            let handle = handle.clone();
+            node.spawn("router", runtime("router", 1)?, move |runtime| {
+                runtime.block_on(run_mapper(handle, mapper));
+                Ok(())
+            })?;
+        }
         node.spawn("services", services, move |runtime| {
             runtime.block_on(run_services(handle, tasks))
         })?;
@@ -177,6 +192,16 @@ fn runtime(pool_name: &str, pool_threads: usize) -> Result<Runtime, Error> {
         .thread_keep_alive(IDLE_THREAD)
         .build()
         .map_err(Error::System)
+}
+
+/// It has a thread of its own, because reading the routing table blocks.
+async fn run_mapper(handle: Handle, mapper: Mapper) {
+    let stopper = handle.clone();
+    // The node must outlive any bytes that a device on its network may send to these libraries.
+    if tokio::spawn(async move { mapper.run(stopper.stopping()).await }).await.is_err() {
+        tracing::warn!("port mapping has failed, and is off until the next start");
+    }
+    handle.stopping().await;
 }
 
 async fn run_services(handle: Handle, tasks: Vec<Task>) -> Result<(), Error> {

@@ -243,6 +243,9 @@ impl Links {
         let task = spawn_local(async move {
             match links.ports.dialler.dial(&route).await {
                 Ok(secured) => {
+                    if let Target::Provider(_) = target {
+                        links.ports.note_provider(secured.link.address);
+                    }
                     links.add_socket(peer, secured, None);
                     links.engine.input(Input::Connected { peer });
                 }

@@ -5,6 +5,7 @@ mod callers;
 mod engine;
 mod jobs;
 mod links;
+mod location;
 mod ports;
 mod readiness;
 mod session;

@@ -1,14 +1,17 @@
 //! The node's sockets and its key, which outlive a reload.
 
-use std::net::UdpSocket;
+use std::cell::RefCell;
+use std::net::{SocketAddr, UdpSocket};
 
-use kestrel_network::SigningKey;
+use kestrel_network::{SigningKey, is_public};
 use tokio::net::TcpListener;
 
 use super::Driver;
+use super::location::Location;
 use crate::Error;
 use crate::net::Bound;
 use crate::net::dial::Dialler;
+use crate::net::mapping::Mapping;
 use crate::net::quic::Quic;
 use crate::net::tls::Identity;
 use crate::net::udp::Udp;
@@ -18,6 +21,7 @@ use crate::platform::random;
 pub struct Sockets {
     pub listener: Option<Bound>,
     pub udp: Option<UdpSocket>,
+    pub mapping: Option<Mapping>,
 }
 
 pub struct Ports {
@@ -25,11 +29,14 @@ pub struct Ports {
     pub listener: Option<TcpListener>,
     pub quic: Option<Quic>,
     pub dialler: Dialler,
+    pub mapping: Option<Mapping>,
+    pub location: RefCell<Location>,
 }
 
 impl Ports {
     /// Joins the current runtime.
-    pub fn open(driver: &Driver, Sockets { listener, udp }: Sockets) -> Result<Self, Error> {
+    pub fn open(driver: &Driver, sockets: Sockets) -> Result<Self, Error> {
+        let Sockets { listener, udp, mapping } = sockets;
         let key = driver.handle.config().provider_key.clone();
         let identity = Identity::new(key.unwrap_or(SigningKey::from_bytes(&random()?)));
         let listener = listener.map(Bound::listen).transpose().map_err(Error::System)?;
@@ -40,7 +47,14 @@ impl Ports {
         let socket = udp.and_then(|udp| driver.transport.datagrams(udp));
         let quic = socket.map(|socket| Quic::new(socket, &identity, listener.is_some()));
         let dialler = Dialler::new(driver.transport.clone(), quic.clone());
-        Ok(Self { identity, listener, quic, dialler })
+        Ok(Self { identity, listener, quic, dialler, mapping, location: RefCell::default() })
+    }
+
+    /// A provider has proved its key at this address.
+    pub fn note_provider(&self, address: SocketAddr) {
+        if self.location.borrow_mut().note_provider(address) && is_public(address.ip()) {
+            self.mapping.iter().for_each(Mapping::note_online);
+        }
     }
 
     pub fn listening_port(&self) -> Option<u16> {

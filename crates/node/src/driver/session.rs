@@ -37,6 +37,7 @@ pub enum End {
 
 pub struct Session {
     driver: Rc<Driver>,
+    ports: Rc<Ports>,
     roster: Arc<Roster>,
     bells: Rc<Bells<Cause>>,
     engine: Rc<Engine>,
@@ -75,11 +76,17 @@ impl Session {
         let machine = Machine::new(config, resume, Arc::new(DirectVerifier), now);
         let bells = Rc::new(Bells::new());
         let engine = Rc::new(Engine::new(handle, machine, tap, now, bells.add(Cause::Input)));
-        let links =
-            Links::new(driver.clone(), ports, engine.clone(), bells.clone(), roster.clone());
+        let links = Links::new(
+            driver.clone(),
+            ports.clone(),
+            engine.clone(),
+            bells.clone(),
+            roster.clone(),
+        );
         let readiness = Readiness::new(now.elapsed);
         Ok(Self {
             driver,
+            ports,
             roster,
             bells,
             engine,
@@ -93,6 +100,12 @@ impl Session {
 
     pub async fn run(&mut self, requests: &mut mpsc::Receiver<Request>) -> Result<End, Error> {
         spawn_local(self.links.clone().accept());
+        let (ports, engine) = (self.ports.clone(), self.engine.clone());
+        spawn_local(async move {
+            if let Some(mapping) = &ports.mapping {
+                mapping.follow(|port| engine.input(Input::Mapped { port })).await;
+            }
+        });
         let (handle, engine) = (self.driver.handle.clone(), self.engine.clone());
         let mut stopping = pin!(handle.stopping());
         let mut alarm = pin!(sleep_until(Instant::now()));
@@ -163,8 +176,13 @@ impl Session {
             self.carry_out(output);
         }
         let (handle, elapsed) = (&self.driver.handle, self.engine.elapsed());
-        if self.engine.take_woke() {
+        let woke = self.engine.take_woke();
+        if woke {
             self.readiness.woke(elapsed, &handle.0.metrics);
+        }
+        if self.ports.location.borrow_mut().has_moved(elapsed, woke) {
+            tracing::info!("this computer has joined another network");
+            self.engine.input(Input::Moved);
         }
         handle.board().renew(elapsed, handle.clock());
         self.links.flush();

@@ -2,6 +2,7 @@
 
 pub mod dial;
 pub mod link;
+pub mod mapping;
 pub mod quic;
 pub mod tls;
 pub mod udp;
