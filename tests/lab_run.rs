@@ -81,6 +81,48 @@ fn nodes_keep_the_promises_through_every_kind_of_fault() {
     assert!(!folder.path().join("out/work").exists());
 }
 
+const HOMES: &str = include_str!("scenarios/homes.toml");
+
+/// Checks what a report of [`HOMES`] must say, however slow the machine was.
+fn check_homes(report: &Value) {
+    let (returns, block) = (&report["waits"]["main"], &report["waits"]["block"]);
+    assert_eq!(returns["by_line"]["cable"]["count"], 3, "{report:#}");
+    assert_eq!(block["by_router"].as_object().unwrap().len(), 5, "{report:#}");
+    assert_eq!([&returns["never"], &block["never"]], [0, 0], "{report:#}");
+    assert_eq!(report["unmeasured"], Value::Array(Vec::new()));
+    // A block has 20 transfers, and each has a signature's worth of bytes at the very least.
+    assert!(report["catch_up_bytes_per_block"].as_f64().unwrap() > 20.0 * 64.0, "{report:#}");
+}
+
+#[test]
+fn in_the_home_world_every_router_gets_blocks_and_every_wallet_finds_its_money() {
+    let folder = scenario(HOMES);
+    let run = lab(folder.path(), "run test.toml --out out").output().unwrap();
+    check_homes(&report(folder.path(), run));
+
+    let record = lab(folder.path(), "record out/machine-0.record").output().unwrap();
+    let lines = record.stdout.lines().map(|line| line.unwrap().parse::<Value>().unwrap());
+    let mut last = [const { Value::Null }; 8];
+    for given in lines.map(|mut line| line["seen"]["wallet_balance"].take()) {
+        if let Some(node) = given["node"].as_u64() {
+            last[node as usize] = given["balance"].clone();
+        }
+    }
+    for (node, balance) in last.iter().enumerate() {
+        assert_eq!(balance["tokens"][1], 1_000 + node);
+        assert!(balance["coin"][1].as_u64() > Some(10_000_000), "{balance}");
+    }
+}
+
+#[test]
+fn a_line_that_changes_in_the_home_world_is_refused() {
+    let step = "[homes]\n[[step]]\nat_s = 1\ndo = 'line'\nnodes = 'all'\nloss = 0.1";
+    let folder = scenario(step);
+    let run = lab(folder.path(), "run test.toml --out out").output().unwrap();
+    assert!(said(&run).contains("only `lab model` plays `line` steps"), "{}", said(&run));
+    assert!(!run.status.success());
+}
+
 /// A folder with a scenario in which every node trades.
 fn market() -> TempDir {
     let folder = tempfile::tempdir().unwrap();
@@ -238,6 +280,13 @@ fn machines_play_their_shares_and_only_all_their_records_make_a_report() {
     assert_eq!(report["nodes"], 8);
     assert_eq!(report["waits"]["main"]["count"], 8);
     assert_eq!(report["waits"]["main"]["never"], 0);
+}
+
+#[test]
+fn machines_play_the_home_world() {
+    let machines = Machines::playing(scenario(HOMES), 20, "--wait 25");
+    [0, 1, 2].map(|index| machines.start(index, "")).into_iter().for_each(succeed);
+    check_homes(&report(machines.folder.path(), machines.merge(".")));
 }
 
 #[test]

@@ -21,11 +21,12 @@ use crate::role::Role;
 use crate::stage::Stage;
 use crate::traders::Traders;
 use crate::world::{Prepared, Recipe};
-use crate::{product, tunnel};
+use crate::{holders, product, tunnel};
 
 /// How long a host may take to get synced before time zero.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
-/// The files and sockets that the runner holds open for each node, and for all else.
+/// The files and sockets that the runner holds open for each node, and for all else. Asking a
+/// node's wallet takes one more.
 const FILES_PER_NODE: u64 = 2;
 const OTHER_FILES: u64 = 200;
 /// Marks a folder as made by a run, and so as safe to clear.
@@ -66,9 +67,9 @@ pub fn fresh_folder(path: &Path) -> Result<()> {
 }
 
 /// Refuses at once a run that would otherwise fail minutes in, when its last nodes start.
-fn allow_files_for(nodes: u64) -> Result<()> {
+fn allow_files_for(nodes: u64, awaits_wallets: bool) -> Result<()> {
     let limit = kestrel_node::allow_many_files().unwrap_or(u64::MAX);
-    let needed = nodes * FILES_PER_NODE + OTHER_FILES;
+    let needed = nodes * (FILES_PER_NODE + u64::from(awaits_wallets)) + OTHER_FILES;
     ensure!(
         needed <= limit,
         "{nodes} nodes need {needed} open files, and the limit is {limit}: run fewer, or raise `ulimit -Hn`"
@@ -79,7 +80,7 @@ fn allow_files_for(nodes: u64) -> Result<()> {
 impl Venue {
     /// Prepares the world. No process runs yet.
     pub async fn into_stage(self, timeline: &Timeline, recorder: Recorder) -> Result<Arc<Stage>> {
-        allow_files_for(self.layout.my_nodes().len() as u64)?;
+        allow_files_for(self.layout.my_nodes().len() as u64, timeline.awaits_wallets())?;
         let recipe = Recipe::new(timeline, self.end_time);
         let cached = recipe.ensure(&self.binary, &self.cache).await?;
         let world = Prepared::install(recipe, &cached, self.work.join("world"))?;
@@ -118,6 +119,7 @@ impl Company {
     pub async fn assemble(stage: Arc<Stage>, timeline: Arc<Timeline>) -> Result<Self> {
         let roles = Role::all(&stage, &timeline);
         roles.iter().try_for_each(|role| role.install(&stage))?;
+        holders::install(&stage, &timeline)?;
         Self::new(stage, timeline, roles).await
     }
 
@@ -133,6 +135,9 @@ impl Company {
     async fn try_settle(&mut self) -> Result<()> {
         let providers: Vec<_> = self.stage.layout.my_providers().map(Host::Provider).collect();
         self.fleet.start(providers.clone()).await;
+        if let Some(chain) = &self.chain {
+            holders::fund(&self.stage, &self.timeline, chain).await?;
+        }
         self.await_synced(&providers).await?;
 
         let spec = |&node: &u32| self.timeline.nodes[node as usize];
@@ -160,7 +165,7 @@ impl Company {
         for &host in hosts {
             if timeout(SETTLE_TIMEOUT, self.fleet.synced(host, tip)).await.is_err() {
                 let status = self.fleet.get(host, "/v1/status").await?;
-                return Err(anyhow!("{host} did not get synced; its status is {status}"));
+                return Err(anyhow!("{host} did not get ready; its status is {status}"));
             }
         }
         Ok(())

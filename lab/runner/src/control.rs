@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use kestrel_scenario::{Counters, Hash, Lying, RpcFault};
 use serde::{Deserialize, Serialize};
 
-use crate::line::{Speed, Traffic};
+use crate::line::{Home, Speed, Traffic};
 
 /// The first line that a node or provider reads. Every later line is an [`Order`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +29,9 @@ pub struct Launch {
     /// Whether to track unsynced writes, so that [`Order::LosePower`] can drop them.
     pub fragile_disk: bool,
     pub conditions: Conditions,
+    /// Its place in the home world. A build that plays it says [`Notice::AtHome`].
+    #[serde(default)]
+    pub home: Option<Home>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,6 +56,8 @@ pub struct Conditions {
     pub clock_offset_s: i64,
     pub disk_full: bool,
     pub lying: Option<Lying>,
+    #[serde(default)]
+    pub is_asleep: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,12 +77,17 @@ pub enum Order {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Notice {
+    /// It plays its [`Launch::home`].
+    AtHome,
     /// The API accepts calls.
     Listening,
     /// The block that the disk gave it.
     Resumed {
         block: Hash,
         ledger_hash: Option<[u8; 32]>,
+        /// The height to which its own log then took it.
+        #[serde(default)]
+        height: Option<u32>,
     },
     /// A snapshot is complete.
     Snapshot {

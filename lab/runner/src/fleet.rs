@@ -6,14 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use kestrel_scenario::{Hash, Host, HostEvent, Timeline};
+use kestrel_scenario::{Hash, Host, HostEvent, Router, Timeline};
 use serde_json::Value;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::http::Connection;
-use crate::member::{Cue, Member, confirmed_block};
-use crate::role::Role;
+use crate::member::{Cue, Member};
+use crate::readiness::Ready;
+use crate::role::{Role, listeners};
 use crate::stage::Stage;
 use crate::usage;
 
@@ -24,7 +25,7 @@ const PROVIDER_POLL: Duration = Duration::from_millis(100);
 pub struct Fleet {
     stage: Arc<Stage>,
     pub members: BTreeMap<Host, Member>,
-    /// Every host of every machine that accepts connections.
+    /// Every host of every machine that can be called, if need be through a punched hole.
     listeners: Vec<(Host, SocketAddr)>,
     /// Hosts of every machine that are not on side 0.
     sides: HashMap<Host, u8>,
@@ -32,13 +33,10 @@ pub struct Fleet {
 
 impl Fleet {
     pub fn new(stage: &Arc<Stage>, timeline: &Timeline, roles: Vec<Role>) -> Self {
-        let relays = (0..).zip(&timeline.nodes).filter(|(_, node)| node.reachable);
-        let providers = (0..timeline.providers.len() as u32).map(Host::Provider);
-        let listeners = providers.chain(relays.map(|(index, _)| Host::Node(index)));
         Self {
             stage: stage.clone(),
             members: roles.into_iter().map(|role| (role.host, Member::new(stage, role))).collect(),
-            listeners: listeners.map(|host| (host, stage.layout.peer_address(host))).collect(),
+            listeners: listeners(stage, timeline, Router::lets_callers_in).collect(),
             sides: HashMap::new(),
         }
     }
@@ -58,13 +56,13 @@ impl Fleet {
         starting.join_all().await;
     }
 
-    /// Returns when a running host has been seen synced, at `block` if one is given.
+    /// Returns when a running host has been seen ready, at `block` if one is given.
     pub async fn synced(&self, host: Host, block: Option<Hash>) -> Result<()> {
         let wanted = |shown| block.is_none_or(|block| Some(block) == shown);
         if let Host::Node(_) = host {
-            let ready = |reply: &_| confirmed_block(reply).is_some_and(|shown| wanted(Some(shown)));
-            let mut latest = self.members[&host].latest.clone();
-            return latest.wait_for(ready).await.map(drop).context("the run has ended");
+            let is_ready = |ready: &Ready| ready.as_ref().is_some_and(|it| wanted(Some(it.block)));
+            let mut ready = self.members[&host].ready.clone();
+            return ready.wait_for(is_ready).await.map(drop).context("the run has ended");
         }
         loop {
             let status = self.get(host, "/v1/status").await?;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use kestrel_scenario::{Hash, Host, HostEvent, Millis, Reply, Seen};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -13,8 +13,10 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
-use crate::control::{Notice, Order, Tally};
+use crate::control::{Conditions, Notice, Order, Tally};
+use crate::line::Traffic;
 use crate::process::Process;
+use crate::readiness::{self, Ready};
 use crate::role::Role;
 use crate::stage::Stage;
 use crate::{client, folders, usage};
@@ -29,6 +31,7 @@ pub struct Member {
     cues: mpsc::UnboundedSender<(Cue, oneshot::Sender<()>)>,
     /// A lite node's latest reply, while it runs.
     pub latest: watch::Receiver<Option<Reply>>,
+    pub ready: watch::Receiver<Ready>,
 }
 
 pub enum Cue {
@@ -50,6 +53,7 @@ impl Member {
     pub fn new(stage: &Arc<Stage>, role: Role) -> Self {
         let (cues, inbox) = mpsc::unbounded_channel();
         let (latest, watched) = watch::channel(None);
+        let (readiness, ready) = watch::channel(None);
         let host = role.host;
         let seed = blake3::hash(format!("{} {host}", stage.seed).as_bytes()).into();
         let actor = Actor {
@@ -62,9 +66,11 @@ impl Member {
             begun: stage.watch.now() > 0,
             client: None,
             latest,
+            ready: readiness,
+            absence: None,
         };
         tokio::spawn(actor.run(inbox));
-        Self { host, cues, latest: watched }
+        Self { host, cues, latest: watched, ready }
     }
 
     /// Queues a cue. The result, which need not be awaited, completes when it has been carried out.
@@ -80,7 +86,7 @@ impl Member {
     }
 }
 
-pub fn confirmed_block(reply: &Option<Reply>) -> Option<Hash> {
+fn confirmed_block(reply: &Option<Reply>) -> Option<Hash> {
     Some(reply.as_ref().filter(|reply| reply.confirmed)?.figures.as_ref()?.block)
 }
 
@@ -96,15 +102,34 @@ struct Actor {
     begun: bool,
     client: Option<JoinHandle<()>>,
     latest: watch::Sender<Option<Reply>>,
+    ready: watch::Sender<Ready>,
+    /// Set from when a node starts or is frozen until it is next ready.
+    absence: Option<Absence>,
+}
+
+/// Where a node's catch-up begins.
+#[derive(Clone, Copy)]
+struct Absence {
+    height: u32,
+    /// The bytes that its process had received by then.
+    received: u64,
 }
 
 impl Actor {
     async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<(Cue, oneshot::Sender<()>)>) {
+        let mut ready = self.ready.subscribe();
         loop {
+            let next_ready =
+                async { Some(ready.wait_for(Option::is_some).await.ok()?.as_ref()?.height) };
             tokio::select! {
                 cue = inbox.recv() => {
                     let Some((cue, _done)) = cue else { break };
                     if let Err(error) = self.take(cue).await {
+                        self.died(error).await;
+                    }
+                }
+                Some(height) = next_ready, if self.absence.is_some() => {
+                    if let Err(error) = self.caught_up(height).await {
                         self.died(error).await;
                     }
                 }
@@ -149,7 +174,11 @@ impl Actor {
     async fn act(&mut self, event: HostEvent, step: Option<usize>) -> Result<()> {
         use HostEvent::*;
         if matches!(event, Stop {} | Kill {} | PowerLoss {} | Pause {} | Sleep {}) {
-            self.count(self.stage.watch.now()).await?;
+            let traffic = self.count(self.stage.watch.now()).await?;
+            let height = self.ready.borrow().as_ref().map(|figures| figures.height);
+            let left =
+                height.zip(traffic).map(|(height, it)| Absence { height, received: it.received });
+            self.absence = self.absence.or(left);
             // A poll left open would deliver, after the fault, an answer from before it.
             self.stop_client().await;
         }
@@ -167,6 +196,8 @@ impl Actor {
             Kill {} => self.end().await,
             Pause {} => self.set_paused(true)?,
             Sleep {} if !self.paused => {
+                let asleep = Conditions { is_asleep: true, ..self.role.launch.conditions.clone() };
+                self.order(Order::Set(asleep)).await?;
                 self.order(Order::BreakConnections).await?;
                 self.tally().await?;
                 self.set_paused(true)?;
@@ -195,10 +226,15 @@ impl Actor {
     }
 
     async fn start(&mut self) -> Result<()> {
+        self.absence = None;
         let Role { host, launch, .. } = &self.role;
         let kind = if launch.provider.is_some() { "provider" } else { "node" };
         let process = Process::spawn(&self.stage.binary, ["lab", kind], &self.stage.log(*host))?;
         self.process.insert(process).send(launch).await?;
+        if launch.home.is_some() {
+            let first = self.wait_for(Some).await?;
+            ensure!(matches!(first, Notice::AtHome), "this build does not play `[homes]`");
+        }
         self.wait_for(|notice| matches!(notice, Notice::Listening).then_some(())).await?;
         self.start_client();
         Ok(())
@@ -245,9 +281,21 @@ impl Actor {
         self.wait_for(tally).await.map(Some)
     }
 
-    async fn count(&mut self, at: Millis) -> Result<()> {
+    /// Records what a node's return has cost, now that it is ready at `height`.
+    async fn caught_up(&mut self, height: u32) -> Result<()> {
+        let Some(absence) = self.absence.take().filter(|_| self.begun) else { return Ok(()) };
+        if let (Host::Node(node), Some(tally)) = (self.role.host, self.tally().await?) {
+            let bytes = tally.traffic.received - absence.received;
+            let blocks = height.saturating_sub(absence.height);
+            self.stage.observe(Seen::CaughtUp { node, bytes, blocks });
+        }
+        Ok(())
+    }
+
+    /// Records a running process's counters, and returns its traffic.
+    async fn count(&mut self, at: Millis) -> Result<Option<Traffic>> {
         let Some(Tally { mut counters, traffic, most_copies }) = self.tally().await? else {
-            return Ok(());
+            return Ok(None);
         };
         match self.role.host {
             Host::Node(node) => {
@@ -261,7 +309,7 @@ impl Actor {
                 self.stage.recorder.provider_sent(at, provider, traffic.sent);
             }
         }
-        Ok(())
+        Ok(Some(traffic))
     }
 
     async fn wait_for<T>(&mut self, wanted: impl Fn(Notice) -> Option<T>) -> Result<T> {
@@ -289,7 +337,8 @@ impl Actor {
                 let (provider, evidence) = (*provider, evidence.clone());
                 self.stage.observe(Seen::Blamed { by, provider, evidence });
             }
-            (Host::Node(node), &Notice::Resumed { block, ledger_hash }) => {
+            (Host::Node(node), &Notice::Resumed { block, ledger_hash, height }) => {
+                self.absence = height.map(|height| Absence { height, received: 0 });
                 self.stage.observe(Seen::Resumed { node, block, ledger_hash });
             }
             (host, &Notice::Woke { after_ms }) => {
@@ -330,13 +379,11 @@ impl Actor {
     fn start_client(&mut self) {
         if let Host::Node(node) = self.role.host {
             let (stage, api) = (self.stage.clone(), self.role.launch.api);
-            self.client = Some(tokio::spawn(client::follow(
-                stage,
-                node,
-                api,
-                self.begun,
-                self.latest.clone(),
-            )));
+            let replies = client::follow(stage.clone(), node, api, self.begun, self.latest.clone());
+            let (wallet, latest) =
+                (self.role.awaits_wallet.then_some(api), self.latest.subscribe());
+            let readiness = readiness::follow(stage, node, wallet, latest, self.ready.clone());
+            self.client = Some(tokio::spawn(async { _ = tokio::join!(replies, readiness) }));
         }
     }
 
@@ -351,5 +398,6 @@ impl Actor {
             let _ = client.await;
         }
         self.latest.send_replace(None);
+        self.ready.send_replace(None);
     }
 }

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use kestrel_scenario::{
-    Action, Host, HostEvent, Millis, Mode, Options, Report, Seen, Size, Start, Timeline, millis,
+    Action, Host, HostEvent, Millis, Mode, Options, Report, Seen, Size, Start, Step, Timeline,
+    millis,
 };
 use tokio::time::{Instant, interval, sleep};
 
@@ -95,7 +96,11 @@ pub(crate) fn load(
 ) -> Result<Timeline> {
     let timeline = Timeline::load(scenario, Options { mode: Mode::Real, nodes, seed, size })?;
     anyhow::ensure!(!timeline.slows_processors(), "only `lab model` plays `slow-cpu` steps");
-    anyhow::ensure!(timeline.homes.is_none(), "`lab run` does not play `[homes]`");
+    let changes_line = |step: &Step| matches!(step.action, Action::Host(_, HostEvent::Line(_)));
+    ensure!(
+        timeline.homes.is_none() || !timeline.steps.iter().any(changes_line),
+        "only `lab model` plays `line` steps in a scenario with `[homes]`"
+    );
     Ok(timeline)
 }
 

@@ -1,16 +1,18 @@
 //! What the timeline makes of one host: how it is launched, and what has been done to it since.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use kestrel_scenario::{Action, Damage, Host, HostEvent, Line, Start, Timeline};
+use kestrel_scenario::{Action, Damage, Host, HostEvent, Line, Router, Start, Timeline};
 
 use crate::chain::FullNodes;
 use crate::control::{Conditions, Launch, ProviderLaunch};
 use crate::folders::clone_tree;
 use crate::layout::Layout;
-use crate::line::Speed;
+use crate::line::{Home, Speed};
 use crate::stage::Stage;
 use crate::usage::cores;
 
@@ -21,6 +23,8 @@ pub struct Role {
     pub start: Start,
     /// Whether a step puts back its files of time zero.
     pub needs_backup: bool,
+    /// Whether it is ready only when its wallet is.
+    pub awaits_wallet: bool,
 }
 
 impl Role {
@@ -31,6 +35,16 @@ impl Role {
         let full_nodes = FullNodes::of(timeline);
         let mut roles: Vec<_> =
             hosts.map(|host| Self::new(stage, timeline, full_nodes, host)).collect();
+        if let Some(homes) = &timeline.homes {
+            let takes_tcp = |router| matches!(router, Router::Open | Router::Mapping);
+            let listeners: Arc<[_]> = listeners(stage, timeline, takes_tcp)
+                .map(|(host, address)| (address, place(timeline, host).0))
+                .collect();
+            for role in &mut roles {
+                let ((line, router), listeners) = (place(timeline, role.host), listeners.clone());
+                role.launch.home = Some(Home { line, router, tcp: homes.tcp, listeners });
+            }
+        }
         for step in &timeline.steps {
             let Action::Host(host, event) = &step.action else { continue };
             let stale = matches!(event, HostEvent::Damage { how: Damage::Stale, .. });
@@ -82,9 +96,11 @@ impl Role {
                 clock_offset_s: stage.clock_offset_s,
                 disk_full: false,
                 lying: None,
+                is_asleep: false,
             },
+            home: None,
         };
-        Self { host, launch, start, needs_backup: false }
+        Self { host, launch, start, needs_backup: false, awaits_wallet: timeline.awaits_wallets() }
     }
 
     /// Gives it the data folder that it has at time zero.
@@ -116,6 +132,29 @@ impl Role {
             _ => return false,
         }
         true
+    }
+}
+
+/// The hosts of all machines whose routers are of the wanted kinds, and where they are reached.
+pub fn listeners(
+    stage: &Stage,
+    timeline: &Timeline,
+    is_wanted: impl Fn(Router) -> bool,
+) -> impl Iterator<Item = (Host, SocketAddr)> {
+    let providers = (0..timeline.providers.len() as u32).map(Host::Provider);
+    let hosts = providers.chain((0..timeline.nodes.len() as u32).map(Host::Node));
+    let wanted = hosts.filter(move |&host| is_wanted(place(timeline, host).1));
+    wanted.map(|host| (host, stage.layout.peer_address(host)))
+}
+
+/// A host's line at the start, and its router.
+fn place(timeline: &Timeline, host: Host) -> (Line, Router) {
+    match host {
+        Host::Provider(index) => (timeline.providers[index as usize], Router::Open),
+        Host::Node(index) => {
+            let spec = timeline.nodes[index as usize];
+            (spec.line, spec.router())
+        }
     }
 }
 

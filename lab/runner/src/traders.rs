@@ -80,7 +80,8 @@ impl Traders {
             });
         }
         // The demo has neither kind of step, and its visitors may pay wallets that are no trader's.
-        let is_watched = timeline.handles_wallets() || timeline.has_market();
+        let is_watched =
+            timeline.handles_wallets() || timeline.has_market() || timeline.awaits_wallets();
         let mut words = BTreeMap::new();
         for created in creating.join_all().await {
             let (node, made, payments) = created?;
@@ -118,7 +119,8 @@ impl Traders {
         for desk in traders.desks.values() {
             traders.historians.spawn(desk.clone().keep_history());
         }
-        let wallets = timeline.wallets();
+        let mut wallets = timeline.wallets();
+        wallets.retain(|_, maker| words.contains_key(maker));
         let gap = POLL * wallets.len().div_ceil(WATCHED_AT_ONCE) as u32;
         for (node, maker) in wallets.into_iter().filter(|_| is_watched) {
             let desk = Desk::at(stage, node)?;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use kestrel_chain::Bundle;
 use kestrel_ledger::Delta;
 use kestrel_liars::Liar;
-use kestrel_node::{Clock, Dialling, Stream, SystemClock, Transport};
+use kestrel_node::{Clock, Datagrams, Dialling, Stream, SystemClock, Transport, Udp};
 use kestrel_protocol::{Event, Input, Machine, Message, Now, Output, Service, Tap};
 use kestrel_scenario::Counters;
 use kestrel_store::LedgerView;
@@ -28,6 +28,10 @@ impl Transport for Line {
 
     fn accepted(&self, socket: TcpStream) -> io::Result<Stream> {
         Ok(Box::new(self.accepted(socket)?))
+    }
+
+    fn datagrams(&self, socket: Udp) -> Option<Box<dyn Datagrams>> {
+        Some(Box::new(self.datagrams(Box::new(socket))))
     }
 }
 

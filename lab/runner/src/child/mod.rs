@@ -16,7 +16,7 @@ use kestrel_liars::{Liar, Replayed, Switch};
 use kestrel_network::Network;
 use kestrel_node::{Config, Handle, Hooks, Node};
 use kestrel_provider::{Login, Rpc};
-use kestrel_scenario::Lie;
+use kestrel_scenario::{Lie, Router};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -82,8 +82,11 @@ pub fn run() -> Result<()> {
     let detour = launch.provider.as_ref().and_then(|p| {
         Some((p.full_node, p.lying_full_node.or(p.fragile_rpc.then_some(p.full_node))?))
     });
+    let standard = if launch.is_reachable { Router::Open } else { Router::RandomPorts };
+    let router = launch.home.as_ref().map_or(standard, |home| home.router);
+    launch.home.iter().for_each(|_| tell(&Notice::AtHome));
     let mut controls = Controls {
-        line: Line::new(launch.conditions.speed),
+        line: Line::new(launch.conditions.speed, router, launch.listen.ip(), launch.home),
         clock: Arc::default(),
         disk: Arc::new(FaultyDisk::open(&launch.folder, launch.fragile_disk, published)?),
         lies: liar.switch(),
@@ -103,7 +106,7 @@ pub fn run() -> Result<()> {
     let config = Config {
         snapshot: launch.release_snapshot,
         api: Some(launch.api),
-        listen: Some(if launch.is_reachable {
+        listen: Some(if router.lets_callers_in() {
             launch.listen
         } else {
             (Ipv4Addr::LOCALHOST, 0).into()
@@ -129,7 +132,9 @@ pub fn run() -> Result<()> {
     running.get_or_init(|| node.handle().clone());
     if let Some(resumed) = node.handle().storage().resumed {
         let block = product::hash(resumed.block.hash);
-        tell(&Notice::Resumed { block, ledger_hash: Some(resumed.ledger_hash.0) });
+        let (ledger_hash, height) =
+            (Some(resumed.ledger_hash.0), Some(node.handle().view().block().height));
+        tell(&Notice::Resumed { block, ledger_hash, height });
     }
     early.lock().unwrap_or_else(PoisonError::into_inner).take().iter().flatten().for_each(tell);
     tell(&Notice::Listening);
@@ -163,6 +168,7 @@ impl Controls {
     fn set(&mut self, new: Conditions) {
         self.line.set_speed(new.speed);
         self.line.set_unreachable(new.unreachable.iter().copied().collect());
+        self.line.set_asleep(new.is_asleep);
         self.clock.set_offset_s(new.clock_offset_s);
         self.disk.set_full(new.disk_full);
         if self.current.as_ref().and_then(|old| old.lying.as_ref()) != new.lying.as_ref() {

@@ -23,6 +23,11 @@ impl Downlink {
         self.bytes_per_s = bytes_per_s as f64;
     }
 
+    /// The bytes that are booked and not yet through.
+    pub fn backlog(&self, now: Instant) -> usize {
+        (self.free_at.saturating_duration_since(now).as_secs_f64() * self.bytes_per_s) as usize
+    }
+
     /// Books the line for `len` bytes, and says until when they must be held back, if at all.
     /// A socket holds one booking at a time, so busy sockets take turns.
     pub fn book(&mut self, len: usize, now: Instant) -> Option<Instant> {

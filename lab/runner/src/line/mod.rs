@@ -1,10 +1,15 @@
-//! A home line for one process: speed each way, delay and partitions, under TLS.
+//! The line of one process: speed each way, delay, a router and partitions, under TLS and QUIC.
 //!
-//! The sender charges for its uplink and the delay, and the receiver for its downlink. No framing
-//! is added, so a shaped process can talk to an unshaped one. Only the side that dialed knows who
-//! is at the other end, so that side enforces a partition, in both directions.
+//! The sender charges for its uplink and the delay, and the receiver for its downlink. Outside the
+//! [home world](Home) no framing is added, so a shaped process can talk to an unshaped one. Only
+//! the side that dialed knows who is at the other end, so that side enforces a partition, in both
+//! directions.
 
+mod datagrams;
 mod downlink;
+mod home;
+mod router;
+mod socket;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -14,17 +19,22 @@ mod wire;
 use std::collections::HashSet;
 use std::future::poll_fn;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError};
 use std::task::Poll;
 use std::time::Duration;
 
+use kestrel_node::Datagrams;
+use kestrel_scenario::Router;
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
+pub use datagrams::ShapedDatagrams;
+pub use home::Home;
+use router::Gateway;
 pub use stream::ShapedStream;
 use wire::Wire;
 
@@ -40,7 +50,7 @@ pub struct Speed {
     pub delay: Duration,
 }
 
-/// Bytes over a line, TLS included.
+/// Bytes over a line, TLS and QUIC included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Traffic {
     pub sent: u64,
@@ -53,42 +63,71 @@ pub struct Line(Arc<Shared>);
 struct Shared {
     wire: Mutex<Wire>,
     pump: Once,
+    /// The address at which the router picks ports.
+    outside: IpAddr,
 }
 
 impl Line {
-    pub fn new(speed: Speed) -> Self {
-        Self(Arc::new(Shared { wire: Mutex::new(Wire::new(speed)), pump: Once::new() }))
+    pub fn new(speed: Speed, router: Router, outside: IpAddr, home: Option<Home>) -> Self {
+        let wire = Mutex::new(Wire::new(speed, Gateway::new(router), home));
+        Self(Arc::new(Shared { wire, pump: Once::new(), outside }))
     }
 
-    /// Connects after a round trip. During a partition it hangs, as a real attempt would.
+    /// Connects after a round trip. During a partition or at a closed router it hangs, as a real
+    /// attempt would.
     pub async fn dial(&self, address: SocketAddr) -> io::Result<ShapedStream> {
-        let (id, delay) = {
+        let (id, delay, home) = {
             let mut wire = self.wire();
-            (wire.new_id(), wire.speed.delay)
+            (wire.new_id(), wire.speed.delay, wire.home.clone())
         };
-        if !delay.is_zero() {
-            sleep(2 * delay).await;
+        let callee = home.as_ref().and_then(|home| home.line_of(address));
+        let wait = match (&home, &callee) {
+            (None, _) => 2 * delay,
+            (Some(home), Some(to)) => {
+                home.time_to_connect(to, !delay.is_zero(), &mut self.wire().rng)
+            }
+            (Some(_), None) => return std::future::pending().await,
+        };
+        if !wait.is_zero() {
+            sleep(wait).await;
         }
         poll_fn(|cx| self.wire().poll_route(id, address, cx)).await;
-        self.shape(kestrel_node::Tcp::connect(address).await?, Some(address))
+        let stream = self.shape(kestrel_node::Tcp::connect(address).await?, Some(address))?;
+        home.zip(callee).inspect(|(home, callee)| stream.introduce(home.card(), callee));
+        Ok(stream)
     }
 
-    /// Puts an accepted connection on the line.
+    /// Puts an accepted connection on the line, unless the router lets no caller in.
     pub fn accepted(&self, tcp: TcpStream) -> io::Result<ShapedStream> {
+        if !self.wire().gateway.is_open() {
+            return Err(io::ErrorKind::ConnectionRefused.into());
+        }
         self.shape(tcp, None)
+    }
+
+    /// Puts the node's UDP socket on the line.
+    pub fn datagrams(&self, socket: Box<dyn Datagrams>) -> ShapedDatagrams {
+        self.start_pump();
+        self.wire().gateway.attach(socket, self.0.outside);
+        ShapedDatagrams::new(self.clone())
+    }
+
+    /// A host that sleeps loses all datagrams.
+    pub fn set_asleep(&self, is_asleep: bool) {
+        self.wire().set_asleep(is_asleep);
     }
 
     pub fn set_speed(&self, speed: Speed) {
         self.wire().set_speed(speed);
     }
 
-    /// Holds all traffic with these listeners until they are taken off the list, as TCP would
-    /// while it retransmits. It replaces the last list.
+    /// Drops all datagrams to and from these listeners until they are taken off the list, and holds
+    /// the streams to them, as TCP would while it retransmits. It replaces the last list.
     pub fn set_unreachable(&self, addresses: HashSet<SocketAddr>) {
         self.wire().set_unreachable(addresses);
     }
 
-    /// Ends every connection at once, with whatever is on its way.
+    /// Ends every TCP connection at once, with whatever is on its way.
     pub fn break_connections(&self) {
         self.wire().break_connections();
     }
@@ -98,14 +137,18 @@ impl Line {
     }
 
     fn shape(&self, tcp: TcpStream, dialed: Option<SocketAddr>) -> io::Result<ShapedStream> {
-        // The pump lives on the runtime of the sockets, so that a write wakes no other thread.
-        self.0.pump.call_once(|| drop(tokio::spawn(self.clone().pump())));
+        self.start_pump();
         if !self.wire().speed.delay.is_zero() {
             let socket = SockRef::from(&tcp);
             socket.set_send_buffer_size(KERNEL_BUFFER_BYTES)?;
             socket.set_recv_buffer_size(KERNEL_BUFFER_BYTES)?;
         }
         Ok(ShapedStream::new(self.clone(), tcp, dialed))
+    }
+
+    /// The pump lives on the runtime of the sockets, so that a write wakes no other thread.
+    fn start_pump(&self) {
+        self.0.pump.call_once(|| drop(tokio::spawn(self.clone().pump())));
     }
 
     async fn pump(self) {

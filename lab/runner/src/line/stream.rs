@@ -13,6 +13,7 @@ use tokio::net::tcp::OwnedReadHalf;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::Line;
+use super::home::{CARD_BYTES, read_card};
 use super::uplink::FlowId;
 
 /// The most that one socket reads in its turn on the downlink.
@@ -23,6 +24,8 @@ pub struct ShapedStream {
     id: FlowId,
     tcp: OwnedReadHalf,
     dialed: Option<SocketAddr>,
+    /// What has come of the caller's card, while some of it is missing.
+    card: Option<Vec<u8>>,
     /// Bytes that were read before their turn on the downlink.
     held: Bytes,
     turn: Option<Pin<Box<Sleep>>>,
@@ -31,8 +34,35 @@ pub struct ShapedStream {
 impl ShapedStream {
     pub(super) fn new(line: Line, tcp: TcpStream, dialed: Option<SocketAddr>) -> Self {
         let (tcp, sender) = tcp.into_split();
-        let id = line.wire().attach(sender, dialed);
-        Self { line, id, tcp, dialed, held: Bytes::new(), turn: None }
+        let mut wire = line.wire();
+        let id = wire.attach(sender, dialed);
+        let card = (wire.home.is_some() && dialed.is_none()).then(Vec::new);
+        drop(wire);
+        Self { line, id, tcp, dialed, card, held: Bytes::new(), turn: None }
+    }
+
+    /// Opens the window of a dial in the home world. The card leaves with the first bytes.
+    pub(super) fn introduce(&self, card: Vec<u8>, callee: &kestrel_scenario::Line) {
+        let mut wire = self.line.wire();
+        wire.open_window(self.id, callee);
+        wire.queue(self.id, card, Instant::now());
+    }
+
+    fn poll_card(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        while let Some(card) = &mut self.card {
+            let mut room = [0; CARD_BYTES];
+            let mut rest = ReadBuf::new(&mut room[card.len()..]);
+            ready!(Pin::new(&mut self.tcp).poll_read(cx, &mut rest))?;
+            if rest.filled().is_empty() {
+                return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
+            }
+            card.extend(rest.filled());
+            if let Some(card) = self.card.take_if(|card| card.len() == CARD_BYTES) {
+                let caller = read_card(&card).ok_or(io::ErrorKind::InvalidData)?;
+                self.line.wire().open_window(self.id, &caller);
+            }
+        }
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -42,6 +72,7 @@ impl AsyncRead for ShapedStream {
         cx: &mut Context,
         buf: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        ready!(self.poll_card(cx))?;
         if self.held.is_empty() {
             if let Some(address) = self.dialed {
                 ready!(self.line.wire().poll_route(self.id, address, cx));

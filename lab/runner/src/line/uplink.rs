@@ -13,11 +13,10 @@ use tokio::time::Instant;
 pub type FlowId = u64;
 
 /// A chunk whose last byte has left.
-#[derive(Debug, PartialEq)]
-pub struct Departure {
+pub struct Departure<T> {
     pub at: Instant,
     pub flow: FlowId,
-    pub bytes: Vec<u8>,
+    pub chunk: T,
 }
 
 #[derive(Default)]
@@ -27,18 +26,18 @@ struct Flow {
     bytes: usize,
 }
 
-pub struct Uplink {
+pub struct Uplink<T> {
     bytes_per_s: f64,
     served: f64,
     /// When `served` was true.
     as_of: Instant,
     busy: BTreeMap<FlowId, Flow>,
-    /// By tag, then by order of arrival.
-    queue: BTreeMap<(u64, u64), (FlowId, Vec<u8>)>,
+    /// By tag, then by order of arrival. Each chunk has its flow and its bytes on the wire.
+    queue: BTreeMap<(u64, u64), (FlowId, usize, T)>,
     pushed: u64,
 }
 
-impl Uplink {
+impl<T> Uplink<T> {
     pub fn new(bytes_per_s: u64, now: Instant) -> Self {
         Self {
             bytes_per_s: bytes_per_s as f64,
@@ -51,13 +50,13 @@ impl Uplink {
     }
 
     /// Queues a chunk as of the last `pop` that returned nothing.
-    pub fn push(&mut self, id: FlowId, bytes: Vec<u8>) {
+    pub fn push(&mut self, id: FlowId, bytes: usize, chunk: T) {
         let flow = self.busy.entry(id).or_default();
-        flow.last_tag = flow.last_tag.max(self.served.ceil() as u64) + bytes.len() as u64;
+        flow.last_tag = flow.last_tag.max(self.served.ceil() as u64) + bytes as u64;
         flow.chunks += 1;
-        flow.bytes += bytes.len();
+        flow.bytes += bytes;
         self.pushed += 1;
-        self.queue.insert((flow.last_tag, self.pushed), (id, bytes));
+        self.queue.insert((flow.last_tag, self.pushed), (id, bytes, chunk));
     }
 
     /// Changes the speed as of the last `pop` that returned nothing.
@@ -70,6 +69,17 @@ impl Uplink {
         self.busy.get(&id).map_or(0, |flow| flow.bytes)
     }
 
+    /// How many flows share the wire once this one is busy.
+    pub fn sharers(&self, id: FlowId) -> usize {
+        self.busy.len() + usize::from(!self.busy.contains_key(&id))
+    }
+
+    /// How long a flow would take to send its queue and `more` bytes, if no other came or went.
+    pub fn time_for(&self, id: FlowId, more: usize) -> Duration {
+        let bytes = (self.queued(id) + more) * self.sharers(id);
+        Duration::from_secs_f64(bytes as f64 / self.bytes_per_s)
+    }
+
     /// When the next chunk leaves, unless more are pushed.
     pub fn next_departure(&self) -> Option<Instant> {
         let (&(tag, _), _) = self.queue.first_key_value()?;
@@ -78,7 +88,7 @@ impl Uplink {
     }
 
     /// Takes the next chunk that left by `now`. If there is none, the wire is brought up to `now`.
-    pub fn pop(&mut self, now: Instant) -> Option<Departure> {
+    pub fn pop(&mut self, now: Instant) -> Option<Departure<T>> {
         let Some(at) = self.next_departure().filter(|&at| at <= now) else {
             if !self.busy.is_empty() {
                 self.served += (now - self.as_of).as_secs_f64() * self.share();
@@ -86,16 +96,16 @@ impl Uplink {
             self.as_of = now;
             return None;
         };
-        let ((tag, _), (id, bytes)) = self.queue.pop_first()?;
+        let ((tag, _), (id, bytes, chunk)) = self.queue.pop_first()?;
         self.served = self.served.max(tag as f64);
         self.as_of = at;
         let flow = self.busy.get_mut(&id)?;
         flow.chunks -= 1;
-        flow.bytes -= bytes.len();
+        flow.bytes -= bytes;
         if flow.chunks == 0 {
             self.busy.remove(&id);
         }
-        Some(Departure { at, flow: id, bytes })
+        Some(Departure { at, flow: id, chunk })
     }
 
     fn share(&self) -> f64 {
@@ -113,14 +123,14 @@ mod tests {
         let start = Instant::now();
         let mut wire = Uplink::new(1000, start);
         let mut left = Vec::new();
-        let mut run_to = |wire: &mut Uplink, ms| {
+        let mut run_to = |wire: &mut Uplink<()>, ms| {
             while let Some(chunk) = wire.pop(start + Duration::from_millis(ms)) {
                 left.push((((chunk.at - start).as_secs_f64() * 1e3).round() as u64, chunk.flow));
             }
         };
         for &(ms, flow, len) in pushes {
             run_to(&mut wire, ms);
-            wire.push(flow, vec![0; len]);
+            wire.push(flow, len, ());
         }
         run_to(&mut wire, 1_000_000);
         left

@@ -2,19 +2,25 @@
 //! through the uplink, through the delay, and then out as fast as the far end takes it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, RandomState};
 use std::io;
 use std::net::{Shutdown, SocketAddr};
-use std::pin::Pin;
-use std::task::{Context, Poll, Waker, ready};
+use std::task::{Context, Poll, Waker};
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
+use kestrel_node::Batch;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use socket2::SockRef;
-use tokio::io::AsyncWrite;
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio::time::Instant;
 
+use super::datagrams::Packets;
 use super::downlink::Downlink;
-use super::uplink::{FlowId, Uplink};
+use super::home::{Burst, Home};
+use super::router::Gateway;
+use super::socket::Socket;
+use super::uplink::{Departure, FlowId, Uplink};
 use super::{Speed, Traffic};
 
 /// The largest chunk: one full TLS record. A chunk arrives whole, since a part is of no use.
@@ -23,31 +29,47 @@ const CHUNK_BYTES: usize = 16 * 1024 + 256;
 const QUEUE_BYTES: usize = 32 * 1024;
 /// A fast line queues this much time instead, so that a late timer doesn't leave it idle.
 const QUEUE_MS: u64 = 5;
-/// Chunks that are due together go to the socket in one call, up to this many.
-const CHUNKS_PER_WRITE: usize = 8;
+/// The buffer of each direction holds this much time, and at least so many bytes. Only datagrams
+/// overflow it, since a stream's writer waits.
+const BUFFER_MS: u64 = 100;
+const LEAST_BUFFER_BYTES: usize = 64 * 1024;
+/// However many share the uplink's buffer, each has room for a handshake.
+const LEAST_SHARE_BYTES: usize = 8 * 1024;
+/// A batch of datagrams arrives whole, so it may take no more of the uplink than this.
+const BATCH_MS: u64 = 2;
+const MTU: u64 = 1_500;
+/// The IP and UDP headers, which count in the home world.
+const DATAGRAM_OVERHEAD_BYTES: usize = 28;
 
-struct Socket {
-    tcp: OwnedWriteHalf,
-    dialed: Option<SocketAddr>,
-    /// Chunks that have served their delay. An empty one is the end of the stream.
-    due: VecDeque<Bytes>,
-    /// Chunks that the real socket has not taken yet, wherever they are.
-    undelivered: usize,
-    ended: bool,
-    released: bool,
-    broken: Option<io::ErrorKind>,
-    writer: Option<Waker>,
+/// What crosses the uplink as one.
+enum Chunk {
+    /// An empty one is the end of the stream.
+    Stream(Bytes),
+    Datagrams(Packets),
+    /// Packets that are lost, or that the receiver can't read until a lost one has been repeated.
+    Unreadable,
 }
 
 pub struct Wire {
     pub speed: Speed,
     pub traffic: Traffic,
     pub downlink: Downlink,
-    uplink: Uplink,
-    flight: VecDeque<(Instant, FlowId, Bytes)>,
+    pub home: Option<Home>,
+    pub gateway: Gateway,
+    pub rng: SmallRng,
+    uplink: Uplink<Chunk>,
+    flight: VecDeque<(Instant, FlowId, Chunk)>,
+    /// Datagrams that have served their delay.
+    leaving: VecDeque<Packets>,
+    /// Whoever waits for datagrams, and must hear of a port that the router has just picked.
+    receiver: Option<Waker>,
+    /// When the host last woke, or `None` while it sleeps.
+    awake_since: Option<Instant>,
     sockets: BTreeMap<FlowId, Socket>,
     /// Sockets with chunks in `due`.
     delivering: BTreeSet<FlowId>,
+    /// Sockets whose window holds bytes.
+    sending: BTreeSet<FlowId>,
     /// Sockets whose writer waits for a departure.
     full: BTreeSet<FlowId>,
     unreachable: HashSet<SocketAddr>,
@@ -59,14 +81,21 @@ pub struct Wire {
 }
 
 impl Wire {
-    pub fn new(speed: Speed) -> Self {
+    pub fn new(speed: Speed, gateway: Gateway, home: Option<Home>) -> Self {
         let now = Instant::now();
         Self {
             speed,
             traffic: Traffic::default(),
             downlink: Downlink::new(speed.down_bytes_per_s, now),
             uplink: Uplink::new(speed.up_bytes_per_s, now),
+            home,
+            gateway,
+            rng: SmallRng::seed_from_u64(RandomState::new().hash_one(())),
             flight: VecDeque::new(),
+            leaving: VecDeque::new(),
+            receiver: None,
+            awake_since: now.checked_sub(speed.delay).or(Some(now)),
+            sending: BTreeSet::new(),
             sockets: BTreeMap::new(),
             delivering: BTreeSet::new(),
             full: BTreeSet::new(),
@@ -92,6 +121,10 @@ impl Wire {
         self.wake_pump();
     }
 
+    pub fn set_asleep(&mut self, is_asleep: bool) {
+        self.awake_since = self.awake_since.or(Some(Instant::now())).filter(|_| !is_asleep);
+    }
+
     pub fn break_connections(&mut self) {
         for socket in self.sockets.values() {
             let _ = SockRef::from(socket.tcp.as_ref()).shutdown(Shutdown::Both);
@@ -114,18 +147,15 @@ impl Wire {
 
     pub fn attach(&mut self, tcp: OwnedWriteHalf, dialed: Option<SocketAddr>) -> FlowId {
         let id = self.new_id();
-        let socket = Socket {
-            tcp,
-            dialed,
-            due: VecDeque::new(),
-            undelivered: 0,
-            ended: false,
-            released: false,
-            broken: None,
-            writer: None,
-        };
-        self.sockets.insert(id, socket);
+        self.sockets.insert(id, Socket::new(tcp, dialed));
         id
+    }
+
+    /// Puts a window on what a socket sends to a host on that line, if this is the home world.
+    pub fn open_window(&mut self, id: FlowId, far: &kestrel_scenario::Line) {
+        if let Some((home, socket)) = self.home.as_ref().zip(self.sockets.get_mut(&id)) {
+            socket.sender = Some(home.sender(far, Instant::now()));
+        }
     }
 
     pub fn poll_write(
@@ -134,7 +164,9 @@ impl Wire {
         cx: &Context,
         parts: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.advance(Instant::now());
+        let now = Instant::now();
+        self.advance(now);
+        self.transmit(id, now);
         let limit = self.queue_limit();
         let Some(socket) = self.sockets.get_mut(&id).filter(|socket| !socket.ended) else {
             return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
@@ -142,7 +174,8 @@ impl Wire {
         if let Some(kind) = socket.broken {
             return Poll::Ready(Err(kind.into()));
         }
-        let full = self.uplink.queued(id) >= limit;
+        let unsent = socket.sender.as_ref().map_or(0, |sender| sender.unsent());
+        let full = self.uplink.queued(id) + unsent >= limit;
         if full || socket.due.iter().map(Bytes::len).sum::<usize>() >= limit {
             socket.writer = Some(cx.waker().clone());
             if full {
@@ -157,11 +190,113 @@ impl Wire {
             chunk.extend_from_slice(&part[..part.len().min(len - chunk.len())]);
         }
         if len > 0 {
-            socket.undelivered += 1;
-            self.uplink.push(id, chunk);
-            self.hasten_pump();
+            self.queue(id, chunk, now);
         }
         Poll::Ready(Ok(len))
+    }
+
+    /// Takes bytes of a stream, however full its queue is.
+    pub fn queue(&mut self, id: FlowId, bytes: Vec<u8>, now: Instant) {
+        let Some(socket) = self.sockets.get_mut(&id) else { return };
+        match &mut socket.sender {
+            Some(sender) => {
+                sender.write(&bytes, now);
+                self.sending.insert(id);
+            }
+            None => {
+                socket.undelivered += 1;
+                self.uplink.push(id, bytes.len(), Chunk::Stream(bytes.into()));
+            }
+        }
+        self.hasten_pump();
+    }
+
+    /// Gives the uplink what a socket's window allows by `now`, and after the last of it the end
+    /// of the stream.
+    fn transmit(&mut self, id: FlowId, now: Instant) {
+        let Self { sockets, sending, uplink, rng, .. } = self;
+        let Some(socket) = sockets.get_mut(&id).filter(|_| sending.contains(&id)) else { return };
+        let Some(sender) = &mut socket.sender else { return };
+        while let Some(Burst { cost, readable }) =
+            sender.send(now, CHUNK_BYTES, rng, |more| uplink.time_for(id, more))
+        {
+            socket.undelivered += usize::from(!readable.is_empty());
+            let readable = (!readable.is_empty()).then(|| Chunk::Stream(readable.into()));
+            uplink.push(id, cost, readable.unwrap_or(Chunk::Unreadable));
+        }
+        if sender.due().is_none() {
+            sending.remove(&id);
+            if socket.ended {
+                uplink.push(id, 0, Chunk::Stream(Bytes::new()));
+            }
+        }
+    }
+
+    pub fn most_in_batch(&self) -> usize {
+        let fitting = self.speed.up_bytes_per_s * BATCH_MS / 1000 / MTU;
+        self.gateway.most_in_batch().min(fitting as usize).max(1)
+    }
+
+    /// Has the router note a datagram for `to`, and returns whether it passes.
+    pub fn open_router(&mut self, to: SocketAddr) -> io::Result<bool> {
+        let (passes, has_new_port) = self.gateway.pass_out(to, Instant::now())?;
+        self.receiver.iter().filter(|_| has_new_port).for_each(Waker::wake_by_ref);
+        Ok(passes)
+    }
+
+    /// The datagrams for each address are one flow, with an equal share of the uplink and its buffer.
+    pub fn send_datagrams(&mut self, batch: Batch) -> io::Result<()> {
+        if !self.open_router(batch.remote)? {
+            return Ok(());
+        }
+        self.advance(Instant::now());
+        // Sockets are numbered from 1, so the top bit keeps these ids apart from theirs.
+        let id = BuildHasherDefault::<DefaultHasher>::new().hash_one(batch.remote) | 1 << 63;
+        let share = buffer_bytes(self.speed.up_bytes_per_s) / self.uplink.sharers(id);
+        let room = share.max(LEAST_SHARE_BYTES).saturating_sub(self.uplink.queued(id));
+        let ((loss, overhead), mut cost) = (self.datagram_toll(), 0);
+        let kept = Packets::sift(batch, |len| {
+            let fits = cost < room;
+            cost += if fits { len + overhead } else { 0 };
+            fits && !self.rng.random_bool(loss)
+        });
+        if cost > 0 {
+            self.uplink.push(id, cost, kept.map_or(Chunk::Unreadable, Chunk::Datagrams));
+            self.hasten_pump();
+        }
+        Ok(())
+    }
+
+    /// Books the downlink for the datagrams that have come, and queues those that get through.
+    pub fn receive_datagrams(
+        &mut self,
+        cx: &mut Context,
+        now: Instant,
+        arriving: &mut VecDeque<(Instant, Packets)>,
+    ) {
+        self.receiver = Some(cx.waker().clone());
+        // What comes sooner after a wake than any answer could has lain in the kernel meanwhile.
+        let hears = self.awake_since.is_some_and(|since| now >= since + self.speed.delay);
+        let (buffer, (loss, overhead)) =
+            (buffer_bytes(self.speed.down_bytes_per_s), self.datagram_toll());
+        let Self { gateway, downlink, rng, unreachable, traffic, .. } = self;
+        gateway.receive(cx, now, |batch| {
+            let (is_cut, mut due) = (!hears || unreachable.contains(&batch.remote), now);
+            let kept = Packets::sift(batch, |len| {
+                let passes = !is_cut && !rng.random_bool(loss) && downlink.backlog(now) < buffer;
+                if passes {
+                    due = downlink.book(len + overhead, now).unwrap_or(now);
+                    traffic.received += len as u64;
+                }
+                passes
+            });
+            arriving.extend(kept.map(|packets| (due, packets)));
+        });
+    }
+
+    /// The chance that this line loses a datagram, and the bytes of its headers.
+    fn datagram_toll(&self) -> (f64, usize) {
+        self.home.as_ref().map_or((0.0, 0), |home| (home.line.loss, DATAGRAM_OVERHEAD_BYTES))
     }
 
     /// Sends the end of the stream after all that was written.
@@ -170,7 +305,9 @@ impl Wire {
         if let Some(socket) = self.sockets.get_mut(&id).filter(|socket| !socket.ended) {
             socket.ended = true;
             socket.undelivered += 1;
-            self.uplink.push(id, Vec::new());
+            if !self.sending.contains(&id) {
+                self.uplink.push(id, 0, Chunk::Stream(Bytes::new()));
+            }
             self.hasten_pump();
         }
     }
@@ -192,12 +329,24 @@ impl Wire {
         self.pump = Some(cx.waker().clone());
         let now = Instant::now();
         self.advance(now);
+        self.sending.clone().into_iter().for_each(|id| self.transmit(id, now));
         while let Some((_, id, chunk)) = self.flight.pop_front_if(|(due, ..)| *due <= now) {
-            if let Some(socket) = self.sockets.get_mut(&id) {
-                socket.due.push_back(chunk);
-                self.delivering.insert(id);
+            match (chunk, self.sockets.get_mut(&id)) {
+                (Chunk::Stream(bytes), Some(socket)) => {
+                    socket.due.push_back(bytes);
+                    self.delivering.insert(id);
+                }
+                (Chunk::Datagrams(packets), _)
+                    if self.awake_since.is_some()
+                        && !self.unreachable.contains(&packets.remote) =>
+                {
+                    self.leaving.push_back(packets)
+                }
+                _ => {}
             }
         }
+        let mut is_sent = |it: &mut Packets| self.gateway.poll_send(cx, it.batch()).is_ready();
+        while self.leaving.pop_front_if(&mut is_sent).is_some() {}
         let Self { delivering, sockets, unreachable, .. } = self;
         delivering.retain(|id| {
             let Some(socket) = sockets.get_mut(id) else { return false };
@@ -205,7 +354,7 @@ impl Wire {
             if cut || socket.poll_deliver(cx).is_pending() {
                 return true;
             }
-            socket.writer.take().into_iter().for_each(Waker::wake);
+            socket.wake_writer();
             if socket.released && socket.undelivered == 0 {
                 sockets.remove(id);
             }
@@ -221,18 +370,24 @@ impl Wire {
             .uplink
             .next_departure()
             .map(|at| if self.full.is_empty() { at + self.speed.delay } else { at });
-        self.flight.front().map(|&(due, ..)| due).into_iter().chain(departure).min()
+        let windows = self.sending.iter().filter_map(|id| self.sockets.get(id)?.sender.as_ref());
+        let arrival = self.flight.front().map(|&(due, ..)| due);
+        windows.filter_map(|sender| sender.due()).chain(arrival).chain(departure).min()
     }
 
     fn advance(&mut self, now: Instant) {
-        while let Some(chunk) = self.uplink.pop(now) {
-            self.traffic.sent += chunk.bytes.len() as u64;
-            if self.full.remove(&chunk.flow)
-                && let Some(socket) = self.sockets.get_mut(&chunk.flow)
+        while let Some(Departure { at, flow, chunk }) = self.uplink.pop(now) {
+            self.traffic.sent += match &chunk {
+                Chunk::Stream(bytes) => bytes.len() as u64,
+                Chunk::Datagrams(packets) => packets.bytes.len() as u64,
+                Chunk::Unreadable => 0,
+            };
+            if self.full.remove(&flow)
+                && let Some(socket) = self.sockets.get_mut(&flow)
             {
-                socket.writer.take().into_iter().for_each(Waker::wake);
+                socket.wake_writer();
             }
-            self.flight.push_back((chunk.at + self.speed.delay, chunk.flow, chunk.bytes.into()));
+            self.flight.push_back((at + self.speed.delay, flow, chunk));
         }
     }
 
@@ -252,39 +407,6 @@ impl Wire {
     }
 }
 
-impl Socket {
-    /// Ready once `due` is empty. A failure is kept for the next write, as a kernel keeps it.
-    fn poll_deliver(&mut self, cx: &mut Context) -> Poll<()> {
-        while !self.due.is_empty() && self.broken.is_none() {
-            self.broken = ready!(self.poll_send(cx)).err().map(|error| error.kind());
-        }
-        self.undelivered -= self.due.drain(..).count();
-        Poll::Ready(())
-    }
-
-    /// Gives the real socket the front of `due`.
-    fn poll_send(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
-        let tcp = Pin::new(&mut self.tcp);
-        let chunks: [_; CHUNKS_PER_WRITE] =
-            std::array::from_fn(|at| io::IoSlice::new(self.due.get(at).map_or(&[], |it| it)));
-        let mut sent = match &chunks[..self.due.len().min(CHUNKS_PER_WRITE)] {
-            [end] if end.is_empty() => ready!(tcp.poll_shutdown(cx)).map(|()| 0),
-            [chunk] => ready!(tcp.poll_write(cx, chunk)),
-            chunks => ready!(tcp.poll_write_vectored(cx, chunks)),
-        }?;
-        // The end of the stream takes a call of its own, so it must stay when the bytes before it go.
-        while let Some(chunk) = self.due.front_mut() {
-            let taken = sent.min(chunk.len());
-            chunk.advance(taken);
-            sent -= taken;
-            if chunk.is_empty() {
-                self.due.pop_front();
-                self.undelivered -= 1;
-            }
-            if sent == 0 {
-                break;
-            }
-        }
-        Poll::Ready(Ok(()))
-    }
+fn buffer_bytes(bytes_per_s: u64) -> usize {
+    LEAST_BUFFER_BYTES.max((bytes_per_s / 1000 * BUFFER_MS) as usize)
 }

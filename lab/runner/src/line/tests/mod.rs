@@ -7,10 +7,14 @@ use tokio::time::{Instant, timeout};
 
 use super::*;
 
+mod homes;
+
+const LOOPBACK: IpAddr = IpAddr::V4(std::net::Ipv4Addr::LOCALHOST);
 const FAST: u64 = 1_000_000_000;
 
 fn line(up_bytes_per_s: u64, down_bytes_per_s: u64, delay_ms: u64) -> Line {
-    Line::new(Speed { up_bytes_per_s, down_bytes_per_s, delay: Duration::from_millis(delay_ms) })
+    let speed = Speed { up_bytes_per_s, down_bytes_per_s, delay: Duration::from_millis(delay_ms) };
+    Line::new(speed, Router::Open, LOOPBACK, None)
 }
 
 async fn connect(from: &Line, to: &Line) -> (ShapedStream, ShapedStream, SocketAddr) {
