@@ -250,7 +250,7 @@ class Story:
         self.lines.append(record.Played("everything", 0, 500, None))
         self.change(510, "node", "memory", detail=("50000",))
         for host in PROVIDERS:
-            self.change(600, host, "prune")
+            self.change(600, host, "prune", detail=("5",))
             self.change(1100, host, "kill", "down")
         check = self.call("check", 610, "check", [{"message": "it has pruned old blocks"}])
         check.host, check.command = "p0", ["provider", "check"]

@@ -9,12 +9,12 @@ from kestrel_audit.bitcoin import sha256d, shown
 from kestrel_audit.judge.case import Case
 from kestrel_audit.judge.rules import RULES
 from kestrel_audit.judge.rules.amounts import unsold_offers_have_their_amounts
-from kestrel_audit.judge.rules.history import failed_items_moved_nothing
+from kestrel_audit.judge.rules.history import failed_items_moved_nothing, final_transfers_are_listed
 from kestrel_audit.judge.rules.service import rosters_only_rise
 from kestrel_audit.judge.verdict import examine, report
 from kestrel_audit.record import Event, Mempool, Played, Upgraded
 
-from .story import BANK, EXPORT, FAR, INVALID, OURS, PAYEE, UNSHARED, Story, address
+from .story import BANK, EXPORT, FAR, INVALID, OURS, PAYEE, PROVIDERS, UNSHARED, Story, address
 from .toy_chain import transaction
 
 Forgery = Callable[[Story], object]
@@ -366,6 +366,20 @@ class Rules(unittest.TestCase):
             story.change(freed, "node", "free_disk")
             reply("later providers", roster=1)(story)
             checks = rosters_only_rise(Case(story.lines))
+            self.assertEqual(all(check.holds for check in checks), holds)
+
+    def test_a_restore_may_lack_only_what_every_provider_had_pruned(self) -> None:
+        for pruned, lost, holds in (
+            (PROVIDERS, 2, True),
+            (PROVIDERS, 4, False),
+            (["p0"], 2, False),
+        ):
+            story = Story()
+            for host in pruned:
+                story.change(190, host, "prune", detail=("5",))
+            reply("copy's history", incomplete_from=1, incomplete="all are pruned")(story)
+            story.drop("copy's history", lost)
+            checks = final_transfers_are_listed(Case(story.lines))
             self.assertEqual(all(check.holds for check in checks), holds)
 
     def test_the_fee_of_what_ended_an_offer_counts_once(self) -> None:

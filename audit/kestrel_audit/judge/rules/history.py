@@ -34,15 +34,15 @@ def final_transfers_are_listed(case: Case) -> Iterator[Check]:
     """A history lists every payment and swap of tokens that is final at its block.
 
     A restored wallet owes those that its finished search had reached, unless it began too late.
+    Nor does it owe those from pruned blocks, if it says so.
     Unlike the manual, this makes no allowance for `incomplete_from`, so that a run shows when that
     limit bites.
     """
     for purse, view in _views(case):
         listed = view.by_txid()
         reach = min(view.tip.height - FINAL_DEPTH, _searched_height(case, purse, view))
-        owed = [
-            t for t, move in view.held.moves.items() if move.tokens and move.block.height <= reach
-        ]
+        heights = range(_pruned_below(case, purse, view), reach + 1)
+        owed = [t for t, m in view.held.moves.items() if m.tokens and m.block.height in heights]
         if owed and not purse.is_late:
             missing = [txid for txid in owed if txid not in listed]
             admitted = view.call.reply.get("incomplete_from")
@@ -154,6 +154,16 @@ def _views(case: Case) -> Iterator[tuple[Purse, View]]:
 
 def _last_views(case: Case) -> Iterator[tuple[Purse, View]]:
     return ((purse, view) for purse, view in _views(case) if view.call.sent >= case.settled)
+
+
+def _pruned_below(case: Case, purse: Purse, view: View) -> int:
+    if purse.is_original or "pruned" not in str(view.call.reply.get("incomplete")):
+        return 0
+    span = (purse.wallet.at, view.call.got)
+    return min(
+        max((int(spell.detail[0]) for spell in provider.pruned if spell.touches(*span)), default=0)
+        for provider in case.timeline.providers
+    )
 
 
 def _searched_height(case: Case, purse: Purse, view: View) -> int:
