@@ -308,26 +308,28 @@ pub(crate) const HOLDS_GAP: Duration = ms(250);
 pub const FRESH_BLOCKS: u32 = 16;
 /// A node that lacks more blocks than this is catching up on history.
 pub(crate) const FAR_BEHIND_BLOCKS: u32 = 2 * FRESH_BLOCKS;
-/// Bytes of slices asked of one relay at once.
-pub(crate) const SLICE_WINDOW_BYTES: usize = 32_000;
-/// The same in slices, whatever their size.
-pub(crate) const SLICE_WINDOW: std::ops::RangeInclusive<usize> = 1..=16;
-/// A relay that has pushed its stripe takes over this many slices from one that owes twice that.
-pub(crate) const RELIEVED_SLICES: usize = 2;
-/// Slices that may wait for their block's outline.
-pub(crate) const PARKED_SLICES: usize = 24;
-/// Bytes of bundles asked of one lite node at once.
-pub(crate) const BUNDLE_WINDOW_BYTES: usize = 300_000;
-pub(crate) const BUNDLE_WINDOW: std::ops::RangeInclusive<usize> = 2..=24;
-/// A provider has a faster line, and is asked for this many times as much.
-pub(crate) const PROVIDER_WINDOWS: usize = 3;
+/// The sizes assumed for a slice and for a bundle until some have come.
+pub(crate) const USUAL_SLICE_BYTES: usize = 8_000;
+pub(crate) const USUAL_BUNDLE_BYTES: usize = 100_000;
+/// The bytes a second that a peer is assumed to deliver until it has delivered something.
+pub(crate) const FIRST_RATE: u64 = 500_000;
+/// The bytes a second that a node's own line is assumed to carry until it has carried more.
+pub(crate) const SLOWEST_LINE: u64 = 125_000;
+/// The least that is asked of a peer at once, however slow it seems.
+pub(crate) const LEAST_WINDOW_BYTES: usize = 32_000;
+/// A second copy of a piece is asked for only if it should save at least this much time.
+pub(crate) const LEAST_GAIN: Duration = ms(120);
+/// Pieces asked of one peer at once, whatever their size. A host allows more than this.
+pub(crate) const OPEN_PIECES: usize = 24;
+/// Peers asked for an outline at once.
+pub(crate) const OUTLINE_COPIES: usize = 2;
+/// A peer that sends other pieces while it sits on one counts as late by this part of that time.
+pub(crate) const TRICKLE_FACTOR: u32 = 4;
+/// Replies to cancelled requests that may still be on their way from one peer.
+pub(crate) const MAX_STRAYS: usize = 512;
 /// How far the download may run ahead of the ledger.
 pub(crate) const AHEAD_BYTES: usize = 10_000_000;
 pub(crate) const AHEAD_BLOCKS: usize = 256;
-/// The same on a node whose own processor is full, where more at once only delays the oldest.
-pub(crate) const SLOW_AHEAD_BYTES: usize = 2_000_000;
-/// The longest that slow deliveries stretch `HEDGE_AFTER` to.
-pub(crate) const LONGEST_HEDGE: Duration = secs(5);
 /// The turns that a node is given to read a reply, with one more for each of these bytes, and to
 /// make a connection. One that is late for its own deadlines will be as late for each.
 pub(crate) const TURNS_PER_REPLY: u32 = 4;
@@ -338,8 +340,6 @@ pub(crate) const CHRONIC_LATENESS: Duration = ms(25);
 /// The most that one missed deadline counts for, on a node that was punctual and on any.
 pub(crate) const FIRST_LATENESS: Duration = ms(60);
 pub(crate) const LONGEST_LATENESS: Duration = secs(1);
-/// The longest that a reply is taken to be waiting in this node's own line.
-pub(crate) const LONGEST_QUEUE: Duration = secs(15);
 /// A peer that delivers nothing it was asked for in this long is replaced.
 pub(crate) const DELIVERY_TIMEOUT: Duration = secs(20);
 /// So is one whose requests others had to fill this many times in a row...

@@ -16,7 +16,7 @@ use crate::net::balance::Balancer;
 use crate::net::calls::Calls;
 use crate::net::dialler::Dialler;
 use crate::net::directory::Directory;
-use crate::net::download::Downloads;
+use crate::net::download::Scheduler;
 use crate::net::effort::Effort;
 use crate::net::feeds::Feeds;
 use crate::net::gossip::Gossip;
@@ -24,7 +24,7 @@ use crate::net::introducer::Introducer;
 use crate::net::payback::Payback;
 use crate::net::peers::Peers;
 use crate::net::reach::Reachability;
-use crate::net::upload::Uploads;
+use crate::net::upload::{Stock, Uploads};
 use crate::outbox::Outbox;
 use crate::signer::Signer;
 use crate::sync::replay::Replay;
@@ -42,8 +42,6 @@ pub(crate) struct Alarms {
     pub review: Alarm,
     pub replay: Alarm,
     pub headers: Alarm,
-    pub deliveries: Alarm,
-    pub download: Alarm,
     pub announce: Alarm,
     pub gossip: Alarm,
     pub feeds: Alarm,
@@ -55,12 +53,10 @@ pub(crate) struct Alarms {
 type Part = (fn(&mut Alarms) -> &mut Alarm, fn(&mut Machine));
 
 /// In order of precedence. The status comes first, so that nothing is done under a stale one.
-const PARTS: [Part; 10] = [
+const PARTS: [Part; 8] = [
     (|alarms| &mut alarms.review, Machine::review),
     (|alarms| &mut alarms.replay, Machine::advance_ledger),
     (|alarms| &mut alarms.headers, Machine::request_headers),
-    (|alarms| &mut alarms.deliveries, Machine::check_deliveries),
-    (|alarms| &mut alarms.download, Machine::download),
     (|alarms| &mut alarms.gossip, Machine::pass_statements_on),
     (|alarms| &mut alarms.announce, Machine::announce),
     (|alarms| &mut alarms.feeds, Machine::choose_feeds),
@@ -100,7 +96,8 @@ pub struct Machine {
     pub(crate) gossip: Gossip,
     pub(crate) feeds: Feeds,
     pub(crate) announcer: Announcer,
-    pub(crate) downloads: Downloads,
+    pub(crate) downloads: Scheduler,
+    pub(crate) stock: Stock,
     pub(crate) uploads: Uploads,
     pub(crate) payback: Payback,
 
@@ -146,7 +143,8 @@ impl Machine {
             gossip: Gossip::new(rules.roster.len()),
             feeds: Feeds::default(),
             announcer: Announcer::default(),
-            downloads: Downloads::default(),
+            downloads: Scheduler::new(),
+            stock: Stock::default(),
             uploads: Uploads::default(),
             payback: Payback::default(),
 
@@ -186,6 +184,10 @@ impl Machine {
                 run(self);
                 continue;
             }
+            if self.downloads.deadline() <= now {
+                self.fetch(Scheduler::run);
+                continue;
+            }
             self.tend_connections();
             if self.out.queue.is_empty() {
                 self.out.lateness.expect(self.deadline());
@@ -200,6 +202,7 @@ impl Machine {
         // A long gap between inputs then always means a long sleep.
         let (latest, mut alarms) =
             (self.connections_deadline().min(self.out.now + LONG_SLEEP / 2), self.alarms);
+        let latest = latest.min(self.downloads.deadline());
         PARTS.iter().fold(latest, |soonest, (alarm, _)| soonest.min(alarm(&mut alarms).at()))
     }
 
@@ -258,23 +261,27 @@ impl Machine {
             Message::Holds { from, to } => self.on_holds(id, from, to),
             Message::GetBundle { block, waited_ms } => self.on_get_bundle(id, block, waited_ms),
             Message::Bundle { block, part, parts, bytes } => {
-                self.on_bundle(id, block, part, parts, bytes);
+                self.fetch(|it, _, out| it.on_bundle(out, id, block, (part, parts), bytes));
             }
-            Message::NotHeld { block } => self.on_refusal(id, block, true),
-            Message::NoSlices { block } => self.on_refusal(id, block, false),
+            Message::NotHeld { block } => self.fetch(|it, _, _| it.on_refusal(id, block, true)),
+            Message::NoSlices { block } => self.fetch(|it, _, _| it.on_refusal(id, block, false)),
             Message::Ask { call, service, body } => self.on_ask(id, call, service, body),
             Message::Answer { call, body } => self.on_answer(id, call, body),
             Message::Tell { service, body } => {
                 self.out.event(Event::Told { peer: id, origin, service, body })
             }
             Message::Subscribe(feed) => self.on_subscribe(id, feed),
-            Message::Have { block, slices } => self.on_have(id, block, slices),
+            Message::Have { block, slices } => {
+                self.fetch(|it, view, _| it.on_have(view, id, block, slices))
+            }
             Message::GetSlices { block, slices, outline, form } => {
                 self.on_get_slices(id, block, slices, outline, form);
             }
-            Message::Outline { block, bytes } => self.on_outline(id, block, bytes),
+            Message::Outline { block, bytes } => {
+                self.fetch(|it, _, out| it.on_outline(out, id, block, bytes))
+            }
             Message::Slice { block, index, form, bytes } => {
-                self.on_slice(id, block, index, form, bytes);
+                self.fetch(|it, _, out| it.on_slice(out, id, block, (index, form), bytes));
             }
             Message::Cancel { block, slice } => self.on_cancel(id, block, slice),
             Message::Load(percent) => self.balancer.on_load(id, percent),
@@ -298,8 +305,7 @@ impl Machine {
     fn on_done(&mut self, done: Done) {
         match done {
             Done::Checked { from, block, piece, verdict } => {
-                self.on_checked(from, block, piece, verdict);
-                self.push_where(|_, other| other == block);
+                self.fetch(|it, _, out| it.on_checked(out, (from, block, piece), verdict));
             }
             Done::Read { block, piece, bytes } => self.on_read(block, piece, bytes),
             Done::ReadHeaders { to, found } => self.on_headers_read(to, found),
@@ -309,7 +315,7 @@ impl Machine {
             Done::Stalled { block, cause } => {
                 self.replay.on_stalled(self.out.now, block, &cause);
                 self.alarms.review.ring();
-                self.retarget_downloads(false);
+                self.on_chain_changed();
             }
         }
     }

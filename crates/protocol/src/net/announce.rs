@@ -23,8 +23,8 @@ pub(crate) struct Announcer {
 impl Machine {
     /// When relays, or leaves, may next be told.
     fn announcement_due(&self, class: usize) -> Duration {
-        let open = self.downloads.spreads.iter().filter(|spread| !spread.is_complete());
-        let slices: usize = open.filter_map(|spread| spread.all).map(|all| all.len()).sum();
+        let open = self.stock.values().filter(|it| it.have != it.all);
+        let slices: usize = open.map(|it| it.all.len()).sum();
         let least = if slices > BULK_SLICES { BULK_HAVE_GAP } else { Duration::ZERO };
         self.announcer.told[class].1 + HAVE_GAP[class].max(least)
     }
@@ -59,7 +59,7 @@ impl Machine {
 
     pub(crate) fn on_ledger_moved(&mut self) {
         self.alarms.replay.ring();
-        self.alarms.download.ring();
+        self.on_chain_changed();
         self.offer_history();
         if self.host.is_some() {
             self.announcer.holds_due.get_or_insert(self.out.now + HOLDS_GAP);
@@ -90,10 +90,10 @@ impl Machine {
         };
         // `Holds` covers the blocks that are applied. A leaf is told of the others too, since it
         // comes too late to ask for a stripe of them.
-        let unapplied =
-            self.downloads.spreads.iter().filter(|s| !self.replay.tip.contains(s.block.id()));
-        for spread in unapplied.filter(|spread| peer.is_member() && !spread.have.is_empty()) {
-            self.out.send(id, Message::Have { block: spread.block.id(), slices: spread.have });
+        let unapplied = self.stock.iter().filter(|(block, _)| !self.replay.tip.contains(**block));
+        for (&block, stocked) in unapplied.filter(|(_, it)| peer.is_member() && !it.have.is_empty())
+        {
+            self.out.send(id, Message::Have { block, slices: stocked.have });
         }
         peer.told = self.announcer.version;
         let to = self.ration_offer(id);
@@ -117,15 +117,13 @@ impl Machine {
             {
                 let told = std::mem::replace(&mut peer.told, version);
                 let supplier = self.downloads.supplier(id);
-                for spread in
-                    self.downloads.spreads.iter().filter(|it| names_slices && it.version > told)
+                for (&block, stocked) in
+                    self.stock.iter().filter(|(_, it)| names_slices && it.version > told)
                 {
-                    let theirs = supplier.map_or(SliceSet::EMPTY, |it| it.offers(spread));
-                    if !(spread.have - theirs).is_empty() {
-                        self.out.send(
-                            id,
-                            Message::Have { block: spread.block.id(), slices: spread.have },
-                        );
+                    let theirs =
+                        supplier.map_or(SliceSet::EMPTY, |it| it.slices(block, Some(stocked.all)));
+                    if !(stocked.have - theirs).is_empty() {
+                        self.out.send(id, Message::Have { block, slices: stocked.have });
                     }
                 }
                 if self.announcer.holds > told {

@@ -211,7 +211,7 @@ impl Machine {
         let now = self.out.now;
         while let Some(id) = self.peers.poll_expired(now) {
             let peer = &self.peers[&id];
-            let owes = self.downloads.supplier(id).is_some_and(|supplier| supplier.is_busy());
+            let owes = self.downloads.is_owed_by(id);
             if peer.is_greeted() && (peer.is_busy() || owes || self.calls.is_calling(id)) {
                 self.peers.review_at(id, now + SLOW_DIAL);
             } else {
@@ -297,7 +297,7 @@ impl Machine {
         if peer.supplies() {
             self.alarms.feeds.ring();
         }
-        self.forget_downloads(id);
+        self.downloads.on_closed(id);
         self.payback.forget(id);
         if self.calls.is_calling(id) {
             self.alarms.calls.ring();

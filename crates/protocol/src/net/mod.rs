@@ -11,6 +11,7 @@ pub(crate) mod directory;
 pub(crate) mod download;
 pub(crate) mod effort;
 pub(crate) mod feeds;
+pub(crate) mod fetching;
 pub(crate) mod gossip;
 pub(crate) mod greeting;
 pub(crate) mod introducer;

@@ -44,8 +44,7 @@ impl Machine {
         }
         let (from, to) = (self.replay.held_from, self.replay.tip.id());
         let is_far_below = |height: u32| to.height > height.saturating_add(FAR_BEHIND_BLOCKS);
-        for supplier in self.downloads.suppliers.iter().filter(|it| it.kind == Kind::Relay) {
-            let id = supplier.id;
+        for (id, supplier) in self.downloads.suppliers().filter(|(_, it)| it.kind == Kind::Relay) {
             let is_told = |(other, height): &(PeerId, u32)| *other == id && !is_far_below(*height);
             if supplier.holds.is_some_and(|(_, theirs)| is_far_below(theirs.height))
                 && !self.payback.offers.iter().any(is_told)

@@ -27,8 +27,9 @@ pub(crate) enum Phase {
 }
 
 /// What is at the other end. For a peer that dialled this node, it is only a claim.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Kind {
+    #[default]
     Leaf,
     Relay,
     Provider,

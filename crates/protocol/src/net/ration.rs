@@ -66,13 +66,13 @@ impl Machine {
         let Some(peer) = self.peers.get_mut(&id).filter(|peer| !peer.is_member()) else {
             return offer;
         };
-        let spreads = self.downloads.spreads.iter_mut();
+        let stock = self.stock.iter_mut();
         let mut new: Vec<_> =
-            spreads.filter(|it| is_rationing && it.ration.is_new(self.out.now)).collect();
-        if peer.ration.wants_new && new.iter().all(|it| it.ration.guests < GUESTS_PER_BLOCK) {
-            new.iter_mut().for_each(|spread| spread.ration.guests += 1);
-        } else if let Some(first) = new.first() {
-            offer = tip.ancestor(first.block.height().saturating_sub(1)).map_or(offer, Chain::id);
+            stock.filter(|(_, it)| is_rationing && it.ration.is_new(self.out.now)).collect();
+        if peer.ration.wants_new && new.iter().all(|(_, it)| it.ration.guests < GUESTS_PER_BLOCK) {
+            new.iter_mut().for_each(|(_, it)| it.ration.guests += 1);
+        } else if let Some((first, _)) = new.first() {
+            offer = tip.ancestor(first.height.saturating_sub(1)).map_or(offer, Chain::id);
         }
         peer.ration.offered = Some(offer.height);
         offer
@@ -89,16 +89,16 @@ impl Machine {
         pieces: impl Iterator<Item = Piece> + Clone,
     ) -> bool {
         let is_rationing = self.is_rationing();
-        let Some(spread) = self.downloads.spread(block).filter(|_| is_rationing) else {
+        let Some(stocked) = self.stock.get_mut(&block).filter(|_| is_rationing) else {
             return true;
         };
         let Some(peer) = self.peers.get_mut(&id) else { return false };
         if peer.is_member() {
-            spread.ration.on_member_request(self.out.now);
+            stocked.ration.on_member_request(self.out.now);
         }
         let may_take = peer.is_member() || peer.ration.offered >= Some(block.height);
         let taken = &mut peer.ration.taken;
-        taken.retain(|other, _| self.downloads.spread(*other).is_some());
+        taken.retain(|other, _| self.stock.contains_key(other));
         let taken = taken.entry(block).or_default();
         // The whole bundle may follow slices, because a block that the log lacks has none to give.
         let repeats = |piece| taken.contains(&piece) || taken.contains(&Piece::Bundle);

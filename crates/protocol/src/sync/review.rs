@@ -69,7 +69,7 @@ impl Machine {
             self.replay.retarget(&mut self.out, &self.target);
         }
         self.announce_tip(&previous);
-        self.retarget_downloads(self.target.contains(previous.id()));
+        self.on_chain_changed();
     }
 
     pub(crate) fn advance_ledger(&mut self) {
@@ -118,7 +118,6 @@ impl Machine {
         if tip.height() < self.target.root_height() || self.tree.find(tip.id()).is_none() {
             self.restart_headers(tip);
         }
-        self.retarget_downloads(false);
         self.on_ledger_moved();
     }
 

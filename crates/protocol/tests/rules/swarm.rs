@@ -1,6 +1,7 @@
 //! What a leaf asks of its relays, and what it gives them.
 
 mod catching_up;
+mod lines;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kestrel_protocol::*;
 
-use crate::world::{Blocks, NETWORK, START, at, true_ledger, welcome};
+use crate::world::{Blocks, NETWORK, START, at, key, seen, true_ledger};
 
 const BUNDLE: &[u8] = &[0; 100];
 const SLICES: u16 = 12;
@@ -25,6 +26,13 @@ struct Leaf {
     by_hand: bool,
     /// What its provider grants it.
     admission: Admission,
+    /// How many relays its provider names, and how long joining them takes.
+    referrals: u8,
+    joining: Duration,
+    /// Its relays answer requests for addresses.
+    are_alive: bool,
+    /// How often it has asked its provider for blocks.
+    rescues: usize,
 }
 
 impl Leaf {
@@ -33,6 +41,14 @@ impl Leaf {
     }
 
     fn with_provider(role: Role, admission: Admission) -> Self {
+        Self::build(role, admission, 2, Duration::ZERO)
+    }
+
+    fn with_relays(relays: u8, joining: Duration) -> Self {
+        Self { by_hand: true, ..Self::build(Role::Leaf, Admission::Visitor, relays, joining) }
+    }
+
+    fn build(role: Role, admission: Admission, referrals: u8, joining: Duration) -> Self {
         let mut blocks = Blocks::new();
         blocks.fork("a", "a20", 20);
         let machine = blocks.machine(role, 1);
@@ -44,9 +60,13 @@ impl Leaf {
             sent: Vec::new(),
             by_hand: false,
             admission,
+            referrals,
+            joining,
+            are_alive: false,
+            rescues: 0,
         };
         leaf.give(Input::Tick);
-        assert_eq!(leaf.relays.len(), 2);
+        assert_eq!(leaf.relays.len(), usize::from(referrals));
         leaf
     }
 
@@ -115,6 +135,16 @@ impl Leaf {
         self.give(Input::Tick);
     }
 
+    /// Lets time pass, and meets each deadline so late. Returns what it sends meanwhile.
+    fn run_for(&mut self, time: Duration, lateness: Duration) -> Vec<(PeerId, Message)> {
+        self.sent.clear();
+        let end = self.now + time;
+        while self.now < end {
+            self.wait((self.machine.deadline() + lateness).min(end) - self.now);
+        }
+        std::mem::take(&mut self.sent)
+    }
+
     fn give(&mut self, input: Input) {
         let mut inputs = VecDeque::from([input]);
         while let Some(input) = inputs.pop_front() {
@@ -158,19 +188,35 @@ impl Leaf {
 
     fn reply(&mut self, peer: PeerId, message: Message) -> Option<Message> {
         Some(match message {
-            Message::Hello(_) => {
+            Message::Hello(hello) => {
                 let (admission, referrals) = match self.relays.contains(&peer) {
-                    true => (Admission::Admitted, Vec::new()),
+                    true => {
+                        self.now += std::mem::take(&mut self.joining);
+                        (Admission::Admitted, Vec::new())
+                    }
                     false => {
-                        (self.admission, [1, 2].map(|it| ([11, 0, 0, it], 7413).into()).into())
+                        let relays = (1..=self.referrals).map(|it| ([11, it, 0, 1], 7413).into());
+                        (self.admission, relays.collect())
                     }
                 };
-                welcome(admission, referrals)
+                let (block, time_ms) =
+                    (self.blocks["a0"].id(), at(self.now).unix.as_millis() as u64);
+                let (ledger, dissents, nonce) = (Some(true_ledger(block)), Vec::new(), hello.nonce);
+                let claim = Claim { provider: 0, block, ledger, time_ms, dissents, nonce };
+                let fresh = nonce.map(|_| claim.sign(&NETWORK, &key(0)));
+                let welcome =
+                    Welcome { roster_number: 0, admission, fresh, referrals, seen: seen() };
+                Message::Welcome(Box::new(welcome))
             }
             Message::GetHeaders { want, locator } => self.blocks.headers(want, &locator),
             Message::GetBundle { block, .. } if !self.by_hand => {
                 Message::Bundle { block, part: 0, parts: 1, bytes: Bytes::from_static(BUNDLE) }
             }
+            Message::Subscribe(Feed::Nothing) if !self.relays.contains(&peer) => {
+                self.rescues += 1;
+                return None;
+            }
+            Message::GetPeers if self.are_alive => Message::Peers(Vec::new()),
             Message::Subscribe(_) | Message::Tip { .. } | Message::GetPeers => return None,
             other => {
                 self.sent.push((peer, other));
@@ -231,18 +277,23 @@ fn relays_push_a_stripe_each_and_one_that_is_done_takes_over_from_one_that_sends
     leaf.hear_outline(0);
     leaf.hear_slices(0, &[2, 4, 6, 8, 10]);
 
-    let (mut asked, mut cancelled) = (SliceSet::EMPTY, SliceSet::EMPTY);
-    for (to, message) in leaf.hear_holds(0, "a1") {
+    let mut sent = leaf.hear_holds(0, "a1");
+    sent.extend(leaf.run_for(Duration::from_millis(150), Duration::ZERO));
+    let mut asked = SliceSet::EMPTY;
+    for (to, message) in sent {
         match message {
             Message::GetSlices { slices, .. } if to == leaf.relays[0] => asked = asked | slices,
-            Message::Cancel { slice: Some(index), .. } if to == leaf.relays[1] => {
-                cancelled.insert(index)
-            }
             other => panic!("it sends {other:?}"),
         }
     }
-    assert_eq!((asked.len(), asked), (2, cancelled));
-    assert!(asked.iter().all(|index| index % 2 == 1));
+    assert_eq!(asked, (1..12).step_by(2).collect());
+
+    let (block, form, bytes) = (leaf.blocks["a1"].id(), Form::Plain, Bytes::from_static(BUNDLE));
+    for index in asked.iter() {
+        let sent = leaf.hear(0, Message::Slice { block, index, form, bytes: bytes.clone() });
+        assert_eq!(sent, [(leaf.relays[1], Message::Cancel { block, slice: Some(index) })]);
+    }
+    assert_eq!(leaf.machine.stats().applied_height, 1);
 }
 
 #[test]
@@ -254,13 +305,20 @@ fn a_block_that_a_burst_has_made_old_is_fetched_whole_although_its_stripes_are_s
 }
 
 #[test]
-fn a_relay_takes_over_nothing_while_it_owes_a_slice_or_the_other_owes_few() {
-    for (first, second) in [(&[0, 2, 4, 6, 8][..], &[][..]), (&[0, 2, 4, 6, 8, 10], &[1, 3, 5])] {
-        let mut leaf = Leaf::striped();
-        leaf.hear_outline(0);
-        leaf.hear_slices(0, first);
-        leaf.hear_slices(1, second);
-        assert_eq!(leaf.hear_holds(0, "a1"), []);
+fn a_relay_takes_over_nothing_while_it_is_late_itself_or_the_other_keeps_delivering() {
+    let mut leaf = Leaf::striped();
+    leaf.hear_outline(0);
+    leaf.hear_slices(0, &[0, 2, 4, 6, 8]);
+    assert_eq!(leaf.hear_holds(0, "a1"), []);
+    assert_eq!(leaf.run_for(Duration::from_secs(1), Duration::ZERO), []);
+
+    let mut leaf = Leaf::striped();
+    leaf.hear_outline(0);
+    leaf.hear_slices(0, &[0, 2, 4, 6, 8, 10]);
+    assert_eq!(leaf.hear_holds(0, "a1"), []);
+    for index in (1..12).step_by(2) {
+        assert_eq!(leaf.run_for(Duration::from_millis(50), Duration::ZERO), []);
+        leaf.hear_slices(1, &[index]);
     }
 }
 
@@ -365,4 +423,18 @@ fn a_stripe_of_a_block_that_was_in_the_log_does_not_pass_for_a_request_after_a_r
     let sent = leaf.hear(1, Message::Have { block, slices });
     let ask = Message::GetSlices { block, slices, outline: true, form: Form::Plain };
     assert_eq!(sent, [(leaf.relays[1], ask)]);
+}
+
+#[test]
+fn a_leaf_turns_to_a_provider_within_three_seconds_if_its_relays_are_gone_and_not_just_slow() {
+    for are_alive in [false, true] {
+        let mut leaf = Leaf { are_alive, ..Leaf::with_relays(8, Duration::ZERO) };
+        for relay in 0..8 {
+            leaf.hear_holds(relay, "a0");
+            leaf.hear_new(relay, "a1");
+        }
+        leaf.rescues = 0;
+        leaf.run_for(Duration::from_secs(3), Duration::ZERO);
+        assert_eq!(leaf.rescues > 0, !are_alive);
+    }
 }

@@ -7,11 +7,11 @@ use std::time::Duration;
 use rand::Rng;
 
 use super::providers::ProviderVisits;
-use super::{AddressBook, Plan, Progress, View};
+use super::{Action, AddressBook, Plan, Progress, View};
 use crate::Target;
 use crate::limits::{
     EXTRA_SUPPLIERS, LONGEST_NEW, LONGEST_RETRY, MAX_REFERRALS, REINFORCE_EVERY, RESCUE_AFTER,
-    SLOW_DIAL,
+    SLOW_DIAL, TURNS_PER_DIAL,
 };
 use crate::net::peer::{Errand, Peer};
 use crate::timing::{Backoff, jitter};
@@ -85,6 +85,24 @@ impl Rescue {
         }
     }
 
+    /// When to take all suppliers for gone, on a node that has waited for a block `since` then.
+    ///
+    /// Relays that are slow are worth waiting for, and relays that have vanished are not. So once all
+    /// have been quiet for a while they are asked for addresses, which a live one answers at once.
+    fn deserted_at(&self, view: &View, plan: &mut Plan, since: Duration) -> Duration {
+        let suppliers = || view.peers.iter().filter(|(_, it)| it.is_member() && it.supplies());
+        let quiet_since = suppliers().fold(since, |at, (_, peer)| at.max(peer.last_message_at));
+        let ask_at = quiet_since + self.delay / 2;
+        let unasked = || suppliers().filter(|(_, peer)| !peer.asked_for_peers);
+        // Once rescues have begun, relays that have answered are not asked again.
+        let are_alive = self.rescues.attempts > 0 && unasked().next().is_some();
+        if are_alive || !plan.alarm.reached(view.now, ask_at) {
+            return Duration::MAX;
+        }
+        plan.actions.extend(unasked().map(|(id, _)| Action::AskForPeers(*id)));
+        ask_at + view.lateness.stretch(SLOW_DIAL, TURNS_PER_DIAL)
+    }
+
     /// Turns to providers when the node has no peers, or none that supplies what it waits for.
     fn rescue(
         &mut self,
@@ -103,7 +121,8 @@ impl Rescue {
             (now, RESCUE_AFTER)
         } else if let Some(since) = stuck_since {
             // Leaves are many, and relays that are rescued first may yet supply them.
-            (since + self.delay * if relays { 1 } else { 2 }, LONGEST_RETRY)
+            let due = since + self.delay * if relays { 1 } else { 2 };
+            (due.min(self.deserted_at(view, plan, since)), LONGEST_RETRY)
         } else {
             if has_supplier {
                 self.rescues.succeeded();

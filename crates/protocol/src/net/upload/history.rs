@@ -165,7 +165,7 @@ impl Machine {
         }
         history.sending.push(id);
 
-        match self.downloads.spread(block).and_then(|spread| spread.all) {
+        match self.stock.get(&block).map(|it| it.all) {
             Some(all) => self.count_copies(block, all.len(), bytes.len()),
             None => self.stats.history_bytes_sent += bytes.len() as u64,
         }

@@ -5,6 +5,7 @@
 
 mod history;
 mod pushes;
+mod stock;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,6 +15,7 @@ use kestrel_chain::BlockId;
 
 use self::history::{History, PeerHistory};
 use self::pushes::Pushes;
+pub(crate) use self::stock::{Stock, StockedBlock};
 use super::peer::{Kind, Peer};
 use crate::limits::{
     CONFIRM_BYTES, FRESH_BLOCKS, MAX_MESSAGE_BYTES, PRIORITY_BURST, QUEUED_ANSWER_BYTES,
@@ -150,8 +152,8 @@ impl Machine {
         form: Form,
     ) {
         let applied = &self.replay.tip;
-        let held = match self.downloads.spread(block) {
-            Some(spread) => spread.all.is_some() && (slices - spread.have).is_empty(),
+        let held = match self.stock.get(&block) {
+            Some(stocked) => (slices - stocked.have).is_empty(),
             None => applied.contains(block) && block.height + 2 * FRESH_BLOCKS > applied.height(),
         };
         match held {
@@ -234,9 +236,9 @@ impl Machine {
 
     fn count_copies(&mut self, block: BlockId, slices: usize, bytes: usize) {
         self.stats.fresh_bytes_sent += bytes as u64;
-        let Some(spread) = self.downloads.spread(block) else { return };
-        spread.sent += slices as u64;
-        let percent = spread.all.map_or(0, |all| 100 * spread.sent / all.len().max(1) as u64);
+        let Some(stocked) = self.stock.get_mut(&block) else { return };
+        stocked.sent += slices as u64;
+        let percent = 100 * stocked.sent / stocked.all.len().max(1) as u64;
         self.stats.most_copies_percent = self.stats.most_copies_percent.max(percent);
     }
 

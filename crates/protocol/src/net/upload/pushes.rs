@@ -57,9 +57,8 @@ impl Machine {
         while let Some(push) = self.uploads.pushes.0.get_mut(place) {
             place += 1;
             let (to, block, form) = (push.to, push.block, push.form);
-            let spread = matches(to, block).then(|| self.downloads.spread(block)).flatten();
-            let Some((all, have)) = spread.and_then(|spread| Some((spread.all?, spread.have)))
-            else {
+            let stocked = matches(to, block).then(|| self.stock.get(&block)).flatten();
+            let Some((all, have)) = stocked.map(|it| (it.all, it.have)) else {
                 continue;
             };
             let ready = push.slices & have;

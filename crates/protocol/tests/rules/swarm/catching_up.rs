@@ -22,16 +22,6 @@ impl Leaf {
         leaf
     }
 
-    /// Lets time pass, and meets each deadline so late. Returns what it sends meanwhile.
-    fn run_for(&mut self, time: Duration, lateness: Duration) -> Vec<(PeerId, Message)> {
-        self.sent.clear();
-        let end = self.now + time;
-        while self.now < end {
-            self.wait((self.machine.deadline() + lateness).min(end) - self.now);
-        }
-        std::mem::take(&mut self.sent)
-    }
-
     fn hear_part(&mut self, relay: usize, name: &str, part: u8) -> Vec<(PeerId, Message)> {
         let (block, bytes) = (self.blocks[name].id(), Bytes::from_static(BUNDLE));
         self.hear(relay, Message::Bundle { block, part, parts: 2, bytes })
@@ -68,7 +58,7 @@ fn a_bundle_that_has_begun_to_come_is_not_cancelled_when_another_peer_is_asked()
 }
 
 #[test]
-fn a_bundle_that_has_begun_to_come_is_asked_of_another_peer_only_once_the_ledger_waits_for_it() {
+fn a_bundle_that_has_begun_to_come_is_asked_of_another_peer_only_once_the_line_is_idle() {
     let mut leaf = Leaf::behind("a2", PROMPT);
     assert_eq!(bundles(leaf.hear_holds(0, "a1")), [1]);
     let second = Message::Holds { from: 2, to: leaf.blocks["a2"].id() };
@@ -78,22 +68,38 @@ fn a_bundle_that_has_begun_to_come_is_asked_of_another_peer_only_once_the_ledger
     leaf.run_for(SILENCE / 2, PROMPT);
     leaf.hear_part(0, "a1", 0);
     assert_eq!(leaf.run_for(SILENCE / 2, PROMPT), []);
-    assert_eq!(bundles(leaf.hear_part(0, "a1", 1)), [2]);
+    let (block, bytes) = (leaf.blocks["a1"].id(), Bytes::from(vec![0; 100_000]));
+    let mut sent = leaf.hear(0, Message::Bundle { block, part: 1, parts: 2, bytes });
+    sent.extend(leaf.run_for(SILENCE, PROMPT));
+    assert_eq!(sent, []);
+    assert_eq!(bundles(leaf.run_for(2 * SILENCE, PROMPT)), [2]);
 }
 
 #[test]
 fn cancelling_one_bundle_keeps_the_parts_of_another() {
-    let mut leaf = Leaf::behind("a2", PROMPT);
-    leaf.blocks.fork("b", "a1", 2);
-    leaf.hear_holds(1, "a1");
-    assert_eq!(bundles(leaf.hear_holds(0, "a2")), [2]);
-    assert_eq!(bundles(leaf.hear(1, Message::NotHeld { block: leaf.blocks["a1"].id() })), [1]);
-    leaf.hear_part(0, "a1", 0);
-    let sent = leaf.hear(1, Message::Tip { tip: leaf.blocks["b3"].id(), headers: Vec::new() });
-    let cancel = Message::Cancel { block: leaf.blocks["a2"].id(), slice: None };
+    // Small bundles come first, so that a window holds two.
+    let mut leaf = Leaf::new(Role::Leaf);
+    leaf.blocks.fork("a", "a40", 2);
+    leaf.blocks.fork("b", "a41", 2);
+    leaf.catch_up();
+    leaf.by_hand = true;
+    leaf.hear(0, Message::Tip { tip: leaf.blocks["a42"].id(), headers: Vec::new() });
+    assert_eq!(bundles(leaf.hear_holds(0, "a42")), [41, 42]);
+    leaf.hear_part(0, "a41", 0);
+    let sent = leaf.hear(1, Message::Tip { tip: leaf.blocks["b43"].id(), headers: Vec::new() });
+    let cancel = Message::Cancel { block: leaf.blocks["a42"].id(), slice: None };
     assert_eq!(sent, [(leaf.relays[0], cancel)]);
-    leaf.hear_part(0, "a1", 1);
-    assert_eq!(leaf.machine.stats().applied_height, 1);
+    leaf.hear_part(0, "a41", 1);
+    assert_eq!(leaf.machine.stats().applied_height, 41);
+}
+
+#[test]
+fn a_refused_bundle_is_asked_of_another_peer_at_once() {
+    let mut leaf = Leaf::behind("a1", PROMPT);
+    assert_eq!(bundles(leaf.hear_holds(1, "a1")), [1]);
+    assert_eq!(leaf.hear_holds(0, "a1"), []);
+    let sent = leaf.hear(1, Message::NotHeld { block: leaf.blocks["a1"].id() });
+    assert_eq!((sent[0].0, bundles(sent)), (leaf.relays[0], vec![1]));
 }
 
 #[test]
@@ -134,6 +140,11 @@ fn a_node_that_runs_late_and_is_outrun_takes_whole_bundles_from_the_oldest() {
     assert!(asks_for_slices(&leaf.hear_have(1, "a1")));
     let mut sent = leaf.hear_holds(0, "a7");
     sent.retain(|(_, message)| !matches!(message, Message::Cancel { .. }));
+    sent.extend(
+        ["a1", "a2"]
+            .into_iter()
+            .flat_map(|name| [0, 1].map(|part| leaf.hear_part(0, name, part)).concat()),
+    );
     assert_eq!(bundles(sent), [1, 2, 3]);
     assert_eq!(leaf.hear_have(1, "a7"), []);
 
@@ -143,23 +154,13 @@ fn a_node_that_runs_late_and_is_outrun_takes_whole_bundles_from_the_oldest() {
 }
 
 #[test]
-fn once_a_cancelled_bundle_has_come_late_no_other_is_moved_until_the_line_falls_idle() {
-    let mut leaf = Leaf::behind("a1", PROMPT);
-    assert_eq!(bundles(leaf.hear_holds(0, "a1")), [1]);
-    leaf.hear_holds(1, "a1");
-    let (block, first) = (leaf.blocks["a1"].id(), leaf.relays[0]);
-    let cancel = (first, Message::Cancel { block, slice: None });
-    assert!(leaf.run_for(SILENCE, PROMPT).contains(&cancel));
-
-    // While the first relay offers nothing, the request stays with the second.
-    leaf.hear_holds(0, "a0");
-    leaf.run_for(SILENCE, PROMPT);
-    leaf.hear_part(1, "a1", 0);
-    leaf.hear_part(0, "a1", 0);
-    assert_eq!(leaf.hear_holds(0, "a1"), []);
-    for _ in 0..4 {
-        assert_eq!(leaf.run_for(SILENCE / 2, PROMPT), []);
-        assert_eq!(leaf.hear_part(0, "a1", 1), []);
-    }
-    assert_eq!(bundles(leaf.run_for(SILENCE, PROMPT)), [1]);
+fn one_late_reply_does_not_stop_a_peer_from_taking_over() {
+    let mut leaf = Leaf::behind("a2", PROMPT);
+    leaf.hear_holds(0, "a1");
+    leaf.run_for(Duration::from_secs(15), PROMPT);
+    let (block, bytes) = (leaf.blocks["a1"].id(), Bytes::from(vec![0; 100_000]));
+    leaf.hear(0, Message::Bundle { block, part: 0, parts: 1, bytes });
+    assert_eq!(bundles(leaf.hear_holds(1, "a2")), [2]);
+    leaf.hear_holds(0, "a2");
+    assert_eq!(bundles(leaf.run_for(Duration::from_secs(4), PROMPT)), [2]);
 }

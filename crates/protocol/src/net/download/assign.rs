@@ -1,0 +1,174 @@
+//! Decides which peer is asked for which piece.
+//!
+//! There is one rule. **A peer with room in its window is asked for a piece unless another is
+//! forecast to deliver it within twice the time that this peer would take, and a margin.** The first good
+//! copy cancels the others. Nothing is cancelled before that, so no progress is ever thrown away.
+//!
+//! A peer's forecast grows with its queue, its slowness and its silence. So the rule covers peers
+//! that vanish, withhold, trickle or are overloaded. It does not fire when all peers are slow alike,
+//! as they are in a storm or behind a full line.
+
+use std::time::Duration;
+
+use rand::seq::{IteratorRandom, SliceRandom};
+
+use super::Scheduler;
+use super::pieces::Pieces;
+use super::supplier::{Backlog, Supplier};
+use super::wanted::{Request, Wanted};
+use crate::limits::{
+    LEAST_GAIN, OPEN_PIECES, PART_BYTES, READ_BYTES_PER_TURN, TRICKLE_FACTOR, TURNS_PER_REPLY,
+};
+use crate::outbox::Outbox;
+use crate::{Form, Message, PeerId};
+
+impl Request {
+    /// Puts the request at the end of its supplier's backlog, and forecasts when it will be served.
+    fn enqueue(&mut self, now: Duration, supplier: &mut Supplier, count: usize, bytes: usize) {
+        let Supplier { estimate, backlog, .. } = supplier;
+        let Some(due) = self.due else { return };
+        // A peer that is late is expected to be as late again. One that sends other pieces while it
+        // sits on this one is late too.
+        let late = estimate.silence(now, due).max(now.saturating_sub(due) / TRICKLE_FACTOR);
+        let queue = estimate.rate.time_for(backlog.bytes);
+        self.each = estimate.rate.time_for(bytes);
+        self.starts_in =
+            due.saturating_sub(now) + estimate.wasted + late.saturating_sub(self.each) + queue;
+        if count > 0 {
+            backlog.pieces += count;
+            backlog.bytes += bytes * (count - usize::from(self.pieces.outline));
+            backlog.due = backlog.due.min(Some(due)).or(Some(due));
+        }
+    }
+}
+
+impl Scheduler {
+    /// Counts what each supplier owes, in the order in which it will serve it.
+    pub(super) fn forecast(&mut self, now: Duration) {
+        self.suppliers.values_mut().for_each(|supplier| supplier.backlog = Backlog::default());
+        for wanted in self.wanted.values_mut() {
+            let is_offered = wanted.requests.iter().any(|request| request.due.is_none())
+                && self.suppliers.values().any(|it| !wanted.offered_by(it).is_empty());
+            let (is_outlined, slice_bytes) = (wanted.all_slices().is_some(), wanted.slice_bytes());
+            for request in &mut wanted.requests {
+                let Some(supplier) = self.suppliers.get_mut(&request.to) else { continue };
+                request.due = request.due.or(is_offered.then_some(now));
+                // Without the outline, nobody knows whether any of a stripe is left.
+                let count = match is_outlined || request.pulled_at.is_some() {
+                    true => request.pieces.len(),
+                    false => request.pieces.outline.into(),
+                };
+                let bytes = if request.pieces.bundle { self.bundle_bytes } else { slice_bytes };
+                request.enqueue(now, supplier, count, bytes);
+            }
+        }
+    }
+
+    pub(super) fn assign(&mut self, out: &mut Outbox, fork: u32) {
+        let has_room = |it: &Supplier| it.room() > 0;
+        let mut peers: Vec<PeerId> =
+            self.suppliers.iter().filter(|(_, it)| has_room(it)).map(|(id, _)| *id).collect();
+        peers.shuffle(&mut out.rng);
+        // None of a new branch can be shown without the rest. Taken in order, its last block would
+        // leave the providers only once the others had, and would then cross the swarm alone.
+        let (mut heights, mut whole): (Vec<u32>, Vec<u32>) =
+            self.wanted.keys().partition(|height| self.wanted[height].assembly.is_some());
+        heights.shuffle(&mut out.rng);
+        whole.retain(|height| *height <= fork + self.lookahead());
+        heights.extend(whole);
+
+        // A second copy is wasted bytes while the line is full or there are pieces that nobody has
+        // been asked for, unless the download is about to run out of lookahead for want of it.
+        let newest = self.wanted.iter().rev().find(|(_, it)| !it.requests.is_empty());
+        let urgent_to = newest.map_or(0, |(height, _)| height.saturating_sub(self.lookahead() / 2));
+        let is_idle = self.alarm.reached(out.now, self.downlink.full_until);
+        for race_to in [urgent_to].into_iter().chain(is_idle.then_some(u32::MAX)) {
+            for &height in &heights {
+                if peers.is_empty() {
+                    return;
+                }
+                if self.assign_block(out, height, &peers, height <= race_to) {
+                    peers.retain(|id| has_room(&self.suppliers[id]));
+                }
+            }
+        }
+    }
+
+    /// Applies the rule to one block, quickest peer first. Returns whether anything was asked for.
+    fn assign_block(
+        &mut self,
+        out: &mut Outbox,
+        height: u32,
+        peers: &[PeerId],
+        may_race: bool,
+    ) -> bool {
+        let Some(wanted) = self.wanted.get_mut(&height) else { return false };
+        let missing = wanted.missing() - if may_race { Pieces::NONE } else { wanted.asked() };
+        if missing.is_empty() {
+            return false;
+        }
+        let (now, asked) = (out.now, wanted.requests.len());
+        let bytes = if missing.bundle { self.bundle_bytes } else { wanted.slice_bytes() };
+        // To beat a bundle, a peer must deliver the whole block, through this node's own line.
+        let races_bundle = wanted.requests.iter().any(|request| request.pieces.bundle);
+        let (to_beat, own_queue) = if races_bundle {
+            let owed: usize = self.suppliers.values().map(|it| it.backlog.bytes).sum();
+            (self.bundle_bytes, self.downlink.time_for(owed.saturating_sub(self.bundle_bytes)))
+        } else {
+            (bytes, Duration::ZERO)
+        };
+        // Replies wait unread on a node that is short of processor time, and a second copy would
+        // only add to its work.
+        let turns = TURNS_PER_REPLY + (to_beat.min(PART_BYTES) / READ_BYTES_PER_TURN) as u32;
+        let margin = out.lateness.stretch(LEAST_GAIN, turns);
+
+        let mut offers: Vec<_> = (peers.iter().map(|id| (*id, &self.suppliers[id])))
+            .map(|(id, it)| (id, it, wanted.offered_by(it) & missing))
+            // Slices wait until half of the window is free, so that one write answers several.
+            .filter(|(_, it, offered)| match offered {
+                Pieces { bundle: false, outline: false, slices } => {
+                    !slices.is_empty() && it.room() >= it.backlog.bytes
+                }
+                _ => true,
+            })
+            .map(|(id, it, offered)| (it.time_to_deliver(now, to_beat), id, offered))
+            .collect();
+        offers.sort_by_key(|(time, ..)| *time);
+        for (time, id, offered) in offers {
+            let Some(supplier) = self.suppliers.get_mut(&id) else { continue };
+            let (coming, slack) = wanted.coming(id, time.max(own_queue) * 2 + margin);
+            let mut pieces = offered - if may_race { coming } else { coming | wanted.asked() };
+            if may_race && pieces != offered && slack < Duration::MAX {
+                self.alarm.set(now + slack + LEAST_GAIN / 10);
+            }
+            let room = supplier.room().div_ceil(bytes).min(OPEN_PIECES - supplier.backlog.pieces);
+            // A random choice makes neighbours hold different slices, which they can then swap.
+            pieces.slices =
+                pieces.slices.iter().choose_multiple(&mut out.rng, room).into_iter().collect();
+            let plain = match (&wanted.assembly, self.pool) {
+                (Some(assembly), Some(_)) => pieces & assembly.plain_only.into(),
+                _ => pieces,
+            };
+            for (pieces, form) in [(pieces - plain, Form::Thin), (plain, Form::Plain)] {
+                if !pieces.is_empty() {
+                    let waited = now - self.behind_since.unwrap_or(now);
+                    out.send(id, message(wanted, pieces, form, waited));
+                    let mut request = Request::new(id, pieces, form);
+                    request.pulled_at = Some(now);
+                    request.due = Some(now + supplier.estimate.round_trip);
+                    request.enqueue(now, supplier, pieces.len(), bytes);
+                    wanted.requests.push(request);
+                }
+            }
+        }
+        wanted.requests.len() > asked
+    }
+}
+
+fn message(wanted: &Wanted, pieces: Pieces, form: Form, waited: Duration) -> Message {
+    let (block, waited_ms) = (wanted.block.id(), waited.as_millis().try_into().unwrap_or(u32::MAX));
+    match pieces {
+        Pieces { bundle: true, .. } => Message::GetBundle { block, waited_ms },
+        Pieces { outline, slices, .. } => Message::GetSlices { block, slices, outline, form },
+    }
+}

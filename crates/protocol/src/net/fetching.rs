@@ -1,0 +1,106 @@
+//! Joins the download scheduler to the rest of the machine, and carries out its events.
+
+use std::time::Duration;
+
+use kestrel_chain::BlockId;
+
+use super::download::{DownloadEvent, Scheduler, View};
+use super::peer::Kind;
+use super::ration::BlockRation;
+use super::upload::StockedBlock;
+use crate::limits::{FAR_BEHIND_BLOCKS, FRESH_BLOCKS, STARVED_AFTER};
+use crate::outbox::Outbox;
+use crate::{Evidence, Job, Machine, PeerId, SliceSet};
+
+impl Machine {
+    /// Gives the scheduler an input, and carries out what follows from it.
+    pub(crate) fn fetch(&mut self, input: impl FnOnce(&mut Scheduler, &View, &mut Outbox)) {
+        let view = View { target: &self.target, tree: &self.tree, replay: &self.replay };
+        input(&mut self.downloads, &view, &mut self.out);
+        while let Some(event) = self.downloads.poll_event() {
+            match event {
+                DownloadEvent::Gained { block, all, have } => self.on_gained(block, all, have),
+                DownloadEvent::Unwanted(block) if self.replay.held.contains(&block) => {}
+                DownloadEvent::Unwanted(block) => self.out.job(Job::Forget { block }),
+                DownloadEvent::Fetched { bytes } => self.payback.on_fetched(bytes),
+                DownloadEvent::Lied(id, block) => self.convict(id, Evidence::BadContents { block }),
+                DownloadEvent::Useless(id) => self.expel(id),
+            }
+        }
+    }
+
+    fn on_gained(&mut self, block: BlockId, all: SliceSet, have: SliceSet) {
+        self.dialler.on_progress();
+        if !self.target.contains(block) || self.replay.tip.contains(block) {
+            return self.out.job(Job::Forget { block });
+        }
+        if have == all {
+            self.replay.held.insert(block);
+            self.alarms.replay.ring();
+        }
+        if block.height + FRESH_BLOCKS > self.target.height() {
+            let version = self.announce_soon();
+            let ration = BlockRation::new(self.out.now);
+            let new = StockedBlock { all, have, version, sent: 0, ration };
+            let stocked = self.stock.entry(block).or_insert(new);
+            (stocked.have, stocked.version) = (have, version);
+            self.push_where(|_, other| other == block);
+        }
+    }
+
+    /// The target, the ledger or what the worker holds has changed.
+    pub(crate) fn on_chain_changed(&mut self) {
+        self.fetch(Scheduler::on_chain_changed);
+        self.stock.retain(|&block, _| {
+            let is_fresh = block.height + FRESH_BLOCKS > self.target.height();
+            let is_here = self.replay.has(block) || self.downloads.is_assembling(block);
+            is_fresh && is_here && self.target.contains(block)
+        });
+    }
+
+    /// Blocks may be asked of this peer from now on. A provider asks only its own full node.
+    pub(crate) fn enlist(&mut self, id: PeerId) {
+        let Some(peer) = self.peers.get(&id) else { return };
+        if peer.is_source() == self.signer.is_some() {
+            // The greeting has taken one round trip, another for a dial, and another over TCP.
+            let trips = 1 + u32::from(peer.dialled.is_some()) + u32::from(!peer.is_quic());
+            let round_trip = (self.out.now - peer.since) / trips;
+            self.downloads.enlist(id, peer.kind, peer.is_member(), round_trip);
+        }
+    }
+
+    pub(crate) fn on_holds(&mut self, id: PeerId, from: u32, to: BlockId) {
+        // A leaf becomes a supplier by offering history.
+        if self.peers.get(&id).is_some_and(|peer| peer.is_member()) {
+            self.enlist(id);
+        }
+        self.fetch(|it, view, _| it.on_holds(view, id, from, to));
+        self.offer_history();
+    }
+
+    /// A peer has just taken up the `count` blocks that end in `tip`.
+    pub(crate) fn on_new_blocks(&mut self, id: PeerId, tip: BlockId, count: usize) {
+        // Only leaves ask for stripes, because relays that waited for each other would wait in
+        // circles. A provider's members have the block first, and nobody to wait for.
+        if self.host.is_none() && self.peers.outbound(Kind::Provider) == 0 {
+            self.downloads.on_new_blocks(id, tip, count as u32);
+        }
+    }
+
+    /// Whether the ledger lacks history, and not just the newest few blocks.
+    pub(crate) fn is_far_behind(&self) -> bool {
+        self.target.height() > self.replay.tip.height() + FAR_BEHIND_BLOCKS
+    }
+
+    /// Since when the node has waited in vain for a block, or for any provider to sign it.
+    pub(crate) fn stuck_since(&self) -> Option<Duration> {
+        let signed =
+            self.check.roster.credible_tips(self.out.now).any(|tip| tip.contains(self.target.id()));
+        self.downloads.starved_since().or((!signed).then_some(self.check.target_grew_at()))
+    }
+
+    /// Whether nothing of the next block has come for long, from any peer.
+    pub(crate) fn is_starved(&self) -> bool {
+        self.downloads.starved_since().is_some_and(|since| self.out.now >= since + STARVED_AFTER)
+    }
+}
