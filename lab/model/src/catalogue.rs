@@ -1,9 +1,10 @@
 //! Every published block, with what any honest node would work out about it.
 
-use std::sync::{Arc, OnceLock};
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock, PoisonError, RwLock};
 
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Bundle, Chain, Header, Outline};
+use kestrel_chain::{BlockHash, BlockId, Bundle, Chain, Header, Outline};
 use kestrel_ledger::LedgerHash;
 use kestrel_liars::Replayed;
 use kestrel_scenario::Figures;
@@ -69,14 +70,16 @@ impl Mined {
 #[derive(Default)]
 struct Rivals(OnceLock<Box<(Mined, Rivals)>>);
 
-/// It only grows, so that all threads read it without a lock.
+/// It only grows, so that all threads read its blocks without a lock.
 pub struct Catalogue {
     pages: Vec<OnceLock<Box<[Rivals]>>>,
+    /// For wallets' questions, which name blocks by their hashes alone.
+    heights: RwLock<BTreeMap<BlockHash, u32>>,
 }
 
 impl Catalogue {
     pub fn new() -> Self {
-        Self { pages: (0..PAGES).map(|_| OnceLock::new()).collect() }
+        Self { pages: (0..PAGES).map(|_| OnceLock::new()).collect(), heights: RwLock::default() }
     }
 
     pub fn add(&self, mined: Mined) -> anyhow::Result<()> {
@@ -85,6 +88,8 @@ impl Catalogue {
             anyhow::bail!("the model holds chains of at most {} blocks", PAGE * PAGES);
         };
         let page = page.get_or_init(|| (0..PAGE).map(|_| Rivals::default()).collect());
+        let mut heights = self.heights.write().unwrap_or_else(PoisonError::into_inner);
+        heights.insert(mined.id.hash, mined.id.height);
         let mut place = &page[height % PAGE];
         while let Some(taken) = place.0.get() {
             place = &taken.1;
@@ -101,6 +106,11 @@ impl Catalogue {
 
     pub fn get(&self, block: BlockId) -> Option<&Mined> {
         self.at(block.height).find(|mined| mined.id == block)
+    }
+
+    pub fn find(&self, hash: BlockHash) -> Option<&Mined> {
+        let height = *self.heights.read().unwrap_or_else(PoisonError::into_inner).get(&hash)?;
+        self.get(BlockId { height, hash })
     }
 
     /// As [`Chain::contains`], for a published `tip`. It walks only at a height that has rivals.

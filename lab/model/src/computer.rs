@@ -16,6 +16,7 @@ use crate::process::{Hardware, Process, Work, trace};
 use crate::sockets::{Packet, Parting, Sockets};
 use crate::storage::Storage;
 use crate::trader::{Errand, Need};
+use crate::wallets::OpenWallet;
 use crate::world::{PORT, SECOND, World};
 
 /// A node takes a longer gap in its own running for sleep.
@@ -94,6 +95,7 @@ impl Computer {
             full_node: None,
             lenient: false,
             trader: None,
+            wallet_file: Default::default(),
             rng: SmallRng::from_seed(world.draw("faults", id, 0)),
         };
         let lying = ever_lies.then_some(None);
@@ -227,6 +229,10 @@ impl Computer {
         };
         let now = host.now(context.now, context.now);
         let height = resume.tip.height();
+        let is_user = matches!(host.who, Host::Node(node) if node >= world.traders);
+        let open =
+            |common| Box::new(OpenWallet::open(&mut host.wallet_file, &resume.tip, common, world));
+        let wallet = world.wallets.as_ref().filter(|_| is_user).map(open);
         let machine = Machine::new(config, resume, world.verifier.clone(), now);
         let liar = self.lying.as_ref().map(|lying| {
             let mut liar = Liar::new(world.rules.network, world.commons.mark, signer);
@@ -237,6 +243,7 @@ impl Computer {
         });
         let process =
             self.process.insert(Box::new(Process::new(machine, liar, jobs, height, context.now)));
+        process.wallet = wallet;
         process.keep_up(host, context);
         host.sockets.map_port(context);
         // A node opens its wallet as it starts, so that the wallet sees the blocks of the catch-up.

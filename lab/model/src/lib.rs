@@ -22,6 +22,7 @@ mod sockets;
 mod storage;
 mod trader;
 mod verifier;
+mod wallets;
 mod world;
 
 use std::time::Duration;
@@ -34,6 +35,8 @@ pub use random::{Mix, Trial};
 
 /// Up to this many nodes get stores of their own, if the scenario strikes disks.
 const OWN_STORE_NODES: usize = 2_000;
+/// Up to this many nodes of a home world get wallets, each of which takes half a megabyte.
+const WALLET_NODES: usize = 20_000;
 
 /// How hosts run their jobs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,7 +109,9 @@ pub fn play(timeline: &Timeline, settings: &Settings) -> anyhow::Result<Outcome>
         "`trade` steps use the HTTP API; play them with `lab run`"
     );
     let mut timeline = timeline.clone();
-    timeline.leave_out_wallets();
+    if timeline.nodes.len() > WALLET_NODES {
+        timeline.leave_out_wallets();
+    }
     let timeline = &timeline;
     anyhow::ensure!(
         settings.stores == Stores::Own || !timeline.handles_wallets(),

@@ -11,8 +11,8 @@ use kestrel_scenario::{Hash, Host, HostEvent, Seen, SwapEntry, WalletHistory};
 use kestrel_traffic::Payment;
 use kestrel_wallet::api::{Kind, Outcome};
 use kestrel_wallet::{
-    Action, Error, Ledger, Offer, Origin, ProviderKey, Seed, Signer, Step, Vault, Wallet, filter,
-    query,
+    Action, Error, Ledger, Network, Offer, Origin, ProviderKey, Seed, Signer, Step, Vault, Wallet,
+    filter, query,
 };
 use kestrel_worker::wallet::{Shown, WalletFile};
 
@@ -202,10 +202,13 @@ fn set_up(errand: Errand, node: u32, height: u32, file: &mut WalletFile, context
 }
 
 fn create(trader: u32, origin: Origin, world: &World) -> Wallet {
-    let secret = world.draw("wallet", world.id(Host::Node(trader)), 0);
+    wallet_of(world.draw("wallet", world.id(Host::Node(trader)), 0), world.coin, origin)
+}
+
+pub fn wallet_of(secret: [u8; 32], network: Network, origin: Origin) -> Wallet {
     let seed = Seed::from_entropy(*secret.first_chunk().expect("a draw has 32 bytes"));
     let vault = Vault::seal(&seed, "", 0, [0; 24]).expect("no passphrase needs no memory");
-    Wallet::create(world.coin, vault, Signer::new(&seed, world.coin.coin_type), origin)
+    Wallet::create(network, vault, Signer::new(&seed, network.coin_type), origin)
 }
 
 /// Asks for this many outputs of tokens and of base coin.

@@ -15,7 +15,7 @@ use crate::oracle::Watched;
 use crate::past::Past;
 use crate::shared_worker::Commons;
 use crate::verifier::SharedVerifier;
-use crate::{Settings, Stores};
+use crate::{Settings, Stores, wallets};
 
 pub const MS: Nanos = 1_000_000;
 pub const SECOND: Nanos = 1_000 * MS;
@@ -54,6 +54,9 @@ pub struct World {
     pub watched: Watched,
     /// The network as wallets see it.
     pub coin: kestrel_wallet::Network,
+    /// Set if every node has a wallet. The traders, who come first, have their own.
+    pub wallets: Option<wallets::Common>,
+    pub traders: u32,
     /// The providers', then the nodes'.
     pub places: Vec<Place>,
     /// In a home world, the kernels' TCP. Elsewhere connections have no windows and lose nothing.
@@ -84,6 +87,8 @@ impl World {
                 mark,
                 past.options.genesis.block.height,
             )?,
+            wallets: None,
+            traders: timeline.world.traders,
             seed: timeline.seed,
             rules: Arc::new(Rules {
                 network,
@@ -114,6 +119,7 @@ impl World {
             provider_places: settings.provider_places,
             traced: None,
         };
+        world.wallets = timeline.awaits_wallets().then(|| wallets::Common::new(world.coin));
         (world.coin.ring_keys, world.coin.far_keys) = (RING_KEYS, FAR_KEYS);
         world.traced = settings.trace.map(|host| world.id(host));
         Ok(world)

@@ -259,5 +259,35 @@ fn the_home_world_gives_one_result_on_any_number_of_threads() {
     assert_eq!(format!("{report:?}"), format!("{:?}", run(3)));
     let by_line = &report.waits["main"].by_line;
     assert!(by_line["fibre"].p50_s < by_line["mobile"].p50_s, "{report}");
-    assert_eq!(report.unmeasured, ["run: wallets, so every wait ends with the ledger"]);
+}
+
+/// The bytes are those of nodes that read filters. A lookup's are too few to tell from chance.
+#[test]
+fn at_home_a_wait_and_its_bytes_include_the_wallets_search() {
+    let run = |wallets: bool| {
+        let scenario = format!(
+            "homes.wallets = {wallets}
+             world = {{ live_outputs = 500, other_transactions = 500, mean_transfers = 5 }}
+             fleet = [
+               {{}},
+               {{ name = 'away', share = 0.2, start.away.blocks = 100 }},
+               {{ name = 'near', share = 0.2, start.away.blocks = 2 }},
+             ]
+             step = [
+               {{ at_s = 1, do = 'start', nodes = 'away', event = 'lookup' }},
+               {{ at_s = 1, do = 'start', nodes = 'near', event = 'main' }},
+               {{ at_s = 20, do = 'mine', event = 'block' }},
+               {{ at_s = 30, do = 'kill', nodes = 'all', count = 5, for_s = 5, event = 'restart' }},
+               {{ at_s = 32, do = 'mine' }},
+             ]"
+        );
+        let options = Options { mode: Mode::Model, nodes: Some(40), seed: 1, size: None };
+        let timeline = Timeline::parse("test", &scenario, options).unwrap();
+        let report = play(&timeline, &Settings::new(&timeline)).unwrap().report;
+        assert!(report.passed() && report.unmeasured.is_empty(), "{report}");
+        assert!(report.waits.values().all(|waits| waits.never == 0), "{report}");
+        (report.waits["block"].p50_s, report.catch_up_bytes_per_block.unwrap())
+    };
+    let (with, without) = (run(true), run(false));
+    assert!(with.0 > without.0 && with.1 > without.1, "{with:?} against {without:?}");
 }

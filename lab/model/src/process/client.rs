@@ -66,10 +66,8 @@ impl Process {
             if host.trader.is_some() {
                 host.sockets.later(context.now, Work::Errand(Errand::Review), context);
             }
-            if let Some((height, received)) = self.returned.take() {
-                let bytes = self.counters.bytes_received - received;
-                let blocks = status.block.height.saturating_sub(height);
-                context.note(Note::Seen(Seen::CaughtUp { node, bytes, blocks }));
+            if self.wallet.is_none() {
+                self.note_caught_up(node, status.block.height, context);
             }
             let marks = std::mem::take(&mut self.marks);
             context.note(Note::Ready { node, block: status.block, marks: Box::new(marks) });
@@ -86,6 +84,15 @@ impl Process {
             figures,
         };
         context.note(Note::Seen(Seen::Reply { node, reply }));
+    }
+
+    /// Records what the node has received since it started or woke, the first time that it is ready.
+    pub(super) fn note_caught_up(&mut self, node: u32, height: u32, context: &mut Context) {
+        if let Some((from, received)) = self.returned.take() {
+            let (bytes, blocks) =
+                (self.counters.bytes_received - received, height.saturating_sub(from));
+            context.note(Note::Seen(Seen::CaughtUp { node, bytes, blocks }));
+        }
     }
 
     /// Records a node's counters, or a provider's copies.

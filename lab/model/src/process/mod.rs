@@ -2,6 +2,7 @@
 
 mod client;
 mod outputs;
+mod wallet;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use crate::phases::Marks;
 use crate::sockets::{Packet, Sockets};
 use crate::storage::{Jobs, Storage};
 use crate::trader::{Errand, Trader};
+use crate::wallets::{OpenWallet, WalletFile};
 use crate::world::{EPOCH, MS, SECOND};
 
 /// How long a snapshot or compaction takes on its own thread.
@@ -55,6 +57,7 @@ pub struct Hardware {
     pub lenient: bool,
     pub rng: SmallRng,
     pub trader: Option<Box<Trader>>,
+    pub wallet_file: WalletFile,
 }
 
 impl Hardware {
@@ -75,8 +78,10 @@ pub struct Process {
     liar: Option<Box<Liar>>,
     pub jobs: Jobs,
     pub cpu: Cpu,
+    pub wallet: Option<Box<OpenWallet>>,
     started: Nanos,
     tick_at: Nanos,
+    wallet_at: Nanos,
     /// The connection to the full node, and when that has answered all that it was asked.
     source: Option<(PeerId, Nanos)>,
     /// When the full node next names its tip, if that has not changed.
@@ -106,8 +111,10 @@ impl Process {
             liar,
             jobs,
             cpu: Cpu::default(),
+            wallet: None,
             started: now,
             tick_at: now,
+            wallet_at: NEVER,
             source: None,
             poll_at: NEVER,
             rpc_fault: None,
@@ -142,13 +149,14 @@ impl Process {
         self.machine.providers().into_iter().map(brief).collect()
     }
 
-    /// The machine's deadline, the end of a poll, or the moment when a confirmed reply lapses.
+    /// The machine's or the wallet's deadline, the end of a poll, or the moment when a confirmed reply lapses.
     pub fn alarm(&self) -> Nanos {
         let lapses = self.status.filter(|_| self.is_synced());
         lapses
             .map_or(NEVER, |status| self.at(status.valid_until))
             .min(self.tick_at)
             .min(self.poll_at)
+            .min(self.wallet_at)
     }
 
     fn at(&self, elapsed: Duration) -> Nanos {
@@ -169,6 +177,7 @@ impl Process {
     /// Carries on after a pause. Clients ask anew.
     pub fn wake(&mut self, noticed: bool, host: &mut Hardware, context: &mut Context) {
         self.replied = None;
+        self.wallet.iter_mut().for_each(|wallet| wallet.on_status());
         if noticed {
             self.marks = Marks::default();
             let received = self.counters.bytes_received;
@@ -243,6 +252,9 @@ impl Process {
             trace("->", &output, context);
             self.carry_out(output, host, context);
         }
+        if self.run_wallet(now, host, context) {
+            return self.settle(host, context);
+        }
         host.sockets.answer_callers(context);
         let deadline = match &self.liar {
             Some(liar) => liar.deadline(&self.machine),
@@ -251,6 +263,7 @@ impl Process {
         // Timers fire on whole milliseconds, as tokio's do.
         self.tick_at =
             self.at(deadline).max(context.now + 1).checked_next_multiple_of(MS).unwrap_or(NEVER);
+        self.wallet_at = self.wallet_due();
         self.reply(now, host, context);
     }
 }

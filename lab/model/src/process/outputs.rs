@@ -72,9 +72,18 @@ impl Process {
                     trace("  ", &self.standings(), context);
                 }
                 self.jobs.show(status.block);
+                self.wallet.iter_mut().for_each(|wallet| wallet.on_status());
                 self.status = Some(status);
             }
-            Output::Event(event) => self.on_event(event, host, context),
+            Output::Event(event) => {
+                let event = match &mut self.wallet {
+                    Some(wallet) => {
+                        wallet.on_event(event, host.now(self.started, context.now).elapsed)
+                    }
+                    None => Some(event),
+                };
+                event.into_iter().for_each(|event| self.on_event(event, host, context));
+            }
         }
     }
 
@@ -97,6 +106,14 @@ impl Process {
             {
                 context.note(Note::Submitted(transactions));
                 let body = Some(query::encode(&Answer::Accepted).into());
+                (context.now + rpc_cost(0), Command::Answer { peer, call, body })
+            }
+            Event::Asked { peer, call, service: Service::Wallet, body, .. }
+                if let Some((tip, wallets)) =
+                    host.full_node.as_ref().zip(context.world.wallets.as_ref()) =>
+            {
+                let key = &context.world.keys[context.id as usize];
+                let body = wallets.answers.get(body, tip, key, context.world);
                 (context.now + rpc_cost(0), Command::Answer { peer, call, body })
             }
             Event::Asked { peer, call, .. } => {

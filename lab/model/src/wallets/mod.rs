@@ -1,0 +1,102 @@
+//! The wallet that every node of a home world has in use. It is the product's, and so is its search
+//! for base coin, which goes over the swarm.
+//!
+//! All nodes have a copy of one wallet, since deriving a ring takes 160 ms. It has handed out
+//! addresses and is never paid, so its balances are zero and it needs no store.
+
+mod archive;
+mod open;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use kestrel_chain::{BlockId, Chain, Header, OutPoint, TxMerkleNode};
+use kestrel_ledger::{Entry, Owner, View};
+use kestrel_wallet::{Ledger, Network, Origin, Wallet};
+
+use self::archive::Answers;
+pub use self::open::OpenWallet;
+use crate::trader;
+use crate::world::World;
+
+/// Each write that a node's wallet has saved. It outlives the node's processes.
+#[derive(Clone, Default)]
+pub struct WalletFile(Vec<Arc<[u8]>>);
+
+impl WalletFile {
+    fn save(&mut self, wallet: &mut Wallet) {
+        let Ok(()) = wallet.save(|write| {
+            self.0.push(write.into());
+            Ok::<_, std::convert::Infallible>(())
+        });
+    }
+}
+
+/// What the wallets of the fleet have in common.
+pub struct Common {
+    /// With the product's own ring, which sets the size of a lookup.
+    network: Network,
+    /// The file of a wallet that was last used at each block.
+    files: Mutex<BTreeMap<BlockId, WalletFile>>,
+    pub answers: Answers,
+}
+
+impl Common {
+    pub fn new(network: Network) -> Self {
+        Self { network, files: Mutex::default(), answers: Answers::default() }
+    }
+
+    fn file_at(&self, tip: &Chain, world: &World) -> WalletFile {
+        let make = || {
+            let origin = Origin::New { height: tip.height() };
+            let mut wallet =
+                trader::wallet_of(world.draw("common wallet", 0, 0), self.network, origin);
+            wallet.receive(false);
+            wallet.follow(&Headers { tip, is_synced: true, world });
+            let mut file = WalletFile::default();
+            file.save(&mut wallet);
+            file
+        };
+        let mut files = self.files.lock().unwrap_or_else(PoisonError::into_inner);
+        files.entry(tip.id()).or_insert_with(make).clone()
+    }
+}
+
+/// A node's ledger, as it looks to a wallet that holds nothing.
+struct Headers<'a> {
+    tip: &'a Chain,
+    is_synced: bool,
+    world: &'a World,
+}
+
+impl View for Headers<'_> {
+    fn entry(&self, _: &OutPoint) -> Option<Entry> {
+        None
+    }
+
+    fn genesis_height(&self) -> u32 {
+        self.world.coin.genesis_height
+    }
+
+    fn merkle_root(&self, height: u32) -> Option<TxMerkleNode> {
+        self.header(height).map(|header| header.merkle_root)
+    }
+}
+
+impl Ledger for Headers<'_> {
+    fn block(&self) -> BlockId {
+        self.tip.id()
+    }
+
+    fn is_synced(&self) -> bool {
+        self.is_synced
+    }
+
+    fn header(&self, height: u32) -> Option<Header> {
+        self.tip.ancestor(height).map(|block| *block.header())
+    }
+
+    fn entries_of(&self, _: &Owner) -> Vec<(OutPoint, Entry)> {
+        Vec::new()
+    }
+}
