@@ -259,6 +259,9 @@ pub(crate) const MOVES_PER_NEIGHBOUR: u8 = 8;
 pub(crate) const AGREEING_REPORTS: usize = 2;
 /// Relays whose reports count beside the providers'.
 pub(crate) const RELAY_REPORTS: usize = 4;
+/// A node that has not been called this soon after its router mapped a port asks so many providers.
+pub const CALL_BACK_TAKES: Duration = secs(3);
+pub const CALLS_TO_MAPPED_PORT: usize = 4;
 /// Those of its outbound relays that a node finds by introduction, if its router can be punched.
 pub const PUNCHED_RELAYS: usize = 6;
 /// Those of them that one network group may lead it to, directly or through others.

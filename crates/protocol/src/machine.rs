@@ -170,7 +170,7 @@ impl Machine {
             Input::Command(command) => self.on_command(command),
             Input::Woke => self.on_wake(gap),
             Input::Moved => self.reconnect(true),
-            Input::Mapped { port } => self.reach.on_mapped(port),
+            Input::Mapped { port } => self.reach.on_mapped(self.out.now, port),
             Input::Tick => {}
         }
     }

@@ -114,8 +114,12 @@ impl Members {
         self.places
     }
 
-    pub fn count(&self, seat: Seat) -> usize {
+    fn count(&self, seat: Seat) -> usize {
         self.by_seat[seat as usize].len()
+    }
+
+    pub fn free_places(&self, seat: Seat) -> usize {
+        self.places_for(seat, None).saturating_sub(self.count(seat))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -147,8 +151,12 @@ impl Members {
             return (Admission::Visitor, None);
         }
         let is_needed = self.provider_places.is_some()
-            && seat != Seat::Provider
-            && self.count(seat) + self.seated_before(seat) < NEEDED_BELOW;
+            && match seat {
+                Seat::Relay => self.count(Seat::Relay) < NEEDED_BELOW,
+                Seat::Guest => self.occupancy().relays < NEEDED_BELOW,
+                Seat::Leaf => self.occupancy().relays + self.count(Seat::Leaf) < NEEDED_BELOW,
+                Seat::Provider => false,
+            };
         let mut displaced = None;
         if self.count(seat) >= self.places_for(seat, needy) {
             displaced = self.by_seat[seat as usize].displace(origin, 1);
@@ -163,7 +171,7 @@ impl Members {
 
     /// Moves a member to another kind of place, if one is free. Returns the member that must go for it.
     pub fn reseat(&mut self, id: PeerId, origin: Origin, seat: Seat) -> Option<PeerId> {
-        if self.count(seat) >= self.places_for(seat, None) {
+        if self.free_places(seat) == 0 {
             return None;
         }
         self.forget(id);
@@ -174,7 +182,7 @@ impl Members {
     /// Unseats the oldest member of a kind whose places have shrunk below its number.
     fn squeeze_out(&mut self) -> Option<PeerId> {
         let yielding: &[Seat] = if self.provider_places.is_some() {
-            &[Seat::Leaf, Seat::Guest]
+            &[Seat::Leaf, Seat::Guest, Seat::Relay]
         } else {
             &[Seat::Guest]
         };
@@ -185,16 +193,9 @@ impl Members {
         Some(oldest)
     }
 
-    /// How many of a provider's members take precedence over this kind. Dialable relays come first,
-    /// because the provider has reached them itself, and leaves last, because they pass nothing on.
-    fn seated_before(&self, seat: Seat) -> usize {
-        match seat {
-            Seat::Leaf => self.count(Seat::Relay) + self.count(Seat::Guest),
-            Seat::Guest => self.count(Seat::Relay),
-            Seat::Relay | Seat::Provider => 0,
-        }
-    }
-
+    /// A provider takes relays before leaves, because each passes a block on. Dialable relays and
+    /// guests can each claim half of its places, so that a block starts among both at once.
+    ///
     /// A relay keeps a third of its places for relays, whose links hold the swarm together. Guests get
     /// what the others leave free, but always a few, so that the relay has someone to introduce.
     fn places_for(&self, seat: Seat, needy: Option<u8>) -> usize {
@@ -202,7 +203,9 @@ impl Members {
         let (places, third) = (self.places, self.places / 3);
         match (self.provider_places, seat) {
             (places, Seat::Provider) => places.unwrap_or(0),
-            (Some(_), _) => places.saturating_sub(self.seated_before(seat)),
+            (Some(_), Seat::Relay) => places - self.count(Seat::Guest).min(places / 2),
+            (Some(_), Seat::Guest) => places - self.count(Seat::Relay).min(places.div_ceil(2)),
+            (Some(_), Seat::Leaf) => places.saturating_sub(self.occupancy().relays),
             (None, Seat::Relay) => stretch * third,
             (None, Seat::Leaf) => stretch * (places - third),
             (None, Seat::Guest) => {

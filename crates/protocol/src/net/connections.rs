@@ -20,7 +20,7 @@ impl Machine {
     pub(crate) fn tend_connections(&mut self) {
         self.expire_connections();
         if self.signer.is_some() {
-            let free = self.host.as_ref().map_or(0, |it| it.places() - it.count(Seat::Relay));
+            let free = self.host.as_ref().map_or(0, |it| it.free_places(Seat::Relay));
             self.directory.tick(self.out.now, &mut self.out.rng, free);
             self.serve_directory();
         } else {
@@ -79,15 +79,17 @@ impl Machine {
 
     fn serve_directory(&mut self) {
         while let Some(action) = self.directory.poll() {
-            let relays = || self.host.iter().flat_map(|members| members.seated(Seat::Relay));
+            let seated = |seat| self.host.iter().flat_map(move |members| members.seated(seat));
             let unwanted = match action {
                 Action::Probe(address, probe) => {
                     self.probe(address, probe);
                     None
                 }
                 Action::Abandon(id) => Some(id),
-                Action::Dismiss(at) => relays().find(|id| self.peers[id].address == Some(at)),
-                Action::Rotate => relays().next(),
+                Action::Dismiss(at) => {
+                    seated(Seat::Relay).find(|id| self.peers[id].address == Some(at))
+                }
+                Action::Rotate => seated(Seat::Relay).chain(seated(Seat::Guest)).min(),
             };
             unwanted.into_iter().for_each(|id| self.close(id));
         }

@@ -9,7 +9,9 @@ use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use crate::limits::{AGREEING_REPORTS, PROOF_OF_REACH_LASTS, RELAY_REPORTS};
+use crate::limits::{
+    AGREEING_REPORTS, CALL_BACK_TAKES, CALLS_TO_MAPPED_PORT, PROOF_OF_REACH_LASTS, RELAY_REPORTS,
+};
 use crate::{Origin, Profile, ProviderId, Reach, Role, Transport};
 
 /// Who has reported an address. All the relays at one address have one voice.
@@ -32,8 +34,8 @@ pub(crate) enum Change {
     Profile(Profile),
     /// The node has a new address, so the connections that it made before this time are dead.
     Moved { at: Duration },
-    /// Some provider should be visited, so that it calls the node back.
-    WantsCall,
+    /// This many providers should be visited, so that they call the node back.
+    WantsCalls(usize),
 }
 
 /// Where the rest of the network sees the node. Only a router that keeps one port has a port here.
@@ -157,6 +159,12 @@ impl Reachability {
         Profile { relays, reach, port: self.outside_port().filter(|_| reach.is_dialable()) }
     }
 
+    /// Whether a peer that is reached in this way gets a new block after the others. It has relays
+    /// behind routers to turn to, and the leaves of a dialable relay have none.
+    pub fn serves_last(&self, peer: Reach) -> bool {
+        peer == Reach::Punched && self.best().is_dialable()
+    }
+
     pub fn poll(&mut self) -> Option<Change> {
         let profile = self.profile();
         if std::mem::replace(&mut self.announced, profile) != profile {
@@ -176,13 +184,15 @@ impl Reachability {
         }
         self.lapses = now + PROOF_OF_REACH_LASTS;
         if !(has_callers && self.profile().reach.is_dialable()) {
-            self.doubt_port();
+            self.forget_calls();
+            // A mapped port is likely to work, and only a provider that has called names the node.
+            let calls = if self.mapped.is_some() { CALLS_TO_MAPPED_PORT } else { 1 };
+            self.changes.push_back(Change::WantsCalls(calls));
         }
     }
 
-    fn doubt_port(&mut self) {
+    fn forget_calls(&mut self) {
         self.families.iter_mut().for_each(|family| family.called_at = None);
-        self.changes.push_back(Change::WantsCall);
     }
 
     /// A node of this network has called over TCP, which proves that others can.
@@ -193,9 +203,17 @@ impl Reachability {
         }
     }
 
-    pub fn on_mapped(&mut self, port: Option<u16>) {
-        if self.listens() && std::mem::replace(&mut self.mapped, port) != port {
-            self.doubt_port();
+    pub fn on_mapped(&mut self, now: Duration, port: Option<u16>) {
+        let old_port = self.outside_port();
+        if std::mem::replace(&mut self.mapped, port) == port {
+            return;
+        }
+        if port.is_none() || self.outside_port() != old_port {
+            self.forget_calls();
+        }
+        // The calls that the node asked for as it started may yet come.
+        if !self.best().is_dialable() {
+            self.lapses = now + CALL_BACK_TAKES;
         }
     }
 

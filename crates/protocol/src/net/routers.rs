@@ -28,7 +28,7 @@ impl Machine {
                     self.set_relaying(relays);
                 }
                 Change::Moved { at } => self.close_where(|peer| peer.since < at),
-                Change::WantsCall => self.dialler.ask_to_be_called(),
+                Change::WantsCalls(count) => self.dialler.ask_to_be_called(count),
             }
         }
     }

@@ -189,9 +189,9 @@ impl Dialler {
         self.providers.on_served(provider);
     }
 
-    /// Any one provider should be visited, so that it calls this node back.
-    pub fn ask_to_be_called(&mut self) {
-        self.providers.wants_call_back = true;
+    /// This many providers should be visited, so that they call this node back.
+    pub fn ask_to_be_called(&mut self, count: usize) {
+        self.providers.wanted_calls = count;
     }
 
     /// These relays may have blocks that the node's own peers do not give it.

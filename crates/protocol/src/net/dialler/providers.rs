@@ -37,7 +37,7 @@ const AT_START: Visits = Visits { summons: Some(Summons::Starting), backoff: Bac
 
 pub(super) struct ProviderVisits {
     providers: Vec<Visits>,
-    pub wants_call_back: bool,
+    pub wanted_calls: usize,
     /// How long a provider may go unheard. It is drawn once, so that a fleet does not act in step.
     ask_delay: Duration,
 }
@@ -49,7 +49,7 @@ fn connections<'a>(view: &View<'a>, provider: ProviderId) -> impl Iterator<Item 
 impl ProviderVisits {
     pub fn new(rng: &mut impl Rng, providers: usize) -> Self {
         let ask_delay = ASK_DIRECTLY + ASK_JITTER.mul_f64(rng.random());
-        Self { providers: vec![AT_START; providers], wants_call_back: false, ask_delay }
+        Self { providers: vec![AT_START; providers], wanted_calls: 0, ask_delay }
     }
 
     pub fn on_wake(&mut self) {
@@ -91,8 +91,9 @@ impl ProviderVisits {
                 _ => self.visit_if_overdue(view, plan, provider),
             }
         }
-        if plan.is_empty() && std::mem::take(&mut self.wants_call_back) {
-            self.visit_some(view, plan, 1, Errand::Join);
+        if plan.is_empty() && self.wanted_calls > 0 {
+            let count = std::mem::take(&mut self.wanted_calls);
+            self.visit_some(view, plan, count, Errand::Join);
         }
     }
 

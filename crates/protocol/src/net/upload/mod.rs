@@ -192,7 +192,7 @@ impl Machine {
             self.uploads.next_sweep = self.out.now + SLICE_CACHE_TIME;
         }
         let lane = match peer.kind {
-            _ if !peer.is_member() => Lane::Visitors,
+            _ if !peer.is_member() || self.reach.serves_last(peer.reach) => Lane::Visitors,
             Kind::Relay => Lane::Relays,
             _ => Lane::Leaves,
         };

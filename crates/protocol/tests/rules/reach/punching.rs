@@ -3,11 +3,12 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kestrel_protocol::limits::*;
 use kestrel_protocol::*;
 
 use super::{PORT, Rig, hello};
-use crate::world::{dialable, seen};
+use crate::world::{Blocks, NETWORK, at, dialable, key, seen, true_ledger};
 
 const PUNCHED: Profile = Profile { relays: true, reach: Reach::Punched, port: None };
 
@@ -341,4 +342,73 @@ fn a_dialable_relay_keeps_its_places_for_nodes_that_can_reach_nobody_else() {
     // The fewer relays a node has, the further the host stretches for it.
     let over = [2, 1, 0].map(|has| fill(&mut relay, stuck, Some(has)).len());
     assert_eq!(over, [leaves, leaves, 3 * leaves]);
+}
+
+#[test]
+fn a_provider_shares_its_places_between_dialable_and_punched_relays_whichever_come_first() {
+    let dialable = dialable(PORT).profile;
+    for order in [[dialable, PUNCHED], [PUNCHED, dialable]] {
+        let (mut provider, mut callers) = (Rig::provider(), (1..).map(host));
+        let admitted = order.map(|profile| {
+            let call = |from| {
+                let link = Link { key: None, ..quic(contact(from)) };
+                let (peer, is_admitted) =
+                    provider.call_over(link, Hello { profile, ..hello(true, None) });
+                is_admitted.then_some(peer)
+            };
+            callers.by_ref().map_while(call).collect::<Vec<_>>()
+        });
+        let stayed =
+            admitted.map(|peers| peers.iter().filter(|it| !provider.closed.contains(it)).count());
+        assert_eq!(stayed, [PROVIDER_MEMBERS / 2; 2]);
+    }
+}
+
+#[test]
+fn a_dialable_relay_serves_its_leaves_before_its_guests() {
+    let mut relay = Rig::dialable();
+    let guest = relay.call_from_behind_router(host(1), true);
+    let (leaf, _) = relay.call_over(quic(contact(host(2))), hello(true, None));
+    let (block, form) = (Blocks::new()["a0"].id(), Form::Plain);
+    for peer in [guest, leaf] {
+        relay.hear(
+            peer,
+            Message::GetSlices { block, slices: SliceSet::first(1), outline: false, form },
+        );
+    }
+    let (piece, bytes) = (Piece::Slice(0, form), Bytes::from_static(b"slice"));
+    relay.give(Input::Done(Done::Read { block, piece, bytes: Some(bytes.clone()) }));
+    assert_eq!(relay.take(&Message::Slice { block, index: 0, form, bytes }), [leaf, guest]);
+}
+
+#[test]
+fn a_node_whose_port_is_mapped_too_late_for_the_first_call_asks_for_another() {
+    for is_called in [false, true] {
+        let mut node = Rig::listener();
+        let peer = node.dials[0].0;
+        let [Message::Hello(asked)] = &node.give(Input::Connected { peer })[..] else { panic!() };
+        let block = Blocks::new()["a0"].id();
+        let (ledger, time_ms) = (Some(true_ledger(block)), at(node.now).unix.as_millis() as u64);
+        let claim =
+            Claim { provider: 0, block, ledger, time_ms, dissents: vec![], nonce: asked.nonce };
+        let (fresh, referrals) = (Some(claim.sign(&NETWORK, &key(0))), [1, 2, 3].map(host).into());
+        let admission = Admission::Visitor;
+        let welcome = Welcome { roster_number: 0, admission, fresh, referrals, seen: seen() };
+        node.hear(peer, Message::Welcome(welcome.into()));
+        (1..=3).for_each(|relay| _ = node.join(Target::Relay(host(relay))));
+        // While it was short of relays, it began another visit to the provider.
+        for (peer, target) in std::mem::take(&mut node.dials) {
+            if target == Target::Provider(0) {
+                node.give(Input::Closed { peer });
+            }
+        }
+
+        node.give(Input::Mapped { port: Some(50_000) });
+        if is_called {
+            node.call(host(9), hello(false, None));
+        }
+        node.now += CALL_BACK_TAKES;
+        node.give(Input::Tick);
+        assert_eq!(node.dials.len(), usize::from(!is_called));
+    }
 }
