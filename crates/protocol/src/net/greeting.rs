@@ -107,8 +107,9 @@ impl Machine {
 
     fn admit(&mut self, id: PeerId, from: SocketAddr, needy: Option<u8>) -> Admission {
         let peer = &self.peers[&id];
-        // Callers show a provider no key, which spares it a search of its many connections.
-        let twin = peer.key().and_then(|key| self.peers.linked_to(key));
+        // A provider has too many connections to search, and honest callers show it no key.
+        let twin =
+            peer.key().filter(|_| self.signer.is_none()).and_then(|key| self.peers.linked_to(key));
         let is_avoided = self.signer.is_none()
             && peer.kind == Kind::Relay
             && twin.is_none()

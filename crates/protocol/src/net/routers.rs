@@ -101,8 +101,8 @@ impl Machine {
     }
 
     pub(crate) fn on_get_introduction(&mut self, id: PeerId) {
-        // A provider's visitors are the whole fleet, which relays can introduce instead.
-        let (to, message) = if self.signer.is_some() && !self.peers[&id].is_member() {
+        // A provider's callers are the whole fleet, which relays can introduce instead.
+        let (to, message) = if self.signer.is_some() {
             (id, Message::Introduction(None))
         } else {
             let load_of = |relay| self.balancer.load_of(relay);

@@ -46,7 +46,10 @@ fn introducers(storm: &mut Storm) {
         }
         let own_plot = storm.rng.random();
         let (plot, at) = (storm.pick(&[shared_plot, own_plot]), storm.pick(&[0, 0, 5_000]));
-        if !lies.is_empty() {
+        // Only the waits of honest nodes are measured, so some must stay honest.
+        let is_spared =
+            matches!(host, Host::Node(node) if node == 0 || share == 1.0 && node % 2 == 0);
+        if !lies.is_empty() && !is_spared {
             storm.host(
                 at,
                 host,

@@ -42,17 +42,17 @@ pub(super) struct Introductions {
     answers: Vec<(PeerId, Contact)>,
 }
 
-/// A provider, and each host of a test network, is a sponsor by itself.
+/// Each host of a test network is a sponsor by itself.
 fn sponsor(id: PeerId, peer: &Peer) -> u64 {
     let group = || peer.address.and_then(public_group).unwrap_or(Origin::own(id.0).group());
     peer.lineage.map_or_else(group, |lineage| lineage.sponsor)
 }
 
-/// Only hosts of the node's own choosing are asked, and a provider only by its few members.
 fn can_introduce(peer: &Peer) -> bool {
-    peer.said.reach == Reach::Punched
+    peer.kind == Kind::Relay
+        && peer.is_greeted()
         && peer.is_quic()
-        && (peer.is_member() || peer.is_greeted() && peer.kind == Kind::Relay)
+        && peer.said.reach == Reach::Punched
 }
 
 impl Introductions {
@@ -107,6 +107,7 @@ impl Introductions {
         if expected + asked >= PUNCHED_RELAYS {
             return asked;
         }
+        // Only relays that the node dialled are asked, since a liar could send it any number of callers.
         let mut ready = Vec::new();
         for (id, peer) in peers.chosen().filter(|(_, peer)| can_introduce(peer)) {
             let requests = self.by_introducer.entry(id).or_default();

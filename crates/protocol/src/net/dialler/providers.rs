@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kestrel_chain::Chain;
 use rand::Rng;
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::{Action, Needs, Plan, View};
 use crate::check::watch::Watch;
@@ -91,9 +91,24 @@ impl ProviderVisits {
                 _ => self.visit_if_overdue(view, plan, provider),
             }
         }
-        if plan.is_empty() && self.wanted_calls > 0 {
-            let count = std::mem::take(&mut self.wanted_calls);
-            self.visit_some(view, plan, count, Errand::Join);
+        if view.reach.is_dialable() {
+            self.wanted_calls = 0;
+        } else if plan.is_empty() && self.wanted_calls > 0 {
+            self.visit_for_calls(view, plan);
+        }
+    }
+
+    /// Only a `Hello` draws a call, so a provider that the node stays with is visited too. The wish
+    /// lasts until some provider can be visited.
+    fn visit_for_calls(&mut self, view: &View, plan: &mut Plan) {
+        let usable = view.roster.iter().filter(|&(id, watch)| {
+            watch.is_heard(view.now)
+                && !self.providers[usize::from(id)].backoff.is_backing_off(view.now)
+                && !connections(view, id).any(|peer| peer.nonce.is_some())
+        });
+        for provider in usable.map(|(id, _)| id).choose_multiple(plan.rng, self.wanted_calls) {
+            self.visit(view, plan, provider, Errand::Join);
+            self.wanted_calls = 0;
         }
     }
 

@@ -383,22 +383,24 @@ fn a_dialable_relay_serves_its_leaves_before_its_guests() {
 
 #[test]
 fn a_node_whose_port_is_mapped_too_late_for_the_first_call_asks_for_another() {
-    for is_called in [false, true] {
+    use Admission::{Needed, Visitor};
+    for (admission, is_called) in [(Visitor, false), (Needed, false), (Visitor, true)] {
         let mut node = Rig::listener();
-        let peer = node.dials[0].0;
-        let [Message::Hello(asked)] = &node.give(Input::Connected { peer })[..] else { panic!() };
+        let first = node.dials[0].0;
+        let [Message::Hello(asked)] = &node.give(Input::Connected { peer: first })[..] else {
+            panic!()
+        };
         let block = Blocks::new()["a0"].id();
         let (ledger, time_ms) = (Some(true_ledger(block)), at(node.now).unix.as_millis() as u64);
         let claim =
             Claim { provider: 0, block, ledger, time_ms, dissents: vec![], nonce: asked.nonce };
         let (fresh, referrals) = (Some(claim.sign(&NETWORK, &key(0))), [1, 2, 3].map(host).into());
-        let admission = Admission::Visitor;
         let welcome = Welcome { roster_number: 0, admission, fresh, referrals, seen: seen() };
-        node.hear(peer, Message::Welcome(welcome.into()));
+        node.hear(first, Message::Welcome(welcome.into()));
         (1..=3).for_each(|relay| _ = node.join(Target::Relay(host(relay))));
-        // While it was short of relays, it began another visit to the provider.
+        // While it was short of relays, it may have begun another visit to the provider.
         for (peer, target) in std::mem::take(&mut node.dials) {
-            if target == Target::Provider(0) {
+            if target == Target::Provider(0) && peer != first {
                 node.give(Input::Closed { peer });
             }
         }
