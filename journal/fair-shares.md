@@ -93,4 +93,4 @@ actions and one deadline. The dialler plans from the present state after every t
 | Lines in all, without tests | 1,345 | 1,949 |
 
 The total grew by the tables that count shares, the queue of expiries, and the types between the parts. `share/` is about 350 lines more.
-Uploads, calls, balancing and reach are still methods of `Machine`.
+Uploads, calls, balancing and reach were still methods of `Machine` then.

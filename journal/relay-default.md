@@ -20,7 +20,7 @@ table that refused new calls would turn away the reachable with the rest. Those 
 oldest call makes way instead.
 
 A host gives out a leaf's place or a relay's when a connection starts. A message to change places was not worth its
-rules, so a new relay dials its peers again, which takes three round trips once.
+rules at first, so a new relay dialled its peers again. [That proved wrong](hole-punching.md#choices), and there is now such a message.
 
 Lite nodes use port 7413, since on 7411 a node would keep a provider on the same machine from starting.
 
