@@ -43,7 +43,8 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     context.show(&client.get("/v1/wallet/history", &query)?, describe)
 }
 
-fn describe(History { block, incomplete_from, incomplete, items, next, .. }: &History) -> String {
+fn describe(history: &History) -> String {
+    let History { block, incomplete_from, incomplete, unknown, items, next, .. } = history;
     let row = |[id, time, kind, tokens, coin, fee, state]: [&str; 7]| {
         format!("{id:>5}  {time:<20}  {kind:<8}  {tokens:>16}  {coin:>18}  {fee:>10}  {state}\n")
     };
@@ -65,6 +66,7 @@ fn describe(History { block, incomplete_from, incomplete, items, next, .. }: &Hi
     lines.extend(next.map(|id| format!("older items: --before {id}\n")));
     let partial = |(from, why)| format!("Items from block {from} on may be missing. {why}\n");
     lines.extend(incomplete_from.zip(incomplete.as_ref()).map(partial));
+    lines.extend(unknown.iter().filter(|_| incomplete.is_none()).map(|why| format!("{why}\n")));
     lines.extend(block.map(|block| format!("as of {}", text::block(block))));
     lines
 }

@@ -478,6 +478,8 @@ pub struct History {
     pub incomplete_from: Option<u32>,
     /// Why `incomplete_from` is set.
     pub incomplete: Option<String>,
+    /// Why some of these items have no token amount, if any has none.
+    pub unknown: Option<String>,
     /// The number of the last event that this reply reflects.
     pub event: u64,
     /// Newest first.

@@ -22,7 +22,13 @@ impl Wallet {
             ids.by_ref().take(limit).filter_map(|id| self.activity(id).ok()).collect();
         let next = ids.next().map(|id| id + 1);
         let (incomplete_from, incomplete) = self.incomplete().unzip();
+        let why_unknown = match &incomplete {
+            Some(why) => why,
+            None if self.has_entries_at_tip() => "Some token amounts can't be told from the chain.",
+            None => "Some token amounts are unknown until the node is synced.",
+        };
         History {
+            unknown: items.iter().any(|item| item.tokens.is_none()).then(|| why_unknown.into()),
             block: self.search.tip(),
             incomplete_from,
             incomplete,

@@ -16,7 +16,8 @@ use crate::limits::MINER_CLOCK_SLACK;
 pub(super) struct TipAge {
     /// A chain with no block for this long may be frozen.
     quiet: Duration,
-    /// When the node first showed the block.
+    /// The last new block that the node showed, and when. A replay shows old ones again.
+    newest: Option<Chain>,
     shown_at: Duration,
     /// Until when the providers' clocks call the block recent, if it came as the node followed.
     vouched_until: Duration,
@@ -30,7 +31,7 @@ fn mined_at(block: &Chain) -> Duration {
 
 impl TipAge {
     pub fn new(quiet: Duration) -> Self {
-        Self { quiet, shown_at: Duration::ZERO, vouched_until: Duration::ZERO }
+        Self { quiet, newest: None, shown_at: Duration::ZERO, vouched_until: Duration::ZERO }
     }
 
     /// How much longer a block is recent by a clock that reads `clock` now.
@@ -40,6 +41,10 @@ impl TipAge {
 
     /// `is_next` says that the node was following the chain when this block came.
     pub fn on_shown(&mut self, now: Duration, block: &Chain, roster: &Roster, is_next: bool) {
+        if self.newest.as_ref().is_some_and(|newest| newest.contains(block.id())) {
+            return;
+        }
+        self.newest = Some(block.clone());
         let credible = roster.iter().filter(|(_, watch)| watch.is_credible(now));
         let mut clocks: Vec<_> = credible.filter_map(|(_, watch)| watch.clock(now)).collect();
         clocks.sort_unstable();

@@ -20,6 +20,16 @@ fn thirteen_quiet_intervals_end_the_sync() {
 }
 
 #[test]
+fn a_replay_after_damage_does_not_make_an_old_tip_younger() {
+    let mut bench = Bench::synced(2);
+    bench.wait(QUIET_S);
+    bench.fall_back_to("a0");
+    bench.wait(1);
+    assert_eq!(bench.machine.stats().applied_height, 1);
+    assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
+}
+
+#[test]
 fn a_start_does_not_make_an_old_tip_younger() {
     for (age_s, shown) in [(QUIET_S, Ok("a1")), (QUIET_S + 60, Err(Reason::ChainQuiet))] {
         let mut bench = Bench::starting_after(3, age_s);

@@ -175,6 +175,12 @@ impl Bench {
         }
     }
 
+    pub fn fall_back_to(&mut self, name: &str) {
+        self.ledger = self.blocks[name].clone();
+        let (tip, ledger) = (self.ledger.clone(), true_ledger(self.ledger.id()));
+        self.give(Input::Done(Done::Rewound { held_to: tip.height(), tip, ledger }));
+    }
+
     pub fn give(&mut self, input: Input) {
         self.inputs.push_back(input);
         self.settle();

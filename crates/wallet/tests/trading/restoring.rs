@@ -340,6 +340,8 @@ fn amounts_that_need_the_ledger_say_so_after_a_restart() {
     found.restart(&world);
     assert!(found.items().iter().any(|item| item.tokens.is_none()));
     assert!(found.wallet.info().gaps.iter().any(|gap| gap.contains("until the node is synced")));
+    assert!(found.wallet.history(None, 99, false).unknown.is_some());
+    assert_eq!(lost.wallet.history(None, 99, false).unknown, None);
     assert_eq!(found.wallet.csv(), Err(Error::Unsynced));
 }
 
