@@ -2,6 +2,8 @@
 # Runs every check: format, lints and tests.
 set -euo pipefail
 cd "$(dirname "$0")"
+# Debian keeps nft there, outside an ordinary user's path.
+PATH=$PATH:/usr/sbin:/sbin
 
 # Installs Debian packages that are missing, given as PROGRAM:PACKAGE.
 need() {
@@ -18,7 +20,8 @@ need() {
   "${root[@]}" apt-get update
   "${root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install --yes "${missing[@]}"
 }
-need litecoind:litecoind jq:jq shellcheck:shellcheck npm:npm "${CHROMIUM:-chromium}":chromium
+need litecoind:litecoind jq:jq shellcheck:shellcheck npm:npm ip:iproute2 nft:nftables unshare:util-linux \
+  "${CHROMIUM:-chromium}":chromium
 # Debian's Python makes no virtual environments without this package, which has no program.
 python3 -c 'import ensurepip' 2>/dev/null || need python3-venv:python3-venv
 

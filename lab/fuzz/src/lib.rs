@@ -12,6 +12,7 @@ mod machine;
 mod market;
 mod peers;
 mod proofs;
+mod quic;
 mod rpc;
 mod storage;
 mod traders;
@@ -44,6 +45,7 @@ pub const TARGETS: &[Target] = &[
     trading::LIVE_SWAP,
     transport::TLS,
     transport::TLS_IDENTITY,
+    quic::QUIC,
     transport::FRAMES,
     transport::NOISE,
     api::HTTP,

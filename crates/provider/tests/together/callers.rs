@@ -1,10 +1,16 @@
 //! Callers that connect and then say nothing, on loopback.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream, UdpSocket};
+use std::time::{Duration, Instant};
 
 use kestrel_network::Provider;
+use kestrel_node::parsers::{Quic, tls};
+use kestrel_node::{Hooks, Udp};
 use kestrel_protocol::limits::{PROVIDER_VISITORS, RELAY_VISITORS};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::task::{LocalSet, spawn_local};
+use tokio::time::sleep;
 
 use crate::bench::*;
 
@@ -51,4 +57,49 @@ fn connections_that_stay_silent_or_stall_in_the_handshake_keep_nobody_out() {
             bench.expect_current(&bench.node(&format!("trader-{index}-{}", said.len())));
         }
     }
+}
+
+#[test]
+fn a_flood_of_quic_callers_keeps_nobody_out_and_every_one_is_closed() {
+    let bench = Bench::new(1);
+    // It is the only provider, so it dials nobody.
+    let host = bench.provider_with(0, bench.config("host"), rpc(&bench.base), Hooks::default());
+    let address = host.listen_address().unwrap();
+    let flood = std::thread::spawn(move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        LocalSet::new().block_on(&runtime, flood_over_quic(address))
+    });
+    bench.expect_current(&bench.node("during"));
+    let greeted = flood.join().unwrap();
+    assert!(greeted > RELAY_VISITORS, "only {greeted} handshakes ended");
+    bench.expect_current(&bench.node("after"));
+}
+
+/// Calls all at once, and waits until the host has ended each call. Half of the callers begin a
+/// frame, and the rest say nothing. Returns how many got through their handshakes.
+async fn flood_over_quic(address: SocketAddr) -> usize {
+    let udp = Udp::new(UdpSocket::bind("127.0.0.1:0").unwrap()).unwrap();
+    let quic = Quic::new(Box::new(udp), &tls::Identity::new(key(2)), false);
+    let call = |number| {
+        let quic = quic.clone();
+        spawn_local(async move {
+            let mut stream = quic.dial(address, &tls::Keys::default()).await.ok()?.channel;
+            if number % 2 == 0 {
+                let _ = stream.write_u8(0).await;
+            }
+            Some(stream.read_u8().await.unwrap_err())
+        })
+    };
+    let (calls, began) = (Vec::from_iter((0..FLOOD).map(call)), Instant::now());
+    while !calls.iter().all(|call| call.is_finished()) {
+        assert!(began.elapsed() < Duration::from_secs(180), "the host keeps silent callers");
+        drop(quic.receive());
+        quic.transmit();
+        sleep(Duration::from_millis(1)).await;
+    }
+    let mut greeted = 0;
+    for call in calls {
+        greeted += usize::from(call.await.unwrap().is_some());
+    }
+    greeted
 }
