@@ -72,6 +72,7 @@ caller's share. What it receives is bounded by a window that is small until the 
 
 **A wrong guess.** We took the callee's `accept` of a stream for a convenience, since the stream's id is known. The library counts streams there, and its counter
 underflowed when a host closed a visit, which killed providers in the lab. No test had let a callee finish first. One now lets a peer do anything to its streams.
+Any further panic in a connection's state ends only that connection. The endpoint's own parsing of first packets has no such guard, and has a fuzz target.
 
 ## Routers
 

@@ -1,6 +1,7 @@
 //! One QUIC connection with its one stream, and whoever waits on it.
 
 use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -25,6 +26,7 @@ pub struct Connection {
     /// that it has not counted. So a callee sends nothing until the caller has spoken.
     has_stream: bool,
     failure: Option<(io::ErrorKind, String)>,
+    pub has_panicked: bool,
     /// One task or one socket of the driver owns both directions.
     owner: Option<Waker>,
     /// Bytes that were taken from the owner, and for which the library has no room yet.
@@ -49,6 +51,7 @@ impl Connection {
             is_established: false,
             has_stream: false,
             failure: None,
+            has_panicked: false,
             owner: None,
             waiting: Bytes::new(),
             held: Arc::default(),
@@ -64,6 +67,20 @@ impl Connection {
     pub fn fail(&mut self, kind: io::ErrorKind, cause: impl ToString) {
         self.failure.get_or_insert_with(|| (kind, cause.to_string()));
         self.wake_owner();
+    }
+
+    /// Runs library code on state that the peer has shaped. A fault there must cost one connection,
+    /// or one packet could stop every provider. After a panic the state is not used again.
+    pub fn guarded<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> Option<T> {
+        if self.has_panicked {
+            return None;
+        }
+        let outcome = catch_unwind(AssertUnwindSafe(|| work(self))).ok();
+        if outcome.is_none() {
+            self.has_panicked = true;
+            self.fail(io::ErrorKind::InvalidData, "the QUIC library failed on its packets");
+        }
+        outcome
     }
 
     fn wake_owner(&self) {
@@ -143,12 +160,12 @@ impl Connection {
 
     /// The next bytes, which are none at the end. What came before a failure can still be read.
     pub fn poll_read(&mut self, cx: &Context) -> Poll<io::Result<Bytes>> {
-        let next = match self.quic.recv_stream(the_stream()).read(true) {
+        let next = self.guarded(|it| match it.quic.recv_stream(the_stream()).read(true) {
             Ok(mut chunks) => chunks.next(usize::MAX),
             // The library forgets a stream once it has reported its end.
             Err(_) => Ok(None),
-        };
-        match next {
+        });
+        match next.unwrap_or(Err(ReadError::Blocked)) {
             Ok(chunk) => Poll::Ready(Ok(chunk.map_or_else(Bytes::new, |chunk| chunk.bytes))),
             Err(ReadError::Blocked) => self.wait(cx),
             Err(error) => Poll::Ready(Err(io::Error::new(io::ErrorKind::ConnectionReset, error))),
@@ -159,7 +176,7 @@ impl Connection {
         std::task::ready!(self.poll_flush(cx))?;
         let taken = bytes.len().min(UNSENT_BYTES as usize);
         self.waiting = Bytes::from_owner(Counted::new(&bytes[..taken], &self.held));
-        self.hand_over(super::now());
+        self.guarded(|connection| connection.hand_over(super::now()));
         Poll::Ready(Ok(taken))
     }
 

@@ -91,8 +91,10 @@ impl Endpoint {
     ) {
         let connection = self.connection(handle);
         let was_established = connection.is_established();
-        connection.quic.handle_event(event);
-        connection.settle(now);
+        connection.guarded(|connection| {
+            connection.quic.handle_event(event);
+            connection.settle(now);
+        });
         if !was_established && connection.is_established() && connection.quic.side().is_server() {
             let from = connection.quic.remote_address();
             self.unproven.note_proven(from);
@@ -126,8 +128,10 @@ impl Endpoint {
             self.timers.pop_first();
             let connection = self.connection(handle);
             connection.timer = None;
-            connection.quic.handle_timeout(now);
-            connection.settle(now);
+            connection.guarded(|connection| {
+                connection.quic.handle_timeout(now);
+                connection.settle(now);
+            });
             self.enqueue(handle);
         }
         if let Some((transmit, bytes)) = &self.blocked
@@ -149,17 +153,19 @@ impl Endpoint {
     /// Returns how many datagrams the connection made. If it made any, it goes back in the queue.
     fn send_batch(&mut self, now: Instant, handle: ConnectionHandle) -> usize {
         let Some(connection) = self.connections.get_mut(&handle) else { return 0 };
-        while let Some(event) = connection.quic.poll_endpoint_events() {
-            if !event.is_drained()
-                && let Some(answer) = self.quic.handle_event(handle, event)
-            {
-                connection.quic.handle_event(answer);
-            }
-        }
         self.scratch.clear();
         let most = self.socket.most_in_batch().clamp(1, DATAGRAMS_PER_BATCH);
-        let transmit = connection.quic.poll_transmit(now, most, &mut self.scratch);
-        let due = connection.quic.poll_timeout();
+        let polled = connection.guarded(|Connection { quic, .. }| {
+            while let Some(event) = quic.poll_endpoint_events() {
+                if !event.is_drained()
+                    && let Some(answer) = self.quic.handle_event(handle, event)
+                {
+                    quic.handle_event(answer);
+                }
+            }
+            (quic.poll_transmit(now, most, &mut self.scratch), quic.poll_timeout())
+        });
+        let (transmit, due) = polled.unwrap_or_default();
         if due != connection.timer {
             if let Some(old) = std::mem::replace(&mut connection.timer, due) {
                 self.timers.remove(&(old, handle));
@@ -240,8 +246,11 @@ impl Endpoint {
     pub fn close(&mut self, handle: ConnectionHandle) {
         let Some(mut connection) = self.connections.remove(&handle) else { return };
         let (now, mut bytes) = (super::now(), Vec::new());
-        connection.quic.close(now, 0u32.into(), Bytes::new());
-        if let Some(transmit) = connection.quic.poll_transmit(now, 1, &mut bytes) {
+        let farewell = connection.guarded(|Connection { quic, .. }| {
+            quic.close(now, 0u32.into(), Bytes::new());
+            quic.poll_transmit(now, 1, &mut bytes)
+        });
+        if let Some(transmit) = farewell.flatten() {
             self.reply(&transmit, &bytes);
         }
         connection.timer.inspect(|&due| _ = self.timers.remove(&(due, handle)));

@@ -144,6 +144,11 @@ impl Host {
         read(self.net.0.lock().unwrap().hosts.get_mut(&self.address).unwrap())
     }
 
+    fn has_panicked(&self) -> bool {
+        self.turns.is_finished()
+            || self.quic.0.borrow_mut().connection(ConnectionHandle(0)).has_panicked
+    }
+
     fn bytes_sent(&self) -> usize {
         self.line(|line| line.sent.iter().map(|(_, bytes)| bytes).sum())
     }
@@ -369,7 +374,7 @@ fn a_callee_can_end_the_stream_whether_or_not_the_caller_has_spoken() {
             far.shutdown().await.or_else(|error| if speaks { Ok(()) } else { Err(error) }).unwrap();
             assert_eq!(near.read(&mut [0]).await.unwrap(), 0);
             sleep(10 * DELAY).await;
-            assert!(!callee.turns.is_finished() && !caller.turns.is_finished());
+            assert!(!callee.has_panicked() && !caller.has_panicked());
         });
     }
 }
@@ -410,7 +415,27 @@ fn no_use_of_streams_by_a_peer_panics_this_end() {
                     _ => timeout(DELAY * u32::from(choice / 64), std::future::pending()).await,
                 };
             }
-            assert!(!own.turns.is_finished(), "seed {seed}");
+            assert!(!own.has_panicked(), "seed {seed}");
         });
     }
+}
+
+#[test]
+fn a_panic_in_the_library_costs_one_connection() {
+    use quinn_proto::{Dir, Side, StreamId};
+    simulate(async |net| {
+        let (unlucky, other, mut callee) = (net.host(1), net.host(2), net.host(3));
+        let [_near, mut far] = unlucky.call_silently(&mut callee).await;
+        let [mut others_near, mut others_far] = other.call(&mut callee).await;
+        // The library panics when this is acknowledged, since the stream was never accepted.
+        let (handle, id) = (ConnectionHandle(0), StreamId::new(Side::Client, Dir::Bi, 0));
+        callee.quic.0.borrow_mut().connection(handle).quic.send_stream(id).finish().unwrap();
+        callee.quic.0.borrow_mut().note_changed(handle);
+        assert_eq!(far.read_u8().await.unwrap_err().kind(), io::ErrorKind::InvalidData);
+
+        drop(far);
+        others_near.write_u8(7).await.unwrap();
+        assert_eq!(others_far.read_u8().await.unwrap(), 7);
+        unlucky.call(&mut callee).await;
+    });
 }
