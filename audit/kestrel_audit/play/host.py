@@ -142,8 +142,12 @@ class Host:
         self.awake_since = time.time()
         if self._process and self._process.returncode is None:
             self._process.send_signal(signal.SIGCONT)
+        if self._conditions.get("is_asleep"):
+            self._set(is_asleep=False)
 
-    def break_connections(self) -> None:
+    def lose_connections(self) -> None:
+        """Ends its TCP connections, and drops its datagrams until it is thawed."""
+        self._set(is_asleep=True)
         self._tell("BreakConnections")
 
     def note_memory(self) -> None:

@@ -50,7 +50,7 @@ async def stale_providers_answer_first(stage: Stage) -> None:
         await stop_all(laptops[:2], "kill")
         # A laptop that sleeps loses its connections, and so has no news waiting when it wakes.
         for laptop in laptops[2:]:
-            laptop.break_connections()
+            laptop.lose_connections()
         await asyncio.sleep(0.3)
         sleeping = asyncio.gather(*(pause(laptop, absence_s) for laptop in laptops[2:]))
         await asyncio.sleep(2)
