@@ -1,9 +1,10 @@
 //! The lab from outside: real processes, driven through the binary.
 #![cfg(all(feature = "lab", target_os = "linux"))]
 
+use std::collections::BTreeSet;
 use std::fs;
-use std::io::{BufRead, BufReader};
-use std::net::TcpListener;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant, SystemTime};
@@ -112,6 +113,31 @@ fn in_the_home_world_every_router_gets_blocks_and_every_wallet_finds_its_money()
         assert_eq!(balance["tokens"][1], 1_000 + node);
         assert!(balance["coin"][1].as_u64() > Some(10_000_000), "{balance}");
     }
+}
+
+/// How the node with this data folder says that it is reached, if it runs.
+fn reach(node: &Path) -> Option<String> {
+    let mut api =
+        TcpStream::connect(fs::read_to_string(node.join("api.address")).ok()?.trim()).ok()?;
+    api.write_all(b"GET /v1/status HTTP/1.0\r\nhost: localhost\r\n\r\n").ok()?;
+    let mut reply = String::new();
+    api.read_to_string(&mut reply).ok()?;
+    let status: Value = reply.split_once("\r\n\r\n")?.1.parse().ok()?;
+    status["reach"].as_str().map(String::from)
+}
+
+#[test]
+fn nodes_tell_the_five_routers_apart() {
+    let (homes, _) = HOMES.split_once("[[fleet]]").unwrap();
+    let folder = scenario(&format!("{homes}[[step]]\nat_s = 130\ndo = 'mine'"));
+    let run = lab(folder.path(), "run test.toml --out out").spawn().unwrap();
+    let wanted = ["direct", "mapped", "punched", "random_ports", "tcp_only"].map(String::from);
+    eventually("a node has found each kind of router", || {
+        let nodes = (0..8).map(|node| folder.path().join(format!("out/work/node-{node}")));
+        nodes.filter_map(|node| reach(&node)).collect::<BTreeSet<_>>() == wanted.clone().into()
+    });
+    press_ctrl_c(&run);
+    run.wait_with_output().unwrap();
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::time::Duration;
 use kestrel_chain::Bundle;
 use kestrel_ledger::Delta;
 use kestrel_liars::Liar;
-use kestrel_node::{Clock, Datagrams, Dialling, Stream, SystemClock, Transport, Udp};
+use kestrel_node::{Clock, Datagrams, Dialling, Gateway, Stream, SystemClock, Transport, Udp};
 use kestrel_protocol::{Event, Input, Machine, Message, Now, Output, Service, Tap};
 use kestrel_scenario::Counters;
 use kestrel_store::LedgerView;
@@ -32,6 +32,11 @@ impl Transport for Line {
 
     fn datagrams(&self, socket: Udp) -> Option<Box<dyn Datagrams>> {
         Some(Box::new(self.datagrams(Box::new(socket))))
+    }
+
+    /// Never the system's, so a lab process asks no real router.
+    fn gateway(&self) -> Gateway {
+        self.map_port().map_or(Gateway::Absent, Gateway::Forwards)
     }
 }
 

@@ -86,7 +86,7 @@ pub fn run() -> Result<()> {
     let router = launch.home.as_ref().map_or(standard, |home| home.router);
     launch.home.iter().for_each(|_| tell(&Notice::AtHome));
     let mut controls = Controls {
-        line: Line::new(launch.conditions.speed, router, launch.listen.ip(), launch.home),
+        line: Line::new(launch.conditions.speed, router, launch.listen, launch.home),
         clock: Arc::default(),
         disk: Arc::new(FaultyDisk::open(&launch.folder, launch.fragile_disk, published)?),
         lies: liar.switch(),

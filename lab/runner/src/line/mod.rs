@@ -19,7 +19,7 @@ mod wire;
 use std::collections::HashSet;
 use std::future::poll_fn;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError};
 use std::task::Poll;
@@ -63,12 +63,12 @@ pub struct Line(Arc<Shared>);
 struct Shared {
     wire: Mutex<Wire>,
     pump: Once,
-    /// The address at which the router picks ports.
-    outside: IpAddr,
+    /// Where others look for the host.
+    outside: SocketAddr,
 }
 
 impl Line {
-    pub fn new(speed: Speed, router: Router, outside: IpAddr, home: Option<Home>) -> Self {
+    pub fn new(speed: Speed, router: Router, outside: SocketAddr, home: Option<Home>) -> Self {
         let wire = Mutex::new(Wire::new(speed, Gateway::new(router), home));
         Self(Arc::new(Shared { wire, pump: Once::new(), outside }))
     }
@@ -108,8 +108,13 @@ impl Line {
     /// Puts the node's UDP socket on the line.
     pub fn datagrams(&self, socket: Box<dyn Datagrams>) -> ShapedDatagrams {
         self.start_pump();
-        self.wire().gateway.attach(socket, self.0.outside);
+        self.wire().gateway.attach(socket, self.0.outside.ip());
         ShapedDatagrams::new(self.clone())
+    }
+
+    /// Asks the router to forward a port, and returns the port if it does.
+    pub fn map_port(&self) -> Option<u16> {
+        self.wire().gateway.map().then_some(self.0.outside.port())
     }
 
     /// A host that sleeps loses all datagrams.

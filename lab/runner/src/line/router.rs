@@ -16,6 +16,8 @@ use tokio::time::Instant;
 pub const HOLE_LIFE: Duration = Duration::from_secs(30);
 /// More than any datagram on a path with an MTU of 1,500.
 const DATAGRAM_BYTES: usize = 2048;
+/// As much as the node asks for its own socket.
+const KERNEL_BUFFER_BYTES: usize = 2 << 20;
 
 pub struct Gateway {
     router: Router,
@@ -39,6 +41,12 @@ impl Gateway {
 
     pub fn attach(&mut self, socket: Box<dyn Datagrams>, outside: IpAddr) {
         self.socket = Some((socket, outside));
+    }
+
+    /// Asks for the node's port, and returns whether the router now forwards it.
+    pub fn map(&mut self) -> bool {
+        self.is_mapped = self.router == Router::Mapping;
+        self.is_mapped
     }
 
     /// Whether anyone may call, over TCP or UDP.
@@ -115,6 +123,6 @@ fn pick_port(ip: IpAddr) -> io::Result<UdpSocket> {
     let socket = std::net::UdpSocket::bind((ip, 0))?;
     socket.set_nonblocking(true)?;
     // The system may grant less, which costs only lost datagrams while the process waits for a core.
-    let _ = socket2::SockRef::from(&socket).set_recv_buffer_size(2 << 20);
+    let _ = socket2::SockRef::from(&socket).set_recv_buffer_size(KERNEL_BUFFER_BYTES);
     UdpSocket::from_std(socket)
 }

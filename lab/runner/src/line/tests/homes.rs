@@ -15,7 +15,7 @@ fn home(router: Router, line: kestrel_scenario::Line, listener: Option<SocketAdd
     let listeners = listener.into_iter().map(|address| (address, line)).collect();
     let delay = Duration::from_millis(line.round_trip_ms.into()) / 2;
     let speed = Speed { up_bytes_per_s: FAST, down_bytes_per_s: FAST, delay };
-    Line::new(speed, router, LOOPBACK, Some(Home { line, router, tcp: Tcp::Cubic, listeners }))
+    Line::new(speed, router, OUTSIDE, Some(Home { line, router, tcp: Tcp::Cubic, listeners }))
 }
 
 struct Host {
@@ -113,15 +113,33 @@ async fn a_router_that_blocks_udp_passes_none_either_way() {
 }
 
 #[tokio::test]
-async fn only_an_open_router_takes_a_tcp_caller() {
+async fn only_an_open_router_or_a_mapped_port_takes_a_tcp_caller() {
     let listener = TcpListener::bind((LOOPBACK, 0)).await.unwrap();
     let address = listener.local_addr().unwrap();
     assert!(timeout(SILENCE, home(Router::Open, CLEAN, None).dial(address)).await.is_err());
-    for (router, takes) in [(Router::Open, true), (Router::Mapping, false)] {
+    for (router, asks, takes) in [
+        (Router::Open, false, true),
+        (Router::Mapping, false, false),
+        (Router::Mapping, true, true),
+        (Router::Punchable, true, false),
+    ] {
+        let callee = home(router, CLEAN, None);
+        if asks {
+            assert_eq!(callee.map_port(), takes.then_some(OUTSIDE.port()));
+        }
         let _near = home(Router::NoUdp, CLEAN, Some(address)).dial(address).await.unwrap();
         let caller = listener.accept().await.unwrap().0;
-        assert_eq!(home(router, CLEAN, None).accepted(caller).is_ok(), takes);
+        assert_eq!(callee.accepted(caller).is_ok(), takes);
     }
+}
+
+#[tokio::test]
+async fn a_mapped_port_takes_datagrams_from_strangers() {
+    let line = home(Router::Mapping, CLEAN, None);
+    let (mut node, mut stranger) = (Host::on(&line), Host::behind(Router::Open));
+    line.map_port();
+    stranger.send(node.address, &[1]).await;
+    assert_eq!(node.hear().await, (stranger.address, vec![1]));
 }
 
 #[tokio::test]

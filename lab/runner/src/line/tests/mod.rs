@@ -1,5 +1,7 @@
 //! Only lower bounds on time are asserted: a loaded machine can make a line slower, never faster.
 
+use std::net::{IpAddr, Ipv4Addr};
+
 use bytes::Bytes;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
@@ -9,12 +11,13 @@ use super::*;
 
 mod homes;
 
-const LOOPBACK: IpAddr = IpAddr::V4(std::net::Ipv4Addr::LOCALHOST);
+const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
+const OUTSIDE: SocketAddr = SocketAddr::new(LOOPBACK, 7413);
 const FAST: u64 = 1_000_000_000;
 
 fn line(up_bytes_per_s: u64, down_bytes_per_s: u64, delay_ms: u64) -> Line {
     let speed = Speed { up_bytes_per_s, down_bytes_per_s, delay: Duration::from_millis(delay_ms) };
-    Line::new(speed, Router::Open, LOOPBACK, None)
+    Line::new(speed, Router::Open, OUTSIDE, None)
 }
 
 async fn connect(from: &Line, to: &Line) -> (ShapedStream, ShapedStream, SocketAddr) {
