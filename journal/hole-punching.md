@@ -55,11 +55,15 @@ a mean uplink about 9 s. A host stretches its places furthest for the node with 
 |---|---|---|---|---|
 | 2,000 nodes | 12.0 s | 1.40 s | 3.8 s | 13 |
 | 10,000 nodes | 13.8 s | 1.43 s | 5.1 s | 53 |
+| 20,000 nodes | 13.6 s | 1.48 s | 4.0 s | 86 |
 
-The copies miss their target here. Our reading is that leaves which wait this long turn to a provider, whose ration ends 6 s after its members have the block.
+At 2,000 nodes the providers' own places still carry a part of those leaves. From there on the wait is flat, but the copies miss their target.
+Our reading is that leaves which wait this long turn to a provider, whose ration ends 6 s after its members have the block.
 
 ## Next
 
+- A provider's ration should outlast the queue at a full relay, so that the copies stay under 20 with 0.5% dialable.
+- `home-release-storm` has not been run to its end with introductions, and the final build has been run at 20,000 nodes only with 0.5% dialable.
 - Leaves behind random-port routers could reach punched relays by trying many ports at once. That is the only way to lift the floor above, and the only way in which
   their uplinks could carry new blocks. Today they give only history back.
 - A maker lodges only with dialable relays and providers. Where those are scarce, a punched maker may have none, and should keep one place in need.
