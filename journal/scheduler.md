@@ -79,4 +79,29 @@ The rule tests in `swarm/lines.rs` put a node behind a first-in, first-out line,
 ## Relays that all vanish
 
 A leaf waited 4 to 8 s before it turned to a provider, because its relays may only be slow. It now asks them all for addresses after 1 to 2 s of quiet, and
-takes 0.7 s more with no answer for proof that they are gone. With 70% of the relays vanishing in `relays-vanish`, p99 went from 9.0 s to 4.3 s.
+takes 0.7 s more with no answer for proof that they are gone. With 70% of the relays vanishing in `relays-vanish`, p99 went from 9.0 s to 4.2 s and the slowest node from 9.7 s to 5.3 s.
+The first version left the slowest at 9.3 s, because a node whose first rescue failed went back to the long wait. A node whose relays vanish before the header comes still hears of that only through a missed heartbeat.
+
+## The home world
+
+These runs are of the ledger alone, without wallets. The target for plain bundles is 1.3 times the line's download time. Only 10 to 50 nodes on each line wake, so the slowest stands for p99.
+
+| `home-wake`, median and slowest | Target | Before (ace7425) | Scheduler | With 32 extra suppliers for nodes without QUIC |
+|---|---|---|---|---|
+| Fibre | 1.6 s | 3.1 and 5.1 s | 1.9 and 2.8 s | 1.9 and 2.4 s |
+| Cable | 4.8 s | 4.6 and 17.0 s | 4.6 and 17.8 s | 4.6 and 6.3 s |
+| DSL | 16 s | 13.8 and 16.3 s | 13.4 and 15.6 s | 13.4 and 14.2 s |
+| Mobile | 48 s | 41.0 and 42.4 s | 39.7 and 39.8 s | 39.7 and 39.8 s |
+
+DSL and mobile meet the target. The tail on cable is the nodes that block UDP, whose 13 TCP flows can't fill a line that loses packets. The last column raises `EXTRA_SUPPLIERS` for a node with no QUIC
+connection. With 20 or 24 the slowest took 8.4 or 7.1 s. It was not kept, because every node of the standard world lacks QUIC too, and `release-storm` then took 12.4 s, which is 11% over the release.
+Fibre's 1.2 s of download leaves 0.4 s for connections and headers, and we have not traced where its time goes.
+
+`home-block` and `home-reorg` moved by under 3% at p99, but their bytes ratios rose from 0.86 to 0.95 and from 1.10 to 1.17. Slices are probably raced when a lost packet delays them.
+A cold start with 400 nodes, 400 blocks and providers of 7.2 Mbit/s took 58 s at p99, against 59 s.
+
+## What comes next
+
+1. Let a node add suppliers only while each addition raises the rate that `Downlink` measures. That should give lossy TCP its flows, and add none in a storm.
+2. A node does not yet find its own uplink. `Outbox` paces at the configured cap, and history does not yield to the owner's other traffic.
+3. The scheduler has not been timed with real processes, nor modelled above 1,000 nodes. Each run of it visits every open request, so measure its processor time in `reorg-storm-full`.
