@@ -141,6 +141,20 @@ fn nodes_tell_the_five_routers_apart() {
 }
 
 #[test]
+fn traders_swap_in_the_home_world_beside_the_other_wallets() {
+    let folder = tempfile::tempdir().unwrap();
+    let world = WORLD.replace("[world]", "[world]\ntraders = 2");
+    let steps = "[homes]
+        [[step]]\nat_s = 1\ndo = 'swap'\nnodes = [0]
+        [[step]]\nat_s = 4\ndo = 'mine'\nevent = 'main'";
+    fs::write(folder.path().join("test.toml"), world + steps).unwrap();
+    let report =
+        report(folder.path(), lab(folder.path(), "run test.toml --out out").output().unwrap());
+    assert_eq!(report["swaps_signed"], 1, "{report:#}");
+    assert_eq!([&report["waits"]["main"]["count"], &report["waits"]["main"]["never"]], [8, 0]);
+}
+
+#[test]
 fn a_line_that_changes_in_the_home_world_is_refused() {
     let step = "[homes]\n[[step]]\nat_s = 1\ndo = 'line'\nnodes = 'all'\nloss = 0.1";
     let folder = scenario(step);

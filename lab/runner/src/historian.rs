@@ -19,7 +19,7 @@ use crate::product;
 pub const WHOLE_HISTORY: &str = "/v1/wallet/history?limit=10000";
 /// How long a node may hold a poll when nothing changes.
 const WAIT_S: u64 = 15;
-const NO_WALLET: u16 = 404;
+pub const NO_WALLET: u16 = 404;
 const RETRY: Duration = Duration::from_millis(250);
 
 impl Desk {

@@ -11,6 +11,7 @@ use kestrel_wallet::api::Balance;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use crate::historian::NO_WALLET;
 use crate::http::Connection;
 use crate::stage::Stage;
 
@@ -54,12 +55,17 @@ pub async fn follow(
     }
 }
 
-/// Records each new balance that the wallet gives, until both its parts are at the shown block.
+/// Records each new balance that the wallet gives, until both its parts are at the shown block or
+/// the node says that it has no wallet.
 async fn await_wallet(stage: &Stage, node: u32, api: SocketAddr, shown: &Figures) {
     let mut connection = Connection::new(api, read_token(&stage.folder(Host::Node(node))));
     let (began, mut last) = (Instant::now(), None);
     loop {
         let response = connection.call("GET", "/v1/wallet/balance", "").await;
+        // A trader makes its wallet only once its node is ready. The checker ends no wait without one.
+        if response.as_ref().is_ok_and(|response| response.status == NO_WALLET) {
+            return;
+        }
         if let Some(response) = response.ok().filter(|response| response.status == 200) {
             let balance = match serde_json::from_slice::<Balance>(&response.body) {
                 Ok(balance) => WalletBalance::from(&balance),
