@@ -78,6 +78,10 @@ pub(crate) const SEARCH_BACKOFF: Range<Duration> = Duration::from_secs(1)..Durat
 /// How often a provider that lacks the block is asked, and the pause between.
 pub(crate) const LAGGARD_TRIES: u32 = 4;
 pub(crate) const LAGGARD_PAUSE: Duration = Duration::from_millis(500);
+/// Setbacks after which a provider is asked nothing more until the ledger has caught up.
+pub(crate) const EARLY_TRIES: u32 = 2;
+/// A provider whose last statement is older than this is out of the node's reach.
+pub(crate) const UNHEARD_AFTER: Duration = Duration::from_secs(45);
 /// How long one provider's search waits for filters, or for proofs, that another's is fetching.
 pub(crate) const FILTER_TURN: Duration = Duration::from_secs(2);
 pub(crate) const PROOF_TURN: Duration = Duration::from_millis(500);
@@ -93,6 +97,8 @@ pub(crate) const RELAYED_FILTER_BYTES: usize = 512 << 10;
 pub const LOOKUP_BLOCKS: u32 = 65_536;
 pub const MAX_PREFIXES: usize = 16_384;
 pub const MAX_HITS: usize = 8_192;
+/// Strangers' hits in a listing past this many delay the provider's next lookup, by a second for each as many.
+pub(crate) const FREE_DECOYS: usize = 2_000;
 /// Lookups' answers that are held for each provider while the ledger catches up: four years' worth.
 pub(crate) const MAX_PAGES: usize = 32;
 /// Blocks whose proofs one provider is asked for at once.

@@ -17,8 +17,8 @@ use self::filters::{FilterSearch, Filters};
 use self::pages::Pages;
 use self::pool::Pool;
 use crate::limits::{
-    GRACE_BLOCKS_PER_SECOND, IDLE_LAG_BLOCKS, IDLE_SEARCH, LAGGARD_PAUSE, LAGGARD_TRIES,
-    RELAY_HOPS, RELAY_PATIENCE, SEARCH_BACKOFF, SEARCH_GRACE,
+    EARLY_TRIES, GRACE_BLOCKS_PER_SECOND, IDLE_LAG_BLOCKS, IDLE_SEARCH, LAGGARD_PAUSE,
+    LAGGARD_TRIES, RELAY_HOPS, RELAY_PATIENCE, SEARCH_BACKOFF, SEARCH_GRACE, UNHEARD_AFTER,
 };
 use crate::lookup::Lookup;
 use crate::query::{Answer, Query};
@@ -76,6 +76,8 @@ struct Lane {
     paused_until: Duration,
     /// When the search failed, and how many times in a row. Nobody waits for such a provider.
     failure: Option<(Duration, u32)>,
+    /// When a provider that the node has not heard was first asked, if it has answered nothing since.
+    silent_since: Option<Duration>,
     /// When to ask next whether a pruned provider has its blocks again, and how often it was asked.
     probe: (Duration, u32),
 }
@@ -163,8 +165,10 @@ impl Searcher {
             let is_back = |(since, _): &mut _| provider.heard_at > Some(*since);
             // It may be the one honest provider, and the node may be synced through it alone.
             if !provider.is_blamed && lane.failure.take_if(is_back).is_some() {
-                lane.paused_until = Duration::ZERO;
+                (lane.paused_until, lane.setbacks) = Default::default();
             }
+            let is_heard = provider.heard_at.is_some_and(|at| situation.now < at + UNHEARD_AFTER);
+            lane.silent_since.take_if(|_| is_heard);
         }
     }
 
@@ -176,7 +180,7 @@ impl Searcher {
         let keys = |pick: &dyn Fn(&Provider) -> bool| -> Vec<_> {
             situation.providers.iter().filter(|it| pick(it)).map(|it| it.key).collect()
         };
-        let awaited = keys(&|it| self.lanes[&it.key].failure.is_none());
+        let awaited = keys(&|it| self.lanes[&it.key].is_awaited(situation.now));
         let overdue = self.lead.filter(|(_, due)| *due <= situation.now).map_or(0, |lead| lead.0);
         let lead = wallet.conclude(&keys(&|_| true), &keys(&|it| it.is_blamed), &awaited, overdue);
         let front = wallet.search.front();
@@ -189,6 +193,11 @@ impl Searcher {
 }
 
 impl Lane {
+    /// The wait for a provider that may be dead runs beside the catch-up, and so seldom adds to it.
+    fn is_awaited(&self, now: Duration) -> bool {
+        self.failure.is_none() && self.silent_since.is_none_or(|since| now < since + SEARCH_GRACE)
+    }
+
     /// `is_misled` says that the provider has given proofs for a block that is not on the chain.
     fn run(&mut self, context: &mut Context, is_misled: bool) {
         let before = context.cursor();
@@ -199,13 +208,16 @@ impl Lane {
         if let Err(setback) = outcome {
             self.set_back(setback, context);
         }
-        if self.paused_until > context.situation.now {
-            context.shared.calls.wake_at(self.paused_until);
+        let silence_ends = self.silent_since.map(|since| since + SEARCH_GRACE);
+        let times = silence_ends.into_iter().chain([self.paused_until]);
+        for time in times.filter(|&time| time > context.situation.now) {
+            context.shared.calls.wake_at(time);
         }
     }
 
     fn advance(&mut self, context: &mut Context) -> Outcome {
         while let Some((purpose, answer)) = context.shared.calls.take_answer(&context.provider) {
+            self.silent_since.take_if(|_| answer.is_some());
             match (purpose, answer) {
                 (Purpose::Probe, Some(Answer::Listing { .. })) => context.regained(),
                 (Purpose::Probe, _) => {}
@@ -214,17 +226,22 @@ impl Lane {
             }
         }
         self.probe(context);
-        if context.situation.now < self.paused_until {
+        let has_had_its_tries = !context.is_ready && self.setbacks >= EARLY_TRIES;
+        if context.situation.now < self.paused_until || has_had_its_tries {
             return Ok(());
         }
         if !context.is_ready {
             self.filters = FilterSearch::default();
         }
+        let was_idle = self.pages.is_idle(context);
         if self.filters.is_idle(context) {
             self.pages.advance(context)?;
         }
         if !self.pages.is_idle(context) {
             self.is_tried = true;
+            if was_idle && !context.is_ready {
+                self.silent_since.get_or_insert(context.situation.now);
+            }
         } else if context.is_ready {
             self.filters.advance(context, !std::mem::replace(&mut self.is_tried, true))?;
         }
@@ -249,7 +266,9 @@ impl Lane {
         context.shared.calls.retain(|asker, _| *asker != provider);
         context.shared.pool.drop_unverified(&provider);
         self.setbacks = self.setbacks.saturating_add(1);
-        if matches!(setback, Setback::Lagging) && self.setbacks < LAGGARD_TRIES {
+        // A call may fail only because the catch-up fills the line, and that must cost no provider its say.
+        if !context.is_ready || matches!(setback, Setback::Lagging) && self.setbacks < LAGGARD_TRIES
+        {
             self.paused_until = now + LAGGARD_PAUSE;
             return;
         }

@@ -15,10 +15,10 @@ use super::calls::Purpose;
 use super::pool::Fetched;
 use super::{Context, Outcome, Setback};
 use crate::limits::{
-    LOOKUP_BLOCKS, MAX_PAGES, MAX_PREFIXES, MAX_PROOF_PAGES, MAX_QUERY_BLOCKS, PROOF_CALLS,
-    PROOF_TURN,
+    FREE_DECOYS, LOOKUP_BLOCKS, MAX_PAGES, MAX_PREFIXES, MAX_PROOF_PAGES, MAX_QUERY_BLOCKS,
+    PROOF_CALLS, PROOF_TURN,
 };
-use crate::lookup::{Fingerprint, Listing, Lookup, MANY};
+use crate::lookup::{Fingerprint, Hit, Listing, Lookup, MANY};
 use crate::query::{Answer, Query};
 
 /// Filters are the cheaper way for this many blocks.
@@ -44,6 +44,8 @@ pub(super) struct Pages {
     pages: VecDeque<Page>,
     /// The pool has no room for more of this provider's proofs until the ledger can verify them.
     awaits_ledger: bool,
+    /// When the next page may be asked for. Without it, listings full of junk could fill the line.
+    next_page_at: Duration,
 }
 
 #[derive(Default)]
@@ -144,6 +146,9 @@ impl Pages {
         {
             return;
         }
+        if context.situation.now < self.next_page_at {
+            return context.shared.calls.wake_at(self.next_page_at);
+        }
         context.shared.last_round = context.situation.now;
         let last = end.saturating_add(LOOKUP_BLOCKS).min(limit);
         // A provider may lack the newest few blocks, and filters cover those.
@@ -219,7 +224,11 @@ impl Pages {
         let page = &mut self.pages[at];
         page.last = page.last.min(last);
         page.anchors.push(listing.last);
-        for hit in listing.hits.iter().filter(|hit| asked.binary_search(&hit.fingerprint).is_ok()) {
+        let is_own = |hit: &&Hit| asked.binary_search(&hit.fingerprint).is_ok();
+        let own: BTreeSet<_> = listing.hits.iter().filter(is_own).collect();
+        let pause = Duration::from_secs(((listing.hits.len() - own.len()) / FREE_DECOYS) as u64);
+        self.next_page_at = self.next_page_at.max(context.situation.now) + pause;
+        for hit in own {
             page.hits.entry(hit.height).or_default().insert(hit.fingerprint, hit.count);
             page.open.insert(hit.height);
         }

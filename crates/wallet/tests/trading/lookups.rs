@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_wallet::api::Units;
-use kestrel_wallet::lookup::Hit;
+use kestrel_wallet::lookup::{Hit, Listing};
 use kestrel_wallet::query::{Answer, Query};
 use kestrel_wallet::{Action, Archive, Ledger};
 
@@ -288,4 +288,50 @@ fn new_blocks_and_shallow_reorganisations_cause_no_lookup() {
     search(&mut line, &world, &mut trader, SECOND);
     assert_whole(&world, &mut trader);
     assert_eq!(line.count(|query| matches!(query, Query::Lookup(_))), 0);
+}
+
+#[test]
+fn the_wait_for_a_dead_provider_runs_beside_the_catch_up_and_one_that_was_heard_gets_it_afterwards()
+{
+    for heard_at in [None, Some(Duration::ZERO)] {
+        let (world, mut away, stale) = night();
+        let mute = Provider { delay: 20 * SECOND, heard_at, ..Provider::new(|_, _| None) };
+        let mut line = Line::to(honest(3).chain([mute]));
+        line.run((&world, &stale), &mut away.wallet, 6 * SECOND, |_| {});
+        search(&mut line, &world, &mut away, Duration::ZERO);
+        assert_eq!(away.wallet.scanned() == world.height(), heard_at.is_none());
+        search(&mut line, &world, &mut away, 5 * SECOND);
+        assert_whole(&world, &mut away);
+    }
+}
+
+#[test]
+fn calls_that_fail_during_the_catch_up_do_not_leave_the_last_word_to_liars() {
+    let (mut world, mut away, _) = market();
+    let stale = Shown { synced: false, ..world.shown() };
+    world.pay(&away.wallet.receive(false).coin_script, 9_000, 0);
+    world.mine(20);
+    let crowded = Provider { heard_at: Some(Duration::ZERO), ..Provider::new(|_, _| None) };
+    let mut line = Line::to([Provider::hiding(), Provider::hiding(), crowded]);
+    line.run((&world, &stale), &mut away.wallet, 20 * SECOND, |_| {});
+    assert_eq!(line.providers[2].asked.len(), 2);
+    line.providers[2].behaviour = Provider::honest().behaviour;
+    search(&mut line, &world, &mut away, SECOND);
+    assert_whole(&world, &mut away);
+}
+
+#[test]
+fn listings_full_of_junk_take_a_bounded_share_of_the_line() {
+    let (mut world, mut away, stale) = night();
+    world.mine(400);
+    let flooder = Provider::new(|world, query| {
+        let Query::Lookup(lookup) = query else { return world.answer(query) };
+        let junk = Hit { height: lookup.first, fingerprint: 1 << 43, count: 1 };
+        let listing =
+            Listing { last: world.block_at(lookup.first + 16)?, hits: vec![junk; 20_000] };
+        Some(Answer::Listing { listing, fee_rate: None })
+    });
+    let mut line = Line::to([flooder, Provider::honest()]);
+    line.run((&world, &stale), &mut away.wallet, 30 * SECOND, |_| {});
+    assert!(line.bytes < 30 * 25_000, "{} bytes", line.bytes);
 }

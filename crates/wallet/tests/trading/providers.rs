@@ -34,11 +34,18 @@ pub struct Provider {
     pub behaviour: Behaviour,
     pub delay: Duration,
     pub asked: Vec<Query>,
+    /// When the node last had a statement from it.
+    pub heard_at: Option<Duration>,
 }
 
 impl Provider {
     pub fn new(behaviour: impl FnMut(&World, &Query) -> Option<Answer> + 'static) -> Self {
-        Self { behaviour: Box::new(behaviour), delay: ROUND_TRIP, asked: Vec::new() }
+        Self {
+            behaviour: Box::new(behaviour),
+            delay: ROUND_TRIP,
+            asked: Vec::new(),
+            heard_at: None,
+        }
     }
 
     pub fn honest() -> Self {
@@ -118,12 +125,16 @@ impl Line {
     }
 
     fn poll(&mut self, world: &World, shown: &Shown, wallet: &mut Wallet) {
-        let provider = |n| searcher::Provider { key: [n; 32], is_blamed: false, heard_at: None };
+        let provider = |(n, it): (u8, &Provider)| searcher::Provider {
+            key: [n; 32],
+            is_blamed: false,
+            heard_at: it.heard_at,
+        };
         let situation = Situation {
             now: self.now,
             attended_at: self.now,
             target: world.shown().block().height,
-            providers: (1..=self.providers.len() as u8).map(provider).collect(),
+            providers: (1..).zip(&self.providers).map(provider).collect(),
             relays: Vec::new(),
         };
         wallet.follow(shown);
