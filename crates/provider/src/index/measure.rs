@@ -18,11 +18,11 @@ use twox_hash::XxHash3_64;
 
 use super::*;
 
-pub const WATCHED: usize = 2_500;
+const WATCHED: usize = 2_500;
 const MARK: u8 = 0x4b;
 
 /// Real blocks, and then a run of generated mean ones.
-pub fn samples() -> Vec<(String, Vec<Vec<u8>>)> {
+fn samples() -> Vec<(String, Vec<Vec<u8>>)> {
     let folder = PathBuf::from(std::env::var_os("KESTREL_TEST_DATA").expect("real test data"));
     let real = |name: &str| std::fs::read(folder.join(format!("blocks/{name}.bin"))).unwrap();
     let phases = vec![Phase { blocks: 20, load: Load::new(140, 2_000) }];

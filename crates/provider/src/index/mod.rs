@@ -8,8 +8,6 @@
 mod builder;
 #[cfg(test)]
 mod measure;
-#[cfg(test)]
-mod runs;
 mod segment;
 #[cfg(test)]
 mod tests;

@@ -283,14 +283,15 @@ fn a_node_syncs_while_its_wallet_is_being_read_and_the_wallet_misses_no_block() 
 }
 
 #[test]
-fn a_long_restore_ends_with_what_a_liar_hides() {
+fn a_long_restore_ends_with_what_a_liar_hides_and_what_came_before_the_height_that_it_was_given() {
     let bench = Bench::new(2);
     let (_liar, _honest) = (liar(&bench, 0, Lie::Truncate), bench.provider(1));
     let lost = Trader::funded(&bench, "lost", &MemoryDisk::new(), "");
     let words = lost.ok("/words", json!({ "passphrase": "" }))["words"].take();
     bench.mine(Order::extend(300, Load::EMPTY));
     let found = Trader::start(&bench, "found", &MemoryDisk::new());
-    found.ok("/restore", json!({ "words": words, "passphrase": "" }));
+    let too_late = bench.tip().height;
+    found.ok("/restore", json!({ "words": words, "passphrase": "", "from_height": too_late }));
     let whole = lost.expect(|balance| balance.coin.unheard_providers == 0);
     found.expect(|balance| *balance == whole);
 }

@@ -42,11 +42,12 @@ fn is_proofs(query: &Query) -> bool {
     matches!(query, Query::Proofs { .. })
 }
 
-/// Runs the search on a synced node. Every total that the wallet gives meanwhile must be right.
+/// Runs the search on a synced node that has replayed no block for the wallet, so that the search
+/// alone must find everything. Every total that the wallet gives meanwhile must be right.
 #[track_caller]
 fn search(line: &mut Line, world: &World, trader: &mut Trader, time: Duration) {
     let (truth, shown) = (Truth::of(world, trader), world.shown());
-    trader.observe(world, &shown);
+    trader.skip(world);
     line.run((world, &shown), &mut trader.wallet, time, |wallet| {
         let coin = wallet.balance(&shown).unwrap().coin;
         assert!(coin.total.is_none_or(|it| it == truth.holdings(coin.block.height).1), "{coin:?}");
@@ -85,7 +86,7 @@ fn a_spend_with_no_change_of_a_coin_that_came_in_the_same_absence_is_found() {
     lost.place(&mut world, Action::Send { to, amount: None });
     world.mine(20);
     let mut found = lost.restored_unsynced(&world, 0);
-    search(&mut Line::to(honest(3)), &world, &mut found, SECOND);
+    search(&mut Line::to(honest(1)), &world, &mut found, SECOND);
     assert_eq!(found.balance(&world).coin.total, Some(Units(0)));
 }
 
@@ -196,7 +197,6 @@ fn a_liar_that_shows_some_payments_to_one_address_in_a_block_hides_none() {
             _ => {}
         });
         let slow = Provider { delay: SECOND, ..Provider::honest() };
-        away.skip(&world);
         search(&mut Line::to([liar, slow]), &world, &mut away, 4 * SECOND);
         assert_whole(&world, &mut away);
     }
@@ -217,22 +217,6 @@ fn what_was_looked_up_on_a_fork_that_dies_during_the_catch_up_is_looked_up_again
         search(&mut line, &world, &mut away, 2 * SECOND);
         assert_whole(&world, &mut away);
     }
-}
-
-#[test]
-fn the_height_of_a_restore_is_not_believed() {
-    let mut world = World::new();
-    let mut lost = Trader::new(&mut world, 1);
-    let first_address = lost.wallet.receive(false).coin_script;
-    for amount in [9_000, 5_000] {
-        world.pay(&first_address, amount, 0);
-        world.mine(20);
-    }
-    // From the second payment on, the chain looks like that of a new wallet.
-    let mut found = lost.restored(&mut world, 10);
-    assert_eq!(found.balance(&world).coin.total, None);
-    found.unprune();
-    assert_eq!(found.audit(&mut world), lost.audit(&mut world));
 }
 
 #[test]
@@ -264,7 +248,7 @@ fn a_pruned_provider_that_was_skipped_is_searched_once_it_has_the_blocks() {
     world.pay(&away.wallet.receive(false).coin_script, 9_000, 0);
     world.mine(40);
     let shown = world.shown();
-    away.observe(&world, &shown);
+    away.skip(&world);
     let mut line = Line::to([Provider::hiding(), Provider::pruned(30)]);
     line.run((&world, &shown), &mut away.wallet, 10 * SECOND, |_| {});
     assert_eq!(away.balance(&world).coin.unheard_providers, 1);
