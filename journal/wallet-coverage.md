@@ -29,7 +29,8 @@ While most of the roster is unheard, the wallet is more careful where that stops
 
 ## A late restore
 
-Nothing on the chain says that a wallet was not in use before the height that its owner gave.
+Nothing on the chain says that a wallet was not in use before the height that its owner gave. The choice below held until [lookups](wallet-lookups.md) made a
+whole search cheap. A restore now ignores the height.
 
 | Option | Verdict |
 |---|---|

@@ -5,6 +5,9 @@
 Bundles prove that no *marked* transaction is hidden. Base-coin deposits, plain spends of token outputs and everything before a restore
 are outside that proof. The wallet must find them with one honest provider among 14, without fetching whole blocks.
 
+This entry describes the first design. Filters now serve only the newest blocks, and [lookups](wallet-lookups.md) have replaced the tags, the limit of 128 blocks
+and the restore by filters.
+
 ## Sizes
 
 Measured on two Bitcoin blocks.
