@@ -75,3 +75,40 @@ the eight requests are lost too, which gives 0.25 s. Against those fifteen runs 
 The real link dropped 3% of QUIC's packets for lack of room, and hardly any of CUBIC's. So the likely cause is the overflow that the model leaves out. Expect
 real mobile nodes to wait longer for a new block than the model says.
 
+## The starting point
+
+[Performance](../docs/performance.md#the-home-world) has the figures of release 5b2e521 by line. They come from that commit with two later ones applied to its lab: "Describe the home world in the scenario format"
+and "Model loss, windows and fair shares in the home world". Only its 3% of open routers relay. A full block took 18 s at p99, against 1.8 s with a fifth relaying, and a night's catch-up 81 s on cable.
+With that model, `rough-chain` gave the released program's report to the byte, apart from the new field, so the standard world is as it was.
+
+**A mistake.** I gave the three long scenarios an hour of blocks so that slow nodes would not find the chain quiet. A run lasts until its last step, so on a crowded machine none reached its report.
+A scenario should be able to mine for as long as some node is waiting.
+
+## Wallets
+
+Deriving a ring takes 160 ms, so all nodes open copies of one wallet, and providers work out each distinct answer once. The copies share their false matches in filters: about one block in 150 should send the whole
+fleet to the providers for a proof, where in truth a few nodes go at every block. With 16 wallets, a sixteenth of the fleet would go at every tenth block, which would move the p99 more often.
+
+Each copy takes about 0.45 MB, so fleets of over 20,000 leave wallets out and say so. Sharing the derived keys between copies would lift that.
+
+Modelled at 2,000 nodes, just before the download scheduler replaced the old modes:
+
+| `home-block` with | Mean block, p50 and p99 | Full block, p50 and p99 |
+|---|---|---|
+| `wallets = false` | 0.43 s, 0.80 s | 0.86 s, 1.66 s |
+| The defaults | 0.63 s, 1.23 s | 1.41 s, 2.18 s |
+| Twice the mobile lines and twice the routers without UDP | 0.65 s, 1.34 s | 1.58 s, 2.38 s |
+| Half the open, mapping and punchable routers | 0.86 s, 1.50 s | 3.07 s, 4.08 s |
+
+So the ledger alone meets both targets, and the wallet's search, which begins when the block is applied, adds the half second that misses them.
+
+## What it costs
+
+`home-block` at 2,000 nodes takes 26 CPU seconds without wallets and 75 with them, on a crowded machine. In a profile at 1,000 nodes, the three busiest functions of the windows and shares had under 5% of the samples.
+By extrapolation, 200,000 nodes without wallets need about 45 CPU minutes. A first attempt at that size was stopped: 60% of its time went to the product's address book, which has since been mended.
+
+## Next
+
+1. Run the six scenarios at 200,000 nodes on an idle machine, and the three long ones at all on today's code. Preparing three weeks of history took 16 minutes on one crowded core.
+2. Let full lines drop packets, which should close the miss on mobile lines. The receiver can tell the sender within one round trip, in time for its acknowledgement.
+3. Share the wallets' keys, pay some wallets, and play IPv6 and `Input::Moved`.
