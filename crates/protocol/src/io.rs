@@ -224,6 +224,7 @@ pub enum Event {
     /// A provider heard of a heavier branch that its full node has not followed. It should get
     /// `blocks` (oldest first) from the signers, submit them, and dissent from one that is rejected.
     /// The machine dissents by itself if the full node still has not followed after 10 s.
+    /// This comes again, at doubling intervals, until the full node follows or rejects the branch.
     Doubt {
         blocks: Vec<Chain>,
         signers: Vec<ProviderId>,

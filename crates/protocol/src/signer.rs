@@ -25,7 +25,8 @@ struct Doubt {
     /// Its first block that the full node's chain lacks.
     first: BlockId,
     since: Duration,
-    reported: bool,
+    /// A try fails if nobody has signed the branch yet, or a call is lost, so the tries go on at doubling intervals.
+    report_at: Duration,
 }
 
 /// A block of the full node's, and the ledger hash after it if the replay has got there.
@@ -248,9 +249,11 @@ impl Machine {
                 continue;
             }
             let known = earlier.iter().find(|doubt| doubt.first == first);
-            let (since, mut reported) = known.map_or((now, false), |d| (d.since, d.reported));
-            if !reported && alarm.reached(now, since + DOUBT_AFTER) {
-                reported = true;
+            let (since, mut report_at) =
+                known.map_or((now, now + DOUBT_AFTER), |doubt| (doubt.since, doubt.report_at));
+            if alarm.reached(now, report_at) {
+                report_at = now + (now - since);
+                alarm.set(report_at);
                 let on_branch = |tip: &Chain| tip.contains(first);
                 let signers =
                     self.check.roster.iter().filter(|(_, watch)| watch.tip.iter().any(on_branch));
@@ -263,7 +266,7 @@ impl Machine {
             if alarm.reached(now, since + DISSENT_AFTER) {
                 signer.dissents.push(first);
             }
-            signer.doubts.push(Doubt { first, since, reported });
+            signer.doubts.push(Doubt { first, since, report_at });
         }
         signer.dissents.dedup();
         signer.dissents.truncate(MAX_DISSENTS);

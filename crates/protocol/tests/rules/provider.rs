@@ -39,6 +39,8 @@ pub struct Provider {
     pub closed: Vec<PeerId>,
     /// Pieces that it has read from its disk.
     pub reads: usize,
+    /// How often it has asked for a heavier branch to be shown to its full node.
+    pub doubts: usize,
     /// The length of each.
     pub slice_bytes: usize,
 }
@@ -73,6 +75,7 @@ impl Provider {
             reason: Reason::Starting,
             closed: Vec::new(),
             reads: 0,
+            doubts: 0,
             slice_bytes: 4,
         };
         provider.greet(MEMBER, Hello { join: true, ..Hello::default() });
@@ -176,6 +179,7 @@ impl Provider {
                 self.inputs.push_back(Input::Connected { peer });
             }
             Output::Dial { peer, .. } => self.inputs.push_back(Input::Connected { peer }),
+            Output::Event(Event::Doubt { .. }) => self.doubts += 1,
             Output::Status(status) => self.reason = status.reason,
             Output::Close { peer } => self.closed.push(peer),
             Output::Send { peer, message: Message::GetBundle { .. }, .. } if self.fails_once => {

@@ -57,6 +57,17 @@ fn a_provider_dissents_while_it_replays() {
 }
 
 #[test]
+fn a_heavier_branch_is_shown_to_the_full_node_again_at_growing_intervals() {
+    let mut provider = Provider::new();
+    provider.announce(MEMBER, "a2");
+    provider.wait(20);
+    assert_eq!(provider.doubts, 5);
+    provider.full_node_reaches("a2");
+    provider.wait(60);
+    assert_eq!(provider.doubts, 5);
+}
+
+#[test]
 fn a_provider_without_its_full_node_signs_nothing() {
     let mut provider = Provider::held_up();
     provider.is_hung = true;
