@@ -11,7 +11,6 @@ use crate::limits::{
     LONG_SLEEP, MAX_PROVIDERS, MESSAGE_BURST, MESSAGE_EFFORT, MESSAGE_INTERVAL, PROFILE_COST,
 };
 use crate::net::admission::{Members, Visitors};
-use crate::net::announce::Announcer;
 use crate::net::balance::Balancer;
 use crate::net::calls::Calls;
 use crate::net::dialler::Dialler;
@@ -21,10 +20,9 @@ use crate::net::effort::Effort;
 use crate::net::feeds::Feeds;
 use crate::net::gossip::Gossip;
 use crate::net::introducer::Introducer;
-use crate::net::payback::Payback;
 use crate::net::peers::Peers;
 use crate::net::reach::Reachability;
-use crate::net::upload::{Stock, Uploads};
+use crate::net::upload::Uploader;
 use crate::outbox::Outbox;
 use crate::signer::Signer;
 use crate::sync::replay::Replay;
@@ -42,10 +40,8 @@ pub(crate) struct Alarms {
     pub review: Alarm,
     pub replay: Alarm,
     pub headers: Alarm,
-    pub announce: Alarm,
     pub gossip: Alarm,
     pub feeds: Alarm,
-    pub upload: Alarm,
     pub calls: Alarm,
 }
 
@@ -53,14 +49,12 @@ pub(crate) struct Alarms {
 type Part = (fn(&mut Alarms) -> &mut Alarm, fn(&mut Machine));
 
 /// In order of precedence. The status comes first, so that nothing is done under a stale one.
-const PARTS: [Part; 8] = [
+const PARTS: [Part; 6] = [
     (|alarms| &mut alarms.review, Machine::review),
     (|alarms| &mut alarms.replay, Machine::advance_ledger),
     (|alarms| &mut alarms.headers, Machine::request_headers),
     (|alarms| &mut alarms.gossip, Machine::pass_statements_on),
-    (|alarms| &mut alarms.announce, Machine::announce),
     (|alarms| &mut alarms.feeds, Machine::choose_feeds),
-    (|alarms| &mut alarms.upload, Machine::upload),
     (|alarms| &mut alarms.calls, Machine::expire_calls),
 ];
 
@@ -95,11 +89,8 @@ pub struct Machine {
     pub(crate) balancer: Balancer,
     pub(crate) gossip: Gossip,
     pub(crate) feeds: Feeds,
-    pub(crate) announcer: Announcer,
     pub(crate) downloads: Scheduler,
-    pub(crate) stock: Stock,
-    pub(crate) uploads: Uploads,
-    pub(crate) payback: Payback,
+    pub(crate) uploads: Uploader,
 
     pub(crate) calls: Calls,
 }
@@ -142,11 +133,8 @@ impl Machine {
             balancer: Balancer::default(),
             gossip: Gossip::new(rules.roster.len()),
             feeds: Feeds::default(),
-            announcer: Announcer::default(),
             downloads: Scheduler::new(),
-            stock: Stock::default(),
-            uploads: Uploads::default(),
-            payback: Payback::default(),
+            uploads: Uploader::default(),
 
             calls: Calls::default(),
             rules,
@@ -165,7 +153,7 @@ impl Machine {
             Input::Secured { peer, link } => self.on_secured(peer, link),
             Input::Closed { peer } => self.forget_peer(peer),
             Input::Received { peer, message } => self.on_message(peer, message),
-            Input::Flushed { peer } => self.on_flushed(peer),
+            Input::Flushed { peer } => self.uploads.on_flushed(peer),
             Input::Done(done) => self.on_done(done),
             Input::Command(command) => self.on_command(command),
             Input::Woke => self.on_wake(gap),
@@ -188,6 +176,10 @@ impl Machine {
                 self.fetch(Scheduler::run);
                 continue;
             }
+            if self.uploads.deadline() <= now {
+                self.serve(Uploader::run);
+                continue;
+            }
             self.tend_connections();
             if self.out.queue.is_empty() {
                 self.out.lateness.expect(self.deadline());
@@ -202,7 +194,7 @@ impl Machine {
         // A long gap between inputs then always means a long sleep.
         let (latest, mut alarms) =
             (self.connections_deadline().min(self.out.now + LONG_SLEEP / 2), self.alarms);
-        let latest = latest.min(self.downloads.deadline());
+        let latest = latest.min(self.downloads.deadline()).min(self.uploads.deadline());
         PARTS.iter().fold(latest, |soonest, (alarm, _)| soonest.min(alarm(&mut alarms).at()))
     }
 
@@ -246,8 +238,10 @@ impl Machine {
         let (from_source, origin) = (peer.is_source(), peer.origin);
         match message {
             Message::Bundle { block, bytes, .. }
-                if from_source && self.is_read_from_source(block, Some(&bytes)) => {}
-            Message::NotHeld { block } if from_source && self.is_read_from_source(block, None) => {}
+                if from_source
+                    && self.serve(|it, cx| it.is_read_from_source(cx, block, Some(&bytes))) => {}
+            Message::NotHeld { block }
+                if from_source && self.serve(|it, cx| it.is_read_from_source(cx, block, None)) => {}
             Message::Tip { tip, headers } => {
                 if let Some(signer) = self.signer.as_mut().filter(|_| from_source) {
                     signer.on_source_tip(self.out.now);
@@ -259,7 +253,9 @@ impl Machine {
             Message::Headers { parent, headers } => self.on_headers(id, parent, &headers),
             Message::Statements(statements) => self.on_statements(id, statements),
             Message::Holds { from, to } => self.on_holds(id, from, to),
-            Message::GetBundle { block, waited_ms } => self.on_get_bundle(id, block, waited_ms),
+            Message::GetBundle { block, waited_ms } => {
+                self.serve(|it, cx| it.on_get_bundle(cx, id, block, waited_ms))
+            }
             Message::Bundle { block, part, parts, bytes } => {
                 self.fetch(|it, _, out| it.on_bundle(out, id, block, (part, parts), bytes));
             }
@@ -275,7 +271,7 @@ impl Machine {
                 self.fetch(|it, view, _| it.on_have(view, id, block, slices))
             }
             Message::GetSlices { block, slices, outline, form } => {
-                self.on_get_slices(id, block, slices, outline, form);
+                self.serve(|it, cx| it.on_get_slices(cx, id, block, (slices, outline, form)));
             }
             Message::Outline { block, bytes } => {
                 self.fetch(|it, _, out| it.on_outline(out, id, block, bytes))
@@ -283,11 +279,13 @@ impl Machine {
             Message::Slice { block, index, form, bytes } => {
                 self.fetch(|it, _, out| it.on_slice(out, id, block, (index, form), bytes));
             }
-            Message::Cancel { block, slice } => self.on_cancel(id, block, slice),
+            Message::Cancel { block, slice } => {
+                self.serve(|it, cx| it.on_cancel(cx, id, block, slice))
+            }
             Message::Load(percent) => self.balancer.on_load(id, percent),
             Message::Move(address) => self.on_move(id, address),
             Message::Push { block, slices, outline, form } => {
-                self.on_push(id, block, slices, outline, form)
+                self.serve(|it, cx| it.on_push(cx, id, block, (slices, outline, form)))
             }
             Message::GetPeers => self.on_get_peers(id),
             Message::Peers(addresses) => self.on_peers(id, &addresses),
@@ -307,7 +305,9 @@ impl Machine {
             Done::Checked { from, block, piece, verdict } => {
                 self.fetch(|it, _, out| it.on_checked(out, (from, block, piece), verdict));
             }
-            Done::Read { block, piece, bytes } => self.on_read(block, piece, bytes),
+            Done::Read { block, piece, bytes } => {
+                self.serve(|it, cx| it.on_read(cx, block, piece, bytes))
+            }
             Done::ReadHeaders { to, found } => self.on_headers_read(to, found),
             Done::Landmarks(landmarks) => self.on_landmarks(landmarks),
             Done::Applied { block, ledger, held_from } => self.on_applied(block, ledger, held_from),

@@ -89,7 +89,7 @@ impl Machine {
     pub(crate) fn on_ask(&mut self, id: PeerId, call: u64, service: Service, body: Bytes) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let origin = peer.origin;
-        if peer.open_calls == OPEN_CALLS || self.is_backlogged(id) {
+        if peer.open_calls == OPEN_CALLS || self.uploads.is_backlogged(id) {
             return self.out.send(id, Message::Answer { call, body: None });
         }
         self.peers.update(id, |peer| peer.open_calls += 1);

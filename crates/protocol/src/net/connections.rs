@@ -213,7 +213,7 @@ impl Machine {
         let now = self.out.now;
         while let Some(id) = self.peers.poll_expired(now) {
             let peer = &self.peers[&id];
-            let owes = self.downloads.is_owed_by(id);
+            let owes = self.downloads.is_owed_by(id) || self.uploads.owes(id);
             if peer.is_greeted() && (peer.is_busy() || owes || self.calls.is_calling(id)) {
                 self.peers.review_at(id, now + SLOW_DIAL);
             } else {
@@ -300,10 +300,9 @@ impl Machine {
             self.alarms.feeds.ring();
         }
         self.downloads.on_closed(id);
-        self.payback.forget(id);
         if self.calls.is_calling(id) {
             self.alarms.calls.ring();
         }
-        self.forget_uploads(id, &peer);
+        self.serve(|it, cx| it.on_closed(cx, id, &peer));
     }
 }

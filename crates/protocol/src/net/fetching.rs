@@ -6,9 +6,8 @@ use kestrel_chain::BlockId;
 
 use super::download::{DownloadEvent, Scheduler, View};
 use super::peer::Kind;
-use super::ration::BlockRation;
-use super::upload::StockedBlock;
-use crate::limits::{FAR_BEHIND_BLOCKS, FRESH_BLOCKS, STARVED_AFTER};
+use super::upload::Uploader;
+use crate::limits::{FAR_BEHIND_BLOCKS, STARVED_AFTER};
 use crate::outbox::Outbox;
 use crate::{Evidence, Job, Machine, PeerId, SliceSet};
 
@@ -22,7 +21,7 @@ impl Machine {
                 DownloadEvent::Gained { block, all, have } => self.on_gained(block, all, have),
                 DownloadEvent::Unwanted(block) if self.replay.held.contains(&block) => {}
                 DownloadEvent::Unwanted(block) => self.out.job(Job::Forget { block }),
-                DownloadEvent::Fetched { bytes } => self.payback.on_fetched(bytes),
+                DownloadEvent::Fetched { bytes } => self.uploads.on_fetched(bytes),
                 DownloadEvent::Lied(id, block) => self.convict(id, Evidence::BadContents { block }),
                 DownloadEvent::Useless(id) => self.expel(id),
             }
@@ -38,24 +37,13 @@ impl Machine {
             self.replay.held.insert(block);
             self.alarms.replay.ring();
         }
-        if block.height + FRESH_BLOCKS > self.target.height() {
-            let version = self.announce_soon();
-            let ration = BlockRation::new(self.out.now);
-            let new = StockedBlock { all, have, version, sent: 0, ration };
-            let stocked = self.stock.entry(block).or_insert(new);
-            (stocked.have, stocked.version) = (have, version);
-            self.push_where(|_, other| other == block);
-        }
+        self.serve(|it, cx| it.on_gained(cx, block, all, have));
     }
 
     /// The target, the ledger or what the worker holds has changed.
     pub(crate) fn on_chain_changed(&mut self) {
         self.fetch(Scheduler::on_chain_changed);
-        self.stock.retain(|&block, _| {
-            let is_fresh = block.height + FRESH_BLOCKS > self.target.height();
-            let is_here = self.replay.has(block) || self.downloads.is_assembling(block);
-            is_fresh && is_here && self.target.contains(block)
-        });
+        self.serve(Uploader::on_chain_changed);
     }
 
     /// Blocks may be asked of this peer from now on. A provider asks only its own full node.
@@ -75,7 +63,7 @@ impl Machine {
             self.enlist(id);
         }
         self.fetch(|it, view, _| it.on_holds(view, id, from, to));
-        self.offer_history();
+        self.serve(Uploader::offer_history);
     }
 
     /// A peer has just taken up the `count` blocks that end in `tip`.

@@ -181,7 +181,7 @@ impl Machine {
     pub(crate) fn on_subscribe(&mut self, id: PeerId, feed: Feed) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         if !peer.is_member() {
-            if peer.ration.has_had_offer() {
+            if self.uploads.has_had_offer(id) {
                 return;
             }
             self.introduce(id);

@@ -71,7 +71,7 @@ impl Machine {
         }
         let Some(peer) = self.peers.get_mut(&id) else { return };
         peer.other_roster = hello.roster_number != self.rules.roster_number;
-        peer.ration.wants_new = hello.join;
+        peer.asked_to_join = hello.join;
         match hello.provider {
             Some(_) => peer.kind = Kind::Provider,
             None => peer.take_profile(hello.profile),

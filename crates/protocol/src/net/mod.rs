@@ -2,7 +2,6 @@
 
 pub(crate) mod address;
 pub(crate) mod admission;
-pub(crate) mod announce;
 pub(crate) mod balance;
 pub(crate) mod calls;
 pub(crate) mod connections;
@@ -15,10 +14,9 @@ pub(crate) mod fetching;
 pub(crate) mod gossip;
 pub(crate) mod greeting;
 pub(crate) mod introducer;
-pub(crate) mod payback;
 pub(crate) mod peer;
 pub(crate) mod peers;
-pub(crate) mod ration;
 pub(crate) mod reach;
 pub(crate) mod routers;
+pub(crate) mod serving;
 pub(crate) mod upload;

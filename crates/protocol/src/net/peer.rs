@@ -5,8 +5,6 @@ use std::time::Duration;
 
 use super::dialler::Lineage;
 use super::feeds::PeerFeed;
-use super::ration::PeerRation;
-use super::upload::PeerUpload;
 use crate::limits::{GREETING_TIMEOUT, VISIT_LINGER, VISITOR_IDLE};
 use crate::sync::headers::PeerHeaders;
 use crate::timing::Allowance;
@@ -94,14 +92,12 @@ pub(crate) struct Peer {
     pub allowance: Allowance,
     /// Its calls that a service has yet to answer.
     pub open_calls: u32,
-    /// The announcer's version when it was last told of slices.
-    pub told: u64,
+    /// It asked for a place, and so wants new blocks and not only history.
+    pub asked_to_join: bool,
     /// What it wants pushed.
     pub subscription: Feed,
     pub feed: PeerFeed,
     pub headers: PeerHeaders,
-    pub upload: PeerUpload,
-    pub ration: PeerRation,
 }
 
 impl Peer {
@@ -133,12 +129,10 @@ impl Peer {
             asked_for_peers: false,
             allowance: Allowance::default(),
             open_calls: 0,
-            told: 0,
+            asked_to_join: false,
             subscription: Feed::Nothing,
             feed: PeerFeed::default(),
             headers: PeerHeaders::default(),
-            upload: PeerUpload::default(),
-            ration: PeerRation::default(),
         })
     }
 
@@ -240,6 +234,6 @@ impl Peer {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.open_calls > 0 || self.headers.is_busy() || self.upload.is_busy()
+        self.open_calls > 0 || self.headers.is_busy()
     }
 }

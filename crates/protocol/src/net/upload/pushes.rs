@@ -2,8 +2,9 @@
 
 use kestrel_chain::BlockId;
 
+use super::{Context, UploadEvent, Uploader};
 use crate::limits::{FRESH_BLOCKS, QUEUED_PUSHES};
-use crate::{Form, Machine, PeerId, SliceSet};
+use crate::{Form, PeerId, SliceSet};
 
 struct Push {
     to: PeerId,
@@ -16,7 +17,7 @@ struct Push {
 
 /// Oldest first, and at most `FRESH_BLOCKS` for each peer.
 #[derive(Default)]
-pub(crate) struct Pushes(Vec<Push>);
+pub(super) struct Pushes(Vec<Push>);
 
 impl Pushes {
     pub fn cancel(&mut self, peer: PeerId, block: BlockId, slices: SliceSet) {
@@ -30,31 +31,34 @@ impl Pushes {
     }
 }
 
-impl Machine {
-    pub(crate) fn on_push(
+impl Uploader {
+    pub fn on_push(
         &mut self,
+        cx: &mut Context,
         to: PeerId,
         block: BlockId,
-        slices: SliceSet,
-        outline: bool,
-        form: Form,
+        (slices, outline, form): (SliceSet, bool, Form),
     ) {
-        if !self.peers.get(&to).is_some_and(|peer| peer.is_member()) {
-            return self.expel(to);
+        if !cx.peers.get(&to).is_some_and(|peer| peer.is_member()) {
+            return self.events.push_back(UploadEvent::Flooded(to));
         }
-        let pushes = &mut self.uploads.pushes.0;
+        let pushes = &mut self.pushes.0;
         let mut own = pushes.iter().enumerate().filter(|(_, push)| push.to == to).map(|(at, _)| at);
         if let Some(oldest) = own.next().filter(|_| own.count() + 1 >= FRESH_BLOCKS as usize) {
             pushes.remove(oldest);
         }
         pushes.push(Push { to, block, slices, outline, form });
-        self.push_where(|peer, other| (peer, other) == (to, block));
+        self.push_where(cx, |peer, other| (peer, other) == (to, block));
     }
 
     /// Queues what is at hand of the pushes that `matches` picks by peer and block.
-    pub(crate) fn push_where(&mut self, matches: impl Fn(PeerId, BlockId) -> bool) {
+    pub(super) fn push_where(
+        &mut self,
+        cx: &mut Context,
+        matches: impl Fn(PeerId, BlockId) -> bool,
+    ) {
         let mut place = 0;
-        while let Some(push) = self.uploads.pushes.0.get_mut(place) {
+        while let Some(push) = self.pushes.0.get_mut(place) {
             place += 1;
             let (to, block, form) = (push.to, push.block, push.form);
             let stocked = matches(to, block).then(|| self.stock.get(&block)).flatten();
@@ -62,26 +66,16 @@ impl Machine {
                 continue;
             };
             let ready = push.slices & have;
-            let room = match ready.is_empty() && !push.outline {
-                true => 0,
-                false => self
-                    .peers
-                    .get(&to)
-                    .map_or(0, |peer| QUEUED_PUSHES.saturating_sub(peer.upload.queued_slices)),
-            };
+            let room = QUEUED_PUSHES.saturating_sub(self.clients.entry(to).queued_slices);
             let ready: SliceSet = ready.iter().take(room).collect();
             let outline = room > 0 && std::mem::take(&mut push.outline);
             push.slices = (push.slices & all) - ready;
             if push.slices.is_empty() && !push.outline {
                 place -= 1;
-                self.uploads.pushes.0.remove(place);
+                self.pushes.0.remove(place);
             }
             if outline || !ready.is_empty() {
-                self.queue_slices(to, block, ready, outline, form);
-                // That may have closed the peer, and taken its other pushes out of the list.
-                if !self.peers.contains(&to) {
-                    place = 0;
-                }
+                self.queue_slices(cx, to, block, (ready, outline, form));
             }
         }
     }

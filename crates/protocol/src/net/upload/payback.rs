@@ -4,12 +4,13 @@
 //! until it has the blocks. Leaves have four times their uplink and nothing else to do with it.
 //! A leaf gives no more than it has fetched, so a relay that only pretends can't drain it.
 
-use super::peer::Kind;
+use super::{Context, Duty, Uploader};
 use crate::limits::FAR_BEHIND_BLOCKS;
-use crate::{Machine, Message, PeerId};
+use crate::net::peer::Kind;
+use crate::{Message, PeerId};
 
 #[derive(Default)]
-pub(crate) struct Payback {
+pub(super) struct Payback {
     /// Bytes of history fetched since the start, less those given back.
     owed_bytes: usize,
     /// The relays that have been offered history, and up to which height.
@@ -17,10 +18,6 @@ pub(crate) struct Payback {
 }
 
 impl Payback {
-    pub fn on_fetched(&mut self, bytes: usize) {
-        self.owed_bytes = self.owed_bytes.saturating_add(bytes);
-    }
-
     /// Books these bytes as given back, if that many are owed.
     pub fn give(&mut self, bytes: usize) -> bool {
         self.owed_bytes.checked_sub(bytes).map(|left| self.owed_bytes = left).is_some()
@@ -35,16 +32,19 @@ impl Payback {
     }
 }
 
-impl Machine {
+impl Uploader {
+    pub fn on_fetched(&mut self, bytes: usize) {
+        self.payback.owed_bytes = self.payback.owed_bytes.saturating_add(bytes);
+    }
+
     /// Tells each relay that is far behind this leaf, and has not been told lately, what it holds.
-    pub(crate) fn offer_history(&mut self) {
-        // A node that does not even listen has been told to serve nobody.
-        if self.host.is_some() || !self.reach.listens() || self.payback.owed_bytes == 0 {
+    pub fn offer_history(&mut self, cx: &mut Context) {
+        if cx.duty != Duty::Payback || self.payback.owed_bytes == 0 {
             return;
         }
-        let (from, to) = (self.replay.held_from, self.replay.tip.id());
+        let (from, to) = (cx.replay.held_from, cx.replay.tip.id());
         let is_far_below = |height: u32| to.height > height.saturating_add(FAR_BEHIND_BLOCKS);
-        for (id, supplier) in self.downloads.suppliers().filter(|(_, it)| it.kind == Kind::Relay) {
+        for (id, supplier) in cx.downloads.suppliers().filter(|(_, it)| it.kind == Kind::Relay) {
             let is_told = |(other, height): &(PeerId, u32)| *other == id && !is_far_below(*height);
             if supplier.holds.is_some_and(|(_, theirs)| is_far_below(theirs.height))
                 && !self.payback.offers.iter().any(is_told)
@@ -52,7 +52,7 @@ impl Machine {
             {
                 self.payback.forget(id);
                 self.payback.offers.push((id, to.height));
-                self.out.send(id, Message::Holds { from, to });
+                cx.out.send(id, Message::Holds { from, to });
             }
         }
     }

@@ -11,10 +11,11 @@ use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
 
-use crate::limits::{GUESTS_PER_BLOCK, LONGEST_NEW, NEW_FOR, RATION_FROM_RELAYS};
-use crate::{Machine, PeerId, Piece};
+use super::{Context, UploadEvent, Uploader};
+use crate::limits::{GUESTS_PER_BLOCK, LONGEST_NEW, NEW_FOR};
+use crate::{PeerId, Piece};
 
-pub(crate) struct BlockRation {
+pub(super) struct BlockRation {
     /// When the block came.
     since: Duration,
     new_until: Duration,
@@ -39,42 +40,34 @@ impl BlockRation {
 }
 
 #[derive(Default)]
-pub(crate) struct PeerRation {
-    /// It asked to join, and so wants new blocks and not only history.
-    pub wants_new: bool,
+pub(super) struct ClientRation {
     /// The highest block that it was offered on its visit.
     offered: Option<u32>,
     /// What it has been granted of the newest blocks. Nothing is sent to it twice.
     taken: BTreeMap<BlockId, BTreeSet<Piece>>,
 }
 
-impl PeerRation {
-    pub fn has_had_offer(&self) -> bool {
-        self.offered.is_some()
-    }
-}
-
-impl Machine {
-    fn is_rationing(&self) -> bool {
-        self.signer.is_some() && self.directory.len() >= RATION_FROM_RELAYS * self.max_members()
+impl Uploader {
+    pub fn has_had_offer(&self, id: PeerId) -> bool {
+        self.clients.0.get(&id).is_some_and(|client| client.ration.offered.is_some())
     }
 
     /// The highest block to offer this peer. The first few visitors are offered the new ones too.
-    pub(crate) fn ration_offer(&mut self, id: PeerId) -> BlockId {
-        let (tip, is_rationing) = (&self.replay.tip, self.is_rationing());
+    pub(super) fn ration_offer(&mut self, cx: &Context, id: PeerId) -> BlockId {
+        let (tip, is_rationing) = (&cx.replay.tip, cx.duty.is_rationing());
         let mut offer = tip.id();
-        let Some(peer) = self.peers.get_mut(&id).filter(|peer| !peer.is_member()) else {
+        let Some(peer) = cx.peers.get(&id).filter(|peer| !peer.is_member()) else {
             return offer;
         };
         let stock = self.stock.iter_mut();
         let mut new: Vec<_> =
-            stock.filter(|(_, it)| is_rationing && it.ration.is_new(self.out.now)).collect();
-        if peer.ration.wants_new && new.iter().all(|(_, it)| it.ration.guests < GUESTS_PER_BLOCK) {
+            stock.filter(|(_, it)| is_rationing && it.ration.is_new(cx.out.now)).collect();
+        if peer.asked_to_join && new.iter().all(|(_, it)| it.ration.guests < GUESTS_PER_BLOCK) {
             new.iter_mut().for_each(|(_, it)| it.ration.guests += 1);
         } else if let Some((first, _)) = new.first() {
             offer = tip.ancestor(first.height.saturating_sub(1)).map_or(offer, Chain::id);
         }
-        peer.ration.offered = Some(offer.height);
+        self.clients.entry(id).ration.offered = Some(offer.height);
         offer
     }
 
@@ -82,22 +75,23 @@ impl Machine {
     ///
     /// If not, the connection ends. After a mere refusal, an honest peer that needs a piece again
     /// would stay, and never ask this provider for it.
-    pub(crate) fn take_ration(
+    pub(super) fn take_ration(
         &mut self,
+        cx: &Context,
         id: PeerId,
         block: BlockId,
         pieces: impl Iterator<Item = Piece> + Clone,
     ) -> bool {
-        let is_rationing = self.is_rationing();
+        let is_rationing = cx.duty.is_rationing();
         let Some(stocked) = self.stock.get_mut(&block).filter(|_| is_rationing) else {
             return true;
         };
-        let Some(peer) = self.peers.get_mut(&id) else { return false };
+        let Some(peer) = cx.peers.get(&id) else { return false };
         if peer.is_member() {
-            stocked.ration.on_member_request(self.out.now);
+            stocked.ration.on_member_request(cx.out.now);
         }
-        let may_take = peer.is_member() || peer.ration.offered >= Some(block.height);
-        let taken = &mut peer.ration.taken;
+        let ClientRation { offered, taken } = &mut self.clients.entry(id).ration;
+        let may_take = peer.is_member() || *offered >= Some(block.height);
         taken.retain(|other, _| self.stock.contains_key(other));
         let taken = taken.entry(block).or_default();
         // The whole bundle may follow slices, because a block that the log lacks has none to give.
@@ -105,7 +99,7 @@ impl Machine {
         let is_granted = may_take && !pieces.clone().any(repeats);
         match is_granted {
             true => taken.extend(pieces),
-            false => self.close(id),
+            false => self.events.push_back(UploadEvent::Dismissed(id)),
         }
         is_granted
     }

@@ -1,0 +1,70 @@
+//! Joins the uploader to the rest of the machine, and tells peers of the best header.
+
+use kestrel_chain::Chain;
+
+use super::peer::Kind;
+use super::upload::{Context, Duty, UploadEvent, Uploader};
+use crate::limits::RATION_FROM_RELAYS;
+use crate::{Machine, Message, PeerId};
+
+impl Machine {
+    /// Gives the uploader an input, and carries out what follows from it.
+    pub(crate) fn serve<T>(&mut self, input: impl FnOnce(&mut Uploader, &mut Context) -> T) -> T {
+        let duty = match &self.signer {
+            Some(signer) => Duty::Provider {
+                source: signer.source,
+                is_rationing: self.directory.len() >= RATION_FROM_RELAYS * self.max_members(),
+            },
+            None if self.host.is_some() => Duty::Relay,
+            None if self.reach.listens() => Duty::Payback,
+            None => Duty::Nothing,
+        };
+        let Self { uploads, out, stats, peers, reach, target, replay, downloads, .. } = self;
+        let result = input(
+            uploads,
+            &mut Context { out, stats, peers, reach, target, replay, downloads, duty },
+        );
+        while let Some(event) = self.uploads.poll_event() {
+            match event {
+                UploadEvent::Flooded(id) => self.expel(id),
+                UploadEvent::Dismissed(id) => self.close(id),
+            }
+        }
+        result
+    }
+
+    pub(crate) fn send_reply(&mut self, id: PeerId, message: Message) {
+        self.serve(|it, cx| it.send_reply(cx, id, message));
+    }
+
+    pub(crate) fn on_ledger_moved(&mut self) {
+        self.alarms.replay.ring();
+        self.on_chain_changed();
+        self.serve(Uploader::on_ledger_moved);
+    }
+
+    /// The first words to a new member or a visitor that wants blocks.
+    pub(crate) fn introduce(&mut self, id: PeerId) {
+        self.out.send(id, self.tip_message(&self.replay.tip));
+        self.serve(|it, cx| it.introduce(cx, id));
+    }
+
+    pub(crate) fn announce_tip(&mut self, previous: &Chain) {
+        if self.host.is_some() {
+            self.tell_tip(previous);
+        }
+    }
+
+    /// Sends the target to every member that has not announced it itself, relays first.
+    pub(crate) fn tell_tip(&mut self, previous: &Chain) {
+        let (message, tip) = (self.tip_message(previous), Some(self.target.id()));
+        let bytes = message.wire_len();
+        for kind in [Kind::Relay, Kind::Provider, Kind::Leaf] {
+            for (&id, peer) in self.peers.iter() {
+                if peer.kind == kind && peer.is_member() && peer.headers.announced != tip {
+                    self.out.send_measured(id, message.clone(), bytes, false);
+                }
+            }
+        }
+    }
+}
