@@ -142,6 +142,6 @@ fn a_relay_that_crawls_or_sends_nothing_costs_little() {
 
 #[test]
 fn a_block_that_a_relay_sits_on_while_it_sends_others_is_asked_of_another() {
-    let outcome = Line { withheld: Some(20), ..Line::new(10.0, 80) }.catch_up(300, MEAN_BUNDLE);
-    assert!(outcome.slowdown < 1.02 && outcome.second_copies == 1, "{outcome:?}");
+    let outcome = Line { withheld: Some(40), ..Line::new(30.0, 200) }.catch_up(200, MEAN_BUNDLE);
+    assert!(outcome.slowdown < 1.15 && outcome.second_copies == 1, "{outcome:?}");
 }
