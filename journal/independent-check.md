@@ -1,8 +1,9 @@
 # An independent check of the promises
 
-The lab's checker and the product grew up together, and could share a blind spot. So the promises were checked three times by a model
+The lab's checker and the product grew up together, and could share a blind spot. So the promises were checked four times by a model
 that wrote none of the product, with a client and a ledger of its own. Its verdicts and its sorting of failures are model-labelled.
-The first two checks were scripts that are lost. [The third](#the-third-check-an-audit-that-stays) is [`audit/`](../audit/README.md).
+The first two checks were scripts that are lost. [The third](#the-third-check-an-audit-that-stays) is [`audit/`](../audit/README.md),
+and [the fourth](#the-fourth-check-the-situations-that-the-audit-never-made) widened it.
 
 ## What a client is promised
 
@@ -322,8 +323,116 @@ It was looser than the promise in one case, which the old check refused. A backe
 on side 1 for 55 s, and a relay brings it to side 0 at 40 s. That excused an invalid block of 35 s for a node that has heard the provider be honest for over 20 s.
 6a0c3a9 closes the case: its test fails without the change, and seed 9140123 still passes.
 
+## The fourth check: the situations that the audit never made
+
+The audit passed three runs of 9a6e0f0, and its release, 5b2e521, then confirmed 0 KST for 99,999. The rules were mostly right: the old rule on token totals
+catches that reply. The run never made the situation. It had one network, whose providers were near, whose chain was young and whose wallets were each on one node.
+So the audit became [13 runs](../audit/README.md#the-runs), each with a network that suits its acts. A model that wrote none of the product wrote them, from the design and the manual.
+
+Adding the acts to the one run was the other option. It would have taken over an hour, and its random lies would have excused most of what the new acts test, since
+many promises hold only beside honest providers. The old run is now `storm`, with the same acts, rests and faults. Its clients now also make dry runs and export CSV.
+
+### Promises, and where each is tested
+
+The last column is what 5b2e521 did in that act. Every new rule was seen to fail on it, except `acts_reach_their_ends`, which only keeps a stuck act from passing.
+The promises in the tables above still have their rules.
+
+| Promise | Run | Rules, new ones in bold | 5b2e521 |
+|---|---|---|---|
+| Every copy of a wallet has the right KST | `twins` | `wallet_tokens_are_right`, `token_legs_are_right`, **`kinds_are_right`** | 0 KST for 99,999 |
+| So has an old folder, also with a newer release | `old_folders` | The same | 0 KST for 99,400 |
+| Keys are a ring, and a wallet knows what lies outside it | `ring` | **`keys_stay_in_the_ring`** | Has no ring |
+| A figure is right, or unknown with a reason | All with traders | `wallet_coin_is_right`, **`complete_histories_are_whole`**, **`unknown_figures_have_reasons`** | 1 coin for 2 after a late restore, with a history that called itself whole |
+| No search holds back the KST | All with traders | **`token_balances_need_no_search`** | 503 during restores |
+| A release is a cache | `releases` | `served_nodes_are_current`, `served_nodes_get_synced`, `restarts_keep_the_newest_snapshot`, `all_end_at_the_tip` | Confirmed a dead fork 113 blocks off, and 7 readings never reached the tip. With all providers on the release, the run never ended |
+| A fast minority does not end a wake | `stale` | `served_nodes_are_current` | Confirmed a block 21 behind |
+| An old tip is not current | `stale`, `frozen` | **`old_tips_are_not_confirmed`**, **`no_block_is_shown_for_long`** | Synced on a tip 101 minutes old, and on one block past its limit of 133 s |
+| Work does not outweigh a majority's dissent | `dissent` | `invalid_blocks_are_not_confirmed`, **`outrun_nodes_refuse`** | 942 confirmations of invalid blocks |
+| Liars can't stop the network for good | `liars` | `served_nodes_get_synced` | Passed with dead dissenters. It has no babbling liar to play |
+| A repaired provider counts after ten minutes | `repair` | **`repaired_providers_count_again`** | Still blamed in 47 of 111 readings |
+| A failed call is repeated | `full_nodes` | **`providers_need_no_second_block`** | Stalled for 14 to 25 s |
+| Pruning is named | `full_nodes` | **`pruning_is_named`** | Named by neither the check nor the wallet |
+| Overload drains | `crowd` | `served_nodes_get_synced` | Most nodes were unsynced for over a minute |
+| API callers take bounded memory | `crowd` | **`callers_take_little_memory`** | 712 MB |
+| A refused bump hides no payment | `money` | **`live_payments_are_shown`** | Named only the refused version |
+| A payment rests on nothing that others can replace | `money`, all with traders | **`payments_rest_on_nothing_replaceable`** | Paid from an unconfirmed purchase |
+| No order pays more than its preview allowed | The same | **`fees_keep_to_the_preview`** | 1,912 for 700 |
+| The balance's lines add up, and so does the CSV | The same | **`balance_lines_add_up`**, **`exports_add_up`** | Most replies did not |
+| A restored wallet knows its own offers | All with traders | **`own_offers_are_known`** | Listed them as another's |
+
+Four acts first passed on 5b2e521, and so tested nothing. A paused laptop finds the missed headers waiting in its sockets, so a wake goes stale only if the
+connections break too. A provider whose `getblock` failed gets the block from the others, so it stalls only when it is alone. And frozen providers leak only the first
+header after they freeze, so that one has to come late. A wallet hands out no address far past the last one paid, so it leaves the ring only if it is paid as it goes.
+
+### Allowances that went
+
+| Rule | It no longer excuses |
+|---|---|
+| `wallet_coin_is_right` | A total that is too low after a late restore. `late_restores_count_no_spent_coin` now holds `spendable` to the truth, since the total may be unknown |
+| `token_legs_are_right`, `coin_legs_are_right` | Late restores. They replace `late_restores_give_no_wrong_amounts`, which excused a move to oneself read as a receipt, and a small purchase |
+| `complete_histories_are_whole` | A restored wallet, for the blocks that its history calls complete. It also covers base coin, and items that are not yet final |
+
+`wallet_coin_is_right` still excuses a total that no honest provider has been heard on, as promise 1 does. That was 31 replies in one `storm`, and all were right.
+
+### What it found
+
+The machine was shared, with a load of 50 to 200 on 32 cores. The player itself never stood still for more than 4 s. An arrow is an upgrade.
+
+| Commit | Seed | Runs | Findings |
+|---|---|---|---|
+| d00018c | 11 | 10 | 13, 14, 15, and the money rules, whose fixes had not landed |
+| 5b2e521 → c11d391 | 12 | 6 | 13, 16 |
+| b314637 | 12 | `storm`, `releases`, `crowd` | 13, 14 |
+| 24002f6 | 21 | All | 17, 18 |
+| 5b2e521 → 5392b33 | 22 | All | 17 |
+| 189e2c2 | 23 | All; `storm` and `repair` were not judged | 17, 19, 20, 21 |
+| e46a186 | 23 | 5 | 21, 22, 23 |
+| ea946f1 | 23 | All | 22, 24 |
+
+In the first five rows `crowd` failed whenever it was played, by a fault of the act that is described below. No build with the fixes confirmed a wrong balance or an invalid block.
+
+| | Fault | Fixed in |
+|---|---|---|
+| 13 | Between a restart and `synced`, a restored wallet's token amounts were unknown, with no reason | edeae33, but see 17 |
+| 14 | In that state the CSV was given, and summed to 199 KST for 82,418 | edeae33 |
+| 15 | For a moment after a block, an item had no coin leg in a history that called itself whole | edeae33 |
+| 16 | A rescan remembered which providers had been pruned, and skipped the same blocks after they had them again | 00e6ec7 |
+| 17 | A wallet that was restored from a backup names no gap for its unknown token amounts, whether they last until it is synced or for good | f60f5bc |
+| 18 | If a token amount is unknown for good, the CSV is given with an empty cell. It summed to 84,593 KST for 84,407 | f60f5bc |
+| 19 | Providers and nodes died of a panic in the QUIC library, 25 times in one audit | 4a2dd7b |
+| 20 | A replay after damage restarted the quiet timer, so a node that had called a block too old confirmed it again for 27 s | 2925737 |
+| 21 | A running node's history lost 41 token amounts for a moment, and the reason was in no reply that a client could catch | 2925737 |
+| 22 | Once providers spoke QUIC, the crowd no longer drained: over half of its replies were `no_provider` for 100 s | Open |
+| 23 | A live sale that a restart cut short stayed `signed`, and was not cancelled while the wallet was unlocked. Seen once, and a like item once on 5b2e521 | Open |
+| 24 | A reorganisation of 110 blocks took the coin that paid for an offer's cancellation, and the offer read `signed` and open for 0.5 s until the wallet cancelled it anew. The trading page says so, but the promises page says that nothing cancelled is open again. `cancellations_survive` is left strict | Open |
+
+Two things were seen and break no promise. A wallet that pruning made skip about 70 blocks says that its history is incomplete from the genesis. And after
+2,700 blocks, a wallet on a 5 Mbit/s line with a 300 ms round trip signed nothing for about three minutes.
+
+### Rules and acts that changed after they failed
+
+| Change | Why |
+|---|---|
+| `rosters_only_rise` owes a roster after a restart only if the disk had room for it | A node took a roster while its disk was full, was killed, and had the old one for 0.8 s. The rule is about what the folder had |
+| `complete_histories_are_whole` excuses a history that gives `incomplete_from` while the node has no honest provider | With only three liars up, a restore's search passed 51 items that they hid. That is the first limit of promise 1 |
+| `final_transfers_are_listed` excuses a restored wallet the blocks that every provider had pruned, if its history names the pruning | Nobody could show them, and the manual calls that a gap |
+| `unknown_figures_have_reasons` reads the history's own `unknown` | It first read `gaps` from the calls before and after, which could miss a short spell. The field came with the fix of 21 |
+| `fees_keep_to_the_preview` holds a market order to `max_fee`, and passes over an offer that is taken again | The preview now gives a likely fee and a limit, and the trader agrees to the limit. A second taking gives the first item, which may have been bumped |
+| `balance_lines_add_up` leaves out `swappable` | That new line overlaps two others |
+| What a build breaks before an upgrade is counted, and no longer fails the run | 5b2e521 breaks the new rules in every run |
+| The crowd's providers cap their upload at their line, a fifth of the crowd relays, and blocks come every 63 s | See below |
+
+The crowd act failed five times on builds that had the fix. At first the providers' cap was 95 Mbit/s on a line of 75 kbit/s, against the manual. With a fitting cap,
+and then with more relays, still no node was synced for 90 s: all had the headers, and none got the next block of 250 bytes. That act had a block every 4.5 s. With one every 63 s,
+as on the real chain, nearly all nodes were synced after 20 s, and so they were with the fast blocks on four times the line. So the act was wrong to shrink the line and speed up the chain
+at once. The model [bears that out](fair-shares.md): at that pace, announcements alone take most of the line.
+
+In one audit another program took some ports while their nodes were stopped. That spoiled its `crowd`, and failed `no_process_dies_by_itself` in its `storm`. In another, two runs found a port taken and did not start.
+
 ### What it does not cover
 
 Separate machines, real lines and real power cuts; partitions that divide providers or relays; a provider that replays for over 20 s while liars
-back an invalid block; a majority of liars beside a live honest provider, other than in one act; reorganisations of over 25 blocks; a device that
-fails a read; a real full node; a late restore's coin total that is too low, or whose excess is hidden by missing coin; a search that misses 10,000 keys; long polls, dry runs and the CSV; `spendable`, `pending` and `offered`; a quiet chain; the page; and every speed figure. Lost writes, clocks and cut lines come from the lab's own hooks.
+back an invalid block; reorganisations of over 135 blocks, so only the first undo steps of a release; a majority that is overruled twice; a device that
+fails a read; a real full node, and so MWEB; one address that takes a provider's referrals, checks or places; a crowd of over 150; a search that misses 10,000 keys; the late
+height that passes unnoticed; two copies that trade at the same moment; long polls; the split between `spendable`, `waiting` and `offered`; paused quotes and
+cancellations that stop later items; the page; and every speed figure. Lost writes, clocks and cut lines come from the lab's own hooks.

@@ -216,7 +216,6 @@ class Story:
         ).host = "copy"
         info: Json = {"block": self.ids[TIP], "scanned": TIP, "rescanning_from": None, "gaps": []}
         self.call("copy's search", 210, "/v1/wallet", info).host = "copy"
-        self.call("copy's later search", 230, "/v1/wallet", info).host = "copy"
         offer = self.calls["sell"]
         self.call(
             "copy's offer", 205, offer.path, offer.reply, 200, offer.body, "again"

@@ -2,8 +2,7 @@
 
 from collections.abc import Iterator
 
-from ...record import Call
-from ..case import Case, Purse
+from ..case import Case
 from ..rule import Check
 from ..timeline import touched
 
@@ -40,12 +39,8 @@ def complete_histories_are_whole(case: Case) -> Iterator[Check]:
 
 
 def unknown_figures_have_reasons(case: Case) -> Iterator[Check]:
-    """An unknown total, an incomplete history and an unknown amount or kind each say why.
-
-    An amount's reason is in the wallet's `gaps`, as the same process gives them before or after.
-    """
+    """An unknown total, an incomplete history and an unknown amount or kind each say why."""
     for purse in case.purses:
-        life = case.timeline.lives[purse.wallet.host]
         for call in purse.answers("/v1/wallet/balance"):
             if call.reply["coin"]["total"] is None:
                 yield Check(bool(call.reply["coin"].get("unknown")), call, call.reply["coin"])
@@ -58,10 +53,7 @@ def unknown_figures_have_reasons(case: Case) -> Iterator[Check]:
                 for item in view.mined()
                 if None in (item["tokens"], item["coin"]) or item["kind"] == "unknown"
             ]:
-                around = _readings_around(purse, view.call)
-                if len(around) == 2 and life.last(["start"], around[1].got) < around[0].sent:
-                    has_gaps = any(call.reply["gaps"] for call in around)
-                    yield Check(has_gaps, view.call, (purse.wallet.origin, unknown))
+                yield Check(bool(reply.get("unknown")), view.call, (purse.wallet.origin, unknown))
 
 
 def token_balances_need_no_search(case: Case) -> Iterator[Check]:
@@ -96,9 +88,3 @@ def pruning_is_named(case: Case) -> Iterator[Check]:
                 )
             ):
                 yield Check("prun" in str(call.reply), call, call.reply["gaps"])
-
-
-def _readings_around(purse: Purse, call: Call) -> list[Call]:
-    readings = purse.readings
-    before = [reading for reading in readings if reading.got <= call.sent]
-    return before[-1:] + [reading for reading in readings if reading.sent >= call.got][:1]
