@@ -33,52 +33,55 @@ pub async fn follow(
     mut replies: watch::Receiver<Option<Reply>>,
     ready: watch::Sender<Ready>,
 ) {
-    let confirmed =
-        |reply: &Option<Reply>| reply.as_ref().filter(|it| it.confirmed)?.figures.clone();
     loop {
-        let shown = confirmed(&replies.borrow_and_update());
-        let check = async {
-            ready.send_replace(None);
-            if let Some((figures, api)) = shown.as_ref().zip(wallet_api) {
-                await_wallet(&stage, node, api, figures).await;
-            }
-            ready.send_replace(shown.clone());
-            std::future::pending().await
+        let shown = match wallet_api {
+            Some(api) => await_wallet(&stage, node, api, &replies).await,
+            None => confirmed(&replies.borrow()),
         };
-        tokio::select! {
-            biased;
-            changed = replies.wait_for(|reply| confirmed(reply) != shown) => {
-                let Ok(_) = changed else { return };
-            }
-            () = check => {}
+        ready.send_replace(shown.clone());
+        if replies.wait_for(|reply| confirmed(reply) != shown).await.is_err() {
+            return;
         }
+        ready.send_replace(None);
     }
 }
 
-/// Records each new balance that the wallet gives, until both its parts are at the shown block or
-/// the node says that it has no wallet.
-async fn await_wallet(stage: &Stage, node: u32, api: SocketAddr, shown: &Figures) {
+fn confirmed(reply: &Option<Reply>) -> Ready {
+    reply.as_ref().filter(|reply| reply.confirmed)?.figures.clone()
+}
+
+/// Records each new balance that the wallet gives, until both its parts are at the block that the
+/// node confirms, which it returns. A new block never cuts a call short: where blocks come faster
+/// than the wallet answers, no answer would be recorded.
+async fn await_wallet(
+    stage: &Stage,
+    node: u32,
+    api: SocketAddr,
+    replies: &watch::Receiver<Option<Reply>>,
+) -> Ready {
+    confirmed(&replies.borrow())?;
     let mut connection = Connection::new(api, read_token(&stage.folder(Host::Node(node))));
     let (began, mut last) = (Instant::now(), None);
     loop {
         let response = connection.call("GET", "/v1/wallet/balance", "").await;
+        let shown = confirmed(&replies.borrow());
         // A trader makes its wallet only once its node is ready. The checker ends no wait without one.
         if response.as_ref().is_ok_and(|response| response.status == NO_WALLET) {
-            return;
+            return shown;
         }
         if let Some(response) = response.ok().filter(|response| response.status == 200) {
-            let balance = match serde_json::from_slice::<Balance>(&response.body) {
-                Ok(balance) => WalletBalance::from(&balance),
-                Err(error) => return stage.abort(format!("node {node}'s wallet: {error}")),
-            };
+            let balance = serde_json::from_slice::<Balance>(&response.body);
+            let balance = balance.map_err(|it| stage.abort(format!("node {node}'s wallet: {it}")));
+            let balance = WalletBalance::from(&balance.ok()?);
             if last.replace(balance) != Some(balance) {
                 stage.observe(Seen::WalletBalance { node, balance });
             }
             let blocks = [Some(balance.tokens), balance.coin].map(|part| Some(part?.0));
-            if blocks == [Some(shown.block); 2] {
-                return;
+            if blocks == [Some(shown.as_ref()?.block); 2] {
+                return shown;
             }
         }
+        shown?;
         sleep((began.elapsed() / GAP_DIVISOR).clamp(SHORTEST_GAP, LONGEST_GAP)).await;
     }
 }
