@@ -75,15 +75,17 @@ back, so that a liar can't force rescans by pretending to prune.
 
 ## With real processes
 
-Twelve nodes slept through 510 blocks, and a client polled their status and their wallets' balances. The machine's 32 cores had a load of 130 to 290, which stretches every figure.
+Twelve nodes slept through 510 blocks, and a client polled their status and their wallets' balances. The machine's 32 cores had a load of 130 to 490, which stretches every figure.
 
 | Build | Nodes, and wallets | Tokens | Base coin after the tokens |
 |---|---|---|---|
 | 5b2e521 | 120 and 120 | 7.8 to 10.0 s | 33 to 35 s |
 | 7d1139a | 120 and 120 | 22 to 24 s | 6.9 to 8.4 s |
 | 7d1139a | 60 and 12 | 5.5 to 7.5 s | 0.05 s at most |
+| With failures during the catch-up forgiven | 120 and 120 | 20 to 23 s | 0.12 s at most |
 
-Each row is one run. The cause of the second row was not found. Its ledger was slow too, with the processors saturated.
+Each row is one run. The second row's delay was probably from early calls that failed, but no trace shows that. The ledger was also slower than 5b2e521's at 120 nodes.
+Wallets are not the cause, since a shorter run with none took up to 28 s. The load, and other changes since that release, have not been told apart.
 
 In the model's home world, at 2,000 nodes whose wallets are empty, the wallet adds nothing visible to a wake. It adds 0.2 s to the median wait for a mean block, and 0.5 s for a full one.
 
