@@ -88,6 +88,11 @@ providers that they were about to give up on. Such a statement proves nothing, s
 the signers of higher blocks are most of the roster, the round now gets 20 s. One liar among providers that answer can't cause that, and 13 can't make it longer.
 Restarting the round when all connections break at once was the other option. A liar whose connection is the only one could do that for ever.
 
+## Relays can't answer for a provider with no anchor
+
+After a crowd, a node had been greeted by only 7 of 14 providers. A block then waited 3 s for relays whose statements it could not date, and the crowd's test failed with 5.95 s
+against 5. A round now sends its nonces at once if the answered and the anchored providers are not most of the roster.
+
 ## Counts
 
 | | 5b2e521 | Now |

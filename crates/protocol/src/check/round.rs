@@ -54,6 +54,8 @@ pub(super) struct Round {
 pub(super) struct Tally {
     pub answered: ProviderSet,
     pub most_agree: bool,
+    /// Most providers have answered, or have an anchor by which a relayed statement can answer.
+    pub relays_suffice: bool,
     /// Those that answered are a minority, and would not be with those that have signed higher blocks.
     pub looks_stale: bool,
     /// When the newest statement of any provider was signed.
@@ -92,7 +94,7 @@ impl Round {
         self.missing.0 &= !tally.answered.0;
         let mut ask = ProviderSet::default();
         match self.stage {
-            Stage::Listening if now >= self.opened + LATE_AFTER => {
+            Stage::Listening if now >= self.opened + LATE_AFTER || !tally.relays_suffice => {
                 (self.stage, ask) = (Stage::Asked(now), self.missing);
             }
             Stage::Asked(at) if tally.last_signed >= Some(at) => {

@@ -73,7 +73,10 @@ impl Open {
             height > Some(target.height() + MAX_LAG)
         };
         let known = roster.iter().filter(|(_, it)| self.has_answered(now, it) || is_ahead(it));
+        let anchored =
+            roster.iter().filter(|(_, it)| self.has_answered(now, it) || it.clock(now).is_some());
         let tally = Tally {
+            relays_suffice: roster.is_majority(anchored.count()),
             looks_stale: self.question == Question::Tip
                 && !roster.is_majority(answered().count())
                 && roster.is_majority(known.count()),
