@@ -182,7 +182,8 @@ fn no_lead_makes_a_minoritys_invalid_branch_shown() {
 
 #[test]
 fn a_provider_gets_over_failed_calls_to_its_full_node() {
-    family("failing-rpc", 0..100);
+    // In the last, a leaf becomes a relay between its provider's announcements to the two kinds.
+    family("failing-rpc", (0..100).chain([31_013_209]));
 }
 
 #[test]

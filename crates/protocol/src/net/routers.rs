@@ -79,6 +79,8 @@ impl Machine {
         if profile.relays {
             self.enlist(id);
         }
+        // Relays and leaves are told at different times, and this peer may have missed both turns.
+        self.serve(|it, cx| it.announce_soon(cx));
         self.alarms.feeds.ring();
         self.balancer.on_members_changed();
         let seat = self.seat_for(id, false);

@@ -36,7 +36,7 @@ impl Uploader {
     }
 
     /// Notes a change, and returns its version.
-    pub(super) fn announce_soon(&mut self, cx: &Context) -> u64 {
+    pub fn announce_soon(&mut self, cx: &Context) -> u64 {
         self.announcer.version += 1;
         if cx.duty.is_host() {
             self.alarm.set(self.announcement_due(0));
