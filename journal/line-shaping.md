@@ -48,7 +48,7 @@ QUIC brings its own congestion control, so a line must treat it as a real one do
 | How datagrams share the uplink | Those for one address are one flow of the fluid, with an equal share of a 100 ms buffer | One queue for all of them. A provider's QUIC callers together would get as much as one TCP caller |
 | A router with random ports | A real socket for each peer | A header that names a made-up port. The audit mixes lab processes with ordinary ones, which could not read it |
 | Loss under TCP | The model's `Flow` says when the receiver could read each byte, and the real socket gets it then | Dropping real segments needs `netem` or a TCP in user space |
-| The far line, which a window needs | A caller has the list of listeners, and sends its own line as the stream's first 32 bytes | An exchange before the hello would tell the node of a caller a round trip and a half too soon |
+| The far line, which a window needs | A caller has the list of listeners, and sends its own line as the stream's first 40 bytes | An exchange before the hello would tell the node of a caller a round trip and a half too soon |
 | A sleep under QUIC | Datagrams are lost until the wake | Nothing can reset a QUIC connection from outside, and a real short sleep does not either |
 | A wallet for a node that is away | It is written into the folder from a seed that every machine can derive, and paid in a block before time zero | Making it through the API needs the node to run first, and machine 0 to learn its keys. A restore searches from the genesis, which a wallet in use does not |
 
@@ -56,6 +56,9 @@ A `Flow` paces single segments, 0.12 ms apart at 100 Mbit/s, and timers tick onc
 moment that a late timer has passed. The fluid can't say when a segment will leave, so the flow is told the time at the present number of sharers.
 
 In a run of 40, the nodes told their routers apart as they had been dealt: 1 direct, 3 mapped, 25 punched, 9 with random ports and 2 on TCP alone.
+
+A caller's first bytes were at first taken for its line unchecked. In about one run in six on a shared machine, a provider then read a speed near zero and crashed, most
+likely from the TLS hello of another run's process. The bytes now begin with a mark, and a caller without it is dropped.
 
 The first run with QUIC crashed providers within seconds, in a way that the node's own tests had not: a callee used its stream without accepting it from the library.
 

@@ -13,7 +13,9 @@ use tokio::time::Instant;
 
 /// A caller's first bytes are its card, which describes its line. The callee's window needs that,
 /// and a socket does not say who is calling.
-pub const CARD_BYTES: usize = 32;
+pub const CARD_BYTES: usize = 40;
+/// A card begins with this. A stray caller from another run on the machine sends none.
+const CARD_MARK: &[u8] = b"kst line";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Home {
@@ -30,7 +32,8 @@ impl Home {
     }
 
     pub fn card(&self) -> Vec<u8> {
-        let mut card = postcard::to_stdvec(&self.line).expect("a line is plain data");
+        let line = postcard::to_stdvec(&self.line).expect("a line is plain data");
+        let mut card = [CARD_MARK, &line].concat();
         card.resize(CARD_BYTES, 0);
         card
     }
@@ -55,8 +58,8 @@ impl Home {
 }
 
 pub fn read_card(card: &[u8]) -> Option<Line> {
-    let is_sound = |line: &Line| line.down_mbit > 0.0 && (0.0..1.0).contains(&line.loss);
-    postcard::from_bytes(card).ok().filter(is_sound)
+    let is_sound = |line: &Line| line.down_mbit >= 1e-6 && (0.0..1.0).contains(&line.loss);
+    postcard::from_bytes(card.strip_prefix(CARD_MARK)?).ok().filter(is_sound)
 }
 
 /// Holds a stream's bytes until a [`Flow`] says that the receiver can read them.

@@ -143,6 +143,17 @@ async fn a_mapped_port_takes_datagrams_from_strangers() {
 }
 
 #[tokio::test]
+async fn a_caller_without_a_card_is_dropped() {
+    let listener = TcpListener::bind((LOOPBACK, 0)).await.unwrap();
+    let mut stray = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    // These bytes would read as a line so slow that a segment's time overflows.
+    stray.write_all(&[1; 64]).await.unwrap();
+    let caller = listener.accept().await.unwrap().0;
+    let mut far = home(Router::Open, CLEAN, None).accepted(caller).unwrap();
+    assert_eq!(far.read_u8().await.unwrap_err().kind(), io::ErrorKind::InvalidData);
+}
+
+#[tokio::test]
 async fn both_lines_lose_datagrams() {
     let lossy = kestrel_scenario::Line { loss: 0.2, ..CLEAN };
     let [mut from, mut to] = [(); 2].map(|()| Host::on(&home(Router::Open, lossy, None)));
