@@ -67,6 +67,10 @@ download of 6 MB, which took 2.64 s either way.
 **Forged addresses.** A `Retry` for every caller would give up the round trip that QUIC saves at a wake. None at all would let forgers use up a host's greetings in
 other people's names. So 16 callers at a time go without, and only a finished handshake frees a place early.
 
+**Overload.** The audit's crowd of 150 nodes, on providers with uplinks of 75 kbit/s, drained over TCP and did not over QUIC: under 30% were synced after 100 s. A QUIC greeting is
+padded, is sent again after 300 ms, and draws a second greeting over TCP when it is late, and a refusal costs bytes too. We did not measure those causes apart. A provider that sheds a caller now
+leaves new ones to TCP for 10 s. One flooding address can therefore keep a provider on TCP, which costs others 250 ms and their tolerance of loss. The model does not play this pause.
+
 **Memory.** With TCP the kernel holds what a peer leaves unacknowledged or out of order, and with QUIC the node does. What it has sent counts towards the
 caller's share. What it receives is bounded by a window that is small until the machine has made the caller a member.
 

@@ -40,6 +40,8 @@ pub const LISTEN_BACKLOG: i32 = 4_096;
 
 /// QUIC callers that may be answered at a time before they have proved their addresses.
 pub const UNPROVEN_CALLERS: usize = 16;
+/// A provider that has shed a caller leaves new ones to TCP for this long.
+pub const QUIC_PAUSE: Duration = Duration::from_secs(10);
 /// A QUIC connection sends something after this much silence. Routers forget a UDP flow after 30 s.
 pub const KEEP_ALIVE: Duration = Duration::from_secs(10);
 /// It ends when a packet has drawn no answer for this long. This must be longer than `KEEP_ALIVE`.

@@ -51,7 +51,7 @@ pub struct Links {
     /// How many callers there have been.
     accepted: Cell<u64>,
     /// Lets the handshakes of this turn's callers begin, once the machine has had its say.
-    unanswered: RefCell<Vec<oneshot::Sender<()>>>,
+    unanswered: RefCell<Vec<(PeerId, oneshot::Sender<()>)>>,
 }
 
 impl Links {
@@ -148,7 +148,14 @@ impl Links {
     }
 
     pub fn flush(&self) {
-        self.unanswered.borrow_mut().drain(..).for_each(|begin| _ = begin.send(()));
+        for (peer, begin) in self.unanswered.borrow_mut().drain(..) {
+            if self.all.borrow().contains_key(&peer) {
+                let _ = begin.send(());
+            } else if self.driver.handle.config().provider_key.is_some() {
+                // The machine has shed it. A lite node can't pause, since it may have no other way in.
+                self.ports.quic.iter().for_each(|quic| quic.pause_accepting());
+            }
+        }
         for peer in self.unflushed.borrow_mut().drain(..) {
             self.with_socket(peer, |socket| {
                 socket.send(|| self.engine.input(Input::Flushed { peer }))
@@ -366,7 +373,7 @@ impl Links {
     /// its task ends here.
     async fn await_admission(&self, peer: PeerId, from: SocketAddr) -> io::Result<()> {
         let (begin, turn_ended) = oneshot::channel();
-        self.unanswered.borrow_mut().push(begin);
+        self.unanswered.borrow_mut().push((peer, begin));
         self.engine.input(Input::Accepted { peer, from });
         turn_ended.await.map_err(io::Error::other)
     }

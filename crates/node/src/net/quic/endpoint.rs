@@ -26,6 +26,8 @@ pub struct Endpoint {
     queue: VecDeque<ConnectionHandle>,
     timers: BTreeSet<(Instant, ConnectionHandle)>,
     unproven: Unproven,
+    /// Until then, new callers get no answer at all.
+    pub paused_until: Instant,
     /// A batch for which the socket had no room. No other is made until it has left.
     blocked: Option<(Transmit, Vec<u8>)>,
     scratch: Vec<u8>,
@@ -44,6 +46,7 @@ impl Endpoint {
             queue: VecDeque::new(),
             timers: BTreeSet::new(),
             unproven: Unproven::default(),
+            paused_until: super::now(),
             blocked: None,
             scratch: Vec::new(),
             waker: Waker::noop().clone(),
@@ -104,6 +107,10 @@ impl Endpoint {
 
     /// Lets a caller through, or asks it to prove its address first.
     fn screen(&mut self, now: Instant, caller: Incoming) -> Option<Incoming> {
+        if now < self.paused_until {
+            self.quic.ignore(caller);
+            return None;
+        }
         if caller.remote_address_validated() || self.unproven.admit(now, caller.remote_address()) {
             return Some(caller);
         }

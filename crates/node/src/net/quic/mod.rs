@@ -29,7 +29,7 @@ use tokio::time::Instant;
 use super::tls::{self, Identity, Keys};
 use super::{Channel, Secured};
 use crate::hooks::Datagrams;
-use crate::limits::MEMBER_WINDOW;
+use crate::limits::{MEMBER_WINDOW, QUIC_PAUSE};
 use connection::Connection;
 use endpoint::Endpoint;
 
@@ -76,6 +76,12 @@ impl Quic {
     pub async fn dial(&self, address: SocketAddr, keys: &Keys) -> io::Result<Secured> {
         let handle = self.0.borrow_mut().connect(address, keys)?;
         self.shake_hands(handle).await
+    }
+
+    /// Ignores new callers for a while, so that they fall back to TCP. On a full uplink a QUIC
+    /// greeting takes twice the bytes and is soon sent again, and even a refusal takes some.
+    pub fn pause_accepting(&self) {
+        self.0.borrow_mut().paused_until = now() + QUIC_PAUSE;
     }
 
     /// Opens this node's router for a caller at that address.

@@ -439,3 +439,16 @@ fn a_panic_in_the_library_costs_one_connection() {
         unlucky.call(&mut callee).await;
     });
 }
+
+#[test]
+fn a_host_that_has_paused_spends_nothing_on_new_callers_and_later_takes_them_again() {
+    simulate(async |net| {
+        let (caller, mut callee) = (net.host(1), net.host(2));
+        callee.quic.pause_accepting();
+        let (keys, pause) = (Keys::default(), crate::limits::QUIC_PAUSE);
+        assert!(timeout(pause / 2, caller.quic.dial(callee.address, &keys)).await.is_err());
+        sleep(pause).await;
+        assert!(callee.callers.is_empty() && callee.bytes_sent() == 0);
+        caller.call(&mut callee).await;
+    });
+}
