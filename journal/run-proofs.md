@@ -53,7 +53,7 @@ Both builds give the same bytes. Setting `pclmulqdq` for the whole binary would 
 
 Nodes don't use the proofs. In order, that needs:
 
-1. A review of the construction by someone who did not write it.
+1. The open points of [the review](run-proofs-review.md), which was a model's reading. No cryptographer has seen the construction.
 2. A format for a run: the counts, positions and transactions of up to 30 blocks with shared lists, and the proof. By arithmetic that is 31 KB a block before any sharing.
 3. Runs as pieces of the download scheduler, a log of them on relays, and replay and the wallet from blocks that lack their bare ids.
 4. The guards: a provider's ledger hash that agrees, disputes that end in one plain bundle, and evidence of a false proof.
