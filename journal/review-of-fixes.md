@@ -27,8 +27,8 @@ totals across a fork below the release, and found no fault. A copy of Litecoin's
 
 ## Seen by reading, and left
 
-- A restore from too late a height states too low a base-coin total if the first address was paid on both sides of that height. The manual says so.
-  Only a search from the genesis would rule it out.
+- A restore from too late a height stated too low a base-coin total if the first address was paid on both sides of that height.
+  Since ae90dfe every restore searches from the genesis, which rules that out.
 - A round starts again, once, if its first answer comes after 5 s. It can so last 10 s from that answer, and not from its start.
 - The fee for cancelling a live swap that its maker did not complete is not counted against the order's `max_fee`.
 - Referrals are drawn by address, so a network group with 256 addresses gets 256 shares of them.
@@ -62,3 +62,44 @@ totals across a fork below the release, and found no fault. A copy of Litecoin's
 | Wallet: `Trader::list` mines first if a swap holds up its coins | It follows from keeping payments off contested transactions |
 | `wallet-copies.toml` reorganises 8 blocks, and not 4 | Harder. Its payments used to be mined again, and are now removed |
 | The model's four pinned seeds, and five planted faults | The seeds play the same steps as on 5b2e521. The patches changed only to apply to the new code |
+
+## A second review of changed checks
+
+Another model, which wrote none of the code or the tests, judged the changes from 4351034 to 97a777f, and the first reviewer's own.
+It only read them. It ran no test, so it has not seen any of them fail.
+
+### Weaker
+
+| Change | What is no longer checked |
+|---|---|
+| Audit: `complete_histories_are_whole` skips a history that gives `incomplete_from` while the node has no honest provider | The reason is promise 1's first limit, and **the excuse is wider than that**. It skips the whole history, also of an original wallet, also when no liar answers, and also for items that the wallet had listed before. Any trouble of the honest providers in the last 55 s sets it off. `final_transfers_are_listed` still covers final token transfers. The rule should excuse only items that this wallet has never listed |
+| Audit: the crowd act has a block every 63 s, and not every 4.5 s | **The workload is easier**, and it was changed after it failed. The reason holds: the act shrank the line and sped up the chain at once, and 63 s is the real pace. But the crowd now meets one empty block, where it met about 22. Only the model's `crowd` family tests a crowd under several blocks. The act can still fail, as it did once providers spoke QUIC |
+| Audit: `unknown_figures_have_reasons` reads the history's `unknown`, and not the wallet's `gaps` | It now judges every reply, also those around a restart. But the wallet sets that field whenever an item has no token amount, so **for token amounts the rule can hardly fail**. Only two tests in `restoring.rs` still check that `gaps` names them |
+| Wallet: `sums` reads an empty `tokens` cell as 0, where it used to panic | It follows the CSV's documented last row. That row is the ledger's total less the known rows, so **with one amount unknown the token column sums by construction**, here and in the audit's `exports_add_up`. `sums` also accepts an empty cell from a wallet that should know the amount. `Truth::check_searched` still compares each known amount with the truth |
+
+### As strict, or narrowly derived
+
+| Change | Verdict |
+|---|---|
+| Promise 4: a snapshot on another fork shows that the node has left the first | It follows from the stated exception for a move, and it is narrower than the rule for a reply, since the first fork must not be the only best one. Its test has both edges |
+| Promise 3: the 35 s go only to a node that was apart from a provider (38f9879) | Stricter: the new allowance is the lesser of the old one and the reunion's. It counts a reunion with any provider, even a liar, which is slightly wider than the promise |
+| Promise 2: an old tip is excused only by as much as the clock was set back (81902d5) | Stricter, with a test on each side of the limit. The allowance outlasts the clock's repair, as the promise says |
+| The test of a deep dissent (70002cb) | It is new, and no other test changed. It checks the ledger's height once a second, so it would miss a rollback that is replayed in between |
+| A babbler counts as a backer and a false dissenter | It follows from a babbler signing anything. It is counted so even if its plot never backs a block, but the families keep babblers a minority, save for one spell in 15% of `babble`'s seeds |
+| `babble` buries the measured block under two more | It follows from promise 2's lag of 2. The new statements could also end a stall, so the family's last start is not one that "nothing follows", as its comment says. `lone-babbler` covers that case |
+| A replaced wallet is not held to its earlier swaps and receipts | Sound, since those files are gone. The flag is never set again, so what the new wallet acknowledges is not checked against later crashes either. Its totals and history are still held to the reference |
+| `may_pass_on_statements` counts nodes behind mapping and punchable routers | It follows from their relaying now, and the standard world is unchanged. It goes by the router, and not by whether the node has become a relay, as it did before |
+| `introducers` keeps node 0 honest | Stricter. Only honest nodes' waits are measured, so a seed with none would test less |
+| `joining.rs` gives each relay a network of its own | Needed, or the limit of three to a group would bound the dials in place of the rule under test. The assertions are unchanged |
+| `reach.rs`: a new relay tells its peers, and does not join them again | The behaviour changed. The test asserts the new message, the announcement and the exact set of closed connections |
+| `swarm.rs`: a takeover asks for the whole stripe within 150 ms, and cancels each slice as its copy comes | It follows from the scheduler's one rule, and the assertions are exact. The exception for a relay that owes few slices went with its code; one that keeps delivering is now tested |
+| `catching_up.rs`: a second copy waits for an idle line, and windows are in bytes | As strict for the new rules. The test of a cancelled bundle that comes late was removed, since nothing is cancelled before a good copy. `lines.rs` checks that a full line asks for nothing twice, and a refused bundle has its own test |
+| `line/spike.rs` and the flow's tests use the product's datagrams | Stricter: the main table has no allowed miss now. The mobile test pins one miss of 27% as expected, which `docs/model.md` states |
+| `at_home_a_wait_and_its_bytes_include_the_wallets_search` | It is new, and replaces the assertion that wallets go unmeasured. It compares only the wait for a block and the bytes of filters, so nothing shows that a return's wait includes a lookup. Only its committed form could be judged |
+| Wallet: late restores are now made by a pruned provider, and `Trader::sync` runs the real `Searcher` | As strict. A restore has no height any more, and the same gaps are tested. The random test lost its rescue by a rescan, and a restore with too late a height must now be whole |
+| Provider: the tests of filters rescan 16 blocks, and count filters with hashes | As strict. Longer spans use lookups, and the counts are exact |
+| Page: the restore no longer types a height | The field is gone |
+| Audit: a restored wallet owes no transfer from pruned blocks | Narrow. The history must name the pruning, every provider must have pruned the block, and each edge has a test |
+| Audit: `_offers` leaves out a seller's item with unknown amounts | As strict. Such an item gave nothing to compare with, and it hid the original's |
+| Audit: the merchant is paid as it goes, and a sleeping laptop loses its datagrams | Harder. The first now leaves the ring, and the second keeps a wake stale over QUIC |
+| The planted endless patience lifts both limits on silence | Needed, or the new limit would hide the planted fault |
