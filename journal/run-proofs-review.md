@@ -7,9 +7,8 @@ no forged proof. So every "a test would fail" below is reasoned, not seen. This 
 
 ## Open
 
-1. **No test guards the check that joins a sumcheck's rounds**, `round[0] + round[1] != claim` in `sumcheck::verify`. Without it anyone could prove anything, by sending
-   a first round with the wanted sum and honest rounds after it. `a_changed_proof_is_refused` aims at it by changing `gates[1][0]`. But that also changes the next challenge,
-   so the summand's check gives the same error. The mend is a test that calls `sumcheck::verify` with a changed second round and requires `None`.
+1. *Since mended.* No test guarded the check that joins a sumcheck's rounds, without which anyone could prove anything. `a_changed_proof_is_refused` aimed at it,
+   but a later check gave the same error. `a_round_that_contradicts_the_one_before_is_refused` now fails without it.
 2. **Only the vector guards what enters the transcript.** Prover and verifier share `draw` and `digest`. If `draw` observed nothing, or the digest left out the named txids,
    only the tests that use `run-proof.bin` would fail, and that file is made afresh for each version. Either change would allow forgeries. The five changes in
    `a_true_statement_is_proven_and_the_proof_fits_no_other` include no change of a txid alone. The same gap covers the operands before `ρ`, and `gate_value` before `β`.

@@ -111,3 +111,20 @@ pub fn verify(rounds: &Rounds, variables: usize, transcript: &mut Transcript) ->
     }
     Some(Reduced { sum, point, summand: claim })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Statement;
+    use crate::commitment::transcript;
+
+    #[test]
+    fn a_round_that_contradicts_the_one_before_is_refused() {
+        let fresh = || transcript(&Statement::new(0));
+        let table: Vec<_> = Element::GENERATOR.powers().take(4).collect();
+        let mut rounds = prove([table], |[value]| value * value, &mut fresh()).rounds;
+        assert!(verify(&rounds, 2, &mut fresh()).is_some());
+        rounds[1][0] += Element::ONE;
+        assert!(verify(&rounds, 2, &mut fresh()).is_none());
+    }
+}
