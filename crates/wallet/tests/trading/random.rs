@@ -80,6 +80,7 @@ fn play(
                 .and_then(|share| {
                     let (_, psbt) =
                         me.wallet.propose(&world.shown(), 0, terms.mirrored(), &share, None)?;
+                    world.proposed.push(psbt.unsigned_tx.clone());
                     Ok((share, psbt))
                 });
             me.save();

@@ -357,8 +357,18 @@ impl Trader {
         );
         // Fees that are still to be paid are listed too.
         if coin.pending == Units(0) {
-            // A swap that providers refuse is not expected, and so counts in no balance.
-            let is_expected = |item: &&Activity| item.rejected.is_none() || item.kind == Kind::Send;
+            // A swap that providers refuse is not expected, and so counts in no balance. Nor does
+            // one built on it, which they never see while it lacks a signature.
+            let is_refused = |item: &Activity| item.rejected.is_some() && item.kind != Kind::Send;
+            let is_built_on_refused = |item: &Activity| {
+                let proposal =
+                    world.proposed.iter().find(|tx| Some(tx.compute_txid()) == item.txid);
+                proposal.iter().flat_map(|tx| &tx.input).any(|input| {
+                    let from = Some(input.previous_output.txid);
+                    items.iter().any(|parent| parent.txid == from && is_refused(parent))
+                })
+            };
+            let is_expected = |item: &&Activity| !is_refused(item) && !is_built_on_refused(item);
             // An offer whose cancellation they refuse has paid for its opening, once that is mined.
             let opening = |item: &Activity| {
                 let txid = item.offer.as_ref()?.outpoint.txid;

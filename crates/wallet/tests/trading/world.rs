@@ -79,6 +79,8 @@ pub struct World {
     builder: kestrel_traffic::World,
     /// Every transaction that the mempool has taken, parents first.
     pub sent: Vec<Transaction>,
+    /// The swaps that a taker has signed in a random history, whether or not the maker did.
+    pub proposed: Vec<Transaction>,
     time: u32,
 }
 
@@ -96,6 +98,7 @@ impl World {
             blocks: BTreeMap::new(),
             builder: kestrel_traffic::World::new(&history),
             sent: Vec::new(),
+            proposed: Vec::new(),
             time: end_time,
         };
         while let Some(block) = world.builder.next_in_history() {
