@@ -103,3 +103,4 @@ It only read them. It ran no test, so it has not seen any of them fail.
 | Audit: `_offers` leaves out a seller's item with unknown amounts | As strict. Such an item gave nothing to compare with, and it hid the original's |
 | Audit: the merchant is paid as it goes, and a sleeping laptop loses its datagrams | Harder. The first now leaves the ring, and the second keeps a wake stale over QUIC |
 | The planted endless patience lifts both limits on silence | Needed, or the new limit would hide the planted fault |
+| Wallet: `Trader::audit` expects no half-signed swap that spends from a refused one (c2119e2, read after the rest) | Narrow. Such a swap can't be mined without its parent. The equality is still exact, it leaves out only direct children, and the failing case is pinned |
