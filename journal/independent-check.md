@@ -388,6 +388,7 @@ The machine was shared, with a load of 50 to 200 on 32 cores. The player itself 
 | 189e2c2 | 23 | All; `storm` and `repair` were not judged | 17, 19, 20, 21 |
 | e46a186 | 23 | 5 | 21, 22, 23 |
 | ea946f1 | 23 | All | 22, 24 |
+| **97a777f** | 23 | `storm`, `crowd`, `stale`, `twins`, `dissent`, `money` | 25 |
 
 In the first five rows `crowd` failed whenever it was played, by a fault of the act that is described below. No build with the fixes confirmed a wrong balance or an invalid block.
 
@@ -402,9 +403,10 @@ In the first five rows `crowd` failed whenever it was played, by a fault of the 
 | 19 | Providers and nodes died of a panic in the QUIC library, 25 times in one audit | 4a2dd7b |
 | 20 | A replay after damage restarted the quiet timer, so a node that had called a block too old confirmed it again for 27 s | 2925737 |
 | 21 | A running node's history lost 41 token amounts for a moment, and the reason was in no reply that a client could catch | 2925737 |
-| 22 | Once providers spoke QUIC, the crowd no longer drained: over half of its replies were `no_provider` for 100 s | Open |
-| 23 | A live sale that a restart cut short stayed `signed`, and was not cancelled while the wallet was unlocked. Seen once, and a like item once on 5b2e521 | Open |
+| 22 | Once providers spoke QUIC, the crowd no longer drained: over half of its replies were `no_provider` for 100 s | 97a777f |
+| 23 | A live sale that a restart cut short stayed `signed` for 49 blocks. The wallet also waits 30 s from each start, which the manual did not say, and faults kept restarting the node. `histories_add_up` can still fail on this at the end of a run | The manual now says so |
 | 24 | A reorganisation of 110 blocks took the coin that paid for an offer's cancellation, and the offer read `signed` and open for 0.5 s until the wallet cancelled it anew. The trading page says so, but the promises page says that nothing cancelled is open again. `cancellations_survive` is left strict | Open |
+| 25 | When a reorganisation removes an offer's first transaction, a wallet that was restored from words gives that offer as 0 KST for its full price, until it is mined again. It showed 0 for −357 for 5 s. The book was right. `listed_offers_are_backed` caught it only because it takes an offer's terms from any copy's history | Open |
 
 Two things were seen and break no promise. A wallet that pruning made skip about 70 blocks says that its history is incomplete from the genesis. And after
 2,700 blocks, a wallet on a 5 Mbit/s line with a 300 ms round trip signed nothing for about three minutes.
