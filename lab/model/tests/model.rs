@@ -156,7 +156,8 @@ fn every_promise_holds_under_random_faults_on_lossy_lines_behind_routers() {
 
 #[test]
 fn a_minority_that_babbles_stops_nobody() {
-    family("babble", 0..60);
+    // In the last, a babbler keeps changing the tip of a node that no relay can give an old block.
+    family("babble", (0..60).chain([41_008_057]));
 }
 
 #[test]

@@ -67,6 +67,8 @@ pub(crate) struct Scheduler {
     behind_since: Option<Duration>,
     /// Since when the next block has been missing and no good piece of any has come.
     starved_since: Option<Duration>,
+    /// The height of the next block, and since when no good piece of that one has come.
+    awaited: Option<(u32, Duration)>,
     /// The worker holds the transactions of this displaced tip until then, so slices can be thin.
     pool: Option<(BlockId, Duration)>,
     events: VecDeque<DownloadEvent>,
@@ -203,6 +205,9 @@ impl Scheduler {
         let fork = view.replay.fork_height(view.target).filter(|fork| *fork < view.target.height());
         let is_starved = fork.is_some_and(|fork| self.wanted.contains_key(&(fork + 1)));
         self.starved_since = is_starved.then(|| self.starved_since.unwrap_or(now));
+        self.awaited = fork.filter(|_| is_starved).map(|fork| {
+            self.awaited.filter(|(height, _)| *height == fork + 1).unwrap_or((fork + 1, now))
+        });
         self.behind_since = fork.map(|_| self.behind_since.unwrap_or(now));
         let Some(fork) = fork else { return self.downlink = Downlink::default() };
 

@@ -6,7 +6,7 @@ use kestrel_chain::BlockId;
 use super::pieces::Pieces;
 use super::wanted::Wanted;
 use super::{DownloadEvent, Scheduler};
-use crate::limits::{MAX_BUNDLE_BYTES, QUEUED_SLICES};
+use crate::limits::{MAX_BUNDLE_BYTES, QUEUED_SLICES, STARVED_AFTER};
 use crate::net::peer::Kind;
 use crate::outbox::Outbox;
 use crate::{Form, Job, PeerId, Piece, SliceSet, Verdict};
@@ -166,7 +166,12 @@ impl Scheduler {
             Piece::Slice(index, form) => self.on_slice_checked(block, index, form, verdict),
         };
         let Some((all, have)) = all.zip(have) else { return };
-        self.starved_since = None;
+        // Later blocks count as progress only for a while, since a liar that keeps changing its tip
+        // can have them fetched again for ever.
+        self.awaited.take_if(|(height, _)| *height == block.height);
+        if self.awaited.is_none_or(|(_, since)| out.now < since + STARVED_AFTER) {
+            self.starved_since = None;
+        }
         if self.row(block).is_some()
             && let Some(wanted) = self.wanted.get_mut(&block.height)
         {
