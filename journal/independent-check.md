@@ -405,7 +405,7 @@ In the first five rows `crowd` failed whenever it was played, by a fault of the 
 | 21 | A running node's history lost 41 token amounts for a moment, and the reason was in no reply that a client could catch | 2925737 |
 | 22 | Once providers spoke QUIC, the crowd no longer drained: over half of its replies were `no_provider` for 100 s | 97a777f |
 | 23 | A live sale that a restart cut short stayed `signed` for 49 blocks. The wallet also waits 30 s from each start, which the manual did not say, and faults kept restarting the node. `histories_add_up` can still fail on this at the end of a run | The manual now says so |
-| 24 | A reorganisation of 110 blocks took the coin that paid for an offer's cancellation, and the offer read `signed` and open for 0.5 s until the wallet cancelled it anew. The trading page says so, but the promises page says that nothing cancelled is open again. `cancellations_survive` is left strict | Open |
+| 24 | A reorganisation of 110 blocks took the coin that paid for an offer's cancellation, and the offer read `signed` and open for 0.5 s until the wallet cancelled it anew. `cancellations_survive` is left strict | Open. The promises page states it as a limit |
 | 25 | When a reorganisation removes an offer's first transaction, a wallet that was restored from words gives that offer as 0 KST for its full price, until it is mined again. It showed 0 for −357 for 5 s. The book was right. `listed_offers_are_backed` caught it only because it takes an offer's terms from any copy's history | Open |
 
 Two things were seen and break no promise. A wallet that pruning made skip about 70 blocks says that its history is incomplete from the genesis. And after
@@ -416,7 +416,7 @@ Two things were seen and break no promise. A wallet that pruning made skip about
 | Change | Why |
 |---|---|
 | `rosters_only_rise` owes a roster after a restart only if the disk had room for it | A node took a roster while its disk was full, was killed, and had the old one for 0.8 s. The rule is about what the folder had |
-| `complete_histories_are_whole` excuses a history that gives `incomplete_from` while the node has no honest provider | With only three liars up, a restore's search passed 51 items that they hid. That is the first limit of promise 1 |
+| `complete_histories_are_whole` excuses a restored wallet that gives `incomplete_from` the items that it never listed, while it has liars and no honest provider | With only three liars up, a restore's search passed 51 items that they hid. That is the first limit of promise 1 |
 | `final_transfers_are_listed` excuses a restored wallet the blocks that every provider had pruned, if its history names the pruning | Nobody could show them, and the manual calls that a gap |
 | `unknown_figures_have_reasons` reads the history's own `unknown` | It first read `gaps` from the calls before and after, which could miss a short spell. The field came with the fix of 21 |
 | `fees_keep_to_the_preview` holds a market order to `max_fee`, and passes over an offer that is taken again | The preview now gives a likely fee and a limit, and the trader agrees to the limit. A second taking gives the first item, which may have been bumped |

@@ -13,14 +13,19 @@ _ASKING_S = 45
 def complete_histories_are_whole(case: Case) -> Iterator[Check]:
     """A history lists all that was mined below its `incomplete_from`, and without one, all.
 
-    With no honest provider, liars may lead a search that is under way past what they hide.
+    With no honest provider, liars may lead a restored wallet's search past what it never listed.
     """
     for purse in case.purses:
+        once_listed: set[str] = set()
         for view in purse.views:
             admitted = view.call.reply["incomplete_from"]
             call = view.call
-            if admitted is not None and not case.timeline.is_served(call.host, call.sent, call.got):
-                continue
+            may_be_misled = (
+                admitted is not None
+                and not purse.is_original
+                and not case.timeline.is_served(call.host, call.sent, call.got)
+                and any(touched(p.lies, purse.wallet.at, call.got) for p in case.timeline.providers)
+            )
             below = view.tip.height + 1 if admitted is None else admitted
             listed = view.by_txid().keys()
             # An offer's first transaction and a cancellation belong to the item that they serve.
@@ -33,7 +38,9 @@ def complete_histories_are_whole(case: Case) -> Iterator[Check]:
                 and move.block.valid
                 and txid not in (listed if move.tokens else serving)
                 and (move.tokens or move.coin != -move.fee)
+                and (txid in once_listed or not may_be_misled)
             ]
+            once_listed |= listed
             facts = (purse.wallet.origin, view.tip.height, admitted, len(missing), missing)
             yield Check(not missing, view.call, facts)
 
