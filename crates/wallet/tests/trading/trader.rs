@@ -365,7 +365,10 @@ impl Trader {
                     world.proposed.iter().find(|tx| Some(tx.compute_txid()) == item.txid);
                 proposal.iter().flat_map(|tx| &tx.input).any(|input| {
                     let from = Some(input.previous_output.txid);
-                    items.iter().any(|parent| parent.txid == from && is_refused(parent))
+                    let mut swaps = items.iter().filter(|it| {
+                        matches!(it.kind, Kind::Buy | Kind::Sell) && it.offer.is_none()
+                    });
+                    swaps.any(|parent| parent.txid == from && is_refused(parent))
                 })
             };
             let is_expected = |item: &&Activity| !is_refused(item) && !is_built_on_refused(item);
