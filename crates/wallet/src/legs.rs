@@ -149,6 +149,8 @@ impl Wallet {
         if was_moved {
             return claimed;
         }
+        // The ledger says nothing about a transaction that a reorganisation has removed.
+        parent?.block?;
         // Its tokens may have gone in a block that the search has yet to reach, or that liars hid.
         let coverage = self.coverage();
         let is_seen = |tip: &u32| coverage.is_whole_at(*tip) && *tip <= coverage.seen_by_most;

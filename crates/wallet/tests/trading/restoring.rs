@@ -373,3 +373,16 @@ fn amounts_that_no_transaction_spells_out_are_named_as_a_gap_and_the_csv_still_s
         assert_eq!(sums(&found.wallet.csv().unwrap()), (tokens.total, coin.total.unwrap()));
     }
 }
+
+#[test]
+fn an_offer_that_a_reorganisation_removes_is_not_shown_as_empty() {
+    let (mut world, mut seller, _) = market();
+    seller.list(&mut world, 357, 35_700);
+    world.mine(1);
+    let mut restored = seller.restored(&mut world, 0);
+    world.reorganise(2, Vec::new());
+    restored.sync(&mut world);
+    let items = restored.items();
+    let offer = items.iter().find(|item| item.offer.is_some()).unwrap();
+    assert!(offer.tokens.is_none_or(|tokens| tokens.0 == -357), "{offer:#?}");
+}
