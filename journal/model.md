@@ -82,8 +82,15 @@ nodes gave 67 copies, and 116 at 600 times. The pool was charged at 8 ns a byte 
 | e524664 | 3,000,000 to 3,099,999 | 2 |
 | e524664, `--contested` | 3,100,000 to 3,109,999 | 0 |
 | e524664, `--swarm` | 3,200,000 to 3,200,999 | 0 |
+| 0f7e480, every family | 104,000 runs | 18 |
+| 2925737, every family | 60,000 runs | 1 |
+| ff8a91a, every family | 100,800 runs, from 41,000,000 | 2 |
 
 No failure was a wrong balance, a lost swap or a panic.
+
+In `babble` 41008057 a node lacked an old block that no relay had. A babbler kept changing its tip, so the node fetched the newest block every few seconds,
+counted that as progress, and never turned to a provider. Later blocks now count for only 30 s. `contested` 41010093 is of the kind of
+[2002045](one-round.md), and the check is left as strict as it was.
 
 Counter-examples to the design, each of which let a node confirm an invalid block against a majority of honest providers:
 
