@@ -35,7 +35,15 @@ of 1. The scenario's first version passed there, because its reorganisation spar
 
 On the fixed product, `releases` failed 5 of 9,500 fresh seeds, all for one reason. When the release's branch won again, the store dropped the
 other branch's snapshots and its own note against the release, and synced neither. A power cut then brought the dead branch back, or with a full
-disk left only the genesis. The store now syncs the folder after such a rollback.
+disk left only the genesis. The store now syncs the folder after such a rollback. That left 1 failure in 2,500: a snapshot of the losing branch, begun
+before the rollback, was written after it. The rollback now cancels it. In one more seed the node was right, and the checker had not seen it leave a fork.
+
+A run of 8,000 seeds of each family then found two more faults:
+
+| Seeds | What happened | The rule now | Not chosen |
+|---|---|---|---|
+| 5 of `crowd` | A synced node had no relay, and overloaded providers shed its visits. It stayed synced for 45 s while three blocks came | With no peer to push statements, a provider's word lasts 19 s | 19 s for every node. Heartbeats come every 10 s and relays hold them back, so a large fleet might flap. Not measured |
+| 1 of `swarm` | A round's dial to an honest provider went into a partition that healed 1.4 s later. The provider missed the deadline, and two backers won | A round dials once more, 1.5 s before its deadline, those whose visit still hangs | Letting the model resend a lost dial, as TCP does. That would pass the seed and make the model more forgiving |
 
 ## The babbler
 

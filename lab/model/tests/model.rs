@@ -140,8 +140,9 @@ fn a_minority_gets_no_invalid_block_shown_under_random_faults() {
 
 #[test]
 fn every_promise_holds_under_random_faults_when_nodes_depend_on_relays() {
-    // In the last three, a provider has a block only whole, and is first asked for its slices.
-    outcomes_of(Mix::SWARM, (0..SEEDS / 4).into_par_iter().chain([406, 7513, 9696]));
+    // In three of the last, a provider has a block only whole, and is first asked for its slices. In
+    // the fourth, a round's dial to an honest provider is lost just before a partition heals.
+    outcomes_of(Mix::SWARM, (0..SEEDS / 4).into_par_iter().chain([406, 7513, 9696, 21_000_292]));
 }
 
 /// The seeds of each family but `babble` include some that release 5b2e521 fails: see journal/random-families.md.

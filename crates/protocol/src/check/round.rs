@@ -47,6 +47,7 @@ pub(super) struct Round {
     missing: ProviderSet,
     /// The providers whose visit ended with no answer.
     failed: ProviderSet,
+    has_asked_again: bool,
 }
 
 /// What the providers have said so far.
@@ -73,7 +74,8 @@ pub(super) enum Decision {
 impl Round {
     /// A round that gives relays the first chance.
     pub fn listening(now: Duration, missing: ProviderSet) -> Self {
-        Self { opened: now, stage: Stage::Listening, missing, failed: ProviderSet::default() }
+        let failed = ProviderSet::default();
+        Self { opened: now, stage: Stage::Listening, missing, failed, has_asked_again: false }
     }
 
     /// A round whose nonces have just been sent.
@@ -90,6 +92,14 @@ impl Round {
         self.failed.0 |= 1 << provider;
     }
 
+    /// Late enough for an outage to have ended, and early enough for an answer to count.
+    fn ask_again_at(&self) -> Duration {
+        match self.stage == Stage::Closing && !self.has_asked_again {
+            true => self.opened + ROUND_DEADLINE - QUORUM_WAIT,
+            false => Duration::MAX,
+        }
+    }
+
     pub fn decide(mut self, now: Duration, tally: Tally) -> Decision {
         self.missing.0 &= !tally.answered.0;
         let mut ask = ProviderSet::default();
@@ -103,6 +113,10 @@ impl Round {
                 if now > at + ROUND_DEADLINE / 2 {
                     (self.opened, self.failed, ask) = (now, ProviderSet::default(), self.missing);
                 }
+            }
+            // A dial that went into a brief outage hangs. One that was refused is not repeated.
+            Stage::Closing if now >= self.ask_again_at() => {
+                (self.has_asked_again, ask.0) = (true, self.missing.0 & !self.failed.0);
             }
             _ => {}
         }
@@ -123,7 +137,11 @@ impl Round {
         } else if now >= stage_ends {
             Decision::End { absent: self.missing }
         } else {
-            Decision::Continue { round: self, ask, until: quorum_at.min(stage_ends) }
+            Decision::Continue {
+                round: self,
+                ask,
+                until: quorum_at.min(stage_ends).min(self.ask_again_at()),
+            }
         }
     }
 }
