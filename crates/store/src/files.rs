@@ -19,12 +19,13 @@ pub const RELEASE_SUFFIX: &str = ".snapshot";
 /// A release snapshot with bad pages. The good ones save fetching them again.
 pub const DAMAGED_SUFFIX: &str = ".damaged";
 
-/// Whether a file decides where the ledger resumes: a snapshot, a part of the bundle log, or a note
+/// Whether a file decides where the ledger resumes: a snapshot, a part of either log, or a note
 /// of an abandoned branch.
 pub fn is_ledger_file(name: &str) -> bool {
     name.ends_with(SNAPSHOT_SUFFIX)
         || is_release_file(name)
         || crate::log::parse_name(name).is_some()
+        || crate::LoggedRun::parse(name).is_some()
         || Abandoned::parse(name).is_some()
 }
 

@@ -1,8 +1,8 @@
 //! Snapshots, the bundle log and the wallet's journal, over a disk trait.
 //!
 //! A [`Store`] holds the ledger as a stack of immutable layers and hands out [`LedgerView`]s of it.
-//! A [`BundleLog`] keeps recent bundles, and a [`Journal`] keeps what can't be fetched again. They
-//! may share one [`Disk`]. `docs/storage.md` has the formats.
+//! A [`BundleLog`] keeps recent bundles, a [`RunLog`] keeps runs of settled blocks, and a [`Journal`]
+//! keeps what can't be fetched again. They may share one [`Disk`]. `docs/storage.md` has the formats.
 
 mod abandoned;
 mod disk;
@@ -17,6 +17,7 @@ mod overlay;
 mod plan;
 mod release;
 mod resume;
+mod run_log;
 mod scratch;
 mod store;
 mod table;
@@ -36,6 +37,7 @@ pub use limits::{LOG_BYTES, Limits, PIECE_BYTES, RELEASE_DEPTH_BLOCKS};
 pub use log::BundleLog;
 pub use lookahead::Lookahead;
 pub use release::{Download, Piece, Pin, Release, Stage, Undo, UndoStep};
+pub use run_log::{LoggedRun, RunLog};
 pub use scratch::Scratch;
 pub use store::{Options, Store};
 pub use task::Task;

@@ -47,6 +47,8 @@ pub(crate) const LOG_SEGMENT_BYTES: u64 = 8 << 20;
 pub(crate) const LOG_SEGMENT_BLOCKS: usize = 256;
 /// How many segments of the bundle log have their index in memory.
 pub(crate) const LOG_INDEXED_SEGMENTS: usize = 32;
+/// The unit of a logged run's checksums.
+pub(crate) const RUN_PAGE_BYTES: usize = 32 << 10;
 /// The usual cap on the bundle log: over two weeks of mean blocks. Whoever has been away for longer
 /// than relays remember has only the providers to ask.
 pub const LOG_BYTES: u64 = 2_000_000_000;

@@ -8,6 +8,7 @@ mod journal;
 mod power;
 mod release;
 mod routes;
+mod run_log;
 mod snapshots;
 mod undo;
 mod world;
