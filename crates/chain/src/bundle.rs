@@ -12,7 +12,7 @@ use bytes::Bytes;
 use crate::hash::Hash;
 use crate::list::List;
 use crate::outline::{self, Outline};
-use crate::run::{self, Pooled, Run};
+use crate::section::{self, Pooled, Section};
 use crate::slice::{self, Slice};
 use crate::{BundleError, Leaf, Pool, RawBlock, Reader, Tx, merkle, write_varint};
 use crate::{MAX_BLOCK_BYTES, MAX_LEAVES, SLICE_DEPTH, SLICE_LEAVES};
@@ -25,17 +25,17 @@ pub struct Bundle(Arc<Inner>);
 struct Inner {
     header: Header,
     /// One for each slice.
-    runs: Vec<Arc<Run>>,
-    /// The bytes that the runs came in, if they came together.
+    sections: Vec<Arc<Section>>,
+    /// The bytes that the sections came in, if they came together.
     wire: Option<Bytes>,
     outline: OnceLock<Bytes>,
     branches: OnceLock<Vec<Vec<Hash>>>,
 }
 
 /// An iterator whose length was counted beforehand.
-struct Counted<I> {
-    items: I,
-    left: usize,
+pub(crate) struct Counted<I> {
+    pub(crate) items: I,
+    pub(crate) left: usize,
 }
 
 impl<I: Iterator> Iterator for Counted<I> {
@@ -58,7 +58,9 @@ impl<I: Iterator> ExactSizeIterator for Counted<I> {}
 pub fn encode_leaves(leaves: &[Leaf<'_>]) -> Bytes {
     let mut out = Vec::new();
     write_varint(&mut out, leaves.len() as u64);
-    leaves.chunks(SLICE_LEAVES).for_each(|run| run::write(&mut out, run.iter().copied(), None));
+    leaves
+        .chunks(SLICE_LEAVES)
+        .for_each(|section| section::write(&mut out, section.iter().copied(), None));
     out.into()
 }
 
@@ -71,16 +73,16 @@ pub(crate) fn read_count(reader: &mut Reader<'_>) -> Result<usize, BundleError> 
     }
 }
 
-/// Collects runs, and stops once they are more than a block can hold.
+/// Collects sections, and stops once they are more than a block can hold.
 fn within_size(
-    runs: impl Iterator<Item = Result<Arc<Run>, BundleError>>,
-) -> Result<Vec<Arc<Run>>, BundleError> {
+    sections: impl Iterator<Item = Result<Arc<Section>, BundleError>>,
+) -> Result<Vec<Arc<Section>>, BundleError> {
     let mut bytes = 0;
-    let mut counted = |run: Arc<Run>| {
-        bytes += run.list.leaf_bytes();
-        if bytes > MAX_BLOCK_BYTES { Err(BundleError::TooLarge) } else { Ok(run) }
+    let mut counted = |section: Arc<Section>| {
+        bytes += section.list.leaf_bytes();
+        if bytes > MAX_BLOCK_BYTES { Err(BundleError::TooLarge) } else { Ok(section) }
     };
-    runs.map(|run| run.and_then(&mut counted)).collect()
+    sections.map(|section| section.and_then(&mut counted)).collect()
 }
 
 impl Bundle {
@@ -109,7 +111,7 @@ impl Bundle {
         let count = read_count(&mut reader)?;
         Self::check(header, mark, count, Some(wire.clone()), |positions| {
             let from = reader.rest();
-            let mut list = run::read(&mut reader, positions.len(), Pooled::Nothing)?;
+            let mut list = section::read(&mut reader, positions.len(), Pooled::Nothing)?;
             if positions.end == count && !reader.is_empty() {
                 return Err(BundleError::Malformed);
             }
@@ -127,13 +129,13 @@ impl Bundle {
         wire: Option<Bytes>,
         mut read: impl FnMut(Range<usize>) -> Result<(List, Option<Bytes>), BundleError>,
     ) -> Result<Self, BundleError> {
-        let runs = within_size((0..count.div_ceil(SLICE_LEAVES)).map(|index| {
+        let sections = within_size((0..count.div_ceil(SLICE_LEAVES)).map(|index| {
             let (list, wire) = read(slice::range(index, count))?;
             list.check_size()?;
             let root = list.check(index, count, mark)?;
-            Ok(Arc::new(Run::new(list, root, wire)))
+            Ok(Arc::new(Section::new(list, root, wire)))
         }))?;
-        let bundle = Self::new(*header, runs, wire);
+        let bundle = Self::new(*header, sections, wire);
         let root = merkle::climb(&bundle.slice_roots(), merkle::depth(bundle.slices()))?;
         if root != [header.merkle_root.to_byte_array()] {
             return Err(BundleError::WrongRoot);
@@ -141,9 +143,9 @@ impl Bundle {
         Ok(bundle)
     }
 
-    fn new(header: Header, runs: Vec<Arc<Run>>, wire: Option<Bytes>) -> Self {
+    fn new(header: Header, sections: Vec<Arc<Section>>, wire: Option<Bytes>) -> Self {
         let (outline, branches) = Default::default();
-        Self(Arc::new(Inner { header, runs, wire, outline, branches }))
+        Self(Arc::new(Inner { header, sections, wire, outline, branches }))
     }
 
     /// Joins all of a block's slices, in order, without copying or hashing them again.
@@ -153,8 +155,8 @@ impl Bundle {
         if slices.len() != outline.slices() || !slices.iter().enumerate().all(fits) {
             return Err(BundleError::WrongSlices);
         }
-        let runs = within_size(slices.into_iter().map(|slice| Ok(slice.into_run())))?;
-        Ok(Self::new(*outline.header(), runs, None))
+        let sections = within_size(slices.into_iter().map(|slice| Ok(slice.into_section())))?;
+        Ok(Self::new(*outline.header(), sections, None))
     }
 
     pub fn header(&self) -> &Header {
@@ -170,14 +172,14 @@ impl Bundle {
         let join = || {
             let mut count = Vec::new();
             write_varint(&mut count, self.transactions() as u64);
-            let runs = self.0.runs.iter().map(|run| run.wire());
-            Vec::from_iter([&count[..]].into_iter().chain(runs)).concat().into()
+            let sections = self.0.sections.iter().map(|section| section.wire());
+            Vec::from_iter([&count[..]].into_iter().chain(sections)).concat().into()
         };
         self.0.wire.clone().unwrap_or_else(join)
     }
 
-    fn lists(&self) -> impl Iterator<Item = &List> {
-        self.0.runs.iter().map(|run| &run.list)
+    pub(crate) fn lists(&self) -> impl Iterator<Item = &List> {
+        self.0.sections.iter().map(|section| &section.list)
     }
 
     /// Uncompressed bytes: the leaves, and one bit for each that says whether it is in full.
@@ -209,7 +211,7 @@ impl Bundle {
         let count = self.transactions();
         (position < count).then(|| {
             let index = position / SLICE_LEAVES;
-            let ids = self.0.runs[index].list.ids();
+            let ids = self.0.sections[index].list.ids();
             let lower =
                 merkle::branch(ids, position % SLICE_LEAVES, merkle::depth(count).min(SLICE_DEPTH));
             [&lower, self.slice_branch(index)].concat()
@@ -217,7 +219,7 @@ impl Bundle {
     }
 
     fn slice_roots(&self) -> Vec<Hash> {
-        self.0.runs.iter().map(|run| run.root).collect()
+        self.0.sections.iter().map(|section| section.root).collect()
     }
 
     fn slice_branch(&self, index: usize) -> &[Hash] {
@@ -226,7 +228,7 @@ impl Bundle {
 
     /// The number of slices.
     pub fn slices(&self) -> usize {
-        self.0.runs.len()
+        self.0.sections.len()
     }
 
     /// What [`Outline::verify`] takes.
@@ -236,18 +238,22 @@ impl Bundle {
 
     /// What [`Slice::verify`] takes. None past the last slice.
     pub fn slice(&self, index: usize) -> Option<Bytes> {
-        self.cut(index, |out, run| out.extend_from_slice(run.wire()))
+        self.cut(index, |out, section| out.extend_from_slice(section.wire()))
     }
 
     /// What [`ThinSlice::verify`](crate::ThinSlice::verify) takes. None past the last slice.
     pub fn thin_slice(&self, index: usize, pool: &Pool) -> Option<Bytes> {
-        self.cut(index, |out, run| run::write(out, run.list.leaves(), Some(pool)))
+        self.cut(index, |out, section| section::write(out, section.list.leaves(), Some(pool)))
     }
 
-    fn cut(&self, index: usize, write_run: impl FnOnce(&mut Vec<u8>, &Run)) -> Option<Bytes> {
-        let (run, mut out) = (self.0.runs.get(index)?, Vec::new());
+    fn cut(
+        &self,
+        index: usize,
+        write_section: impl FnOnce(&mut Vec<u8>, &Section),
+    ) -> Option<Bytes> {
+        let (section, mut out) = (self.0.sections.get(index)?, Vec::new());
         merkle::write_branch(&mut out, self.slice_branch(index), index, self.slices());
-        write_run(&mut out, run);
+        write_section(&mut out, section);
         Some(out.into())
     }
 }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use crate::hash::Hash;
 use crate::list::List;
 use crate::merkle::WireBranch;
-use crate::run::{self, Pooled, Run};
+use crate::section::{self, Pooled, Section};
 use crate::{BundleError, Leaf, Outline, Pool, Reader, SLICE_LEAVES, ThinSlice};
 
 /// The positions in slice `index` of a block with `count` transactions.
@@ -29,7 +29,7 @@ pub(crate) struct Place {
 }
 
 impl Place {
-    /// Takes the branch off a slice's bytes, and also returns the run that follows it.
+    /// Takes the branch off a slice's bytes, and also returns the section that follows it.
     pub(crate) fn read(
         header: &Header,
         outline: &Outline,
@@ -43,8 +43,8 @@ impl Place {
         let mut reader = Reader::new(wire);
         WireBranch::read(&mut reader, index, outline.slices())?;
         let mut branch = wire.clone();
-        let run = branch.split_off(wire.len() - reader.rest().len());
-        Ok((Self { block_root, transactions: outline.transactions(), index, branch }, run))
+        let section = branch.split_off(wire.len() - reader.rest().len());
+        Ok((Self { block_root, transactions: outline.transactions(), index, branch }, section))
     }
 
     pub(crate) fn leaves(&self) -> Range<usize> {
@@ -64,12 +64,12 @@ impl Place {
 #[derive(Clone)]
 pub struct Slice {
     place: Place,
-    run: Arc<Run>,
+    section: Arc<Section>,
 }
 
 impl Slice {
-    pub(crate) fn new(place: Place, run: Run) -> Self {
-        Self { place, run: Arc::new(run) }
+    pub(crate) fn new(place: Place, section: Section) -> Self {
+        Self { place, section: Arc::new(section) }
     }
 
     /// Checks a peer's bytes against a header and its outline.
@@ -80,11 +80,11 @@ impl Slice {
         index: usize,
         wire: Bytes,
     ) -> Result<Self, BundleError> {
-        let (place, run) = Place::read(header, outline, index, &wire)?;
-        let mut list = run::read_all(&run, place.leaves().len(), Pooled::Nothing)?;
+        let (place, section) = Place::read(header, outline, index, &wire)?;
+        let mut list = section::read_all(&section, place.leaves().len(), Pooled::Nothing)?;
         list.hash();
         let root = place.check(&list, mark)?;
-        Ok(Self::new(place, Run::new(list, root, Some(run))))
+        Ok(Self::new(place, Section::new(list, root, Some(section))))
     }
 
     /// [`ThinSlice::verify`] and [`ThinSlice::fill`] in one.
@@ -107,22 +107,22 @@ impl Slice {
     /// The bytes of its leaves, uncompressed. A valid block's slices stay within
     /// [`MAX_BLOCK_BYTES`](crate::MAX_BLOCK_BYTES) together, so stop collecting them past that.
     pub fn plain_len(&self) -> usize {
-        self.run.list.leaf_bytes()
+        self.section.list.leaf_bytes()
     }
 
     pub fn leaves(&self) -> impl ExactSizeIterator<Item = Leaf<'_>> {
-        self.run.list.leaves()
+        self.section.list.leaves()
     }
 
     /// What [`Slice::verify`] takes, also if this slice came thin.
     pub fn wire(&self) -> Bytes {
-        [&self.place.branch[..], self.run.wire()].concat().into()
+        [&self.place.branch[..], self.section.wire()].concat().into()
     }
 
     /// What [`ThinSlice::verify`] takes.
     pub fn thin(&self, pool: &Pool) -> Bytes {
         let mut out = self.place.branch.to_vec();
-        run::write(&mut out, self.run.list.leaves(), Some(pool));
+        section::write(&mut out, self.section.list.leaves(), Some(pool));
         out.into()
     }
 
@@ -130,8 +130,8 @@ impl Slice {
         self.place.block_root == outline.header().merkle_root
     }
 
-    pub(crate) fn into_run(self) -> Arc<Run> {
-        self.run
+    pub(crate) fn into_section(self) -> Arc<Section> {
+        self.section
     }
 }
 

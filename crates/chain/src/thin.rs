@@ -6,7 +6,7 @@ use twox_hash::XxHash3_64;
 
 use crate::hash::Hash;
 use crate::list::List;
-use crate::run::{self, Pooled, Run};
+use crate::section::{self, Pooled, Section};
 use crate::slice::Place;
 use crate::{BundleError, Outline, Pool, Slice};
 
@@ -15,7 +15,7 @@ use crate::{BundleError, Outline, Pool, Slice};
 pub struct ThinSlice {
     place: Place,
     /// Without the branch.
-    run: Bytes,
+    section: Bytes,
     wire: Bytes,
     root: Hash,
     plain_len: usize,
@@ -41,14 +41,14 @@ impl ThinSlice {
         pool: &Pool,
     ) -> Result<Self, BundleError> {
         let check = || {
-            let (place, run) = Place::read(header, outline, index, &wire)?;
-            let mut list = run::read_all(&run, place.leaves().len(), Pooled::Ids(pool))?;
+            let (place, section) = Place::read(header, outline, index, &wire)?;
+            let mut list = section::read_all(&section, place.leaves().len(), Pooled::Ids(pool))?;
             let due: Vec<_> = list.unhashed().collect();
             list.hash();
             let root = place.check(&list, mark)?;
             let hashed = due.into_iter().map(|at| list.ids()[at]).collect();
             let (plain_len, ids_sum) = (list.leaf_bytes(), ids_sum(&list));
-            Ok(Self { place, run, wire, root, plain_len, hashed, ids_sum })
+            Ok(Self { place, section, wire, root, plain_len, hashed, ids_sum })
         };
         // A short id may name another transaction here than at an honest sender, and then any check
         // of the contents can fail. A liar gains nothing: the full slice convicts it.
@@ -61,11 +61,11 @@ impl ThinSlice {
     /// The slice in full. None unless `pool` still gives what it gave to [`ThinSlice::verify`].
     pub fn fill(&self, pool: &Pool) -> Option<Slice> {
         let list = self.read_again(Pooled::Whole(pool))?;
-        Some(Slice::new(self.place.clone(), Run::new(list, self.root, None)))
+        Some(Slice::new(self.place.clone(), Section::new(list, self.root, None)))
     }
 
     fn read_again(&self, pooled: Pooled) -> Option<List> {
-        let mut list = run::read_all(&self.run, self.place.leaves().len(), pooled).ok()?;
+        let mut list = section::read_all(&self.section, self.place.leaves().len(), pooled).ok()?;
         list.name(&self.hashed);
         (ids_sum(&list) == self.ids_sum).then_some(list)
     }
@@ -78,7 +78,7 @@ impl ThinSlice {
     /// The bytes for a peer with the same `pool`: those that came, unless their sender spelt out
     /// leaves that it holds. One sender with an empty pool must not fatten the whole swarm's copies.
     pub fn pass_on(&self, pool: &Pool) -> Option<Bytes> {
-        match run::is_thinnest(&self.run, &self.read_again(Pooled::Ids(pool))?, pool) {
+        match section::is_thinnest(&self.section, &self.read_again(Pooled::Ids(pool))?, pool) {
             true => Some(self.wire.clone()),
             false => Some(self.fill(pool)?.thin(pool)),
         }

@@ -9,7 +9,7 @@ use std::ops::Range;
 use bitcoin::hashes::Hash;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
-use kestrel_chain::{Bundle, OutPoint, Tx};
+use kestrel_chain::{OutPoint, TokenBlock, Tx};
 
 use crate::payload::{self, Head};
 use crate::{Owner, RECOVERY_BLOCKS, SpendProof, Tokens, Void};
@@ -50,7 +50,7 @@ pub(crate) enum Move {
     },
 }
 
-/// A bundle's transfers and recoveries, read without the ledger: the half of [`apply`](crate::apply)
+/// A block's transfers and recoveries, read without the ledger: the half of [`apply`](crate::apply)
 /// that any thread can do ahead of time.
 #[derive(Clone, Debug, Default)]
 pub struct Moves {
@@ -62,11 +62,12 @@ pub struct Moves {
 }
 
 impl Moves {
-    pub fn read(bundle: &Bundle) -> Self {
-        let root = bundle.header().merkle_root.to_byte_array();
+    pub fn read(block: impl Into<TokenBlock>) -> Self {
+        let block = block.into();
+        let root = block.header().merkle_root.to_byte_array();
         let seed = u64::from_le_bytes(*root.first_chunk().expect("a hash has 8 bytes"));
-        let mut builder = Builder::new(seed, bundle.marked().len());
-        for tx in bundle.marked() {
+        let mut builder = Builder::new(seed, block.marked().len());
+        for tx in block.marked() {
             // A transaction that is void by its own bytes leaves no trace.
             let _ = builder.add(tx);
         }

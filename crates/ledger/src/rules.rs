@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 
 use bitcoin::Transaction;
-use kestrel_chain::{Bundle, Tx, is_marked};
+use kestrel_chain::{TokenBlock, Tx, is_marked};
 
 use crate::moves::{Move, Source, Target};
 use crate::{Delta, Entry, Moves, SpendProof, Tokens, View};
@@ -51,8 +51,12 @@ pub enum Void {
 }
 
 /// The changes that the block at `height` makes to `view`, the ledger after its parent.
-pub fn apply(view: &impl View, height: u32, bundle: &Bundle) -> Result<Delta, LedgerError> {
-    Moves::read(bundle).apply(view, height)
+pub fn apply(
+    view: &impl View,
+    height: u32,
+    block: impl Into<TokenBlock>,
+) -> Result<Delta, LedgerError> {
+    Moves::read(block).apply(view, height)
 }
 
 /// What one transaction would do in the block at `height`, on top of `view`. With `mark` as None,

@@ -1,7 +1,7 @@
 //! Swaps as the chain shows them, for prices.
 
 use bitcoin::{Script, Txid};
-use kestrel_chain::{Bundle, Tx};
+use kestrel_chain::{TokenBlock, Tx};
 use kestrel_ledger::{Payload, Tokens};
 
 /// A mined transaction in the shape of a swap. Anyone can trade with itself, so it proves no price.
@@ -15,8 +15,8 @@ pub struct Trade {
 
 impl Trade {
     /// A block's trades, in its order. `carrier` is the coin that wallets put with tokens.
-    pub fn all_in(bundle: &Bundle, carrier: u64) -> Vec<Self> {
-        bundle.marked().filter_map(|tx| Self::read(tx, carrier)).collect()
+    pub fn all_in(block: impl Into<TokenBlock>, carrier: u64) -> Vec<Self> {
+        block.into().marked().filter_map(|tx| Self::read(tx, carrier)).collect()
     }
 
     /// In a swap, output 0 pays the seller and output 1 has the buyer's tokens. In a wallet's other

@@ -1,6 +1,7 @@
 //! A proof's bytes.
 
 use bincode::Options;
+use kestrel_chain::MAX_PROOF_BYTES;
 use serde::{Deserialize, Serialize};
 
 use crate::commitment::{Commitment, Opening};
@@ -9,8 +10,6 @@ use crate::{Element, ProofError, zerocheck};
 
 /// A proof's first byte. It changes with the circuit, the parameters or the libraries' transcripts.
 pub const VERSION: u8 = 1;
-/// The largest proof has about 170,000 bytes.
-pub const MAX_PROOF_BYTES: usize = 1 << 18;
 
 /// The prover's messages, in the order of the protocol.
 #[derive(Clone, Serialize, Deserialize)]

@@ -11,6 +11,7 @@ mod format;
 mod prover;
 mod statement;
 mod sumcheck;
+mod system;
 #[cfg(test)]
 mod tests;
 mod trace;
@@ -18,9 +19,8 @@ mod verifier;
 mod wiring;
 mod zerocheck;
 
-pub use format::{MAX_PROOF_BYTES, VERSION};
-pub use prover::prove;
-pub use statement::{MAX_NODES, Statement, StatementError};
+use statement::Statement;
+pub use system::{RunProver, RunVerifier};
 pub use verifier::{ProofError, verify};
 
 /// The field of the commitment, GF(2^64). Each element packs 64 of the trace's bits.

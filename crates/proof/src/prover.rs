@@ -1,7 +1,7 @@
 //! Makes a proof, in the steps that the verifier takes.
 
 use bitcoin::hashes::Hash as _;
-use kestrel_chain::Bundle;
+use kestrel_chain::Txid;
 use p3_binary_pcs::{BooleanMultilinearPcs, PackedWords};
 use p3_field::PrimeCharacteristicRing;
 
@@ -14,19 +14,15 @@ use crate::sumcheck::{self, draw, eq_table};
 use crate::trace::{Trace, climb};
 use crate::verifier::read_operands;
 use crate::wiring::Folding;
-use crate::{Element, Statement, StatementError, zerocheck};
+use crate::{Element, Statement, zerocheck};
 
-/// Proves the statement that [`Statement::push_bundle`] makes of these bundles, on the calling thread.
-/// The same bundles always give the same bytes.
-pub fn prove(mark: u8, bundles: &[Bundle]) -> Result<Vec<u8>, StatementError> {
-    let (mut statement, mut rows) = (Statement::new(mark), Vec::new());
-    for bundle in bundles {
-        statement.push_bundle(bundle)?;
-        let leaves: Vec<_> = bundle.leaves().map(|leaf| leaf.txid().to_byte_array()).collect();
-        climb(&leaves, &mut rows);
+/// `leaves` has the txids of each block. If they don't fit the statement, the proof does not verify.
+pub fn prove(statement: &Statement, leaves: &[Vec<Txid>]) -> Vec<u8> {
+    let mut rows = Vec::new();
+    for txids in leaves {
+        climb(&Vec::from_iter(txids.iter().map(|txid| txid.to_byte_array())), &mut rows);
     }
-    let trace = Trace::inputs(&statement, &rows).completed();
-    Ok(prove_trace(&statement, trace, |_, _| ()).encode())
+    prove_trace(statement, Trace::inputs(statement, &rows).completed(), |_, _| ()).encode()
 }
 
 /// A sumcheck, by its step in the protocol.

@@ -120,7 +120,7 @@ mod tests {
 
     #[test]
     fn a_round_that_contradicts_the_one_before_is_refused() {
-        let fresh = || transcript(&Statement::new(0));
+        let fresh = || transcript(&Statement { mark: 0, trees: Vec::new() });
         let table: Vec<_> = Element::GENERATOR.powers().take(4).collect();
         let mut rounds = prove([table], |[value]| value * value, &mut fresh()).rounds;
         assert!(verify(&rounds, 2, &mut fresh()).is_some());

@@ -1,14 +1,15 @@
 //! True statements are proven, and each constraint stops a lie that all the others would let through.
 
 use bitcoin::hashes::{Hash as _, sha256d};
-use kestrel_chain::{Tx, TxMerkleNode, Txid};
+use kestrel_chain::{MAX_PROOF_BYTES, MAX_PROOF_NODES, Tree};
 use p3_field::PrimeCharacteristicRing;
 
 use crate::circuit::{self, COLUMNS, GATES, Gates, SLOT_BITS, Slot, WIRED_COLUMNS, flag, set_bits};
-use crate::format::Proof;
+use crate::format::{Proof, VERSION};
 use crate::prover::{Step, prove_trace};
-use crate::statement::Tree;
+use crate::statement::log_rows;
 use crate::trace::{Trace, climb};
+use crate::verifier::verify_bytes as verify;
 use crate::wiring::{Source, Wire, wires};
 use crate::*;
 
@@ -36,7 +37,7 @@ fn leaves(count: usize) -> Vec<Hash> {
 
 impl Witness {
     fn honest(blocks: &[Vec<Hash>]) -> Self {
-        let (mut statement, mut rows) = (Statement::new(MARK), Vec::new());
+        let (mut statement, mut rows) = (Statement { mark: MARK, trees: Vec::new() }, Vec::new());
         for leaves in blocks {
             let named = leaves.iter().copied().enumerate();
             let named =
@@ -307,35 +308,8 @@ fn a_changed_proof_is_refused() {
 
 #[test]
 fn every_size_of_trace_has_100_bits_of_proven_security() {
-    for log_rows in Statement::new(MARK).log_rows()..=MAX_NODES.ilog2() as usize {
+    for log_rows in log_rows(0)..=log_rows(MAX_PROOF_NODES) {
         let security = commitment::scheme(log_rows).readings_security(2, false).unwrap();
         assert!(security.error().bits() >= 100.0, "2^{log_rows} rows");
     }
-}
-
-#[test]
-fn a_statement_takes_only_what_a_bundle_could_hold() {
-    let transaction =
-        |previous: [u8; 36]| [&[1, 0, 0, 0, 1][..], &previous, &[0; 5], &[0], &[0; 4]].concat();
-    let mut null = [0; 36];
-    null[32..].fill(0xff);
-    let (coinbase, other) = (transaction(null), transaction([1; 36]));
-    let [coinbase, other] = [&coinbase, &other].map(|bytes| Tx::parse(bytes).unwrap());
-    let [marked, unmarked] = [MARK, 0].map(|first| Txid::from_byte_array([first; 32]));
-    let (root, mut statement) = (TxMerkleNode::all_zeros(), Statement::new(MARK));
-    for (count, first, named, error) in [
-        (0, coinbase, &[][..], StatementError::Count),
-        (32_769, coinbase, &[], StatementError::Count),
-        (1, coinbase, &[], StatementError::WrongRoot),
-        (3, other, &[], StatementError::NoCoinbase),
-        (3, coinbase, &[(0, marked)], StatementError::Position),
-        (3, coinbase, &[(3, marked)], StatementError::Position),
-        (3, coinbase, &[(1, marked), (1, marked)], StatementError::Position),
-        (3, coinbase, &[(1, unmarked)], StatementError::Unmarked),
-    ] {
-        assert_eq!(statement.push(root, count, first, named.iter().copied()), Err(error));
-    }
-    assert_eq!(statement, Statement::new(MARK));
-    let results = [32_768, 32_768, 3, 2].map(|count| statement.push(root, count, coinbase, []));
-    assert_eq!(results, [Ok(()), Ok(()), Err(StatementError::Full), Ok(())]);
 }

@@ -2,6 +2,7 @@
 
 use std::panic::catch_unwind;
 
+use kestrel_chain::MAX_PROOF_BYTES;
 use p3_binary_pcs::BooleanMultilinearPcs;
 use p3_field::PrimeCharacteristicRing;
 
@@ -9,7 +10,7 @@ use crate::circuit::{self, GATES, Gates, LOG_COLUMNS, LOG_SLOT_BITS, LOG_SLOTS};
 use crate::format::Proof;
 use crate::sumcheck::{self, Evaluation, draw, eq_table};
 use crate::wiring::Folding;
-use crate::{Element, MAX_PROOF_BYTES, Statement, commitment, zerocheck};
+use crate::{Element, Statement, commitment, zerocheck};
 
 /// Any of these shows that the proof is bad. None says anything about the blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,7 +33,11 @@ pub enum ProofError {
     Opening,
 }
 
-pub fn verify(statement: &Statement, proof: &[u8]) -> Result<(), ProofError> {
+pub fn verify(statement: &kestrel_chain::Statement, proof: &[u8]) -> Result<(), ProofError> {
+    verify_bytes(&statement.into(), proof)
+}
+
+pub(crate) fn verify_bytes(statement: &Statement, proof: &[u8]) -> Result<(), ProofError> {
     // Plonky3 does not promise never to panic on a malformed proof, and these bytes are a stranger's.
     catch_unwind(|| check(statement, &Proof::decode(proof)?)).unwrap_or(Err(ProofError::Malformed))
 }

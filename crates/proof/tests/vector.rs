@@ -1,7 +1,7 @@
 //! The proof that `docs/run-proofs.md` gives as its test vector.
 
-use kestrel_chain::Bundle;
-use kestrel_proof::{Statement, prove, verify};
+use kestrel_chain::{Bundle, Prover, Statement};
+use kestrel_proof::{RunProver, verify};
 
 const VECTORS: &str = include_str!("../../../docs/vectors.json");
 const PROOF: &[u8] = include_bytes!("../../../docs/run-proof.bin");
@@ -15,5 +15,9 @@ fn the_vector_is_accepted_and_is_what_the_prover_gives() {
     let mut statement = Statement::new(MARK);
     statement.push_bundle(&bundle).unwrap();
     assert_eq!(verify(&statement, PROOF), Ok(()));
-    assert!(prove(MARK, &[bundle]).unwrap() == PROOF, "a change of bytes needs a new version");
+    let leaves = [bundle.leaves().map(|leaf| leaf.txid()).collect()];
+    assert!(
+        RunProver::LARGEST.prove(&statement, &leaves) == PROOF,
+        "a change of bytes needs a new version"
+    );
 }

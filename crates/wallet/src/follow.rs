@@ -2,7 +2,7 @@
 //! shows. The two are apart because a node also applies blocks that it never comes to show.
 
 use bitcoin::{BlockHash, OutPoint, Script, Transaction, Txid};
-use kestrel_chain::{BlockId, Bundle, Header, Tx};
+use kestrel_chain::{BlockId, Header, TokenBlock, Tx};
 use kestrel_ledger::{Delta, Entry, Owner, SpendProof, Tokens, View};
 
 use crate::Wallet;
@@ -42,9 +42,10 @@ pub(crate) struct Seen {
 impl Wallet {
     /// Reads a block that the node has applied, on any branch. Blocks may be missed or repeated.
     /// Says whether it holds a transaction of the wallet's.
-    pub fn observe(&mut self, block: BlockId, bundle: &Bundle, delta: &Delta) -> bool {
+    pub fn observe(&mut self, block: BlockId, data: impl Into<TokenBlock>, delta: &Delta) -> bool {
+        let data = data.into();
         let (mut relevant, watched) = (Vec::new(), self.keys.watched_extent());
-        for tx in bundle.marked() {
+        for tx in data.marked() {
             if self.concerns(tx) {
                 let transaction = tx.to_transaction();
                 self.learn(&transaction);
@@ -65,15 +66,17 @@ impl Wallet {
                 self.record(Record::Moved { txid, moved });
             }
             if !self.graph.holds(block, txid) {
-                let proof = detaches.then(|| SpendProof::new(block.height, bundle, &transaction));
-                let time = bundle.header().time;
+                // A block that rests on a run's proof has no branches, so the search asks for this one.
+                let bundle = data.bundle().filter(|_| detaches);
+                let proof = bundle.and_then(|it| SpendProof::new(block.height, it, &transaction));
+                let time = data.header().time;
                 // A search that passed this transaction has also passed whatever spent its outputs.
                 self.search.repeat_from(block.height);
-                self.record(Record::Mined { block, time, txid, proof: proof.flatten() });
+                self.record(Record::Mined { block, time, txid, proof });
             }
         }
         let touched = spent.into_keys().chain(created.into_keys()).collect();
-        let parent = bundle.header().prev_blockhash;
+        let parent = data.header().prev_blockhash;
         self.seen.insert(block, Seen { parent, touched, thorough: true });
         if self.seen.len() > MAX_SEEN_BLOCKS {
             self.seen.pop_first();

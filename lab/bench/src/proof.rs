@@ -3,8 +3,8 @@
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use kestrel_chain::{Bundle, Leaf};
-use kestrel_proof::{Statement, StatementError, prove, verify};
+use kestrel_chain::{Bundle, Leaf, Prover, Statement, StatementError};
+use kestrel_proof::{RunProver, verify};
 use kestrel_traffic::{MARK, World};
 use serde::Serialize;
 
@@ -41,7 +41,8 @@ pub fn proof(shape: &Shape) -> Result<ProofReport> {
     ensure!(!bundles.is_empty(), "there is no block to prove");
 
     let started = Instant::now();
-    let proof = prove(MARK, &bundles)?;
+    let txids = |bundle: &Bundle| bundle.leaves().map(|leaf| leaf.txid()).collect();
+    let proof = RunProver::LARGEST.prove(&statement, &Vec::from_iter(bundles.iter().map(txids)));
     let prove_ms = started.elapsed().as_millis();
     let mut checks = Vec::new();
     for _ in 0..CHECKS {

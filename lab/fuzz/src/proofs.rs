@@ -3,8 +3,8 @@
 use std::sync::LazyLock;
 
 use bitcoin::hex::FromHex;
-use kestrel_chain::Bundle;
-use kestrel_proof::{Statement, verify};
+use kestrel_chain::{Bundle, Statement};
+use kestrel_proof::verify;
 
 use crate::Target;
 

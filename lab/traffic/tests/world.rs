@@ -19,7 +19,7 @@ fn play(history: &History) -> (World, Vec<Block>) {
 
 /// Applies a block, and returns how many entries it spent, counting those made within it.
 fn replay(ledger: &mut MemoryLedger, block: &Block) -> usize {
-    let delta = apply(ledger, block.id().height, &block.bundle(MARK).unwrap()).unwrap();
+    let delta = apply(ledger, block.id().height, block.bundle(MARK).unwrap()).unwrap();
     ledger.commit(&delta);
     delta.spent.len() + delta.transient.len()
 }
@@ -114,7 +114,7 @@ fn only_sound_transfers_move_tokens() {
     assert_eq!((void.txs.len(), replay(&mut ledger, &void)), (18, 0));
 
     let chained = next(&mut world, &void, Load { chained: 200, ..Load::EMPTY });
-    let delta = apply(&ledger, chained.id().height, &chained.bundle(MARK).unwrap()).unwrap();
+    let delta = apply(&ledger, chained.id().height, chained.bundle(MARK).unwrap()).unwrap();
     assert_eq!((delta.spent.len(), delta.transient.len(), delta.created.len()), (1, 199, 1));
 }
 

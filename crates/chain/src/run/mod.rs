@@ -1,138 +1,173 @@
-//! The wire form of a *run*: the leaves of one slice. A bundle is its runs back to back, so slices
-//! are cut from it and joined into it without encoding anything again.
+//! Runs: the token data of a span of settled blocks, in far fewer bytes than their bundles.
 
-mod format;
-mod pack;
-mod unpack;
+mod cover;
+mod error;
+mod evidence;
+mod layout;
+mod span;
+mod statement;
 
-use std::sync::OnceLock;
+use std::fmt;
+use std::sync::Arc;
 
-use bitcoin::hashes::Hash as _;
+use bitcoin::BlockHash;
+use bitcoin::block::Header;
 use bytes::Bytes;
 
-use crate::hash::Hash;
-use crate::list::{Bits, List};
-use crate::pool::ShortId;
-use crate::{BundleError, Leaf, Pool, Reader};
-use pack::Packer;
-use unpack::Unpacker;
+pub use error::RunError;
+pub use evidence::FalseProof;
+pub use span::Span;
+pub use statement::{Prover, Statement, StatementError, Tree, Verifier};
 
-/// The leaves of one slice, checked. A slice and the bundle that it joins share them.
-pub(crate) struct Run {
-    pub(crate) list: List,
-    pub(crate) root: Hash,
-    /// As received, or else encoded when first needed.
-    wire: OnceLock<Bytes>,
+use crate::{Bundle, Leaf, MAX_RUN_BYTES, RUN_BLOCKS, Reader, TokenBlock};
+use layout::{Bare, Block, Proof};
+use statement::named;
+
+/// The blocks of one [`Span`], verified against the hash of its last. Clones are cheap.
+#[derive(Clone)]
+pub struct Run(Arc<Inner>);
+
+struct Inner {
+    blocks: Vec<TokenBlock>,
+    proofs: Vec<(Statement, Bytes)>,
+    wire: Bytes,
 }
 
 impl Run {
-    pub(crate) fn new(list: List, root: Hash, wire: Option<Bytes>) -> Self {
-        Self { list, root, wire: wire.map_or_else(OnceLock::new, OnceLock::from) }
+    /// A run's first byte. It changes with the layout, and with the proof system.
+    pub const VERSION: u8 = 1;
+
+    /// The run of a span's bundles, in order. The same bundles and prover always give the same bytes.
+    /// With no prover, every block keeps its bare txids.
+    pub fn encode(
+        mark: u8,
+        bundles: &[Bundle],
+        prover: Option<&dyn Prover>,
+    ) -> Result<Bytes, RunError> {
+        Self::encode_leaves(mark, &leaves_of(bundles), prover)
     }
 
-    pub(crate) fn wire(&self) -> &[u8] {
-        self.wire.get_or_init(|| {
-            let mut out = Vec::with_capacity(self.list.leaf_bytes());
-            write(&mut out, self.list.leaves(), None);
-            out.into_boxed_slice().into()
-        })
+    /// The same for any leaves that a statement can hold, true or not.
+    pub fn encode_leaves(
+        mark: u8,
+        blocks: &[(Header, Vec<Leaf<'_>>)],
+        prover: Option<&dyn Prover>,
+    ) -> Result<Bytes, RunError> {
+        require_span(blocks)?;
+        let proofs = prover.map_or(Ok(Vec::new()), |prover| prove(mark, blocks, prover))?;
+        layout::write(mark, &layout::write_front(&proofs), blocks)
     }
-}
 
-/// Whether a run is thin, and if so what to take from the pool for its short ids.
-#[derive(Clone, Copy)]
-pub(crate) enum Pooled<'a> {
-    Nothing,
-    Ids(&'a Pool),
-    Whole(&'a Pool),
-}
-
-fn write_bits(out: &mut Vec<u8>, bits: impl Iterator<Item = bool>, count: usize) {
-    let bits = bits.enumerate().fold(0, |bits: Bits, (at, bit)| bits | Bits::from(bit) << at);
-    out.extend_from_slice(&bits.to_le_bytes()[..count.div_ceil(8)]);
-}
-
-fn read_bits(reader: &mut Reader<'_>, count: usize) -> Option<Bits> {
-    let mut bytes = [0; size_of::<Bits>()];
-    bytes[..count.div_ceil(8)].copy_from_slice(reader.take(count.div_ceil(8))?);
-    let bits = Bits::from_le_bytes(bytes);
-    (bits.unbounded_shr(count as u32) == 0).then_some(bits)
-}
-
-/// Appends a run. With a pool it is thin: leaves that the pool holds shrink to their short ids.
-pub(crate) fn write<'a>(
-    out: &mut Vec<u8>,
-    leaves: impl ExactSizeIterator<Item = Leaf<'a>> + Clone,
-    pool: Option<&Pool>,
-) {
-    let count = leaves.len();
-    let short: Vec<_> =
-        leaves.clone().map(|leaf| pool.and_then(|pool| pool.short_id(leaf))).collect();
-    if pool.is_some() {
-        write_bits(out, short.iter().map(Option::is_some), count);
+    /// The run that starts with this [`Run::front`], so that a node which has a span's bundles need
+    /// fetch nothing else. The front is not checked until [`Run::verify`].
+    pub fn complete(mark: u8, front: &[u8], bundles: &[Bundle]) -> Result<Bytes, RunError> {
+        let blocks = leaves_of(bundles);
+        require_span(&blocks)?;
+        layout::write(mark, front, &blocks)
     }
-    write_bits(out, leaves.clone().map(|leaf| matches!(leaf, Leaf::Full(_))), count);
-    let mut packer = Packer::new();
-    for (leaf, short) in leaves.zip(short) {
-        match (short, leaf) {
-            (Some(short), _) => out.extend_from_slice(&short),
-            (None, Leaf::Bare(txid)) => out.extend_from_slice(txid.as_byte_array()),
-            (None, Leaf::Full(tx)) => packer.pack(out, tx),
+
+    /// The start of a run's bytes, which has its proofs. The rest follows from it and the bundles.
+    pub fn front(wire: &[u8]) -> Result<&[u8], RunError> {
+        let mut reader = Reader::new(wire);
+        layout::read_front(&mut reader).map(|_| &wire[..wire.len() - reader.rest().len()])
+    }
+
+    /// Checks a peer's bytes against `last`, the hash of the span's last block. A run has its own
+    /// headers, so the caller needs no others. The verifier is asked only once all else has passed.
+    pub fn verify(
+        last: BlockHash,
+        mark: u8,
+        wire: Bytes,
+        verifier: &dyn Verifier,
+    ) -> Result<Self, RunError> {
+        if wire.len() > MAX_RUN_BYTES {
+            return Err(RunError::TooLarge);
         }
-        packer.note_leaf(leaf.id());
+        let reader = &mut Reader::new(&wire);
+        let front = layout::read_front(reader)?;
+        let read = layout::read(last, mark, &front, reader)?;
+        let proof = |proof: &Proof<_>| (Statement::new(mark), wire.slice_ref(proof.bytes));
+        let mut proofs: Vec<_> = front.iter().map(proof).collect();
+        let mut blocks = Vec::with_capacity(read.len());
+        for Block { header, count, positions, list, bare } in read {
+            let named = positions.into_iter().zip(list.full());
+            blocks.push(match bare {
+                Bare::Listed(txids) => {
+                    Bundle::from_leaves(&header, mark, &layout::leaves(named, txids))?.into()
+                }
+                Bare::Proven(proof) => {
+                    proofs[proof].0.push(header.merkle_root, count, named)?;
+                    TokenBlock::proven(header, list)
+                }
+            });
+        }
+        if !proofs.iter().all(|(statement, proof)| verifier.accepts(statement, proof)) {
+            return Err(RunError::Proof);
+        }
+        Ok(Self(Arc::new(Inner { blocks, proofs, wire })))
+    }
+
+    /// All [`RUN_BLOCKS`] of them, lowest first.
+    pub fn blocks(&self) -> &[TokenBlock] {
+        &self.0.blocks
+    }
+
+    /// Whether any block does.
+    pub fn rests_on_proof(&self) -> bool {
+        !self.0.proofs.is_empty()
+    }
+
+    /// What [`Run::verify`] takes.
+    pub fn wire(&self) -> Bytes {
+        self.0.wire.clone()
+    }
+
+    /// Evidence that one of the run's proofs is false, if it says anything else of the bundle's block
+    /// than the bundle does.
+    pub fn refute(&self, bundle: &Bundle) -> Option<FalseProof> {
+        let same = self.0.blocks.iter().filter(|it| it.header() == bundle.header());
+        let coinbase = { same }.find(|block| block.rests_on_proof())?.coinbase();
+        let mut proofs = self.0.proofs.iter();
+        proofs.find_map(|(statement, proof)| FalseProof::find(statement, proof, coinbase, bundle))
     }
 }
 
-/// Whether `pool` can shorten no leaf that the thin run in `bytes`, of this `list`, spells out.
-pub(crate) fn is_thinnest(bytes: &[u8], list: &List, pool: &Pool) -> bool {
-    let short = read_bits(&mut Reader::new(bytes), list.len()).unwrap_or(0);
-    list.leaves().zip(0..).all(|(leaf, at)| short >> at & 1 == 1 || pool.short_id(leaf).is_none())
+fn leaves_of(bundles: &[Bundle]) -> Vec<(Header, Vec<Leaf<'_>>)> {
+    bundles.iter().map(|bundle| (*bundle.header(), bundle.leaves().collect())).collect()
 }
 
-/// Reads a run of `count` leaves that is all of `bytes`.
-pub(crate) fn read_all(bytes: &[u8], count: usize, pooled: Pooled) -> Result<List, BundleError> {
-    let mut reader = Reader::new(bytes);
-    let list = read(&mut reader, count, pooled)?;
-    if reader.is_empty() { Ok(list) } else { Err(BundleError::Malformed) }
+fn require_span(blocks: &[(Header, Vec<Leaf<'_>>)]) -> Result<(), RunError> {
+    let is_linked = blocks.is_sorted_by(|(a, _), (b, _)| b.prev_blockhash == a.block_hash());
+    (is_linked && blocks.len() == RUN_BLOCKS as usize).then_some(()).ok_or(RunError::WrongBlocks)
 }
 
-/// Reads a run of `count` leaves. The list is still to be hashed.
-pub(crate) fn read(
-    reader: &mut Reader<'_>,
-    count: usize,
-    pooled: Pooled,
-) -> Result<List, BundleError> {
-    use BundleError::{Malformed, Miss};
-    let (pool, copy) = match pooled {
-        Pooled::Nothing => (None, false),
-        Pooled::Ids(pool) => (Some(pool), false),
-        Pooled::Whole(pool) => (Some(pool), true),
+/// One proof is made at a time, so a run needs no more memory than its largest.
+fn prove(
+    mark: u8,
+    blocks: &[(Header, Vec<Leaf<'_>>)],
+    prover: &dyn Prover,
+) -> Result<Vec<Proof<Vec<u8>>>, RunError> {
+    let size = |(_, leaves): &(_, Vec<Leaf>)| cover::Size {
+        leaves: leaves.len(),
+        bare: leaves.len() - named(leaves.iter().copied()).count(),
     };
-    let short = if pool.is_some() { read_bits(reader, count).ok_or(Malformed)? } else { 0 };
-    let full = read_bits(reader, count).ok_or(Malformed)?;
-    let mut list = List::with_capacity(count, full.count_ones() as usize);
-    let mut unpacker = Unpacker::new((full & !short).count_ones() as usize);
-    let mut last = None;
-    while list.len() < count {
-        let at = list.len();
-        let is_full = full >> at & 1 == 1;
-        if let Some(pool) = pool.filter(|_| short >> at & 1 == 1) {
-            let short: &ShortId = reader.array().ok_or(Malformed)?;
-            let found = last.insert(pool.get(short, last).ok_or(Miss)?);
-            if is_full {
-                list.push_pooled(found, copy).ok_or(Miss)?;
-            } else {
-                list.push_bare(&[found.line.id]);
-            }
-        } else if is_full {
-            unpacker.unpack(reader, &mut list).ok_or(Malformed)?;
-        } else {
-            let in_a_row = (((full | short) >> at).trailing_zeros() as usize).min(count - at);
-            list.push_bare(
-                reader.take(in_a_row * size_of::<Hash>()).ok_or(Malformed)?.as_chunks().0,
-            );
+    let proof = |covered: u32| {
+        let (mut statement, mut txids) = (Statement::new(mark), Vec::new());
+        for (_, (header, leaves)) in
+            blocks.iter().enumerate().filter(|(at, _)| covered >> at & 1 == 1)
+        {
+            statement.push(header.merkle_root, leaves.len(), named(leaves.iter().copied()))?;
+            txids.push(leaves.iter().map(Leaf::txid).collect());
         }
-        list.check_size()?;
+        Ok(Proof { blocks: covered, bytes: prover.prove(&statement, &txids) })
+    };
+    cover::plan(&Vec::from_iter(blocks.iter().map(size)), prover).into_iter().map(proof).collect()
+}
+
+impl fmt::Debug for Run {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Inner { blocks, proofs, wire } = &*self.0;
+        let last = blocks[blocks.len() - 1].block_hash();
+        write!(f, "Run(to {last}, {} proofs, {} bytes)", proofs.len(), wire.len())
     }
-    Ok(list)
 }

@@ -4,4 +4,5 @@ mod blocks;
 mod bundles;
 mod compact;
 mod headers;
+mod runs;
 mod slices;

@@ -91,7 +91,7 @@ fn a_slice_hides_nothing_and_fits_one_place() {
     let truth = bundle(&block(512));
     let mut leaves: Vec<_> = truth.leaves().skip(128).take(128).collect();
     leaves[3] = Leaf::Bare(leaves[3].txid());
-    // Two hashes of branch, then a run, which is a bundle without its two bytes of count.
+    // Two hashes of branch, then a section, which is a bundle without its two bytes of count.
     let wire = [&truth.slice(1).unwrap()[..64], &encode_leaves(&leaves)[2..]].concat();
     assert_eq!(verify(&truth, 1, wire.into()).map(drop), Err(Hidden { position: 131 }));
     for index in [0, 2, 3, 4, usize::MAX] {

@@ -103,7 +103,7 @@ fn a_coinbase_moves_nothing() {
     block.header.merkle_root = block.compute_merkle_root().unwrap();
     let mut ledger = world.ledger.clone();
     ledger.entries.insert(kestrel_ledger::OutPoint::null(), ledger.entries[&world.first(0)]);
-    assert_eq!(apply(&ledger, 11, &bundle(&block)), Ok(Delta::default()));
+    assert_eq!(apply(&ledger, 11, bundle(&block)), Ok(Delta::default()));
 }
 
 #[test]

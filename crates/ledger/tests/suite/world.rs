@@ -141,7 +141,7 @@ impl World {
     pub fn mine(&mut self, txs: &[Transaction]) -> Delta {
         let height = self.height() + 1;
         let block = block(self.blocks.last().unwrap(), height, txs);
-        let delta = apply(&self.ledger, height, &bundle(&block)).unwrap();
+        let delta = apply(&self.ledger, height, bundle(&block)).unwrap();
         if !txs.is_empty() {
             let before = self.ledger.entries.clone();
             self.ledger.commit(&delta);

@@ -37,8 +37,8 @@ impl<T: AsRef<[u8]>> Seen<T> {
     }
 }
 
-/// The state of one run.
-pub(super) struct Packer<'a> {
+/// The state of one section.
+pub(crate) struct Packer<'a> {
     recent: Recent,
     leaves: Seen<Hash>,
     txids: Seen<Hash>,
@@ -66,7 +66,7 @@ fn write_count(out: &mut Vec<u8>, count: usize) -> u8 {
 }
 
 impl<'a> Packer<'a> {
-    pub(super) fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self {
             recent: Recent::default(),
             leaves: Seen::new(),
@@ -76,11 +76,11 @@ impl<'a> Packer<'a> {
     }
 
     /// Call it after each leaf, however that was written.
-    pub(super) fn note_leaf(&mut self, id: Hash) {
+    pub(crate) fn note_leaf(&mut self, id: Hash) {
         self.leaves.push(id);
     }
 
-    pub(super) fn pack(&mut self, out: &mut Vec<u8>, tx: Tx<'a>) {
+    pub(crate) fn pack(&mut self, out: &mut Vec<u8>, tx: Tx<'a>) {
         tagged(out, |out| {
             let mut tag = 0;
             if tx.version() != self.recent.version {

@@ -9,8 +9,8 @@ use crate::{MAX_BLOCK_BYTES, Reader};
 const MIN_INPUT_BYTES: usize = 41;
 const MIN_OUTPUT_BYTES: usize = 9;
 
-/// The state of one run.
-pub(super) struct Unpacker {
+/// The state of one section.
+pub(crate) struct Unpacker {
     recent: Recent,
     /// Where each literal txid lies in the list's bytes.
     txids: Vec<usize>,
@@ -62,8 +62,8 @@ fn back(reader: &mut Reader<'_>, count: usize) -> Option<usize> {
 }
 
 impl Unpacker {
-    /// For a run with so many `transactions`.
-    pub(super) fn new(transactions: usize) -> Self {
+    /// For a section with so many `transactions`.
+    pub(crate) fn new(transactions: usize) -> Self {
         let (txids, scripts) =
             (Vec::with_capacity(4 * transactions), Vec::with_capacity(4 * transactions));
         Self { recent: Recent::default(), txids, scripts }
@@ -71,7 +71,7 @@ impl Unpacker {
 
     /// Adds one transaction to `list`.
     #[inline]
-    pub(super) fn unpack(&mut self, reader: &mut Reader<'_>, list: &mut List) -> Option<()> {
+    pub(crate) fn unpack(&mut self, reader: &mut Reader<'_>, list: &mut List) -> Option<()> {
         let (tag, start) = (reader.byte()?, list.bytes.len());
         if tag & head::NEW_VERSION != 0 {
             self.recent.version = reader.u32()?;
