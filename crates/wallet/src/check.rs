@@ -94,6 +94,17 @@ pub(crate) fn require(holds: bool, otherwise: &str) -> Result<(), Error> {
 }
 
 impl Wallet {
+    /// Says why an unconfirmed output's tokens can't be replayed from the ledger.
+    fn why_tokens_are_missing(&self, outpoint: &OutPoint) -> Error {
+        let ancestors = ancestry(&self.graph, [outpoint.txid]);
+        if ancestors.iter().any(|txid| !self.is_all_own(&self.graph.txs[txid])) {
+            let why = "these tokens come from a transaction that a reorganisation removed; try \
+                again once that is mined again";
+            return Error::WrongState(why.into());
+        }
+        Error::unsafe_because("it spends unconfirmed tokens that may never arrive")
+    }
+
     /// Passes `psbt` only if, on any fork that mines it, the wallet changes by `least` or better.
     /// Of the wallet's outputs it may spend only those that `may_spend`.
     pub(crate) fn check(
@@ -139,11 +150,11 @@ impl Wallet {
                     "it misstates one of this wallet's coins",
                 )?;
                 let parent = self.graph.txs.get(&outpoint.txid).filter(|it| it.block.is_none());
-                require(
-                    parent.and_then(|parent| parent.created(outpoint.vout)) <= Some(Tokens::ZERO)
-                        || view.entry(outpoint).is_some(),
-                    "it spends unconfirmed tokens that may never arrive",
-                )?;
+                if parent.and_then(|parent| parent.created(outpoint.vout)) > Some(Tokens::ZERO)
+                    && view.entry(outpoint).is_none()
+                {
+                    return Err(self.why_tokens_are_missing(outpoint));
+                }
                 net.coin -= i128::from(prevout.value.to_sat());
             } else {
                 require(

@@ -293,30 +293,48 @@ fn trade_beside_a_copy(
     assert_eq!(done.map(|item| item.tokens.unwrap().0).sum::<i128>(), ours.tokens.total.0);
 }
 
+fn trade(moves: &[(Move, usize, u64)]) {
+    let mut world = World::new();
+    let mut traders = [1, 2, 3].map(|number| Trader::funded(&mut world, number));
+    world.mine(10);
+    for &(what, who, size) in moves {
+        let pair = traders.get_disjoint_mut([who, (who + 1 + size as usize % 2) % 3]).unwrap();
+        let outcome = play(&mut world, pair, what, size);
+        assert!(!matches!(outcome, Err(Error::Unsafe(_))), "honest wallets agree: {outcome:?}");
+        traders.iter_mut().for_each(|trader| trader.flush(&mut world));
+    }
+    for _ in 0..3 {
+        world.mine(1);
+        traders.iter_mut().for_each(|trader| trader.sync(&mut world));
+    }
+    world.mine(7);
+    let holdings = traders.each_mut().map(|trader| trader.audit(&mut world));
+    assert_eq!(holdings.iter().map(|(tokens, _)| tokens).sum::<i128>(), 3_000);
+    for (trader, holding) in traders.iter().zip(holdings) {
+        assert_eq!(trader.restored(&mut world, 0).audit(&mut world), holding);
+    }
+}
+
+#[test]
+fn a_child_that_was_to_speed_up_a_lost_swap_costs_nothing() {
+    use Move::*;
+    trade(&[(SendTokens, 0, 1), (Swap(Side::Sell), 0, 63), (Cancel, 0, 22), (Bump, 2, 273)]);
+}
+
+#[test]
+fn cancelling_an_offer_that_rests_on_a_removed_purchase_is_not_called_unsafe() {
+    use Move::*;
+    let bought = [(Sell, 1, 133), (Mine, 0, 9), (SendTokens, 1, 1), (Take, 0, 104), (Mine, 0, 168)];
+    let removed = [(Sell, 0, 2), (SendTokens, 0, 2), (Reorganise, 0, 1), (Cancel, 0, 94)];
+    trade(&[&bought[..], &removed].concat());
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 4, ..ProptestConfig::default() })]
 
     #[test]
     fn every_wallet_ends_with_what_its_history_says(moves in moves()) {
-        let mut world = World::new();
-        let mut traders = [1, 2, 3].map(|number| Trader::funded(&mut world, number));
-        world.mine(10);
-        for (what, who, size) in moves {
-            let pair = traders.get_disjoint_mut([who, (who + 1 + size as usize % 2) % 3]).unwrap();
-            let outcome = play(&mut world, pair, what, size);
-            prop_assert!(!matches!(outcome, Err(Error::Unsafe(_))), "honest wallets agree: {outcome:?}");
-            traders.iter_mut().for_each(|trader| trader.flush(&mut world));
-        }
-        for _ in 0..3 {
-            world.mine(1);
-            traders.iter_mut().for_each(|trader| trader.sync(&mut world));
-        }
-        world.mine(7);
-        let holdings = traders.each_mut().map(|trader| trader.audit(&mut world));
-        prop_assert_eq!(holdings.iter().map(|(tokens, _)| tokens).sum::<i128>(), 3_000);
-        for (trader, holding) in traders.iter().zip(holdings) {
-            prop_assert_eq!(trader.restored(&mut world, 0).audit(&mut world), holding);
-        }
+        trade(&moves);
     }
 
     #[test]

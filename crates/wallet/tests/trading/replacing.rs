@@ -191,3 +191,38 @@ fn the_preview_of_a_bump_says_that_an_offers_text_ends() {
     let warning = preview(&mut seller, &world, Action::Bump(id)).unwrap().advice.warning.unwrap();
     assert!(warning.contains("will stop working"), "{warning}");
 }
+
+#[test]
+fn an_item_that_rests_on_a_removed_deposit_says_so_and_can_be_amended_once_that_is_back() {
+    let (mut world, mut payer, _) = market();
+    let mut payee = Trader::new(&mut world, 3);
+    let to = payee.wallet.receive(false);
+    world.pay(&to.coin_script, COIN, 0);
+    world.pay(&to.coin_script, COIN, 0);
+    world.mine(1);
+    // The payee never sees the deposit's parent, so it can't replay the deposit while that is out.
+    payer.sync(&mut world);
+    payer.place(&mut world, sell(1, 100));
+    payer.place(&mut world, send(&to.token_address, 133));
+    world.mine(1);
+    payee.sync(&mut world);
+    let item = payee.place(&mut world, sell(1, 100));
+    world.reorganise(1, Vec::new());
+    payee.sync(&mut world);
+
+    for action in [Action::Bump(item.id), Action::Cancel(item.id)] {
+        let refusal = payee.order(&mut world, action).unwrap_err();
+        assert!(
+            matches!(&refusal, Error::WrongState(why) if why.contains("a reorganisation removed")),
+            "{refusal:?}"
+        );
+    }
+
+    payer.sync(&mut world);
+    world.mine(1);
+    payee.sync(&mut world);
+    payee.place(&mut world, Action::Cancel(item.id));
+    world.mine(7);
+    assert_eq!(payee.audit(&mut world).0, 133);
+    assert_eq!(payee.state(item.id), State::Cancelled);
+}

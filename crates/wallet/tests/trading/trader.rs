@@ -358,7 +358,7 @@ impl Trader {
         // Fees that are still to be paid are listed too.
         if coin.pending == Units(0) {
             // A swap that providers refuse is not expected, and so counts in no balance. Nor does
-            // one built on it, which they never see while it lacks a signature.
+            // its child: a swap that lacks a signature, or a payment that was to speed it up.
             let is_refused = |item: &Activity| item.rejected.is_some() && item.kind != Kind::Send;
             let is_built_on_refused = |item: &Activity| {
                 let proposal =

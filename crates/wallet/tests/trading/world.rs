@@ -79,7 +79,7 @@ pub struct World {
     builder: kestrel_traffic::World,
     /// Every transaction that the mempool has taken, parents first.
     pub sent: Vec<Transaction>,
-    /// The swaps that a taker has signed in a random history, whether or not the maker did.
+    /// What wallets have signed, whether or not the other side did or the mempool took it.
     pub proposed: Vec<Transaction>,
     time: u32,
 }
@@ -139,6 +139,7 @@ impl World {
     pub fn send(&mut self, tx: Transaction) -> Result<(), String> {
         let txid = tx.compute_txid();
         if self.base.pending(&txid).is_none() {
+            self.proposed.push(tx.clone());
             self.base.send_transaction(tx.clone()).map_err(|reject| reject.to_string())?;
         }
         if self.transaction(txid).is_none() {
