@@ -51,6 +51,18 @@ export function slips(world, browser) {
   const bid = (buyer, price) =>
     eventually(() => buyer.call("/v1/market/quotes", { side: "buy", tokens: "20", price }));
 
+  /**
+   * Turns the book's pages until it shows a row's button.
+   * @param {string} name
+   */
+  const dearRow = (name) =>
+    eventually(async () => {
+      const row = tab.page.getByRole("button", { name, exact: true, disabled: false });
+      if (await row.isVisible()) return row;
+      await tab.button("Worse").click({ timeout: 1_000 });
+      return undefined;
+    });
+
   it("signs nothing on the second half of a double click or a double tap", async () => {
     const { page } = tab;
     const before = await newestItem();
@@ -67,10 +79,11 @@ export function slips(world, browser) {
       await page.clock.resume();
       await tab.press("Close");
     };
-    const lot = tab.region("Order book").getByRole("button", { name: /^Buy \d/, disabled: false });
-    await lot.first().waitFor();
+    // Other tests buy the demo's offers meanwhile, and nobody wants one at this price.
+    await eventually(() => maker.call("/v1/wallet/sell", { tokens: "9", price: "450000" }));
+    const lot = await dearRow("Buy 9 KST for 0.0045 coin");
     await double(
-      () => lot.first().click(),
+      () => lot.click(),
       (x, y) => page.mouse.click(x, y),
     );
     await page.setViewportSize(NARROW);
