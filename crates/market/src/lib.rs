@@ -5,12 +5,15 @@
 //!
 //! - [`Book`] holds one [`Listing`] for each ledger entry, and [`Gossip`] keeps it like its peers'.
 //! - [`Row`]s are the book as traders see it, and a [`Wish`] picks the rows to trade with.
-//! - [`Maker`] answers the takers of a wallet's live quotes.
+//! - [`Trading`] carries out a wallet's orders, keeps its listings in the book, and has a [`Maker`]
+//!   answer the takers of its live quotes. A relay's [`Switchboard`] passes their calls on.
 //! - [`Trade`] reads swaps from the chain.
 
 pub mod api;
 mod book;
+pub mod channel;
 mod gossip;
+mod host;
 pub mod limits;
 mod listing;
 mod maker;
@@ -19,14 +22,17 @@ mod price;
 mod row;
 mod spends;
 mod trade;
+mod trading;
 mod wish;
 
 pub use book::Book;
 pub use gossip::{Gossip, Output};
+pub use host::{Switchboard, Switched};
 pub use listing::{Host, Id, Listing, Route, Sheet, Stall};
 pub use maker::{Firm, Maker, Settlement, Step};
 pub use price::{coins_each, price_warning};
 pub use row::{Row, RowId, Source};
 pub use spends::WholeBlock;
 pub use trade::Trade;
+pub use trading::{Effect, OrderError, Situation, Trading, find_own};
 pub use wish::{Fill, Wish};

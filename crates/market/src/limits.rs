@@ -73,9 +73,41 @@ pub(crate) const COMPARE_COST: u32 = 128;
 pub(crate) const IDS_PER_SUM: usize = 32;
 /// Peers that tell a leaf their news.
 pub(crate) const WATCHED_PEERS: usize = 3;
+/// A leaf follows the book for this long after a trader last looked.
+pub const BOOK_INTEREST: Duration = ms(900_000);
+/// How long the first look waits for the book to arrive.
+pub(crate) const BOOK_LOAD_WAIT: Duration = ms(3_000);
+
+// Reaching a maker
+
+/// How long a host has to take a maker in, and how long a sheet waits to name it beside others.
+pub(crate) const LODGE_TIMEOUT: Duration = ms(2_000);
+pub(crate) const LODGE_GRACE: Duration = ms(300);
+/// Takers' calls that a host has open with one maker, and how long each may take. The maker may
+/// have to ask providers.
+pub(crate) const CALLS_AT_MAKER: usize = 12;
+pub const MAKER_TIMEOUT: Duration = ms(6_000);
+/// Further calls that may wait at the host, and calls that may wait to be read at the maker.
+pub(crate) const WAITING_CALLS: usize = 128;
+/// Replies that a maker keeps for the copies of a request that its other hosts bring.
+pub(crate) const REMEMBERED_REPLIES: usize = 256;
+
+// Orders
+
+/// An order starts no further swap after this long, or after passing over this many rows.
+pub(crate) const ORDER_TIME: Duration = ms(15_000);
+pub(crate) const MAX_SKIPPED: usize = 24;
+/// How long providers have to say whether coins are unspent, and to overrule most that say not.
+pub(crate) const UNSPENT_TIMEOUT: Duration = ms(3_000);
+pub(crate) const UNSPENT_DOUBT: Duration = ms(1_000);
 
 // Live swaps
 
+/// A taker's pauses while a maker says to wait. Together they outlast another taker's hold.
+pub(crate) const MAKER_WAITS: [Duration; 3] = [ms(300), ms(700), ms(1_200)];
+/// A live swap is cancelled once it has been stalled for both of these.
+pub const STALLED_BLOCKS: u32 = 2;
+pub const STALLED_TIME: Duration = ms(30_000);
 /// How long a maker stands by a share, unless it cancels the quote.
 pub const FIRM_FOR: Duration = ms(15_000);
 /// How long it keeps the share's coins from other takers, and for how many takers at once.

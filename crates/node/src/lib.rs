@@ -56,7 +56,6 @@ pub use view::View;
 /// What reads a stranger's bytes or a file, for the fuzzer. It is no part of the API.
 #[doc(hidden)]
 pub mod parsers {
-    pub use crate::market::channel;
     pub use crate::net::{link::Inbox, quic::Quic, tls};
     pub use crate::services::blame::load as load_blame;
     pub use crate::services::roster::book::{Book, Notices};

@@ -176,16 +176,8 @@ pub const UNDO_RECHECK: Duration = Duration::from_secs(3_600);
 pub const AUDIT_BUNDLE_BYTES: u64 = 32 << 20;
 pub const AUDIT_POLL: Duration = Duration::from_secs(1);
 
-/// How long providers have to say whether coins are unspent, and to overrule most that say not.
-pub const UNSPENT_TIMEOUT: Duration = Duration::from_secs(3);
-pub const UNSPENT_DOUBT: Duration = Duration::from_secs(1);
-
 /// Peers' notes that wait for the book. More are dropped, and a later comparison makes up for them.
 pub const MARKET_NOTES: usize = 128;
-/// A leaf follows the book for this long after a trader last looked.
-pub const BOOK_INTEREST: Duration = Duration::from_secs(900);
-/// How long the first look waits for the book to arrive.
-pub const BOOK_LOAD_WAIT: Duration = Duration::from_secs(3);
 /// Rows of each side in a reply, unless told and at most.
 pub const BOOK_PAGE: usize = 50;
 pub const LONGEST_BOOK_PAGE: usize = 1_000;
@@ -198,19 +190,3 @@ pub const TRADE_READING: Duration = Duration::from_millis(200);
 
 /// How long a live quote lasts unless told, in seconds.
 pub const USUAL_QUOTE_S: u32 = 600;
-/// How long a host has to take a maker in.
-pub const LODGE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Takers' calls under way for one maker, and how long each may take. It may have to ask providers.
-pub const MAKER_CALLS: usize = 12;
-pub const MAKER_TIMEOUT: Duration = Duration::from_secs(6);
-/// A taker tries the maker's next host after this much silence.
-pub const NEXT_ROUTE_AFTER: Duration = Duration::from_secs(1);
-/// A taker's pauses while a maker says to wait. Together they outlast another taker's hold.
-pub const MAKER_WAITS: [Duration; 3] =
-    [Duration::from_millis(300), Duration::from_millis(700), Duration::from_millis(1_200)];
-/// An order starts no further swap after this long, or after passing over this many rows.
-pub const ORDER_TIME: Duration = Duration::from_secs(15);
-pub const MAX_SKIPPED: usize = 24;
-/// A live swap is cancelled once it has been stalled for both of these.
-pub const STALLED_BLOCKS: u32 = 2;
-pub const STALLED_TIME: Duration = Duration::from_secs(30);

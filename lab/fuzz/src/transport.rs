@@ -6,8 +6,9 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::{Arc, LazyLock};
 
 use ed25519_dalek::Signer as _;
+use kestrel_market::channel;
 use kestrel_market::message::{Refusal, Reply, Request, decode, encode};
-use kestrel_node::parsers::{Inbox, channel, tls};
+use kestrel_node::parsers::{Inbox, tls};
 use kestrel_protocol::Message;
 use kestrel_protocol::limits::MAX_MESSAGE_BYTES;
 use rustls::sign::{CertifiedKey, Signer, SigningKey};
@@ -170,7 +171,7 @@ fn whole_messages(mut stream: &[u8]) -> Vec<Message> {
     std::iter::from_fn(next).collect()
 }
 
-static MAKER: LazyLock<channel::Key> = LazyLock::new(|| channel::Key::new().unwrap());
+static MAKER: LazyLock<channel::Key> = LazyLock::new(|| channel::Key::new([1; 32]));
 
 /// The bytes as a sealed request, a sealed reply and a maker's key. If they are a request, it is
 /// sealed, and must be read only as it was sent. The first byte says where a host meddles.
@@ -178,26 +179,28 @@ pub const NOISE: Target = Target {
     name: "noise",
     run: |data| {
         let [place, rest @ ..] = data else { return };
-        let begin = |key: &[u8; 32]| channel::Exchange::begin(key, &market::request());
-        assert!(MAKER.open(rest).is_none());
+        let begin = |key: &[u8; 32]| channel::Exchange::begin(key, &market::request(), [2; 32]);
+        assert!(MAKER.open(rest, [3; 32]).is_none());
         assert!(begin(&MAKER.public()).unwrap().0.end(rest).is_none());
         let _ = rest.first_chunk().map(begin);
 
         let Some(request) = decode::<Request>(rest) else { return };
         // Noise refuses a message of over 65,535 bytes.
-        let Some((taker, sealed)) = channel::Exchange::begin(&MAKER.public(), &request) else {
+        let Some((mut taker, sealed)) =
+            channel::Exchange::begin(&MAKER.public(), &request, [2; 32])
+        else {
             return;
         };
         let mut meddled = sealed.clone();
         meddled[usize::from(*place) % sealed.len()] ^= 0x80;
-        assert!(MAKER.open(&meddled).is_none());
-        let (maker, read) = MAKER.open(&sealed).unwrap();
+        assert!(MAKER.open(&meddled, [3; 32]).is_none());
+        let (maker, read) = MAKER.open(&sealed, [3; 32]).unwrap();
         assert_eq!(read, request);
         let reply = Reply::Refused(Refusal::Gone);
         assert_eq!(taker.end(&maker.answer(&reply).unwrap()), Some(reply));
     },
     seeds: || {
-        let (_, sealed) = channel::Exchange::begin(&[9; 32], &market::request()).unwrap();
+        let (_, sealed) = channel::Exchange::begin(&[9; 32], &market::request(), [2; 32]).unwrap();
         [encode(&market::request()), sealed, vec![0; 48]].map(|it| [vec![31], it].concat()).into()
     },
 };

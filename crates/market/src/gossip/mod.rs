@@ -18,6 +18,7 @@ use kestrel_chain::BlockId;
 use kestrel_protocol::{Allowance, PeerId};
 use kestrel_wallet::Ledger;
 
+use crate::limits::{BOOK_INTEREST, BOOK_LOAD_WAIT};
 use crate::message::Note;
 use crate::{Book, Listing};
 
@@ -44,6 +45,8 @@ pub struct Gossip {
     carries: bool,
     /// Whether this node wants others' listings, as a carrier always does.
     wants: bool,
+    /// A leaf wants them until then, because a trader has looked.
+    interest: Option<Duration>,
     block: Option<BlockId>,
     links: BTreeMap<PeerId, Link>,
     fetching: fetch::Fetching,
@@ -55,7 +58,8 @@ pub struct Gossip {
 impl Gossip {
     pub fn new(book: Book, carries: bool) -> Self {
         let (links, fetching, news, round, outputs) = Default::default();
-        Self { book, carries, wants: carries, block: None, links, fetching, news, round, outputs }
+        let (wants, interest, block) = (carries, None, None);
+        Self { book, carries, wants, interest, block, links, fetching, news, round, outputs }
     }
 
     pub fn book(&self) -> &Book {
@@ -115,8 +119,16 @@ impl Gossip {
         }
     }
 
+    /// Notes that a trader wants to see the book, which a leaf then follows for a time. It returns the
+    /// time until which the trader should wait for the book [to be loaded](Gossip::is_loaded).
+    pub fn look(&mut self, now: Duration) -> Duration {
+        let is_first = self.interest.replace(now + BOOK_INTEREST).is_none_or(|until| until <= now);
+        self.want(true);
+        if is_first || self.book.listings() == 0 { now + BOOK_LOAD_WAIT } else { now }
+    }
+
     /// Starts or stops a leaf's following of others' listings.
-    pub fn want(&mut self, wants: bool) {
+    fn want(&mut self, wants: bool) {
         if self.carries || self.wants == wants {
             return;
         }
@@ -163,7 +175,10 @@ impl Gossip {
     /// any other call, and when the node shows another block.
     pub fn advance(&mut self, ledger: &dyn Ledger, now: Duration) -> Option<Duration> {
         self.follow(ledger);
-        [self.fetch(ledger, now), self.announce(now), self.rotate(now), self.compare(now)]
+        self.interest.take_if(|until| *until <= now);
+        self.want(self.interest.is_some());
+        let lapses = self.interest.filter(|_| !self.carries);
+        [self.fetch(ledger, now), self.announce(now), self.rotate(now), self.compare(now), lapses]
             .into_iter()
             .flatten()
             .min()

@@ -6,11 +6,12 @@ use bitcoin::Psbt;
 use kestrel_ledger::Tokens;
 use kestrel_market::api::Order;
 use kestrel_market::limits::{FIRM_FOR, HOLD_FOR, SHEET_BLOCKS};
-use kestrel_market::message::{Note, Refusal, Reply, Request, decode, encode};
+use kestrel_market::message::{Refusal, Reply, Request, decode, encode};
 use kestrel_market::{Book, Firm, Gossip, Listing, Maker, Sheet, Stall, Step, Trade, Wish};
-use kestrel_protocol::{Now, PeerId};
+use kestrel_protocol::Now;
 use kestrel_wallet::{Action, Ledger, Side, Terms};
 
+use crate::swarm::give;
 use crate::trader::{Trader, market, sell, send};
 use crate::world::World;
 
@@ -41,17 +42,12 @@ impl Table {
     /// The taker's book, after a peer has given it these.
     fn book(&self, listings: Vec<Listing>) -> Gossip {
         let mut gossip = Gossip::new(Book::new(self.world.network, 100), true);
-        gossip.set_peers(&[(PeerId(1), true)].into());
         self.give(&mut gossip, listings);
         gossip
     }
 
     fn give(&self, gossip: &mut Gossip, listings: Vec<Listing>) {
-        let (shown, ids) = (self.world.shown(), listings.iter().map(Listing::id).collect());
-        for note in [Note::Have { height: 0, ids, more: false }, Note::Listings(listings)] {
-            gossip.receive(PeerId(1), note, &shown, Duration::ZERO);
-            gossip.advance(&shown, Duration::ZERO);
-        }
+        give(gossip, listings, &self.world.shown(), Duration::ZERO);
     }
 
     fn ask(&mut self, request: Request, inputs_exist: bool) -> Reply {

@@ -18,3 +18,4 @@ mod live;
 mod spreading;
 mod stock;
 mod swarm;
+mod trading;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_market::limits::BOOK_SLOTS;
+use kestrel_market::limits::{BOOK_INTEREST, BOOK_SLOTS};
 use kestrel_market::message::{Note, decode, encode};
 use kestrel_market::{Book, Gossip, Listing, Output};
 use kestrel_protocol::PeerId;
@@ -27,15 +27,14 @@ fn an_empty_book_sends_nothing_and_sets_no_timer() {
 fn a_listing_reaches_each_relay_and_watcher_once_and_no_other_leaf() {
     let (mut stock, mut swarm) = (Stock::new(), Swarm::new(20, 3, 3));
     let (seller, watcher, bystander) = (20, 21, 22);
-    swarm.nodes[watcher].gossip.want(true);
+    swarm.nodes[watcher].gossip.look(swarm.now);
     swarm.run(&stock, 1.0);
     swarm.publish(seller, stock.listing(1, 10, 1_000), &stock);
     swarm.run(&stock, 2.0);
     assert_eq!(swarm.listings(), [&[1; 22][..], &[0]].concat());
     assert!(swarm.nodes.iter().all(|node| node.listings_received <= 1));
 
-    swarm.nodes[watcher].gossip.want(false);
-    swarm.run(&stock, 1.0);
+    swarm.run(&stock, BOOK_INTEREST.as_secs_f64());
     let before = swarm.nodes[watcher].bytes_received;
     swarm.publish(seller, stock.listing(2, 10, 1_000), &stock);
     swarm.run(&stock, 100.0);
@@ -58,7 +57,7 @@ fn a_leaf_holds_the_book_for_as_long_as_it_is_a_relay() {
     assert_eq!(swarm.listings(), [1; 5]);
 
     swarm.nodes[4].gossip.carry(false);
-    swarm.nodes[4].gossip.want(false);
+    swarm.run(&stock, 0.1);
     assert!(swarm.nodes[4].gossip.is_idle());
 }
 
@@ -70,7 +69,7 @@ fn books_converge_although_notes_are_lost_and_relays_withhold() {
         count += 1;
         count % 3 != 0 && !(from % 4 == 0 && matches!(note, Note::Listings(_)))
     });
-    swarm.nodes[12..].iter_mut().for_each(|leaf| leaf.gossip.want(true));
+    swarm.nodes[12..].iter_mut().for_each(|leaf| _ = leaf.gossip.look(Duration::ZERO));
     for number in 0..150 {
         swarm.publish(13 + number as usize % 3, stock.listing(number, 10, 1_000), &stock);
         swarm.run(&stock, 0.1);
@@ -84,7 +83,7 @@ fn a_leaf_fetches_ten_thousand_offers_once_each() {
     let (mut stock, mut swarm) = (Stock::new(), Swarm::new(3, 1, 3));
     (0..10_000).for_each(|number| swarm.publish(0, stock.listing(number, 10, 1_000), &stock));
     swarm.run(&stock, 10.0);
-    swarm.nodes[3].gossip.want(true);
+    swarm.nodes[3].gossip.look(swarm.now);
     swarm.run(&stock, 5.0);
     let leaf = &swarm.nodes[3];
     assert_eq!(

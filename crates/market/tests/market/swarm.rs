@@ -115,3 +115,13 @@ impl Swarm {
         self.nodes.iter().map(|node| node.gossip.book().listings()).collect()
     }
 }
+
+/// Has a node's one peer announce these listings, and then send them.
+pub fn give(gossip: &mut Gossip, listings: Vec<Listing>, ledger: &dyn Ledger, now: Duration) {
+    gossip.set_peers(&[(PeerId(1), true)].into());
+    let ids = listings.iter().map(Listing::id).collect();
+    for note in [Note::Have { height: 0, ids, more: false }, Note::Listings(listings)] {
+        gossip.receive(PeerId(1), note, ledger, now);
+        gossip.advance(ledger, now);
+    }
+}

@@ -1,31 +1,25 @@
-//! The market service: it gives the book its peers and the ledger, and joins takers to makers.
+//! The market service: it gives the parts of `kestrel_market` their peers, the ledger and the wallet.
 //!
 //! On a node that does not trade, and on a relay while the book is empty, its tasks stay parked.
 
-pub mod channel;
-mod counter;
 mod exchange;
-mod line;
 mod orders;
-mod own;
 mod routes;
-mod stall;
-mod taker;
 mod trades;
+mod trading;
 
-use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use kestrel_market::limits::BOOK_SLOTS;
 use kestrel_market::message::{Note, decode, encode};
-use kestrel_market::{Book, Gossip, Listing, Output, WholeBlock};
+use kestrel_market::{Book, Gossip, Listing, Output, WholeBlock, find_own};
 use kestrel_protocol::{Now, PeerId, Service};
-use kestrel_wallet::Ledger;
-use tokio::sync::{Notify, watch};
+use kestrel_wallet::{Error, Ledger, Wallet};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::limits::{BOOK_INTEREST, BOOK_LOAD_WAIT, MARKET_NOTES};
+use crate::limits::MARKET_NOTES;
 use crate::wallet::Purse;
 use crate::{Handle, Setup};
 
@@ -36,16 +30,12 @@ pub struct Market(Arc<Shared>);
 struct Shared {
     handle: Handle,
     purse: Purse,
-    gossip: Mutex<Gossip>,
+    /// Whoever needs the wallet too takes this first, so that no balance call waits for the book.
+    gossip: Arc<tokio::sync::Mutex<Gossip>>,
     standing: watch::Sender<Standing>,
     /// The book has work that no peer's note brought.
     stir: Notify,
-    /// The elapsed time until which a trader wants others' listings.
-    wanted_until: Mutex<Duration>,
-    /// Made with the first live quote.
-    counter: OnceLock<counter::Counter>,
-    /// The idempotency keys of the orders under way.
-    ordering: Mutex<BTreeSet<String>>,
+    trading: mpsc::UnboundedSender<trading::Input>,
     trades: Mutex<trades::Cache>,
 }
 
@@ -57,17 +47,17 @@ struct Standing {
     is_loaded: bool,
 }
 
-pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Market {
+pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Result<Market, crate::Error> {
     let handle = setup.handle();
+    let gossip = Gossip::new(Book::new(*purse.network(), BOOK_SLOTS), false);
+    let ((trading, inputs), seed) = (mpsc::unbounded_channel(), crate::platform::random()?);
     let market = Market(Arc::new(Shared {
-        gossip: Mutex::new(Gossip::new(Book::new(*purse.network(), BOOK_SLOTS), false)),
+        gossip: Arc::new(gossip.into()),
         standing: watch::Sender::default(),
         handle,
         purse,
         stir: Notify::new(),
-        wanted_until: Mutex::default(),
-        counter: OnceLock::new(),
-        ordering: Mutex::default(),
+        trading,
         trades: Mutex::default(),
     }));
     let (notes, inbox) = crate::fair::channel(MARKET_NOTES);
@@ -75,8 +65,8 @@ pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Market {
     setup.private_routes(routes::routes().merge(orders::routes()).with_state(market.clone()));
     setup.spawn(exchange::run(market.clone(), mailbox, notes));
     setup.spawn(market.clone().spread(inbox));
-    setup.spawn(stall::run(market.clone()));
-    market
+    setup.spawn(trading::run(market.clone(), seed, inputs));
+    Ok(market)
 }
 
 impl Market {
@@ -107,9 +97,8 @@ impl Market {
         &self,
         work: impl FnOnce(&mut Gossip, &dyn Ledger, Duration) -> T + Send + 'static,
     ) -> T {
-        let shared = self.0.clone();
+        let (shared, mut gossip) = (self.0.clone(), self.0.gossip.clone().lock_owned().await);
         crate::blocking(move || {
-            let mut gossip = lock(&shared.gossip);
             shared.purse.with_ledger(|ledger| {
                 gossip.follow(ledger);
                 work(&mut gossip, ledger, shared.handle.clock().elapsed())
@@ -126,16 +115,42 @@ impl Market {
 
     /// Notes a trader's interest in the book, and gives a node that had none a moment to fetch it.
     async fn attend(&self) {
-        let now = self.now().elapsed;
-        let lapsed = std::mem::replace(&mut *lock(&self.0.wanted_until), now + BOOK_INTEREST);
-        if lapsed <= now {
-            self.0.stir.notify_one();
-        }
-        if lapsed <= now || !self.0.standing.borrow().is_loaded && self.listings() == 0 {
-            let mut standing = self.0.standing.subscribe();
-            let _ = timeout(BOOK_LOAD_WAIT, standing.wait_for(|it| it.is_loaded)).await;
-        }
+        let shared = self.0.clone();
+        let look = self.read(move |gossip, _, now| {
+            let until = gossip.look(now);
+            shared.carry_out(gossip);
+            until.saturating_sub(now)
+        });
+        let (patience, mut standing) = (look.await, self.0.standing.subscribe());
+        self.0.stir.notify_one();
+        let _ = timeout(patience, standing.wait_for(|it| it.is_loaded)).await.is_ok();
         self.find_own().await;
+    }
+
+    /// A node with no usable wallet has no listings of its own. If the save fails, the next look at
+    /// the book finds them again.
+    async fn find_own(&self) {
+        let find =
+            self.with_wallet(|wallet, ledger, gossip| find_own(wallet, ledger, gossip.book_mut()));
+        let _ = find.await;
+    }
+
+    /// Runs `work` on the wallet and the book, and returns once the wallet is saved.
+    async fn with_wallet(
+        &self,
+        work: impl FnOnce(&mut Wallet, &dyn Ledger, &mut Gossip) + Send + 'static,
+    ) -> Result<(), Error> {
+        let (shared, mut gossip) = (self.0.clone(), self.0.gossip.clone().lock_owned().await);
+        let work = self.0.purse.with(move |wallet, ledger| {
+            work(wallet, ledger, &mut gossip);
+            shared.carry_out(&mut gossip);
+            // A look at the book may have set a leaf to fetch it.
+            if !gossip.is_idle() && !gossip.is_loaded() {
+                shared.stir.notify_one();
+            }
+            Ok(())
+        });
+        work.await
     }
 
     async fn spread(self, mut inbox: crate::fair::Receiver<(PeerId, bytes::Bytes)>) {
@@ -162,7 +177,6 @@ impl Market {
             let shared = self.0.clone();
             let turn = self.read(move |gossip, ledger, now| {
                 gossip.carry(shared.handle.is_relaying());
-                gossip.want(now < *lock(&shared.wanted_until));
                 gossip.set_peers(&carriers);
                 for (peer, body) in notes {
                     if let Some(note) = decode::<Note>(&body) {

@@ -5,8 +5,9 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, StatusCode};
 use kestrel_ledger::Tokens;
+use kestrel_market::OrderError;
 use kestrel_market::api::{Book, Order, Quote, Traded, Trades};
 use kestrel_wallet::api::{Activity, Outcome};
 use kestrel_wallet::{Side, Terms};
@@ -16,11 +17,12 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{Market, Standing};
+use crate::api::ApiError;
+use crate::blocking;
 use crate::limits::{
     BOOK_PAGE, LONGEST_BOOK_PAGE, LONGEST_POLL, MAX_TRADES, TRADES_PAGE, USUAL_POLL, USUAL_QUOTE_S,
 };
 use crate::wallet::{Body, Keyed, Refusal, Reply, bad_request, idempotency_key};
-use crate::{blocking, finished};
 
 pub(super) fn routes() -> OpenApiRouter<Market> {
     OpenApiRouter::new()
@@ -112,11 +114,22 @@ async fn sell(
     trade(market, Side::Sell, order, &headers).await
 }
 
-/// It has a task of its own, so that a client that hangs up leaves no swap half done.
+/// An order goes on if its client hangs up, so that no swap is left half done.
 async fn trade(market: Market, side: Side, order: Order, headers: &HeaderMap) -> Reply<Traded> {
-    finished(tokio::spawn(market.trade(side, order, idempotency_key(headers)?)).await)
-        .await
-        .map(Json)
+    let (key, dry_run, purse) = (idempotency_key(headers)?, order.dry_run, &market.0.purse);
+    purse.let_search_catch_up().await;
+    let result = market.order(side, order, key).await.ok_or_else(ApiError::stopping)?;
+    let mut traded = result.map_err(|error| match error {
+        OrderError::Wallet(error) => purse.refusal(error),
+        OrderError::InProgress => ApiError::new(StatusCode::CONFLICT, "in_progress", error),
+        OrderError::NoMatch(_) => {
+            ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, "no_match", error)
+        }
+    })?;
+    if dry_run {
+        market.advise(side, &mut traded.advice).await;
+    }
+    Ok(Json(*traded))
 }
 
 /// Posts a live quote, as an item of the history that is `negotiating`.

@@ -14,6 +14,6 @@ pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Er
     roster::attach(setup);
     release::attach(setup, transport)?;
     let purse = crate::wallet::attach(setup)?;
-    setup.market = Some(crate::market::attach(setup, purse));
+    setup.market = Some(crate::market::attach(setup, purse)?);
     Ok(())
 }

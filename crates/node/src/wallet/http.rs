@@ -105,14 +105,16 @@ impl Purse {
         &self,
         work: impl FnOnce(&mut Wallet, &dyn Ledger) -> Result<T, Error> + Send + 'static,
     ) -> Reply<T> {
-        self.serve(work).await.map(Json).map_err(|error| {
-            let view = self.0.handle.view();
-            let explain = error == Error::Unsynced && !view.is_synced();
-            let mut refusal = ApiError::from(error);
-            if explain {
-                refusal.body.message += &format!(": {}", view.reason);
-            }
-            refusal
-        })
+        self.serve(work).await.map(Json).map_err(|error| self.refusal(error))
+    }
+
+    pub(crate) fn refusal(&self, error: Error) -> ApiError {
+        let view = self.0.handle.view();
+        let explain = error == Error::Unsynced && !view.is_synced();
+        let mut refusal = ApiError::from(error);
+        if explain {
+            refusal.body.message += &format!(": {}", view.reason);
+        }
+        refusal
     }
 }

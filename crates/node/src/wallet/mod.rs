@@ -9,7 +9,6 @@ mod relay;
 mod routes;
 mod search;
 mod submit;
-mod unspent;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};

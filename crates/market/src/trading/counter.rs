@@ -1,0 +1,118 @@
+//! Carries takers' requests to the [`Maker`], and its replies back.
+//!
+//! A request comes by each of the maker's hosts. The maker sees it once, and each copy gets the same
+//! reply, so a host that repeats a request gains nothing.
+
+use std::collections::VecDeque;
+use std::task::Poll;
+
+use kestrel_protocol::{Origin, Shares};
+use rand::Rng;
+
+use super::unspent::UnspentCheck;
+use super::{Effect, Turn};
+use crate::channel::{Exchange, Key};
+use crate::host::enqueue;
+use crate::limits::{REMEMBERED_REPLIES, REQUEST_INTERVAL};
+use crate::message::Reply;
+use crate::{Maker, Settlement, Step};
+
+pub(super) struct Counter {
+    key: Key,
+    maker: Maker,
+    /// Requests that have not been read. Hosts take turns.
+    waiting: Shares<(u64, Vec<u8>)>,
+    refused: Vec<u64>,
+    /// The maker's rate of requests and the providers' time-out bound these.
+    checking: Vec<(Inquiry, Box<Settlement>, UnspentCheck)>,
+    /// The hashes of the latest requests with their sealed replies, oldest first.
+    replies: VecDeque<(blake3::Hash, Option<Vec<u8>>)>,
+}
+
+/// A request that has been read, and everyone who has brought it.
+struct Inquiry {
+    hash: blake3::Hash,
+    exchange: Exchange,
+    callers: Vec<u64>,
+}
+
+impl Counter {
+    pub fn new(rng: &mut impl Rng) -> Self {
+        let (key, maker) = (Key::new(rng.random()), Maker::new(rng.random()));
+        let (waiting, refused, checking, replies) = Default::default();
+        Self { key, maker, waiting, refused, checking, replies }
+    }
+
+    pub fn public_key(&self) -> [u8; 32] {
+        self.key.public()
+    }
+
+    pub fn add(&mut self, caller: u64, origin: Origin, sealed: Vec<u8>) {
+        self.refused.extend(enqueue(&mut self.waiting, origin, caller, sealed));
+    }
+
+    pub fn poll(&mut self, turn: &mut Turn) {
+        self.refused.drain(..).for_each(|caller| turn.emit(Effect::Reply { caller, body: None }));
+        while let Some((key, hash)) = self.next_waiting() {
+            let known = self.replies.iter().find(|(its, _)| *its == hash);
+            let open = self.checking.iter_mut().find(|(inquiry, ..)| inquiry.hash == hash);
+            if known.is_none() && open.is_none() && !self.maker.admit(turn.now()) {
+                turn.has_reached(turn.now() + REQUEST_INTERVAL);
+                break;
+            }
+            let (caller, sealed) = self.waiting.serve(key).expect("it was just found");
+            match (known, open) {
+                (Some((_, body)), _) => turn.emit(Effect::Reply { caller, body: body.clone() }),
+                (_, Some((inquiry, ..))) => inquiry.callers.push(caller),
+                _ => self.read(turn, caller, hash, &sealed),
+            }
+        }
+        for (inquiry, settlement, mut check) in std::mem::take(&mut self.checking) {
+            let Poll::Ready(exist) = check.poll(turn) else {
+                self.checking.push((inquiry, settlement, check));
+                continue;
+            };
+            let reply = settlement.settle(turn.wallet, turn.ledger, turn.situation.now, exist);
+            self.reply(turn, inquiry, &reply);
+        }
+    }
+
+    fn next_waiting(&self) -> Option<(u64, blake3::Hash)> {
+        self.waiting.in_turn().next().map(|(key, (_, sealed))| (key, blake3::hash(sealed)))
+    }
+
+    fn read(&mut self, turn: &mut Turn, caller: u64, hash: blake3::Hash, sealed: &[u8]) {
+        let Some((exchange, request)) = self.key.open(sealed, turn.secret()) else {
+            return turn.emit(Effect::Reply { caller, body: None });
+        };
+        let inquiry = Inquiry { hash, exchange, callers: vec![caller] };
+        match self.maker.answer(turn.wallet, turn.ledger, turn.situation.now, request) {
+            Step::Reply(reply) => self.reply(turn, inquiry, &reply),
+            Step::Settle(settlement) => {
+                let check = UnspentCheck::begin(turn, settlement.inputs.clone());
+                self.checking.push((inquiry, settlement, check));
+            }
+        }
+    }
+
+    fn reply(&mut self, turn: &mut Turn, inquiry: Inquiry, reply: &Reply) {
+        let body = inquiry.exchange.answer(reply);
+        for caller in inquiry.callers {
+            turn.emit(Effect::Reply { caller, body: body.clone() });
+        }
+        if self.replies.len() == REMEMBERED_REPLIES {
+            self.replies.pop_front();
+        }
+        self.replies.push_back((inquiry.hash, body));
+    }
+
+    /// Forgets every request, and the replies, which may hold a signature that was never saved.
+    /// It returns the callers that have had no reply.
+    pub fn abandon(&mut self) -> Vec<u64> {
+        self.replies.clear();
+        let waiting = std::mem::take(&mut self.waiting);
+        let checking = self.checking.drain(..).flat_map(|(inquiry, ..)| inquiry.callers);
+        let waiting = waiting.values().map(|(caller, _)| *caller);
+        waiting.chain(checking).chain(self.refused.drain(..)).collect()
+    }
+}

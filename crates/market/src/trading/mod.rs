@@ -1,0 +1,148 @@
+//! All that a wallet does in the market by itself: its orders, its answers to takers, its listings
+//! and its cancellations.
+//!
+//! The driver runs a [turn](Trading::turn) while it holds the wallet, saves the wallet, and then
+//! [commits](Trading::commit). Only that releases the turn's outputs, so no signature leaves before
+//! it is on disk. Every part is polled in every turn, and whatever a part finds not yet ready is
+//! noted as a cause for the next turn. So no part sets a timer, and none can forget to.
+
+mod canceller;
+mod counter;
+mod hosts;
+mod line;
+mod order;
+mod own;
+mod publisher;
+mod swap;
+mod turn;
+mod unspent;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kestrel_protocol::{Callee, Now, Origin, PeerId, ProviderId, Service, Target};
+use kestrel_wallet::{Error, Ledger, Side, Wallet};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+use self::canceller::Canceller;
+use self::counter::Counter;
+pub use self::order::OrderError;
+use self::order::Orders;
+pub use self::own::find_own;
+use self::publisher::Publisher;
+use self::turn::{Agenda, Turn};
+use crate::api::{Order, Traded};
+use crate::{Gossip, Listing};
+
+/// What the node knows beside its wallet, its ledger and its book.
+pub struct Situation {
+    pub now: Now,
+    /// The size of the roster.
+    pub providers: ProviderId,
+    /// The lasting peers that this node dialled.
+    pub dialled: Vec<(PeerId, Target)>,
+}
+
+/// What [`Trading`] asks of its driver.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Effect {
+    /// Make a call, and give its outcome to [`Trading::answered`].
+    Ask { call: u64, to: Callee, service: Service, body: Vec<u8> },
+    /// Answer a call that was [delivered](Trading::delivered), or refuse it.
+    Reply { caller: u64, body: Option<Vec<u8>> },
+    /// Give this to [`Gossip::publish`].
+    Publish(Listing),
+    /// An [order](Trading::order) is over.
+    Traded { order: u64, result: Result<Box<Traded>, OrderError> },
+    /// For the log: an item was cancelled unasked, or could not be yet.
+    Cancelled { id: u64, why: &'static str, result: Result<(), Error> },
+}
+
+pub struct Trading {
+    agenda: Agenda,
+    orders: Orders,
+    counter: Counter,
+    publisher: Publisher,
+    canceller: Canceller,
+}
+
+impl Trading {
+    /// Keys are drawn from `seed`, so it must be secret and new at every start.
+    pub fn new(seed: [u8; 32]) -> Self {
+        let mut rng = ChaCha20Rng::from_seed(seed);
+        let (counter, (orders, publisher, canceller)) =
+            (Counter::new(&mut rng), Default::default());
+        Self { agenda: Agenda::new(rng), orders, counter, publisher, canceller }
+    }
+
+    /// Starts an order to trade with the book, and returns its number. A repeat with the same `key`
+    /// gives the fills that were made, even if a crash cut the order short, and never adds to them.
+    pub fn order(&mut self, side: Side, order: Order, key: Option<String>) -> u64 {
+        self.agenda.wake_now();
+        self.orders.add(side, order, key)
+    }
+
+    /// Takes a taker's request that a host has passed on. `caller` gets exactly one reply.
+    pub fn delivered(&mut self, caller: u64, origin: Origin, sealed: Vec<u8>) {
+        self.agenda.wake_now();
+        self.counter.add(caller, origin, sealed);
+    }
+
+    pub fn answered(&mut self, call: u64, body: Option<Vec<u8>>) {
+        self.agenda.answered(call, body);
+    }
+
+    /// The elapsed time at which a turn is due. One is also due when the wallet or the node's view
+    /// changes, and as the two methods below say.
+    pub fn deadline(&self) -> Option<Duration> {
+        self.agenda.deadline()
+    }
+
+    /// Whether a turn is due when the book changes.
+    pub fn awaits_book(&self) -> bool {
+        self.agenda.awaits_book
+    }
+
+    /// Whether a turn is due when a peer comes or goes.
+    pub fn awaits_peers(&self) -> bool {
+        self.publisher.has_quotes()
+    }
+
+    pub fn turn(
+        &mut self,
+        wallet: &mut Wallet,
+        ledger: &dyn Ledger,
+        gossip: &mut Gossip,
+        situation: &Situation,
+    ) {
+        gossip.follow(ledger);
+        let answers: BTreeMap<_, _> = self.agenda.begin_turn();
+        let agenda = &mut self.agenda;
+        let turn = &mut Turn { wallet, ledger, gossip, situation, agenda, answers };
+        self.counter.poll(turn);
+        self.orders.poll(turn);
+        self.canceller.poll(turn);
+        self.publisher.poll(turn, &self.counter);
+    }
+
+    /// Releases the outputs of a turn, given whether the wallet was saved after it. An error, also
+    /// one that kept the turn from running, ends every order and refuses every taker.
+    pub fn commit(&mut self, saved: Result<(), Error>) -> Vec<Effect> {
+        let mut effects = std::mem::take(&mut self.agenda.effects);
+        if saved.is_err() {
+            self.agenda.begin_turn();
+            self.publisher.reset();
+            let refusal = |caller| Effect::Reply { caller, body: None };
+            let harmless = effects.into_iter().filter_map(|effect| match effect {
+                Effect::Reply { caller, .. } => Some(refusal(caller)),
+                // A sheet commits its maker to nothing.
+                Effect::Publish(Listing::Sheet(_)) => Some(effect),
+                _ => None,
+            });
+            effects = harmless.chain(self.counter.abandon().into_iter().map(refusal)).collect();
+        }
+        effects.extend(self.orders.commit(saved));
+        effects
+    }
+}

@@ -1,0 +1,381 @@
+//! A taker's orders. Each is filled from the book, one swap after another.
+
+use std::collections::BTreeMap;
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use kestrel_chain::BlockId;
+use kestrel_ledger::Tokens;
+use kestrel_wallet::api::{Agreed, Outcome, Units};
+use kestrel_wallet::{Action, Asset, Error, FeeLimit, Intent, Offer, Side, Wallet};
+
+use super::swap::{Milestone, Swap};
+use super::unspent::UnspentCheck;
+use super::{Effect, Turn, find_own};
+use crate::api::{self, Traded};
+use crate::limits::{MAX_FILLS, MAX_SKIPPED, ORDER_TIME};
+use crate::{Fill, Source, Wish};
+
+/// Why an order signed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OrderError {
+    #[error(transparent)]
+    Wallet(#[from] Error),
+    #[error("an order with that key is under way; ask again")]
+    InProgress,
+    /// It has the cause for which the last row was passed over.
+    #[error("nothing in the book can be traded for that amount and limit{}",
+        .0.as_ref().map_or(String::new(), |cause| format!(" ({cause})")))]
+    NoMatch(Option<String>),
+}
+
+/// Why a row was not traded with.
+pub(super) enum Failure {
+    /// Try another, and leave this one out of the next orders too.
+    Row(String),
+    /// No other row would do better.
+    Own(Error),
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Unsafe(_) | Error::BadOffer(_) | Error::OfferUnknown => {
+                Self::Row(error.to_string())
+            }
+            _ => Self::Own(error),
+        }
+    }
+}
+
+/// An order as it was given, with the key that makes it safe to repeat.
+struct Ticket {
+    side: Side,
+    order: api::Order,
+    key: Option<String>,
+}
+
+impl Ticket {
+    /// Each fill is saved with a key of its own, in the same write as its signature.
+    fn key_of(&self, fill: usize) -> Option<String> {
+        let key = self.key.as_ref()?;
+        Some(if fill == 0 {
+            key.clone()
+        } else {
+            format!("{fill}\n{}", blake3::hash(key.as_bytes()))
+        })
+    }
+
+    fn remember(&self, wallet: &mut Wallet, fill: usize, id: u64) {
+        wallet.remember(self.key_of(fill).as_deref(), &(self.side, self.order.identity()), id);
+    }
+
+    fn recall(&self, wallet: &Wallet) -> Result<Vec<api::Fill>, Error> {
+        let identity = (self.side, self.order.identity());
+        let recall = |fill| wallet.recall(self.key_of(fill).as_deref(), &identity).transpose();
+        (0..MAX_FILLS)
+            .map_while(recall)
+            .map(|id| Ok(api::Fill::made(wallet.activity(id?)?, None)))
+            .collect()
+    }
+}
+
+/// What an order has done so far.
+#[derive(Clone)]
+struct Progress {
+    block: BlockId,
+    fee_rate: f64,
+    limit: Units,
+    fills: Vec<api::Fill>,
+    skipped: Vec<String>,
+    /// In a dry run, the most that the fees can come to.
+    most_fee: Option<u64>,
+}
+
+impl Progress {
+    /// An error stops the order, and is its result only if nothing was traded before it.
+    fn end(mut self, stopped: Result<(), Error>) -> Result<Box<Traded>, OrderError> {
+        if self.fills.is_empty() {
+            stopped?;
+            return Err(OrderError::NoMatch(self.skipped.pop()));
+        }
+        self.skipped.extend(stopped.err().map(|error| format!("the next swap: {error}")));
+        let Self { block, fee_rate, limit, fills, skipped, most_fee } = self;
+        let traded = Traded::new(block, limit, fee_rate, fills, skipped);
+        Ok(Traded { max_fee: most_fee.map_or(traded.max_fee, Into::into), ..traded }.into())
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Orders {
+    last: u64,
+    open: BTreeMap<u64, Entry>,
+}
+
+struct Entry {
+    ticket: Ticket,
+    /// None until the first turn.
+    filling: Option<Filling>,
+    /// The progress that the wallet's file bears out.
+    saved: Option<Progress>,
+    result: Option<Result<Box<Traded>, OrderError>>,
+}
+
+impl Orders {
+    pub fn add(&mut self, side: Side, order: api::Order, key: Option<String>) -> u64 {
+        let key = key.filter(|_| !order.dry_run);
+        let is_repeat = key.is_some() && self.open.values().any(|open| open.ticket.key == key);
+        let (ticket, result) =
+            (Ticket { side, order, key }, is_repeat.then_some(Err(OrderError::InProgress)));
+        self.last += 1;
+        self.open.insert(self.last, Entry { ticket, filling: None, saved: None, result });
+        self.last
+    }
+
+    pub fn poll(&mut self, turn: &mut Turn) {
+        for entry in self.open.values_mut().filter(|entry| entry.result.is_none()) {
+            if let Poll::Ready(result) = entry.poll(turn) {
+                entry.result = Some(result);
+            }
+        }
+    }
+
+    /// Gives the results of the orders that are over, as all are if the wallet was not saved.
+    pub fn commit(&mut self, saved: Result<(), Error>) -> Vec<Effect> {
+        let mut effects = Vec::new();
+        self.open.retain(|&order, entry| {
+            let result = match (&saved, entry.saved.take()) {
+                (Ok(()), _) => entry.result.take(),
+                (Err(error), Some(progress)) => Some(progress.end(Err(error.clone()))),
+                (Err(error), None) => Some(Err(error.clone().into())),
+            };
+            entry.saved = entry.filling.as_ref().map(|filling| filling.done.clone());
+            result.map(|result| effects.push(Effect::Traded { order, result })).is_none()
+        });
+        effects
+    }
+}
+
+impl Entry {
+    fn poll(&mut self, turn: &mut Turn) -> Poll<Result<Box<Traded>, OrderError>> {
+        let Ticket { side, order, .. } = &self.ticket;
+        let filling = match &mut self.filling {
+            Some(filling) => filling,
+            None => {
+                let max_fee = order.max_fee.map(|most| u64::try_from(most.0)).transpose();
+                let max_fee =
+                    max_fee.map_err(|_| Error::BadAmount("`max_fee` is out of range".into()))?;
+                let done = Progress {
+                    fills: self.ticket.recall(turn.wallet)?,
+                    block: turn.ledger.block(),
+                    fee_rate: turn.wallet.fee_rate(order.fee_rate)? as f64 / 1000.0,
+                    limit: order.limit.unwrap_or_default(),
+                    skipped: Vec::new(),
+                    most_fee: order.dry_run.then_some(0),
+                };
+                if !done.fills.is_empty() {
+                    return Poll::Ready(done.end(Ok(())));
+                }
+                let wish = Wish::new(turn.wallet, turn.ledger, *side, order)?;
+                let stage = Stage::Looking(turn.gossip.look(turn.now()));
+                let (planned, deadline) = (Vec::new(), turn.now() + ORDER_TIME);
+                self.filling.insert(Filling { wish, done, planned, max_fee, deadline, stage })
+            }
+        };
+        let stopped = ready!(filling.poll(turn, &self.ticket));
+        let mut done = filling.done.clone();
+        if let Tokens(tokens @ 1..) = filling.wish.tied_up() {
+            done.skipped.push(format!(
+                "{tokens} KST are in the change of these swaps, and can be sold after the next block"
+            ));
+        }
+        done.limit = filling.wish.limit().into();
+        Poll::Ready(done.end(stopped))
+    }
+}
+
+/// An order at work. A dry run takes the same steps, short of calling makers and signing, so that it
+/// refuses what the order would.
+struct Filling {
+    wish: Wish,
+    done: Progress,
+    /// A dry run's swaps so far.
+    planned: Vec<Intent>,
+    max_fee: Option<u64>,
+    /// No further swap starts after this.
+    deadline: Duration,
+    stage: Stage,
+}
+
+enum Stage {
+    /// Waiting for the book to arrive, until then at most.
+    Looking(Duration),
+    Choosing,
+    /// Another buyer may have got there first, which the ledger won't show until the next block.
+    Taking(Fill, UnspentCheck),
+    Swapping(Fill, Box<Swap>),
+}
+
+impl Filling {
+    fn poll(&mut self, turn: &mut Turn, ticket: &Ticket) -> Poll<Result<(), Error>> {
+        loop {
+            let (fill, made) = match &mut self.stage {
+                Stage::Looking(until) => {
+                    if !turn.gossip.is_loaded() && !turn.has_reached(*until) {
+                        turn.agenda.awaits_book = true;
+                        return Poll::Pending;
+                    }
+                    find_own(turn.wallet, turn.ledger, turn.gossip.book_mut());
+                    self.stage = Stage::Choosing;
+                    continue;
+                }
+                Stage::Choosing => {
+                    let goes_on =
+                        self.done.skipped.len() < MAX_SKIPPED && turn.now() < self.deadline;
+                    let next = goes_on.then(|| self.wish.next(turn.gossip.book(), turn.now()));
+                    let Some(fill) = next.flatten() else { return Poll::Ready(Ok(())) };
+                    match self.begin(turn, ticket, &fill) {
+                        Ok(true) => continue,
+                        ended => (fill, ended.map(|_| None)),
+                    }
+                }
+                Stage::Taking(fill, check) => {
+                    let (is_unspent, fill) = (ready!(check.poll(turn)), fill.clone());
+                    let made = match &fill.source {
+                        Source::Standing(offer) if is_unspent => {
+                            self.take(turn, ticket, &fill, offer)
+                        }
+                        _ => {
+                            Err(Failure::Row("providers say that it is taken or withdrawn".into()))
+                        }
+                    };
+                    (fill, made.map(|()| None))
+                }
+                Stage::Swapping(fill, swap) => {
+                    let (milestone, fill) = (ready!(swap.poll(turn)), fill.clone());
+                    match milestone {
+                        Ok(Milestone::Signed(id)) => {
+                            self.record(turn, ticket, &fill, id)?;
+                            continue;
+                        }
+                        Ok(Milestone::Ended(id, stall)) => {
+                            let made = api::Fill::made(turn.wallet.activity(id)?, Some(&fill));
+                            *self.done.fills.last_mut().expect("it was signed first") = made;
+                            (
+                                fill,
+                                Ok(stall.map(|cause| format!("item {id} is signed, but {cause}"))),
+                            )
+                        }
+                        Err(failure) => (fill, Err(failure)),
+                    }
+                }
+            };
+            self.stage = Stage::Choosing;
+            if !self.conclude(turn, ticket, &fill, made)? {
+                return Poll::Ready(Ok(()));
+            }
+        }
+    }
+
+    /// Starts on a row, and says whether that is under way. A dry run is done with a live row at once.
+    fn begin(&mut self, turn: &mut Turn, ticket: &Ticket, fill: &Fill) -> Result<bool, Failure> {
+        self.stage = match &fill.source {
+            Source::Standing(offer) => {
+                let check = UnspentCheck::begin(turn, vec![(offer.outpoint, offer.prevout())]);
+                Stage::Taking(fill.clone(), check)
+            }
+            Source::Live(_) if self.rehearse(turn, ticket, fill)? => return Ok(false),
+            Source::Live(stall) => {
+                let fees = FeeLimit { rate: ticket.order.fee_rate, most: self.fees_left() };
+                let quote = fill.row.quote.unwrap_or_default();
+                Stage::Swapping(
+                    fill.clone(),
+                    Swap::new(stall.clone(), quote, fill.terms, fees).into(),
+                )
+            }
+        };
+        Ok(true)
+    }
+
+    /// Refuses a swap that the wallet could not make. In a dry run it also plans it, and returns true.
+    fn rehearse(&mut self, turn: &mut Turn, ticket: &Ticket, fill: &Fill) -> Result<bool, Error> {
+        let (next, rate) = (fill.intent(), ticket.order.fee_rate);
+        let cost = turn.wallet.rehearse(turn.ledger, &self.planned, &next, rate)?;
+        if let Some(most_fee) = &mut self.done.most_fee {
+            *most_fee += cost.most;
+            self.planned.push(next);
+            self.done.fills.push(api::Fill::planned(fill, cost.likely));
+        }
+        Ok(ticket.order.dry_run)
+    }
+
+    fn take(
+        &mut self,
+        turn: &mut Turn,
+        ticket: &Ticket,
+        fill: &Fill,
+        offer: &Offer,
+    ) -> Result<(), Failure> {
+        if self.rehearse(turn, ticket, fill)? {
+            return Ok(());
+        }
+        let agreed = Agreed { fee: self.fees_left().map(Into::into), ..Agreed::default() };
+        let (fee_rate, before) = (ticket.order.fee_rate, turn.wallet.last_event());
+        let order =
+            kestrel_wallet::Order { fee_rate, agreed, ..Action::Take(offer.clone()).into() };
+        match turn.wallet.place(turn.ledger, turn.time(), &order)? {
+            Outcome::Placed(item) if turn.wallet.last_event() > before => {
+                Ok(self.record(turn, ticket, fill, item.id)?)
+            }
+            _ => Err(Error::BadOffer("this wallet has taken it already").into()),
+        }
+    }
+
+    /// Notes a swap that the wallet has just signed.
+    fn record(
+        &mut self,
+        turn: &mut Turn,
+        ticket: &Ticket,
+        fill: &Fill,
+        id: u64,
+    ) -> Result<(), Error> {
+        ticket.remember(turn.wallet, self.done.fills.len(), id);
+        self.done.fills.push(api::Fill::made(turn.wallet.activity(id)?, Some(fill)));
+        Ok(())
+    }
+
+    fn fees_left(&self) -> Option<u64> {
+        let paid: i128 = self.done.fills.iter().map(|fill| fill.fee.0).sum();
+        self.max_fee.map(|most| most.saturating_sub(paid.try_into().unwrap_or(u64::MAX)))
+    }
+
+    /// Draws the lesson from one row, and says whether to try another. A swap that was made comes
+    /// with the cause of its stall, if its maker did not complete it.
+    fn conclude(
+        &mut self,
+        turn: &mut Turn,
+        ticket: &Ticket,
+        fill: &Fill,
+        made: Result<Option<String>, Failure>,
+    ) -> Result<bool, Error> {
+        let has_stalled = matches!(made, Ok(Some(_)));
+        let is_taken = made.is_ok() && fill.row.quote.is_none() && !ticket.order.dry_run;
+        if has_stalled || is_taken || matches!(made, Err(Failure::Row(_))) {
+            turn.gossip.book_mut().shun(fill, has_stalled);
+        }
+        match made {
+            Ok(stall) => {
+                self.wish.filled(fill);
+                self.done.skipped.extend(stall);
+            }
+            Err(Failure::Row(cause)) => {
+                let tokens = Units::from(fill.terms.tokens.0).named(Asset::TOKEN);
+                let price = Units::from(fill.terms.price).named(Asset::COIN);
+                self.done.skipped.push(format!("{tokens} for {price}: {cause}"));
+            }
+            Err(Failure::Own(error)) => return Err(error),
+        }
+        // The maker of a stalled swap may yet complete it, so the same tokens must not be traded twice.
+        Ok(!has_stalled)
+    }
+}

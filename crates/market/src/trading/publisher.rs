@@ -1,0 +1,148 @@
+//! Keeps the wallet's offers and quotes listed.
+//!
+//! The wallet's file is the only record. What is listed is worked out from it again after every
+//! change, and so after a crash too.
+
+use std::task::Poll;
+use std::time::Duration;
+
+use bitcoin::OutPoint;
+use kestrel_chain::BlockId;
+use kestrel_wallet::Quote;
+
+use super::counter::Counter;
+use super::hosts::Hosts;
+use super::{Effect, Turn, find_own};
+use crate::limits::SHEET_BLOCKS;
+use crate::{Listing, Sheet, Stall};
+
+#[derive(Default)]
+pub(super) struct Publisher {
+    stock: Option<Stock>,
+    hosts: Hosts,
+    /// The last sheet published.
+    sheet: Option<Sheet>,
+    /// The empty sheet that withdraws it, signed ahead for when the wallet is locked.
+    withdrawal: Option<Sheet>,
+    /// The serial of the sheet at whose renewal the hosts were last rotated.
+    rotated: Option<u64>,
+    /// The restored offers for whose prices the book has been fetched, and how long that is awaited.
+    sought: (Vec<OutPoint>, Duration),
+}
+
+/// What the wallet has to list. Working it out takes a pass over the wallet's coins.
+struct Stock {
+    /// It holds while the block, the wallet's last event and its lock stay as they were.
+    basis: (BlockId, u64, bool),
+    /// When it was worked out, and when the first of the quotes expires.
+    taken: Duration,
+    expires: Option<Duration>,
+    /// The quotes that can be traded with.
+    quotes: Vec<Quote>,
+    /// The entry that a sheet stands on.
+    stake: Option<OutPoint>,
+}
+
+impl Publisher {
+    pub fn has_quotes(&self) -> bool {
+        self.stock.as_ref().is_some_and(|stock| !stock.quotes.is_empty())
+    }
+
+    /// Has the next turn read the wallet again, which has gone back to what it had saved.
+    pub fn reset(&mut self) {
+        self.stock = None;
+    }
+
+    pub fn poll(&mut self, turn: &mut Turn, counter: &Counter) {
+        let basis = |turn: &Turn| {
+            (turn.ledger.block(), turn.wallet.last_event(), turn.wallet.check_unlocked().is_ok())
+        };
+        if !turn.ledger.is_synced() {
+            // A maker that was out of sync may have been paused, which no event shows.
+            self.stock.iter_mut().for_each(|stock| stock.expires = Some(Duration::ZERO));
+            let _ = self.has_quotes().then(|| self.hosts.poll(turn));
+            return;
+        }
+        let kept = self.stock.take().filter(|stock| {
+            stock.basis == basis(turn) && !stock.expires.is_some_and(|at| turn.has_reached(at))
+        });
+        let stock = kept.unwrap_or_else(|| {
+            let (quotes, expires, stake) = self.take_stock(turn);
+            Stock { basis: basis(turn), taken: turn.now(), expires, quotes, stake }
+        });
+        stock.expires.map(|at| turn.has_reached(at));
+        if let Some(stake) = stock.stake {
+            self.advertise(turn, counter, stake, &stock);
+        }
+        self.stock = Some(stock);
+        if !turn.has_reached(self.sought.1) {
+            turn.agenda.awaits_book = true;
+            find_own(turn.wallet, turn.ledger, turn.gossip.book_mut());
+        }
+    }
+
+    /// Lists the standing offers, and gives the quotes, their first expiry and their stake.
+    fn take_stock(&mut self, turn: &mut Turn) -> (Vec<Quote>, Option<Duration>, Option<OutPoint>) {
+        let unpriced = turn.wallet.unpriced_offers();
+        // An offer that the book lacks must not keep a laptop following the book for ever.
+        if unpriced.iter().any(|offer| !self.sought.0.contains(offer)) {
+            self.sought.1 = turn.gossip.look(turn.now());
+        }
+        if !unpriced.is_empty() {
+            find_own(turn.wallet, turn.ledger, turn.gossip.book_mut());
+        }
+        self.sought.0 = unpriced;
+        for offer in turn.wallet.open_offers() {
+            turn.emit(Effect::Publish(Listing::offer(offer, turn.height())));
+        }
+        let mut quotes = turn.wallet.open_quotes(turn.time());
+        let seconds = quotes.iter().map(|quote| quote.seconds).min();
+        let last = self.sheet.as_ref().map(|sheet| sheet.voucher.outpoint);
+        let stake =
+            (seconds.is_some() || last.is_some()).then(|| turn.wallet.stake(last)).flatten();
+        quotes.retain(|quote| quote.least <= quote.most);
+        (quotes, seconds.map(|seconds| turn.now() + Duration::from_secs(seconds.into())), stake)
+    }
+
+    /// Publishes a sheet if the last one is out of date. An empty one withdraws it.
+    fn advertise(&mut self, turn: &mut Turn, counter: &Counter, stake: OutPoint, stock: &Stock) {
+        let last = self.sheet.as_ref().filter(|sheet| sheet.voucher.outpoint == stake);
+        let blocks_left = last.map_or(0, |sheet| sheet.until.saturating_sub(turn.height()));
+        let is_fresh = (SHEET_BLOCKS / 2..=SHEET_BLOCKS).contains(&blocks_left);
+        let mut stall = Stall::default();
+        if !stock.quotes.is_empty() {
+            let serial = last.map(|sheet| sheet.serial);
+            if !is_fresh && std::mem::replace(&mut self.rotated, serial) != serial {
+                self.hosts.rotate(turn);
+            }
+            let Poll::Ready(routes) = self.hosts.poll(turn) else { return };
+            let age = (turn.now() - stock.taken).as_secs() as u32;
+            let aged =
+                |quote: &Quote| Quote { seconds: quote.seconds.saturating_sub(age), ..*quote };
+            let quotes = stock.quotes.iter().map(aged).collect();
+            stall = Stall { key: counter.public_key(), routes, quotes };
+        } else if last.is_none_or(|sheet| sheet.stall == stall) {
+            self.sheet = None;
+            return;
+        }
+        if is_fresh && last.is_some_and(|last| last.stall.is_like(&stall)) {
+            return;
+        }
+        // The book may hold a sheet from before a restart, and the clock may have been set back.
+        let listed = match turn.gossip.book().at(&stake) {
+            Some(Listing::Sheet(sheet)) => Some(sheet.serial),
+            _ => None,
+        };
+        let after = listed.max(last.map(|sheet| sheet.serial)).map_or(0, |it| it.saturating_add(1));
+        let serial = after.max(turn.situation.now.unix.as_millis() as u64);
+        let sign = |stall, serial| Sheet::sign(turn.wallet, stake, stall, turn.height(), serial);
+        (self.sheet, self.withdrawal) =
+            match sign(stall, serial).zip(sign(Stall::default(), serial.saturating_add(1))) {
+                Some((sheet, withdrawal)) => (Some(sheet), Some(withdrawal)),
+                None => (self.withdrawal.take(), None),
+            };
+        if let Some(sheet) = self.sheet.clone() {
+            turn.emit(Effect::Publish(Listing::Sheet(sheet.into())));
+        }
+    }
+}

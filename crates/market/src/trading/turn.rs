@@ -1,0 +1,121 @@
+//! What the parts of [`Trading`](super::Trading) share during a turn, and what causes the next.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::task::Poll;
+use std::time::Duration;
+
+use kestrel_protocol::{Callee, Service};
+use kestrel_wallet::{Ledger, Wallet};
+use rand::Rng;
+use rand_chacha::ChaCha20Rng;
+
+use super::{Effect, Situation};
+use crate::Gossip;
+
+type Answers = BTreeMap<u64, Option<Vec<u8>>>;
+
+pub(super) struct Agenda {
+    rng: ChaCha20Rng,
+    last_call: u64,
+    /// The open calls that some part still cares about.
+    awaited: BTreeSet<u64>,
+    answers: Answers,
+    deadline: Option<Duration>,
+    pub awaits_book: bool,
+    pub effects: Vec<Effect>,
+}
+
+impl Agenda {
+    pub fn new(rng: ChaCha20Rng) -> Self {
+        let (awaited, answers, effects) = Default::default();
+        Self { rng, last_call: 0, awaited, answers, deadline: None, awaits_book: false, effects }
+    }
+
+    pub fn wake_now(&mut self) {
+        self.deadline = Some(Duration::ZERO);
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        self.deadline
+    }
+
+    pub fn answered(&mut self, call: u64, body: Option<Vec<u8>>) {
+        if self.awaited.remove(&call) {
+            self.answers.insert(call, body);
+            self.wake_now();
+        }
+    }
+
+    /// Forgets every cause for a turn, since the parts name theirs again, and gives the new answers.
+    pub fn begin_turn(&mut self) -> Answers {
+        (self.awaited, self.deadline, self.awaits_book) = Default::default();
+        std::mem::take(&mut self.answers)
+    }
+}
+
+pub(super) struct Turn<'a> {
+    pub wallet: &'a mut Wallet,
+    pub ledger: &'a dyn Ledger,
+    pub gossip: &'a mut Gossip,
+    pub situation: &'a Situation,
+    pub agenda: &'a mut Agenda,
+    pub answers: Answers,
+}
+
+impl Turn<'_> {
+    /// Elapsed time, in which every deadline is.
+    pub fn now(&self) -> Duration {
+        self.situation.now.elapsed
+    }
+
+    /// Unix seconds, for the wallet's history.
+    pub fn time(&self) -> u64 {
+        self.situation.now.unix.as_secs()
+    }
+
+    pub fn height(&self) -> u32 {
+        self.ledger.block().height
+    }
+
+    /// Whether `deadline` has come. If not, there is another turn when it does.
+    pub fn has_reached(&mut self, deadline: Duration) -> bool {
+        let is_reached = deadline <= self.now();
+        if !is_reached {
+            self.agenda.deadline =
+                Some(self.agenda.deadline.map_or(deadline, |it| it.min(deadline)));
+        }
+        is_reached
+    }
+
+    pub fn secret(&mut self) -> [u8; 32] {
+        self.agenda.rng.random()
+    }
+
+    pub fn ask(&mut self, to: Callee, service: Service, body: Vec<u8>) -> u64 {
+        self.agenda.last_call += 1;
+        let call = self.agenda.last_call;
+        self.agenda.awaited.insert(call);
+        self.emit(Effect::Ask { call, to, service, body });
+        call
+    }
+
+    /// The outcome of a call. A part that does not ask for it in every turn gives the call up.
+    pub fn answer(&mut self, call: u64) -> Poll<Option<Vec<u8>>> {
+        let answer = self.answers.remove(&call);
+        if answer.is_none() {
+            self.agenda.awaited.insert(call);
+        }
+        answer.map_or(Poll::Pending, Poll::Ready)
+    }
+
+    /// Removes from `calls` those that have ended, and gives the bodies of those that were answered.
+    pub fn answers(&mut self, calls: &mut Vec<u64>) -> Vec<Vec<u8>> {
+        let mut bodies = Vec::new();
+        calls.retain(|&call| self.answer(call).map(|body| bodies.extend(body)).is_pending());
+        bodies
+    }
+
+    pub fn emit(&mut self, effect: Effect) {
+        self.agenda.effects.push(effect);
+    }
+}

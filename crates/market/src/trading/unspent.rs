@@ -1,0 +1,49 @@
+//! Asks providers whether another party's coins exist, before the wallet signs for them.
+//!
+//! One provider's yes is enough, so liars can't stop a trade that an honest one vouches for. A no
+//! counts only if it outnumbers those still to answer, since lies come quicker than the truth.
+//! No coin rests on the answer: it only saves time and fees. The calls also open the connections on
+//! which the swap is about to be sent.
+
+use std::task::Poll;
+use std::time::Duration;
+
+use bitcoin::{OutPoint, TxOut};
+use kestrel_protocol::{Callee, Service};
+use kestrel_wallet::query::{self, Answer, Query};
+
+use super::Turn;
+use crate::limits::{UNSPENT_DOUBT, UNSPENT_TIMEOUT};
+
+pub(super) struct UnspentCheck {
+    calls: Vec<u64>,
+    denials: usize,
+    deadline: Duration,
+}
+
+impl UnspentCheck {
+    pub fn begin(turn: &mut Turn, outputs: Vec<(OutPoint, TxOut)>) -> Self {
+        let body = query::encode(&Query::Unspent(outputs));
+        let calls = (0..turn.situation.providers)
+            .map(|provider| turn.ask(Callee::Provider(provider), Service::Wallet, body.clone()))
+            .collect();
+        Self { calls, denials: 0, deadline: turn.now() + UNSPENT_TIMEOUT }
+    }
+
+    /// Whether the outputs are to be taken as unspent.
+    pub fn poll(&mut self, turn: &mut Turn) -> Poll<bool> {
+        for body in turn.answers(&mut self.calls) {
+            match query::decode(&body) {
+                Some(Answer::Unspent(true)) => return Poll::Ready(true),
+                Some(Answer::Unspent(false)) => self.denials += 1,
+                _ => {}
+            }
+        }
+        let is_denied = self.denials > self.calls.len();
+        if is_denied {
+            self.deadline = self.deadline.min(turn.now() + UNSPENT_DOUBT);
+        }
+        let is_over = self.calls.is_empty() || turn.has_reached(self.deadline);
+        if is_over { Poll::Ready(!is_denied) } else { Poll::Pending }
+    }
+}

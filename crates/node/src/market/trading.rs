@@ -1,0 +1,148 @@
+//! Drives [`Trading`]: it runs the turns, saves the wallet, and makes the calls.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use kestrel_market::api::{Order, Traded};
+use kestrel_market::{Effect, OrderError, Situation, Trading};
+use kestrel_protocol::{PeerId, ProviderId, Target};
+use kestrel_wallet::Side;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::sleep;
+
+use super::{Market, lock};
+use crate::Call;
+
+type Outcome = Result<Box<Traded>, OrderError>;
+
+/// The API's connections and the peers' open calls bound how many of these can wait.
+pub(super) enum Input {
+    Order { side: Side, order: Order, key: Option<String>, reply: oneshot::Sender<Outcome> },
+    Delivered(Call, Vec<u8>),
+    Answered(u64, Option<Bytes>),
+}
+
+impl Market {
+    /// None if the node is stopping.
+    pub(super) async fn order(
+        &self,
+        side: Side,
+        order: Order,
+        key: Option<String>,
+    ) -> Option<Outcome> {
+        let (reply, outcome) = oneshot::channel();
+        self.0.trading.send(Input::Order { side, order, key, reply }).ok()?;
+        outcome.await.ok()
+    }
+}
+
+struct Driver {
+    market: Market,
+    /// The lock only carries it to the wallet's thread and back.
+    trading: Arc<Mutex<Trading>>,
+    orders: BTreeMap<u64, oneshot::Sender<Outcome>>,
+    callers: BTreeMap<u64, Call>,
+    last_caller: u64,
+}
+
+pub(super) async fn run(
+    market: Market,
+    seed: [u8; 32],
+    mut inputs: mpsc::UnboundedReceiver<Input>,
+) {
+    let (handle, purse) = (&market.0.handle, &market.0.purse);
+    let (mut progress, mut unlocked) = (purse.progress(), purse.unlocked());
+    let (mut peers, mut standing, mut view) =
+        (handle.peers(), market.0.standing.subscribe(), handle.view());
+    let (trading, (orders, callers)) = (Arc::new(Trading::new(seed).into()), Default::default());
+    let mut driver = Driver { market: market.clone(), trading, orders, callers, last_caller: 0 };
+    progress.mark_changed();
+    loop {
+        let (deadline, awaits_book, awaits_peers) = {
+            let trading = lock(&driver.trading);
+            (trading.deadline(), trading.awaits_book(), trading.awaits_peers())
+        };
+        let pause = deadline.map(|due| due.saturating_sub(handle.clock().elapsed()));
+        tokio::select! {
+            Some(input) = inputs.recv() => {
+                let more = std::iter::from_fn(|| inputs.try_recv().ok());
+                [input].into_iter().chain(more).for_each(|input| driver.take(input));
+                if lock(&driver.trading).deadline() == deadline {
+                    continue;
+                }
+            }
+            _ = handle.changed(&view), if purse.exists() => {}
+            _ = progress.changed() => {}
+            _ = unlocked.changed() => {}
+            _ = peers.changed(), if awaits_peers => {}
+            _ = standing.changed(), if awaits_book => {}
+            () = sleep(pause.unwrap_or_default()), if pause.is_some() => {}
+        }
+        view = handle.view();
+        progress.mark_unchanged();
+        unlocked.mark_unchanged();
+        standing.mark_unchanged();
+        let dialled = (peers.borrow_and_update().iter())
+            .filter_map(|(&id, peer)| Some((id, peer.dialled?)))
+            .collect();
+        driver.turn(dialled).await;
+    }
+}
+
+impl Driver {
+    fn take(&mut self, input: Input) {
+        let mut trading = lock(&self.trading);
+        match input {
+            Input::Order { side, order, key, reply } => {
+                self.orders.insert(trading.order(side, order, key), reply);
+            }
+            Input::Delivered(call, sealed) => {
+                self.last_caller += 1;
+                trading.delivered(self.last_caller, call.origin, sealed);
+                self.callers.insert(self.last_caller, call);
+            }
+            Input::Answered(call, body) => trading.answered(call, body.map(Into::into)),
+        }
+    }
+
+    async fn turn(&mut self, dialled: Vec<(PeerId, Target)>) {
+        let (market, trading) = (self.market.clone(), self.trading.clone());
+        let turn = self.market.with_wallet(move |wallet, ledger, gossip| {
+            let providers = market.0.handle.roster().providers.len() as ProviderId;
+            let situation = Situation { now: market.now(), providers, dialled };
+            lock(&trading).turn(wallet, ledger, gossip, &situation);
+        });
+        let saved = turn.await;
+        let (effects, mut listings) = (lock(&self.trading).commit(saved), Vec::new());
+        for effect in effects {
+            match effect {
+                Effect::Ask { call, to, service, body } => {
+                    let shared = self.market.0.clone();
+                    tokio::spawn(async move {
+                        let answer = shared.handle.ask(to, service, body.into()).await;
+                        let _ = shared.trading.send(Input::Answered(call, answer));
+                    });
+                }
+                Effect::Reply { caller, body } => {
+                    if let Some((call, body)) = self.callers.remove(&caller).zip(body) {
+                        call.answer(body.into());
+                    }
+                }
+                Effect::Publish(listing) => listings.push(listing),
+                Effect::Traded { order, result } => {
+                    self.orders.remove(&order).map(|reply| reply.send(result));
+                }
+                Effect::Cancelled { id, why, result: Ok(()) } => {
+                    tracing::info!(id, "cancelling an item, because {why}");
+                }
+                Effect::Cancelled { id, why, result: Err(error) } => {
+                    tracing::warn!(id, %error, "cannot yet cancel an item, though {why}");
+                }
+            }
+        }
+        if !listings.is_empty() {
+            self.market.publish(listings).await;
+        }
+    }
+}
