@@ -29,6 +29,8 @@ fn connections_that_stay_silent_or_stall_in_the_handshake_keep_nobody_out() {
     let bench = Bench::new(1);
     // The second is not in the roster, so it has only a relay's places.
     let hosts = [0, 1].map(|index| (index, bench.provider(index)));
+    // A first visit has one dial's time, which a host that is still starting can use up by itself.
+    hosts.iter().for_each(|(_, host)| bench.expect_current(host));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     for (index, host) in &hosts {
         let address = host.listen_address().unwrap();
