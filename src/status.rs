@@ -3,11 +3,13 @@
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
-use kestrel_node::api::StatusReply;
+use indicatif::HumanDuration;
+use kestrel_node::api::{Progress, StatusReply};
 use kestrel_protocol::State;
 
-use crate::cli::{BLOCKS_BAR, Context, progress_bar};
+use crate::cli::{Context, progress_bar};
 
+const BAR: &str = "{spinner} {msg}\n{wide_bar} {prefix}";
 /// How often the progress bar moves. A change of state ends a poll at once.
 const POLL_S: &str = "0.25";
 /// A node that was started just before this command gets this long to come up.
@@ -49,23 +51,32 @@ fn wait(context: &Context, timeout: Duration) -> anyhow::Result<StatusReply> {
             result => break result?,
         }
     };
-    let first = status.block.height;
-    let bar = progress_bar(0, BLOCKS_BAR);
+    let bar = progress_bar(1, BAR);
     while status.condition.state != State::Synced && started.elapsed() < timeout {
         bar.set_message(status.condition.reason.clone());
-        bar.set_length(status.target.height.saturating_sub(first).into());
-        bar.set_position(status.block.height.saturating_sub(first).into());
+        bar.set_prefix(status.catch_up.map(remainder).unwrap_or_default());
+        if let Some(Progress { from, height, goal, .. }) = status.catch_up {
+            bar.set_length(goal.saturating_sub(from).into());
+            bar.set_position(height.saturating_sub(from).into());
+        }
         status =
             client.get("/v1/status", &[("after", &status.condition.cursor), ("wait", POLL_S)])?;
     }
     Ok(status)
 }
 
-fn describe(StatusReply { condition, block, target, relaying, reach, .. }: &StatusReply) -> String {
+fn remainder(Progress { height, goal, seconds_left, .. }: Progress) -> String {
+    let time = |seconds| format!(", about {} left", HumanDuration(Duration::from_secs(seconds)));
+    format!("block {height} of {goal}{}", seconds_left.map(time).unwrap_or_default())
+}
+
+fn describe(status: &StatusReply) -> String {
+    let StatusReply { condition, block, target, catch_up, relaying, reach, .. } = status;
     let label = if condition.state == State::Synced { "block" } else { "last verified block" };
-    let behind = match target.height.saturating_sub(block.height) {
-        0 => String::new(),
-        blocks => format!(", {blocks} behind the best header"),
+    let behind = match (catch_up, target.height.saturating_sub(block.height)) {
+        (Some(progress), _) => format!("\ncatching up: {}", remainder(*progress)),
+        (None, 0) => String::new(),
+        (None, blocks) => format!(", {blocks} behind the best header"),
     };
     let relaying = if *relaying { "\nrelaying to other nodes" } else { "" };
     format!("{condition}\n{label} {} ({}){behind}\n{reach}{relaying}", block.height, block.hash)

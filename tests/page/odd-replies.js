@@ -50,6 +50,7 @@ export function oddReplies(world, browser) {
         state: "unsynced",
         code: "catching_up",
         reason: "fetching and checking blocks",
+        catch_up: { from: 1_000, height: 3_000, goal: 9_000, seconds_left: 120 },
       },
       "In conflict": { state: "conflict", code: "ledger_mismatch", reason: "no provider agrees" },
     };
@@ -60,7 +61,7 @@ export function oddReplies(world, browser) {
         target: block(9_000),
       }));
       await tab.sees(`${label}. Trading is off`);
-      if (status.state === "unsynced") await tab.sees(/of 9000: .* blocks left, about/);
+      if (status.state === "unsynced") await tab.sees(/3000 of 9000: .* left, about 2 min/);
       assert.doesNotMatch(await tab.region("Balance").innerText(), /\d/);
       assert.equal(
         await tab.page

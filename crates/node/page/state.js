@@ -73,8 +73,6 @@ export const state = {
   /** Absent while the node has not answered lately. @type {Status | undefined} */
   status: undefined,
   unreachable: false,
-  /** Where the present catch-up began. @type {{ height: number, atMs: number } | undefined} */
-  catchUp: undefined,
   /** From zero. */
   bookPage: 0,
   /** The `before` of each history page on the way to the one shown. @type {number[]} */

@@ -17,6 +17,7 @@ interface Status {
   cursor: string;
   block: Block;
   target: Block;
+  catch_up: { from: number; height: number; goal: number; seconds_left: number | null } | null;
   relaying: boolean;
   reach_reason: string;
   network: string;

@@ -31,8 +31,6 @@ function accept(status) {
   const wasSynced = isSynced();
   state.status = status;
   if (isSynced() !== wasSynced) feeds.balance.clear();
-  if (status?.code !== "catching_up") state.catchUp = undefined;
-  else state.catchUp ??= { height: status.block.height, atMs: performance.now() };
   redraw();
 }
 

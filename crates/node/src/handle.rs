@@ -10,7 +10,7 @@ use bytes::Bytes;
 use kestrel_chain::BlockId;
 use kestrel_network::{Network, Roster};
 use kestrel_protocol::{
-    Callee, Command, Done, Event, PeerId, ProviderReport, Reach, Service, Stats, Target,
+    Callee, CatchUp, Command, Done, Event, PeerId, ProviderReport, Reach, Service, Stats, Target,
 };
 use kestrel_worker::{Observer, Reader, Worker};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
@@ -36,6 +36,7 @@ pub(crate) struct Shared {
     pub peers: watch::Sender<BTreeMap<PeerId, Peer>>,
     pub relaying: AtomicBool,
     pub reach: watch::Sender<Reach>,
+    pub catch_up: watch::Sender<Option<CatchUp>>,
     pub events: broadcast::Sender<Event>,
     pub storage: watch::Sender<Storage>,
     /// The pinned release snapshot, while the store holds it whole.
@@ -82,6 +83,7 @@ impl Handle {
             peers: watch::Sender::default(),
             relaying: AtomicBool::new(false),
             reach: watch::Sender::default(),
+            catch_up: watch::Sender::default(),
             events: broadcast::Sender::new(EVENT_QUEUE),
             storage: watch::Sender::default(),
             release: watch::Sender::default(),
@@ -154,6 +156,11 @@ impl Handle {
     /// How other nodes can reach it.
     pub fn reach(&self) -> Reach {
         *self.0.reach.borrow()
+    }
+
+    /// How far the ledger has come, while it lacks more than a few new blocks.
+    pub fn catch_up(&self) -> Option<CatchUp> {
+        *self.0.catch_up.borrow()
     }
 
     /// `Blamed`, `RolledBack` and `Doubt`, from now on. A slow listener is told what it missed.

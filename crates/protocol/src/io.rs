@@ -189,6 +189,8 @@ pub enum Event {
     Relaying(bool),
     /// How other nodes can reach this lite node, over the better of IPv4 and IPv6.
     Reached(Reach),
+    /// How far the ledger has come, while it lacks more than a few new blocks. `None` ends that.
+    CatchingUp(Option<crate::CatchUp>),
     Asked {
         peer: PeerId,
         /// Whose share of the service's queues the call counts against.

@@ -32,4 +32,5 @@ pub use share::{Origin, Shares};
 pub use slice_set::SliceSet;
 pub use statement::*;
 pub use status::*;
+pub use sync::progress::CatchUp;
 pub use timing::Allowance;

@@ -157,6 +157,10 @@ pub(crate) const QUEUED_APPLIES: usize = 8;
 /// How far under the ledger's tip a newly shown block can be.
 pub(crate) const SHOWN_DEPTH: u32 = 7;
 pub(crate) const FAULT_RETRY: Duration = secs(2);
+/// The least time between two reports of a catch-up's progress.
+pub(crate) const PROGRESS_GAP: Duration = ms(200);
+/// The time that a catch-up has left goes by its pace over this long, or up to twice as long.
+pub(crate) const PACE_WINDOW: Duration = secs(15);
 
 // Connections and calls
 

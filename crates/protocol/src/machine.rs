@@ -25,6 +25,7 @@ use crate::net::reach::Reachability;
 use crate::net::upload::Uploader;
 use crate::outbox::Outbox;
 use crate::signer::Signer;
+use crate::sync::progress::ProgressMeter;
 use crate::sync::replay::Replay;
 use crate::sync::tree::Tree;
 use crate::timing::Alarm;
@@ -70,6 +71,7 @@ pub struct Machine {
     /// The best undisputed header, which the ledger moves towards.
     pub(crate) target: Chain,
     pub(crate) replay: Replay,
+    pub(crate) progress: ProgressMeter,
     pub(crate) check: CrossCheck,
     /// The last status that was put out.
     pub(crate) published: Option<Status>,
@@ -115,6 +117,7 @@ impl Machine {
             tree: Tree::new(tip.clone()),
             target: tip.clone(),
             check: CrossCheck::new(now, &rules, records, tip.clone(), ledger),
+            progress: ProgressMeter::default(),
             published: None,
             replay: Replay::new(tip, held_from),
             signer: match role {
@@ -338,6 +341,7 @@ impl Machine {
         self.drop_silent_source();
         self.reconnect(slept >= LONG_SLEEP);
         self.check.on_wake(self.out.now);
+        self.progress.on_wake(self.out.now);
         self.alarms = Alarms::default();
     }
 }

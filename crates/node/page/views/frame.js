@@ -82,12 +82,8 @@ function banner(tone, headline, reason, detail) {
 }
 
 /** @param {Status} status */
-function catchUp({ block, target }) {
-  if (!state.catchUp || target.height <= block.height) return null;
-  const { height, atMs } = state.catchUp;
-  const perSecond = (block.height - height) / ((performance.now() - atMs) / 1000);
-  const secondsLeft = perSecond > 0 ? (target.height - block.height) / perSecond : undefined;
-  return progress(height, block.height, target.height, secondsLeft);
+function catchUp({ catch_up: it }) {
+  return it && progress(it.from, it.height, it.goal, it.seconds_left ?? undefined);
 }
 
 /**

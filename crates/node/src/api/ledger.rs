@@ -13,7 +13,8 @@ use utoipa_axum::routes;
 
 use super::types::cursor;
 use super::{
-    ApiError, Condition, ConfirmedBalances, ErrorBody, Figures, StatusReply, UnconfirmedBalances,
+    ApiError, Condition, ConfirmedBalances, ErrorBody, Figures, Progress, StatusReply,
+    UnconfirmedBalances,
 };
 use crate::limits::{LONGEST_POLL, MAX_ADDRESSES, USUAL_POLL};
 use crate::{Handle, View};
@@ -82,10 +83,12 @@ async fn status(
 ) -> Result<Json<StatusReply>, ApiError> {
     let view = Poll::parse(query, |_, _| Ok(()))?.view(&handle).await;
     let reach = handle.reach();
+    let catch_up = handle.catch_up().filter(|_| !view.is_synced());
     Ok(Json(StatusReply {
         condition: Condition::from(&view),
         block: view.block().into(),
         target: view.target.into(),
+        catch_up: catch_up.map(|it| Progress::new(it, handle.clock().elapsed())),
         storage: handle.storage(),
         relaying: handle.is_relaying(),
         reach,

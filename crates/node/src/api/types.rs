@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 use kestrel_chain::{BlockHash, BlockId};
 use kestrel_ledger::{LedgerHash, Tokens};
-use kestrel_protocol::{Evidence, Reach, Reason, Standing, State};
+use kestrel_protocol::{CatchUp, Evidence, Reach, Reason, Standing, State};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -84,6 +85,9 @@ pub struct StatusReply {
     pub block: Block,
     /// The best undisputed block that the node knows of.
     pub target: Block,
+    /// Null unless the node is unsynced and lacks more than a few new blocks.
+    #[serde(default)]
+    pub catch_up: Option<Progress>,
     #[serde(flatten)]
     pub storage: Storage,
     /// Whether it serves other nodes, as a lite node does once they have reached it.
@@ -99,6 +103,27 @@ pub struct StatusReply {
     pub network: String,
     /// The node's release.
     pub version: String,
+}
+
+/// How far a catch-up has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Progress {
+    /// The ledger's height when it began.
+    pub from: u32,
+    /// The ledger's height now.
+    pub height: u32,
+    /// The height that most providers say they have reached.
+    pub goal: u32,
+    /// An estimate from the recent pace. Null until a block has been applied.
+    pub seconds_left: Option<u64>,
+}
+
+impl Progress {
+    pub(super) fn new(catch_up: CatchUp, now: Duration) -> Self {
+        let CatchUp { from, applied, goal, .. } = catch_up;
+        let seconds_left = catch_up.time_left(now).map(|left| left.as_secs_f64().ceil() as u64);
+        Self { from, height: applied, goal, seconds_left }
+    }
 }
 
 /// What a crash would leave, and what the last start found.

@@ -250,6 +250,7 @@ impl Session {
                 shared.relaying.store(relaying, Ordering::Relaxed);
             }
             Event::Reached(reach) => _ = shared.reach.send_replace(reach),
+            Event::CatchingUp(catch_up) => _ = shared.catch_up.send_replace(catch_up),
             Event::Told { peer, origin, service, body } => {
                 self.post(service, Mail::Note { peer, origin, body })
             }

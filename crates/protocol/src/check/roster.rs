@@ -133,6 +133,16 @@ impl Roster {
         clocks.get(clocks.len() / 2).copied().unwrap_or_default()
     }
 
+    /// The height that over half of the credible providers say they have reached, with or without
+    /// proof. Zero if there are none.
+    pub fn median_height(&self, now: Duration) -> u32 {
+        let credible = self.watches.iter().filter(|watch| watch.is_credible(now));
+        let claims = credible.filter_map(|watch| watch.latest.as_ref());
+        let mut heights: Vec<_> = claims.map(|it| it.claim.block.height).collect();
+        heights.sort_unstable();
+        heights.get(heights.len().saturating_sub(1) / 2).copied().unwrap_or(0)
+    }
+
     pub(super) fn headers_are_coming(&mut self, now: Duration) {
         self.headers_came_at = now;
     }

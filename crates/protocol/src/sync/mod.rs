@@ -2,6 +2,7 @@
 
 pub(crate) mod headers;
 pub(crate) mod landmarks;
+pub(crate) mod progress;
 pub(crate) mod replay;
 pub(crate) mod review;
 pub(crate) mod tree;

@@ -31,6 +31,19 @@ impl Machine {
         self.alarms.replay.ring();
         self.publish(reason, valid_until);
         self.watch_feeds();
+        self.report_progress();
+    }
+
+    /// Headers are fetched only so far ahead of the ledger, so the providers say where the chain ends.
+    pub(crate) fn expected_height(&self) -> u32 {
+        self.target.height().max(self.check.roster.median_height(self.out.now))
+    }
+
+    fn report_progress(&mut self) {
+        let (applied, goal) = (self.replay.tip.height(), self.expected_height());
+        if let Some(catch_up) = self.progress.update(self.out.now, applied, goal) {
+            self.out.event(Event::CatchingUp(catch_up));
+        }
     }
 
     pub(crate) fn act_on_check(&mut self) {
@@ -98,6 +111,8 @@ impl Machine {
         // Far from the tip, a block changes nothing that is shown.
         if claimed || was_faulty || block.height + AUDITED_BLOCKS as u32 > self.target.height() {
             self.alarms.review.ring();
+        } else {
+            self.report_progress();
         }
         self.on_ledger_moved();
     }

@@ -94,6 +94,37 @@ fn a_provider_rides_out_a_restart_of_its_full_node_with_a_new_cookie() {
     bench.expect_current(&node);
 }
 
+/// Stalls a catch-up, by hiding from the machine that the ledger has passed this height.
+struct StallAbove(u32);
+
+impl Tap for StallAbove {
+    fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
+        if !matches!(&input, Input::Done(Done::Applied { block, .. }) if block.height > self.0) {
+            machine.handle(now, input);
+        }
+    }
+}
+
+#[test]
+fn the_status_says_how_far_a_catch_up_has_come_until_it_is_over() {
+    let bench = Bench::new(1);
+    let provider = bench.provider(0);
+    bench.expect_current(&provider);
+    let hooks = Hooks { tap: Box::new(StallAbove(60)), ..bench.hooks() };
+    let node = Node::start(bench.config("trader"), hooks).unwrap();
+    let progress = eventually(|| {
+        let progress = status(&node).catch_up;
+        progress.filter(|it| it.height == 60).ok_or(format!("{progress:?}"))
+    });
+    assert_eq!((progress.from, progress.goal), (1, bench.tip().height));
+    assert!(progress.seconds_left > Some(0));
+
+    node.stop().unwrap();
+    let node = bench.node("trader");
+    bench.expect_current(&node);
+    assert_eq!(status(&node).catch_up, None);
+}
+
 /// Counts the tips that a provider's machine is told.
 struct CountTips(Arc<AtomicU64>);
 
