@@ -15,6 +15,11 @@ pub trait Archive {
     /// A block on any branch.
     fn indexed(&self, block: BlockHash) -> Option<&Indexed>;
 
+    /// Whether the block at this height may have anything that a lookup asks for.
+    fn may_have_hits(&self, _height: u32) -> bool {
+        true
+    }
+
     /// None for a question that is no part of a search, or that relays answer.
     fn answer(&self, query: &Query) -> Option<Answer> {
         let filters = |blocks: &[BlockHash]| -> Vec<_> {
@@ -35,7 +40,7 @@ pub trait Archive {
             Query::Lookup(lookup) => {
                 let (ranges, last) = (lookup.ranges()?, lookup.last.min(self.height()));
                 let mut hits = Vec::new();
-                for height in lookup.first..=last {
+                for height in (lookup.first..=last).filter(|&it| self.may_have_hits(it)) {
                     hits.extend(self.indexed(self.block_at(height)?.hash)?.hits(height, &ranges));
                 }
                 let listing = lookup.listing(hits, last, |height| self.block_at(height))?;

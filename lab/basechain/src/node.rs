@@ -62,15 +62,23 @@ impl FullNode {
 
     /// One of several nodes on a chain. Each needs its own `index`, which picks its faucet.
     pub fn numbered(history: &History, index: u32) -> Self {
+        Self::watched(history, index, |_| {})
+    }
+
+    /// The same, and `watch` is shown each block of the history while the next is made. That is the
+    /// only sight of any bare ids: the node itself serves such a block without them.
+    pub fn watched(history: &History, index: u32, mut watch: impl FnMut(&Block) + Send) -> Self {
         let mut world = World::new(history);
         let mut tree = Tree::default();
         let mut next = world.next_in_history();
         while let Some(block) = next {
             if block.txs.len() < PARALLEL_FROM {
                 tree.push_trusted(&block);
+                watch(&block);
                 next = world.next_in_history();
             } else {
-                ((), next) = rayon::join(|| tree.push_trusted(&block), || world.next_in_history());
+                let keep = || rayon::join(|| tree.push_trusted(&block), || watch(&block));
+                (next, _) = rayon::join(|| world.next_in_history(), keep);
             }
             tree.raise_floor(|hash| world.block(hash).is_some());
         }

@@ -27,8 +27,9 @@ pub struct Mined {
     pub wire: Bytes,
     /// Bytes on the wire of this bundle and of all before it.
     pub wire_total: u64,
-    /// The whole base block.
+    /// The base block. One that is not whole lacks its unmarked transactions, and has no filter.
     pub raw: Bytes,
+    pub is_whole: bool,
     pub ledger: LedgerHash,
     pub figures: Arc<Figures>,
     /// The first block of this branch that full nodes reject.

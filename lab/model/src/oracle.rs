@@ -47,10 +47,13 @@ impl Watched {
 }
 
 /// A block as the base chain gives it.
+#[derive(Clone)]
 pub struct Raw {
     pub chain: Chain,
     pub bundle: Bundle,
     pub bytes: Bytes,
+    /// Whether `bytes` has every transaction. An old block has only those that its bundle has in full.
+    pub is_whole: bool,
     pub forged: bool,
     pub published: Option<Nanos>,
 }
@@ -69,7 +72,8 @@ impl Oracle {
     }
 
     /// Enters the block that the worker stands at.
-    pub fn enter(&self, Raw { chain, bundle, bytes, forged, published }: Raw) -> Result<()> {
+    pub fn enter(&self, block: Raw) -> Result<()> {
+        let Raw { chain, bundle, bytes, is_whole, forged, published } = block;
         let parent = chain.parent().and_then(|parent| self.catalogue.get(parent.id()));
         let (view, wire) = (self.worker.store().view(), bundle.wire());
         self.catalogue.add(Mined {
@@ -84,6 +88,7 @@ impl Oracle {
                 .and_then(|_| Replayed::read(&self.worker.reader(), chain.id()))
                 .map(Arc::new),
             raw: bytes,
+            is_whole,
             cut: OnceLock::new(),
             indexed: OnceLock::new(),
             chain,

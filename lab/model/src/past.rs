@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bitcoin::hashes::Hash;
-use bytes::Bytes;
 use kestrel_basechain::{FullNode, script};
 use kestrel_chain::{Bundle, Chain};
 use kestrel_reference::Validator;
 use kestrel_scenario::{Start, Timeline};
-use kestrel_store::{Disk, Limits, MemoryDisk, Options, Pin, Release};
+use kestrel_store::{Disk, LOG_BYTES, Limits, MemoryDisk, Options, Pin, Release};
+use kestrel_traffic::{History, Load, Origin, Phase};
 use rayon::prelude::*;
 
 use crate::catalogue::Catalogue;
@@ -22,6 +22,9 @@ use crate::{Settings, Stores};
 
 /// The oracle takes in a whole history at once, which goes faster in large steps.
 const BULK_OVERLAY_CHANGES: usize = 1_000_000;
+
+/// The newest blocks of a history, which have all their transactions: a weekend and more.
+const WHOLE_BLOCKS: u32 = 4_096;
 
 pub struct Past {
     pub full_node: FullNode,
@@ -38,25 +41,33 @@ pub struct Past {
 
 impl Past {
     pub fn new(timeline: &Timeline, settings: &Settings) -> Result<Self> {
-        let history = script::history(timeline, EPOCH.as_secs() as u32);
-        let full_node = FullNode::new(&history);
+        let history = with_bare_past(script::history(timeline, EPOCH.as_secs() as u32));
+        let mut bundles = Vec::new();
+        let full_node = FullNode::watched(&history, 0, |block| {
+            let is_whole = block.txs.iter().all(|tx| tx.origin() != Origin::Bare);
+            bundles.push((block.bundle(history.mark), is_whole));
+        });
         let (tip, genesis) = (full_node.tip(), full_node.world().genesis());
         let below = |blocks: u32| {
             let found = tip.height().checked_sub(blocks).and_then(|height| tip.ancestor(height));
             found.cloned().context("the history is too short")
         };
         let anchor = below(timeline.world.snapshot_age_blocks)?;
-        let blocks: Vec<(Chain, Bytes)> = (genesis.block.height..=tip.height())
-            .map(|height| {
-                let chain = tip.ancestor(height)?;
-                Some((chain.clone(), full_node.raw_block(&chain.hash())?))
-            })
-            .collect::<Option<_>>()
-            .context("the full node has lost a block")?;
+        let raw = |(height, (bundle, is_whole)): (usize, (Result<Bundle, _>, bool))| {
+            let chain =
+                tip.ancestor(height as u32).context("the full node has lost a header")?.clone();
+            let bytes = full_node.raw_block(&chain.hash()).context("it has lost a block")?;
+            // One that is read from its wire form keeps a single copy of that.
+            let bundle = Bundle::verify(chain.header(), history.mark, bundle?.wire())?;
+            Ok(Raw { chain, bundle, bytes, is_whole, forged: false, published: None })
+        };
+        let blocks = bundles.into_par_iter().enumerate().skip(genesis.block.height as usize);
+        let blocks: Vec<Raw> = blocks.map(raw).collect::<Result<_>>()?;
+        let first = blocks[0].chain.clone();
 
         let options = Options {
             limits: settings.limits,
-            ..Options::new(history.params, genesis.clone(), blocks[0].0.checkpoint())
+            ..Options::new(history.params, genesis.clone(), first.checkpoint())
         };
         let watched = Watched::new(full_node.world().watched().into_iter());
         let kinds: BTreeSet<_> =
@@ -64,7 +75,7 @@ impl Past {
         let release_at = Some(&anchor).filter(|_| kinds.iter().any(|&(_, own)| own));
         let (reference, replayed) = rayon::join(
             || replay_reference(&blocks, genesis.txid.to_byte_array(), history.mark),
-            || replay_product(&blocks, &options, release_at, watched, history.mark),
+            || replay_product(&blocks, &options, release_at, watched, history.mark, settings),
         );
         let Replayed { oracle, archive, release } = replayed?;
         let options = Options { pin: release.as_ref().map(|(pin, _)| *pin), ..options };
@@ -75,7 +86,7 @@ impl Past {
                 Start::Following => tip.clone(),
                 Start::Away { blocks } => below(blocks)?,
                 Start::Release => anchor.clone(),
-                Start::Empty => blocks[0].0.clone(),
+                Start::Empty => first.clone(),
             };
             let storage = match release.as_ref().filter(|_| own) {
                 // A store that is older than the release snapshot gives way to it.
@@ -101,7 +112,7 @@ impl Past {
         }
         let providers = match settings.stores {
             Stores::Own => own_storage(&archive),
-            Stores::Shared => Storage::Shared(Saved::new(&blocks[0].0, tip.clone())),
+            Stores::Shared => Storage::Shared(Saved::new(&first, tip.clone())),
         };
         Ok(Self { reference: reference?, full_node, oracle, options, anchor, providers, nodes })
     }
@@ -117,12 +128,34 @@ fn own_storage(disk: &MemoryDisk) -> Storage {
     Storage::Own(Box::new(OwnDisk::new(disk)))
 }
 
-fn replay_reference(blocks: &[(Chain, Bytes)], issue: [u8; 32], mark: u8) -> Result<Validator> {
-    let ((genesis, raw), rest) = blocks.split_first().context("there is no genesis")?;
-    let mut reference = Validator::new(mark, raw, genesis.height(), issue)?;
+/// Leaves the unmarked transactions of old blocks as bare ids. Bundles and runs have no more of them
+/// than that, and whole blocks would take five times the time and memory.
+fn with_bare_past(mut history: History) -> History {
+    if let Some(last) = history.phases.last_mut().filter(|it| it.blocks > WHOLE_BLOCKS) {
+        let Phase { blocks, load } =
+            std::mem::replace(last, Phase { blocks: WHOLE_BLOCKS, ..*last });
+        // One in 256 of the others would be marked by chance, and each is half a transfer's size.
+        let load = Load { bare: true, transfers: load.transfers + load.others / 512, ..load };
+        history
+            .phases
+            .insert(history.phases.len() - 1, Phase { blocks: blocks - WHOLE_BLOCKS, load });
+    }
+    history
+}
+
+fn replay_reference(blocks: &[Raw], issue: [u8; 32], mark: u8) -> Result<Validator> {
+    let (genesis, rest) = blocks.split_first().context("there is no genesis")?;
+    let mut reference = Validator::new(mark, &genesis.bytes, genesis.chain.height(), issue)?;
+    let parse = |block: &Raw| -> Result<_> {
+        if block.is_whole {
+            return Ok(kestrel_reference::Block::parse(&block.bytes, mark)?);
+        }
+        let bitcoin::Block { header, txdata } = bitcoin::consensus::deserialize(&block.bytes)?;
+        let marked = txdata.into_iter().skip(1).map(|tx| (tx.compute_txid(), tx)).collect();
+        Ok(kestrel_reference::Block { header, marked })
+    };
     for batch in rest.chunks(4 * rayon::current_num_threads()) {
-        let parse = |(_, raw): &(Chain, Bytes)| kestrel_reference::Block::parse(raw, mark);
-        for block in batch.par_iter().map(parse).collect::<Result<Vec<_>, _>>()? {
+        for block in batch.par_iter().map(parse).collect::<Result<Vec<_>>>()? {
             reference.add_parsed(&block)?;
         }
     }
@@ -131,30 +164,27 @@ fn replay_reference(blocks: &[(Chain, Bytes)], issue: [u8; 32], mark: u8) -> Res
 
 struct Replayed {
     oracle: Oracle,
-    /// The oracle's disk, which has every bundle.
+    /// The oracle's disk, which has every bundle if providers are to start from it.
     archive: MemoryDisk,
     /// A disk with nothing but the release snapshot.
     release: Option<(Pin, MemoryDisk)>,
 }
 
 fn replay_product(
-    blocks: &[(Chain, Bytes)],
+    blocks: &[Raw],
     options: &Options,
     release_at: Option<&Chain>,
     watched: Watched,
     mark: u8,
+    settings: &Settings,
 ) -> Result<Replayed> {
-    let bundle = |(chain, raw): &(Chain, Bytes)| {
-        let bundle = Bundle::from_block(raw, mark)?;
-        Ok(Raw { chain: chain.clone(), bundle, bytes: raw.clone(), forged: false, published: None })
-    };
-    let blocks = blocks.par_iter().map(bundle).collect::<Result<Vec<_>>>()?;
     let limits = Limits { overlay_changes: BULK_OVERLAY_CHANGES, ..options.limits };
     let archive = MemoryDisk::new();
-    let (worker, _) = open_worker(&archive, &Options { limits, ..options.clone() }, None, mark)?;
+    let cap = (settings.stores == Stores::Shared).then_some(LOG_BYTES);
+    let (worker, _) = open_worker(&archive, &Options { limits, ..options.clone() }, cap, mark)?;
     let mut oracle = Oracle { worker, catalogue: Arc::new(Catalogue::new()), watched };
     let mut release = None;
-    for (index, block) in blocks.into_iter().enumerate() {
+    for (index, block) in blocks.iter().cloned().enumerate() {
         let is_release = release_at == Some(&block.chain);
         if index == 0 {
             oracle.enter(block)?

@@ -232,7 +232,8 @@ impl<'a> Director<'a> {
             let movements = self.accounts.read(&raw, &self.reference)?;
             let (chain, bundle) =
                 (block.chain.clone(), Bundle::from_block(&raw, self.world.commons.mark)?);
-            self.oracle.replay(Raw { chain, bundle, bytes: raw, forged, published: Some(now) })?;
+            let (is_whole, published) = (true, Some(now));
+            self.oracle.replay(Raw { chain, bundle, bytes: raw, is_whole, forged, published })?;
             let outside = block.txs.iter().skip(1).filter(|tx| tx.origin() == Origin::Outside);
             let swaps = outside.map(|tx| Hash(tx.txid().to_byte_array())).collect();
             self.observe(now, Seen::Block(describe(&block.chain, !forged, swaps)));

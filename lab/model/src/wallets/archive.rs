@@ -67,9 +67,16 @@ impl Archive for Blocks<'_> {
         Some(self.tip.ancestor(height)?.id())
     }
 
+    /// Nobody pays the fleet's wallet in the old blocks that lack their unmarked transactions.
+    fn may_have_hits(&self, height: u32) -> bool {
+        let block = self.block_at(height).and_then(|it| self.world.commons.catalogue.get(it));
+        block.is_none_or(|block| block.is_whole)
+    }
+
     /// A full node has no block that is higher than its tip.
     fn indexed(&self, block: BlockHash) -> Option<&Indexed> {
         let mined = self.world.commons.catalogue.find(block)?;
-        (mined.id.height <= self.height()).then(|| mined.indexed(self.world.commons.mark))
+        (mined.id.height <= self.height() && mined.is_whole)
+            .then(|| mined.indexed(self.world.commons.mark))
     }
 }
