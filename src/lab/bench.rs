@@ -39,10 +39,16 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         block: Option<PathBuf>,
     },
-    /// Make and check one run proof, over as many of the blocks as it holds
-    Proof {
+    /// Make and check the run of the last 30 blocks
+    Run {
         #[command(flatten)]
         traffic: Traffic,
+        /// Use traffic with the keys, coins and layout of Kestrel's own wallets
+        #[arg(long)]
+        wallets: bool,
+        /// The prover's limit on memory. With 0, proofs are left out of the bytes and the times
+        #[arg(long, value_name = "MB", default_value_t = 16_000)]
+        prover_mb: u32,
     },
 }
 
@@ -89,8 +95,8 @@ pub fn run(command: Command, context: &Context) -> Result<()> {
             };
             context.show(&serde_json::to_value(sizes)?, fields_text)
         }
-        Command::Proof { traffic } => {
-            let report = kestrel_bench::proof(&traffic.shape())?;
+        Command::Run { traffic, wallets, prover_mb } => {
+            let report = kestrel_bench::run(&traffic.shape(), wallets, prover_mb)?;
             context.show(&serde_json::to_value(report)?, fields_text)
         }
     }

@@ -5,6 +5,7 @@ mod block;
 mod bundle;
 mod chain;
 mod checkpoint;
+mod compact;
 mod error;
 mod hash;
 mod limits;

@@ -1,4 +1,4 @@
-//! A list of leaves in memory: a raw block's, or one slice's.
+//! A list of leaves in memory: a raw block's, one slice's, or the full ones of a run.
 
 use bitcoin::Txid;
 use bitcoin::hashes::Hash as _;
@@ -169,6 +169,15 @@ impl List {
 
     pub(crate) fn full(&self) -> impl ExactSizeIterator<Item = Tx<'_>> {
         self.full.iter().map(|full| self.tx(full))
+    }
+
+    /// A copy of the full leaves, from the one with this number among them.
+    pub(crate) fn full_from(&self, first: usize) -> Self {
+        let full = &self.full[first..];
+        let mut copy = Self::with_capacity(full.len(), 0);
+        copy.bytes.reserve_exact(full.iter().map(|full| (full.end - full.start) as usize).sum());
+        full.iter().for_each(|full| copy.push(Leaf::Full(self.tx(full))));
+        copy
     }
 
     pub(crate) fn leaves(&self) -> impl ExactSizeIterator<Item = Leaf<'_>> + Clone {

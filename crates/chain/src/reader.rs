@@ -98,10 +98,12 @@ impl<'a> Reader<'a> {
 }
 
 /// Appends what [`Reader::varint`] reads.
-pub fn write_varint(out: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        out.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    out.push(value as u8);
+pub fn write_varint(out: &mut Vec<u8>, value: u64) {
+    out.extend(varint_bytes(value));
+}
+
+#[inline]
+pub(crate) fn varint_bytes(value: u64) -> impl Iterator<Item = u8> {
+    let rests = std::iter::successors(Some(value), |rest| Some(rest >> 7).filter(|&rest| rest > 0));
+    rests.map(|rest| if rest < 0x80 { rest as u8 } else { rest as u8 | 0x80 })
 }

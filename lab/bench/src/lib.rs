@@ -3,14 +3,14 @@
 pub mod history;
 mod jobs;
 mod plain;
-mod proof;
 mod replay;
+mod run;
 mod sizes;
 mod wallet;
 mod workload;
 
-pub use proof::{ProofReport, proof};
 pub use replay::{Phases, ReplayReport, Round, replay};
+pub use run::{RunReport, run};
 pub use sizes::Sizes;
 pub use wallet::{WalletReport, wallet};
 pub use workload::{Shape, Workload};
@@ -31,6 +31,17 @@ mod tests {
         assert!(replay(&workload, 1).unwrap_err().to_string().contains("balance"));
         workload.ledger_hash.0[0] ^= 1;
         assert!(replay(&workload, 1).unwrap_err().to_string().contains("ledger hash"));
+    }
+
+    #[test]
+    fn a_run_of_either_kind_of_traffic_is_shorter_than_its_bundles() {
+        for wallets in [false, true] {
+            let shape = Shape { blocks: 35, load: Load::new(20, 200), ..SMALL };
+            let report = run(&shape, wallets, 0).unwrap();
+            assert_eq!(report.proven_blocks, 30);
+            let bytes = [report.run_bytes, report.bytes_without_proofs, report.bundle_bytes];
+            assert!(bytes.is_sorted_by(|a, b| a < b), "{bytes:?}");
+        }
     }
 
     #[test]

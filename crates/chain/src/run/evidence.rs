@@ -8,9 +8,8 @@ use bitcoin::consensus::{deserialize, serialize};
 use bytes::Bytes;
 
 use super::layout::{read_positions, read_proof, read_version, write_positions, write_string};
-use crate::bundle::read_count;
+use crate::RUN_BLOCKS;
 use crate::{Bundle, MAX_FALSE_PROOF_BYTES, Reader, Run, RunError, Statement, Tree, Tx, Verifier};
-use crate::{RUN_BLOCKS, write_varint};
 
 /// A proof that verifies, and a bundle that contradicts its statement. Nobody can make both unless
 /// the proof system of [`Run::VERSION`] is broken, so checking it needs no chain and no trust.
@@ -59,8 +58,8 @@ impl FalseProof {
         for _ in
             0..reader.byte().filter(|&trees| u32::from(trees) <= RUN_BLOCKS).ok_or(Malformed)?
         {
-            let (root, leaves) = (*reader.array().ok_or(Malformed)?, read_count(reader)?);
-            let positions = read_positions(reader, leaves).ok_or(Malformed)?;
+            let root = *reader.array().ok_or(Malformed)?;
+            let (leaves, positions) = read_positions(reader).ok_or(Malformed)?;
             let txids = reader.take(32 * positions.len()).ok_or(Malformed)?.as_chunks().0;
             let named = positions.into_iter().zip(txids.iter().copied()).collect();
             statement.push_tree(Tree { root, leaves, named })?;
@@ -99,8 +98,11 @@ pub(super) fn encode(
     let mut out = vec![Run::VERSION, statement.trees().len() as u8];
     for Tree { root, leaves, named } in statement.trees() {
         out.extend_from_slice(root);
-        write_varint(&mut out, *leaves as u64);
-        write_positions(&mut out, &Vec::from_iter(named.iter().map(|(position, _)| *position)));
+        write_positions(
+            &mut out,
+            *leaves,
+            &Vec::from_iter(named.iter().map(|(position, _)| *position)),
+        );
         named.iter().for_each(|(_, txid)| out.extend_from_slice(txid));
     }
     write_string(&mut out, proof);

@@ -7,15 +7,18 @@ use bitcoin::{BlockHash, Txid};
 use bytes::Bytes;
 
 use super::statement::named;
-use crate::bundle::read_count;
+use super::streams::{Streams, Writer};
+use crate::compact::{Number, Packer, Sink, Source, Unpacker};
 use crate::hash::Hash;
 use crate::list::List;
-use crate::section::{Packer, Unpacker};
 use crate::{BundleError, Leaf, Reader, Run, RunError, Tx, write_varint};
-use crate::{MAX_BLOCK_BYTES, MAX_PROOF_BYTES, RUN_BLOCKS};
+use crate::{MAX_BLOCK_BYTES, MAX_LEAVES, MAX_PROOF_BYTES, MAX_RUN_BYTES, RUN_BLOCKS};
 
 /// Where a header has its parent's hash.
 const PARENT: std::ops::Range<usize> = 4..36;
+
+/// A packer's tables have 2^this places. A run of mean blocks has 10,000 txids and as many scripts.
+const GUESS_BITS: u32 = 19;
 
 /// A block as it was read, with its transactions hashed but nothing checked.
 pub(super) struct Block<'a> {
@@ -69,11 +72,7 @@ fn cover(proofs: &[Proof<&[u8]>], block: usize) -> Option<usize> {
 }
 
 /// The whole run that starts with `front`.
-pub(super) fn write(
-    _mark: u8,
-    front: &[u8],
-    blocks: &[(Header, Vec<Leaf<'_>>)],
-) -> Result<Bytes, RunError> {
+pub(super) fn write(front: &[u8], blocks: &[(Header, Vec<Leaf<'_>>)]) -> Result<Bytes, RunError> {
     let (mut out, reader) = (front.to_vec(), &mut Reader::new(front));
     let proofs = read_front(reader)?;
     if !reader.is_empty() {
@@ -84,59 +83,59 @@ pub(super) fn write(
         let bytes = serialize(header);
         out.extend(bytes[..PARENT.start].iter().chain(&bytes[PARENT.end..]));
     }
+    let (mut streams, mut packer) = (Writer::default(), Packer::new(GUESS_BITS));
     for (at, (_, leaves)) in blocks.iter().enumerate() {
-        let cover = cover(&proofs, at);
         let (positions, transactions): (Vec<_>, Vec<_>) = named(leaves.iter().copied()).unzip();
         if positions.first() != Some(&0) {
             return Err(BundleError::NoCoinbase.into());
         }
-        write_varint(&mut out, leaves.len() as u64);
-        write_positions(&mut out, &positions);
-        for leaf in leaves.iter().filter(|leaf| cover.is_none() && matches!(leaf, Leaf::Bare(_))) {
-            out.extend_from_slice(&leaf.id());
+        write_positions(&mut streams, leaves.len(), &positions);
+        if cover(&proofs, at).is_none() {
+            let bare = leaves.iter().filter(|leaf| matches!(leaf, Leaf::Bare(_)));
+            bare.for_each(|leaf| streams.raw(&leaf.id()));
         }
-        let mut packer = Packer::new();
         for tx in transactions {
-            packer.pack(&mut out, tx);
+            packer.pack(&mut streams, tx);
             packer.note_leaf(tx.id);
         }
     }
-    Ok(out.into())
+    streams.finish(&mut out);
+    if out.len() > MAX_RUN_BYTES { Err(RunError::TooLarge) } else { Ok(out.into()) }
 }
 
 /// The blocks that follow the front of the run that ends in the block `last`.
 pub(super) fn read<'a>(
     last: BlockHash,
-    _mark: u8,
     proofs: &[Proof<&[u8]>],
-    reader: &mut Reader<'a>,
+    mut reader: Reader<'a>,
 ) -> Result<Vec<Block<'a>>, RunError> {
     use RunError::Malformed;
-    let headers = read_headers(reader).ok_or(Malformed)?;
+    let headers = read_headers(&mut reader).ok_or(Malformed)?;
     if headers.last().map(Header::block_hash) != Some(last) {
         return Err(RunError::WrongBlocks);
     }
+    let streams = &mut Streams::open(reader).ok_or(Malformed)?;
+    // Any transaction may refer to any earlier one, so all go in one list, and each block gets a copy.
+    let (mut all, mut unpacker) = (List::default(), Unpacker::new(0));
     let mut blocks = Vec::with_capacity(headers.len());
     for header in headers {
-        let count = read_count(reader)?;
-        let positions = read_positions(reader, count).ok_or(Malformed)?;
+        let (count, positions) = read_positions(streams).ok_or(Malformed)?;
         let bare_bytes = 32 * (count - positions.len());
         let bare = match cover(proofs, blocks.len()) {
             Some(proof) => Bare::Proven(proof),
-            None => Bare::Listed(reader.take(bare_bytes).ok_or(Malformed)?.as_chunks().0),
+            None => Bare::Listed(streams.raw().take(bare_bytes).ok_or(Malformed)?.as_chunks().0),
         };
-        let mut list = List::with_capacity(positions.len(), positions.len());
-        let mut unpacker = Unpacker::new(positions.len());
+        let (first, start) = (all.len(), all.bytes.len());
         for _ in &positions {
-            unpacker.unpack(reader, &mut list).ok_or(Malformed)?;
-            if list.leaf_bytes() + bare_bytes > MAX_BLOCK_BYTES {
+            unpacker.unpack(streams, &mut all).ok_or(Malformed)?;
+            if all.bytes.len() - start + bare_bytes > MAX_BLOCK_BYTES {
                 return Err(BundleError::TooLarge.into());
             }
         }
-        list.hash();
-        blocks.push(Block { header, count, positions, list, bare });
+        all.hash();
+        blocks.push(Block { header, count, positions, list: all.full_from(first), bare });
     }
-    if reader.is_empty() { Ok(blocks) } else { Err(Malformed) }
+    if streams.is_finished() { Ok(blocks) } else { Err(Malformed) }
 }
 
 /// A block's leaves, from its full ones and all the others.
@@ -183,19 +182,26 @@ pub(super) fn read_proof<'a>(reader: &mut Reader<'a>) -> Option<&'a [u8]> {
     reader.take(len)
 }
 
-/// The first of `positions` is 0, and is left out. Each other is written as the gap before it.
-pub(super) fn write_positions(out: &mut Vec<u8>, positions: &[usize]) {
-    write_varint(out, positions.len() as u64 - 1);
-    positions.array_windows().for_each(|[last, next]| write_varint(out, (next - last - 1) as u64));
+/// A block's count of leaves, and where its full ones are. The first of `positions` is 0, and is left
+/// out. Each other is written as the gap before it.
+pub(super) fn write_positions(out: &mut impl Sink, count: usize, positions: &[usize]) {
+    out.number(Number::Size, count as u64);
+    out.number(Number::Size, positions.len() as u64 - 1);
+    for [last, next] in positions.array_windows() {
+        out.number(Number::Gap, (next - last - 1) as u64);
+    }
 }
 
-pub(super) fn read_positions(reader: &mut Reader<'_>, count: usize) -> Option<Vec<usize>> {
-    let marked = Some(reader.varint32()? as usize).filter(|&marked| marked < count)?;
-    let (mut positions, mut last) = (Vec::with_capacity(marked + 1), 0usize);
+pub(super) fn read_positions<'a>(source: &mut impl Source<'a>) -> Option<(usize, Vec<usize>)> {
+    let mut below =
+        |limit: usize, number| Some(source.number32(number)? as usize).filter(|&it| it < limit);
+    let count = below(MAX_LEAVES + 1, Number::Size)?;
+    let marked = below(count, Number::Size)?;
+    let (mut positions, mut last) = (Vec::with_capacity(marked + 1), 0);
     positions.push(last);
     for _ in 0..marked {
-        last = (last + 1).checked_add(reader.varint32()? as usize).filter(|&at| at < count)?;
+        last += 1 + below(count - last - 1, Number::Gap)?;
         positions.push(last);
     }
-    Some(positions)
+    Some((count, positions))
 }

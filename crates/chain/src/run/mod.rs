@@ -4,8 +4,10 @@ mod cover;
 mod error;
 mod evidence;
 mod layout;
+mod range;
 mod span;
 mod statement;
+mod streams;
 
 use std::fmt;
 use std::sync::Arc;
@@ -55,15 +57,15 @@ impl Run {
     ) -> Result<Bytes, RunError> {
         require_span(blocks)?;
         let proofs = prover.map_or(Ok(Vec::new()), |prover| prove(mark, blocks, prover))?;
-        layout::write(mark, &layout::write_front(&proofs), blocks)
+        layout::write(&layout::write_front(&proofs), blocks)
     }
 
     /// The run that starts with this [`Run::front`], so that a node which has a span's bundles need
     /// fetch nothing else. The front is not checked until [`Run::verify`].
-    pub fn complete(mark: u8, front: &[u8], bundles: &[Bundle]) -> Result<Bytes, RunError> {
+    pub fn complete(front: &[u8], bundles: &[Bundle]) -> Result<Bytes, RunError> {
         let blocks = leaves_of(bundles);
         require_span(&blocks)?;
-        layout::write(mark, front, &blocks)
+        layout::write(front, &blocks)
     }
 
     /// The start of a run's bytes, which has its proofs. The rest follows from it and the bundles.
@@ -85,7 +87,7 @@ impl Run {
         }
         let reader = &mut Reader::new(&wire);
         let front = layout::read_front(reader)?;
-        let read = layout::read(last, mark, &front, reader)?;
+        let read = layout::read(last, &front, *reader)?;
         let proof = |proof: &Proof<_>| (Statement::new(mark), wire.slice_ref(proof.bytes));
         let mut proofs: Vec<_> = front.iter().map(proof).collect();
         let mut blocks = Vec::with_capacity(read.len());

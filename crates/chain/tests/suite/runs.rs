@@ -61,7 +61,7 @@ pub fn verify(bundles: &[Bundle], wire: impl Into<Bytes>) -> Result<Run, RunErro
 #[track_caller]
 pub fn round_trip(bundles: &[Bundle], prover: Option<&dyn Prover>) -> Run {
     let run = verify(bundles, Run::encode(MARK, bundles, prover).unwrap()).unwrap();
-    assert_eq!(Run::complete(MARK, Run::front(&run.wire()).unwrap(), bundles), Ok(run.wire()));
+    assert_eq!(Run::complete(Run::front(&run.wire()).unwrap(), bundles), Ok(run.wire()));
     assert_eq!(run.blocks().len(), bundles.len());
     for (block, bundle) in run.blocks().iter().zip(bundles) {
         assert_eq!((block.header(), block.coinbase()), (bundle.header(), bundle.coinbase()));

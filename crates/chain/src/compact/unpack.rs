@@ -1,15 +1,16 @@
 //! Reads transactions from their compact form. Whatever it accepts comes out well formed.
 
 use super::format::*;
+use super::{Field, Number, Source};
+use crate::MAX_BLOCK_BYTES;
 use crate::list::List;
-use crate::{MAX_BLOCK_BYTES, Reader};
 
 /// The least that an input and an output take in a transaction. They bound the counts, and so the
 /// memory that a few bytes of back references can ask for.
 const MIN_INPUT_BYTES: usize = 41;
 const MIN_OUTPUT_BYTES: usize = 9;
 
-/// The state of one section.
+/// The state of one section or run.
 pub(crate) struct Unpacker {
     recent: Recent,
     /// Where each literal txid lies in the list's bytes.
@@ -27,28 +28,23 @@ fn write_compact_size(out: &mut Vec<u8>, size: usize) {
     }
 }
 
-#[inline]
-fn read_script<'a>(reader: &mut Reader<'a>) -> Option<&'a [u8]> {
-    let len = reader.varint32()?;
-    reader.take(len as usize)
-}
-
-fn copy_script(reader: &mut Reader<'_>, out: &mut Vec<u8>) -> Option<()> {
-    let script = read_script(reader)?;
+fn copy_script<'a>(reader: &mut impl Source<'a>, out: &mut Vec<u8>) -> Option<()> {
+    let len = reader.number32(Number::Size)?;
+    let script = reader.raw().take(len as usize)?;
     write_compact_size(out, script.len());
     out.extend_from_slice(script);
     Some(())
 }
 
 #[inline]
-fn copy_count(
-    reader: &mut Reader<'_>,
+fn copy_count<'a>(
+    reader: &mut impl Source<'a>,
     out: &mut Vec<u8>,
     code: u8,
     min_bytes: usize,
 ) -> Option<usize> {
     let count = match code & head::COUNT_MASK {
-        0 => reader.varint32()? as usize,
+        0 => reader.number32(Number::Size)? as usize,
         count => count.into(),
     };
     write_compact_size(out, count);
@@ -57,12 +53,12 @@ fn copy_count(
 
 /// Reads a distance back from the last of `count` items, and gives that item's place.
 #[inline]
-fn back(reader: &mut Reader<'_>, count: usize) -> Option<usize> {
-    count.checked_sub(reader.varint32()? as usize)?.checked_sub(1)
+fn back<'a>(reader: &mut impl Source<'a>, list: Number, count: usize) -> Option<usize> {
+    count.checked_sub(reader.number32(list)? as usize)?.checked_sub(1)
 }
 
 impl Unpacker {
-    /// For a section with so many `transactions`.
+    /// With room for so many `transactions`.
     pub(crate) fn new(transactions: usize) -> Self {
         let (txids, scripts) =
             (Vec::with_capacity(4 * transactions), Vec::with_capacity(4 * transactions));
@@ -71,26 +67,30 @@ impl Unpacker {
 
     /// Adds one transaction to `list`.
     #[inline]
-    pub(crate) fn unpack(&mut self, reader: &mut Reader<'_>, list: &mut List) -> Option<()> {
-        let (tag, start) = (reader.byte()?, list.bytes.len());
+    pub(crate) fn unpack<'a>(
+        &mut self,
+        reader: &mut impl Source<'a>,
+        list: &mut List,
+    ) -> Option<()> {
+        let (tag, start) = (reader.field(Field::Head)?, list.bytes.len());
         if tag & head::NEW_VERSION != 0 {
-            self.recent.version = reader.u32()?;
+            self.recent.version = reader.raw().u32()?;
         }
         list.bytes.extend_from_slice(&self.recent.version.to_le_bytes());
-        for _ in 0..copy_count(reader, &mut list.bytes, tag, MIN_INPUT_BYTES)
+        for index in 0..copy_count(reader, &mut list.bytes, tag, MIN_INPUT_BYTES)
             .filter(|&count| count > 0)?
         {
-            self.input(reader, list)?;
+            self.input(reader.field(Field::Input(index))?, reader, list)?;
         }
         let outputs_at = list.bytes.len() - start;
-        for _ in
-            0..copy_count(reader, &mut list.bytes, tag >> head::OUTPUTS_SHIFT, MIN_OUTPUT_BYTES)?
-        {
-            self.output(reader, &mut list.bytes)?;
+        let count =
+            copy_count(reader, &mut list.bytes, tag >> head::OUTPUTS_SHIFT, MIN_OUTPUT_BYTES)?;
+        for index in 0..count {
+            self.output(reader.field(Field::Output { index, count })?, reader, &mut list.bytes)?;
         }
         let mut lock_time = 0;
         if tag & head::LOCK_TIME != 0 {
-            let zigzag = reader.varint32()?;
+            let zigzag = reader.number32(Number::LockTime)?;
             lock_time =
                 self.recent.lock_time.wrapping_add(zigzag >> 1 ^ (zigzag & 1).wrapping_neg());
             self.recent.lock_time = lock_time;
@@ -101,21 +101,22 @@ impl Unpacker {
     }
 
     #[inline(always)]
-    fn input(&mut self, reader: &mut Reader<'_>, list: &mut List) -> Option<()> {
-        let tag = reader.byte()?;
+    fn input<'a>(&mut self, tag: u8, reader: &mut impl Source<'a>, list: &mut List) -> Option<()> {
         let txid = match tag & input::TXID_MASK {
             input::TXID_LITERAL => {
                 self.txids.push(list.bytes.len());
-                *reader.array()?
+                let mut txid = [reader.field(Field::TxidStart)?; 32];
+                txid[1..].copy_from_slice(reader.raw().array::<31>()?);
+                txid
             }
-            input::TXID_OF_INPUT => {
-                *list.bytes[self.txids[back(reader, self.txids.len())?]..].first_chunk()?
-            }
-            input::TXID_OF_LEAF => list.id_now(back(reader, list.len())?),
+            input::TXID_OF_INPUT => *list.bytes
+                [self.txids[back(reader, Number::ToTxid, self.txids.len())?]..]
+                .first_chunk()?,
+            input::TXID_OF_LEAF => list.id_now(back(reader, Number::ToLeaf, list.len())?),
             _ => return None,
         };
         let vout = match tag >> input::VOUT_SHIFT {
-            input::VOUT_LITERAL => reader.varint32()?,
+            input::VOUT_LITERAL => reader.number32(Number::Vout)?,
             vout => vout.into(),
         };
         let out = &mut list.bytes;
@@ -127,24 +128,28 @@ impl Unpacker {
             copy_script(reader, out)?;
         }
         let usual = input::SEQUENCES.get(usize::from(tag >> input::SEQUENCE_SHIFT & 3));
-        out.extend_from_slice(&usual.copied().or_else(|| reader.u32())?.to_le_bytes());
+        out.extend_from_slice(&usual.copied().or_else(|| reader.raw().u32())?.to_le_bytes());
         Some(())
     }
 
     #[inline(always)]
-    fn output(&mut self, reader: &mut Reader<'_>, out: &mut Vec<u8>) -> Option<()> {
-        let tag = reader.byte()?;
+    fn output<'a>(
+        &mut self,
+        tag: u8,
+        reader: &mut impl Source<'a>,
+        out: &mut Vec<u8>,
+    ) -> Option<()> {
         let value = match tag & output::VALUE_MASK {
             output::VALUE_ZERO => 0,
             output::VALUE_DUST => self.recent.dust,
             output::VALUE_VARINT => {
-                let value = reader.varint().filter(|&value| value < VARINT_LIMIT)?;
+                let value = reader.number(Number::Value).filter(|&value| value < VARINT_LIMIT)?;
                 if value < DUST_LIMIT {
                     self.recent.dust = value;
                 }
                 value
             }
-            _ => reader.u64()?,
+            _ => reader.raw().u64()?,
         };
         out.extend_from_slice(&value.to_le_bytes());
         match tag & output::SCRIPT_MASK {
@@ -152,7 +157,7 @@ impl Unpacker {
             _ if tag >= output::DATA_SAME_START => None,
             output::SCRIPT_LITERAL => copy_script(reader, out),
             output::SCRIPT_REPEAT => {
-                let at = self.scripts[back(reader, self.scripts.len())?];
+                let at = self.scripts[back(reader, Number::ToScript, self.scripts.len())?];
                 out.extend_from_within(at..=at + usize::from(out[at]));
                 Some(())
             }
@@ -164,25 +169,27 @@ impl Unpacker {
     }
 
     #[inline(always)]
-    fn templated(
+    fn templated<'a>(
         &mut self,
         template: &Template,
-        reader: &mut Reader<'_>,
+        reader: &mut impl Source<'a>,
         out: &mut Vec<u8>,
     ) -> Option<()> {
         self.scripts.push(out.len());
         out.push((template.prefix.len() + template.hash_len + template.suffix.len()) as u8);
         out.extend_from_slice(template.prefix);
-        out.extend_from_slice(reader.take(template.hash_len)?);
+        out.extend_from_slice(reader.raw().take(template.hash_len)?);
         out.extend_from_slice(template.suffix);
         Some(())
     }
 
     #[inline(always)]
-    fn data(&mut self, tag: u8, reader: &mut Reader<'_>, out: &mut Vec<u8>) -> Option<()> {
-        let (rest, same_start) = (read_script(reader)?, tag & output::DATA_SAME_START != 0);
+    fn data<'a>(&mut self, tag: u8, reader: &mut impl Source<'a>, out: &mut Vec<u8>) -> Option<()> {
+        // A varint of more than one byte would be too long, so the length is read as a byte.
+        let written = usize::from(reader.field(Field::DataLength)?);
+        let same_start = tag & output::DATA_SAME_START != 0;
         let start_len = if same_start { self.recent.data_start.len() } else { 0 };
-        let len = start_len + rest.len() + usize::from(tag >> output::DATA_ZEROS_SHIFT);
+        let len = start_len + written + usize::from(tag >> output::DATA_ZEROS_SHIFT);
         if len > MAX_DATA_BYTES {
             return None;
         }
@@ -191,7 +198,7 @@ impl Unpacker {
         if same_start {
             out.extend_from_slice(&self.recent.data_start);
         }
-        out.extend_from_slice(rest);
+        reader.data(written, out)?;
         out.extend_from_slice(&[0; output::MAX_DATA_ZEROS]);
         out.truncate(at + len);
         if !same_start && let Some(start) = out[at..].first_chunk() {

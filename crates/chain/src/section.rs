@@ -1,21 +1,19 @@
 //! The wire form of a *section*: the leaves of one slice. A bundle is its sections back to back, so slices
 //! are cut from it and joined into it without encoding anything again.
 
-mod format;
-mod pack;
-mod unpack;
-
 use std::sync::OnceLock;
 
 use bitcoin::hashes::Hash as _;
 use bytes::Bytes;
 
+use crate::compact::{Packer, Unpacker};
 use crate::hash::Hash;
 use crate::list::{Bits, List};
 use crate::pool::ShortId;
 use crate::{BundleError, Leaf, Pool, Reader};
-pub(crate) use pack::Packer;
-pub(crate) use unpack::Unpacker;
+
+/// A packer's tables have 2^this places. A section has a few hundred txids and scripts.
+const GUESS_BITS: u32 = 11;
 
 /// The leaves of one slice, checked. A slice and the bundle that it joins share them.
 pub(crate) struct Section {
@@ -72,7 +70,7 @@ pub(crate) fn write<'a>(
         write_bits(out, short.iter().map(Option::is_some), count);
     }
     write_bits(out, leaves.clone().map(|leaf| matches!(leaf, Leaf::Full(_))), count);
-    let mut packer = Packer::new();
+    let mut packer = Packer::new(GUESS_BITS);
     for (leaf, short) in leaves.zip(short) {
         match (short, leaf) {
             (Some(short), _) => out.extend_from_slice(&short),

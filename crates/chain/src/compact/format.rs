@@ -1,8 +1,4 @@
-//! The codes of the compact form of a transaction. `docs/protocol.md` has the layout.
-//!
-//! It drops what real transactions repeat (versions, sequences, script templates, dust values) and
-//! refers back to txids and scripts within the section. It never looks outside the section, so that a slice
-//! decodes on its own.
+//! The codes of the compact form.
 
 /// The byte that starts a transaction.
 pub(super) mod head {
@@ -71,7 +67,7 @@ pub(super) const DUST_LIMIT: u64 = 1 << 14;
 /// From here on a varint is longer than a literal, so no output grows by more than its tag.
 pub(super) const VARINT_LIMIT: u64 = 1 << 56;
 
-/// What both sides remember from one transaction of a section to the next.
+/// What both sides remember from one transaction to the next.
 pub(super) struct Recent {
     pub version: u32,
     pub lock_time: u32,

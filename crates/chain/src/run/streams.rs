@@ -1,0 +1,118 @@
+//! A run's two streams: range-coded bytes for the fields that can be guessed, and raw bytes for the rest.
+
+use super::range::{Decoder, Encoder, Odds};
+use crate::compact::{Field, Sink, Source};
+use crate::{Reader, write_varint};
+
+/// The odds of each bit of a byte, given the bits above it. Node 1 is the top bit, and node `n` leads
+/// to `2n` or `2n + 1`.
+type Tree = [Odds; 256];
+
+const CONTEXTS: usize = 256;
+
+/// Bytes with one context share a tree.
+#[inline]
+fn context(field: Field) -> u8 {
+    (match field {
+        Field::Head => 0,
+        Field::TxidStart => 1,
+        Field::DataLength => 2,
+        Field::Input(index) => 4 + index.min(3),
+        Field::Output { index, count } => 8 + 7 * (count.min(8) - 1) + index.min(6),
+        Field::Number(number, index) => 64 + 8 * number as usize + index.min(7),
+        Field::Data { numbers, left } => 128 + 16 * numbers.min(7) + left.min(15),
+    }) as u8
+}
+
+struct Model(Vec<Tree>);
+
+impl Model {
+    fn new() -> Self {
+        Self(vec![[Odds::EVEN; _]; CONTEXTS])
+    }
+
+    /// Runs `code` on the odds and the place of each bit of a byte, from the top.
+    #[inline]
+    fn byte(
+        &mut self,
+        context: u8,
+        mut code: impl FnMut(&mut Odds, u32) -> Option<bool>,
+    ) -> Option<u8> {
+        let (tree, mut node) = (&mut self.0[usize::from(context)], 1u8);
+        // The leading 1 falls off the top as the last bit comes in.
+        for place in (0..8).rev() {
+            node = node << 1 | u8::from(code(&mut tree[usize::from(node)], place)?);
+        }
+        Some(node)
+    }
+}
+
+/// Tags are corrected late, so nothing is coded before the end.
+#[derive(Default)]
+pub(super) struct Writer {
+    /// Each byte after its context.
+    fields: Vec<[u8; 2]>,
+    raw: Vec<u8>,
+}
+
+impl Writer {
+    pub(super) fn finish(self, out: &mut Vec<u8>) {
+        let (mut model, mut encoder) = (Model::new(), Encoder::new());
+        for [context, byte] in self.fields {
+            model.byte(context, |odds, place| {
+                let bit = byte >> place & 1 == 1;
+                encoder.bit(odds, bit);
+                Some(bit)
+            });
+        }
+        let coded = encoder.finish();
+        write_varint(out, coded.len() as u64);
+        out.reserve_exact(coded.len() + self.raw.len());
+        out.extend_from_slice(&coded);
+        out.extend_from_slice(&self.raw);
+    }
+}
+
+impl Sink for Writer {
+    fn raw(&mut self, bytes: &[u8]) {
+        self.raw.extend_from_slice(bytes);
+    }
+
+    fn byte(&mut self, field: Field, byte: u8) -> usize {
+        self.fields.push([context(field), byte]);
+        self.fields.len() - 1
+    }
+
+    fn correct(&mut self, place: usize, byte: u8) {
+        self.fields[place][1] = byte;
+    }
+}
+
+pub(super) struct Streams<'a> {
+    model: Model,
+    coded: Decoder<'a>,
+    raw: Reader<'a>,
+}
+
+impl<'a> Streams<'a> {
+    /// Takes what [`Writer::finish`] wrote, which ends the run.
+    pub(super) fn open(mut raw: Reader<'a>) -> Option<Self> {
+        let len = raw.varint32()?;
+        Some(Self { coded: Decoder::new(raw.take(len as usize)?)?, model: Model::new(), raw })
+    }
+
+    pub(super) fn is_finished(&self) -> bool {
+        self.coded.is_finished() && self.raw.is_empty()
+    }
+}
+
+impl<'a> Source<'a> for Streams<'a> {
+    #[inline]
+    fn raw(&mut self) -> &mut Reader<'a> {
+        &mut self.raw
+    }
+
+    fn field(&mut self, field: Field) -> Option<u8> {
+        self.model.byte(context(field), |odds, _| self.coded.bit(odds))
+    }
+}

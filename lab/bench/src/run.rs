@@ -1,0 +1,116 @@
+//! What one run costs to make, to send and to check.
+
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use kestrel_chain::{Bundle, Prover, RUN_BLOCKS, Run, Statement, Txid, Verifier};
+use kestrel_proof::{RunProver, RunVerifier};
+use kestrel_traffic::{Load, MARK, Traders, World};
+use serde::Serialize;
+
+use crate::Shape;
+
+const CHECKS: usize = 5;
+
+/// Bytes are for each block. Times are for the whole run on one thread, and those of checks are the
+/// least of five.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct RunReport {
+    pub bundle_bytes: usize,
+    pub bytes_without_proofs: usize,
+    /// With proofs: all of the run, and its front.
+    pub run_bytes: usize,
+    pub front_bytes: usize,
+    pub proven_blocks: usize,
+    pub encode_ms: f64,
+    pub prove_ms: f64,
+    pub decode_ms: f64,
+    pub verify_ms: f64,
+}
+
+/// Times the proof system apart from the run's own work. With no prover, proofs are empty.
+struct Timed {
+    prover: Option<RunProver>,
+    spent: Mutex<Duration>,
+}
+
+impl Timed {
+    fn charge<T>(&self, work: impl FnOnce() -> T) -> T {
+        let (started, result) = (Instant::now(), work());
+        *self.spent.lock().expect("nothing panics with it") += started.elapsed();
+        result
+    }
+
+    /// The result, and the milliseconds outside the proof system and inside it.
+    fn split<T>(&self, work: impl FnOnce() -> T) -> (T, f64, f64) {
+        let (started, result) = (Instant::now(), work());
+        let inside = std::mem::take(&mut *self.spent.lock().expect("nothing panics with it"));
+        let ms = |time: Duration| (time.as_secs_f64() * 1e4).round() / 10.0;
+        (result, ms(started.elapsed() - inside), ms(inside))
+    }
+}
+
+impl Prover for Timed {
+    fn max_nodes(&self) -> usize {
+        self.prover.unwrap_or(RunProver::LARGEST).max_nodes()
+    }
+
+    fn proof_bytes(&self, nodes: usize) -> usize {
+        RunProver::LARGEST.proof_bytes(nodes)
+    }
+
+    fn prove(&self, statement: &Statement, leaves: &[Vec<Txid>]) -> Vec<u8> {
+        self.charge(|| self.prover.map(|it| it.prove(statement, leaves)).unwrap_or_default())
+    }
+}
+
+impl Verifier for Timed {
+    fn accepts(&self, statement: &Statement, proof: &[u8]) -> bool {
+        self.charge(|| self.prover.is_none() || RunVerifier.accepts(statement, proof))
+    }
+}
+
+/// Measures the run of the shape's last blocks. With `wallets`, they come from [`Traders`].
+pub fn run(shape: &Shape, wallets: bool, prover_mb: u32) -> Result<RunReport> {
+    let prover = RunProver::within(u64::from(prover_mb) * 1_000_000);
+    ensure!(prover.is_some() || prover_mb == 0, "no proof can be made in {prover_mb} MB");
+    ensure!(shape.blocks >= RUN_BLOCKS, "a run has {RUN_BLOCKS} blocks");
+    let before = shape.blocks - RUN_BLOCKS;
+    let bundles: Vec<Bundle> = if wallets {
+        let mut traders = Traders::new(shape.seed);
+        // Its other transactions leave no trace in later blocks.
+        (0..before).for_each(|_| drop(traders.next_block(Load { others: 0, ..shape.load })));
+        (0..RUN_BLOCKS).map(|_| traders.next_block(shape.load)).collect()
+    } else {
+        let history = shape.history();
+        let skipped = (history.fan_out_height() + 1 + before) as usize;
+        let mut world = World::new(&history);
+        world.blocks().skip(skipped).map(|block| block.bundle(MARK)).collect::<Result<_, _>>()?
+    };
+
+    let timed = Timed { prover, spent: Mutex::default() };
+    let (wire, encode_ms, prove_ms) = timed.split(|| Run::encode(MARK, &bundles, Some(&timed)));
+    let (wire, last) = (wire?, bundles[bundles.len() - 1].block_hash());
+    let (mut decode_ms, mut verify_ms, mut proven_blocks) = (f64::MAX, f64::MAX, 0);
+    for _ in 0..CHECKS {
+        let (run, outside, inside) = timed.split(|| Run::verify(last, MARK, wire.clone(), &timed));
+        (decode_ms, verify_ms) = (decode_ms.min(outside), verify_ms.min(inside));
+        let run = run?;
+        let mut pairs = run.blocks().iter().zip(&bundles);
+        ensure!(pairs.all(|(block, bundle)| block.marked().eq(bundle.marked())), "the run differs");
+        proven_blocks = run.blocks().iter().filter(|block| block.rests_on_proof()).count();
+    }
+    let each = |bytes: usize| bytes / bundles.len();
+    Ok(RunReport {
+        bundle_bytes: each(bundles.iter().map(|bundle| bundle.wire().len()).sum()),
+        bytes_without_proofs: each(Run::encode(MARK, &bundles, None)?.len()),
+        run_bytes: each(wire.len()),
+        front_bytes: each(Run::front(&wire)?.len()),
+        proven_blocks,
+        encode_ms,
+        prove_ms,
+        decode_ms,
+        verify_ms,
+    })
+}
