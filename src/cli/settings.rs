@@ -69,7 +69,7 @@ settings! {
         /// The port that your router forwards to --listen, if it is another one
         #[arg(long, env = "KESTREL_PUBLIC_PORT", value_name = "PORT")]
         public_port: u16,
-        /// Cap on upload, in Mbit/s [default: 19; 95 for a provider]
+        /// Cap on upload, in Mbit/s [default: what the node measures; 95 for a provider]
         #[arg(long, env = "KESTREL_UPLOAD_MBIT", value_name = "N")]
         upload_mbit: f64,
         /// Cap on admitted inbound peers [default: what the upload cap can feed; 16 for a provider]
@@ -202,7 +202,7 @@ impl Settings {
             config.addresses = addresses.clone();
         }
         if let Some(mbit) = self.upload_mbit {
-            config.upload_rate = (mbit * 1e6 / 8.0) as u64;
+            config.upload_rate = Some((mbit * 1e6 / 8.0) as u64);
         }
         config.max_inbound = self.max_peers;
         config.bundle_bytes = match (self.archive, self.history_mb) {

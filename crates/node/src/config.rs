@@ -11,8 +11,6 @@ pub const DEFAULT_PORT: u16 = 7411;
 /// A lite node's. It is another, so that a node cannot keep a provider beside it from starting.
 const LITE_PORT: u16 = 7413;
 
-/// 19 Mbit/s: just under a 20 Mbit/s uplink, so that queues stay in the node and not in the modem.
-const DEFAULT_UPLOAD_RATE: u64 = 2_375_000;
 const MOST_THREADS: usize = 8;
 
 #[derive(Clone, Debug)]
@@ -35,8 +33,8 @@ pub struct Config {
     /// The port that others should dial, if a router maps another one to `listen`. Without it, a lite
     /// node on a public network asks the router for one.
     pub public_port: Option<u16>,
-    /// In bytes a second.
-    pub upload_rate: u64,
+    /// In bytes a second. With `None` the node measures its uplink, and history yields to other traffic.
+    pub upload_rate: Option<u64>,
     /// Cap on admitted inbound peers. `None` derives it from the upload rate.
     pub max_inbound: Option<usize>,
     /// Disk space for recent bundles. `None` keeps them all, as an archive.
@@ -96,7 +94,7 @@ impl Config {
             listen: None,
             listen_if_able: false,
             public_port: None,
-            upload_rate: DEFAULT_UPLOAD_RATE,
+            upload_rate: None,
             max_inbound: None,
             bundle_bytes: Some(kestrel_store::LOG_BYTES),
             threads: std::thread::available_parallelism()

@@ -111,6 +111,7 @@ fn register_progress(registry: &mut Registry, view: &View, Report { stats, .. }:
             "From that block to the best header",
             view.target.height.saturating_sub(height).into(),
         ),
+        ("upload_cap_bytes_per_second", "As given, or as measured", stats.upload_rate as f64),
         ("outbound_peers", "Peers that this node dialled", stats.outbound_peers as f64),
         ("inbound_peers", "Peers that this node admitted", stats.inbound_peers as f64),
         (

@@ -42,8 +42,9 @@ pub enum Role {
 pub struct Config {
     pub rules: Arc<Rules>,
     pub role: Role,
-    /// Upload cap in bytes a second, framing included.
-    pub upload_rate: u64,
+    /// Upload cap in bytes a second, framing included. With `None` the node measures its uplink,
+    /// and history yields to other traffic on it.
+    pub upload_rate: Option<u64>,
     /// Cap on admitted inbound peers. `None` derives it from the role and the upload rate.
     pub max_inbound: Option<usize>,
     /// Seeds nonces and peer choice. It must be secret and new at every start.

@@ -26,6 +26,8 @@ pub const MAX_TIP_HEADERS: usize = 16;
 pub const MAX_LOCATOR: usize = 64;
 /// Bundles longer than this go in parts, so that a new block never waits long behind one.
 pub const PART_BYTES: usize = 160_000;
+/// A host on a slow line makes shorter parts, but no more of them than this.
+pub(crate) const MAX_PARTS: usize = 64;
 pub const MAX_BUNDLE_BYTES: usize = kestrel_chain::MAX_WIRE_BYTES;
 /// What the length prefix, TLS, TCP and IP add to a message, and to a long one, for pacing.
 pub(crate) const FRAMING_BYTES: usize = 60;
@@ -36,6 +38,8 @@ pub(crate) const MESSAGE_BURST: u32 = 4_000;
 pub(crate) const MESSAGE_INTERVAL: Duration = Duration::from_micros(500);
 /// A `Profile` counts as this many messages.
 pub(crate) const PROFILE_COST: u32 = 200;
+/// The same for a `Ping`.
+pub(crate) const PING_COST: u32 = 10;
 
 // Shares
 
@@ -356,6 +360,42 @@ pub(crate) const STRIKE_GAP: Duration = secs(2);
 /// Displaced blocks whose transactions are kept for thin slices, and for how long.
 pub(crate) const POOL_BLOCKS: usize = 8;
 pub(crate) const POOL_TIME: Duration = secs(30);
+
+// The uplink
+
+/// The bytes a second that a node sends until it has measured its uplink: a usual DSL line's.
+pub const ASSUMED_UPLOAD_RATE: u64 = 712_500;
+/// The least and the most that it concludes, and the part of the measured speed that it uses.
+pub(crate) const MEASURED_UPLOAD_RATE: std::ops::RangeInclusive<u64> = 62_500..=25_000_000;
+pub(crate) const UPLINK_USED_PERCENT: u64 = 95;
+/// A ping's padding. It fits the ten packets that TCP and QUIC may send in one burst.
+pub const MAX_PING_PADDING: usize = 10_000;
+/// A train of pings should fill the line for this long.
+pub(crate) const TRAIN_TIME: Duration = ms(25);
+pub(crate) const PING_ROUND_TIMEOUT: Duration = ms(500);
+/// The rate is the second best of the last so many trains.
+pub(crate) const SURVEY_TRAINS: usize = 5;
+/// After this many, a train that is this close to the rate ends the survey for a while.
+pub(crate) const SETTLED_TRAINS: usize = 3;
+pub(crate) const TRAINS_AGREE_PERCENT: u64 = 15;
+pub(crate) const RESURVEY_AFTER: Duration = secs(600);
+/// Two clocks are taken to drift apart by up to one part in this many.
+pub(crate) const CLOCK_DRIFT_DIVISOR: u32 = 5_000;
+/// A part of history fills the line for this long, but has at least so many bytes.
+pub(crate) const PART_TIME: Duration = ms(10);
+pub(crate) const LEAST_PART_BYTES: usize = 4_000;
+/// While history flows, a ping sets out this often.
+pub(crate) const HISTORY_PING_GAP: Duration = ms(20);
+/// History slows down when this many pings in a row have waited in a queue for this long...
+pub(crate) const QUEUE_SAMPLES: usize = 3;
+pub(crate) const HISTORY_QUEUE: Duration = ms(15);
+/// ...by enough to empty the queue in this time, but keeps at least this part of its pace...
+pub(crate) const QUEUE_DRAIN_TIME: Duration = ms(150);
+pub(crate) const HISTORY_BACKOFF: f64 = 0.5;
+/// ...and at least so many bytes a second.
+pub(crate) const LEAST_HISTORY_RATE: u64 = 32_000;
+/// Otherwise its pace grows by this much in each second of use.
+pub(crate) const HISTORY_GROWTH_PERCENT: u64 = 25;
 
 // Uploads
 

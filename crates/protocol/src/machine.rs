@@ -8,7 +8,8 @@ use kestrel_chain::Chain;
 
 use crate::check::CrossCheck;
 use crate::limits::{
-    LONG_SLEEP, MAX_PROVIDERS, MESSAGE_BURST, MESSAGE_EFFORT, MESSAGE_INTERVAL, PROFILE_COST,
+    LONG_SLEEP, MAX_PROVIDERS, MESSAGE_BURST, MESSAGE_EFFORT, MESSAGE_INTERVAL, PING_COST,
+    PROFILE_COST,
 };
 use crate::net::admission::{Members, Visitors};
 use crate::net::balance::Balancer;
@@ -80,8 +81,8 @@ pub struct Machine {
     pub(crate) peers: Peers,
     /// `None` on a leaf.
     pub(crate) host: Option<Members>,
-    /// How many members a lite node admits while it relays.
-    pub(crate) relay_places: usize,
+    /// How many members a lite node admits while it relays, if its operator has said.
+    pub(crate) max_inbound: Option<usize>,
     pub(crate) visitors: Visitors,
     pub(crate) effort: Effort,
     pub(crate) reach: Reachability,
@@ -104,9 +105,8 @@ impl Machine {
         assert!(config.rules.roster.len() <= MAX_PROVIDERS, "the roster is too long");
         let mut out = Outbox::new(now, config.seed, config.upload_rate);
         let (host, visitors) = (Members::of_provider(&config), Visitors::new(&config));
-        let relay_places = Members::relay_places(&config);
         let reach = Reachability::new(&config.role, now.elapsed);
-        let Config { rules, role, records, .. } = config;
+        let Config { rules, role, records, max_inbound, .. } = config;
         let directory =
             Directory::new(host.as_ref().map_or(0, Members::places) * rules.roster.len());
         let Resume { tip, ledger, held_from } = resume;
@@ -126,7 +126,7 @@ impl Machine {
             },
             peers: Peers::default(),
             host,
-            relay_places,
+            max_inbound,
             visitors,
             effort: Effort::default(),
             reach,
@@ -209,6 +209,7 @@ impl Machine {
         let members = || self.peers.values().filter(|peer| peer.is_member());
         Stats {
             applied_height: self.replay.tip.height(),
+            upload_rate: self.out.uplink.rate(),
             outbound_peers: members().filter(|peer| peer.dialled.is_some()).count(),
             inbound_peers: members().filter(|peer| peer.dialled.is_none()).count(),
             ..self.stats.clone()
@@ -224,6 +225,7 @@ impl Machine {
             Message::Bundle { .. } | Message::GetBundle { .. } => 0,
             // It may cost the host a new seating of its members, and a provider a call.
             Message::Profile(_) => PROFILE_COST,
+            Message::Ping { .. } => PING_COST,
             _ => 1,
         };
         let within_rate = peer.allowance.take(self.out.now, cost, MESSAGE_BURST, MESSAGE_INTERVAL);
@@ -297,6 +299,8 @@ impl Machine {
             Message::Introduction(contact) => self.dialler.on_introduction(id, contact),
             Message::Expect(caller) => self.on_expect(id, caller),
             Message::Expecting(has_punched) => self.on_expecting(id, has_punched),
+            Message::Ping { padding } => self.on_ping(id, padding.len()),
+            Message::Pong { arrived_us } => self.on_pong(id, arrived_us),
             Message::Hello(_) | Message::Welcome(_) | Message::WrongVersion { .. } => {
                 self.expel(id)
             }

@@ -139,6 +139,15 @@ pub enum Message {
     Expect(Contact),
     /// The reply to the oldest open `Expect`: whether the sender has done so.
     Expecting(bool),
+
+    /// A member asks its host when this arrived. The padding has no meaning.
+    Ping {
+        padding: Bytes,
+    },
+    /// The reply, in microseconds since the connection began.
+    Pong {
+        arrived_us: u64,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

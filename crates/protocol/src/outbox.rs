@@ -6,7 +6,8 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::limits::{BYTES_PER_HEADER_BYTE, FRAMING_BYTES, HANDSHAKE_BYTES, UPLOAD_BURST};
+use crate::limits::{HANDSHAKE_BYTES, UPLOAD_BURST};
+use crate::net::uplink::{Uplink, with_framing};
 use crate::timing::Lateness;
 use crate::{Event, Job, Message, Now, Output, PeerId};
 
@@ -16,7 +17,7 @@ pub(crate) struct Outbox {
     pub lateness: Lateness,
     pub rng: ChaCha8Rng,
     pub queue: VecDeque<Output>,
-    upload_rate: u64,
+    pub uplink: Uplink,
     /// When the uplink will have sent all that it was given, at the upload cap.
     uplink_free_at: Duration,
     /// A second of elapsed time, and the handshakes in the one before it and in itself.
@@ -24,14 +25,14 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(now: Now, seed: [u8; 32], upload_rate: u64) -> Self {
+    pub fn new(now: Now, seed: [u8; 32], upload_rate: Option<u64>) -> Self {
         Self {
             now: now.elapsed,
             unix: now.unix,
             lateness: Lateness::default(),
             rng: ChaCha8Rng::from_seed(seed),
             queue: VecDeque::new(),
-            upload_rate: upload_rate.max(1),
+            uplink: Uplink::new(upload_rate),
             uplink_free_at: now.elapsed,
             handshakes: Default::default(),
         }
@@ -69,11 +70,9 @@ impl Outbox {
 
     pub fn time_to_send(&self, bytes: usize) -> Duration {
         // A steady crowd's handshakes take a part of the line. A single burst delays no block.
-        let handshakes = (self.recent_handshakes() * HANDSHAKE_BYTES).min(self.upload_rate / 2);
-        Duration::from_nanos(
-            (bytes + bytes / BYTES_PER_HEADER_BYTE + FRAMING_BYTES) as u64 * 1_000_000_000
-                / (self.upload_rate - handshakes),
-        )
+        let rate = self.uplink.rate();
+        let handshakes = (self.recent_handshakes() * HANDSHAKE_BYTES).min(rate / 2);
+        Duration::from_nanos(with_framing(bytes) * 1_000_000_000 / (rate - handshakes))
     }
 
     /// When bulk data may go again, if not now.

@@ -144,6 +144,8 @@ pub struct Stats {
     pub blocks_applied: u64,
     pub reorganisations: u64,
     pub revalidations: u64,
+    /// The upload cap in bytes a second, as given or as measured.
+    pub upload_rate: u64,
     pub outbound_peers: usize,
     pub inbound_peers: usize,
     pub peers_expelled: u64,

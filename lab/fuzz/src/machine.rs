@@ -131,7 +131,7 @@ impl Node {
         let config = Config {
             rules: Arc::new(rules),
             role,
-            upload_rate: 1 << 20,
+            upload_rate: None,
             max_inbound: None,
             seed: [0; 32],
             records,

@@ -126,6 +126,8 @@ impl Honest {
             Message::Introduction(Some(contact)),
             Message::Expect(contact),
             Message::Expecting(true),
+            Message::Ping { padding: body.clone() },
+            Message::Pong { arrived_us: 40_000 },
             Message::GetPeers,
             Message::Peers(vec![SocketAddr::from(([10, 0, 1, 2], 1))]),
             Message::Ask { call: 0, service: Service::Wallet, body: body.clone() },

@@ -222,7 +222,7 @@ impl Computer {
                 // As by default. Calls to a host that is not reachable are never answered.
                 None => Role::Listener { port: PORT },
             },
-            upload_rate: place.line.upload_cap(),
+            upload_rate: place.line.upload_cap(host.who, world.tcp.is_some()),
             max_inbound: world.provider_places.filter(|_| signer.is_some()),
             seed: world.draw("machine", context.id, host.sockets.run()),
             records: host.records.clone(),

@@ -22,7 +22,8 @@ pub struct Launch {
     /// If not, it listens where nobody will call, as a laptop behind a router does.
     pub is_reachable: bool,
     /// The upload cap for its line at the start.
-    pub upload_bytes_per_s: u64,
+    /// `None` leaves the node to measure its uplink.
+    pub upload_bytes_per_s: Option<u64>,
     /// Threads for checking large blocks, if not the product's default.
     pub threads: Option<usize>,
     pub provider: Option<ProviderLaunch>,

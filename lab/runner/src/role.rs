@@ -85,7 +85,7 @@ impl Role {
             api: stage.layout.api_address(host),
             listen: Layout::listen_address(stage.layout.peer_address(host)),
             is_reachable,
-            upload_bytes_per_s: line.upload_cap(),
+            upload_bytes_per_s: line.upload_cap(host, timeline.homes.is_some()),
             // Where nodes outnumber the cores, more threads would only add switches.
             threads: (provider.is_none() && stage.layout.my_nodes().len() > cores()).then_some(0),
             provider,

@@ -270,10 +270,11 @@ impl Line {
     pub const LAPTOP: Line = Line { down_mbit: 100.0, up_mbit: 20.0, round_trip_ms: 80, loss: 0.0 };
     pub const PROVIDER: Line = Line { up_mbit: 100.0, ..Line::LAPTOP };
 
-    /// The upload cap of a host on this line, in bytes a second. On the standard lines it is the
-    /// product's default.
-    pub fn upload_cap(&self) -> u64 {
-        (self.up_mbit * 1e6 / 8.0 * 0.95) as u64
+    /// The upload cap of a host on this line, in bytes a second. A laptop in the home world has
+    /// none, and measures its uplink as it does by default.
+    pub fn upload_cap(&self, host: Host, has_homes: bool) -> Option<u64> {
+        let is_set = !has_homes || matches!(host, Host::Provider(_));
+        is_set.then_some((self.up_mbit * 1e6 / 8.0 * 0.95) as u64)
     }
 
     /// The share of packets lost between two hosts, in either direction. A packet crosses both lines.

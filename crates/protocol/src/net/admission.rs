@@ -6,9 +6,9 @@ use std::time::Duration;
 use super::address::is_public;
 use super::balance::Occupancy;
 use crate::limits::{
-    MEMBERS_PER_ADDRESS, MOST_VISITS_PER_SECOND, NEEDED_BELOW, NEEDY_STRETCH, PROVIDER_MEMBERS,
-    PROVIDER_VISITORS, RELAY_MEMBERS, RELAY_VISITORS, UPLOAD_PER_PEER, VISIT_BYTES,
-    VISIT_UPLINK_PERCENT,
+    ASSUMED_UPLOAD_RATE, MEMBERS_PER_ADDRESS, MOST_VISITS_PER_SECOND, NEEDED_BELOW, NEEDY_STRETCH,
+    PROVIDER_MEMBERS, PROVIDER_VISITORS, RELAY_MEMBERS, RELAY_VISITORS, UPLOAD_PER_PEER,
+    VISIT_BYTES, VISIT_UPLINK_PERCENT,
 };
 use crate::share::{Budget, Origin, Shares};
 use crate::{Admission, Config, PeerId, Role};
@@ -34,7 +34,7 @@ pub(crate) enum Reception {
 impl Visitors {
     pub fn new(config: &Config) -> Self {
         let is_provider = matches!(config.role, Role::Provider { .. });
-        let bytes = config.upload_rate / 100 * VISIT_UPLINK_PERCENT;
+        let bytes = config.upload_rate.unwrap_or(ASSUMED_UPLOAD_RATE) / 100 * VISIT_UPLINK_PERCENT;
         Self {
             places: if is_provider { PROVIDER_VISITORS } else { RELAY_VISITORS },
             present: Shares::default(),
@@ -105,9 +105,14 @@ impl Members {
     }
 
     /// How many members a lite node admits once it relays.
-    pub fn relay_places(config: &Config) -> usize {
-        let by_uplink = (config.upload_rate / UPLOAD_PER_PEER) as usize;
-        config.max_inbound.unwrap_or(by_uplink.clamp(*RELAY_MEMBERS.start(), *RELAY_MEMBERS.end()))
+    pub fn relay_places(max_inbound: Option<usize>, upload_rate: u64) -> usize {
+        let by_uplink = (upload_rate / UPLOAD_PER_PEER) as usize;
+        max_inbound.unwrap_or(by_uplink.clamp(*RELAY_MEMBERS.start(), *RELAY_MEMBERS.end()))
+    }
+
+    /// Returns whether that is a change. Members beyond the new number stay until they are moved on.
+    pub fn resize(&mut self, places: usize) -> bool {
+        std::mem::replace(&mut self.places, places) != places
     }
 
     pub fn places(&self) -> usize {

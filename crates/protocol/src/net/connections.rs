@@ -9,6 +9,7 @@ use super::admission::{Reception, Seat};
 use super::dialler::{self, Needs, Progress, View};
 use super::directory::{Action, Probe};
 use super::peer::{Errand, Kind, Peer, Phase};
+use super::uplink::Meter;
 use crate::limits::{QUIC_PADDING_BYTES, SLOW_DIAL, VISIT_BYTES, VISIT_LINGER};
 use crate::{
     Event, Evidence, Feed, Hello, Link, Machine, Message, Origin, Output, PeerId, ProviderId,
@@ -27,6 +28,7 @@ impl Machine {
             self.tend_reach();
         }
         self.serve_dialler();
+        self.tend_uplink();
     }
 
     pub(crate) fn connections_deadline(&self) -> Duration {
@@ -35,6 +37,7 @@ impl Machine {
             Some(_) => self.reach.deadline().min(self.balancer.deadline()),
             None => self.reach.deadline(),
         };
+        let by_role = by_role.min(self.out.uplink.deadline());
         by_role.min(self.peers.deadline()).min(self.dialler.deadline())
     }
 
@@ -117,6 +120,7 @@ impl Machine {
             false => self.reach.on_short_sleep(self.out.now),
         }
         self.follow_reach();
+        self.out.uplink.meter().filter(|_| all_dead).into_iter().for_each(Meter::start_over);
         self.peers.on_wake();
         self.dialler.on_wake(all_dead);
     }
@@ -281,6 +285,7 @@ impl Machine {
             self.balancer.on_members_changed();
         }
         self.balancer.forget(id);
+        self.out.uplink.meter().into_iter().for_each(|meter| meter.on_closed(id));
         for caller in self.introducer.forget(id) {
             self.send_if_open(caller, Message::Introduction(None));
         }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use super::admission::Members;
 use super::peer::{Errand, Kind};
 use super::reach::Change;
+use super::uplink::Meter;
 use crate::{Contact, Event, Machine, Message, Output, PeerId, Profile, Target};
 
 impl Machine {
@@ -27,7 +28,10 @@ impl Machine {
                     self.out.event(Event::Reached(reach));
                     self.set_relaying(relays);
                 }
-                Change::Moved { at } => self.close_where(|peer| peer.since < at),
+                Change::Moved { at } => {
+                    self.close_where(|peer| peer.since < at);
+                    self.out.uplink.meter().into_iter().for_each(Meter::start_over);
+                }
                 Change::WantsCalls(count) => self.dialler.ask_to_be_called(count),
             }
         }
@@ -40,7 +44,8 @@ impl Machine {
         if !relays {
             self.close_where(|peer| peer.dialled.is_none());
         }
-        self.host = relays.then(|| Members::of_relay(self.relay_places));
+        let places = Members::relay_places(self.max_inbound, self.out.uplink.rate());
+        self.host = relays.then(|| Members::of_relay(places));
         self.out.event(Event::Relaying(relays));
         self.alarms.feeds.ring();
         for provider in self.check.roster.ids() {

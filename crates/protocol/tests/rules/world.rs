@@ -174,7 +174,7 @@ impl Blocks {
         let config = Config {
             rules: Arc::new(rules),
             role,
-            upload_rate: 1 << 20,
+            upload_rate: Some(1 << 20),
             max_inbound: None,
             seed: [1; 32],
             records,

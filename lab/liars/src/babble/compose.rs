@@ -101,6 +101,8 @@ impl Composer<'_> {
             Kind::Introduction => Message::Introduction(self.maybe(Self::contact)),
             Kind::Expect => Message::Expect(self.contact()),
             Kind::Expecting => Message::Expecting(self.style.random()),
+            Kind::Ping => Message::Ping { padding: self.body() },
+            Kind::Pong => Message::Pong { arrived_us: self.pick(&[0, 1 << 30, u64::MAX]) },
         }
     }
 

@@ -62,4 +62,6 @@ kinds! {
     Introduction: 1,
     Expect: 1,
     Expecting: 1,
+    Ping: 1,
+    Pong: 1,
 }

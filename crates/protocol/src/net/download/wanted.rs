@@ -8,7 +8,7 @@ use kestrel_chain::Chain;
 use super::Suppliers;
 use super::pieces::Pieces;
 use super::supplier::Supplier;
-use crate::limits::{MAX_BUNDLE_BYTES, OPEN_PIECES, OUTLINE_COPIES, PART_BYTES, USUAL_SLICE_BYTES};
+use crate::limits::{MAX_PARTS, OPEN_PIECES, OUTLINE_COPIES, USUAL_SLICE_BYTES};
 use crate::outbox::Outbox;
 use crate::{Form, Message, PeerId, SliceSet};
 
@@ -152,7 +152,7 @@ impl Wanted {
             }
             if ended.bundle {
                 supplier.partial.take_if(|(other, _)| *other == block);
-                supplier.expect_strays(MAX_BUNDLE_BYTES.div_ceil(PART_BYTES));
+                supplier.expect_strays(MAX_PARTS);
             }
             supplier.expect_strays(ended.len());
             // Only a stripe is that long, and one message withdraws all of it.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kestrel_chain::BlockId;
 
 use super::{Context, Duty, UploadEvent, Uploader};
-use crate::limits::{FETCHING_VISITORS, PART_BYTES, QUEUED_BUNDLES, ROUND_ROBIN_TURNS};
+use crate::limits::{FETCHING_VISITORS, MAX_PARTS, QUEUED_BUNDLES, ROUND_ROBIN_TURNS};
 use crate::net::peer::Kind;
 use crate::outbox::Outbox;
 use crate::{Job, Message, Origin, PeerId, Piece, Shares};
@@ -172,8 +172,9 @@ impl Uploader {
         }
         let bytes = bytes.filter(|bytes| cx.duty.is_host() || self.payback.give(bytes.len()));
         let Some(bytes) = bytes else { return self.send_reply(cx, id, Message::NotHeld { block }) };
-        let parts = bytes.len().div_ceil(PART_BYTES) as u8;
-        for (part, chunk) in (0..parts).zip(bytes.chunks(PART_BYTES)) {
+        let part_bytes = cx.out.uplink.part_bytes().max(bytes.len().div_ceil(MAX_PARTS));
+        let parts = bytes.len().div_ceil(part_bytes) as u8;
+        for (part, chunk) in (0..parts).zip(bytes.chunks(part_bytes)) {
             let bytes = bytes.slice_ref(chunk);
             asked.parts.push_back(Message::Bundle { block, part, parts, bytes });
         }
@@ -208,6 +209,7 @@ impl Uploader {
         let next = |id| Some((id, self.clients.0.get_mut(&id)?.history.parts.pop_front()?));
         let Some((id, part)) = to.and_then(next) else { return false };
         let bytes = part.wire_len();
+        out.uplink.on_history_sent(out.now, bytes);
         self.transmit(out, id, part, bytes);
         true
     }

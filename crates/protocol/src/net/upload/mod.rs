@@ -225,7 +225,10 @@ impl Uploader {
         self.announce(cx);
         loop {
             // The next bundle is read while the uplink is still busy with the last.
-            let history = self.prepare_history(cx.out);
+            let history = self.prepare_history(cx.out).filter(|_| {
+                let yields_until = cx.out.uplink.history_busy_until(cx.out.now);
+                yields_until.inspect(|at| self.alarm.set(*at)).is_none()
+            });
             if let Some(free_at) = cx.out.uplink_busy_until() {
                 if history.is_some() || !self.replies.is_empty() || !self.slices.is_empty() {
                     self.alarm.set(free_at);

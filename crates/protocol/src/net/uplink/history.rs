@@ -1,0 +1,70 @@
+//! Slows history down whenever the uplink has a queue, whoever has caused it.
+
+use std::time::Duration;
+
+use super::delays::Sample;
+use crate::limits::{
+    HISTORY_BACKOFF, HISTORY_GROWTH_PERCENT, HISTORY_PING_GAP, HISTORY_QUEUE, LEAST_HISTORY_RATE,
+    PART_TIME, QUEUE_DRAIN_TIME, QUEUE_SAMPLES, TURNS_PER_REPLY,
+};
+use crate::timing::Lateness;
+
+#[derive(Default)]
+pub(super) struct HistoryPace {
+    /// In bytes a second. `None` while history may have the whole uplink.
+    limit: Option<u64>,
+    free_at: Duration,
+    /// When a ping last set out beside history, and whether more history has been sent since.
+    pinged_at: Duration,
+    wants_ping: bool,
+    /// The newest delays, each from the next host in turn. Only a queue that all of them show is
+    /// this node's, and not a host's own or a lost packet.
+    queues: [Duration; QUEUE_SAMPLES],
+    is_queued: bool,
+    /// Pings that were sent before this say nothing about the present pace.
+    slowed_at: Duration,
+}
+
+impl HistoryPace {
+    pub fn rate(&self, uplink: u64) -> u64 {
+        self.limit.map_or(uplink, |limit| limit.min(uplink))
+    }
+
+    pub fn free_at(&self) -> Duration {
+        self.free_at
+    }
+
+    pub fn on_sent(&mut self, now: Duration, bytes: u64, uplink: u64) {
+        let time = Duration::from_secs_f64(bytes as f64 / self.rate(uplink) as f64);
+        // Timers fire late, and that time is made up.
+        self.free_at = self.free_at.max(now.saturating_sub(PART_TIME / 2)) + time;
+        self.wants_ping = true;
+        // The limit grows with the bytes that test it, and so not at all while nobody is served.
+        let growth = if self.is_queued { 0 } else { bytes * HISTORY_GROWTH_PERCENT / 100 };
+        self.limit = self.limit.map(|limit| limit + growth).filter(|limit| *limit < uplink);
+    }
+
+    /// Whether a ping should set out now.
+    pub fn take_ping(&mut self, now: Duration) -> bool {
+        let is_due =
+            std::mem::take(&mut self.wants_ping) && now >= self.pinged_at + HISTORY_PING_GAP;
+        if is_due {
+            self.pinged_at = now;
+        }
+        is_due
+    }
+
+    pub fn on_sample(&mut self, now: Duration, sample: &Sample, lateness: Lateness, uplink: u64) {
+        let Some(queue) = sample.queue else { return };
+        self.queues.rotate_left(1);
+        self.queues[QUEUE_SAMPLES - 1] = queue;
+        let queue = self.queues.into_iter().min().unwrap_or_default();
+        // A ping also waits for this node's processor, and less history would not help with that.
+        self.is_queued = queue > lateness.stretch(HISTORY_QUEUE, TURNS_PER_REPLY);
+        if self.is_queued && sample.sent_at > self.slowed_at {
+            let kept = (1.0 - queue.div_duration_f64(QUEUE_DRAIN_TIME)).max(HISTORY_BACKOFF);
+            self.limit = Some(((self.rate(uplink) as f64 * kept) as u64).max(LEAST_HISTORY_RATE));
+            self.slowed_at = now;
+        }
+    }
+}
