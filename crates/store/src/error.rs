@@ -20,6 +20,10 @@ pub enum Error {
     WrongPin { file: String },
     #[error("{file} belongs to another network")]
     WrongNetwork { file: String },
+    #[error(
+        "this ledger rests on run proofs from block {height} on, and a release must not: build it from a provider's folder"
+    )]
+    RestsOnProofs { height: u32 },
 }
 
 pub type Result<T> = std::result::Result<T, Error>;

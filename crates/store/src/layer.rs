@@ -5,12 +5,13 @@ use std::sync::{Arc, OnceLock};
 use kestrel_ledger::Owner;
 
 use crate::error::Result;
-use crate::table::{Changes, Source, Span, Table, build_in_memory};
+use crate::table::{Changes, Replayed, Source, Span, Table, build_in_memory};
 
 pub enum Layer {
     /// One block, as replay gave it. It is sorted only if a view reads it, which catch-up seldom does.
     Block {
         span: Span,
+        replayed: Replayed,
         changes: Changes,
         sorted: OnceLock<Box<Table>>,
     },
@@ -18,8 +19,8 @@ pub enum Layer {
 }
 
 impl Layer {
-    pub fn of_block(span: Span, changes: Changes) -> Arc<Layer> {
-        Arc::new(Layer::Block { span, changes, sorted: OnceLock::new() })
+    pub fn of_block(span: Span, replayed: Replayed, changes: Changes) -> Arc<Layer> {
+        Arc::new(Layer::Block { span, replayed, changes, sorted: OnceLock::new() })
     }
 
     pub fn of_table(table: Table) -> Arc<Layer> {
@@ -53,13 +54,32 @@ impl Layer {
     /// Any layer as a table.
     #[inline]
     pub fn sorted(&self) -> Result<&Table> {
-        let Layer::Block { span, changes, sorted } = self else { return Ok(self.table()) };
+        let Layer::Block { span, replayed, changes, sorted } = self else {
+            return Ok(self.table());
+        };
         if let Some(table) = sorted.get() {
             return Ok(table);
         }
-        let source = Source::Blocks(vec![(&span.to.header, changes.rows()?)]);
+        let source = Source::Blocks(vec![(&span.to.header, replayed, changes.rows()?)]);
         let table = build_in_memory(span, &source)?;
         Ok(sorted.get_or_init(|| Box::new(table)))
+    }
+
+    pub fn trail_start(&self) -> u32 {
+        match self {
+            Layer::Block { span, .. } => span.height(),
+            Layer::Table(table) => table.trail_start(),
+        }
+    }
+
+    /// What the replay gave at one of this layer's blocks, if its trail goes back so far.
+    pub fn replayed(&self, height: u32) -> Result<Option<Replayed>> {
+        match self {
+            Layer::Block { span, replayed, .. } => {
+                Ok((span.height() == height).then_some(*replayed))
+            }
+            Layer::Table(table) => table.replayed(height),
+        }
     }
 
     /// Its size, which for a block is that of its rows.
@@ -109,9 +129,12 @@ pub fn joined_span(layers: &[Arc<Layer>]) -> Span {
 /// Consecutive layers, oldest first, as the makings of one table. There must be at least one.
 pub fn combine(layers: &[Arc<Layer>]) -> Result<(Span, Source<'_>)> {
     let span = joined_span(layers);
-    let blocks = layers
-        .iter()
-        .map(|layer| Some(layer.changes()?.rows().map(|rows| (&layer.span().to.header, rows))));
+    let blocks = layers.iter().map(|layer| match &**layer {
+        Layer::Block { span, replayed, changes, .. } => {
+            Some(changes.rows().map(|rows| (&span.to.header, replayed, rows)))
+        }
+        Layer::Table(_) => None,
+    });
     let source = match blocks.collect::<Option<Result<_>>>() {
         Some(blocks) => Source::Blocks(blocks?),
         None => Source::Tables(layers.iter().map(|layer| layer.sorted()).collect::<Result<_>>()?),

@@ -5,13 +5,13 @@ use std::fmt;
 use std::sync::Arc;
 
 use kestrel_chain::{BlockId, Chain, Checkpoint, Header, OutPoint, Params, TxMerkleNode};
-use kestrel_ledger::{Entry, LedgerHash, Owner, Tokens, View};
+use kestrel_ledger::{Entry, LedgerHash, Owner, Proven, Tokens, View};
 
 use crate::error::{Error, Result};
 use crate::layer::Layer;
 use crate::lookahead::{Lookahead, search};
 use crate::overlay::Overlay;
-use crate::table::{Merge, Posting, Record, Row, Span, Table, entry_key};
+use crate::table::{Merge, Posting, Record, Replayed, Row, Span, Table, entry_key};
 
 /// The ledger and the headers as they stood after one block, whatever the store does later.
 ///
@@ -50,6 +50,35 @@ impl LedgerView {
 
     pub fn ledger_hash(&self) -> LedgerHash {
         self.top().ledger
+    }
+
+    /// The blocks that came by run proofs, if the ledger rests on any.
+    pub fn proven(&self) -> Option<Proven> {
+        self.top().proven
+    }
+
+    /// The lowest height from which [`LedgerView::replayed`] has every block.
+    pub fn trail_start(&self) -> u32 {
+        let mut start = self.block().height;
+        for layer in self.layers().iter().rev() {
+            start = layer.trail_start();
+            if layer.span().from.is_none_or(|(from, _)| from.height + 1 < start) {
+                break;
+            }
+        }
+        start
+    }
+
+    /// What the replay gave at this height. `None` above the view's block, and for the blocks under
+    /// a snapshot that the node did not make itself.
+    pub fn replayed(&self, height: u32) -> Result<Option<Replayed>> {
+        let layer = self.layers().iter().find(|layer| layer.span().height() >= height);
+        layer.map_or(Ok(None), |layer| layer.replayed(height))
+    }
+
+    /// Whether `other` is at the same block with other contents, as after a false run proof.
+    pub fn contradicts(&self, other: &LedgerView) -> bool {
+        self.block() == other.block() && self.ledger_hash() != other.ledger_hash()
     }
 
     pub fn supply(&self) -> Tokens {

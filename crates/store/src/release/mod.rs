@@ -100,6 +100,9 @@ impl Release {
         disk: &dyn Disk,
         name: &str,
     ) -> Result<Release> {
+        if let Some(proven) = view.proven() {
+            return Err(Error::RestsOnProofs { height: proven.first });
+        }
         let (newest, undo_name) = (Stage::from(view), Release::undo_file_name(name));
         let stages: Vec<_> = std::iter::once(&newest).chain(earlier).collect();
         let steps = match earlier {

@@ -7,7 +7,7 @@ use std::borrow::Borrow;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use kestrel_chain::{BlockId, Chain, Checkpoint, OutPoint, Params};
+use kestrel_chain::{BlockId, Chain, Checkpoint, OutPoint, Params, Txid};
 use kestrel_ledger::{Delta, Genesis, LedgerHash, Tokens};
 
 use crate::disk::Disk;
@@ -17,10 +17,11 @@ use crate::layer::{Layer, merge_in_memory};
 use crate::limits::Limits;
 use crate::lookahead::Lookahead;
 use crate::overlay::Overlay;
+use crate::proof_notes::ProofNotes;
 use crate::release::{Pin, Release};
-use crate::resume::{Resumed, resume};
+use crate::resume::{Resumed, chain_at, resume};
 use crate::scratch::Scratch;
-use crate::table::{Changes, Span};
+use crate::table::{Changes, Replayed, Span};
 use crate::task::Work;
 use crate::view::{LedgerView, Reader};
 
@@ -80,10 +81,11 @@ impl Store {
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Store> {
         let Options { params, genesis, genesis_point, pin, limits } = options;
         let ledger = genesis.ledger_hash();
-        let span =
-            Span { network: ledger, from: None, to: genesis_point, ledger, marks: Vec::new() };
+        let (from, marks, proven) = Default::default();
+        let span = Span { network: ledger, from, to: genesis_point, ledger, marks, proven };
         let created = Delta { created: genesis.entries().collect(), ..Delta::default() };
-        let first = Layer::of_block(span, Changes::new(&created, |_| None));
+        let first =
+            Layer::of_block(span, Replayed::plain(ledger), Changes::new(&created, |_| None));
         let files = Arc::new(Files::new(disk, pin));
         let mut store = Store {
             rows: Scratch::new(files.clone()),
@@ -110,6 +112,29 @@ impl Store {
     /// The ledger at the last applied block.
     pub fn view(&self) -> &LedgerView {
         self.recent.back().expect("there is always a tip")
+    }
+
+    /// The newest ledger that may be shown before any provider is heard. That is the tip, unless it rests
+    /// on run proofs which the cross-check has not passed.
+    pub fn verified_view(&self) -> LedgerView {
+        let notes = self.proof_notes();
+        let is_verified =
+            |layer: &Arc<Layer>| layer.span().proven.is_none_or(|it| notes.is_confirmed(it));
+        let top = self.layers().iter().rposition(is_verified);
+        if top == Some(self.layers().len() - 1) {
+            return self.view().clone();
+        }
+        let release = self.release.iter().filter(|_| self.on_release).map(std::slice::from_ref);
+        let stacks = top.map(|top| &self.layers()[..=top]).into_iter().chain(release);
+        let mut views = stacks.chain([std::slice::from_ref(&self.genesis)]).filter_map(|layers| {
+            let chain = chain_at(&self.params, &self.genesis(), layers).ok()?;
+            Some(LedgerView::new(chain, self.supply, layers.to_vec()))
+        });
+        views.next().expect("reading the genesis touches no page")
+    }
+
+    pub fn proof_notes(&self) -> ProofNotes {
+        ProofNotes::new(self.files.disk.clone())
     }
 
     /// The ledger at one of the last blocks applied since the store was opened.
@@ -173,6 +198,25 @@ impl Store {
 
     /// Adds a child of the tip, and returns the new ledger hash. An error leaves the tip where it was.
     pub fn commit(&mut self, block: &Chain, delta: impl Borrow<Delta>) -> Result<LedgerHash> {
+        self.push(block, delta.borrow(), Replayed::plain)
+    }
+
+    /// The same for a block whose `marked` transactions were taken on the strength of a run proof.
+    pub fn commit_proven(
+        &mut self,
+        block: &Chain,
+        delta: &Delta,
+        marked: impl IntoIterator<Item = Txid>,
+    ) -> Result<LedgerHash> {
+        self.push(block, delta, |ledger| Replayed::proven(ledger, marked))
+    }
+
+    fn push(
+        &mut self,
+        block: &Chain,
+        delta: &Delta,
+        replayed: impl FnOnce(LedgerHash) -> Replayed,
+    ) -> Result<LedgerHash> {
         if block.header().prev_blockhash != self.chain().hash()
             || block.height() != self.chain().height() + 1
         {
@@ -183,10 +227,10 @@ impl Store {
         self.retry_in = self.retry_in.saturating_sub(1);
         self.make_room()?;
 
-        let delta = delta.borrow();
         let ledger = self.ledger_hash().next(block.id(), delta);
-        let span = self.view().top().next(block.checkpoint(), ledger);
-        let layer = Layer::of_block(span, self.place(delta));
+        let replayed = replayed(ledger);
+        let span = self.view().top().next(block.checkpoint(), &replayed);
+        let layer = Layer::of_block(span, replayed, self.place(delta));
         self.overlay.push(&layer);
         let layers = self.layers().iter().cloned().chain([layer]).collect();
         self.recent.push_back(LedgerView::new(block.clone(), self.supply, layers));

@@ -29,13 +29,31 @@ impl Store {
     /// branch that forks there, and stops at the release for one that merely ends below it.
     pub fn rewind(&mut self, toward: &Chain) -> Result<()> {
         let fork = self.find_fork(toward)?;
+        self.go_back_to(&fork, toward)
+    }
+
+    /// Goes back to the newest state that rests on no run proof, and removes the snapshots that do.
+    pub fn drop_proven(&mut self) -> Result<()> {
+        self.finish_flushes(0);
+        // A fall-back from damage may end in another snapshot that rests on proofs.
+        while let Some(proven) = self.view().proven() {
+            let (tip, height) = (self.chain().clone(), proven.first.saturating_sub(1));
+            self.go_back_to(&Fork { height, replaced: None }, &tip)?;
+            if self.chain().height() >= tip.height() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn go_back_to(&mut self, fork: &Fork, toward: &Chain) -> Result<()> {
         match self.recent.iter().rposition(|view| view.block().height <= fork.height) {
             Some(position) => {
                 let old = self.view().clone();
                 self.recent.truncate(position + 1);
                 self.moved_back_from(&old);
             }
-            None => self.roll_back(&fork, toward)?,
+            None => self.roll_back(fork, toward)?,
         }
         self.repair().map(drop)
     }

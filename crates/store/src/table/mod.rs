@@ -6,13 +6,14 @@ mod merge;
 mod pages;
 mod record;
 mod sort;
+mod trail;
 mod write;
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Checkpoint, Header, OutPoint};
-use kestrel_ledger::{Entry, LedgerHash, Owner};
+use kestrel_ledger::{Entry, LedgerHash, Owner, Proven};
 use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 
@@ -21,11 +22,13 @@ pub use lookup::{BATCH, Batch, IndexChecks};
 pub use merge::Merge;
 pub use pages::{Footer, Pages, SumKind};
 pub use record::{Posting, Record, Row, entry_key};
+pub use trail::Replayed;
 pub use write::{Draft, Source, build_in_memory};
 
 use crate::error::{Error, Result};
 use crate::limits::{MARK_BLOCKS, MARKS_PER_TABLE};
 use record::{Balance, Bucket, Indexed, SECTIONS, Section, owner_key};
+use trail::TrailAnnex;
 
 /// Which blocks a table covers, and where the ledger stands after them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +41,9 @@ pub struct Span {
     pub ledger: LedgerHash,
     /// The newest few checkpoints at round heights, oldest first.
     pub marks: Vec<Checkpoint>,
+    /// The blocks up to `to`, in this table or under it, that came by run proofs.
+    #[serde(skip)]
+    pub proven: Option<Proven>,
 }
 
 impl Span {
@@ -50,16 +56,19 @@ impl Span {
     }
 
     /// The span of the one block after this span.
-    pub fn next(&self, to: Checkpoint, ledger: LedgerHash) -> Span {
+    pub fn next(&self, to: Checkpoint, replayed: &Replayed) -> Span {
         let marks = Vec::from_iter(to.id.height.is_multiple_of(MARK_BLOCKS).then_some(to));
-        Span { network: self.network, from: Some(self.end()), to, ledger, marks }
+        let (from, ledger) = (Some(self.end()), replayed.ledger_hash());
+        let extended = || Proven::extend(self.proven, to.id.height, ledger);
+        let proven = replayed.is_proven().then(extended).or(self.proven);
+        Span { network: self.network, from, to, ledger, marks, proven }
     }
 
     /// This span and the one that follows it, as one.
     pub fn join(mut self, next: &Span) -> Span {
         self.marks.extend(&next.marks);
         self.marks.drain(..self.marks.len().saturating_sub(MARKS_PER_TABLE));
-        Span { to: next.to, ledger: next.ledger, ..self }
+        Span { to: next.to, ledger: next.ledger, proven: next.proven, ..self }
     }
 }
 
@@ -69,6 +78,9 @@ pub struct Contents {
     pub span: Span,
     /// The offset and length of each [`Section`], in bytes.
     sections: [(u64, u64); SECTIONS],
+    /// The same for the trail, which only a node's own tables have.
+    #[serde(skip)]
+    trail: (u64, u64),
 }
 
 impl Contents {
@@ -76,13 +88,28 @@ impl Contents {
         [&postcard::to_stdvec(self).expect("plain data always encodes"), annex].concat()
     }
 
+    fn encode_with_trail(&self) -> Vec<u8> {
+        let annex = TrailAnnex { place: self.trail, proven: self.span.proven };
+        self.encode(&postcard::to_stdvec(&annex).expect("plain data always encodes"))
+    }
+
+    fn parse(footer: &Footer) -> postcard::Result<Contents> {
+        let (mut contents, annex) = postcard::take_from_bytes::<Contents>(&footer.contents)?;
+        if footer.kind == SumKind::Fast && !annex.is_empty() {
+            TrailAnnex { place: contents.trail, proven: contents.span.proven } =
+                postcard::from_bytes(annex)?;
+        }
+        Ok(contents)
+    }
+
     pub fn decode(file: &str, footer: &Footer) -> Result<Contents> {
         let inside = |&(start, length): &(u64, u64)| {
             start.checked_add(length).is_some_and(|end| end <= footer.body().end as u64)
         };
-        let contents = postcard::from_bytes::<Contents>(&footer.contents).ok();
-        let contents = contents
-            .filter(|contents| contents.sections.iter().all(inside) && contents.has_its_headers());
+        let contents = Contents::parse(footer).ok().filter(|contents| {
+            contents.sections.iter().chain([&contents.trail]).all(inside)
+                && contents.has_its_headers()
+        });
         contents.ok_or_else(|| Error::damaged(file, "its table of contents is malformed"))
     }
 

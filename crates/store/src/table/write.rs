@@ -9,14 +9,14 @@ use zerocopy::IntoBytes;
 
 use super::record::{Balance, Bucket, Indexed, SECTIONS, Section};
 use super::sort::{Keyed, add_totals, for_each_key};
-use super::{Contents, Footer, Merge, Pages, Posting, Record, Row, Span, SumKind, Table};
+use super::{Contents, Footer, Merge, Pages, Posting, Record, Replayed, Row, Span, SumKind, Table};
 use crate::disk::{Appender, Disk, discard, publish};
 use crate::error::{During, Result};
 use crate::limits::{HUGE_PAGE_BYTES, PIECE_BYTES};
 
 /// What a table is made from. Each list is of consecutive runs of blocks, oldest first.
 pub enum Source<'a> {
-    Blocks(Vec<(&'a Header, &'a [Row])>),
+    Blocks(Vec<(&'a Header, &'a Replayed, &'a [Row])>),
     Tables(Vec<&'a Table>),
     /// The records of `more` less those of `less`, with the headers of `more` at these heights.
     Difference {
@@ -31,7 +31,7 @@ pub struct Draft<'a> {
     pub kind: SumKind,
     pub span: Span,
     pub source: Source<'a>,
-    /// Follows the table of contents in the footer, and so is covered by the file's hash.
+    /// Follows the table of contents in a release's footer, and so is covered by the file's hash.
     pub annex: Vec<u8>,
 }
 
@@ -48,7 +48,11 @@ impl<'a> Draft<'a> {
         if kind == SumKind::Secure {
             writer.write_bytes = HUGE_PAGE_BYTES;
         }
-        let contents = writer.write_body(&self.span, &self.source)?.encode(&self.annex);
+        let contents = match kind {
+            SumKind::Fast => writer.write_with_trail(&self.span, &self.source)?.encode_with_trail(),
+            // A release's bytes depend on its block alone, and not on how its builder got there.
+            SumKind::Secure => writer.write_body(&self.span, &self.source)?.encode(&self.annex),
+        };
         let (body_bytes, mut sink) = (writer.position(), writer.sink.take().expect("set above"));
         sink.write(&writer.pending)?;
         let footer = Footer::encode(kind, body_bytes as u64, &sink.sums, contents);
@@ -68,7 +72,7 @@ impl<'a> Draft<'a> {
 /// Fails only if a source table is damaged.
 pub fn build_in_memory(span: &Span, source: &Source) -> Result<Table> {
     let mut writer = Writer::new(None);
-    let contents = writer.write_body(span, source)?;
+    let contents = writer.write_with_trail(span, source)?;
     Ok(Table { contents, pages: Pages::in_memory(writer.pending.into_boxed_slice().into()) })
 }
 
@@ -121,16 +125,40 @@ impl<'a> Writer<'a> {
             }
         }
         let sections = self.sections.clone().map(|range| (range.start as u64, range.len() as u64));
-        Ok(Contents { span: span.clone(), sections })
+        Ok(Contents { span: span.clone(), sections, trail: (0, 0) })
     }
 
-    fn write_blocks(&mut self, blocks: &[(&Header, &[Row])]) -> Result<()> {
-        let count = blocks.iter().map(|(_, rows)| rows.len()).sum();
+    fn write_with_trail(&mut self, span: &Span, source: &Source) -> Result<Contents> {
+        let contents = self.write_body(span, source)?;
+        let start = self.position();
+        match source {
+            Source::Blocks(blocks) => {
+                blocks.iter().try_for_each(|(_, replayed, _)| self.write(replayed.as_bytes()))?
+            }
+            Source::Tables(tables) => {
+                // A trail has no gaps, so it begins in the last table whose own is incomplete.
+                let first = tables.iter().rposition(|table| !table.has_whole_trail()).unwrap_or(0);
+                for table in &tables[first..] {
+                    match table.trail_bytes() {
+                        none if none.is_empty() => {
+                            self.write(Replayed::plain(table.span().ledger).as_bytes())?
+                        }
+                        trail => self.write_from(table, trail)?,
+                    }
+                }
+            }
+            Source::Difference { .. } => {}
+        }
+        Ok(Contents { trail: (start as u64, (self.position() - start) as u64), ..contents })
+    }
+
+    fn write_blocks(&mut self, blocks: &[(&Header, &Replayed, &[Row])]) -> Result<()> {
+        let count = blocks.iter().map(|(.., rows)| rows.len()).sum();
         let keyed = |key: fn(&Row) -> u64| {
             let mut keyed = Vec::with_capacity(count);
             blocks
                 .iter()
-                .for_each(|(_, rows)| keyed.extend(rows.iter().map(|row| (key(row), row))));
+                .for_each(|(.., rows)| keyed.extend(rows.iter().map(|row| (key(row), row))));
             keyed
         };
         let row_keys = self.write_sorted::<Row>(keyed(Row::key), |_| ())?;
@@ -142,7 +170,7 @@ impl<'a> Writer<'a> {
         })?;
         self.write_section(Section::Postings, |writer| writer.write(postings.as_bytes()))?;
         self.write_section(Section::Headers, |writer| {
-            blocks.iter().try_for_each(|(header, _)| writer.write(&serialize(header)))
+            blocks.iter().try_for_each(|(header, ..)| writer.write(&serialize(header)))
         })?;
         self.write_indexes(row_keys.into_iter(), balance_keys.into_iter())
     }
@@ -176,7 +204,7 @@ impl<'a> Writer<'a> {
     /// A table's bytes depend only on what it holds, so one table merges into itself.
     fn write_copy(&mut self, table: &Table) -> Result<()> {
         self.sections = table.contents.sections.map(|(at, len)| at as usize..(at + len) as usize);
-        self.write_from(table, 0..table.pages.body_bytes())
+        self.write_from(table, 0..table.section(Section::BalanceIndex).end)
     }
 
     fn write_from(&mut self, table: &Table, bytes: Range<usize>) -> Result<()> {

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use bitcoin::hashes::Hash;
 use kestrel_chain::{Header, OutPoint, Txid};
 use kestrel_ledger::{Delta, Entry, Owner, Tokens};
-use kestrel_store::{Disk, Limits, MemoryDisk, Store};
+use kestrel_store::{Disk, Limits, MemoryDisk, Store, replace_file};
 
 use crate::world::{SMALL, World, names, release_of};
 
-const TABLE_HASH: &str = "94b4f2d8acb6fc77aec59c1abdef4208170e3abcd137ef77843177d06b102018";
+const TABLE_HASH: &str = "d1af07e3f2061e49afee28c7881d5fc8c3330e8bb4ef69de94a4dca18e812a22";
 const PIN: &str = "ac92ab4255463c43b7bd7a96c216aa76ac249a5f732195293f7e6ce31f1d0031";
 
 /// Each block replaces every third entry with two, among 300 owners. Nothing here is random.
@@ -48,5 +48,28 @@ fn tables_and_releases_keep_the_bytes_of_version_1() {
         let found =
             (Txid::hash(&newest).to_string(), release_of(store.view()).unwrap().0.to_string());
         assert_eq!(found, (TABLE_HASH.into(), PIN.into()), "runs of {overlay_changes}");
+    }
+}
+
+/// Release 5b2e521 wrote the tables in `released/`, for the first ten blocks of this world. They have no trail.
+#[test]
+fn the_tables_of_the_last_release_open_and_merge_with_new_ones() {
+    let (mut world, disk) = (World::new(1, SMALL), MemoryDisk::new());
+    let branch = world.grow(&world.genesis(), 100);
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/released");
+    for file in std::fs::read_dir(folder).unwrap().map(Result::unwrap) {
+        let bytes = std::fs::read(file.path()).unwrap();
+        replace_file(&disk, file.file_name().to_str().unwrap(), &bytes).unwrap();
+    }
+    for height in [10, 100] {
+        let mut store = world.open(&disk);
+        assert_eq!(store.chain().height(), 10);
+        world.follow(&mut store, branch.ancestor(height).unwrap());
+        let view = store.view();
+        world.check(view).unwrap();
+        let hash = view.replayed(10).unwrap().map(|it| it.ledger_hash());
+        assert_eq!(hash, Some(world.block(branch.ancestor(10).unwrap().id()).hash));
+        assert_eq!((view.trail_start(), view.proven()), (10, None));
+        assert_eq!(release_of(view).unwrap().0, world.release(view.chain()).0);
     }
 }

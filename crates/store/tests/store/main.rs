@@ -10,5 +10,6 @@ mod release;
 mod routes;
 mod run_log;
 mod snapshots;
+mod trail;
 mod undo;
 mod world;

@@ -1,0 +1,120 @@
+//! What the store remembers of each block's replay, and of the blocks that came by run proofs.
+
+use std::ops::RangeInclusive;
+
+use bitcoin::hashes::Hash;
+use kestrel_chain::{Chain, Txid};
+use kestrel_ledger::Proven;
+use kestrel_store::{Disk, Error, MemoryDisk, Store};
+
+use crate::world::{SMALL, World, release_of};
+
+const PROVEN: RangeInclusive<u32> = 13..=27;
+
+fn marked(height: u32) -> [Txid; 1] {
+    [Txid::hash(&height.to_le_bytes())]
+}
+
+/// Applies `branch`, taking the [`PROVEN`] blocks by proof.
+fn catch_up(world: &World, store: &mut Store, branch: &Chain) {
+    for height in store.chain().height() + 1..=branch.height() {
+        let block = world.block(branch.ancestor(height).unwrap().id());
+        match PROVEN.contains(&height) {
+            true => store.commit_proven(&block.chain, &block.delta, marked(height)).unwrap(),
+            false => store.commit(&block.chain, block.delta.clone()).unwrap(),
+        };
+        store.run_tasks().unwrap();
+    }
+}
+
+fn proven(world: &World, branch: &Chain, last: u32) -> Proven {
+    let ledger = world.block(branch.ancestor(last).unwrap().id()).hash;
+    Proven { first: *PROVEN.start(), last, ledger }
+}
+
+#[test]
+fn every_block_since_the_release_keeps_its_hash_through_merges_and_power_cuts() {
+    for release in [0, 10] {
+        let (mut world, disk) = (World::new(release.into(), SMALL), MemoryDisk::new());
+        let branch = world.grow(&world.genesis(), 200);
+        if release > 0 {
+            world.ship(branch.ancestor(release).unwrap(), &disk);
+        }
+        for height in [12, 22, 43, 200] {
+            let mut store = world.open(&disk);
+            catch_up(&world, &mut store, branch.ancestor(height).unwrap());
+            let view = store.view();
+            assert_eq!(view.trail_start(), release);
+            for at in 0..=height + 1 {
+                let found = view.replayed(at).unwrap().map(|it| (it.ledger_hash(), it.is_proven()));
+                let block = branch.ancestor(at).filter(|_| (release..=height).contains(&at));
+                assert_eq!(
+                    found,
+                    block.map(|it| (world.block(it.id()).hash, PROVEN.contains(&at)))
+                );
+            }
+            drop(store);
+            disk.lose_power(height.into());
+            let resumed = world.open(&disk).view().clone();
+            let last = resumed.block().height.min(*PROVEN.end());
+            assert_eq!(resumed.proven(), (height > 12).then(|| proven(&world, &branch, last)));
+        }
+        let view = world.open(&disk).view().clone();
+        let contradicts =
+            |at, txids| view.replayed(at).unwrap().unwrap().contradicts(marked(txids));
+        assert_eq!(
+            [contradicts(20, 20), contradicts(20, 21), contradicts(30, 21)],
+            [false, true, false]
+        );
+    }
+}
+
+#[test]
+fn dropping_the_proofs_leaves_no_snapshot_that_rests_on_them() {
+    for height in [14, 29, 200] {
+        let (mut world, disk) = (World::new(1, SMALL), MemoryDisk::new());
+        let branch = world.grow(&world.genesis(), height);
+        let mut store = world.open(&disk);
+        catch_up(&world, &mut store, &branch);
+        store.drop_proven().unwrap();
+        for view in [store.view(), world.open(&disk.fork()).view()] {
+            assert!(view.proven().is_none() && view.block().height < *PROVEN.start(), "{view:?}");
+        }
+        world.follow(&mut store, &branch);
+        world.check(store.view()).unwrap();
+    }
+}
+
+#[test]
+fn a_ledger_that_rests_on_proofs_is_verified_only_once_they_are_confirmed() {
+    for height in [16, 200] {
+        let (mut world, disk) = (World::new(2, SMALL), MemoryDisk::new());
+        let branch = world.grow(&world.genesis(), height);
+        world.ship(branch.ancestor(5).unwrap(), &disk);
+        let mut store = world.open(&disk);
+        catch_up(&world, &mut store, &branch);
+        store.proof_notes().confirm(proven(&world, &branch, 14));
+        let store = world.open(&disk);
+        let verified = store.verified_view();
+        assert!((5..*PROVEN.start()).contains(&verified.block().height), "{verified:?}");
+        world.check(&verified).unwrap();
+
+        store.proof_notes().confirm(store.view().proven().unwrap());
+        assert_eq!(world.open(&disk).verified_view().block(), store.view().block());
+        assert!(matches!(release_of(store.view()), Err(Error::RestsOnProofs { height: 13 })));
+    }
+}
+
+#[test]
+fn a_version_stays_ended_though_its_evidence_is_damaged_or_finds_no_room() {
+    let disk = MemoryDisk::new();
+    let notes = World::new(3, SMALL).open(&disk).proof_notes();
+    notes.end_version(1, b"evidence");
+    disk.lose_power(0);
+    assert_eq!([notes.evidence(1), notes.evidence(2)], [Some("evidence".into()), None]);
+    let file = disk.list().unwrap().pop().unwrap().name;
+    disk.damage(&file, |bytes| bytes[20] ^= 1).unwrap();
+    disk.set_capacity(Some(disk.used_bytes()));
+    notes.end_version(2, b"evidence");
+    assert_eq!([notes.evidence(1), notes.evidence(2)], [Some("".into()), Some("".into())]);
+}
