@@ -90,7 +90,7 @@ No failure was a wrong balance, a lost swap or a panic.
 
 In `babble` 41008057 a node lacked an old block that no relay had. A babbler kept changing its tip, so the node fetched the newest block every few seconds,
 counted that as progress, and never turned to a provider. Later blocks now count for only 30 s. `contested` 41010093 is of the kind of
-[2002045](one-round.md), and the check is left as strict as it was.
+[2002045](one-round.md), which says how it was fixed.
 
 Counter-examples to the design, each of which let a node confirm an invalid block against a majority of honest providers:
 

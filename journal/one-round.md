@@ -78,7 +78,9 @@ Two of 3,000 later `--contested` seeds met limits that 5b2e521 had too. In 20003
 first a dissent cleared a provider's lateness, which covered the second invalid branch of that seed but not a first one. Then the count of habitual
 lateness went altogether. A block needs only most of the voters, so a slow minority never cost any time, and the count mattered only when half or more were slow.
 That is just when it let the quick ones outvote them. A slow majority now sets the pace, as it already could by being late for every other block. In 2002045 the node delayed its own messages
-to half of its peers by 8 s, so two honest providers missed the deadline. Nothing was changed for it, in the product or the checker. It passes on later builds by chance, so its kind can come again.
+to half of its peers by 8 s, so two honest providers missed the deadline. That seed then passed by chance, and its kind came again in 41010093. We took both for a limit of any node, and that was wrong.
+The trace showed the node hanging up on its visits after 8 s, which was the time-out for a greeting, while the round had 2 s left and the answers were half a second away.
+A connected visit now lasts as long as the round, and the checker is unchanged. Giving a dial that has not connected the same 10 s failed: a node that woke offline then found the network 2 s later.
 
 ## The deadline doubles on evidence
 

@@ -52,7 +52,11 @@ impl Board {
 
     /// `view_at` gives the ledger at the status's block, if the store still has it.
     pub fn publish(&self, mut status: Status, view_at: impl FnOnce(BlockId) -> Option<LedgerView>) {
-        let ledger = view_at(status.block).unwrap_or_else(|| self.latest.borrow().1.clone());
+        let shown = self.latest.borrow().1.clone();
+        // A block that is replayed again may come by a run proof, which nobody has confirmed yet.
+        let is_verified =
+            |it: &LedgerView| status.reason == Reason::Current || !it.contradicts(&shown);
+        let ledger = view_at(status.block).filter(is_verified).unwrap_or(shown);
         if ledger.block() != status.block && status.reason == Reason::Current {
             // The ledger thread has run on past that block, so another status is on its way.
             status.reason = Reason::CatchingUp;
@@ -65,7 +69,7 @@ impl Board {
         let block = self.latest.borrow().1.block();
         let Some(mut other) = view_at(block) else { return };
         self.latest.send_if_modified(|(_, shown)| {
-            if shown.block() == block {
+            if shown.block() == block && !shown.contradicts(&other) {
                 std::mem::swap(shown, &mut other);
             }
             false

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use ed25519_dalek::{SigningKey, VerifyingKey};
+use bytes::Bytes;
+use ed25519_dalek::{Signature, SigningKey, VerifyingKey};
 use kestrel_chain::{Chain, Header, HeaderError, Params};
-use kestrel_ledger::LedgerHash;
+use kestrel_ledger::{LedgerHash, Proven};
 
 use crate::{Blame, ConflictRecord, Statement};
 
@@ -25,6 +26,19 @@ pub struct Rules {
     pub roster_number: u32,
     /// Whether referrals to loopback and private addresses may be dialled.
     pub private_addresses: bool,
+}
+
+impl Rules {
+    /// Checks Ed25519's R and S strictly.
+    pub(crate) fn is_signed_by(
+        &self,
+        provider: ProviderId,
+        bytes: &[u8],
+        &[r, s]: &[[u8; 32]; 2],
+    ) -> bool {
+        let key = self.roster.get(usize::from(provider));
+        key.is_some_and(|key| key.verify_strict(bytes, &Signature::from_components(r, s)).is_ok())
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -69,6 +83,20 @@ pub struct Resume {
     pub ledger: LedgerHash,
     /// Bundles from this height up to the tip are on disk. One above the tip if there are none.
     pub held_from: u32,
+    /// The blocks that came by run proofs.
+    pub proven: Option<Proven>,
+    /// The block that may be shown before any provider is heard. It is below the tip if that rests on
+    /// proofs for which no [`Job::ConfirmProofs`](crate::Job::ConfirmProofs) was given.
+    pub verified: Chain,
+    /// What is kept of a false run proof, as in [`Finding::FalseProof`](crate::Finding::FalseProof).
+    pub false_proof: Option<Bytes>,
+}
+
+impl Resume {
+    /// A ledger that has never met a run proof.
+    pub fn plain(tip: Chain, ledger: LedgerHash, held_from: u32) -> Self {
+        Self { verified: tip.clone(), tip, ledger, held_from, proven: None, false_proof: None }
+    }
 }
 
 /// The two costly checks, behind a seam so that a simulation can share their results among nodes.

@@ -1,14 +1,14 @@
 //! Work on bytes and disks that the machine hands out, and its results.
 //!
-//! Every job but `Forget` and `Pool` gets exactly one [`Done`]. Ledger jobs run one at a time, in
+//! Every job but `Forget`, `Pool` and `ConfirmProofs` gets exactly one [`Done`]. Ledger jobs run one at a time, in
 //! the order given. The others may run on any thread and finish in any order, except that a
 //! `Pool` takes effect before any later job starts.
 
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Chain, Checkpoint, Header};
-use kestrel_ledger::LedgerHash;
+use kestrel_ledger::{LedgerHash, Proven};
 
-use crate::{Form, PeerId};
+use crate::{Form, Heights, PastBlock, PeerId, ProviderId};
 
 #[derive(Clone, Debug)]
 pub enum Job {
@@ -30,6 +30,15 @@ pub enum Job {
     /// Reads the applied chain's checkpoints at the genesis and at each later multiple of `every`.
     ReadLandmarks { every: u32 },
 
+    /// Reads what the replay gave, at the samples of those of the heights that it has a record of.
+    ReadPast { peer: PeerId, heights: Heights },
+    /// Checks the plain bundle of an applied block, and compares it with what a run proof said.
+    Recheck { provider: ProviderId, block: BlockId, parts: Vec<Bytes> },
+    /// Checks a peer's evidence of a false proof, and keeps it if it is good.
+    CheckFalseProof { from: PeerId, bytes: Bytes },
+    /// Notes that the cross-check has passed these proofs, for [`Resume::verified`](crate::Resume).
+    ConfirmProofs(Proven),
+
     /// Ledger job: applies and logs a child of the ledger's tip, from a held bundle, a full set of
     /// held slices, or the log. Several may be queued; one that does not extend the tip is `Stalled`.
     Apply { block: Chain },
@@ -39,11 +48,16 @@ pub enum Job {
     /// Ledger job: distrusts memory, and goes back to an older snapshot on this branch. The machine
     /// then applies the blocks after it again.
     Revalidate { toward: Chain },
+    /// Ledger job: goes back to the newest state that rests on no run proof.
+    DropProofs,
 }
 
 impl Job {
     pub fn is_ledger_job(&self) -> bool {
-        matches!(self, Self::Apply { .. } | Self::Rewind { .. } | Self::Revalidate { .. })
+        matches!(
+            self,
+            Self::Apply { .. } | Self::Rewind { .. } | Self::Revalidate { .. } | Self::DropProofs
+        )
     }
 }
 
@@ -62,6 +76,19 @@ pub enum Verdict {
     Bad,
     /// No proof either way: a thin slice that can't be rebuilt, or a slice of a forgotten block.
     Unusable,
+}
+
+/// What a disputed block's plain bundle shows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Finding {
+    /// The bytes don't match the header.
+    BadBundle,
+    /// The block has the transactions that the node replayed.
+    AsReplayed,
+    /// It has others. The evidence is kept on disk, and is empty if the node no longer has the proof.
+    FalseProof(Bytes),
+    /// The node cannot read what it replayed.
+    Unreadable,
 }
 
 #[derive(Clone, Debug)]
@@ -85,12 +112,29 @@ pub enum Done {
     },
     /// Lowest first. There are none if the headers are damaged.
     Landmarks(Vec<Checkpoint>),
+    /// Lowest first. There are none if a record is damaged.
+    Past {
+        peer: PeerId,
+        heights: Heights,
+        blocks: Vec<PastBlock>,
+    },
+    Rechecked {
+        provider: ProviderId,
+        block: BlockId,
+        finding: Finding,
+    },
+    /// `None` if the bytes are not good evidence.
+    FalseProofChecked {
+        from: PeerId,
+        evidence: Option<Bytes>,
+    },
 
-    /// `held_from` is as in [`Resume`](crate::Resume).
+    /// `held_from` and `proven` are as in [`Resume`](crate::Resume).
     Applied {
         block: BlockId,
         ledger: LedgerHash,
         held_from: u32,
+        proven: Option<Proven>,
     },
     /// The block was not applied, and the ledger did not move.
     Stalled {
@@ -98,12 +142,13 @@ pub enum Done {
         cause: Stall,
     },
     /// The ledger now stands at `tip`, and the log holds the bundles of the branch asked for up to
-    /// height `held_to`. This answers `Rewind` and `Revalidate`. It may also answer an `Apply`, or
+    /// height `held_to`. This answers `Rewind`, `Revalidate` and `DropProofs`. It may also answer an `Apply`, or
     /// come unasked, when the store found damage and fell back, or has undone its release.
     Rewound {
         tip: Chain,
         ledger: LedgerHash,
         held_to: u32,
+        proven: Option<Proven>,
     },
 }
 

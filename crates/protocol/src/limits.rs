@@ -40,6 +40,8 @@ pub(crate) const MESSAGE_INTERVAL: Duration = Duration::from_micros(500);
 pub(crate) const PROFILE_COST: u32 = 200;
 /// The same for a `Ping`.
 pub(crate) const PING_COST: u32 = 10;
+/// The same for a `GetPastHashes` or a `GetFalseProof`.
+pub(crate) const DISPUTE_COST: u32 = 200;
 
 // Shares
 
@@ -136,6 +138,13 @@ pub(crate) const DOUBTED_BLOCKS: usize = 2 * DECISIVE_LEAD as usize;
 /// A provider dissents from a heavier branch that its full node has not followed in this time.
 pub const DISSENT_AFTER: Duration = secs(10);
 
+/// Hashes in one `PastHashes`. Two such answers find a block among 65,000, and three among 16 million.
+pub const PAST_HASHES: u32 = 256;
+/// The longest evidence of a false proof that fits a message.
+pub const MAX_EVIDENCE_BYTES: usize = MAX_MESSAGE_BYTES - 8;
+/// The least time between two requests for the evidence of a false proof.
+pub const EVIDENCE_GAP: Duration = secs(1);
+
 // Headers and replay
 
 /// Headers kept in memory below the ledger's tip. A deeper fork is found by landmarks.
@@ -168,8 +177,10 @@ pub(crate) const PACE_WINDOW: Duration = secs(15);
 
 // Connections and calls
 
-/// For the dial and the greeting together.
-pub(crate) const GREETING_TIMEOUT: Duration = secs(8);
+/// A dial that has hung for this long is given up, and may be tried again.
+pub(crate) const DIAL_TIMEOUT: Duration = secs(8);
+/// For the dial and the greeting together. Any less would hang up on answers that a round still awaits.
+pub(crate) const GREETING_TIMEOUT: Duration = ROUND_DEADLINE;
 /// How long a host keeps an idle visitor.
 pub(crate) const VISITOR_IDLE: Duration = secs(10);
 /// How long a visitor keeps a connection after its last request, in case another follows.

@@ -8,16 +8,18 @@ use kestrel_chain::Chain;
 
 use crate::check::CrossCheck;
 use crate::limits::{
-    LONG_SLEEP, MAX_PROVIDERS, MESSAGE_BURST, MESSAGE_EFFORT, MESSAGE_INTERVAL, PING_COST,
-    PROFILE_COST,
+    DISPUTE_COST, LONG_SLEEP, MAX_PROVIDERS, MESSAGE_BURST, MESSAGE_EFFORT, MESSAGE_INTERVAL,
+    PING_COST, PROFILE_COST,
 };
 use crate::net::admission::{Members, Visitors};
 use crate::net::balance::Balancer;
 use crate::net::calls::Calls;
 use crate::net::dialler::Dialler;
 use crate::net::directory::Directory;
+use crate::net::disputes::Exchanges;
 use crate::net::download::Scheduler;
 use crate::net::effort::Effort;
+use crate::net::false_proofs::Witnesses;
 use crate::net::feeds::Feeds;
 use crate::net::gossip::Gossip;
 use crate::net::introducer::Introducer;
@@ -45,19 +47,23 @@ pub(crate) struct Alarms {
     pub gossip: Alarm,
     pub feeds: Alarm,
     pub calls: Alarm,
+    pub disputes: Alarm,
+    pub witnesses: Alarm,
 }
 
 /// A part of the machine: its alarm, and what runs when that rings.
 type Part = (fn(&mut Alarms) -> &mut Alarm, fn(&mut Machine));
 
 /// In order of precedence. The status comes first, so that nothing is done under a stale one.
-const PARTS: [Part; 6] = [
+const PARTS: [Part; 8] = [
     (|alarms| &mut alarms.review, Machine::review),
     (|alarms| &mut alarms.replay, Machine::advance_ledger),
     (|alarms| &mut alarms.headers, Machine::request_headers),
     (|alarms| &mut alarms.gossip, Machine::pass_statements_on),
     (|alarms| &mut alarms.feeds, Machine::choose_feeds),
     (|alarms| &mut alarms.calls, Machine::expire_calls),
+    (|alarms| &mut alarms.disputes, Machine::put_questions),
+    (|alarms| &mut alarms.witnesses, Machine::ask_witness),
 ];
 
 /// A lite node's or a provider's whole logic.
@@ -96,6 +102,8 @@ pub struct Machine {
     pub(crate) uploads: Uploader,
 
     pub(crate) calls: Calls,
+    pub(crate) exchanges: Exchanges,
+    pub(crate) witnesses: Witnesses,
 }
 
 impl Machine {
@@ -109,15 +117,15 @@ impl Machine {
         let Config { rules, role, records, max_inbound, .. } = config;
         let directory =
             Directory::new(host.as_ref().map_or(0, Members::places) * rules.roster.len());
-        let Resume { tip, ledger, held_from } = resume;
+        let (tip, held_from) = (resume.tip.clone(), resume.held_from);
         Self {
             verifier,
             alarms: Alarms::default(),
             stats: Stats::default(),
             tree: Tree::new(tip.clone()),
             target: tip.clone(),
-            check: CrossCheck::new(now, &rules, records, tip.clone(), ledger),
             progress: ProgressMeter::default(),
+            check: CrossCheck::new(now, &rules, records, resume),
             published: None,
             replay: Replay::new(tip, held_from),
             signer: match role {
@@ -140,6 +148,8 @@ impl Machine {
             uploads: Uploader::default(),
 
             calls: Calls::default(),
+            exchanges: Exchanges::default(),
+            witnesses: Witnesses::default(),
             rules,
             out,
         }
@@ -226,6 +236,7 @@ impl Machine {
             // It may cost the host a new seating of its members, and a provider a call.
             Message::Profile(_) => PROFILE_COST,
             Message::Ping { .. } => PING_COST,
+            Message::GetPastHashes(_) | Message::GetFalseProof => DISPUTE_COST,
             _ => 1,
         };
         let within_rate = peer.allowance.take(self.out.now, cost, MESSAGE_BURST, MESSAGE_INTERVAL);
@@ -247,6 +258,19 @@ impl Machine {
                     && self.serve(|it, cx| it.is_read_from_source(cx, block, Some(&bytes))) => {}
             Message::NotHeld { block }
                 if from_source && self.serve(|it, cx| it.is_read_from_source(cx, block, None)) => {}
+            Message::Bundle { block, part, parts, bytes }
+                if self.exchanges.awaits_bundle(id, block) =>
+            {
+                self.on_disputed_part(id, block, (part, parts), bytes)
+            }
+            Message::NotHeld { block } if self.exchanges.awaits_bundle(id, block) => {
+                self.on_disputed_bundle_refused(id)
+            }
+            Message::GetPastHashes(heights) => self.on_get_past_hashes(id, heights),
+            Message::PastHashes { asked, signed } => self.on_past_hashes(id, asked, signed),
+            Message::HasFalseProof { version } => self.on_has_false_proof(id, version),
+            Message::GetFalseProof => self.on_get_false_proof(id),
+            Message::FalseProof(bytes) => self.on_evidence(id, bytes),
             Message::Tip { tip, headers } => {
                 if let Some(signer) = self.signer.as_mut().filter(|_| from_source) {
                     signer.on_source_tip(self.out.now);
@@ -317,8 +341,20 @@ impl Machine {
             }
             Done::ReadHeaders { to, found } => self.on_headers_read(to, found),
             Done::Landmarks(landmarks) => self.on_landmarks(landmarks),
-            Done::Applied { block, ledger, held_from } => self.on_applied(block, ledger, held_from),
-            Done::Rewound { tip, ledger, held_to } => self.on_rewound(tip, ledger, held_to),
+            Done::Past { peer, heights, blocks } => self.on_past_read(peer, heights, &blocks),
+            Done::Rechecked { provider, block, finding } => {
+                self.on_rechecked(provider, block, finding)
+            }
+            Done::FalseProofChecked { evidence: Some(evidence), .. } => {
+                self.on_false_proof(evidence)
+            }
+            Done::FalseProofChecked { from, evidence: None } => self.expel(from),
+            Done::Applied { block, ledger, held_from, proven } => {
+                self.on_applied(block, ledger, held_from, proven)
+            }
+            Done::Rewound { tip, ledger, held_to, proven } => {
+                self.on_rewound(tip, ledger, held_to, proven)
+            }
             Done::Stalled { block, cause } => {
                 self.replay.on_stalled(self.out.now, block, &cause);
                 self.alarms.review.ring();

@@ -8,7 +8,7 @@ use kestrel_chain::{BlockId, Header};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_MESSAGE_BYTES;
-use crate::{NetworkId, NodeKey, Nonce, ProviderId, SliceSet, Statement};
+use crate::{Heights, NetworkId, NodeKey, Nonce, ProviderId, SignedPast, SliceSet, Statement};
 
 /// Peers with another version are refused, and a node that meets only newer ones says "upgrade".
 pub const VERSION: u16 = 4;
@@ -148,6 +148,20 @@ pub enum Message {
     Pong {
         arrived_us: u64,
     },
+    /// Asks a provider to sign its ledger hashes at these heights.
+    GetPastHashes(Heights),
+    /// The reply, for those of the heights that the provider has replayed. `None` if there are none.
+    PastHashes {
+        asked: Heights,
+        signed: Option<Box<SignedPast>>,
+    },
+    /// The sender has evidence that a proof in a run of this version was false.
+    HasFalseProof {
+        version: u8,
+    },
+    GetFalseProof,
+    /// The reply: a [`kestrel_chain::FalseProof`].
+    FalseProof(Bytes),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

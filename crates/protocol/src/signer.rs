@@ -18,7 +18,10 @@ use crate::limits::{
 use crate::outbox::Outbox;
 use crate::sync::replay::Rewind;
 use crate::sync::tree::{blocks_after, distance};
-use crate::{Claim, Event, Machine, Nonce, PeerId, ProviderId, Reason, RollbackCause, Statement};
+use crate::{
+    Claim, Event, Machine, NetworkId, Nonce, PastHashes, PeerId, ProviderId, Reason, RollbackCause,
+    SignedPast, Statement,
+};
 
 /// A heavier branch that the full node has not followed.
 struct Doubt {
@@ -102,6 +105,10 @@ impl Signer {
 
     pub fn on_wake(&mut self) {
         self.woke = true;
+    }
+
+    pub fn sign_past(&self, network: &NetworkId, past: PastHashes) -> SignedPast {
+        past.sign(network, &self.key)
     }
 }
 

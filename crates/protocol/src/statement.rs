@@ -1,6 +1,6 @@
 //! What providers sign.
 
-use ed25519_dalek::{Signature, Signer, SigningKey};
+use ed25519_dalek::{Signer, SigningKey};
 use kestrel_chain::BlockId;
 use kestrel_ledger::LedgerHash;
 use serde::{Deserialize, Serialize};
@@ -54,10 +54,9 @@ pub struct Statement {
 impl Statement {
     /// Whether it is well formed and signed by the provider that it names.
     pub fn is_signed(&self, rules: &Rules) -> bool {
-        let Some(key) = rules.roster.get(usize::from(self.claim.provider)) else { return false };
-        let signature = Signature::from_components(self.signature[0], self.signature[1]);
-        self.claim.dissents.len() <= MAX_DISSENTS
-            && key.verify_strict(&self.claim.signed_bytes(&rules.network), &signature).is_ok()
+        let Self { claim, signature } = self;
+        claim.dissents.len() <= MAX_DISSENTS
+            && rules.is_signed_by(claim.provider, &claim.signed_bytes(&rules.network), signature)
     }
 }
 

@@ -4,6 +4,7 @@
 //! pieces of blocks, on any thread. Neither has a thread or a clock of its own, so the node and the
 //! simulator run the same code.
 
+mod disputes;
 mod held;
 pub mod limits;
 mod observer;

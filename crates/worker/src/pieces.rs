@@ -19,7 +19,7 @@ use crate::shelf::Shelf;
 
 /// No lock is held while bytes are hashed or read, so checks run in parallel.
 pub struct Pieces {
-    mark: u8,
+    pub mark: u8,
     log: BundleLog,
     waiting: Mutex<Shelf<Held>>,
     /// Cutting a logged bundle into slices needs its tree, which is too costly to build each time.

@@ -2,9 +2,9 @@
 
 use std::sync::{Arc, Mutex};
 
-use kestrel_chain::{BlockId, Bundle, Checkpoint, Header, Params};
+use kestrel_chain::{BlockId, Bundle, Checkpoint, Header, Params, Verifier};
 use kestrel_protocol::{Done, Job, Piece};
-use kestrel_store::{LedgerView, Store};
+use kestrel_store::{LedgerView, ProofNotes, Store};
 
 use crate::lock;
 use crate::pieces::Pieces;
@@ -17,12 +17,15 @@ pub struct Reader {
     views: Arc<Mutex<Vec<LedgerView>>>,
     /// The header rules, and the checkpoint that the stored headers start from.
     origin: Arc<(Params, Checkpoint)>,
+    pub(crate) verifier: Arc<dyn Verifier>,
+    pub(crate) notes: ProofNotes,
 }
 
 impl Reader {
-    pub(crate) fn new(pieces: Pieces, store: &Store) -> Self {
+    pub(crate) fn new(pieces: Pieces, store: &Store, verifier: Arc<dyn Verifier>) -> Self {
         let origin = Arc::new((store.params().clone(), store.genesis()));
-        let reader = Self { pieces: Arc::new(pieces), views: Arc::default(), origin };
+        let (pieces, notes) = (Arc::new(pieces), store.proof_notes());
+        let reader = Self { pieces, views: Arc::default(), origin, verifier, notes };
         reader.follow(store);
         reader
     }
@@ -71,7 +74,20 @@ impl Reader {
                 let (params, genesis) = &*self.origin;
                 Done::Landmarks(self.view().landmarks(params, *genesis, every).unwrap_or_default())
             }
-            Job::Apply { .. } | Job::Rewind { .. } | Job::Revalidate { .. } => {
+            Job::ReadPast { peer, heights } => {
+                Done::Past { peer, heights, blocks: self.past(heights).unwrap_or_default() }
+            }
+            Job::Recheck { provider, block, parts } => {
+                Done::Rechecked { provider, block, finding: self.recheck(block, &parts) }
+            }
+            Job::CheckFalseProof { from, bytes } => {
+                Done::FalseProofChecked { from, evidence: self.check_false_proof(bytes) }
+            }
+            Job::ConfirmProofs(proven) => {
+                self.notes.confirm(proven);
+                return None;
+            }
+            Job::Apply { .. } | Job::Rewind { .. } | Job::Revalidate { .. } | Job::DropProofs => {
                 panic!("a ledger job was given to a reader")
             }
         })

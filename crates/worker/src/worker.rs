@@ -1,8 +1,10 @@
 //! The jobs that move the ledger.
 
 use std::fmt::Display;
+use std::sync::Arc;
 
-use kestrel_chain::Chain;
+use kestrel_chain::{Chain, Run, Verifier};
+use kestrel_proof::RunVerifier;
 use kestrel_protocol::{Done, Job, Resume, Stall};
 use kestrel_store::{BundleLog, Result, Store, Task};
 
@@ -30,7 +32,18 @@ impl Worker {
         mark: u8,
         observer: &mut dyn Observer,
     ) -> Result<(Self, Resume)> {
-        let reader = Reader::new(Pieces::new(mark, log.clone(), store.scratch()), &store);
+        Self::open_with(store, log, mark, Arc::new(RunVerifier), observer)
+    }
+
+    /// The same with another check of run proofs, for the model and for tests of the guards.
+    pub fn open_with(
+        store: Store,
+        log: BundleLog,
+        mark: u8,
+        verifier: Arc<dyn Verifier>,
+        observer: &mut dyn Observer,
+    ) -> Result<(Self, Resume)> {
+        let reader = Reader::new(Pieces::new(mark, log.clone(), store.scratch()), &store, verifier);
         let mut worker = Self { store, log, reader, unlogged: Vec::new(), lingered: 0 };
         worker.replay_log(observer);
         let resume = worker.resume();
@@ -39,8 +52,14 @@ impl Worker {
 
     /// Where the ledger stands, for a new machine.
     pub fn resume(&self) -> Resume {
-        let tip = self.store.chain().clone();
-        Resume { held_from: self.held_from(), ledger: self.store.ledger_hash(), tip }
+        Resume {
+            tip: self.store.chain().clone(),
+            ledger: self.store.ledger_hash(),
+            held_from: self.held_from(),
+            proven: self.store.view().proven(),
+            verified: self.store.verified_view().chain().clone(),
+            false_proof: self.reader.notes.evidence(Run::VERSION),
+        }
     }
 
     fn held_from(&self) -> u32 {
@@ -61,6 +80,10 @@ impl Worker {
             Job::Apply { block } => self.apply(&block, observer),
             Job::Rewind { toward } => self.go_back(Store::rewind, &toward, observer),
             Job::Revalidate { toward } => self.go_back(Store::revalidate, &toward, observer),
+            Job::DropProofs => {
+                let stood_at = self.store.chain().clone();
+                self.go_back(|store, _| store.drop_proven(), &stood_at, observer)
+            }
             other => return self.reader.run(other),
         };
         // The quiet before a rest counts from this job, so the pieces that led to it are forgotten.
@@ -190,7 +213,8 @@ impl Worker {
             self.reader.pieces.retire(block, &bundle);
         }
         observer.applied(self.store.view(), &bundle, &delta);
-        Done::Applied { block: block.id(), ledger, held_from: self.held_from() }
+        let (held_from, proven) = (self.held_from(), self.store.view().proven());
+        Done::Applied { block: block.id(), ledger, held_from, proven }
     }
 
     /// A fault is either damage, which the store can fall back from, or one to wait out.
@@ -225,6 +249,7 @@ impl Worker {
         observer.rewound(self.store.view());
         let tip = self.store.chain().clone();
         let held_to = self.log.held_to(branch, tip.height());
-        Done::Rewound { tip, ledger: self.store.ledger_hash(), held_to }
+        let (ledger, proven) = (self.store.ledger_hash(), self.store.view().proven());
+        Done::Rewound { tip, ledger, held_to, proven }
     }
 }

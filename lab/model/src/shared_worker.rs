@@ -9,7 +9,10 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError, RwLock};
 
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Bundle, BundleError, Chain, Outline, Pool, Slice};
-use kestrel_protocol::{Done, Form, Job, Piece, Resume, SliceSet, Stall, Verdict};
+use kestrel_ledger::Proven;
+use kestrel_protocol::{
+    Done, Finding, Form, Heights, Job, PastBlock, Piece, Resume, SliceSet, Stall, Verdict,
+};
 use kestrel_store::{Limits, Stage};
 use kestrel_worker::limits::POOL_BYTES;
 
@@ -83,19 +86,46 @@ pub struct Saved {
     pub logged_from: u32,
     /// The tips of abandoned branches, whose bundles are still in the log.
     pub abandoned: Vec<Chain>,
+    /// The blocks that came by run proofs. A shared worker takes only true ones.
+    pub proven: Option<Proven>,
 }
 
 impl Saved {
     /// The disk of a node that got from `from` to `tip`.
     pub fn new(from: &Chain, tip: Chain) -> Self {
-        Self { logged_from: from.height() + 1, tip, abandoned: Vec::new() }
+        Self { logged_from: from.height() + 1, tip, abandoned: Vec::new(), proven: None }
     }
 
     /// Keeps only what was synced: the newest snapshot, and the log below it.
     pub fn lose_power(&mut self, commons: &Commons) {
-        self.tip = snapshot_below(&self.tip, self.tip.height(), commons);
+        self.move_back(snapshot_below(&self.tip, self.tip.height(), commons), commons);
         self.logged_from = self.logged_from.min(self.tip.height() + 1);
         self.abandoned.clear();
+    }
+
+    /// Returns the old tip.
+    fn move_back(&mut self, tip: Chain, commons: &Commons) -> Chain {
+        let (last, ledger) = (tip.height(), commons.mined(tip.id()).ledger);
+        let cut = |proven: Proven| {
+            if proven.last > last { Proven { last, ledger, ..proven } } else { proven }
+        };
+        self.proven = self.proven.filter(|proven| proven.first <= last).map(cut);
+        std::mem::replace(&mut self.tip, tip)
+    }
+
+    fn past(&self, asked: Heights, commons: &Commons) -> Vec<PastBlock> {
+        let past = |block: &Chain| PastBlock {
+            block: block.id(),
+            ledger: commons.mined(block.id()).ledger,
+            is_proven: self.proven.is_some_and(|it| (it.first..=it.last).contains(&block.height())),
+        };
+        let known = Heights { from: self.tip.root_height(), to: self.tip.height() };
+        asked
+            .within(known)
+            .samples()
+            .filter_map(|height| self.tip.ancestor(height))
+            .map(past)
+            .collect()
     }
 
     fn has_logged(&self, block: BlockId, commons: &Commons) -> bool {
@@ -134,11 +164,9 @@ pub struct SharedWorker {
 
 impl SharedWorker {
     pub fn open(saved: Saved, is_archive: bool, commons: &Commons) -> (Self, Resume) {
-        let resume = Resume {
-            tip: saved.tip.clone(),
-            ledger: commons.mined(saved.tip.id()).ledger,
-            held_from: saved.logged_from,
-        };
+        let ledger = commons.mined(saved.tip.id()).ledger;
+        let plain = Resume::plain(saved.tip.clone(), ledger, saved.logged_from);
+        let resume = Resume { proven: saved.proven, ..plain };
         (Self { saved, is_archive, waiting: BTreeMap::new(), pool: None }, resume)
     }
 
@@ -164,6 +192,28 @@ impl SharedWorker {
             }
             // A shared worker's chain is all in memory, so no fork lies below it.
             Job::ReadLandmarks { .. } => return Some(Done::Landmarks(Vec::new())),
+            Job::ReadPast { peer, heights } => {
+                return Some(Done::Past {
+                    peer,
+                    heights,
+                    blocks: self.saved.past(heights, commons),
+                });
+            }
+            Job::Recheck { provider, block, parts } => {
+                let is_true = is_same(&parts, &commons.mined(block).wire);
+                let finding = if is_true { Finding::AsReplayed } else { Finding::BadBundle };
+                return Some(Done::Rechecked { provider, block, finding });
+            }
+            // Large fleets are modelled with sound proofs, against which there is no evidence.
+            Job::CheckFalseProof { from, .. } => {
+                return Some(Done::FalseProofChecked { from, evidence: None });
+            }
+            Job::ConfirmProofs(_) => return None,
+            Job::DropProofs => {
+                let Saved { tip, proven, .. } = &self.saved;
+                let below = proven.and_then(|it| tip.ancestor(it.first - 1)).unwrap_or(tip).clone();
+                return Some(self.rewind(&below, false, commons));
+            }
             Job::Apply { block } => return Some(self.apply(block.id(), commons)),
             Job::Rewind { toward } => return Some(self.rewind(&toward, false, commons)),
             Job::Revalidate { toward } => return Some(self.rewind(&toward, true, commons)),
@@ -277,7 +327,12 @@ impl SharedWorker {
         {
             saved.logged_from += 1;
         }
-        Done::Applied { block, ledger: mined.ledger, held_from: saved.logged_from }
+        Done::Applied {
+            block,
+            ledger: mined.ledger,
+            held_from: saved.logged_from,
+            proven: saved.proven,
+        }
     }
 
     fn rewind(&mut self, toward: &Chain, to_snapshot: bool, commons: &Commons) -> Done {
@@ -292,14 +347,14 @@ impl SharedWorker {
         } else if to_snapshot {
             tip = snapshot_below(&tip, tip.height().saturating_sub(1), commons);
         }
-        let left = std::mem::replace(&mut saved.tip, tip.clone());
+        let left = saved.move_back(tip.clone(), commons);
         saved.abandoned.retain(|old| !left.contains(old.id()));
         saved.abandoned.push(left);
         let is_held = |&height: &u32| {
             toward.ancestor(height).is_some_and(|it| saved.has_logged(it.id(), commons))
         };
         let held_to = (tip.height() + 1..).take_while(is_held).last().unwrap_or(tip.height());
-        Done::Rewound { ledger: commons.mined(tip.id()).ledger, tip, held_to }
+        Done::Rewound { ledger: commons.mined(tip.id()).ledger, tip, held_to, proven: saved.proven }
     }
 }
 

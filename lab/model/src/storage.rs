@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_chain::BlockId;
-use kestrel_protocol::{Done, Job, Resume};
+use kestrel_protocol::{Done, Job, Reason, Resume, Status};
 use kestrel_scenario::{Damage, Figures, Files};
 use kestrel_store::{
     BundleLog, Disk, LedgerView, MemoryDisk, Store, Task, is_ledger_file, replace_file,
@@ -99,14 +99,9 @@ impl Storage {
                     open_worker(&own.disk, &world.store, cap, world.commons.mark)?;
                 let wallet = WalletFile::new(Arc::new(own.disk.clone()), world.coin);
                 let snapshot = worker.store().snapshots().pop();
+                let shown = Some(worker.store().verified_view());
                 (
-                    Jobs::Own(Box::new(OwnWorker {
-                        worker,
-                        wallet,
-                        task: None,
-                        snapshot,
-                        shown: None,
-                    })),
+                    Jobs::Own(Box::new(OwnWorker { worker, wallet, task: None, snapshot, shown })),
                     resume,
                 )
             }
@@ -255,10 +250,13 @@ impl Jobs {
     }
 
     /// Takes the view at a status's block, as a node does when it publishes one.
-    pub fn show(&mut self, block: BlockId) {
+    pub fn show(&mut self, Status { block, reason, .. }: Status) {
         if let Jobs::Own(own) = self {
             let kept = own.shown.take().filter(|view| view.block() == block);
-            own.shown = own.worker.store().view_at(block).or(kept);
+            let is_verified = |view: &LedgerView| {
+                reason == Reason::Current || !kept.iter().any(|kept| kept.contradicts(view))
+            };
+            own.shown = own.worker.store().view_at(block).filter(is_verified).or(kept);
         }
     }
 

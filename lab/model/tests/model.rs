@@ -135,7 +135,8 @@ fn every_promise_holds_under_random_faults_and_every_node_recovers() {
 
 #[test]
 fn a_minority_gets_no_invalid_block_shown_under_random_faults() {
-    outcomes_of(Mix::CONTESTED, (0..SEEDS).into_par_iter());
+    // In the last, the honest providers' answers reach a starting node in its round's ninth second.
+    outcomes_of(Mix::CONTESTED, (0..SEEDS).into_par_iter().chain([41_010_093]));
 }
 
 #[test]

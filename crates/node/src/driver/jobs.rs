@@ -76,8 +76,9 @@ impl Ledger {
         Ok(Self { worker, resume, observers })
     }
 
+    /// The ledger to show until the machine has verified another.
     pub fn view(&self) -> LedgerView {
-        self.worker.store().view().clone()
+        self.worker.store().verified_view()
     }
 }
 
@@ -281,9 +282,11 @@ fn phase(job: &Job) -> &'static str {
     match job {
         Job::CheckBundle { .. } | Job::CheckOutline { .. } | Job::CheckSlice { .. } => "check",
         Job::Apply { .. } => "apply",
-        Job::Rewind { .. } | Job::Revalidate { .. } | Job::Pool { .. } | Job::Forget { .. } => {
-            "roll_back"
-        }
+        Job::Rewind { .. }
+        | Job::Revalidate { .. }
+        | Job::DropProofs
+        | Job::Pool { .. }
+        | Job::Forget { .. } => "roll_back",
         _ => "serve",
     }
 }

@@ -288,6 +288,7 @@ impl Session {
                     RollbackCause::Reorganisation => "reorganisation",
                     RollbackCause::Revalidation => "revalidation",
                     RollbackCause::Damage => "damage",
+                    RollbackCause::Proofs => "run_proofs",
                 };
                 tracing::info!(from = from.height, to = to.height, cause, "rolled back");
                 metrics.rollbacks.get_or_create(&[("cause", cause)]).inc();

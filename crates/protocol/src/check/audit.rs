@@ -17,6 +17,13 @@ struct Replayed {
     differing: Vec<Arc<Statement>>,
 }
 
+/// Whether a provider's ledger hash at one block is the replay's.
+pub(super) struct Comparison {
+    pub provider: ProviderId,
+    pub block: BlockId,
+    pub agrees: bool,
+}
+
 pub(crate) struct Audit {
     /// The newest applied blocks, at consecutive heights.
     replayed: VecDeque<Replayed>,
@@ -24,11 +31,14 @@ pub(crate) struct Audit {
     waiting: Vec<Arc<Statement>>,
     /// Proven lies, for the caller to drain.
     pub lies: Vec<(ProviderId, Evidence)>,
+    /// The same for every comparison that it has made.
+    pub(super) comparisons: Vec<Comparison>,
 }
 
 impl Audit {
     pub fn new(block: BlockId, ledger: LedgerHash) -> Self {
-        let mut audit = Self { replayed: VecDeque::new(), waiting: Vec::new(), lies: Vec::new() };
+        let (replayed, waiting, lies, comparisons) = Default::default();
+        let mut audit = Self { replayed, waiting, lies, comparisons };
         audit.on_applied(block, ledger);
         audit
     }
@@ -57,6 +67,7 @@ impl Audit {
 
     /// Earlier records stay if the replay still gives the same hash.
     pub fn on_rewound(&mut self, block: BlockId, ledger: LedgerHash) {
+        self.comparisons.clear();
         match self.replayed.iter().position(|r| r.block == block && r.ledger == ledger) {
             Some(place) => self.replayed.truncate(place + 1),
             None => {
@@ -79,7 +90,9 @@ impl Audit {
             }
             return self.waiting.push(statement.clone());
         };
-        if ledger == replayed.ledger {
+        let agrees = ledger == replayed.ledger;
+        self.comparisons.push(Comparison { provider: claim.provider, block: claim.block, agrees });
+        if agrees {
             replayed.agreed_by.get_or_insert(claim.provider);
             // It has been repaired, and may be the only provider that has.
             replayed.differing.retain(|other| !same_provider(other));

@@ -8,9 +8,12 @@
 mod age;
 mod audit;
 mod choice;
+mod dispute;
 mod dissent;
 mod growth;
 mod mismatch;
+mod proofs;
+mod provider_set;
 pub(crate) mod roster;
 mod round;
 mod rounds;
@@ -21,13 +24,16 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kestrel_chain::{BlockId, Chain};
-use kestrel_ledger::LedgerHash;
+use kestrel_ledger::{LedgerHash, Proven};
 
 use self::audit::Audit;
 use self::choice::{Choice, choose};
+pub(crate) use self::dispute::Question;
 pub use self::dissent::ConflictRecord;
 use self::mismatch::Mismatch;
+use self::proofs::ProofGuard;
 use self::roster::Roster;
 use self::rounds::Rounds;
 use self::showing::{Showing, Shown};
@@ -35,7 +41,10 @@ use crate::limits::{MAX_LAG, QUIET_INTERVALS, SILENCE, UNFED_SILENCE};
 use crate::sync::replay::Replay;
 use crate::sync::tree::{Tree, distance};
 use crate::timing::Alarm;
-use crate::{Blame, Evidence, Now, ProviderId, Reason, Records, Rules, Statement};
+use crate::{
+    Blame, Evidence, Heights, Now, PastBlock, PastHashes, ProviderId, Reason, Records, Resume,
+    Rules, Statement,
+};
 
 /// What a review reads of the node's other parts.
 pub(crate) struct View<'a> {
@@ -73,6 +82,10 @@ pub(crate) enum CheckEvent {
     Mismatch(BlockId),
     /// The ledger should be replayed again from a snapshot.
     Revalidate,
+    /// The ledger should go back below its run proofs.
+    DropProofs,
+    /// The node has shown a ledger that rests on these proofs.
+    Confirmed(Proven),
     /// This block can be shown only after the ledger has gone back to it.
     NeedsView(Chain),
     /// A node that was following the chain now shows a new block, at this height.
@@ -85,6 +98,7 @@ pub(crate) struct CrossCheck {
     audit: Audit,
     rounds: Rounds,
     mismatch: Mismatch,
+    proofs: ProofGuard,
     showing: Showing,
     met_newer_version: bool,
     events: VecDeque<CheckEvent>,
@@ -93,14 +107,16 @@ pub(crate) struct CrossCheck {
 
 impl CrossCheck {
     /// The node is taken to be sending every provider a nonce, as it does after each wake too.
-    pub fn new(now: Now, rules: &Rules, records: Records, tip: Chain, ledger: LedgerHash) -> Self {
+    pub fn new(now: Now, rules: &Rules, records: Records, resume: Resume) -> Self {
+        let Resume { tip, ledger, proven, verified, false_proof, .. } = resume;
         let quiet = Duration::from_secs(rules.params.spacing_s.into()) * QUIET_INTERVALS;
         let roster = Roster::new(now, rules.roster.len(), records, tip.clone());
         Self {
             audit: Audit::new(tip.id(), ledger),
             rounds: Rounds::starting(now.elapsed, &roster),
             mismatch: Mismatch::default(),
-            showing: Showing::new(tip, quiet),
+            proofs: ProofGuard::new(proven, false_proof),
+            showing: Showing::new(verified, quiet),
             met_newer_version: false,
             events: VecDeque::new(),
             alarm: Alarm::default(),
@@ -111,6 +127,10 @@ impl CrossCheck {
     /// The block shown when synced; otherwise the last one verified.
     pub fn shown(&self) -> &Chain {
         self.showing.block()
+    }
+
+    pub fn proofs(&self) -> &ProofGuard {
+        &self.proofs
     }
 
     /// When the target last gained work.
@@ -190,16 +210,74 @@ impl CrossCheck {
     }
 
     /// Returns whether a statement was waiting for this block.
-    pub fn on_applied(&mut self, block: BlockId, ledger: LedgerHash) -> bool {
+    pub fn on_applied(
+        &mut self,
+        block: BlockId,
+        ledger: LedgerHash,
+        proven: Option<Proven>,
+    ) -> bool {
+        self.proofs.on_ledger_moved(block.height, proven);
+        if self.proofs.must_go_back() {
+            self.alarm.ring();
+        }
         self.audit.on_applied(block, ledger)
     }
 
-    pub fn on_rewound(&mut self, block: BlockId, ledger: LedgerHash) {
+    pub fn on_rewound(&mut self, block: BlockId, ledger: LedgerHash, proven: Option<Proven>) {
+        // Whoever contradicted blocks that came by proof, and are now undone, may have been right.
+        if self.proofs.proven() != proven {
+            self.audit.lies.clear();
+        }
+        self.proofs.on_ledger_moved(block.height, proven);
         self.audit.on_rewound(block, ledger);
         for statement in self.roster.iter().filter_map(|(_, watch)| watch.latest.as_ref()) {
             self.audit.compare(statement);
         }
         self.alarm.ring();
+    }
+
+    /// Takes a provider's checked answer in a dispute. Returns the heights at which the node must
+    /// read its own hashes, for [`CrossCheck::on_own_past`].
+    pub fn on_past_hashes(
+        &mut self,
+        provider: ProviderId,
+        past: Option<PastHashes>,
+    ) -> Option<Heights> {
+        self.alarm.ring();
+        self.proofs.on_past_hashes(provider, past)
+    }
+
+    pub fn on_own_past(&mut self, heights: Heights, own: &[PastBlock]) {
+        self.proofs.on_own_past(heights, own);
+        self.alarm.ring();
+    }
+
+    /// A provider has sent the bundle of the block that it disputes, and that is being checked.
+    pub fn on_disputed_bundle(&mut self, provider: ProviderId) {
+        self.proofs.on_bundle(provider);
+    }
+
+    pub fn on_dispute_lost(&mut self, provider: ProviderId, block: BlockId) {
+        self.proofs.convict(provider, block);
+        self.alarm.ring();
+    }
+
+    pub fn on_past_unreadable(&mut self) {
+        self.proofs.condemn();
+        self.alarm.ring();
+    }
+
+    pub fn on_false_proof(&mut self, evidence: Bytes) {
+        self.proofs.on_false_proof(evidence);
+        self.alarm.ring();
+    }
+
+    /// The ledger has gone back below its proofs, and no block above that counts as verified.
+    pub fn on_proofs_dropped(&mut self, tip: &Chain) {
+        if self.showing.block().height() > tip.height() {
+            self.showing.set(tip.clone());
+        }
+        self.showing.unconfirm();
     }
 
     /// The store found damage, so the shown block must be replayed and agreed again.
@@ -217,6 +295,7 @@ impl CrossCheck {
     /// Nothing said before a sleep is current after it.
     pub fn on_wake(&mut self, now: Duration) {
         self.roster.on_wake();
+        self.proofs.adjourn();
         self.rounds = Rounds::starting(now, &self.roster);
         self.alarm.ring();
     }
@@ -261,7 +340,10 @@ impl CrossCheck {
         if !self.rounds.knows_tip() {
             self.showing.fall_behind();
         }
-        if self.review_mismatch(view) && view.replay.may_revalidate() {
+        let is_held = self.review_proofs(view, &choice, wanted);
+        if is_held {
+            // The providers' hashes say nothing yet, for or against the replay.
+        } else if self.review_mismatch(view) && view.replay.may_revalidate() {
             self.events.push_back(CheckEvent::Revalidate);
         } else if let Some(wanted) = wanted {
             self.events.extend(self.showing.advance(
@@ -273,12 +355,33 @@ impl CrossCheck {
             ));
         }
         let shown = self.showing.judge(view, &mut self.alarm, &self.roster, &choice, wanted);
+        let shown = if is_held { Shown::Trailing } else { shown };
         let (reason, valid_until) = self.state(view, &choice, shown);
+        if reason == Reason::Current {
+            let confirmed = self.proofs.on_shown(self.showing.block().height());
+            self.events.extend(confirmed.map(CheckEvent::Confirmed));
+        }
         if choice.is_unsettled() && choice.target.work() < applied.work() {
             return Verdict { target: applied.clone(), reason, valid_until };
         }
         let witness = wanted.and_then(|wanted| self.witness(view, &choice, wanted)).cloned();
         Verdict { target: witness.unwrap_or(choice.target), reason, valid_until }
+    }
+
+    /// Returns whether the ledger rests on proofs that are false, or may yet be shown to be.
+    fn review_proofs(&mut self, view: &View, choice: &Choice, wanted: Option<&Chain>) -> bool {
+        if !self.rounds.knows_tip() {
+            self.proofs.adjourn();
+        }
+        // A dispute is about all the proofs at once, so it waits until no more can come.
+        let applied = &view.replay.tip;
+        let has_caught_up = wanted.is_some_and(|wanted| applied.contains(wanted.id()))
+            && applied.height() + MAX_LAG >= choice.target.height();
+        let ask =
+            self.proofs.review(view.now.elapsed, &mut self.alarm, &self.roster, has_caught_up);
+        self.events.extend(ask.map(CheckEvent::Ask));
+        self.events.extend(self.proofs.must_go_back().then_some(CheckEvent::DropProofs));
+        self.proofs.holds_ledger()
     }
 
     /// Whether no provider has been heard for so long that the chain may have moved on unnoticed.
@@ -313,7 +416,8 @@ impl CrossCheck {
             let signed_since = watch.latest.iter().filter(|_| watch.news_at > blamed_at);
             signed_since.for_each(|latest| self.audit.compare(latest));
         }
-        for (provider, evidence) in std::mem::take(&mut self.audit.lies) {
+        self.audit.comparisons.drain(..).for_each(|comparison| self.proofs.on_compared(comparison));
+        for (provider, evidence) in self.proofs.pass_blame(std::mem::take(&mut self.audit.lies)) {
             let blame = self.roster.blame(view.now, provider, evidence);
             self.events.extend(blame.map(CheckEvent::Blamed));
         }

@@ -8,26 +8,9 @@
 
 use std::time::Duration;
 
+use super::provider_set::ProviderSet;
 use crate::ProviderId;
-use crate::limits::{LATE_AFTER, MAX_PROVIDERS, QUORUM_WAIT, ROUND_DEADLINE};
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct ProviderSet(u64);
-
-const _: () = assert!(MAX_PROVIDERS <= u64::BITS as usize);
-
-impl ProviderSet {
-    pub fn iter(self) -> impl Iterator<Item = ProviderId> {
-        let end = (u64::BITS - self.0.leading_zeros()) as ProviderId;
-        (0..end).filter(move |provider| self.0 >> provider & 1 == 1)
-    }
-}
-
-impl FromIterator<ProviderId> for ProviderSet {
-    fn from_iter<I: IntoIterator<Item = ProviderId>>(providers: I) -> Self {
-        Self(providers.into_iter().fold(0, |set, provider| set | 1 << provider))
-    }
-}
+use crate::limits::{LATE_AFTER, QUORUM_WAIT, ROUND_DEADLINE};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
@@ -37,6 +20,9 @@ enum Stage {
     Asked(Duration),
     /// A provider has been heard since, so the node is not cut off.
     Closing,
+    /// Those whose visits still hang were asked once more, because a dial that went into a brief
+    /// outage is lost.
+    LastCall,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,7 +33,6 @@ pub(super) struct Round {
     missing: ProviderSet,
     /// The providers whose visit ended with no answer.
     failed: ProviderSet,
-    has_asked_again: bool,
 }
 
 /// What the providers have said so far.
@@ -74,8 +59,7 @@ pub(super) enum Decision {
 impl Round {
     /// A round that gives relays the first chance.
     pub fn listening(now: Duration, missing: ProviderSet) -> Self {
-        let failed = ProviderSet::default();
-        Self { opened: now, stage: Stage::Listening, missing, failed, has_asked_again: false }
+        Self { opened: now, stage: Stage::Listening, missing, failed: ProviderSet::default() }
     }
 
     /// A round whose nonces have just been sent.
@@ -88,23 +72,31 @@ impl Round {
         if let Stage::Asked(at) = self.stage { Some(at) } else { None }
     }
 
-    pub fn on_visit_failed(&mut self, provider: ProviderId) {
-        self.failed.0 |= 1 << provider;
+    /// Whether the node has shown that it is not cut off, so that the deadline counts.
+    pub fn is_closing(&self) -> bool {
+        matches!(self.stage, Stage::Closing | Stage::LastCall)
     }
 
-    /// Late enough for an outage to have ended, and early enough for an answer to count.
-    fn ask_again_at(&self) -> Duration {
-        match self.stage == Stage::Closing && !self.has_asked_again {
-            true => self.opened + ROUND_DEADLINE - QUORUM_WAIT,
-            false => Duration::MAX,
+    pub fn on_visit_failed(&mut self, provider: ProviderId) {
+        self.failed.insert(provider);
+    }
+
+    fn stage_ends(&self, tally: Tally) -> Duration {
+        match self.stage {
+            Stage::Listening => self.opened + LATE_AFTER,
+            Stage::Asked(_) => Duration::MAX,
+            // This is late enough for an outage to have ended, and early enough for an answer to count.
+            Stage::Closing => self.opened + ROUND_DEADLINE - QUORUM_WAIT,
+            Stage::LastCall if tally.looks_stale => self.opened + 2 * ROUND_DEADLINE,
+            Stage::LastCall => self.opened + ROUND_DEADLINE,
         }
     }
 
     pub fn decide(mut self, now: Duration, tally: Tally) -> Decision {
-        self.missing.0 &= !tally.answered.0;
-        let mut ask = ProviderSet::default();
+        self.missing = self.missing.without(tally.answered);
+        let (mut ask, is_due) = (ProviderSet::default(), now >= self.stage_ends(tally));
         match self.stage {
-            Stage::Listening if now >= self.opened + LATE_AFTER || !tally.relays_suffice => {
+            Stage::Listening if is_due || !tally.relays_suffice => {
                 (self.stage, ask) = (Stage::Asked(now), self.missing);
             }
             Stage::Asked(at) if tally.last_signed >= Some(at) => {
@@ -114,34 +106,24 @@ impl Round {
                     (self.opened, self.failed, ask) = (now, ProviderSet::default(), self.missing);
                 }
             }
-            // A dial that went into a brief outage hangs. One that was refused is not repeated.
-            Stage::Closing if now >= self.ask_again_at() => {
-                (self.has_asked_again, ask.0) = (true, self.missing.0 & !self.failed.0);
+            Stage::Closing if is_due => {
+                (self.stage, ask) = (Stage::LastCall, self.missing.without(self.failed));
             }
             _ => {}
         }
 
         let quorum_at = match tally.most_agree {
-            true if self.missing.0 & !self.failed.0 == 0 => now,
+            true if self.missing.without(self.failed).is_empty() => now,
             true => self.opened + QUORUM_WAIT,
             false => Duration::MAX,
         };
-        let stage_ends = match self.stage {
-            Stage::Listening => self.opened + LATE_AFTER,
-            Stage::Asked(_) => Duration::MAX,
-            Stage::Closing if tally.looks_stale => self.opened + 2 * ROUND_DEADLINE,
-            Stage::Closing => self.opened + ROUND_DEADLINE,
-        };
-        if self.missing.0 == 0 || now >= quorum_at {
+        let stage_ends = self.stage_ends(tally);
+        if self.missing.is_empty() || now >= quorum_at {
             Decision::End { absent: ProviderSet::default() }
-        } else if now >= stage_ends {
+        } else if self.stage == Stage::LastCall && now >= stage_ends {
             Decision::End { absent: self.missing }
         } else {
-            Decision::Continue {
-                round: self,
-                ask,
-                until: quorum_at.min(stage_ends).min(self.ask_again_at()),
-            }
+            Decision::Continue { round: self, ask, until: quorum_at.min(stage_ends) }
         }
     }
 }

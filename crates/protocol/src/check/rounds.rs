@@ -5,8 +5,9 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain};
 
 use super::choice::{Choice, Poll};
+use super::provider_set::ProviderSet;
 use super::roster::Roster;
-use super::round::{Decision, ProviderSet, Round, Tally};
+use super::round::{Decision, Round, Tally};
 use super::watch::Watch;
 use crate::limits::{ASK_DIRECTLY, HEARTBEAT, MAX_LAG, QUORUM_WAIT};
 use crate::sync::tree::distance;

@@ -47,7 +47,7 @@ impl Machine {
     }
 
     /// A connection for calls: one that exists, or a new visit.
-    fn connection_to(&mut self, target: Target) -> Option<PeerId> {
+    pub(super) fn connection_to(&mut self, target: Target) -> Option<PeerId> {
         let allowed = match target {
             Target::Provider(provider) => self.check.roster.ids().contains(&provider),
             Target::Relay(address) => self.dialler.book.may_dial(address),

@@ -10,7 +10,9 @@ use super::dialler::{self, Needs, Progress, View};
 use super::directory::{Action, Probe};
 use super::peer::{Errand, Kind, Peer, Phase};
 use super::uplink::Meter;
-use crate::limits::{QUIC_PADDING_BYTES, SLOW_DIAL, VISIT_BYTES, VISIT_LINGER};
+use crate::limits::{
+    DIAL_TIMEOUT, GREETING_TIMEOUT, QUIC_PADDING_BYTES, SLOW_DIAL, VISIT_BYTES, VISIT_LINGER,
+};
 use crate::{
     Event, Evidence, Feed, Hello, Link, Machine, Message, Origin, Output, PeerId, ProviderId,
     Reach, Target,
@@ -144,6 +146,7 @@ impl Machine {
         };
         peer.was_needy = hello.as_ref().is_some_and(|hello| hello.needy.is_some());
         peer.hello = hello.map(Box::new);
+        peer.kept_until = self.out.now + DIAL_TIMEOUT;
         self.peers.insert(id, peer);
         self.out.queue.push_back(Output::Dial { peer: id, target });
         id
@@ -168,7 +171,7 @@ impl Machine {
             peer.phase = Phase::Member;
             return self.enlist(id);
         };
-        peer.phase = Phase::Greeting;
+        (peer.phase, peer.kept_until) = (Phase::Greeting, peer.since + GREETING_TIMEOUT);
         if let Some(address) = peer.address.filter(|_| peer.errand == Errand::Probe) {
             self.visitors.charge(self.out.now, Origin::of(address.ip()), VISIT_BYTES);
         }
@@ -189,6 +192,9 @@ impl Machine {
             }
         }
         self.send_calls(id);
+        if self.exchanges.is_using(id) {
+            self.alarms.disputes.ring();
+        }
     }
 
     pub(crate) fn on_accepted(&mut self, id: PeerId, from: SocketAddr) {
@@ -218,7 +224,8 @@ impl Machine {
         while let Some(id) = self.peers.poll_expired(now) {
             let peer = &self.peers[&id];
             let owes = self.downloads.is_owed_by(id) || self.uploads.owes(id);
-            if peer.is_greeted() && (peer.is_busy() || owes || self.calls.is_calling(id)) {
+            let is_asked = self.calls.is_calling(id) || self.exchanges.is_using(id);
+            if peer.is_greeted() && (peer.is_busy() || owes || is_asked) {
                 self.peers.review_at(id, now + SLOW_DIAL);
             } else {
                 self.close(id);
@@ -308,6 +315,10 @@ impl Machine {
         if self.calls.is_calling(id) {
             self.alarms.calls.ring();
         }
+        if self.exchanges.is_using(id) {
+            self.alarms.disputes.ring();
+        }
+        self.witnesses.forget(id);
         self.serve(|it, cx| it.on_closed(cx, id, &peer));
     }
 }

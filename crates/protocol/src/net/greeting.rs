@@ -276,6 +276,7 @@ impl Machine {
         if self.host.is_some() || is_rescue {
             self.introduce(id);
         }
+        self.announce_false_proof(id);
         self.balancer.on_members_changed();
         self.balancer.replaced_by(id).into_iter().for_each(|old| self.close(old));
     }

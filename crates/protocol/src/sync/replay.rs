@@ -123,6 +123,14 @@ impl Replay {
         }
     }
 
+    /// Goes back below every run proof. Blocks that are queued are applied first, and undone with the rest.
+    pub fn drop_proofs(&mut self, out: &mut Outbox) {
+        if self.rewinding.is_none() {
+            self.rewinding = Some((Rewind::Rollback(RollbackCause::Proofs), self.tip.clone()));
+            out.job(Job::DropProofs);
+        }
+    }
+
     pub fn may_revalidate(&self) -> bool {
         self.revalidated_at.is_none_or(|last| self.tip.height() >= last + REVALIDATE_BLOCKS)
     }

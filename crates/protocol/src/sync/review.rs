@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
-use kestrel_ledger::LedgerHash;
+use kestrel_ledger::{LedgerHash, Proven};
 
 use super::replay::Rewind;
 use crate::check::{CheckEvent, Verdict, View};
 use crate::limits::{AUDITED_BLOCKS, EXPIRY_STEP, SILENCE};
-use crate::{Event, Machine, Output, Reason, RollbackCause, Status};
+use crate::{Event, Job, Machine, Output, Reason, RollbackCause, Status};
 
 impl Machine {
     pub(crate) fn review(&mut self) {
@@ -29,6 +29,9 @@ impl Machine {
         };
         self.act_on_check();
         self.alarms.replay.ring();
+        if self.check.proofs().questions().next().is_some() || !self.exchanges.is_empty() {
+            self.alarms.disputes.ring();
+        }
         self.publish(reason, valid_until);
         self.watch_feeds();
         self.report_progress();
@@ -65,6 +68,8 @@ impl Machine {
                         (Rewind::Rollback(RollbackCause::Revalidation), self.replay.tip.clone());
                     self.replay.rewind(&mut self.out, why, &tip);
                 }
+                CheckEvent::DropProofs => self.replay.drop_proofs(&mut self.out),
+                CheckEvent::Confirmed(proven) => self.out.job(Job::ConfirmProofs(proven)),
                 CheckEvent::NeedsView(block) => {
                     self.replay.rewind(&mut self.out, Rewind::ForView, &block);
                 }
@@ -96,13 +101,19 @@ impl Machine {
         self.replay.advance(&mut self.out, &mut self.alarms.replay, target, signed);
     }
 
-    pub(crate) fn on_applied(&mut self, block: BlockId, ledger: LedgerHash, held_from: u32) {
+    pub(crate) fn on_applied(
+        &mut self,
+        block: BlockId,
+        ledger: LedgerHash,
+        held_from: u32,
+        proven: Option<Proven>,
+    ) {
         let was_faulty = self.replay.is_faulty();
         if !self.replay.on_applied(block, self.tree.find(block), held_from) {
             return;
         }
         self.stats.blocks_applied += 1;
-        let claimed = self.check.on_applied(block, ledger);
+        let claimed = self.check.on_applied(block, ledger, proven);
         if self.tree.trim(&self.replay.tip) {
             for chain in [&mut self.target, &mut self.replay.tip] {
                 *chain = self.tree.find(chain.id()).unwrap_or(chain).clone();
@@ -117,7 +128,13 @@ impl Machine {
         self.on_ledger_moved();
     }
 
-    pub(crate) fn on_rewound(&mut self, tip: Chain, ledger: LedgerHash, held_to: u32) {
+    pub(crate) fn on_rewound(
+        &mut self,
+        tip: Chain,
+        ledger: LedgerHash,
+        held_to: u32,
+        proven: Option<Proven>,
+    ) {
         // The tree's copy of the header reaches further back than the store's may.
         let known =
             self.tree.find(tip.id()).filter(|known| known.root_height() <= tip.root_height());
@@ -126,9 +143,10 @@ impl Machine {
             Some(RollbackCause::Reorganisation) => self.stats.reorganisations += 1,
             Some(RollbackCause::Revalidation) => self.stats.revalidations += 1,
             Some(RollbackCause::Damage) => self.check.on_damage(),
+            Some(RollbackCause::Proofs) => self.check.on_proofs_dropped(&tip),
             None => {}
         }
-        self.check.on_rewound(tip.id(), ledger);
+        self.check.on_rewound(tip.id(), ledger, proven);
         self.tree.landmarks.forget();
         if tip.height() < self.target.root_height() || self.tree.find(tip.id()).is_none() {
             self.restart_headers(tip);

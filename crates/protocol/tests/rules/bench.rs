@@ -10,15 +10,22 @@ use kestrel_chain::Chain;
 use kestrel_ledger::LedgerHash;
 use kestrel_protocol::*;
 
+use crate::proven::{ProvenLedger, ledger_at, past};
 use crate::world::{Blocks, NETWORK, START, at, key, seen, true_ledger, welcome};
 
-const TRUE_BUNDLE: &[u8] = b"true";
+pub const TRUE_BUNDLE: &[u8] = b"true";
 
 #[derive(Clone, Default)]
 pub struct Script {
     pub tip: String,
     pub dissent: Option<String>,
     pub wrong_ledger: bool,
+    /// Its ledger goes wrong at this height, as that of a node does which takes a false proof there.
+    pub wrong_from: Option<u32>,
+    /// It signs no past hashes.
+    pub shuns_disputes: bool,
+    /// What it gives when it is asked for evidence of a false proof.
+    pub evidence: Option<Bytes>,
     /// It signs its tip without a ledger hash.
     pub replaying: bool,
     pub bad_bundles: bool,
@@ -33,6 +40,7 @@ pub struct Script {
     /// It speaks only through [`Bench::tease`], and never gives the header of its tip.
     pub teases: bool,
     pub dial_takes: Duration,
+    pub answer_takes: Duration,
     pub clock_error_s: i64,
 }
 
@@ -46,14 +54,21 @@ pub struct Bench {
     pub corrupt: bool,
     pub clock_error_s: i64,
     pub heartbeat: Duration,
+    pub ledger: ProvenLedger,
+    /// The statuses that named a block at which the node's ledger was false.
+    pub false_statuses: usize,
+    pub past_hashes_asked: usize,
+    pub sent: Vec<Message>,
     blocks: Blocks,
-    ledger: Chain,
+    applied: Chain,
     links: BTreeMap<PeerId, ProviderId>,
     inputs: VecDeque<Input>,
     signed: u64,
     conflicts: Vec<ConflictRecord>,
     /// Dials to providers, and when each will succeed.
     dials: Vec<(Duration, PeerId, ProviderId)>,
+    /// Answers that are on their way, and when each will come.
+    answers: Vec<(Duration, Input)>,
     /// Where providers refer the node to, and the node's connection to that relay.
     relay: Option<(SocketAddr, Option<PeerId>)>,
 }
@@ -71,9 +86,14 @@ impl Bench {
             corrupt: false,
             clock_error_s: 0,
             heartbeat: limits::HEARTBEAT,
+            ledger: ProvenLedger::default(),
+            false_statuses: 0,
+            past_hashes_asked: 0,
+            sent: Vec::new(),
             dials: Vec::new(),
+            answers: Vec::new(),
             relay: None,
-            ledger: blocks["a0"].clone(),
+            applied: blocks["a0"].clone(),
             blocks,
             links: BTreeMap::new(),
             inputs: VecDeque::new(),
@@ -98,8 +118,24 @@ impl Bench {
         let records = Records { conflicts: self.conflicts.clone(), ..Records::default() };
         self.machine =
             self.blocks.machine_at(Role::Leaf, self.providers.len() as u8, self.now, records);
-        (self.ledger, self.status) = (self.blocks["a0"].clone(), None);
+        (self.applied, self.status) = (self.blocks["a0"].clone(), None);
         self.links.clear();
+        self.settle();
+    }
+
+    /// Starts the node again from where its ledger stands.
+    pub fn resume(&mut self) {
+        let kept = (self.ledger.resume(&self.applied), Records::default());
+        let (providers, verifier) = (self.providers.len() as u8, Arc::new(DirectVerifier));
+        self.machine = self.blocks.build(Role::Leaf, providers, self.now, verifier, kept);
+        self.links.clear();
+        self.settle();
+    }
+
+    /// Ends the provider's connections.
+    pub fn hang_up(&mut self, provider: ProviderId) {
+        let ended = self.links.extract_if(.., |_, other| *other == provider);
+        self.inputs.extend(ended.map(|(peer, _)| Input::Closed { peer }));
         self.settle();
     }
 
@@ -176,9 +212,9 @@ impl Bench {
     }
 
     pub fn fall_back_to(&mut self, name: &str) {
-        self.ledger = self.blocks[name].clone();
-        let (tip, ledger) = (self.ledger.clone(), true_ledger(self.ledger.id()));
-        self.give(Input::Done(Done::Rewound { held_to: tip.height(), tip, ledger }));
+        self.applied = self.blocks[name].clone();
+        let (tip, ledger) = (self.applied.clone(), true_ledger(self.applied.id()));
+        self.give(Input::Done(Done::Rewound { held_to: tip.height(), tip, ledger, proven: None }));
     }
 
     pub fn give(&mut self, input: Input) {
@@ -200,7 +236,8 @@ impl Bench {
     pub fn sign(&mut self, provider: ProviderId, nonce: Option<Nonce>) -> Statement {
         let script = &self.providers[usize::from(provider)];
         let block = self.blocks[&script.tip].id();
-        let ledger = if script.wrong_ledger { LedgerHash([0xee; 32]) } else { true_ledger(block) };
+        let ledger = ledger_at(block, script.wrong_from);
+        let ledger = if script.wrong_ledger { LedgerHash([0xee; 32]) } else { ledger };
         let ledger = Some(ledger).filter(|_| !script.replaying);
         let dissents = script.dissent.iter().map(|name| self.blocks[name].id()).collect();
         self.signed = (at(self.now).unix.as_millis() as u64).max(self.signed + 1);
@@ -236,6 +273,8 @@ impl Bench {
                 self.links.insert(peer, provider);
                 self.inputs.push_back(Input::Connected { peer });
             }
+            self.inputs
+                .extend(self.answers.extract_if(.., |(at, _)| *at <= self.now).map(|it| it.1));
             let (now, error) =
                 (at(self.now), Duration::from_secs(self.clock_error_s.unsigned_abs()));
             let unix = if self.clock_error_s < 0 { now.unix - error } else { now.unix + error };
@@ -268,16 +307,21 @@ impl Bench {
                 self.dials.retain(|(_, other, _)| *other != peer);
             }
             Output::Send { peer, message, .. } => {
-                let replies =
-                    self.links.get(&peer).copied().map(|provider| self.reply(provider, message));
-                let replies = replies.into_iter().flatten();
-                self.inputs.extend(replies.map(|message| Input::Received { peer, message }));
+                self.sent.push(message.clone());
+                let Some(&provider) = self.links.get(&peer) else { return };
+                let at = self.now + self.providers[usize::from(provider)].answer_takes;
+                let replies = self.reply(provider, message).into_iter();
+                self.answers.extend(replies.map(|message| (at, Input::Received { peer, message })));
             }
             Output::Job(job) => {
                 let done = self.run(job);
                 self.inputs.extend(done.map(Input::Done));
             }
-            Output::Status(status) => self.status = Some(status),
+            Output::Status(status) => {
+                let is_false = self.ledger.hash(status.block) != true_ledger(status.block);
+                self.false_statuses += usize::from(is_false);
+                self.status = Some(status);
+            }
             Output::Event(Event::RolledBack { cause, .. }) => self.rollbacks.push(cause),
             Output::Event(Event::ConflictCounted(record)) => self.conflicts.push(*record),
             Output::Punch { .. } | Output::Event(_) => {}
@@ -308,6 +352,14 @@ impl Bench {
                 vec![Message::Bundle { block, part: 0, parts: 1, bytes }]
             }
             Message::GetBundle { block, .. } => vec![Message::NotHeld { block }],
+            Message::GetPastHashes(_) if script.shuns_disputes => vec![],
+            Message::GetPastHashes(asked) => {
+                self.past_hashes_asked += 1;
+                let past = PastHashes::new(provider, &past(&tip, asked, script.wrong_from));
+                let signed = past.map(|past| Box::new(past.sign(&NETWORK, &key(provider))));
+                vec![Message::PastHashes { asked, signed }]
+            }
+            Message::GetFalseProof => Vec::from_iter(script.evidence.map(Message::FalseProof)),
             Message::GetSlices { block, .. } => vec![Message::NoSlices { block }],
             _ => vec![],
         }
@@ -325,24 +377,29 @@ impl Bench {
                 Done::Checked { from, block: block.id(), piece: Piece::Bundle, verdict }
             }
             Job::Apply { block } => {
-                assert_eq!(block.parent(), Some(&self.ledger));
-                self.ledger = block.clone();
-                let ledger =
-                    if self.corrupt { LedgerHash([0xbb; 32]) } else { true_ledger(block.id()) };
-                Done::Applied { block: block.id(), ledger, held_from: 1 }
+                assert_eq!(block.parent(), Some(&self.applied));
+                self.applied = block.clone();
+                let ledger = if self.corrupt {
+                    LedgerHash([0xbb; 32])
+                } else {
+                    self.ledger.hash(block.id())
+                };
+                let proven = self.ledger.proven(&block);
+                Done::Applied { block: block.id(), ledger, held_from: 1, proven }
             }
             Job::Rewind { toward } | Job::Revalidate { toward } => {
-                let fork = self.ledger.fork_point(&toward).unwrap();
+                let fork = self.applied.fork_point(&toward).unwrap();
                 let held_to = fork.height();
-                self.ledger = if revalidates { &self.blocks["a0"] } else { fork }.clone();
+                self.applied = if revalidates { &self.blocks["a0"] } else { fork }.clone();
                 self.corrupt &= !revalidates;
                 Done::Rewound {
-                    tip: self.ledger.clone(),
-                    ledger: true_ledger(self.ledger.id()),
+                    tip: self.applied.clone(),
+                    ledger: true_ledger(self.applied.id()),
                     held_to,
+                    proven: None,
                 }
             }
-            _ => return None,
+            job => return self.ledger.run(job, &mut self.applied),
         })
     }
 }

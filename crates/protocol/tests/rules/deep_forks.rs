@@ -238,7 +238,12 @@ impl Fleet {
                 assert_eq!(block.header().prev_blockhash, self.ledger.hash());
                 self.ledger = self.whole(&block);
                 let block = block.id();
-                Done::Applied { block, ledger: true_ledger(block), held_from: block.height + 1 }
+                Done::Applied {
+                    block,
+                    ledger: true_ledger(block),
+                    held_from: block.height + 1,
+                    proven: None,
+                }
             }
             Job::Rewind { toward } => {
                 self.rewinds += 1;
@@ -250,7 +255,7 @@ impl Fleet {
                     _ => fork,
                 };
                 let (tip, ledger) = (self.ledger.trimmed(ANCESTORS), true_ledger(self.ledger.id()));
-                Done::Rewound { held_to: tip.height(), tip, ledger }
+                Done::Rewound { held_to: tip.height(), tip, ledger, proven: None }
             }
             _ => return None,
         })

@@ -4,8 +4,10 @@
 mod age;
 mod bench;
 mod deep_forks;
+mod disputes;
 mod dissent;
 mod joining;
+mod proven;
 mod provider;
 mod reach;
 mod rounds;

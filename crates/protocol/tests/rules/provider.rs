@@ -203,7 +203,8 @@ impl Provider {
             }
             Output::Job(Job::Apply { block }) => {
                 let block = block.id();
-                let done = Done::Applied { block, ledger: true_ledger(block), held_from: 1 };
+                let done =
+                    Done::Applied { block, ledger: true_ledger(block), held_from: 1, proven: None };
                 match &mut self.held_up {
                     Some(waiting) => waiting.push(done),
                     None => self.inputs.push_back(Input::Done(done)),

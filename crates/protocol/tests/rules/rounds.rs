@@ -57,6 +57,30 @@ fn a_fast_minority_does_not_end_the_round_of_a_wake() {
 }
 
 #[test]
+fn an_answer_counts_until_the_deadline_however_long_it_took() {
+    let mut bench = Bench::new(3);
+    bench.providers[0].tip = "a9".into();
+    bench.providers[1..]
+        .iter_mut()
+        .for_each(|it| (it.answer_takes, it.is_unrelayed) = (Duration::from_millis(9_500), true));
+    bench.wait(10);
+    assert_eq!([bench.standing(1), bench.standing(2)], [Standing::Current; 2]);
+    assert_ne!(bench.shows(), Ok("a9"));
+}
+
+#[test]
+fn a_provider_whose_dial_was_lost_in_a_brief_outage_is_dialled_again_before_the_deadline() {
+    let mut bench = Bench::synced(3);
+    bench.heartbeat = HEARTBEAT / 2;
+    bench.change(1..3, |script| (script.mute, script.is_unrelayed) = (true, true));
+    bench.reach(0..1, "a2");
+    bench.wait(4);
+    bench.change(1..3, |script| script.mute = false);
+    bench.wait(7);
+    assert_eq!((bench.shows(), bench.standing(1)), (Ok("a1"), Standing::Current));
+}
+
+#[test]
 fn a_minority_is_believed_at_the_deadline() {
     let mut bench = Bench::new(14);
     bench.providers[1..].iter_mut().for_each(|script| script.mute = true);

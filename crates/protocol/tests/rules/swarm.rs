@@ -175,9 +175,12 @@ impl Leaf {
             Output::Job(Job::CheckSlice { from, block, index, form, .. }) => {
                 checked(from, block.id(), Piece::Slice(index, form))
             }
-            Output::Job(Job::Apply { block }) => {
-                Done::Applied { block: block.id(), ledger: true_ledger(block.id()), held_from: 1 }
-            }
+            Output::Job(Job::Apply { block }) => Done::Applied {
+                block: block.id(),
+                ledger: true_ledger(block.id()),
+                held_from: 1,
+                proven: None,
+            },
             Output::Job(Job::Read { block, piece }) => {
                 Done::Read { block, piece, bytes: Some(Bytes::from_static(BUNDLE)) }
             }
@@ -414,11 +417,16 @@ fn a_stripe_of_a_block_that_was_in_the_log_does_not_pass_for_a_request_after_a_r
     leaf.hear_holds(0, "a0");
     let sent = leaf.hear_new(0, "a1");
     assert!(matches!(sent[..], [(_, Message::Push { slices: SliceSet::ALL, .. })]), "{sent:?}");
-    leaf.give(Input::Done(Done::Applied { block, ledger: true_ledger(block), held_from: 1 }));
+    leaf.give(Input::Done(Done::Applied {
+        block,
+        ledger: true_ledger(block),
+        held_from: 1,
+        proven: None,
+    }));
     leaf.hear_new(1, "a2");
 
     let ledger = true_ledger(start.id());
-    leaf.give(Input::Done(Done::Rewound { tip: start, ledger, held_to: 0 }));
+    leaf.give(Input::Done(Done::Rewound { tip: start, ledger, held_to: 0, proven: None }));
     let slices = SliceSet::first(1);
     let sent = leaf.hear(1, Message::Have { block, slices });
     let ask = Message::GetSlices { block, slices, outline: true, form: Form::Plain };

@@ -19,6 +19,10 @@ pub const NETWORK: NetworkId = [7; 32];
 /// The elapsed time at which a machine starts.
 pub const START: Duration = Duration::from_secs(1);
 
+fn plain(tip: &Chain) -> Resume {
+    Resume::plain(tip.clone(), true_ledger(tip.id()), tip.height() + 1)
+}
+
 pub fn key(provider: ProviderId) -> SigningKey {
     SigningKey::from_bytes(&[provider + 1; 32])
 }
@@ -131,7 +135,7 @@ impl Blocks {
         start: Duration,
         records: Records,
     ) -> Machine {
-        self.build(role, providers, start, Arc::new(DirectVerifier), (&self["a0"], records))
+        self.build(role, providers, start, Arc::new(DirectVerifier), (plain(&self["a0"]), records))
     }
 
     pub fn machine_with(
@@ -153,16 +157,16 @@ impl Blocks {
         verifier: Arc<dyn Verifier>,
         tip: &Chain,
     ) -> Machine {
-        self.build(role, providers, start, verifier, (tip, Records::default()))
+        self.build(role, providers, start, verifier, (plain(tip), Records::default()))
     }
 
-    fn build(
+    pub fn build(
         &self,
         role: Role,
         providers: u8,
         start: Duration,
         verifier: Arc<dyn Verifier>,
-        (tip, records): (&Chain, Records),
+        (resume, records): (Resume, Records),
     ) -> Machine {
         let rules = Rules {
             network: NETWORK,
@@ -179,8 +183,6 @@ impl Blocks {
             seed: [1; 32],
             records,
         };
-        let resume =
-            Resume { tip: tip.clone(), ledger: true_ledger(tip.id()), held_from: tip.height() + 1 };
         Machine::new(config, resume, verifier, at(start))
     }
 }

@@ -9,12 +9,13 @@ use std::sync::Arc;
 use bitcoin::hashes::Hash;
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
-use kestrel_chain::{BlockHash, BlockId, Header};
+use kestrel_chain::{BlockHash, BlockId, Header, Run};
 use kestrel_ledger::LedgerHash;
 use kestrel_protocol::limits::MAX_DISSENTS;
 use kestrel_protocol::{
-    Admission, Claim, Contact, Feed, Form, Hello, Message, NetworkId, NodeKey, Nonce, Profile,
-    ProviderId, Reach, Service, SliceSet, Statement, VERSION, Welcome,
+    Admission, Claim, Contact, Feed, Form, Heights, Hello, Message, NetworkId, NodeKey, Nonce,
+    PastHashes, Profile, ProviderId, Reach, Service, SignedPast, SliceSet, Statement, VERSION,
+    Welcome,
 };
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -103,7 +104,43 @@ impl Composer<'_> {
             Kind::Expecting => Message::Expecting(self.style.random()),
             Kind::Ping => Message::Ping { padding: self.body() },
             Kind::Pong => Message::Pong { arrived_us: self.pick(&[0, 1 << 30, u64::MAX]) },
+            Kind::GetPastHashes => Message::GetPastHashes(self.heights()),
+            Kind::PastHashes => {
+                let asked = match self.prompt {
+                    Some(Message::GetPastHashes(asked) | Message::PastHashes { asked, .. }) => {
+                        *asked
+                    }
+                    _ => self.heights(),
+                };
+                Message::PastHashes { asked, signed: self.past_hashes(asked, block) }
+            }
+            Kind::HasFalseProof => {
+                Message::HasFalseProof { version: self.pick(&[Run::VERSION, 0]) }
+            }
+            Kind::GetFalseProof => Message::GetFalseProof,
+            Kind::FalseProof => Message::FalseProof(self.piece()),
         }
+    }
+
+    fn heights(&mut self) -> Heights {
+        let (from, to) = (self.block().height, self.block().height);
+        Heights { from: self.pick(&[0, from]), to }
+    }
+
+    /// The true hashes if it has just heard them, up to some height, and random ones from there.
+    fn past_hashes(&mut self, asked: Heights, block: BlockId) -> Option<Box<SignedPast>> {
+        let other = self.heights();
+        let heights = self.pick(&[asked, asked, asked, other]);
+        let mut hashes = match self.prompt {
+            Some(Message::PastHashes { signed: Some(honest), .. }) => honest.past.hashes.clone(),
+            _ => Vec::new(),
+        };
+        hashes.truncate(self.noise.random_range(0..=hashes.len()));
+        hashes.resize_with(heights.samples().len(), || LedgerHash(self.noise.random()));
+        let (provider, key) = self.identity.signer.as_ref()?;
+        let (from, to) = (heights.from, BlockId { height: heights.to, ..block });
+        let past = PastHashes { provider: *provider, from, to, hashes };
+        Some(Box::new(past.sign(&self.identity.network, key)))
     }
 
     fn pick<T: Copy>(&mut self, choices: &[T]) -> T {

@@ -64,4 +64,9 @@ kinds! {
     Expecting: 1,
     Ping: 1,
     Pong: 1,
+    GetPastHashes: 1,
+    PastHashes: 2,
+    HasFalseProof: 1,
+    GetFalseProof: 1,
+    FalseProof: 1,
 }

@@ -71,7 +71,7 @@ impl Process {
                 if world.traced == Some(context.id) {
                     trace("  ", &self.standings(), context);
                 }
-                self.jobs.show(status.block);
+                self.jobs.show(status);
                 self.wallet.iter_mut().for_each(|wallet| wallet.on_status());
                 self.status = Some(status);
             }

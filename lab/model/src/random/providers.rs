@@ -62,11 +62,11 @@ fn babble(storm: &mut Storm) {
         let at = storm.moment();
         storm.absence(at, 4_000..30_000);
     }
-    // A start or a wake that nothing follows must end by itself.
+    // Some nodes return just before the measured block, and the first babblers never stop.
     storm.absence(storm.calm - 5_000, 4_000..5_000);
     storm.go_about_business();
     storm.heal();
-    // Promise 2 lets a dissenter hold nodes two blocks back, so the measured block is buried.
+    // A babbler that keeps dissenting may hold nodes two blocks back, so two more bury the measured one.
     storm.mine(storm.calm + 3, 2, BlockSize::Mean);
 }
 

@@ -1,0 +1,258 @@
+//! Guards a ledger that rests on run proofs, so that a broken proof system alone gives no wrong balance.
+//!
+//! Elsewhere a provider that contradicts the replay is simply wrong. Here it may be the only one that is
+//! right, however many agree with the node. So it gets a [`Dispute`] before it is blamed, and the ledger
+//! is shown only once every provider that is heard has agreed with it or lost.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kestrel_chain::BlockId;
+use kestrel_ledger::Proven;
+
+use super::audit::Comparison;
+use super::dispute::{Dispute, Outcome, Question, Wait};
+use super::roster::Roster;
+use super::watch::Watch;
+use crate::limits::ROUND_DEADLINE;
+use crate::timing::Alarm;
+use crate::{Evidence, Heights, PastBlock, PastHashes, ProviderId};
+
+/// One provider's position on the proven blocks.
+#[derive(Default)]
+struct Party {
+    /// It has agreed with the replay up to this height, or has had its chance to contest it.
+    heard_through: u32,
+    /// A bundle has refuted it, so it has no more say on the blocks up to this height.
+    convicted_through: u32,
+    /// The newest block for which it has signed another hash than the replay's.
+    objection: Option<BlockId>,
+    /// The objection that it last had a dispute about.
+    disputed: Option<BlockId>,
+    dispute: Option<Dispute>,
+    /// What it will be blamed for, if its dispute does not show a proof to be false.
+    suspended_blame: Option<Evidence>,
+}
+
+impl Party {
+    fn objects(&self, proven: Proven) -> bool {
+        self.objection != self.disputed && self.convicted_through < proven.last
+    }
+
+    fn is_contesting(&self, proven: Proven) -> bool {
+        self.dispute.is_some() || self.objects(proven)
+    }
+
+    /// Whether it is heard, and has proven blocks on which the node has yet to hear it. Its statements
+    /// may have no hash, or be of blocks that the node has not replayed.
+    fn owes_word(&self, now: Duration, watch: &Watch, proven: Proven) -> bool {
+        let signed = watch.latest.as_ref().map_or(0, |latest| latest.claim.block.height);
+        watch.is_heard(now)
+            && signed >= proven.first
+            && self.heard_through < signed.min(proven.last)
+    }
+
+    fn end_dispute(&mut self, outcome: Outcome) {
+        let Some(Dispute { through, .. }) = self.dispute.take() else { return };
+        (self.heard_through, self.disputed) = (self.heard_through.max(through), self.objection);
+        if outcome == Outcome::Convicted {
+            self.convicted_through = through;
+        }
+    }
+}
+
+pub(crate) struct ProofGuard {
+    proven: Option<Proven>,
+    /// Only providers that the node has compared itself with, and none unless it rests on proofs.
+    parties: BTreeMap<ProviderId, Party>,
+    /// Since when only disputes have stood between the proven blocks and their being shown.
+    hearing_since: Option<Duration>,
+    /// The ledger must go back below its proofs.
+    is_condemned: bool,
+    /// Evidence that a proof of this version was false. It is empty if the node cannot show that to others.
+    false_proof: Option<Bytes>,
+    /// The proofs that the cross-check last passed.
+    confirmed: Option<Proven>,
+}
+
+impl ProofGuard {
+    pub(super) fn new(proven: Option<Proven>, false_proof: Option<Bytes>) -> Self {
+        let (parties, hearing_since, is_condemned, confirmed) = Default::default();
+        Self { proven, parties, hearing_since, is_condemned, false_proof, confirmed }
+    }
+
+    pub fn proven(&self) -> Option<Proven> {
+        self.proven
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.false_proof.is_some()
+    }
+
+    /// What the node can show others of a false proof.
+    pub fn evidence(&self) -> Option<&Bytes> {
+        self.false_proof.as_ref().filter(|evidence| !evidence.is_empty())
+    }
+
+    /// What each provider in a dispute must supply next.
+    pub fn questions(&self) -> impl Iterator<Item = (ProviderId, Question)> {
+        self.parties.iter().filter_map(|(&id, it)| Some((id, it.dispute.as_ref()?.question()?)))
+    }
+
+    pub(super) fn must_go_back(&self) -> bool {
+        self.proven.is_some() && (self.is_condemned || self.has_ended())
+    }
+
+    /// The ledger now stands at `height`, and rests on these proofs.
+    pub(super) fn on_ledger_moved(&mut self, height: u32, proven: Option<Proven>) {
+        let before = std::mem::replace(&mut self.proven, proven);
+        if before == proven {
+            return;
+        }
+        self.adjourn();
+        self.parties.values_mut().for_each(|party| party.disputed = None);
+        // Blocks that are replayed again may come by other proofs.
+        if proven.is_none() || before.is_some_and(|before| height <= before.last) {
+            self.parties.clear();
+        }
+        self.is_condemned &= proven.is_some();
+    }
+
+    /// Closes the open disputes with no outcome, as when the node has slept or been cut off.
+    pub(super) fn adjourn(&mut self) {
+        self.hearing_since = None;
+        self.parties.values_mut().for_each(|party| party.dispute = None);
+    }
+
+    pub(super) fn on_compared(&mut self, Comparison { provider, block, agrees }: Comparison) {
+        if self.proven.is_some_and(|proven| block.height >= proven.first) {
+            let party = self.parties.entry(provider).or_default();
+            match agrees {
+                true => party.heard_through = party.heard_through.max(block.height),
+                false => party.objection = Some(block),
+            }
+        }
+    }
+
+    /// Takes the providers whose hashes differ from one that the node and another provider share.
+    /// Returns those that are to be blamed now, which may include some from earlier calls.
+    pub(super) fn pass_blame(
+        &mut self,
+        lies: Vec<(ProviderId, Evidence)>,
+    ) -> Vec<(ProviderId, Evidence)> {
+        let Some(proven) = self.proven else { return lies };
+        if self.must_go_back() {
+            return Vec::new();
+        }
+        for (provider, evidence) in lies {
+            self.parties.entry(provider).or_default().suspended_blame = Some(evidence);
+        }
+        let lost = self.parties.iter_mut().filter(|(_, party)| !party.is_contesting(proven));
+        lost.filter_map(|(&id, party)| Some((id, party.suspended_blame.take()?))).collect()
+    }
+
+    /// Opens the disputes that are due, and ends those that have run out of time. `has_caught_up` says that
+    /// a round has ended and that the ledger has the providers' block. Returns a provider to send a nonce.
+    pub(super) fn review(
+        &mut self,
+        now: Duration,
+        alarm: &mut Alarm,
+        roster: &Roster,
+        has_caught_up: bool,
+    ) -> Option<ProviderId> {
+        let proven = self.proven.filter(|_| !self.must_go_back())?;
+        self.hearing_since = self.hearing_since.or(has_caught_up.then_some(now));
+        // Liars that spoke up one after another could otherwise each hold the node for a deadline.
+        let is_timely = now < self.hearing_since? + ROUND_DEADLINE;
+        let heights = Heights { from: proven.first.saturating_sub(1), to: proven.last };
+        let last_signed = roster.iter().filter_map(|(_, watch)| watch.heard).max();
+        let mut needs_nonce = false;
+        for (provider, watch) in roster.iter() {
+            let party = self.parties.entry(provider).or_default();
+            let is_due = party.objects(proven) || party.owes_word(now, watch, proven);
+            if is_due && party.dispute.is_none() && watch.blamed.is_none() {
+                let holds_ledger = is_timely && party.heard_through < proven.last;
+                party.dispute = Some(Dispute::open(now, provider, heights, holds_ledger));
+            }
+            match party.dispute.as_mut().map(|dispute| dispute.wait(now, alarm, last_signed)) {
+                Some(Wait::Open { needs_sign_of_life }) => needs_nonce |= needs_sign_of_life,
+                Some(Wait::Forfeited) => {
+                    party.end_dispute(Outcome::Dropped);
+                    alarm.ring();
+                }
+                None => {}
+            }
+        }
+        let is_bystander = |id: &ProviderId| self.parties[id].dispute.is_none();
+        let newest = roster.iter().max_by_key(|(id, watch)| (is_bystander(id), watch.heard));
+        newest.map(|(provider, _)| provider).filter(|_| needs_nonce)
+    }
+
+    /// Whether the node must neither confirm its ledger nor judge it by the providers' hashes.
+    pub(super) fn holds_ledger(&self) -> bool {
+        let mut disputes = self.parties.values().filter_map(|party| party.dispute.as_ref());
+        self.must_go_back()
+            || self.proven.is_some()
+                && (self.hearing_since.is_none() || disputes.any(|dispute| dispute.holds_ledger))
+    }
+
+    /// The node has confirmed the block at this height. Returns the proofs under it, the first time.
+    pub(super) fn on_shown(&mut self, height: u32) -> Option<Proven> {
+        let proven = self.proven.filter(|proven| proven.last <= height)?;
+        (self.confirmed.replace(proven) != Some(proven)).then_some(proven)
+    }
+
+    /// Takes a provider's checked answer. Returns the heights at which the node must read its own hashes.
+    pub(super) fn on_past_hashes(
+        &mut self,
+        provider: ProviderId,
+        past: Option<PastHashes>,
+    ) -> Option<Heights> {
+        let party = self.parties.get_mut(&provider)?;
+        let answer = party.dispute.as_mut()?.on_past_hashes(past);
+        answer.inspect_err(|outcome| party.end_dispute(*outcome)).ok()
+    }
+
+    /// Takes the node's own blocks at these heights, for every dispute that awaits them.
+    pub(super) fn on_own_past(&mut self, heights: Heights, own: &[PastBlock]) {
+        let is_whole = own.iter().map(|it| it.block.height).eq(heights.samples());
+        for party in self.parties.values_mut() {
+            let Some(dispute) = party.dispute.as_mut().filter(|it| it.is_comparing(heights)) else {
+                continue;
+            };
+            // A node that cannot read what it replayed cannot defend it.
+            self.is_condemned |= !is_whole;
+            if is_whole && let Some(outcome) = dispute.compare(own) {
+                party.end_dispute(outcome);
+            }
+        }
+    }
+
+    pub(super) fn on_bundle(&mut self, provider: ProviderId) {
+        let party = self.parties.get_mut(&provider);
+        party.and_then(|party| party.dispute.as_mut()).into_iter().for_each(Dispute::on_bundle);
+    }
+
+    /// The block's bundle is as the node replayed it, or what the provider sent is not that bundle.
+    pub(super) fn convict(&mut self, provider: ProviderId, block: BlockId) {
+        let is_awaited =
+            |party: &&mut Party| party.dispute.iter().any(|it| it.is_rechecking(block));
+        if let Some(party) = self.parties.get_mut(&provider).filter(is_awaited) {
+            party.end_dispute(Outcome::Convicted);
+        }
+    }
+
+    /// The node could not read what it replayed at a disputed block.
+    pub(super) fn condemn(&mut self) {
+        self.is_condemned = self.proven.is_some();
+    }
+
+    /// Ends this version of the proofs, and with it every dispute.
+    pub(super) fn on_false_proof(&mut self, evidence: Bytes) {
+        self.parties.clear();
+        if self.evidence().is_none() {
+            self.false_proof = Some(evidence);
+        }
+    }
+}

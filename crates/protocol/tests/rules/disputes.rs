@@ -1,0 +1,277 @@
+//! A ledger that rests on run proofs, with a verifier that accepts anything.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kestrel_chain::Run;
+use kestrel_protocol::limits::PAST_HASHES;
+use kestrel_protocol::*;
+use proptest::prelude::*;
+
+use crate::bench::{Bench, Script};
+use crate::proven::EVIDENCE;
+
+const TIP: &str = "a640";
+const PROVEN: Heights = Heights { from: 10, to: 600 };
+
+/// A node at `a0` among 14 honest providers at [`TIP`]. It will take the [`PROVEN`] blocks by proof.
+fn returning() -> Bench {
+    let mut bench = Bench::starting_after(14, 640);
+    bench.fork("a", "a20", 640);
+    bench.providers.iter_mut().for_each(|script| script.tip = TIP.into());
+    bench.ledger.heights = Some(PROVEN);
+    bench
+}
+
+/// The same with a false proof of block `height`, which all but provider 0 back with their hashes.
+fn deceived(height: u32) -> Bench {
+    let mut bench = returning();
+    bench.ledger.forged = Some(height);
+    bench.providers[1..].iter_mut().for_each(|script| script.wrong_from = Some(height));
+    bench
+}
+
+/// The same with true proofs, which all but provider 0 dispute, each at a block of its own.
+fn slandered(change: impl Fn(&mut Script)) -> Bench {
+    let mut bench = returning();
+    for (script, number) in bench.providers[1..].iter_mut().zip(1..) {
+        script.wrong_from = Some(45 * number);
+        change(script);
+    }
+    bench
+}
+
+fn blamed(bench: &Bench) -> Vec<usize> {
+    (0..14).filter(|&provider| bench.machine.providers()[provider].blame.is_some()).collect()
+}
+
+#[track_caller]
+fn assert_recovered(bench: &Bench) {
+    assert_eq!((bench.shows(), bench.false_statuses), (Ok(TIP), 0));
+    assert_eq!(bench.rollbacks, [RollbackCause::Proofs]);
+    assert_eq!(blamed(bench), Vec::from_iter(1..14));
+}
+
+#[test]
+fn true_proofs_cost_no_question_when_every_provider_agrees() {
+    let mut bench = returning();
+    bench.wait(0);
+    assert_eq!((bench.shows(), bench.past_hashes_asked, bench.ledger.rechecks), (Ok(TIP), 0, 0));
+}
+
+#[test]
+fn one_honest_provider_exposes_a_false_proof_that_thirteen_back() {
+    for height in [PROVEN.from, 11, 300, 599, PROVEN.to] {
+        let mut bench = deceived(height);
+        bench.wait(1);
+        assert_recovered(&bench);
+        assert_eq!(bench.ledger.rechecks, 1, "{height}");
+    }
+}
+
+#[test]
+fn a_false_proof_is_exposed_when_no_provider_backs_it() {
+    let mut bench = returning();
+    bench.ledger.forged = Some(300);
+    bench.wait(1);
+    assert_eq!((bench.shows(), bench.false_statuses, blamed(&bench)), (Ok(TIP), 0, vec![]));
+    assert_eq!(bench.rollbacks, [RollbackCause::Proofs]);
+}
+
+#[test]
+fn an_honest_provider_is_heard_wherever_its_tip_is() {
+    let changes: [fn(&mut Script); 5] = [
+        |script| script.tip = "a400".into(),
+        |script| script.tip = "a610".into(),
+        |script| script.tip = "a641".into(),
+        |script| script.tip = "b640".into(),
+        |script| script.replaying = true,
+    ];
+    for change in changes {
+        let mut bench = deceived(300);
+        bench.fork("b", "a639", 1);
+        change(&mut bench.providers[0]);
+        // It offers no blocks, so the node cannot wait until it has replayed that tip.
+        bench.providers[0].rations = true;
+        bench.wait(20);
+        assert_eq!((bench.false_statuses, bench.rollbacks[0]), (0, RollbackCause::Proofs));
+    }
+}
+
+#[test]
+fn an_honest_provider_has_the_whole_deadline_to_answer() {
+    let mut bench = deceived(300);
+    (bench.providers[0].full, bench.providers[0].shuns_disputes) = (true, true);
+    bench.wait(8);
+    assert_eq!((bench.shows(), blamed(&bench)), (Err(Reason::AwaitingProviders), vec![]));
+    bench.providers[0].shuns_disputes = false;
+    bench.hang_up(0);
+    bench.wait(1);
+    assert_recovered(&bench);
+}
+
+#[test]
+fn a_node_that_is_cut_off_in_a_dispute_does_not_take_that_for_a_forfeit() {
+    let mut bench = deceived(300);
+    bench.providers[0].shuns_disputes = true;
+    bench.wait(1);
+    bench.change(0..14, |script| script.mute = true);
+    bench.wait(14);
+    bench.change(0..14, |script| (script.mute, script.shuns_disputes) = (false, false));
+    bench.wait(2);
+    assert_eq!((bench.shows(), bench.false_statuses), (Err(Reason::AwaitingProviders), 0));
+    bench.hang_up(0);
+    bench.wait(1);
+    assert_recovered(&bench);
+}
+
+#[test]
+fn a_restart_forgets_neither_the_proofs_nor_that_they_are_unconfirmed() {
+    let mut bench = deceived(300);
+    bench.providers[0].shuns_disputes = true;
+    bench.wait(2);
+    bench.providers[0].shuns_disputes = false;
+    bench.resume();
+    bench.wait(1);
+    assert_recovered(&bench);
+}
+
+#[test]
+fn confirmed_proofs_give_the_last_verified_block_after_a_restart() {
+    let mut bench = returning();
+    bench.wait(1);
+    bench.change(0..14, |script| script.mute = true);
+    bench.resume();
+    assert_eq!(bench.status.map(|it| (it.reason, it.block.height)), Some((Reason::Starting, 640)));
+}
+
+#[test]
+fn an_honest_provider_that_returns_late_still_gets_its_dispute() {
+    let mut bench = deceived(300);
+    bench.providers[0].mute = true;
+    bench.wait(100);
+    assert!(bench.shows() == Ok(TIP) && bench.false_statuses > 0);
+    bench.providers[0].mute = false;
+    bench.wait(40);
+    bench.false_statuses = 0;
+    bench.wait(10);
+    assert_recovered(&bench);
+}
+
+#[test]
+fn a_provider_that_backed_a_false_proof_and_is_repaired_gets_its_dispute() {
+    let mut bench = deceived(300);
+    bench.providers[0].wrong_from = Some(300);
+    bench.wait(30);
+    bench.change(0..1, |script| script.wrong_from = None);
+    bench.false_statuses = 0;
+    bench.wait(1);
+    assert_recovered(&bench);
+}
+
+#[test]
+fn thirteen_liars_who_dispute_true_proofs_cost_one_block_each_for_good() {
+    let mut bench = slandered(|_| ());
+    bench.wait(0);
+    assert_eq!((bench.shows(), bench.ledger.rechecks), (Ok(TIP), 13));
+    assert_eq!((blamed(&bench), bench.past_hashes_asked <= 2 * 13), (Vec::from_iter(1..14), true));
+    for height in 641..=645 {
+        bench.reach(0..14, &format!("a{height}"));
+        bench.wait(65);
+        assert_eq!(bench.shows(), Ok(format!("a{height}").as_str()));
+    }
+    assert_eq!((bench.ledger.rechecks, bench.rollbacks.len()), (13, 0));
+}
+
+#[test]
+fn a_lie_about_a_plain_block_costs_no_bundle() {
+    for height in [5, PROVEN.to + 1] {
+        let mut bench = slandered(|script| script.wrong_from = Some(height));
+        bench.wait(0);
+        assert_eq!((bench.shows(), bench.ledger.rechecks, blamed(&bench).len()), (Ok(TIP), 0, 13));
+    }
+}
+
+#[test]
+fn bytes_that_are_no_bundle_lose_a_dispute_at_once() {
+    let mut bench = slandered(|script| (script.rations, script.bad_bundles) = (true, true));
+    bench.wait(0);
+    assert_eq!((bench.shows(), bench.ledger.rechecks, blamed(&bench).len()), (Ok(TIP), 13, 13));
+}
+
+#[test]
+fn silent_disputers_all_forfeit_at_one_deadline() {
+    let mut bench = slandered(|script| script.shuns_disputes = true);
+    bench.wait(9);
+    assert_eq!((bench.shows(), blamed(&bench)), (Err(Reason::AwaitingProviders), vec![]));
+    bench.wait(1);
+    assert_eq!((bench.shows(), blamed(&bench).len(), bench.rollbacks.len()), (Ok(TIP), 13, 0));
+    // Their next disputes hold nothing up.
+    bench.reach(0..14, "a641");
+    for _ in 0..200 {
+        bench.wait(1);
+        assert_eq!(bench.shows(), Ok("a641"));
+    }
+}
+
+#[test]
+fn liars_that_speak_up_in_turn_hold_a_node_for_two_deadlines_at_most() {
+    let mut bench = slandered(|script| script.shuns_disputes = true);
+    for (script, number) in bench.providers[8..].iter_mut().zip(1..) {
+        script.dial_takes = Duration::from_millis(1_250 * number);
+    }
+    bench.providers[2..8].iter_mut().for_each(|script| script.wrong_from = None);
+    bench.providers[13].mute = true;
+    bench.wait(15);
+    bench.providers[13].mute = false;
+    bench.wait(3);
+    for _ in 0..60 {
+        bench.wait(1);
+        assert_eq!(bench.shows(), Ok(TIP));
+    }
+    assert!(blamed(&bench).contains(&13));
+}
+
+#[test]
+fn a_node_that_cannot_read_its_own_past_goes_back_and_blames_nobody_for_that() {
+    let mut bench = deceived(300);
+    bench.ledger.is_unreadable = true;
+    bench.wait(1);
+    assert_recovered(&bench);
+}
+
+#[test]
+fn evidence_ends_proofs_for_a_node_that_was_not_deceived_and_survives_a_restart() {
+    let announcement = Message::HasFalseProof { version: Run::VERSION };
+    let mut bench = returning();
+    bench.wait(1);
+    bench.providers[0].evidence = Some(Bytes::from_static(b"rumour"));
+    bench.providers[1].evidence = Some(EVIDENCE);
+    bench.relay(1, Message::HasFalseProof { version: Run::VERSION + 1 });
+    bench.relay(0, announcement.clone());
+    assert_eq!((bench.rollbacks.len(), bench.machine.stats().peers_expelled), (0, 1));
+    assert!(!bench.sent.contains(&announcement));
+
+    bench.relay(1, announcement.clone());
+    bench.wait(2);
+    assert_eq!((bench.shows(), &bench.rollbacks[..]), (Ok(TIP), &[RollbackCause::Proofs][..]));
+    for _ in 0..2 {
+        assert!(std::mem::take(&mut bench.sent).contains(&announcement));
+        bench.relay(2, Message::GetFalseProof);
+        assert!(bench.sent.contains(&Message::FalseProof(EVIDENCE)));
+        bench.sent.clear();
+        bench.resume();
+    }
+}
+
+proptest! {
+    #[test]
+    fn samples_have_both_ends_and_leave_even_gaps(from: u32, width in prop_oneof![0..600u32, any::<u32>()]) {
+        let to = from.saturating_add(width);
+        let samples = Vec::from_iter(Heights { from, to }.samples());
+        prop_assert_eq!((samples[0], samples[samples.len() - 1]), (from, to));
+        let widest = (to - from).div_ceil(PAST_HASHES - 1);
+        prop_assert!(samples.is_sorted_by(|a, b| a < b && b - a <= widest));
+        prop_assert!(samples.len() <= PAST_HASHES as usize);
+    }
+}
