@@ -43,7 +43,7 @@ fn main() {
     );
 
     let asked = swarm.now;
-    swarm.nodes[RELAYS].gossip.look(swarm.now);
+    swarm.nodes[RELAYS].gossip.look(&stock, swarm.now);
     let ((), cpu) = timed(|| {
         while swarm.listings()[RELAYS] < OFFERS as usize {
             swarm.run(&stock, 0.04);

@@ -1,13 +1,17 @@
 //! What the market takes and gives over HTTP. Amounts are strings of digits, in the smallest unit.
 
+use std::ops::Range;
+use std::time::Duration;
+
 use bitcoin::Txid;
 use kestrel_chain::BlockId;
 use kestrel_ledger::Tokens;
+use kestrel_wallet::Ledger;
 use kestrel_wallet::api::{Activity, Advice, Block, State, Units};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Source;
+use crate::{Gossip, Source};
 pub use kestrel_wallet::Side;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -17,7 +21,8 @@ pub struct Book {
     pub block: BlockId,
     /// If not, the rows may be out of date and the node trades nothing.
     pub synced: bool,
-    /// False while the node is still fetching rows from its peers.
+    /// False while the node is still fetching rows from its peers. The lists and their counts then
+    /// end where it can no longer tell that it lacks no better row.
     pub complete: bool,
     /// Pass this as `after` to wait for a change.
     pub cursor: String,
@@ -27,6 +32,19 @@ pub struct Book {
     pub asks: Vec<Row>,
     /// Offers to buy, dearest first.
     pub bids: Vec<Row>,
+}
+
+impl Book {
+    /// The rows of each side whose places are in `page`. The `cursor` is the driver's to fill in.
+    pub fn read(gossip: &Gossip, ledger: &dyn Ledger, page: Range<usize>, now: Duration) -> Self {
+        let [(ask_count, asks), (bid_count, bids)] = [Side::Sell, Side::Buy].map(|side| {
+            let rows = gossip.known_rows(side, now);
+            (rows.len(), rows.iter().take(page.end).skip(page.start).map(Into::into).collect())
+        });
+        let (block, synced) = (gossip.block().unwrap_or(ledger.block()), ledger.is_synced());
+        let (complete, cursor) = (synced && gossip.is_loaded(), String::new());
+        Self { block, synced, complete, cursor, ask_count, bid_count, asks, bids }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -26,7 +26,7 @@ mod trading;
 mod wish;
 
 pub use book::Book;
-pub use gossip::{Gossip, Output};
+pub use gossip::{Coverage, Gossip, Output};
 pub use host::{Switchboard, Switched};
 pub use listing::{Host, Id, Listing, Route, Sheet, Stall};
 pub use maker::{Firm, Maker, Settlement, Step};

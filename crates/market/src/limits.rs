@@ -73,9 +73,24 @@ pub(crate) const COMPARE_COST: u32 = 128;
 pub(crate) const IDS_PER_SUM: usize = 32;
 /// Peers that tell a leaf their news.
 pub(crate) const WATCHED_PEERS: usize = 3;
+/// The carriers that must have shown a part of the book before it counts as known. A node with
+/// fewer than four needs most of them.
+pub(crate) const QUORUM: usize = 3;
+/// Carriers that are asked for their best rows at first, and how long they have before more are.
+pub(crate) const BEST_ASKED: usize = QUORUM + 1;
+pub(crate) const BEST_PATIENCE: Duration = ms(400);
+/// The most that an answer has of each side.
+pub const BEST_LISTINGS: usize = 64;
+pub(crate) const BEST_BYTES: usize = FULL_NOTE_BYTES / 2;
+/// How long those answers count.
+pub const BEST_FRESH: Duration = ms(10_000);
+/// A node that has been over `AWAY_BLOCKS` behind asks for the best rows once it has this many blocks
+/// to go. They then come beside the catch-up, and are still fresh at its end on the slowest line.
+pub(crate) const PREFETCH_BLOCKS: u32 = 128;
+pub(crate) const AWAY_BLOCKS: u32 = 16;
 /// A leaf follows the book for this long after a trader last looked.
 pub const BOOK_INTEREST: Duration = ms(900_000);
-/// How long the first look waits for the book to arrive.
+/// How long a look waits for the rows that it needs.
 pub(crate) const BOOK_LOAD_WAIT: Duration = ms(3_000);
 
 // Reaching a maker

@@ -2,6 +2,7 @@
 
 use kestrel_chain::BlockId;
 use kestrel_ledger::Tokens;
+use kestrel_wallet::Terms;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -20,15 +21,29 @@ pub enum Note {
     },
     /// No more news.
     Stop,
-    /// Listings that stand at the sender's `height`. With `more`, another comparison would give others.
+    /// New listings, which stand at the sender's `height`.
     Have {
         height: u32,
         ids: Vec<Id>,
-        more: bool,
     },
     Want(Vec<Id>),
     /// Answers a `Want` with those that are still held and fit in a note.
     Listings(Vec<Listing>),
+    /// Answers a `Compare`. With `more`, another comparison would give other ids. Unless the sender
+    /// `is_sure`, it is still fetching the book itself.
+    Differences {
+        height: u32,
+        ids: Vec<Id>,
+        more: bool,
+        is_sure: bool,
+    },
+    GetBest,
+    /// The listings with the best asks and bids. `cuts` has the rate of the best ask and of the best
+    /// bid that were left out, if any were. A sender that is still fetching the book gives no `cuts`.
+    Best {
+        listings: Vec<Listing>,
+        cuts: Option<[Option<Terms>; 2]>,
+    },
 }
 
 /// Names a maker at one host. It is the hash of a secret, so no other peer can claim it.

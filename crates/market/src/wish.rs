@@ -10,7 +10,7 @@ use kestrel_wallet::{Error, Intent, Ledger, Lots, Side, Terms, Wallet};
 use crate::api::Order;
 use crate::limits::{LIVE_VBYTES, MAX_FILLS, STANDING_VBYTES};
 use crate::row::better;
-use crate::{Book, Row, RowId, Source};
+use crate::{Book, Coverage, Row, RowId, Source};
 
 /// An order to trade up to an amount at once, and how far it has come.
 #[derive(Clone, Debug)]
@@ -87,18 +87,50 @@ impl Wish {
         let rows = book.rows(self.side.opposite(), now);
         let fits =
             rows.iter().filter_map(|row| self.fit(row).map(|fit| (self.stranded(fit.0), row, fit)));
-        let with_fee = |&(terms, fee): &(Terms, u64)| match self.side {
-            Side::Buy => Terms { price: terms.price.saturating_add(fee), ..terms },
-            Side::Sell => Terms { price: terms.price.saturating_sub(fee), ..terms },
-        };
-        let (_, row, (terms, _)) =
-            fits.min_by(|a, b| a.0.cmp(&b.0).then(better(with_fee(&a.2), with_fee(&b.2))))?;
+        let (_, row, (terms, _)) = fits
+            .min_by(|a, b| a.0.cmp(&b.0).then(better(self.with_fee(&a.2), self.with_fee(&b.2))))?;
         self.tried.insert(row.id);
         let source = match row.source {
             Source::Standing(offer) => Source::Standing(offer.clone()),
             Source::Live(stall) => Source::Live(stall.clone()),
         };
         Some(Fill { row: row.id, terms: terms.mirrored(), source })
+    }
+
+    /// Whether a row that the node has yet to hear of could be a better choice than `fill`.
+    pub fn may_be_beaten(&self, fill: Option<&Fill>, known: Coverage) -> bool {
+        let rate = match known {
+            _ if self.left == Tokens::ZERO || self.fills == MAX_FILLS => return false,
+            Coverage::Whole => return false,
+            _ if self.only.is_some() => return fill.is_none() && self.tried.is_empty(),
+            Coverage::Unknown => return true,
+            Coverage::UpTo(rate) => rate,
+        };
+        // At best, such a row has all that is wanted at that rate, for the smaller kind of fee.
+        let unseen = rate.part(self.left);
+        let is_better = |fill: &Fill| {
+            let chosen = (fill.terms.mirrored(), self.fee(fill.row.quote.is_some()));
+            better(self.with_fee(&(unseen, self.fee(false))), self.with_fee(&chosen)).is_lt()
+        };
+        self.allows(unseen) && fill.is_none_or(is_better)
+    }
+
+    fn with_fee(&self, &(terms, fee): &(Terms, u64)) -> Terms {
+        match self.side {
+            Side::Buy => Terms { price: terms.price.saturating_add(fee), ..terms },
+            Side::Sell => Terms { price: terms.price.saturating_sub(fee), ..terms },
+        }
+    }
+
+    fn fee(&self, is_live: bool) -> u64 {
+        let vbytes = if is_live { LIVE_VBYTES } else { STANDING_VBYTES };
+        self.fee_rate.saturating_mul(vbytes).div_ceil(1000)
+    }
+
+    /// Whether a maker's terms keep to the order's limit.
+    fn allows(&self, terms: Terms) -> bool {
+        let limit = self.limit.map(|price| Terms { tokens: self.tokens, price, ..terms });
+        limit.is_none_or(|limit| better(terms, limit).is_le())
     }
 
     /// How much of a sale could not follow this fill.
@@ -110,16 +142,14 @@ impl Wish {
     /// The maker's terms for as much of the row as is wanted, and the fee.
     fn fit(&self, row: &Row<'_>) -> Option<(Terms, u64)> {
         let terms = row.rate.part(row.most.min(self.left));
-        let limit = self.limit.map(|price| Terms { tokens: self.tokens, price, ..terms });
-        let vbytes = if row.id.quote.is_some() { LIVE_VBYTES } else { STANDING_VBYTES };
         let fits = self.fills < MAX_FILLS
             && row.least <= self.left
             && !row.is_own
             && terms.price > 0
             && self.only.is_none_or(|only| only == row.id)
-            && limit.is_none_or(|limit| better(terms, limit).is_le())
+            && self.allows(terms)
             && !self.tried.contains(&row.id);
-        fits.then(|| (terms, self.fee_rate.saturating_mul(vbytes).div_ceil(1000)))
+        fits.then(|| (terms, self.fee(row.id.quote.is_some())))
     }
 
     /// Counts a fill that was signed, or in a dry run would be.

@@ -38,7 +38,8 @@ pub const MARKET: Target = Target {
             Listing::Spent { outpoint: spender.input[0].previous_output, proof: proof.into() };
         vec![
             encode(&Note::Compare { summary: vec![1, 2], back: true }),
-            encode(&Note::Have { height: 7, ids: vec![Id([1; 12])], more: false }),
+            encode(&Note::Have { height: 7, ids: vec![Id([1; 12])] }),
+            encode(&Note::Best { listings: vec![spent.clone()], cuts: Some([None; 2]) }),
             encode(&Note::Listings(vec![spent])),
             encode(&Call::Forward(Slot::of(&[1; 32]), vec![2; 80])),
             encode(&request()),

@@ -1,15 +1,16 @@
 //! Comparing books with each carrier in turn, so that no few of them can hide a listing for long.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kestrel_protocol::PeerId;
+use kestrel_wallet::Ledger;
 
 use super::{Gossip, Output};
 use crate::Id;
 use crate::limits::{
-    COMPARE_COST, COMPARE_INTERVAL, COMPARE_TRIES, HAVE_IDS, LISTING_BURST, LISTING_INTERVAL,
-    RECENT, TIMEOUT, WATCHED_PEERS,
+    BOOK_SLOTS, COMPARE_COST, COMPARE_INTERVAL, COMPARE_TRIES, HAVE_IDS, LISTING_BURST,
+    LISTING_INTERVAL, RECENT, TIMEOUT, WATCHED_PEERS,
 };
 use crate::message::{Note, encode};
 
@@ -18,10 +19,15 @@ pub(super) struct Round {
     /// The carriers last turned to, oldest first. They send a leaf their news.
     watched: VecDeque<PeerId>,
     last_turn: Duration,
-    pub was_answered: bool,
+    /// The carriers from which it has fetched all that they had, up to a quorum.
+    pub drained: BTreeSet<PeerId>,
 }
 
 impl Round {
+    pub fn watches(&self, peer: PeerId) -> bool {
+        self.watched.contains(&peer)
+    }
+
     pub fn forget(&mut self, peer: PeerId) {
         self.watched.retain(|watched| *watched != peer);
     }
@@ -33,6 +39,8 @@ pub(super) struct Comparison {
     /// How often this node's summary may still be sent, and when next. None once it is answered.
     open: Option<(u8, Duration)>,
     back: bool,
+    /// Its answers in a row that it was sure of.
+    sure_answers: usize,
     /// Where the next list of differences for the peer starts.
     cursor: Option<Id>,
 }
@@ -42,9 +50,30 @@ impl Comparison {
         (self.open, self.back) = (Some((COMPARE_TRIES, Duration::ZERO)), back);
     }
 
-    /// Whether a summary had been sent, and was waiting for its answer.
-    pub fn end(&mut self) -> bool {
-        self.open.take_if(|(tries, _)| *tries < COMPARE_TRIES).is_some()
+    pub fn is_open(&self) -> bool {
+        matches!(self.open, Some((1.., _)))
+    }
+
+    /// An answer that no summary asked for counts for nothing.
+    pub fn answered(&mut self, is_sure: bool) {
+        if self.open.take_if(|(tries, _)| *tries < COMPARE_TRIES).is_some() {
+            self.sure_answers = if is_sure { self.sure_answers + 1 } else { 0 };
+        }
+    }
+
+    /// Whether the peer has named every listing that it has. In a busy market two books always
+    /// differ, but each answer goes on where the last one stopped, so a few of them cover a book.
+    pub fn has_shown_all(&self, has_more: bool) -> bool {
+        self.sure_answers >= if has_more { BOOK_SLOTS / HAVE_IDS } else { 1 }
+    }
+
+    /// The peer has more, which nobody will ask for, so its answers so far show too little.
+    pub fn break_off(&mut self) {
+        self.sure_answers = 0;
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        self.sure_answers > 0
     }
 }
 
@@ -69,7 +98,14 @@ impl Gossip {
         deadlines.into_iter().min()
     }
 
-    pub(super) fn on_compare(&mut self, peer: PeerId, summary: &[u64], back: bool, now: Duration) {
+    pub(super) fn on_compare(
+        &mut self,
+        peer: PeerId,
+        (summary, back): (&[u64], bool),
+        ledger: &dyn Ledger,
+        now: Duration,
+    ) {
+        let is_sure = self.is_sure(ledger);
         let Some(link) = self.links.get_mut(&peer) else { return };
         link.watches = true;
         if !link.given.take(now, COMPARE_COST, LISTING_BURST, LISTING_INTERVAL) {
@@ -83,19 +119,19 @@ impl Gossip {
         if back && summary != self.book.summary() {
             link.comparison.begin(false);
         }
-        self.tell(peer, Note::Have { height: self.height(), more: ids.len() == HAVE_IDS, ids });
+        let (height, more) = (self.height(), ids.len() == HAVE_IDS);
+        self.tell(peer, Note::Differences { height, ids, more, is_sure });
     }
 
     /// Turns to the next carrier when that is due.
     pub(super) fn rotate(&mut self, now: Duration) -> Option<Duration> {
-        let (is_leaf, watches) = (!self.carries, self.wants && !self.carries);
-        if !watches && self.book.listings() == 0 {
+        let is_leaf = !self.carries;
+        if self.interest.is_none() && self.book.listings() == 0 {
             self.round.last_turn = now;
             return None;
         }
-        let carriers: Vec<_> =
-            self.links.iter().filter(|(_, link)| link.carries).map(|(peer, _)| *peer).collect();
-        let least = if watches { WATCHED_PEERS.min(carriers.len()) } else { 0 };
+        let carriers = self.carriers();
+        let least = if self.wants { WATCHED_PEERS.min(carriers.len()) } else { 0 };
         while self.next_turn() <= now || self.round.watched.len() < least {
             self.round.last_turn = now;
             let watched = &self.round.watched;
@@ -115,11 +151,12 @@ impl Gossip {
         Some(self.next_turn())
     }
 
-    /// A peer that does not answer has only a short turn.
+    /// A peer that does not answer has only a short turn, as all have until the book has come.
     fn next_turn(&self) -> Duration {
         let last = self.round.watched.back().and_then(|peer| self.links.get(peer));
         let is_unanswered = last.is_some_and(|link| link.comparison.open.is_some());
-        self.round.last_turn + if is_unanswered { TIMEOUT } else { COMPARE_INTERVAL }
+        let is_short = is_unanswered || self.wants && !self.has_compared();
+        self.round.last_turn + if is_short { TIMEOUT } else { COMPARE_INTERVAL }
     }
 
     fn turn_to(&mut self, peer: PeerId) {
@@ -142,7 +179,11 @@ impl Gossip {
 
     pub(super) fn end_round(&mut self) {
         (0..self.round.watched.len()).for_each(|_| self.unwatch_oldest());
-        self.links.values_mut().for_each(|link| link.comparison.open = None);
-        self.round.was_answered = false;
+        for Comparison { open, sure_answers, .. } in
+            self.links.values_mut().map(|it| &mut it.comparison)
+        {
+            (*open, *sure_answers) = (None, 0);
+        }
+        self.round.drained.clear();
     }
 }

@@ -8,8 +8,8 @@ use kestrel_wallet::Ledger;
 
 use super::{Gossip, Output};
 use crate::limits::{
-    FULL_NOTE_BYTES, LISTING_BURST, LISTING_INTERVAL, MAX_SILENCES, QUEUED_IDS, REFUSED_IDS, REST,
-    SLOT_BYTES, TIMEOUT, WANT_IDS,
+    FULL_NOTE_BYTES, LISTING_BURST, LISTING_INTERVAL, MAX_SILENCES, QUEUED_IDS, QUORUM,
+    REFUSED_IDS, REST, SLOT_BYTES, TIMEOUT, WANT_IDS,
 };
 use crate::listing::Flaw;
 use crate::message::Note;
@@ -53,6 +53,11 @@ impl Supply {
         !self.offered.is_empty() || !self.asked.is_empty()
     }
 
+    /// Whether it has more for this node than news explains.
+    pub fn has_backlog(&self) -> bool {
+        self.has_more || self.offered.len() + self.asked.len() >= WANT_IDS
+    }
+
     pub fn offer(&mut self, height: u32, mut ids: impl Iterator<Item = Id>, more: bool) {
         let room = QUEUED_IDS.saturating_sub(self.offered.len());
         self.offered.extend(ids.by_ref().take(room));
@@ -87,11 +92,19 @@ impl Gossip {
         for (&peer, link) in free {
             let supply = &mut link.supply;
             supply.offered.retain(|id| self.book.get(id).is_none() && !refused.contains(id));
-            if supply.offered.is_empty()
-                && std::mem::take(&mut supply.has_more)
-                && std::mem::take(&mut supply.was_useful)
-            {
-                link.comparison.begin(false);
+            if supply.offered.is_empty() && !link.comparison.is_open() {
+                let (has_more, round) = (std::mem::take(&mut supply.has_more), &mut self.round);
+                let is_needed = round.drained.len() < QUORUM;
+                if link.comparison.has_shown_all(has_more) {
+                    round.drained.extend(Some(peer).filter(|_| is_needed));
+                }
+                let is_awaited = is_needed && round.watches(peer) && !round.drained.contains(&peer);
+                let is_awaited = is_awaited && link.comparison.is_under_way();
+                if has_more && (std::mem::take(&mut supply.was_useful) || is_awaited) {
+                    link.comparison.begin(false);
+                } else if has_more {
+                    link.comparison.break_off();
+                }
             }
             // A peer that is a block ahead has listings that this node would refuse for now.
             if supply.due > now || height < Some(supply.height) {

@@ -3,30 +3,43 @@
 //! Relays and providers *carry* the book: they announce the ids of new listings to each other
 //! (`news`), and fetch each listing once (`fetch`). A leaf hears nothing unless it asks, and
 //! announces only its own listings. Any note may be lost, so a node with listings also compares
-//! summaries with one peer at a time (`compare`). With an empty book nobody sends anything, and no
+//! summaries with one peer at a time (`compare`). A trader does not wait for all that, but first gets
+//! the best rows (`best`). While the book is empty and no trader looks, nobody sends anything, and no
 //! timer runs.
 
+mod best;
 mod compare;
 mod fetch;
 mod news;
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kestrel_chain::BlockId;
 use kestrel_protocol::{Allowance, PeerId};
-use kestrel_wallet::Ledger;
+use kestrel_wallet::{Ledger, Side, Terms};
 
-use crate::limits::{BOOK_INTEREST, BOOK_LOAD_WAIT};
+use crate::limits::{AWAY_BLOCKS, BEST_FRESH, BOOK_INTEREST, BOOK_LOAD_WAIT, QUORUM};
 use crate::message::Note;
-use crate::{Book, Listing};
+use crate::row::better;
+use crate::{Book, Listing, Row};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
     Tell(PeerId, Note),
     /// It sent a listing that no honest node would have.
     Expel(PeerId),
+}
+
+/// How much of one side of the book a node knows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Coverage {
+    /// It may lack any row.
+    #[default]
+    Unknown,
+    /// It has every row that is better for a taker than this rate, which is as a maker sees it.
+    UpTo(Terms),
+    Whole,
 }
 
 #[derive(Default)]
@@ -40,6 +53,12 @@ struct Link {
     comparison: compare::Comparison,
 }
 
+impl Link {
+    fn is_busy(&self) -> bool {
+        self.supply.is_busy() || self.comparison.is_open()
+    }
+}
+
 pub struct Gossip {
     book: Book,
     carries: bool,
@@ -47,6 +66,9 @@ pub struct Gossip {
     wants: bool,
     /// A leaf wants them until then, because a trader has looked.
     interest: Option<Duration>,
+    /// Until then a trader waits for rows that have not come.
+    patience: Option<Duration>,
+    best: Option<best::Best>,
     block: Option<BlockId>,
     links: BTreeMap<PeerId, Link>,
     fetching: fetch::Fetching,
@@ -58,8 +80,21 @@ pub struct Gossip {
 impl Gossip {
     pub fn new(book: Book, carries: bool) -> Self {
         let (links, fetching, news, round, outputs) = Default::default();
-        let (wants, interest, block) = (carries, None, None);
-        Self { book, carries, wants, interest, block, links, fetching, news, round, outputs }
+        let (wants, (interest, patience, best, block)) = (carries, Default::default());
+        Self {
+            book,
+            carries,
+            wants,
+            interest,
+            patience,
+            best,
+            block,
+            links,
+            fetching,
+            news,
+            round,
+            outputs,
+        }
     }
 
     pub fn book(&self) -> &Book {
@@ -77,16 +112,63 @@ impl Gossip {
 
     /// Whether only a peer's note or a trader can give it work, so that peers and blocks need not be followed.
     pub fn is_idle(&self) -> bool {
-        self.book.is_empty() && self.wants == self.carries && !self.is_fetching()
+        let is_fetching = self.best.is_some() || self.links.values().any(Link::is_busy);
+        self.book.is_empty()
+            && self.wants == self.carries
+            && self.interest.is_none()
+            && !is_fetching
     }
 
-    /// Whether it has all that it knows its peers to have.
+    /// How much it knows of the rows whose makers are on `side`.
+    pub fn coverage(&self, side: Side) -> Coverage {
+        match &self.best {
+            _ if self.has_compared() => Coverage::Whole,
+            Some(best) => best.coverage(side, self.quorum()),
+            None => Coverage::Unknown,
+        }
+    }
+
+    /// The rows whose makers are on `side`, best first, as far as the coverage goes. Beyond it, a row's
+    /// place in the list would claim that there is none between it and the one before.
+    pub fn known_rows(&self, side: Side, now: Duration) -> Vec<Row<'_>> {
+        let mut rows = self.book.sorted_rows(side, now);
+        if let Coverage::UpTo(cut) = self.coverage(side) {
+            rows.truncate(rows.partition_point(|row| better(row.rate, cut).is_le()));
+        }
+        rows
+    }
+
+    /// Whether it knows the best `count` rows of each side.
+    pub fn knows_best(&self, count: usize, now: Duration) -> bool {
+        [Side::Sell, Side::Buy].into_iter().all(|side| match self.coverage(side) {
+            Coverage::Unknown => false,
+            Coverage::UpTo(_) => self.known_rows(side, now).len() >= count,
+            Coverage::Whole => true,
+        })
+    }
+
+    /// Whether it knows all of both sides.
     pub fn is_loaded(&self) -> bool {
-        (self.carries || self.round.was_answered) && !self.is_fetching()
+        [Side::Sell, Side::Buy].into_iter().all(|side| self.coverage(side) == Coverage::Whole)
     }
 
-    fn is_fetching(&self) -> bool {
-        self.links.values().any(|link| link.supply.is_busy())
+    /// Whether a quorum of carriers have shown their whole books. News has kept this one up since.
+    fn has_compared(&self) -> bool {
+        self.round.drained.len() >= self.quorum()
+    }
+
+    /// Whether a peer may take this node's word for what the book lacks.
+    fn is_sure(&self, ledger: &dyn Ledger) -> bool {
+        let is_loading = |link: &Link| link.comparison.is_open() || link.supply.has_backlog();
+        ledger.is_synced() && (self.has_compared() || !self.links.values().any(is_loading))
+    }
+
+    fn quorum(&self) -> usize {
+        QUORUM.min(self.links.values().filter(|link| link.carries).count() / 2 + 1)
+    }
+
+    fn carriers(&self) -> Vec<PeerId> {
+        self.links.iter().filter(|(_, link)| link.carries).map(|(peer, _)| *peer).collect()
     }
 
     pub fn poll(&mut self) -> Option<Output> {
@@ -99,14 +181,17 @@ impl Gossip {
             self.fetching.release(&mut gone.supply);
             self.round.forget(peer);
         }
+        if self.links.is_empty() {
+            // News was missed, as it is during a sleep.
+            self.end_round();
+        }
         for (&peer, &carries) in peers {
-            if let Entry::Vacant(place) = self.links.entry(peer) {
-                let link = place.insert(Link { carries, ..Link::default() });
-                if carries && self.carries && self.book.listings() > 0 {
-                    link.comparison.begin(true);
-                } else if carries {
-                    self.offer_own(peer, Duration::ZERO);
-                }
+            let link = self.links.entry(peer).or_default();
+            let is_new_carrier = !std::mem::replace(&mut link.carries, carries) && carries;
+            if is_new_carrier && self.carries && self.book.listings() > 0 {
+                link.comparison.begin(true);
+            } else if is_new_carrier {
+                self.offer_own(peer, Duration::ZERO);
             }
         }
     }
@@ -120,11 +205,29 @@ impl Gossip {
     }
 
     /// Notes that a trader wants to see the book, which a leaf then follows for a time. It returns the
-    /// time until which the trader should wait for the book [to be loaded](Gossip::is_loaded).
-    pub fn look(&mut self, now: Duration) -> Duration {
+    /// time until which the trader should wait for the [coverage](Gossip::coverage) that it needs.
+    pub fn look(&mut self, ledger: &dyn Ledger, now: Duration) -> Duration {
         let is_first = self.interest.replace(now + BOOK_INTEREST).is_none_or(|until| until <= now);
+        if is_first && self.book.is_empty() {
+            // It has been idle, and so has not followed its peers.
+            self.end_round();
+        }
         self.want(true);
-        if is_first || self.book.listings() == 0 { now + BOOK_LOAD_WAIT } else { now }
+        if self.has_compared() || !ledger.is_synced() {
+            return now;
+        }
+        self.prefetch(now);
+        self.follow(ledger);
+        self.read_best(ledger, now);
+        self.patience.take_if(|until| *until + BEST_FRESH <= now);
+        *self.patience.get_or_insert(now + BOOK_LOAD_WAIT)
+    }
+
+    /// Asks for the best rows unless it has fresh ones, since a trader may soon look.
+    pub fn prefetch(&mut self, now: Duration) {
+        if !self.best.as_ref().is_some_and(|best| best.is_fresh(now)) {
+            self.best = Some(best::Best::new(now));
+        }
     }
 
     /// Starts or stops a leaf's following of others' listings.
@@ -154,20 +257,24 @@ impl Gossip {
         let Some(link) = self.links.get_mut(&peer) else { return };
         match note {
             Note::Compare { summary, back } if self.carries => {
-                self.on_compare(peer, &summary, back, now)
+                self.on_compare(peer, (&summary, back), ledger, now)
             }
             Note::Stop => link.watches = false,
-            Note::Have { height, ids, more } if self.wants => {
-                self.round.was_answered |= link.comparison.end();
-                link.supply.offer(
-                    height,
-                    ids.into_iter().filter(|id| self.book.get(id).is_none()),
-                    more,
-                );
+            Note::Have { height, ids } if self.wants => {
+                let new = ids.into_iter().filter(|id| self.book.get(id).is_none());
+                link.supply.offer(height, new, false);
             }
+            Note::Differences { height, ids, more, is_sure } if self.wants => {
+                link.comparison.answered(is_sure);
+                let new = ids.into_iter().filter(|id| self.book.get(id).is_none());
+                link.supply.offer(height, new, more);
+            }
+            Note::GetBest if self.carries => self.on_get_best(peer, ledger, now),
+            Note::Best { listings, cuts } => self.on_best(peer, listings, cuts),
             Note::Want(ids) => self.on_want(peer, &ids, now),
             Note::Listings(listings) => self.on_listings(peer, listings, ledger, now),
-            Note::Compare { .. } | Note::Have { .. } => {}
+            Note::Compare { .. } | Note::Have { .. } | Note::Differences { .. } | Note::GetBest => {
+            }
         }
     }
 
@@ -177,9 +284,13 @@ impl Gossip {
         self.follow(ledger);
         self.interest.take_if(|until| *until <= now);
         self.want(self.interest.is_some());
-        let lapses = self.interest.filter(|_| !self.carries);
-        [self.fetch(ledger, now), self.announce(now), self.rotate(now), self.compare(now), lapses]
+        let (best, fetch, news) =
+            (self.ask_for_best(ledger, now), self.fetch(ledger, now), self.announce(now));
+        // A comparison brings up to the whole book, which must not slow a catch-up.
+        let compare = ledger.is_synced().then(|| [self.rotate(now), self.compare(now)]);
+        [self.interest, best, fetch, news]
             .into_iter()
+            .chain(compare.into_iter().flatten())
             .flatten()
             .min()
     }
@@ -187,7 +298,10 @@ impl Gossip {
     /// Checks the book against the block that the node shows, unless it is not synced.
     pub fn follow(&mut self, ledger: &dyn Ledger) {
         if self.block != Some(ledger.block()) && ledger.is_synced() {
-            self.block = Some(ledger.block());
+            let last = self.block.replace(ledger.block());
+            if last.is_some_and(|last| last.height + AWAY_BLOCKS < ledger.block().height) {
+                self.end_round();
+            }
             self.book.follow(ledger);
             self.fetching.refused.clear();
         }

@@ -78,7 +78,7 @@ impl Gossip {
 
     fn tell_of(&mut self, peer: PeerId, ids: &[Id]) {
         for ids in ids.chunks(HAVE_IDS) {
-            self.tell(peer, Note::Have { height: self.height(), ids: ids.to_vec(), more: false });
+            self.tell(peer, Note::Have { height: self.height(), ids: ids.to_vec() });
         }
     }
 }

@@ -33,11 +33,14 @@ pub use self::own::find_own;
 use self::publisher::Publisher;
 use self::turn::{Agenda, Turn};
 use crate::api::{Order, Traded};
+use crate::limits::{AWAY_BLOCKS, PREFETCH_BLOCKS};
 use crate::{Gossip, Listing};
 
 /// What the node knows beside its wallet, its ledger and its book.
 pub struct Situation {
     pub now: Now,
+    /// The height that the ledger is catching up to.
+    pub target: u32,
     /// The size of the roster.
     pub providers: ProviderId,
     /// The lasting peers that this node dialled.
@@ -65,6 +68,8 @@ pub struct Trading {
     counter: Counter,
     publisher: Publisher,
     canceller: Canceller,
+    /// Whether the node is back from an absence, and has yet to ask for the best rows.
+    is_returning: bool,
 }
 
 impl Trading {
@@ -73,7 +78,14 @@ impl Trading {
         let mut rng = ChaCha20Rng::from_seed(seed);
         let (counter, (orders, publisher, canceller)) =
             (Counter::new(&mut rng), Default::default());
-        Self { agenda: Agenda::new(rng), orders, counter, publisher, canceller }
+        Self {
+            agenda: Agenda::new(rng),
+            orders,
+            counter,
+            publisher,
+            canceller,
+            is_returning: false,
+        }
     }
 
     /// Starts an order to trade with the book, and returns its number. A repeat with the same `key`
@@ -117,6 +129,12 @@ impl Trading {
         situation: &Situation,
     ) {
         gossip.follow(ledger);
+        let behind = situation.target.saturating_sub(ledger.block().height);
+        let is_far_behind = behind > PREFETCH_BLOCKS;
+        if !is_far_behind && (behind > AWAY_BLOCKS || self.is_returning) {
+            gossip.prefetch(situation.now.elapsed);
+        }
+        self.is_returning = is_far_behind;
         let answers: BTreeMap<_, _> = self.agenda.begin_turn();
         let agenda = &mut self.agenda;
         let turn = &mut Turn { wallet, ledger, gossip, situation, agenda, answers };

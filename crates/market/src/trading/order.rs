@@ -16,6 +16,8 @@ use crate::api::{self, Traded};
 use crate::limits::{MAX_FILLS, MAX_SKIPPED, ORDER_TIME};
 use crate::{Fill, Source, Wish};
 
+const PARTIAL_BOOK: &str = "the node has not heard all of the book, which may have better rows";
+
 /// Why an order signed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OrderError {
@@ -177,9 +179,18 @@ impl Entry {
                     return Poll::Ready(done.end(Ok(())));
                 }
                 let wish = Wish::new(turn.wallet, turn.ledger, *side, order)?;
-                let stage = Stage::Looking(turn.gossip.look(turn.now()));
+                let (stage, patience) =
+                    (Stage::Choosing, turn.gossip.look(turn.ledger, turn.now()));
                 let (planned, deadline) = (Vec::new(), turn.now() + ORDER_TIME);
-                self.filling.insert(Filling { wish, done, planned, max_fee, deadline, stage })
+                self.filling.insert(Filling {
+                    wish,
+                    done,
+                    planned,
+                    max_fee,
+                    patience,
+                    deadline,
+                    stage,
+                })
             }
         };
         let stopped = ready!(filling.poll(turn, &self.ticket));
@@ -202,14 +213,14 @@ struct Filling {
     /// A dry run's swaps so far.
     planned: Vec<Intent>,
     max_fee: Option<u64>,
+    /// Until then the order waits for any rows that might beat those that have come.
+    patience: Duration,
     /// No further swap starts after this.
     deadline: Duration,
     stage: Stage,
 }
 
 enum Stage {
-    /// Waiting for the book to arrive, until then at most.
-    Looking(Duration),
     Choosing,
     /// Another buyer may have got there first, which the ledger won't show until the next block.
     Taking(Fill, UnspentCheck),
@@ -220,20 +231,10 @@ impl Filling {
     fn poll(&mut self, turn: &mut Turn, ticket: &Ticket) -> Poll<Result<(), Error>> {
         loop {
             let (fill, made) = match &mut self.stage {
-                Stage::Looking(until) => {
-                    if !turn.gossip.is_loaded() && !turn.has_reached(*until) {
-                        turn.agenda.awaits_book = true;
-                        return Poll::Pending;
-                    }
-                    find_own(turn.wallet, turn.ledger, turn.gossip.book_mut());
-                    self.stage = Stage::Choosing;
-                    continue;
-                }
                 Stage::Choosing => {
-                    let goes_on =
-                        self.done.skipped.len() < MAX_SKIPPED && turn.now() < self.deadline;
-                    let next = goes_on.then(|| self.wish.next(turn.gossip.book(), turn.now()));
-                    let Some(fill) = next.flatten() else { return Poll::Ready(Ok(())) };
+                    let Some(fill) = ready!(self.choose(turn, ticket.side)) else {
+                        return Poll::Ready(Ok(()));
+                    };
                     match self.begin(turn, ticket, &fill) {
                         Ok(true) => continue,
                         ended => (fill, ended.map(|_| None)),
@@ -275,6 +276,27 @@ impl Filling {
                 return Poll::Ready(Ok(()));
             }
         }
+    }
+
+    /// The best row that is left, once no row that is still on its way could be better.
+    fn choose(&mut self, turn: &mut Turn, side: Side) -> Poll<Option<Fill>> {
+        if self.done.skipped.len() >= MAX_SKIPPED || turn.now() >= self.deadline {
+            return Poll::Ready(None);
+        }
+        find_own(turn.wallet, turn.ledger, turn.gossip.book_mut());
+        let mut wish = self.wish.clone();
+        let fill = wish.next(turn.gossip.book(), turn.now());
+        if self.wish.may_be_beaten(fill.as_ref(), turn.gossip.coverage(side.opposite())) {
+            if !turn.has_reached(self.patience) {
+                turn.agenda.awaits_book = true;
+                return Poll::Pending;
+            }
+            if !self.done.skipped.iter().any(|cause| cause == PARTIAL_BOOK) {
+                self.done.skipped.push(PARTIAL_BOOK.into());
+            }
+        }
+        self.wish = wish;
+        Poll::Ready(fill)
     }
 
     /// Starts on a row, and says whether that is under way. A dry run is done with a live row at once.

@@ -86,7 +86,7 @@ impl Publisher {
         let unpriced = turn.wallet.unpriced_offers();
         // An offer that the book lacks must not keep a laptop following the book for ever.
         if unpriced.iter().any(|offer| !self.sought.0.contains(offer)) {
-            self.sought.1 = turn.gossip.look(turn.now());
+            self.sought.1 = turn.gossip.look(turn.ledger, turn.now());
         }
         if !unpriced.is_empty() {
             find_own(turn.wallet, turn.ledger, turn.gossip.book_mut());

@@ -7,7 +7,9 @@ use kestrel_ledger::Tokens;
 use kestrel_market::api::Order;
 use kestrel_market::limits::{FIRM_FOR, HOLD_FOR, SHEET_BLOCKS};
 use kestrel_market::message::{Refusal, Reply, Request, decode, encode};
-use kestrel_market::{Book, Firm, Gossip, Listing, Maker, Sheet, Stall, Step, Trade, Wish};
+use kestrel_market::{
+    Book, Coverage, Firm, Gossip, Listing, Maker, Sheet, Stall, Step, Trade, Wish,
+};
 use kestrel_protocol::Now;
 use kestrel_wallet::{Action, Ledger, Side, Terms};
 
@@ -198,6 +200,27 @@ fn an_order_takes_the_best_rows_that_fit_within_its_limit_counting_fees() {
     assert_eq!(plan(300, None), (30_000, vec![(200, 16_000), (100, 10_000)]));
     assert_eq!(plan(400, Some(36_000)), (36_000, vec![(200, 16_000), (150, 13_500), (1, 1)]));
     assert_eq!(plan(199, Some(17_909)).1, [(1, 1)]);
+}
+
+#[test]
+fn an_order_waits_only_for_rows_that_could_beat_its_choice() {
+    let mut table = Table::new(Side::Sell);
+    let sheet = listing(table.sheet(0));
+    let gossip = table.book(vec![sheet]);
+    let mut waits = |limit: u64, cut: u64| {
+        let order = Order { tokens: 100_u64.into(), limit: Some(limit.into()), ..Order::default() };
+        let wish =
+            Wish::new(&mut table.taker.wallet, &table.world.shown(), Side::Buy, &order).unwrap();
+        let fill = wish.clone().next(gossip.book(), Duration::ZERO);
+        let cut = Terms { side: Side::Sell, tokens: Tokens(1), price: cut };
+        [Coverage::Unknown, Coverage::UpTo(cut), Coverage::Whole]
+            .map(|known| wish.may_be_beaten(fill.as_ref(), known))
+    };
+    // The one row asks 100 for a token.
+    assert_eq!(waits(20_000, 110), [true, false, false]);
+    assert_eq!(waits(20_000, 90), [true, true, false]);
+    assert_eq!(waits(9_500, 90), [true, true, false]);
+    assert_eq!(waits(8_000, 90), [true, false, false]);
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod trader;
 #[path = "../../../wallet/tests/trading/world.rs"]
 mod world;
 
+mod best;
 mod listing;
 mod live;
 mod spreading;

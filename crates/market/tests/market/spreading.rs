@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_market::limits::{BOOK_INTEREST, BOOK_SLOTS};
+use kestrel_market::limits::{BEST_LISTINGS, BOOK_INTEREST, BOOK_SLOTS};
 use kestrel_market::message::{Note, decode, encode};
 use kestrel_market::{Book, Gossip, Listing, Output};
 use kestrel_protocol::PeerId;
@@ -27,7 +27,7 @@ fn an_empty_book_sends_nothing_and_sets_no_timer() {
 fn a_listing_reaches_each_relay_and_watcher_once_and_no_other_leaf() {
     let (mut stock, mut swarm) = (Stock::new(), Swarm::new(20, 3, 3));
     let (seller, watcher, bystander) = (20, 21, 22);
-    swarm.nodes[watcher].gossip.look(swarm.now);
+    swarm.nodes[watcher].gossip.look(&stock, swarm.now);
     swarm.run(&stock, 1.0);
     swarm.publish(seller, stock.listing(1, 10, 1_000), &stock);
     swarm.run(&stock, 2.0);
@@ -69,7 +69,7 @@ fn books_converge_although_notes_are_lost_and_relays_withhold() {
         count += 1;
         count % 3 != 0 && !(from % 4 == 0 && matches!(note, Note::Listings(_)))
     });
-    swarm.nodes[12..].iter_mut().for_each(|leaf| _ = leaf.gossip.look(Duration::ZERO));
+    swarm.nodes[12..].iter_mut().for_each(|leaf| _ = leaf.gossip.look(&stock, Duration::ZERO));
     for number in 0..150 {
         swarm.publish(13 + number as usize % 3, stock.listing(number, 10, 1_000), &stock);
         swarm.run(&stock, 0.1);
@@ -83,12 +83,12 @@ fn a_leaf_fetches_ten_thousand_offers_once_each() {
     let (mut stock, mut swarm) = (Stock::new(), Swarm::new(3, 1, 3));
     (0..10_000).for_each(|number| swarm.publish(0, stock.listing(number, 10, 1_000), &stock));
     swarm.run(&stock, 10.0);
-    swarm.nodes[3].gossip.look(swarm.now);
+    swarm.nodes[3].gossip.look(&stock, swarm.now);
     swarm.run(&stock, 5.0);
     let leaf = &swarm.nodes[3];
     assert_eq!(
         (swarm.listings(), leaf.listings_received, leaf.gossip.is_loaded()),
-        (vec![10_000; 4], 10_000, true)
+        (vec![10_000; 4], 10_000 - BEST_LISTINGS, true)
     );
 }
 
@@ -112,8 +112,7 @@ impl Lone {
     }
 
     fn be_given(&mut self, stock: &Stock, listing: Listing) -> Vec<Output> {
-        let asked = self
-            .hear(stock, Note::Have { height: stock.height, ids: vec![listing.id()], more: false });
+        let asked = self.hear(stock, Note::Have { height: stock.height, ids: vec![listing.id()] });
         [asked, self.hear(stock, Note::Listings(vec![listing]))].concat()
     }
 }
@@ -139,10 +138,7 @@ fn a_forged_listing_expels_its_sender_and_a_stale_one_does_not() {
 fn nothing_is_fetched_from_a_peer_until_this_node_has_reached_its_block() {
     let (mut stock, mut lone) = (Stock::new(), Lone::new());
     let ids = vec![stock.listing(1, 10, 1_000).id()];
-    assert_eq!(
-        lone.hear(&stock, Note::Have { height: stock.height + 1, ids: ids.clone(), more: false }),
-        []
-    );
+    assert_eq!(lone.hear(&stock, Note::Have { height: stock.height + 1, ids: ids.clone() }), []);
     stock.height += 1;
     assert_eq!(lone.hear(&stock, Note::Stop), [Output::Tell(PEER, Note::Want(ids))]);
 }
@@ -179,13 +175,14 @@ fn a_peer_that_keeps_asking_gets_a_bounded_number_of_listings() {
 
 proptest! {
     #[test]
-    fn no_damaged_note_panics_a_node_or_lists_another_offer(kind in 0..4usize, at: usize, byte: u8) {
+    fn no_damaged_note_panics_a_node_or_lists_another_offer(kind in 0..5usize, at: usize, byte: u8) {
         let (mut stock, mut lone) = (Stock::new(), Lone::new());
         let offer = stock.offer(1, 10, 1_000);
         let listing = Listing::offer(offer.clone(), stock.height);
         let mut bytes = encode(&[
             Note::Compare { summary: vec![1, 2], back: true },
-            Note::Have { height: 1, ids: vec![listing.id()], more: true },
+            Note::Differences { height: 1, ids: vec![listing.id()], more: true, is_sure: true },
+Note::Best { listings: vec![listing.clone()], cuts: Some([None; 2]) },
             Note::Want(vec![listing.id()]),
             Note::Listings(vec![listing]),
         ][kind]);

@@ -18,6 +18,7 @@ use kestrel_wallet::{Ledger, Network, Offer};
 pub struct Stock {
     pub ledger: MemoryLedger,
     pub height: u32,
+    pub is_synced: bool,
     secp: Secp256k1<All>,
     key: Keypair,
 }
@@ -30,7 +31,7 @@ impl Stock {
     pub fn new() -> Self {
         let secp = Secp256k1::new();
         let key = Keypair::from_seckey_slice(&secp, &[1; 32]).unwrap();
-        Self { ledger: MemoryLedger::default(), height: 100, secp, key }
+        Self { ledger: MemoryLedger::default(), height: 100, is_synced: true, secp, key }
     }
 
     /// An offer of entry `number`, which is made if need be.
@@ -96,7 +97,7 @@ impl Ledger for Stock {
     }
 
     fn is_synced(&self) -> bool {
-        true
+        self.is_synced
     }
 
     fn header(&self, _: u32) -> Option<Header> {

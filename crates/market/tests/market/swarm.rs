@@ -21,8 +21,8 @@ pub struct Node {
     pub listings_received: usize,
 }
 
-/// Says whether a note from one node reaches another.
-type Passes = Box<dyn FnMut(usize, usize, &Note) -> bool>;
+/// Says whether a note from one node reaches another, and may change it.
+type Passes = Box<dyn FnMut(usize, usize, &mut Note) -> bool>;
 
 pub struct Swarm {
     /// The relays come first.
@@ -45,7 +45,7 @@ impl Swarm {
         };
         let nodes = (0..relays + leaves).map(node).collect();
         let (now, passes, on_the_way) =
-            (Duration::ZERO, Box::new(|_, _, _: &Note| true), VecDeque::new());
+            (Duration::ZERO, Box::new(|_, _, _: &mut Note| true), VecDeque::new());
         let mut swarm = Self { nodes, now, passes, relays, on_the_way };
         for from in 0..relays + leaves {
             (1..=degree).for_each(|nth| swarm.connect(from, (from + nth * nth) % relays));
@@ -98,13 +98,12 @@ impl Swarm {
                     node.deadline = node.gossip.advance(ledger, self.now);
                 }
                 while let Some(output) = node.gossip.poll() {
-                    let Output::Tell(PeerId(to), note) = output else {
+                    let Output::Tell(PeerId(to), mut note) = output else {
                         panic!("an honest peer was expelled")
                     };
-                    let bytes = encode(&note);
-                    assert!(bytes.len() <= MAX_NOTE_BYTES);
-                    if (self.passes)(from, to as usize, &note) {
-                        self.on_the_way.push_back((from, to as usize, bytes));
+                    assert!(encode(&note).len() <= MAX_NOTE_BYTES);
+                    if (self.passes)(from, to as usize, &mut note) {
+                        self.on_the_way.push_back((from, to as usize, encode(&note)));
                     }
                 }
             }
@@ -120,7 +119,7 @@ impl Swarm {
 pub fn give(gossip: &mut Gossip, listings: Vec<Listing>, ledger: &dyn Ledger, now: Duration) {
     gossip.set_peers(&[(PeerId(1), true)].into());
     let ids = listings.iter().map(Listing::id).collect();
-    for note in [Note::Have { height: 0, ids, more: false }, Note::Listings(listings)] {
+    for note in [Note::Have { height: 0, ids }, Note::Listings(listings)] {
         gossip.receive(PeerId(1), note, ledger, now);
         gossip.advance(ledger, now);
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kestrel_ledger::Tokens;
 use kestrel_market::api::{Order, Traded};
+use kestrel_market::message::Note;
 use kestrel_market::{Book, Effect, Gossip, OrderError, Situation, Switchboard, Switched, Trading};
 use kestrel_protocol::{Callee, Now, Origin, PeerId, Target};
 use kestrel_wallet::api::State;
@@ -73,8 +74,14 @@ impl Floor {
         let Node { trader, trading, gossip, is_disk_full, .. } = &mut self.nodes[index];
         let host = |port| (PeerId(u64::from(port)), Target::Relay(([9, 9, 9, 9], port).into()));
         let now = Now { elapsed: self.now, unix: self.now };
-        let situation = Situation { now, providers: 1, dialled: (0..HOSTS).map(host).collect() };
+        let situation =
+            Situation { now, target: 0, providers: 1, dialled: (0..HOSTS).map(host).collect() };
         let before = trader.wallet.last_event();
+        // The node's one peer has no better rows than it has been given.
+        gossip.prefetch(self.now);
+        gossip.advance(&self.world.shown(), self.now);
+        let best = Note::Best { listings: Vec::new(), cuts: Some([None; 2]) };
+        gossip.receive(PeerId(1), best, &self.world.shown(), self.now);
         trading.turn(&mut trader.wallet, &self.world.shown(), gossip, &situation);
         let mut saved = Ok(());
         if trader.wallet.last_event() > before && std::mem::take(is_disk_full) {

@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use kestrel_market::limits::BOOK_SLOTS;
 use kestrel_market::message::{Note, decode, encode};
-use kestrel_market::{Book, Gossip, Listing, Output, WholeBlock, find_own};
+use kestrel_market::{Book, Coverage, Gossip, Listing, Output, WholeBlock, find_own};
 use kestrel_protocol::{Now, PeerId, Service};
-use kestrel_wallet::{Error, Ledger, Wallet};
+use kestrel_wallet::{Error, Ledger, Side, Wallet};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
@@ -44,7 +44,8 @@ struct Shared {
 struct Standing {
     version: u64,
     listings: usize,
-    is_loaded: bool,
+    /// Of the asks and of the bids.
+    coverage: [Coverage; 2],
 }
 
 pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Result<Market, crate::Error> {
@@ -84,7 +85,8 @@ impl Market {
         .await;
     }
 
-    async fn publish(&self, listings: Vec<Listing>) {
+    /// Lists these as this node's own.
+    pub async fn publish(&self, listings: Vec<Listing>) {
         self.edit(|gossip, ledger, now| {
             listings.into_iter().for_each(|listing| gossip.publish(listing, ledger, now));
         })
@@ -113,18 +115,22 @@ impl Market {
         self.0.stir.notify_one();
     }
 
-    /// Notes a trader's interest in the book, and gives a node that had none a moment to fetch it.
-    async fn attend(&self) {
-        let shared = self.0.clone();
-        let look = self.read(move |gossip, _, now| {
-            let until = gossip.look(now);
-            shared.carry_out(gossip);
-            until.saturating_sub(now)
-        });
-        let (patience, mut standing) = (look.await, self.0.standing.subscribe());
-        self.0.stir.notify_one();
-        let _ = timeout(patience, standing.wait_for(|it| it.is_loaded)).await.is_ok();
-        self.find_own().await;
+    /// Notes a trader's interest in the book, and waits a moment for the best `rows` of each side.
+    async fn look(&self, rows: usize) {
+        let mut standing = self.0.standing.subscribe();
+        loop {
+            let shared = self.0.clone();
+            let look = self.read(move |gossip, ledger, now| {
+                let patience = gossip.look(ledger, now).saturating_sub(now);
+                shared.carry_out(gossip);
+                if gossip.knows_best(rows, now) { Duration::ZERO } else { patience }
+            });
+            let patience = look.await;
+            self.0.stir.notify_one();
+            if patience.is_zero() || timeout(patience, standing.changed()).await.is_err() {
+                return self.find_own().await;
+            }
+        }
     }
 
     /// A node with no usable wallet has no listings of its own. If the save fails, the next look at
@@ -142,10 +148,11 @@ impl Market {
     ) -> Result<(), Error> {
         let (shared, mut gossip) = (self.0.clone(), self.0.gossip.clone().lock_owned().await);
         let work = self.0.purse.with(move |wallet, ledger| {
+            let was_idle = gossip.is_idle();
             work(wallet, ledger, &mut gossip);
             shared.carry_out(&mut gossip);
-            // A look at the book may have set a leaf to fetch it.
-            if !gossip.is_idle() && !gossip.is_loaded() {
+            // The work may have given the book something to ask for.
+            if !gossip.is_idle() && (was_idle || !gossip.is_loaded()) {
                 shared.stir.notify_one();
             }
             Ok(())
@@ -215,7 +222,7 @@ impl Shared {
         let standing = Standing {
             version: book.version(),
             listings: book.listings(),
-            is_loaded: gossip.is_loaded(),
+            coverage: [Side::Sell, Side::Buy].map(|side| gossip.coverage(side)),
         };
         self.standing.send_if_modified(|last| std::mem::replace(last, standing) != standing);
     }

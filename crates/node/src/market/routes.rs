@@ -7,8 +7,8 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use kestrel_ledger::Tokens;
-use kestrel_market::OrderError;
 use kestrel_market::api::{Book, Order, Quote, Traded, Trades};
+use kestrel_market::{Coverage, OrderError};
 use kestrel_wallet::api::{Activity, Outcome};
 use kestrel_wallet::{Side, Terms};
 use serde::Deserialize;
@@ -51,8 +51,8 @@ struct Page {
 
 /// The offers and live quotes that this node knows of, best first.
 ///
-/// A node that does not relay fetches the book at the first call, and follows it until none
-/// has come for 15 minutes.
+/// A node that does not relay fetches the book at the first call, best rows first, and follows it
+/// until no call has come for 15 minutes.
 #[utoipa::path(get, path = "/v1/market/book", tag = "market", params(Page), security(("token" = [])),
     responses((status = OK, body = Book), Refusal))]
 async fn book(
@@ -60,11 +60,16 @@ async fn book(
     page: Result<Query<Page>, QueryRejection>,
 ) -> Reply<Book> {
     let Query(Page { limit, offset, after, wait }) = page.map_err(bad_request)?;
-    let limit = limit.unwrap_or(BOOK_PAGE).min(LONGEST_BOOK_PAGE);
+    let page = offset..offset.saturating_add(limit.unwrap_or(BOOK_PAGE).min(LONGEST_BOOK_PAGE));
     let cursor = |standing: &Standing, synced: bool| {
-        format!("{}-{}{}", standing.version, u8::from(standing.is_loaded), u8::from(synced))
+        let [asks, bids] = standing.coverage.map(|coverage| match coverage {
+            Coverage::Unknown => 0,
+            Coverage::UpTo(_) => 1,
+            Coverage::Whole => 2,
+        });
+        format!("{}-{asks}{bids}{}", standing.version, u8::from(synced))
     };
-    market.attend().await;
+    market.look(page.end).await;
     let (handle, mut standing) = (&market.0.handle, market.0.standing.subscribe());
     if let Some(after) = after {
         let view = handle.view();
@@ -78,16 +83,8 @@ async fn book(
     }
     // Taken before the rows, so that a change in between is reported again rather than missed.
     let standing = *standing.borrow();
-    let read = market.read(move |gossip, ledger, now| {
-        let [(ask_count, asks), (bid_count, bids)] = [Side::Sell, Side::Buy].map(|side| {
-            let rows = gossip.book().sorted_rows(side, now);
-            (rows.len(), rows.iter().skip(offset).take(limit).map(Into::into).collect())
-        });
-        let (block, synced) = (gossip.block().unwrap_or(ledger.block()), ledger.is_synced());
-        let (complete, cursor) = (standing.is_loaded, cursor(&standing, synced));
-        Book { block, synced, complete, cursor, ask_count, bid_count, asks, bids }
-    });
-    Ok(Json(read.await))
+    let book = market.read(move |gossip, ledger, now| Book::read(gossip, ledger, page, now)).await;
+    Ok(Json(Book { cursor: cursor(&standing, book.synced), ..book }))
 }
 
 /// Buys from the cheapest offers and live quotes, within a limit.

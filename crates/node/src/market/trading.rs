@@ -110,7 +110,8 @@ impl Driver {
         let (market, trading) = (self.market.clone(), self.trading.clone());
         let turn = self.market.with_wallet(move |wallet, ledger, gossip| {
             let providers = market.0.handle.roster().providers.len() as ProviderId;
-            let situation = Situation { now: market.now(), providers, dialled };
+            let target = market.0.handle.view().target.height;
+            let situation = Situation { now: market.now(), target, providers, dialled };
             lock(&trading).turn(wallet, ledger, gossip, &situation);
         });
         let saved = turn.await;
