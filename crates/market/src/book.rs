@@ -6,11 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bitcoin::OutPoint;
-use kestrel_wallet::{Ledger, Network};
+use bitcoin::{OutPoint, Transaction};
+use kestrel_ledger::Tokens;
+use kestrel_wallet::{Ledger, Network, Side, Terms};
 
-use crate::limits::{CLEAN_BLOCKS, DORMANT_BLOCKS, FORGIVEN_FAILURES, IDS_PER_SUM, SHUN_BLOCKS};
+use crate::limits::{
+    CLEAN_BLOCKS, DORMANT_BLOCKS, FORGIVEN_FAILURES, IDS_PER_SUM, SHUN_BLOCKS, SLOT_BYTES,
+};
 use crate::listing::{Flaw, slots};
+use crate::row::Rate;
 use crate::{Fill, Id, Listing, Source};
 
 /// Ids fall into this many buckets by their first byte.
@@ -33,6 +37,13 @@ pub(crate) struct Held {
     shunned_until: u32,
 }
 
+impl Held {
+    /// An upper bound on its listing's length.
+    pub fn bytes(&self) -> usize {
+        usize::from(self.slots) * SLOT_BYTES
+    }
+}
+
 pub struct Book {
     network: Network,
     /// Boxed, because a tree's nodes are half empty.
@@ -40,6 +51,10 @@ pub struct Book {
     /// The listings that are not dormant.
     live: BTreeMap<Id, OutPoint>,
     by_stake: BTreeSet<(u64, OutPoint)>,
+    /// The rates of the listings that are not dormant.
+    by_rate: BTreeSet<(Rate, OutPoint)>,
+    /// A provider has seen an offer taken, which it leaves out until this height.
+    taken_until: u32,
     free_slots: usize,
     height: u32,
     version: u64,
@@ -47,8 +62,18 @@ pub struct Book {
 
 impl Book {
     pub fn new(network: Network, slots: usize) -> Self {
-        let (held, live, by_stake) = Default::default();
-        Self { network, held, live, by_stake, free_slots: slots, height: 0, version: 0 }
+        let (held, live, by_stake, by_rate, taken_until) = Default::default();
+        Self {
+            network,
+            held,
+            live,
+            by_stake,
+            by_rate,
+            taken_until,
+            free_slots: slots,
+            height: 0,
+            version: 0,
+        }
     }
 
     /// The listings that stand at the last block checked.
@@ -85,6 +110,15 @@ impl Book {
     /// The listings to show to this node's trader.
     pub(crate) fn shown(&self) -> impl Iterator<Item = &Held> {
         self.all().filter(|held| held.shunned_until <= self.height)
+    }
+
+    /// The same for one side, with the best rate first. A sheet comes once for each of its rates.
+    pub(crate) fn by_rate(&self, side: Side) -> impl Iterator<Item = (Terms, &Held)> {
+        let price = if side == Side::Sell { 0 } else { u64::MAX };
+        let first = (Rate(Terms { side, tokens: Tokens(1), price }), OutPoint::null());
+        let rates = self.by_rate.range(first..).take_while(move |(rate, _)| rate.0.side == side);
+        let held = rates.map(|(rate, outpoint)| (rate.0, self.held[outpoint].as_ref()));
+        held.filter(|(_, held)| held.shunned_until <= self.height)
     }
 
     /// Takes a listing if it is good, outranks its entry's present one, and has the stake for a
@@ -152,6 +186,7 @@ impl Book {
         let outpoint = held.listing.outpoint();
         if held.dormant_since.is_none() {
             self.live.insert(held.id, outpoint);
+            self.by_rate.extend(held.listing.rates().into_iter().map(|rate| (rate, outpoint)));
         }
         self.by_stake.insert((held.stake, outpoint));
         self.free_slots -= usize::from(held.slots);
@@ -162,6 +197,10 @@ impl Book {
     fn remove(&mut self, outpoint: &OutPoint) -> Option<Box<Held>> {
         let held = self.held.remove(outpoint)?;
         self.live.remove(&held.id);
+        held.listing
+            .rates()
+            .into_iter()
+            .for_each(|rate| _ = self.by_rate.remove(&(rate, *outpoint)));
         self.by_stake.remove(&(held.stake, *outpoint));
         self.free_slots += usize::from(held.slots);
         self.version += 1;
@@ -225,6 +264,24 @@ impl Book {
             held.shunned_until = self.height + (SHUN_BLOCKS << (held.failures - 1));
             self.version += 1;
         }
+    }
+
+    /// Leaves out the offers that a transaction in this provider's mempool takes, until it should
+    /// have been mined.
+    pub fn note_taken(&mut self, raw_transaction: &[u8]) {
+        let transaction = bitcoin::consensus::deserialize::<Transaction>(raw_transaction);
+        for input in transaction.iter().flat_map(|transaction| &transaction.input) {
+            let held = self.held.get_mut(&input.previous_output);
+            if let Some(held) = held.filter(|held| matches!(held.listing, Listing::Offer { .. })) {
+                self.taken_until = self.height + SHUN_BLOCKS;
+                held.shunned_until = held.shunned_until.max(self.taken_until);
+                self.version += 1;
+            }
+        }
+    }
+
+    pub(crate) fn has_taken(&self) -> bool {
+        self.height < self.taken_until
     }
 
     pub(crate) fn note_announced(&mut self, outpoint: &OutPoint, now: Duration) {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use kestrel_ledger::Tokens;
 use kestrel_protocol::{Origin, PeerId, Shares};
 
 use crate::limits::{CALLS_AT_MAKER, MAKER_TIMEOUT, MAX_NOTE_BYTES, WAITING_CALLS};
@@ -17,6 +18,8 @@ pub enum Switched {
     Reply { caller: u64, body: Option<Vec<u8>> },
     /// The call is for this node's own wallet, so give it to [`Trading`](crate::Trading).
     Deliver { caller: u64, origin: Origin, sealed: Vec<u8> },
+    /// A provider replies with [`Gossip::shortlist`](crate::Gossip::shortlist), and any other node refuses.
+    Shortlist { caller: u64, tokens: Tokens },
 }
 
 /// A peer has one slot, so the table is no larger than the node's connections.
@@ -55,6 +58,9 @@ impl Switchboard {
             }
             (Some(Call::Deliver(sealed)), Some(_)) => {
                 self.outputs.push_back(Switched::Deliver { caller, origin, sealed });
+            }
+            (Some(Call::Shortlist(tokens)), _) => {
+                self.outputs.push_back(Switched::Shortlist { caller, tokens })
             }
             _ => self.refuse([caller]),
         }

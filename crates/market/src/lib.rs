@@ -12,6 +12,7 @@
 pub mod api;
 mod book;
 pub mod channel;
+mod coverage;
 mod gossip;
 mod host;
 pub mod limits;
@@ -26,7 +27,8 @@ mod trading;
 mod wish;
 
 pub use book::Book;
-pub use gossip::{Coverage, Gossip, Output};
+pub use coverage::Coverage;
+pub use gossip::{Gossip, Output};
 pub use host::{Switchboard, Switched};
 pub use listing::{Host, Id, Listing, Route, Sheet, Stall};
 pub use maker::{Firm, Maker, Settlement, Step};

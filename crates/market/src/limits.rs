@@ -84,9 +84,7 @@ pub const BEST_LISTINGS: usize = 64;
 pub(crate) const BEST_BYTES: usize = FULL_NOTE_BYTES / 2;
 /// How long those answers count.
 pub const BEST_FRESH: Duration = ms(10_000);
-/// A node that has been over `AWAY_BLOCKS` behind asks for the best rows once it has this many blocks
-/// to go. They then come beside the catch-up, and are still fresh at its end on the slowest line.
-pub(crate) const PREFETCH_BLOCKS: u32 = 128;
+/// A node that is further behind than this has been away, and has missed the news of the book.
 pub(crate) const AWAY_BLOCKS: u32 = 16;
 /// A leaf follows the book for this long after a trader last looked.
 pub const BOOK_INTEREST: Duration = ms(900_000);
@@ -112,6 +110,11 @@ pub(crate) const REMEMBERED_REPLIES: usize = 256;
 /// An order starts no further swap after this long, or after passing over this many rows.
 pub(crate) const ORDER_TIME: Duration = ms(15_000);
 pub(crate) const MAX_SKIPPED: usize = 24;
+/// The rows in a provider's shortlist, and how long most providers have to give one.
+pub const SHORTLIST_ROWS: usize = 32;
+pub(crate) const SHORTLIST_TIMEOUT: Duration = ms(1_500);
+/// While others are buying too, asks that differ by one part in this many count as tied.
+pub const NEAR_TIE_PARTS: u64 = 1_000;
 /// How long providers have to say whether coins are unspent, and to overrule most that say not.
 pub(crate) const UNSPENT_TIMEOUT: Duration = ms(3_000);
 pub(crate) const UNSPENT_DOUBT: Duration = ms(1_000);

@@ -56,7 +56,7 @@ impl Slot {
     }
 }
 
-/// The calls by which a host joins a taker to a maker.
+/// A question that gets one answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Call {
     /// Maker to host: pass me what comes for this secret's slot.
@@ -65,6 +65,18 @@ pub enum Call {
     Forward(Slot, Vec<u8>),
     /// Host to maker. The answer is an encrypted [`Reply`].
     Deliver(Vec<u8>),
+    /// Buyer to provider, with the most tokens that it wants. The answer is a [`Shortlist`].
+    Shortlist(Tokens),
+}
+
+/// The best asks that a buyer could take, without the offers that the provider has seen taken.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shortlist {
+    pub listings: Vec<Listing>,
+    /// The rate of the best such ask that was left out for lack of room.
+    pub cut: Option<Terms>,
+    /// Whether the provider has lately seen any offer taken.
+    pub is_contested: bool,
 }
 
 /// Taker to maker.

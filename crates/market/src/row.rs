@@ -1,6 +1,7 @@
 //! The book as a trader sees it: asks and bids, best first.
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
@@ -9,6 +10,8 @@ use bitcoin::OutPoint;
 use kestrel_ledger::{Tokens, unpaste};
 use kestrel_wallet::{Error, Offer, Side, Terms};
 
+use crate::book::Held;
+use crate::limits::BEST_BYTES;
 use crate::{Book, Listing, Stall};
 
 /// A listing's entry and, in a sheet, the quote's number.
@@ -36,38 +39,101 @@ pub enum Source<O = Offer, S = Stall> {
     Live(S),
 }
 
+impl Held {
+    fn rows(&self, side: Side, now: Duration) -> impl Iterator<Item = Row<'_>> {
+        let (outpoint, is_own) = (self.listing.outpoint(), self.is_own);
+        let (offer, sheet) = match &self.listing {
+            Listing::Offer { offer, .. } if side == Side::Sell => (Some(offer), None),
+            Listing::Sheet(sheet) => (None, Some(sheet)),
+            _ => (None, None),
+        };
+        let standing = offer.map(|offer| Row {
+            id: RowId { outpoint, quote: None },
+            rate: Terms { side, tokens: offer.tokens, price: offer.price },
+            least: offer.tokens,
+            most: offer.tokens,
+            is_own,
+            source: Source::Standing(offer),
+        });
+        // Counted from its arrival, so that no two clocks need agree.
+        let age = now.saturating_sub(self.received).as_secs();
+        let live = sheet.into_iter().flat_map(move |sheet| {
+            let open = sheet.stall.quotes.iter().filter(move |quote| age < quote.seconds.into());
+            open.filter(move |quote| quote.rate.side == side).map(move |quote| Row {
+                id: RowId { outpoint, quote: Some(quote.id) },
+                rate: quote.rate,
+                least: quote.least,
+                most: quote.most,
+                is_own,
+                source: Source::Live(&sheet.stall),
+            })
+        });
+        standing.into_iter().chain(live)
+    }
+}
+
+/// A rate in the order of the book: the asks and then the bids, each with the best for a taker first.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Rate(pub Terms);
+
+impl Ord for Rate {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let (Self(a), Self(b)) = (*self, *other);
+        let sides = (a.side == Side::Buy).cmp(&(b.side == Side::Buy));
+        sides.then_with(|| better(a, b)).then(b.tokens.cmp(&a.tokens))
+    }
+}
+
+impl PartialOrd for Rate {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Listing {
+    pub(crate) fn rates(&self) -> Vec<Rate> {
+        match self {
+            Self::Offer { offer, .. } => {
+                vec![Rate(Terms { side: Side::Sell, tokens: offer.tokens, price: offer.price })]
+            }
+            Self::Sheet(sheet) => sheet.stall.quotes.iter().map(|quote| Rate(quote.rate)).collect(),
+            Self::Spent { .. } => Vec::new(),
+        }
+    }
+}
+
 impl Book {
     /// The rows whose makers are on `side`, in no order.
     pub fn rows(&self, side: Side, now: Duration) -> Vec<Row<'_>> {
-        let mut rows = Vec::new();
-        for held in self.shown() {
-            let (outpoint, is_own) = (held.listing.outpoint(), held.is_own);
-            match &held.listing {
-                Listing::Offer { offer, .. } if side == Side::Sell => rows.push(Row {
-                    id: RowId { outpoint, quote: None },
-                    rate: Terms { side, tokens: offer.tokens, price: offer.price },
-                    least: offer.tokens,
-                    most: offer.tokens,
-                    is_own,
-                    source: Source::Standing(offer),
-                }),
-                Listing::Sheet(sheet) => {
-                    // Counted from its arrival, so that no two clocks need agree.
-                    let age = now.saturating_sub(held.received).as_secs();
-                    let open = sheet.stall.quotes.iter().filter(|quote| age < quote.seconds.into());
-                    rows.extend(open.filter(|quote| quote.rate.side == side).map(|quote| Row {
-                        id: RowId { outpoint, quote: Some(quote.id) },
-                        rate: quote.rate,
-                        least: quote.least,
-                        most: quote.most,
-                        is_own,
-                        source: Source::Live(&sheet.stall),
-                    }));
+        self.shown().flat_map(|held| held.rows(side, now)).collect()
+    }
+
+    /// The entries of the best `count` rows that a taker of `tokens` could trade with, and the rate of
+    /// the next such row. It looks at few listings beyond those, however large the book is.
+    pub(crate) fn best(
+        &self,
+        side: Side,
+        count: usize,
+        tokens: Tokens,
+        now: Duration,
+    ) -> (BTreeSet<OutPoint>, Option<Terms>) {
+        let (mut best, mut bytes) = (BTreeSet::new(), 0);
+        for (rate, held) in self.by_rate(side) {
+            let is_open = |row: Row<'_>| row.rate == rate && row.least <= tokens;
+            let outpoint = held.listing.outpoint();
+            if held.rows(side, now).any(is_open) && !best.contains(&outpoint) {
+                bytes += held.bytes();
+                if best.len() == count || bytes > BEST_BYTES {
+                    return (best, Some(rate));
                 }
-                _ => {}
+                best.insert(outpoint);
             }
         }
-        rows
+        (best, None)
+    }
+
+    pub(crate) fn copies(&self, entries: BTreeSet<OutPoint>) -> Vec<Listing> {
+        entries.iter().filter_map(|outpoint| self.at(outpoint)).cloned().collect()
     }
 
     /// The same, with the best rate for a taker first.

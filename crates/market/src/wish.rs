@@ -84,7 +84,10 @@ impl Wish {
     /// rate does not win, and neither does one that would tie up tokens which the rest of a sale needs.
     /// It is greedy, and may miss a better mix of whole lots.
     pub fn next(&mut self, book: &Book, now: Duration) -> Option<Fill> {
-        let rows = book.rows(self.side.opposite(), now);
+        self.next_among(book.rows(self.side.opposite(), now))
+    }
+
+    pub(crate) fn next_among(&mut self, rows: Vec<Row<'_>>) -> Option<Fill> {
         let fits =
             rows.iter().filter_map(|row| self.fit(row).map(|fit| (self.stranded(fit.0), row, fit)));
         let (_, row, (terms, _)) = fits
@@ -95,6 +98,12 @@ impl Wish {
             Source::Live(stall) => Source::Live(stall.clone()),
         };
         Some(Fill { row: row.id, terms: terms.mirrored(), source })
+    }
+
+    /// The tokens that it still wants, if it is a purchase from whichever rows are best.
+    pub(crate) fn open_purchase(&self) -> Option<Tokens> {
+        let goes_on = self.left > Tokens::ZERO && self.fills < MAX_FILLS;
+        (goes_on && self.side == Side::Buy && self.only.is_none()).then_some(self.left)
     }
 
     /// Whether a row that the node has yet to hear of could be a better choice than `fill`.

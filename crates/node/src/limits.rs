@@ -178,6 +178,8 @@ pub const AUDIT_POLL: Duration = Duration::from_secs(1);
 
 /// Peers' notes that wait for the book. More are dropped, and a later comparison makes up for them.
 pub const MARKET_NOTES: usize = 128;
+/// Buyers for whom a provider is working out a shortlist at once.
+pub const SHORTLIST_CALLS: usize = 128;
 /// Rows of each side in a reply, unless told and at most.
 pub const BOOK_PAGE: usize = 50;
 pub const LONGEST_BOOK_PAGE: usize = 1_000;

@@ -7,7 +7,7 @@ use bitcoin::{OutPoint, TxOut};
 use kestrel_chain::{BlockHash, BlockId};
 use kestrel_network::SigningKey;
 use kestrel_node::fair::{Tasks, Turns};
-use kestrel_node::{Handle, Mail, Setup, blocking};
+use kestrel_node::{Handle, Mail, Market, Setup, blocking};
 use kestrel_protocol::{Origin, Service};
 use kestrel_wallet::Digest;
 use kestrel_wallet::filter::{self, Indexed};
@@ -30,6 +30,7 @@ use crate::{BaseNode, RpcError};
 pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>) {
     let (handle, mut mailbox) = (setup.handle(), setup.mailbox(Service::Wallet));
     let desk = Arc::new(Desk {
+        market: setup.market(),
         base,
         index,
         network: handle.network().id(),
@@ -76,6 +77,7 @@ struct Filter {
 
 struct Desk {
     handle: Handle,
+    market: Market,
     base: BaseNode,
     index: Arc<Index>,
     network: [u8; 32],
@@ -164,9 +166,13 @@ impl Caller {
         if transactions.len() > MAX_PARCEL_TRANSACTIONS {
             return None;
         }
+        let last = transactions.last()?.clone();
         let send = move |desk: &Desk| desk.base.send_transactions(&transactions);
         match self.in_turn(&self.desk.submitting, send).await.ok()?.pop()? {
-            Ok(_) => Some(Answer::Accepted),
+            Ok(_) => {
+                self.desk.market.note_taken(&last).await;
+                Some(Answer::Accepted)
+            }
             Err(error) if error.is_already_mined() => Some(Answer::Accepted),
             Err(RpcError::Refused { message, .. }) => Some(Answer::Rejected(message)),
             Err(_) => None,

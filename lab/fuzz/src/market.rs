@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 
 use kestrel_ledger::Tokens;
-use kestrel_market::message::{Call, Note, Reply, Request, Slot, decode, encode};
+use kestrel_market::message::{Call, Note, Reply, Request, Shortlist, Slot, decode, encode};
 use kestrel_market::{Id, Listing};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -23,7 +23,8 @@ pub fn request() -> Request {
 pub const MARKET: Target = Target {
     name: "market",
     run: |data| {
-        let _ = (read::<Note>(data), read::<Call>(data), read::<Reply>(data));
+        let _ =
+            (read::<Note>(data), read::<Call>(data), read::<Reply>(data), read::<Shortlist>(data));
         if let Some(Request::Settle { proposal, .. }) = read(data) {
             let _ = bitcoin::Psbt::deserialize(&proposal);
         }

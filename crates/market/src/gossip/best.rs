@@ -7,24 +7,25 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use kestrel_ledger::Tokens;
 use kestrel_protocol::PeerId;
 use kestrel_wallet::{Ledger, Side, Terms};
 
-use super::{Coverage, Gossip, Output};
+use super::{Gossip, Output};
 use crate::limits::{
-    BEST_ASKED, BEST_BYTES, BEST_FRESH, BEST_LISTINGS, BEST_PATIENCE, COMPARE_COST, LISTING_BURST,
-    LISTING_INTERVAL,
+    BEST_ASKED, BEST_FRESH, BEST_LISTINGS, BEST_PATIENCE, COMPARE_COST, LISTING_BURST,
+    LISTING_INTERVAL, SHORTLIST_ROWS,
 };
 use crate::listing::Flaw;
-use crate::message::Note;
-use crate::row::better;
-use crate::{Listing, Row};
+use crate::message::{Note, Shortlist};
+use crate::{Coverage, Listing};
 
 const SIDES: [Side; 2] = [Side::Sell, Side::Buy];
 
 /// One round of asking. It is forgotten once its answers are no longer fresh.
 pub(super) struct Best {
     began: Duration,
+    last_asked: Duration,
     asked: BTreeSet<PeerId>,
     answered: BTreeSet<PeerId>,
     /// Listings wait here until the ledger is synced and the node wants them.
@@ -36,7 +37,7 @@ pub(super) struct Best {
 impl Best {
     pub fn new(now: Duration) -> Self {
         let (asked, answered, unread, cuts) = Default::default();
-        Self { began: now, asked, answered, unread, cuts }
+        Self { began: now, last_asked: now, asked, answered, unread, cuts }
     }
 
     pub fn is_fresh(&self, now: Duration) -> bool {
@@ -44,36 +45,33 @@ impl Best {
     }
 
     pub fn coverage(&self, side: Side, quorum: usize) -> Coverage {
-        let mut cuts: Vec<_> =
-            self.cuts.iter().map(|cuts| cuts[usize::from(side == SIDES[1])]).collect();
-        // The furthest first.
-        cuts.sort_by(|a, b| match (a, b) {
-            (Some(a), Some(b)) => better(*b, *a),
-            _ => a.is_some().cmp(&b.is_some()),
-        });
-        match cuts.get(quorum - 1).filter(|_| self.unread.is_empty()) {
-            None => Coverage::Unknown,
-            Some(None) => Coverage::Whole,
-            Some(&Some(rate)) => Coverage::UpTo(rate),
+        let cuts = self.cuts.iter().map(|cuts| cuts[usize::from(side == SIDES[1])]);
+        if self.unread.is_empty() {
+            Coverage::of(cuts.collect(), quorum)
+        } else {
+            Coverage::Unknown
         }
     }
 }
 
 impl Gossip {
-    /// Asks a few carriers at first, and all of them if too few have answered after a moment.
+    /// Asks a few carriers at first, and more whenever too few have answered after a moment.
     pub(super) fn ask_for_best(&mut self, ledger: &dyn Ledger, now: Duration) -> Option<Duration> {
         self.best.take_if(|best| !best.is_fresh(now));
         self.read_best(ledger, now);
         let (quorum, carriers) = (self.quorum(), self.carriers());
         let best = self.best.as_mut()?;
-        let (widens, is_short) = (best.began + BEST_PATIENCE, best.cuts.len() < quorum);
-        let wanted = if is_short && widens <= now { 3 * BEST_ASKED } else { BEST_ASKED };
+        let is_short = best.cuts.len() < quorum;
+        let is_late = is_short && best.last_asked + BEST_PATIENCE <= now;
+        let wanted = BEST_ASKED.max(best.asked.len() + if is_late { quorum } else { 0 });
         for peer in carriers {
             if best.asked.len() < wanted && best.asked.insert(peer) {
+                best.last_asked = now;
                 self.outputs.push_back(Output::Tell(peer, Note::GetBest));
             }
         }
-        Some(if is_short && now < widens { widens } else { best.began + BEST_FRESH })
+        let next = Some(best.last_asked + BEST_PATIENCE).filter(|next| is_short && now < *next);
+        next.or(Some(best.began + BEST_FRESH))
     }
 
     pub(super) fn on_best(
@@ -86,10 +84,7 @@ impl Gossip {
             return;
         };
         let is_sound = |cuts: &[Option<Terms>; 2]| {
-            let fits = |(cut, side): (&Option<Terms>, Side)| {
-                cut.is_none_or(|cut| cut.side == side && cut.check().is_ok())
-            };
-            cuts.iter().zip(SIDES).all(fits)
+            cuts.iter().zip(SIDES).all(|(cut, side)| Coverage::is_sound_cut(*cut, side))
         };
         if best.answered.insert(peer) {
             listings.truncate(2 * BEST_LISTINGS);
@@ -103,18 +98,40 @@ impl Gossip {
         for (peer, listings) in
             best.map(|best| std::mem::take(&mut best.unread)).unwrap_or_default()
         {
-            for listing in listings {
-                let outpoint = listing.outpoint();
-                match self.book.admit(listing, false, ledger, now) {
-                    Ok(true) if self.carries => self.add_news(outpoint),
-                    Err(Flaw::Forged) => {
-                        self.outputs.push_back(Output::Expel(peer));
-                        break;
-                    }
-                    _ => {}
-                }
+            if !self.learn(listings, ledger, now) {
+                self.outputs.push_back(Output::Expel(peer));
             }
         }
+    }
+
+    /// Takes those of some listings that are good, and returns false at the first that is forged.
+    pub(crate) fn learn(
+        &mut self,
+        listings: Vec<Listing>,
+        ledger: &dyn Ledger,
+        now: Duration,
+    ) -> bool {
+        listings.into_iter().all(|listing| {
+            let outpoint = listing.outpoint();
+            let verdict = self.book.admit(listing, false, ledger, now);
+            if verdict == Ok(true) && self.carries {
+                self.add_news(outpoint);
+            }
+            verdict != Err(Flaw::Forged)
+        })
+    }
+
+    /// A provider's answer to a buyer of at most `tokens`, unless it is still fetching the book.
+    pub fn shortlist(
+        &self,
+        tokens: Tokens,
+        ledger: &dyn Ledger,
+        now: Duration,
+    ) -> Option<Shortlist> {
+        self.is_sure(ledger).then(|| {
+            let (best, cut) = self.book.best(Side::Sell, SHORTLIST_ROWS, tokens, now);
+            Shortlist { listings: self.book.copies(best), cut, is_contested: self.book.has_taken() }
+        })
     }
 
     pub(super) fn on_get_best(&mut self, peer: PeerId, ledger: &dyn Ledger, now: Duration) {
@@ -123,26 +140,9 @@ impl Gossip {
         if !link.given.take(now, 2 * COMPARE_COST, LISTING_BURST, LISTING_INTERVAL) {
             return;
         }
-        let mut chosen = BTreeSet::new();
-        let cuts = SIDES.map(|side| {
-            let mut rows = self.book.rows(side, now);
-            let by_rate = |a: &Row, b: &Row| better(a.rate, b.rate);
-            if rows.len() > BEST_LISTINGS {
-                rows.select_nth_unstable_by(BEST_LISTINGS, by_rate);
-                rows.truncate(BEST_LISTINGS + 1);
-            }
-            rows.sort_by(by_rate);
-            let mut bytes = 0;
-            let fits = rows.iter().take(BEST_LISTINGS).take_while(|row| {
-                bytes += self.book.at(&row.id.outpoint).map_or(0, |listing| listing.measure().1);
-                bytes <= BEST_BYTES
-            });
-            let (given, rest) = rows.split_at(fits.count());
-            chosen.extend(given.iter().map(|row| row.id.outpoint));
-            rest.first().map(|row| row.rate)
-        });
-        let listings =
-            chosen.iter().filter_map(|outpoint| self.book.at(outpoint)).cloned().collect();
-        self.tell(peer, Note::Best { listings, cuts: is_sure.then_some(cuts) });
+        let [(asks, ask_cut), (bids, bid_cut)] =
+            SIDES.map(|side| self.book.best(side, BEST_LISTINGS, Tokens(u64::MAX), now));
+        let listings = self.book.copies(&asks | &bids);
+        self.tell(peer, Note::Best { listings, cuts: is_sure.then_some([ask_cut, bid_cut]) });
     }
 }

@@ -17,29 +17,18 @@ use std::time::Duration;
 
 use kestrel_chain::BlockId;
 use kestrel_protocol::{Allowance, PeerId};
-use kestrel_wallet::{Ledger, Side, Terms};
+use kestrel_wallet::{Ledger, Side};
 
 use crate::limits::{AWAY_BLOCKS, BEST_FRESH, BOOK_INTEREST, BOOK_LOAD_WAIT, QUORUM};
 use crate::message::Note;
 use crate::row::better;
-use crate::{Book, Listing, Row};
+use crate::{Book, Coverage, Listing, Row};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
     Tell(PeerId, Note),
     /// It sent a listing that no honest node would have.
     Expel(PeerId),
-}
-
-/// How much of one side of the book a node knows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Coverage {
-    /// It may lack any row.
-    #[default]
-    Unknown,
-    /// It has every row that is better for a taker than this rate, which is as a maker sees it.
-    UpTo(Terms),
-    Whole,
 }
 
 #[derive(Default)]

@@ -7,12 +7,14 @@
 //! noted as a cause for the next turn. So no part sets a timer, and none can forget to.
 
 mod canceller;
+mod chooser;
 mod counter;
 mod hosts;
 mod line;
 mod order;
 mod own;
 mod publisher;
+mod shortlist;
 mod swap;
 mod turn;
 mod unspent;
@@ -33,7 +35,7 @@ pub use self::own::find_own;
 use self::publisher::Publisher;
 use self::turn::{Agenda, Turn};
 use crate::api::{Order, Traded};
-use crate::limits::{AWAY_BLOCKS, PREFETCH_BLOCKS};
+use crate::limits::AWAY_BLOCKS;
 use crate::{Gossip, Listing};
 
 /// What the node knows beside its wallet, its ledger and its book.
@@ -68,7 +70,7 @@ pub struct Trading {
     counter: Counter,
     publisher: Publisher,
     canceller: Canceller,
-    /// Whether the node is back from an absence, and has yet to ask for the best rows.
+    /// Whether the node is catching up after an absence.
     is_returning: bool,
 }
 
@@ -129,12 +131,12 @@ impl Trading {
         situation: &Situation,
     ) {
         gossip.follow(ledger);
-        let behind = situation.target.saturating_sub(ledger.block().height);
-        let is_far_behind = behind > PREFETCH_BLOCKS;
-        if !is_far_behind && (behind > AWAY_BLOCKS || self.is_returning) {
+        // The best rows come beside the catch-up. If that takes long, they come again beside the
+        // wallet's search.
+        let is_behind = ledger.block().height + AWAY_BLOCKS < situation.target;
+        if std::mem::replace(&mut self.is_returning, is_behind) != is_behind {
             gossip.prefetch(situation.now.elapsed);
         }
-        self.is_returning = is_far_behind;
         let answers: BTreeMap<_, _> = self.agenda.begin_turn();
         let agenda = &mut self.agenda;
         let turn = &mut Turn { wallet, ledger, gossip, situation, agenda, answers };

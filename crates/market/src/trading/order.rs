@@ -9,9 +9,10 @@ use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Agreed, Outcome, Units};
 use kestrel_wallet::{Action, Asset, Error, FeeLimit, Intent, Offer, Side, Wallet};
 
+use super::chooser::{Choice, Chooser};
 use super::swap::{Milestone, Swap};
 use super::unspent::UnspentCheck;
-use super::{Effect, Turn, find_own};
+use super::{Effect, Turn};
 use crate::api::{self, Traded};
 use crate::limits::{MAX_FILLS, MAX_SKIPPED, ORDER_TIME};
 use crate::{Fill, Source, Wish};
@@ -179,15 +180,14 @@ impl Entry {
                     return Poll::Ready(done.end(Ok(())));
                 }
                 let wish = Wish::new(turn.wallet, turn.ledger, *side, order)?;
-                let (stage, patience) =
-                    (Stage::Choosing, turn.gossip.look(turn.ledger, turn.now()));
+                let (stage, chooser) = (Stage::Choosing, Chooser::new(turn, *side, order.dry_run));
                 let (planned, deadline) = (Vec::new(), turn.now() + ORDER_TIME);
                 self.filling.insert(Filling {
                     wish,
                     done,
                     planned,
                     max_fee,
-                    patience,
+                    chooser,
                     deadline,
                     stage,
                 })
@@ -213,8 +213,7 @@ struct Filling {
     /// A dry run's swaps so far.
     planned: Vec<Intent>,
     max_fee: Option<u64>,
-    /// Until then the order waits for any rows that might beat those that have come.
-    patience: Duration,
+    chooser: Chooser,
     /// No further swap starts after this.
     deadline: Duration,
     stage: Stage,
@@ -232,7 +231,7 @@ impl Filling {
         loop {
             let (fill, made) = match &mut self.stage {
                 Stage::Choosing => {
-                    let Some(fill) = ready!(self.choose(turn, ticket.side)) else {
+                    let Some(fill) = ready!(self.choose(turn)) else {
                         return Poll::Ready(Ok(()));
                     };
                     match self.begin(turn, ticket, &fill) {
@@ -278,24 +277,14 @@ impl Filling {
         }
     }
 
-    /// The best row that is left, once no row that is still on its way could be better.
-    fn choose(&mut self, turn: &mut Turn, side: Side) -> Poll<Option<Fill>> {
+    fn choose(&mut self, turn: &mut Turn) -> Poll<Option<Fill>> {
         if self.done.skipped.len() >= MAX_SKIPPED || turn.now() >= self.deadline {
             return Poll::Ready(None);
         }
-        find_own(turn.wallet, turn.ledger, turn.gossip.book_mut());
-        let mut wish = self.wish.clone();
-        let fill = wish.next(turn.gossip.book(), turn.now());
-        if self.wish.may_be_beaten(fill.as_ref(), turn.gossip.coverage(side.opposite())) {
-            if !turn.has_reached(self.patience) {
-                turn.agenda.awaits_book = true;
-                return Poll::Pending;
-            }
-            if !self.done.skipped.iter().any(|cause| cause == PARTIAL_BOOK) {
-                self.done.skipped.push(PARTIAL_BOOK.into());
-            }
+        let Choice { fill, is_certain } = ready!(self.chooser.poll(turn, &mut self.wish));
+        if !is_certain && !self.done.skipped.iter().any(|cause| cause == PARTIAL_BOOK) {
+            self.done.skipped.push(PARTIAL_BOOK.into());
         }
-        self.wish = wish;
         Poll::Ready(fill)
     }
 

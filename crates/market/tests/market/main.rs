@@ -16,6 +16,7 @@ mod world;
 mod best;
 mod listing;
 mod live;
+mod shortlists;
 mod spreading;
 mod stock;
 mod swarm;

@@ -162,7 +162,7 @@ impl Floor {
                     let (index, call, _) = self.callers[caller as usize];
                     self.nodes[index].trading.answered(call, body);
                 }
-                Switched::Deliver { .. } => panic!("a host has no wallet"),
+                other => panic!("a host has only makers to serve: {other:?}"),
             }
         }
     }

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use kestrel_ledger::Tokens;
 use kestrel_market::limits::MAX_NOTE_BYTES;
+use kestrel_market::message::encode;
 use kestrel_market::{Switchboard, Switched};
 use kestrel_protocol::{Callee, PeerId, Service};
 use tokio::task::JoinSet;
@@ -11,6 +13,7 @@ use tokio::time::sleep;
 
 use super::Market;
 use super::trading::Input;
+use crate::limits::SHORTLIST_CALLS;
 use crate::{Call, Mail, Mailbox, fair};
 
 pub(super) async fn run(
@@ -21,6 +24,7 @@ pub(super) async fn run(
     let (handle, mut switchboard) = (&market.0.handle, Switchboard::default());
     let (mut callers, mut last_caller) = (BTreeMap::<u64, Call>::new(), 0);
     let (peers, mut calls) = (handle.peers(), JoinSet::new());
+    let shortlists = fair::Tasks::new(SHORTLIST_CALLS);
     loop {
         let now = handle.clock().elapsed();
         let pause = switchboard.advance(now).map(|due| due.saturating_sub(now));
@@ -35,6 +39,12 @@ pub(super) async fn run(
                 Switched::Reply { caller, body } => {
                     if let Some((call, body)) = callers.remove(&caller).zip(body) {
                         call.answer(body.into());
+                    }
+                }
+                Switched::Shortlist { caller, tokens } => {
+                    let call = callers.remove(&caller).expect("a call gets one reply");
+                    if handle.config().provider_key.is_some() {
+                        shortlists.spawn(call.origin, 1, market.clone().shortlist(call, tokens));
                     }
                 }
                 Switched::Deliver { caller, sealed, .. } => {
@@ -63,6 +73,15 @@ pub(super) async fn run(
                 switchboard.answered(call, body.map(Into::into));
             }
             () = sleep(pause.unwrap_or_default()), if pause.is_some() => {}
+        }
+    }
+}
+
+impl Market {
+    async fn shortlist(self, call: Call, tokens: Tokens) {
+        let shortlist = self.read(move |gossip, ledger, now| gossip.shortlist(tokens, ledger, now));
+        if let Some(shortlist) = shortlist.await {
+            call.answer(encode(&shortlist).into());
         }
     }
 }

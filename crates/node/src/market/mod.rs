@@ -85,6 +85,13 @@ impl Market {
         .await;
     }
 
+    /// Takes a raw transaction that this provider's full node has accepted.
+    pub async fn note_taken(&self, transaction: &[u8]) {
+        if self.listings() > 0 {
+            self.0.gossip.lock().await.book_mut().note_taken(transaction);
+        }
+    }
+
     /// Lists these as this node's own.
     pub async fn publish(&self, listings: Vec<Listing>) {
         self.edit(|gossip, ledger, now| {

@@ -1,0 +1,73 @@
+//! Decides when an order has heard of enough rows to choose its next one.
+
+use std::collections::BTreeSet;
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use kestrel_wallet::Side;
+
+use super::shortlist::Shortlists;
+use super::{Turn, find_own};
+use crate::{Coverage, Fill, Row, Wish};
+
+pub(super) struct Chooser {
+    /// The side that the makers are on.
+    side: Side,
+    /// A dry run races nobody, and so always has the very best row.
+    is_dry_run: bool,
+    /// Until then the order waits for any rows that might beat those that have come.
+    patience: Duration,
+    /// The providers' answers, and whether a row has been chosen by them.
+    shortlists: Option<(Shortlists, bool)>,
+}
+
+pub(super) struct Choice {
+    pub fill: Option<Fill>,
+    /// If not, the wait ran out while a better row might still have come.
+    pub is_certain: bool,
+}
+
+impl Chooser {
+    pub fn new(turn: &mut Turn, taker: Side, is_dry_run: bool) -> Self {
+        let patience = turn.gossip.look(turn.ledger, turn.now());
+        Self { side: taker.opposite(), is_dry_run, patience, shortlists: None }
+    }
+
+    pub fn poll(&mut self, turn: &mut Turn, wish: &mut Wish) -> Poll<Choice> {
+        if let Some(tokens) = wish.open_purchase() {
+            let begin = || (Shortlists::begin(turn, tokens), false);
+            ready!(self.shortlists.get_or_insert_with(begin).0.poll(turn));
+        }
+        find_own(turn.wallet, turn.ledger, turn.gossip.book_mut());
+        let (next, fill) = self.best(turn, wish);
+        let listed = self.shortlists.as_ref().map_or(Coverage::Unknown, |(it, _)| it.coverage());
+        let known = turn.gossip.coverage(self.side).or_further(listed);
+        let is_certain = !wish.may_be_beaten(fill.as_ref(), known);
+        if !is_certain && self.shortlists.take_if(|(_, is_used)| *is_used).is_some() {
+            // The order has used up the rows that the providers named.
+            return self.poll(turn, wish);
+        }
+        if !is_certain && !turn.has_reached(self.patience) {
+            turn.agenda.awaits_book = true;
+            return Poll::Pending;
+        }
+        self.shortlists.iter_mut().for_each(|(_, is_used)| *is_used = true);
+        *wish = next;
+        Poll::Ready(Choice { fill, is_certain })
+    }
+
+    /// The fill to try, and the wish as it is afterwards. Rows that the providers' answers speak
+    /// against count only if there is no other.
+    fn best(&self, turn: &mut Turn, wish: &Wish) -> (Wish, Option<Fill>) {
+        let shortlists = self.shortlists.as_ref().map(|(shortlists, _)| shortlists);
+        let rivals = shortlists.filter(|_| !self.is_dry_run).map(|it| it.rivals(turn));
+        let (rivals, mut wish): (BTreeSet<_>, _) = (rivals.unwrap_or_default(), wish.clone());
+        let (taken, open): (Vec<_>, Vec<_>) = (turn.gossip.book().rows(self.side, turn.now()))
+            .into_iter()
+            .partition(|row| shortlists.is_some_and(|it| it.is_taken(row)));
+        let (tied, first): (Vec<Row>, _) =
+            open.into_iter().partition(|row| rivals.contains(&row.id.outpoint));
+        let fill = [first, tied, taken].into_iter().find_map(|rows| wish.next_among(rows));
+        (wish, fill)
+    }
+}

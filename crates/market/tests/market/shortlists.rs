@@ -1,0 +1,115 @@
+//! A purchase in a busy market, whose best offers are taken but still listed.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bitcoin::consensus::serialize;
+use bitcoin::{Transaction, TxIn};
+use kestrel_market::api::Order;
+use kestrel_market::message::{Call, Shortlist, decode, encode};
+use kestrel_market::{Book, Effect, Gossip, Listing, Situation, Trading};
+use kestrel_protocol::{Callee, Now, Service};
+use kestrel_wallet::query::{self, Answer};
+use kestrel_wallet::{Ledger, Side};
+
+use crate::trader::{Trader, market};
+use crate::world::World;
+
+const PROVIDERS: u8 = 5;
+/// The first two are taken. The next three are nearly tied.
+const PRICES: [u64; 6] = [90_000, 95_000, 100_000, 100_010, 100_020, 110_000];
+
+struct Scene {
+    world: World,
+    buyer: Trader,
+    /// The book of every honest provider.
+    provider: Gossip,
+    listings: Vec<Listing>,
+}
+
+impl Scene {
+    fn new(taken: usize) -> Self {
+        let (mut world, mut seller, mut buyer) = market();
+        let offers = PRICES.map(|price| seller.list(&mut world, 100, price).1);
+        buyer.sync(&mut world);
+        let (shown, mut provider) =
+            (world.shown(), Gossip::new(Book::new(world.network, 100), true));
+        let listings: Vec<_> = offers.map(|it| Listing::offer(it, shown.block().height)).into();
+        listings.iter().for_each(|it| provider.publish(it.clone(), &shown, Duration::ZERO));
+        for listing in &listings[..taken] {
+            let input = vec![TxIn { previous_output: listing.outpoint(), ..TxIn::default() }];
+            let (version, lock_time) =
+                (bitcoin::transaction::Version::TWO, bitcoin::absolute::LockTime::ZERO);
+            let swap = Transaction { version, lock_time, input, output: Vec::new() };
+            provider.book_mut().note_taken(&serialize(&swap));
+        }
+        buyer.save();
+        Self { world, buyer, provider, listings }
+    }
+
+    /// The price that a buyer pays at its first try, if the first `liars` providers answer with `lie`.
+    /// Its node has heard nothing from its peers, and has no time to.
+    fn price(&mut self, seed: u8, liars: u8, lie: &Shortlist) -> i128 {
+        self.buyer.restart(&self.world);
+        let (shown, mut trading) = (self.world.shown(), Trading::new([seed; 32]));
+        let mut gossip = Gossip::new(Book::new(self.world.network, 100), false);
+        let now = Now { elapsed: Duration::ZERO, unix: Duration::ZERO };
+        let situation = Situation { now, target: 0, providers: PROVIDERS, dialled: Vec::new() };
+        let order =
+            Order { tokens: 100_u64.into(), limit: Some(200_000_u64.into()), ..Order::default() };
+        trading.order(Side::Buy, order, None);
+        loop {
+            assert_eq!(trading.deadline(), Some(Duration::ZERO), "the order has to wait");
+            trading.turn(&mut self.buyer.wallet, &shown, &mut gossip, &situation);
+            for effect in trading.commit(Ok(())) {
+                let (call, body) = match effect {
+                    Effect::Traded { result, .. } => return result.unwrap().price.0,
+                    Effect::Ask { call, service: Service::Wallet, .. } => {
+                        (call, query::encode(&Answer::Unspent(true)))
+                    }
+                    Effect::Ask { call, to: Callee::Provider(id), .. } if id < liars => {
+                        (call, encode(lie))
+                    }
+                    Effect::Ask { call, body, .. } => {
+                        let Some(Call::Shortlist(tokens)) = decode(&body) else { panic!() };
+                        (
+                            call,
+                            encode(&self.provider.shortlist(tokens, &shown, now.elapsed).unwrap()),
+                        )
+                    }
+                    _ => continue,
+                };
+                trading.answered(call, Some(body));
+            }
+        }
+    }
+
+    fn prices(&mut self, liars: u8, lie: &Shortlist) -> Vec<i128> {
+        let prices: BTreeSet<_> = (0..24).map(|seed| self.price(seed, liars, lie)).collect();
+        prices.into_iter().collect()
+    }
+}
+
+fn naming(listings: &[Listing]) -> Shortlist {
+    Shortlist { listings: listings.to_vec(), cut: None, is_contested: true }
+}
+
+#[test]
+fn a_lone_buyer_gets_the_best_offer_and_a_crowd_spreads_over_the_best_that_are_left() {
+    assert_eq!(Scene::new(0).prices(0, &naming(&[])), [90_000]);
+    assert_eq!(Scene::new(2).prices(0, &naming(&[])), [100_000, 100_010, 100_020]);
+}
+
+#[test]
+fn a_minority_of_providers_can_neither_hide_better_offers_nor_recommend_taken_ones() {
+    let mut scene = Scene::new(2);
+    for named in [0..0, 5..6, 0..2] {
+        let lie = naming(&scene.listings[named]);
+        assert_eq!(scene.prices(2, &lie), [100_000, 100_010, 100_020]);
+    }
+}
+
+#[test]
+fn a_majority_that_calls_every_offer_taken_stops_no_purchase() {
+    assert_eq!(Scene::new(0).prices(PROVIDERS - 1, &naming(&[])), [90_000]);
+}
