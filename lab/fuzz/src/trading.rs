@@ -99,7 +99,7 @@ fn gossip(note: Note) -> Gossip {
     gossip.set_peers(&[(PEER, true)].into());
     if let Note::Listings(listings) = &note {
         let ids = listings.iter().map(Listing::id).collect();
-        gossip.receive(PEER, Note::Have { height: 1, ids, more: false }, shown, NOW.elapsed);
+        gossip.receive(PEER, Note::Have { height: 1, ids }, shown, NOW.elapsed);
         gossip.advance(shown, NOW.elapsed);
     } else {
         gossip.publish(
@@ -147,7 +147,7 @@ pub const BOOK: Target = Target {
         let notes = [
             Note::Compare { summary: vec![1; 64], back: true },
             Note::Want(ids.clone()),
-            Note::Have { height: 1, ids, more: true },
+            Note::Differences { height: 1, ids, more: true, is_sure: true },
         ];
         listings()
             .into_iter()
