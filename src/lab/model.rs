@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
-use kestrel_model::{Settings, Stores};
+use kestrel_model::{Proofs, Settings, Stores};
 use kestrel_scenario::{Host, Mode, Options, Timeline};
 
 use super::run::{PlayArgs, conclude};
@@ -74,12 +74,13 @@ fn tune_allocator() {
 
 pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     tune_allocator();
-    let PlayArgs { scenario, out, nodes, seed, size } = args.play;
+    let PlayArgs { scenario, out, nodes, seed, size, proofs } = args.play;
     let timeline = Timeline::load(&scenario, Options { mode: Mode::Model, nodes, seed, size })?;
     let unwritable = || format!("cannot write to {}", out.display());
     std::fs::create_dir_all(&out).with_context(unwritable)?;
     let mut settings = Settings::new(&timeline);
     settings.stores = args.stores.unwrap_or(settings.stores);
+    settings.proofs = proofs.map_or(settings.proofs, Proofs::switched);
     (settings.trace, settings.progress) = (args.engine.trace, Some(PROGRESS_EVERY));
 
     let began = Instant::now();

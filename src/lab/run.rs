@@ -51,6 +51,9 @@ pub struct PlayArgs {
     /// Which of the scenario's two sizes of world and timing [default: by the number of nodes]
     #[arg(long, value_parser = size, value_name = "full|small")]
     pub size: Option<Size>,
+    /// Whether providers make run proofs and nodes take them [default: as in the product]
+    #[arg(long, value_parser = clap::builder::BoolishValueParser::new(), value_name = "on|off")]
+    pub proofs: Option<bool>,
 }
 
 #[derive(clap::Args)]

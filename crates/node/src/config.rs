@@ -39,6 +39,10 @@ pub struct Config {
     pub max_inbound: Option<usize>,
     /// Disk space for recent bundles. `None` keeps them all, as an archive.
     pub bundle_bytes: Option<u64>,
+    /// Whether to take runs that rest on proofs. An archive never does, since it must have every bundle.
+    pub run_proofs: bool,
+    /// Whether a service answers a provider's requests for proofs. `kestrel-provider` sets it.
+    pub proves: bool,
     /// Most threads that check large blocks at once. With 0 the network thread checks them itself.
     pub threads: usize,
     /// Makes this a provider for as long as the key is in the roster. `kestrel-provider` sets it.
@@ -51,6 +55,10 @@ impl Config {
     /// An archive replays from the genesis, and takes up the release snapshot only once it has passed it.
     pub fn is_archive(&self) -> bool {
         self.bundle_bytes.is_none()
+    }
+
+    pub(crate) fn takes_proofs(&self) -> bool {
+        self.run_proofs && (!self.is_archive() || self.provider_key.is_some())
     }
 
     /// Listens where a provider's call back would arrive.
@@ -97,6 +105,8 @@ impl Config {
             upload_rate: None,
             max_inbound: None,
             bundle_bytes: Some(kestrel_store::LOG_BYTES),
+            run_proofs: kestrel_protocol::PROOFS_BY_DEFAULT,
+            proves: false,
             threads: std::thread::available_parallelism()
                 .map_or(1, |cores| cores.get().min(MOST_THREADS)),
             provider_key: None,

@@ -9,6 +9,13 @@ use kestrel_ledger::{LedgerHash, Proven};
 
 use crate::{Blame, ConflictRecord, Statement};
 
+/// Whether nodes take run proofs, and providers make them, unless told otherwise.
+///
+/// Proofs cut a catch-up to under a third of its bytes. They are off because the proof system is young:
+/// turn them on once a review by none of its authors has found nothing open, and the guards against a
+/// false proof are in place. `journal/run-transfer.md` has the figures for both.
+pub const PROOFS_BY_DEFAULT: bool = false;
+
 /// Identifies a network. Peers of other networks are refused, and statements are bound to it.
 pub type NetworkId = [u8; 32];
 
@@ -64,6 +71,10 @@ pub struct Config {
     /// Seeds nonces and peer choice. It must be secret and new at every start.
     pub seed: [u8; 32],
     pub records: Records,
+    /// Whether proven runs are fetched, kept and served.
+    pub takes_proofs: bool,
+    /// Whether a provider's driver answers [`Event::Prove`](crate::Event::Prove).
+    pub proves: bool,
 }
 
 /// What earlier runs held against the providers.

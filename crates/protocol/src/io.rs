@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Chain};
+use kestrel_chain::{BlockId, Chain, Span};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -171,6 +171,8 @@ pub enum Command {
     Expel { peer: PeerId },
     /// The provider's full node rejected this block.
     Dissent { block: BlockId },
+    /// Answers [`Event::Prove`] with the front of the span's run, which has its proofs. `None` if proving failed.
+    Proven { span: Span, front: Option<Bytes> },
 }
 
 #[derive(Clone, Debug)]
@@ -233,6 +235,9 @@ pub enum Event {
         blocks: Vec<Chain>,
         signers: Vec<ProviderId>,
     },
+    /// A provider should prove the applied blocks of this span, in the background, and reply with
+    /// [`Command::Proven`]. `None` withdraws the last such request.
+    Prove(Option<Span>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -5,10 +5,10 @@
 //! `Pool` takes effect before any later job starts.
 
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Chain, Checkpoint, Header};
+use kestrel_chain::{BlockId, Chain, Checkpoint, Header, Span};
 use kestrel_ledger::{LedgerHash, Proven};
 
-use crate::{Form, Heights, PastBlock, PeerId, ProviderId};
+use crate::{Edition, Form, Heights, PastBlock, PeerId, ProviderId, RunId, RunInventory, SliceSet};
 
 #[derive(Clone, Debug)]
 pub enum Job {
@@ -38,6 +38,20 @@ pub enum Job {
     CheckFalseProof { from: PeerId, bytes: Bytes },
     /// Notes that the cross-check has passed these proofs, for [`Resume::verified`](crate::Resume).
     ConfirmProofs(Proven),
+
+    /// Checks parts of one edition of a run, each in its chunks, and logs the run. With only the parts
+    /// of the proofs, the rest is built from logged bundles. The blocks in `hold` wait to be applied.
+    CheckRun { run: RunId, edition: Edition, parts: Vec<(u8, Vec<Bytes>)>, hold: Vec<BlockId> },
+    /// Holds these blocks of a logged run, and drops the run if it is damaged or of another branch.
+    LoadRun { run: RunId, hold: Vec<BlockId> },
+    /// Builds the run of a span of the applied chain from logged bundles, and logs it. With no `front` it is bare.
+    BuildRun { span: Span, front: Option<Bytes> },
+    /// Reads a part of a logged run, to serve it.
+    ReadRun { run: RunId, index: u8 },
+    /// Looks up the last block of a span on the applied chain.
+    ReadSpan { span: Span },
+    /// Says what the log of runs holds.
+    ListRuns,
 
     /// Ledger job: applies and logs a child of the ledger's tip, from a held bundle, a full set of
     /// held slices, or the log. Several may be queued; one that does not extend the tip is `Stalled`.
@@ -91,6 +105,22 @@ pub enum Finding {
     Unreadable,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RunVerdict {
+    /// The run has this many bytes, and the worker now holds these blocks of it.
+    Good { bytes: usize, held: Vec<BlockId> },
+    /// These parts don't hash to their edition, which convicts their senders.
+    BadParts(SliceSet),
+    /// The edition is no run of that block, which convicts every peer that named it.
+    Bad,
+    /// The proofs don't fit the logged bundles. Only the other parts can show who is wrong.
+    NeedsBody,
+    /// A proof verifies, and yet contradicts a logged bundle. The evidence is as in [`Finding::FalseProof`].
+    FalseProof(Bytes),
+    /// The log has lost the run.
+    Unusable,
+}
+
 #[derive(Clone, Debug)]
 pub enum Done {
     Checked {
@@ -128,6 +158,21 @@ pub enum Done {
         from: PeerId,
         evidence: Option<Bytes>,
     },
+
+    /// Answers `CheckRun`, and with no edition `LoadRun`.
+    RunChecked {
+        run: RunId,
+        edition: Option<Edition>,
+        verdict: RunVerdict,
+    },
+    /// The next listing shows whether it succeeded.
+    RunBuilt {
+        had_front: bool,
+    },
+    /// `None` if the part is missing or damaged.
+    RunRead(Option<Bytes>),
+    SpanRead(Option<BlockId>),
+    Runs(RunInventory),
 
     /// `held_from` and `proven` are as in [`Resume`](crate::Resume).
     Applied {

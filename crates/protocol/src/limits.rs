@@ -408,6 +408,36 @@ pub(crate) const LEAST_HISTORY_RATE: u64 = 32_000;
 /// Otherwise its pace grows by this much in each second of use.
 pub(crate) const HISTORY_GROWTH_PERCENT: u64 = 25;
 
+// Runs
+
+/// A span has a run once this many blocks follow it.
+pub const SETTLED_BLOCKS: u32 = 6;
+/// A provider that was not the first to prove the last span waits this many blocks more, and one for
+/// each provider before it in the roster.
+pub const PROVING_WAIT_BLOCKS: u32 = 10;
+/// Every run has this many parts. The first few of a proven run hold its proofs.
+pub const RUN_PARTS: usize = 32;
+pub const PROOF_PARTS: usize = 6;
+/// The longest part, with its edition and its branch.
+pub const MAX_RUN_PART_BYTES: usize =
+    kestrel_chain::MAX_RUN_BYTES / (RUN_PARTS - PROOF_PARTS) + 256;
+/// Ranges of spans, of each form, in one `HoldsRuns`.
+pub const MAX_OFFERED_RANGES: usize = 128;
+/// The size assumed for a part until a run has come.
+pub(crate) const USUAL_RUN_PART_BYTES: usize = 26_000;
+/// What a bare run, and a proven one, usually takes of its bundles' bytes.
+pub(crate) const RUN_BYTES_PERCENT: [u32; 2] = [92, 30];
+/// How many runs the download may be ahead of the ledger, within `AHEAD_BYTES`.
+pub(crate) const AHEAD_RUNS: usize = 16;
+/// How many of those are read from the node's own log before their turn.
+pub(crate) const LOADED_AHEAD_RUNS: u32 = 3;
+/// Parts of runs that are not complete. Honest peers never bring this many.
+pub(crate) const UNCHECKED_RUN_BYTES: usize = 64_000_000;
+/// The longest pause between two runs that a host builds or fetches for its log.
+pub(crate) const STOCKING_GAP: Duration = secs(2);
+/// Parts of such a run that are under way at once.
+pub(crate) const STOCKING_PARTS: usize = 4;
+
 // Uploads
 
 /// How far sending may run ahead of the upload cap.
@@ -417,7 +447,7 @@ pub(crate) const UPLOAD_BURST: Duration = ms(30);
 pub(crate) const PRIORITY_BURST: Duration = secs(8);
 /// A `Flushed` is asked for after this many bytes. Two outstanding ones pause the peer.
 pub(crate) const CONFIRM_BYTES: usize = 128_000;
-/// Bundles that one peer may have asked for and not yet got.
+/// Bundles and parts of runs that one peer may have asked for and not yet got.
 pub(crate) const QUEUED_BUNDLES: usize = 32;
 /// The same for slices and outlines.
 pub(crate) const QUEUED_SLICES: usize = 48;

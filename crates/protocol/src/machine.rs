@@ -24,7 +24,9 @@ use crate::net::feeds::Feeds;
 use crate::net::gossip::Gossip;
 use crate::net::introducer::Introducer;
 use crate::net::peers::Peers;
+use crate::net::proving::Turns;
 use crate::net::reach::Reachability;
+use crate::net::stock::Stocker;
 use crate::net::upload::Uploader;
 use crate::outbox::Outbox;
 use crate::signer::Signer;
@@ -100,6 +102,8 @@ pub struct Machine {
     pub(crate) feeds: Feeds,
     pub(crate) downloads: Scheduler,
     pub(crate) uploads: Uploader,
+    pub(crate) stocker: Stocker,
+    pub(crate) takes_proofs: bool,
 
     pub(crate) calls: Calls,
     pub(crate) exchanges: Exchanges,
@@ -114,7 +118,11 @@ impl Machine {
         let mut out = Outbox::new(now, config.seed, config.upload_rate);
         let (host, visitors) = (Members::of_provider(&config), Visitors::new(&config));
         let reach = Reachability::new(&config.role, now.elapsed);
-        let Config { rules, role, records, max_inbound, .. } = config;
+        let Config { rules, role, records, max_inbound, takes_proofs, proves, .. } = config;
+        let turns = match role {
+            Role::Provider { id, .. } if proves => Some(Turns::new(id)),
+            _ => None,
+        };
         let directory =
             Directory::new(host.as_ref().map_or(0, Members::places) * rules.roster.len());
         let (tip, held_from) = (resume.tip.clone(), resume.held_from);
@@ -146,6 +154,8 @@ impl Machine {
             feeds: Feeds::default(),
             downloads: Scheduler::new(),
             uploads: Uploader::default(),
+            stocker: Stocker::new(turns, &mut out),
+            takes_proofs,
 
             calls: Calls::default(),
             exchanges: Exchanges::default(),
@@ -193,6 +203,10 @@ impl Machine {
                 self.serve(Uploader::run);
                 continue;
             }
+            if self.stocker.deadline() <= now {
+                self.stock_runs();
+                continue;
+            }
             self.tend_connections();
             if self.out.queue.is_empty() {
                 self.out.lateness.expect(self.deadline());
@@ -208,6 +222,7 @@ impl Machine {
         let (latest, mut alarms) =
             (self.connections_deadline().min(self.out.now + LONG_SLEEP / 2), self.alarms);
         let latest = latest.min(self.downloads.deadline()).min(self.uploads.deadline());
+        let latest = latest.min(self.stocker.deadline());
         PARTS.iter().fold(latest, |soonest, (alarm, _)| soonest.min(alarm(&mut alarms).at()))
     }
 
@@ -232,7 +247,7 @@ impl Machine {
         let cost = match &message {
             Message::Statements(statements) => 1 + statements.len() as u32,
             // Requests bound these, and a fast line may carry any number.
-            Message::Bundle { .. } | Message::GetBundle { .. } => 0,
+            Message::Bundle { .. } | Message::GetBundle { .. } | Message::RunPart { .. } => 0,
             // It may cost the host a new seating of its members, and a provider a call.
             Message::Profile(_) => PROFILE_COST,
             Message::Ping { .. } => PING_COST,
@@ -325,6 +340,14 @@ impl Machine {
             Message::Expecting(has_punched) => self.on_expecting(id, has_punched),
             Message::Ping { padding } => self.on_ping(id, padding.len()),
             Message::Pong { arrived_us } => self.on_pong(id, arrived_us),
+            Message::HoldsRuns(runs) => self.on_holds_runs(id, runs),
+            Message::GetRun { run, parts, waited_ms } => {
+                self.serve(|it, cx| it.on_get_run(cx, id, run, parts, waited_ms))
+            }
+            Message::RunPart { run, index, chunk, chunks, bytes } => self
+                .fetch(|it, _, out| it.on_run_part(out, id, (run, index), (chunk, chunks), bytes)),
+            Message::NoRun { run } => self.downloads.on_no_run(id, run),
+            Message::CancelRun { run, parts } => self.uploads.cancel_run(id, run, parts),
             Message::Hello(_) | Message::Welcome(_) | Message::WrongVersion { .. } => {
                 self.expel(id)
             }
@@ -355,6 +378,19 @@ impl Machine {
             Done::Rewound { tip, ledger, held_to, proven } => {
                 self.on_rewound(tip, ledger, held_to, proven)
             }
+            Done::RunChecked { run, edition, verdict } => {
+                self.on_run_checked(run, edition, verdict)
+            }
+            Done::RunBuilt { had_front } => self.stocker.on_built(&mut self.out, had_front),
+            Done::RunRead(bytes) => {
+                // A damaged run is dropped when it is read.
+                if bytes.is_none() {
+                    self.stocker.on_log_changed(&mut self.out);
+                }
+                self.serve(|it, cx| it.on_item_read(cx, bytes));
+            }
+            Done::SpanRead(last) => self.on_span_read(last),
+            Done::Runs(inventory) => self.on_runs_listed(inventory),
             Done::Stalled { block, cause } => {
                 self.replay.on_stalled(self.out.now, block, &cause);
                 self.alarms.review.ring();
@@ -369,6 +405,7 @@ impl Machine {
             Command::Answer { peer, call, body } => self.answer(peer, call, body),
             Command::Tell { peer, service, body } => self.tell(peer, service, body),
             Command::Expel { peer } => self.expel(peer),
+            Command::Proven { span, front } => self.stocker.on_proven(&mut self.out, span, front),
             Command::Dissent { block } => {
                 self.signer.iter_mut().for_each(|signer| signer.on_rejected(block));
                 self.alarms.review.ring();

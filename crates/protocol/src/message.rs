@@ -8,7 +8,10 @@ use kestrel_chain::{BlockId, Header};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_MESSAGE_BYTES;
-use crate::{Heights, NetworkId, NodeKey, Nonce, ProviderId, SignedPast, SliceSet, Statement};
+use crate::{
+    Heights, HeldRuns, NetworkId, NodeKey, Nonce, ProviderId, RunId, SignedPast, SliceSet,
+    Statement,
+};
 
 /// Peers with another version are refused, and a node that meets only newer ones says "upgrade".
 pub const VERSION: u16 = 4;
@@ -162,6 +165,32 @@ pub enum Message {
     GetFalseProof,
     /// The reply: a [`kestrel_chain::FalseProof`].
     FalseProof(Bytes),
+
+    /// The runs that the sender can serve. It replaces the last.
+    HoldsRuns(Arc<HeldRuns>),
+    /// `waited_ms` is as in `GetBundle`.
+    GetRun {
+        run: RunId,
+        parts: SliceSet,
+        waited_ms: u32,
+    },
+    /// One chunk of a part of a run. Chunks come in order, and join to the part.
+    RunPart {
+        run: RunId,
+        index: u8,
+        chunk: u8,
+        chunks: u8,
+        bytes: Bytes,
+    },
+    /// The sender won't serve the parts that were asked of this run.
+    NoRun {
+        run: RunId,
+    },
+    /// Withdraws a request for these parts. They may still come.
+    CancelRun {
+        run: RunId,
+        parts: SliceSet,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,13 +4,18 @@ use std::ops::{BitAnd, BitOr, Sub};
 
 use serde::{Deserialize, Serialize};
 
-/// A bitmap over the 256 slices that a block can have.
+/// A bitmap over the 256 slices that a block can have, or over the parts of a run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SliceSet([u64; 4]);
 
 impl SliceSet {
     pub const EMPTY: Self = Self([0; 4]);
     pub const ALL: Self = Self([u64::MAX; 4]);
+
+    /// The same as [`SliceSet::first`], for a constant under 64.
+    pub(crate) const fn lowest(count: usize) -> Self {
+        Self([(1 << count) - 1, 0, 0, 0])
+    }
 
     /// Slices `0..count`.
     pub fn first(count: usize) -> Self {

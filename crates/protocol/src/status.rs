@@ -142,6 +142,8 @@ pub struct ProviderReport {
 pub struct Stats {
     pub applied_height: u32,
     pub blocks_applied: u64,
+    /// Blocks that came in runs, and not as bundles or slices.
+    pub blocks_from_runs: u64,
     pub reorganisations: u64,
     pub revalidations: u64,
     /// The upload cap in bytes a second, as given or as measured.
@@ -153,7 +155,7 @@ pub struct Stats {
     pub callers_shed: u64,
     /// Bytes of slices and bundles of the newest few blocks.
     pub fresh_bytes_sent: u64,
-    /// Bytes of older bundles.
+    /// Bytes of older bundles, and of runs.
     pub history_bytes_sent: u64,
     /// The most copies of one new block that this node has sent, in hundredths.
     pub most_copies_percent: u64,

@@ -1,11 +1,11 @@
 //! The jobs that settle a dispute over run proofs. None of them moves the ledger.
 
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Bundle, FalseProof, Run};
+use kestrel_chain::{BlockId, Bundle, FalseProof, Run, Span};
 use kestrel_protocol::limits::MAX_EVIDENCE_BYTES;
 use kestrel_protocol::{Finding, Heights, PastBlock};
 
-use crate::Reader;
+use crate::{Reader, Runs};
 
 impl Reader {
     /// Damage gives `None` here, and the next ledger job repairs it.
@@ -34,7 +34,8 @@ impl Reader {
         match Bundle::verify(&header, self.pieces.mark, parts.concat().into()) {
             Err(_) => Finding::BadBundle,
             Ok(bundle) if replayed.contradicts(bundle.marked().map(|tx| tx.txid())) => {
-                Finding::FalseProof(self.end_proofs(None))
+                let run = self.logged_run(Span::of(block.height));
+                Finding::FalseProof(self.end_proofs(run.and_then(|run| run.refute(&bundle))))
             }
             Ok(_) => Finding::AsReplayed,
         }
@@ -46,12 +47,13 @@ impl Reader {
     }
 
     /// Records on disk that a proof was false, and returns what peers can be shown of that.
-    fn end_proofs(&self, evidence: Option<FalseProof>) -> Bytes {
+    pub(crate) fn end_proofs(&self, evidence: Option<FalseProof>) -> Bytes {
         let wire = evidence.map(|evidence| evidence.wire());
         let wire = wire.filter(|wire| wire.len() <= MAX_EVIDENCE_BYTES);
         let wire = wire.or_else(|| self.notes.evidence(Run::VERSION)).unwrap_or_default();
         tracing::error!("a run proof was false, so this node takes no more proofs of its version");
         self.notes.end_version(Run::VERSION, &wire);
+        self.pieces.runs.iter().for_each(Runs::end_proofs);
         wire
     }
 }

@@ -11,6 +11,8 @@ mod observer;
 mod pieces;
 mod prepared;
 mod reader;
+mod run_jobs;
+mod runs;
 mod sheets;
 mod shelf;
 pub mod wallet;
@@ -22,6 +24,7 @@ pub use observer::Observer;
 pub use pieces::verdict;
 pub use prepared::Glance;
 pub use reader::Reader;
+pub use runs::{CheckedRun, Cut, Runs};
 pub use worker::Worker;
 
 /// No critical section in this crate leaves its data half changed, so poisoning is ignored.

@@ -1,6 +1,6 @@
 //! How a wallet follows the ledger.
 
-use kestrel_chain::Bundle;
+use kestrel_chain::TokenBlock;
 use kestrel_ledger::Delta;
 use kestrel_store::LedgerView;
 
@@ -10,7 +10,7 @@ use kestrel_store::LedgerView;
 /// all, so an observer that keeps state compares block ids.
 pub trait Observer {
     /// `view` is the ledger after the block.
-    fn applied(&mut self, view: &LedgerView, bundle: &Bundle, delta: &Delta);
+    fn applied(&mut self, view: &LedgerView, block: &TokenBlock, delta: &Delta);
 
     /// The ledger has jumped to `view`: back to an ancestor, or on to a release snapshot.
     fn rewound(&mut self, view: &LedgerView);
@@ -18,7 +18,7 @@ pub trait Observer {
 
 /// Nobody.
 impl Observer for () {
-    fn applied(&mut self, _: &LedgerView, _: &Bundle, _: &Delta) {}
+    fn applied(&mut self, _: &LedgerView, _: &TokenBlock, _: &Delta) {}
 
     fn rewound(&mut self, _: &LedgerView) {}
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Bundle, BundleError, Chain, Outline};
-use kestrel_chain::{MAX_BLOCK_BYTES, MAX_WIRE_BYTES, Pool, Slice};
+use kestrel_chain::{MAX_BLOCK_BYTES, MAX_WIRE_BYTES, Pool, Slice, TokenBlock};
 use kestrel_protocol::{Form, Piece, Verdict};
 use kestrel_store::{BundleLog, Scratch};
 
@@ -14,6 +14,7 @@ use crate::held::{Held, HeldSlice};
 use crate::limits::{POOL_BYTES, SERVING_BLOCKS, SERVING_BYTES, WAITING_BLOCKS, WAITING_BYTES};
 use crate::lock;
 use crate::prepared::Prepared;
+use crate::runs::Runs;
 use crate::sheets::Sheets;
 use crate::shelf::Shelf;
 
@@ -21,6 +22,8 @@ use crate::shelf::Shelf;
 pub struct Pieces {
     pub mark: u8,
     log: BundleLog,
+    /// `None` in a tool that has no peers.
+    pub runs: Option<Runs>,
     waiting: Mutex<Shelf<Held>>,
     /// Cutting a logged bundle into slices needs its tree, which is too costly to build each time.
     serving: Mutex<Shelf<Bundle>>,
@@ -31,10 +34,11 @@ pub struct Pieces {
 }
 
 impl Pieces {
-    pub fn new(mark: u8, log: BundleLog, scratch: Scratch) -> Self {
+    pub fn new(mark: u8, log: BundleLog, runs: Option<Runs>, scratch: Scratch) -> Self {
         Self {
             mark,
             log,
+            runs,
             waiting: Mutex::new(Shelf::new(WAITING_BLOCKS, WAITING_BYTES)),
             serving: Mutex::new(Shelf::new(SERVING_BLOCKS, SERVING_BYTES)),
             pool: Mutex::new(Arc::new(Pool::new(0))),
@@ -58,13 +62,24 @@ impl Pieces {
                     (waiting.outline, waiting.slices) = (Some(outline), thin);
                     true
                 }),
-                None => {
-                    let whole = Prepared::new(bundle);
-                    self.hold(block.id(), bytes, |waiting| waiting.whole.replace(whole).is_none());
-                }
+                None => self.hold_whole(block.id(), bundle.into()),
             }
             slices
         }))
+    }
+
+    /// Holds a checked block until it is applied. A bundle is never given up for a proven block.
+    pub fn hold_whole(&self, id: BlockId, block: TokenBlock) {
+        // A bundle that came in a run has yet to be encoded for the log, and this thread has the time.
+        drop(block.bundle().map(Bundle::wire));
+        let (bytes, whole) = (block.plain_len(), Prepared::new(block));
+        self.hold(id, bytes, |waiting| {
+            let is_new = waiting.whole.is_none();
+            if is_new || !whole.block.rests_on_proof() {
+                waiting.whole = Some(whole);
+            }
+            is_new
+        });
     }
 
     /// A bundle as thin slices, if the pool has most of it. The blocks of a new branch wait for each
@@ -182,15 +197,20 @@ impl Pieces {
             }
         }
         lock(&self.serving).retain(|_| false);
+        self.runs.iter().for_each(Runs::rest);
     }
 
     fn pool(&self) -> Arc<Pool> {
         lock(&self.pool).clone()
     }
 
-    /// The block's bundle, ready to apply, wherever it is.
+    /// The block, ready to apply, wherever it is.
     pub fn prepared(&self, block: BlockId) -> Option<Arc<Prepared>> {
-        self.whole(block).or_else(|| self.bundle(block).map(Prepared::new))
+        let runs = self.runs.as_ref();
+        let may_replay = |it: &TokenBlock| runs.is_none_or(|runs| runs.may_replay(it));
+        let in_run = || runs?.block(block).filter(may_replay);
+        let logged = || self.bundle(block).map(Into::into).or_else(in_run);
+        self.whole(block).filter(|it| may_replay(&it.block)).or_else(|| logged().map(Prepared::new))
     }
 
     /// The whole bundles that wait at these heights, on any branch.
@@ -203,7 +223,9 @@ impl Pieces {
     }
 
     fn held(&self, block: BlockId) -> Option<Bundle> {
-        self.whole(block).map(|whole| whole.bundle.clone()).or_else(|| self.joined(block))
+        self.whole(block)
+            .and_then(|whole| whole.block.bundle().cloned())
+            .or_else(|| self.joined(block))
     }
 
     fn whole(&self, block: BlockId) -> Option<Arc<Prepared>> {
@@ -256,12 +278,14 @@ impl Pieces {
 
     /// Moves an applied block from memory to the log. The newest stays at hand, for peers that are
     /// still fetching it and for its sheet.
-    pub fn retire(&self, block: &Chain, bundle: &Bundle) {
-        self.log(block, bundle);
-        let mut serving = lock(&self.serving);
-        block.parent().inspect(|parent| serving.remove(parent.id()));
-        serving.put(block.id(), bundle.clone(), bundle.plain_len());
-        drop(serving);
+    /// A block that rests on a proof has no bundle, and is logged with its run.
+    pub fn retire(&self, block: &Chain, bundle: Option<&Bundle>) {
+        if let Some(bundle) = bundle {
+            self.log(block, bundle);
+            let mut serving = lock(&self.serving);
+            block.parent().inspect(|parent| serving.remove(parent.id()));
+            serving.put(block.id(), bundle.clone(), bundle.plain_len());
+        }
         lock(&self.waiting).remove(block.id());
     }
 

@@ -1,14 +1,14 @@
-//! A checked bundle, and the parts of its replay that need not wait for the blocks before it.
+//! A checked block, and the parts of its replay that need not wait for the blocks before it.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use kestrel_chain::Bundle;
+use kestrel_chain::TokenBlock;
 use kestrel_ledger::{Delta, LedgerError, Moves};
 use kestrel_store::{LedgerView, Lookahead, Reader, Result, Store};
 
 pub struct Prepared {
-    pub bundle: Bundle,
+    pub block: TokenBlock,
     moves: Moves,
     /// A [`Glance`] has been handed out.
     glanced: AtomicBool,
@@ -29,10 +29,10 @@ impl Glance {
 }
 
 impl Prepared {
-    pub fn new(bundle: Bundle) -> Arc<Self> {
+    pub fn new(block: TokenBlock) -> Arc<Self> {
         Arc::new(Self {
-            moves: Moves::read(&bundle),
-            bundle,
+            moves: Moves::read(&block),
+            block,
             glanced: AtomicBool::new(false),
             ahead: OnceLock::new(),
         })

@@ -6,8 +6,8 @@ use kestrel_chain::{BlockId, Bundle, Checkpoint, Header, Params, Verifier};
 use kestrel_protocol::{Done, Job, Piece};
 use kestrel_store::{LedgerView, ProofNotes, Store};
 
-use crate::lock;
 use crate::pieces::Pieces;
+use crate::{Runs, lock};
 
 /// Checks and serves pieces, and reads the ledger. Clones are cheap, and any thread may use one.
 #[derive(Clone)]
@@ -86,6 +86,24 @@ impl Reader {
             Job::ConfirmProofs(proven) => {
                 self.notes.confirm(proven);
                 return None;
+            }
+            Job::CheckRun { run, edition, parts, hold } => {
+                let verdict = self.check_run((run, edition), &parts, hold);
+                Done::RunChecked { run, edition: Some(edition), verdict }
+            }
+            Job::LoadRun { run, hold } => {
+                Done::RunChecked { run, edition: None, verdict: self.load_run(run, hold) }
+            }
+            Job::BuildRun { span, front } => {
+                self.build_run(span, front.as_deref());
+                Done::RunBuilt { had_front: front.is_some() }
+            }
+            Job::ReadRun { run, index } => {
+                Done::RunRead(pieces.runs.as_ref().and_then(|runs| runs.read_part(run, index)))
+            }
+            Job::ReadSpan { span } => Done::SpanRead(self.last_of(span)),
+            Job::ListRuns => {
+                Done::Runs(pieces.runs.as_ref().map(Runs::inventory).unwrap_or_default())
             }
             Job::Apply { .. } | Job::Rewind { .. } | Job::Revalidate { .. } | Job::DropProofs => {
                 panic!("a ledger job was given to a reader")

@@ -10,7 +10,7 @@ use kestrel_store::{BundleLog, Result, Store, Task};
 
 use crate::limits::{GLANCE_BLOCKS, RELAY_LINGERS, REPLAY_BLOCKS, SHEET_BLOCKS, UNLOGGED_BLOCKS};
 use crate::pieces::Pieces;
-use crate::{Glance, Observer, Reader};
+use crate::{Glance, Observer, Reader, Runs};
 
 /// The ledger's one writer.
 pub struct Worker {
@@ -32,18 +32,23 @@ impl Worker {
         mark: u8,
         observer: &mut dyn Observer,
     ) -> Result<(Self, Resume)> {
-        Self::open_with(store, log, mark, Arc::new(RunVerifier), observer)
+        Self::open_with(store, log, None, mark, Arc::new(RunVerifier), observer)
     }
 
-    /// The same with another check of run proofs, for the model and for tests of the guards.
+    /// The same with a log of runs. The model and the tests of the guards give another verifier.
     pub fn open_with(
         store: Store,
         log: BundleLog,
+        runs: Option<Runs>,
         mark: u8,
         verifier: Arc<dyn Verifier>,
         observer: &mut dyn Observer,
     ) -> Result<(Self, Resume)> {
-        let reader = Reader::new(Pieces::new(mark, log.clone(), store.scratch()), &store, verifier);
+        let reader =
+            Reader::new(Pieces::new(mark, log.clone(), runs, store.scratch()), &store, verifier);
+        if reader.notes.evidence(Run::VERSION).is_some() {
+            reader.pieces.runs.iter().for_each(Runs::end_proofs);
+        }
         let mut worker = Self { store, log, reader, unlogged: Vec::new(), lingered: 0 };
         worker.replay_log(observer);
         let resume = worker.resume();
@@ -166,6 +171,9 @@ impl Worker {
             if headers.len() == 0 {
                 headers = self.log.branch_after(self.store.chain().id(), REPLAY_BLOCKS).into_iter();
             }
+            if let Some(runs) = self.reader.pieces.runs.as_ref().filter(|_| headers.len() == 0) {
+                headers = runs.branch_after(self.store.chain().id()).into_iter();
+            }
             let Some(header) = headers.next() else { break };
             let Ok(block) = self.store.chain().extend_trusted(self.store.params(), &header) else {
                 break;
@@ -200,9 +208,13 @@ impl Worker {
             Err(error) => return self.fail(error, block, observer),
         };
         // The moves are large, and their memory serves the commit.
-        let bundle = prepared.bundle.clone();
+        let contents = prepared.block.clone();
         drop(prepared);
-        let ledger = match self.store.commit(block, &delta) {
+        let committed = match contents.rests_on_proof() {
+            true => self.store.commit_proven(block, &delta, contents.marked().map(|tx| tx.txid())),
+            false => self.store.commit(block, &delta),
+        };
+        let ledger = match committed {
             Ok(ledger) => ledger,
             Err(error) => return self.fail(error, block, observer),
         };
@@ -210,9 +222,10 @@ impl Worker {
             self.unlogged.push(block.clone());
         } else {
             self.complete_log();
-            self.reader.pieces.retire(block, &bundle);
+            self.reader.pieces.retire(block, contents.bundle());
         }
-        observer.applied(self.store.view(), &bundle, &delta);
+        self.reader.pieces.runs.iter().for_each(|runs| runs.drop_rival_of(block.id()));
+        observer.applied(self.store.view(), &contents, &delta);
         let (held_from, proven) = (self.held_from(), self.store.view().proven());
         Done::Applied { block: block.id(), ledger, held_from, proven }
     }

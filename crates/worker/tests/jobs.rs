@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Bundle, Params};
+use kestrel_chain::{BlockId, Params, TokenBlock};
 use kestrel_ledger::{Delta, LedgerHash};
 use kestrel_protocol::{Done, Form, Job, PeerId, Piece, Resume, Stall, Verdict};
 use kestrel_store::{BundleLog, Disk, LedgerView, Limits, MemoryDisk, Options, Store};
@@ -22,7 +22,7 @@ const THREE_SLICES: Load = Load::new(20, 300);
 struct Moves(Vec<i64>);
 
 impl Observer for Moves {
-    fn applied(&mut self, view: &LedgerView, bundle: &Bundle, _: &Delta) {
+    fn applied(&mut self, view: &LedgerView, bundle: &TokenBlock, _: &Delta) {
         assert_eq!(view.block().hash, bundle.block_hash());
         self.0.push(view.block().height.into());
     }

@@ -133,6 +133,8 @@ impl Node {
             role,
             upload_rate: None,
             max_inbound: None,
+            takes_proofs: true,
+            proves: true,
             seed: [0; 32],
             records,
         };

@@ -10,6 +10,7 @@ use kestrel_chain::{
 };
 use kestrel_protocol::{Form, Job, Message};
 use kestrel_scenario::Lie;
+use kestrel_worker::Cut;
 
 use crate::cover_up::hides;
 use crate::plot::Plot;
@@ -17,6 +18,8 @@ use crate::plot::Plot;
 /// Blocks whose outlines are kept, and forged pieces kept for the next peer that asks.
 const RECENT_BLOCKS: usize = 32;
 const FORGERIES: usize = 256;
+/// A false run is a hash, repeated this many times.
+const FALSE_RUN_HASHES: usize = 100;
 
 /// Where a recent block's outline can be had.
 enum Seen {
@@ -94,10 +97,7 @@ impl Contents {
         match &mut message {
             Message::Bundle { block, part, parts, bytes } => {
                 match (self.forged.get(&(*block, None)), lie_about(plot, *block)) {
-                    (Some(wire), _) => {
-                        let edge = |part: usize| wire.len() * part / usize::from(*parts);
-                        *bytes = wire.slice(edge(usize::from(*part))..edge(usize::from(*part) + 1));
-                    }
+                    (Some(wire), _) => *bytes = chunk_of(wire, *part, *parts),
                     (None, Some(lie)) => *bytes = spoil(plot, lie, bytes),
                     (None, None) => {}
                 }
@@ -108,6 +108,15 @@ impl Contents {
                         Form::Plain => self.slice(plot, lie, *block, *index, bytes),
                         Form::Thin => spoil(plot, lie, bytes),
                     };
+                }
+            }
+            Message::RunPart { run, index, chunk, chunks, bytes } => {
+                match lie_about(plot, run.last) {
+                    Some(lie @ (Lie::Truncate | Lie::Corrupt)) => *bytes = spoil(plot, lie, bytes),
+                    Some(_) => {
+                        *bytes = chunk_of(&false_part(plot, run.last, *index), *chunk, *chunks)
+                    }
+                    None => {}
                 }
             }
             // The other lies need a true outline, or nobody would take their slices.
@@ -138,6 +147,19 @@ impl Contents {
         self.keep((block, Some(index)), forged.clone());
         forged
     }
+}
+
+/// The share of `wire` that takes the place of one of so many chunks.
+fn chunk_of(wire: &Bytes, chunk: u8, chunks: u8) -> Bytes {
+    let edge = |chunk: usize| wire.len() * chunk / usize::from(chunks);
+    wire.slice(edge(usize::from(chunk))..edge(usize::from(chunk) + 1))
+}
+
+/// A part of a false edition. Each part fits that edition, so the lie shows only once all have come.
+fn false_part(plot: &Plot, last: BlockId, index: u8) -> Bytes {
+    let wire = plot.hash(last.hash.as_ref()).repeat(FALSE_RUN_HASHES);
+    let cut = Cut::new(&wire, false).expect("a bare run needs no front");
+    cut.part(index.into(), &wire[cut.range(index.into())])
 }
 
 /// A slice lists its leaves as a bundle does, but its outline gives their number.

@@ -193,7 +193,10 @@ impl Liar {
         routers::rewrite(plot, &mut message);
         let is_data = matches!(
             message,
-            Message::Bundle { .. } | Message::Slice { .. } | Message::Outline { .. }
+            Message::Bundle { .. }
+                | Message::Slice { .. }
+                | Message::Outline { .. }
+                | Message::RunPart { .. }
         );
         let is_swap = matches!(
             message,

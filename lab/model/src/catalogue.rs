@@ -11,6 +11,7 @@ use kestrel_scenario::Figures;
 use kestrel_wallet::filter::Indexed;
 
 use crate::engine::Nanos;
+use crate::runs::SharedRun;
 
 /// Heights in a page of the catalogue, and pages in all.
 const PAGE: usize = 256;
@@ -40,6 +41,8 @@ pub struct Mined {
     pub replayed: Option<Arc<Replayed>>,
     pub cut: OnceLock<Cut>,
     pub indexed: OnceLock<Indexed>,
+    /// The bare run and the proven one, if this block ends a span.
+    pub runs: [OnceLock<Option<Box<SharedRun>>>; 2],
 }
 
 /// A bundle in pieces.
@@ -99,7 +102,7 @@ impl Catalogue {
         Ok(())
     }
 
-    fn at(&self, height: u32) -> impl Iterator<Item = &Mined> {
+    pub fn at(&self, height: u32) -> impl Iterator<Item = &Mined> {
         let page = self.pages.get(height as usize / PAGE).and_then(OnceLock::get);
         let first = page.and_then(|page| page[height as usize % PAGE].0.get());
         std::iter::successors(first, |rival| rival.1.0.get()).map(|rival| &rival.0)

@@ -226,6 +226,9 @@ impl Computer {
             max_inbound: world.provider_places.filter(|_| signer.is_some()),
             seed: world.draw("machine", context.id, host.sockets.run()),
             records: host.records.clone(),
+            takes_proofs: world.commons.proofs.are_on(),
+            // Not every provider has the memory.
+            proves: signer.as_ref().is_some_and(|(id, _)| id % 2 == 0),
         };
         let now = host.now(context.now, context.now);
         let height = resume.tip.height();

@@ -1,10 +1,11 @@
 //! What work costs on a modelled laptop. The figures are rounded up from `kestrel lab bench replay`.
 
 use bytes::Bytes;
+use kestrel_chain::MAX_PROOF_BYTES;
 use kestrel_protocol::{Job, Message};
 
-use crate::catalogue::Catalogue;
 use crate::engine::Nanos;
+use crate::runs::{Proofs, Runs};
 use crate::sockets::Packet;
 
 /// A system call, decryption and decoding, for any message.
@@ -19,6 +20,15 @@ const CHECK_BYTE_NS: Nanos = 5;
 const APPLY_BYTE_NS: Nanos = 3;
 /// Indexing displaced transactions, for each uncompressed byte, if the node has not rested since.
 const POOL_BYTE_NS: Nanos = 3;
+/// Decoding a run, hashing its parts and its transactions, and logging it, for each byte of the run.
+const RUN_BYTE_NS: Nanos = 12;
+/// Encoding a span's bundles as a run, for each uncompressed byte.
+const BUILD_BYTE_NS: Nanos = 8;
+/// Checking a proof of the largest size, and making one, in an ordinary build.
+const PROOF_CHECK_NS: Nanos = 90_000_000;
+const PROVING_NS: Nanos = 330_000_000_000;
+/// The model's tiny proofs take so many times less.
+const TINY_PROOF_SHARE: Nanos = 100;
 const REWIND_NS: Nanos = 2_000_000;
 /// A provider's call to its full node, and for each byte of a block, hex decoding and bundling.
 const RPC_NS: Nanos = 500_000;
@@ -29,6 +39,19 @@ const CHECK_THREADS: usize = 2;
 
 pub fn rpc_cost(block_bytes: usize) -> Nanos {
     RPC_NS + RPC_BYTE_NS * block_bytes as Nanos
+}
+
+fn proof_cost(nanos: Nanos, proofs: Proofs) -> Nanos {
+    if proofs == Proofs::Tiny { nanos / TINY_PROOF_SHARE } else { nanos }
+}
+
+/// How many proofs a front of this length has.
+fn proofs_in(front_bytes: usize) -> Nanos {
+    front_bytes.div_ceil(MAX_PROOF_BYTES) as Nanos
+}
+
+pub fn proving_cost(front_bytes: usize, proofs: Proofs) -> Nanos {
+    proof_cost(PROVING_NS, proofs) * proofs_in(front_bytes)
 }
 
 /// When each thread of one process is next free.
@@ -60,12 +83,25 @@ impl Cpu {
     }
 
     /// When a job that is given at `now` ends, if it takes `slowdown` times as long as usual.
-    pub fn run(&mut self, now: Nanos, job: &Job, slowdown: u64, catalogue: &Catalogue) -> Nanos {
+    pub fn run(&mut self, now: Nanos, job: &Job, slowdown: u64, runs: Runs) -> Nanos {
+        let catalogue = runs.catalogue;
         let checked = |bytes: usize| CHECK_BYTE_NS * bytes as Nanos;
         let plain_bytes = |block| catalogue.get(block).map_or(0, |mined| mined.plain_len as Nanos);
         let work = match job {
             Job::CheckBundle { parts, .. } => checked(parts.iter().map(Bytes::len).sum()),
             Job::CheckOutline { bytes, .. } | Job::CheckSlice { bytes, .. } => checked(bytes.len()),
+            Job::CheckRun { run, .. } | Job::LoadRun { run, .. } => {
+                let (bytes, front) = runs.get(*run).map_or((0, 0), |it| (it.bytes, it.front.len()));
+                let is_verified = run.proven && matches!(job, Job::CheckRun { .. });
+                let proofs = if is_verified { proofs_in(front) } else { 0 };
+                RUN_BYTE_NS * bytes as Nanos + proofs * proof_cost(PROOF_CHECK_NS, runs.proofs)
+            }
+            Job::BuildRun { span, .. } => {
+                let bytes = span.heights().filter_map(|height| catalogue.at(height).next());
+                BUILD_BYTE_NS * bytes.map(|mined| mined.plain_len as Nanos).sum::<Nanos>()
+            }
+            // A node runs this on the machine's own thread.
+            Job::ListRuns => return now,
             Job::Apply { block } => APPLY_BYTE_NS * plain_bytes(block.id()),
             // No later job starts until the pool is ready.
             Job::Pool { blocks } => {

@@ -17,6 +17,8 @@ mod past;
 mod phases;
 mod process;
 mod random;
+mod runs;
+mod shared_runs;
 mod shared_worker;
 mod sockets;
 mod storage;
@@ -32,6 +34,7 @@ use kestrel_store::{LOG_BYTES, Limits};
 
 pub use phases::Breakdown;
 pub use random::{Mix, Trial};
+pub use runs::Proofs;
 
 /// Up to this many nodes get stores of their own, if the scenario strikes disks.
 const OWN_STORE_NODES: usize = 2_000;
@@ -55,6 +58,9 @@ pub struct Settings {
     pub limits: Limits,
     /// The cap on a lite node's bundle log.
     pub log_bytes: u64,
+    pub proofs: Proofs,
+    /// Whether hosts start with the runs of the blocks that they have followed.
+    pub stocked: bool,
     /// Makes jobs take uneven times, so that they finish in unusual orders.
     pub erratic: bool,
     /// Members that a provider admits, if not the product's number.
@@ -78,6 +84,8 @@ impl Settings {
             stores: if own { Stores::Own } else { Stores::Shared },
             limits: Limits::default(),
             log_bytes: LOG_BYTES,
+            proofs: Proofs::default(),
+            stocked: true,
             erratic: false,
             provider_places: None,
             trace: None,
@@ -100,6 +108,8 @@ pub struct Outcome {
     pub events: u64,
     /// How many mined transactions touched a trader's wallet, on any branch.
     pub wallet_movements: usize,
+    /// How many blocks came in runs, to the processes that still ran at the end.
+    pub blocks_from_runs: u64,
 }
 
 /// Plays the timeline on the current rayon pool. A broken promise is in the report, not an error.

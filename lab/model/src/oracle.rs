@@ -91,6 +91,7 @@ impl Oracle {
             is_whole,
             cut: OnceLock::new(),
             indexed: OnceLock::new(),
+            runs: Default::default(),
             chain,
             bundle,
             wire,

@@ -6,15 +6,18 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use bitcoin::hashes::Hash;
 use kestrel_basechain::{FullNode, script};
-use kestrel_chain::{Bundle, Chain};
+use kestrel_chain::{Bundle, Chain, Span};
+use kestrel_protocol::{Job, Resume, settled_spans};
 use kestrel_reference::Validator;
 use kestrel_scenario::{Start, Timeline};
 use kestrel_store::{Disk, LOG_BYTES, Limits, MemoryDisk, Options, Pin, Release};
 use kestrel_traffic::{History, Load, Origin, Phase};
+use kestrel_worker::Worker;
 use rayon::prelude::*;
 
 use crate::catalogue::Catalogue;
 use crate::oracle::{Oracle, Raw, Watched, advance};
+use crate::runs::Runs;
 use crate::shared_worker::Saved;
 use crate::storage::{OwnDisk, Storage, open_worker};
 use crate::world::EPOCH;
@@ -80,6 +83,12 @@ impl Past {
         let Replayed { oracle, archive, release } = replayed?;
         let options = Options { pin: release.as_ref().map(|(pin, _)| *pin), ..options };
 
+        let runs =
+            Runs { catalogue: &oracle.catalogue, mark: history.mark, proofs: settings.proofs };
+        let shared = |from: &Chain, tip: Chain| {
+            let saved = Saved::new(from, tip);
+            Storage::Shared(if settings.stocked { saved.stocked(runs) } else { saved })
+        };
         let mut nodes = BTreeMap::new();
         for (start, own) in kinds {
             let last = match start {
@@ -94,16 +103,20 @@ impl Past {
                     Storage::Shared(Saved::new(&anchor, anchor.clone()))
                 }
                 None if start == Start::Empty => Storage::Shared(Saved::new(&last, last.clone())),
-                None => Storage::Shared(Saved::new(&anchor, last)),
+                None => shared(&anchor, last),
                 Some(_) if start == Start::Empty => own_storage(&MemoryDisk::new()),
                 Some((_, disk)) => {
                     let (disk, log_bytes) = (disk.fork(), Some(settings.log_bytes));
-                    let (mut worker, _) = open_worker(&disk, &options, log_bytes, history.mark)?;
+                    let (mut worker, _) =
+                        open_worker(&disk, &options, log_bytes, history.mark, settings.proofs)?;
                     for height in anchor.height() + 1..=last.height() {
                         let block =
                             last.ancestor(height).and_then(|it| oracle.catalogue.get(it.id()));
                         let block = block.context("the catalogue has lost a block")?;
                         advance(&mut worker, &block.chain, block.wire.clone())?;
+                    }
+                    if settings.stocked {
+                        stock(&worker, runs);
                     }
                     own_storage(&disk)
                 }
@@ -111,8 +124,12 @@ impl Past {
             nodes.insert((start, own), storage);
         }
         let providers = match settings.stores {
+            Stores::Own if settings.stocked => {
+                stock(&oracle.worker, runs);
+                own_storage(&archive)
+            }
             Stores::Own => own_storage(&archive),
-            Stores::Shared => Storage::Shared(Saved::new(&first, tip.clone())),
+            Stores::Shared => shared(&first, tip.clone()),
         };
         Ok(Self { reference: reference?, full_node, oracle, options, anchor, providers, nodes })
     }
@@ -122,6 +139,15 @@ impl Past {
 pub fn kind(node: u32, timeline: &Timeline, settings: &Settings) -> (Start, bool) {
     let own = settings.stores == Stores::Own || node < timeline.world.traders;
     (timeline.nodes[node as usize].start, own)
+}
+
+/// Logs the runs that a host would have built as it followed the chain.
+fn stock(worker: &Worker, runs: Runs) {
+    let Resume { tip, held_from, .. } = worker.resume();
+    for span in settled_spans(held_from, tip.height()).map(Span) {
+        let front = runs.best(&tip, span).map(|(_, run)| run.front.clone());
+        worker.reader().run(Job::BuildRun { span, front });
+    }
 }
 
 fn own_storage(disk: &MemoryDisk) -> Storage {
@@ -181,7 +207,8 @@ fn replay_product(
     let limits = Limits { overlay_changes: BULK_OVERLAY_CHANGES, ..options.limits };
     let archive = MemoryDisk::new();
     let cap = (settings.stores == Stores::Shared).then_some(LOG_BYTES);
-    let (worker, _) = open_worker(&archive, &Options { limits, ..options.clone() }, cap, mark)?;
+    let options = Options { limits, ..options.clone() };
+    let (worker, _) = open_worker(&archive, &options, cap, mark, settings.proofs)?;
     let mut oracle = Oracle { worker, catalogue: Arc::new(Catalogue::new()), watched };
     let mut release = None;
     for (index, block) in blocks.iter().cloned().enumerate() {

@@ -8,15 +8,18 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, RwLock};
 
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Bundle, BundleError, Chain, Outline, Pool, Slice};
+use kestrel_chain::{BlockId, Bundle, BundleError, Chain, Outline, Pool, Slice, Span};
 use kestrel_ledger::Proven;
 use kestrel_protocol::{
-    Done, Finding, Form, Heights, Job, PastBlock, Piece, Resume, SliceSet, Stall, Verdict,
+    Done, Finding, Form, Heights, Job, PastBlock, Piece, Resume, RunId, RunVerdict, SliceSet,
+    Stall, Verdict,
 };
 use kestrel_store::{Limits, Stage};
 use kestrel_worker::limits::POOL_BYTES;
 
 use crate::catalogue::{Catalogue, Mined, headers_after};
+use crate::runs::{Proofs, Runs};
+use crate::shared_runs::SharedRunLog;
 
 /// What all shared workers have in common.
 pub struct Commons {
@@ -27,6 +30,7 @@ pub struct Commons {
     pub genesis_height: u32,
     pub snapshot_blocks: u32,
     pub log_bytes: u64,
+    pub proofs: Proofs,
     pub pools: Mutex<BTreeMap<Vec<BlockId>, Arc<SharedPool>>>,
 }
 
@@ -40,6 +44,10 @@ pub struct SharedPool {
 }
 
 impl Commons {
+    pub fn runs(&self) -> Runs<'_> {
+        Runs { catalogue: &self.catalogue, mark: self.mark, proofs: self.proofs }
+    }
+
     fn mined(&self, block: BlockId) -> &Mined {
         self.catalogue.get(block).expect("only published blocks pass the checks")
     }
@@ -88,12 +96,24 @@ pub struct Saved {
     pub abandoned: Vec<Chain>,
     /// The blocks that came by run proofs. A shared worker takes only true ones.
     pub proven: Option<Proven>,
+    pub runs: SharedRunLog,
 }
 
 impl Saved {
     /// The disk of a node that got from `from` to `tip`.
     pub fn new(from: &Chain, tip: Chain) -> Self {
-        Self { logged_from: from.height() + 1, tip, abandoned: Vec::new(), proven: None }
+        Self {
+            logged_from: from.height() + 1,
+            tip,
+            abandoned: Vec::new(),
+            proven: None,
+            runs: SharedRunLog::default(),
+        }
+    }
+
+    /// The same with the runs that it would have built on the way.
+    pub fn stocked(self, runs: Runs) -> Self {
+        Self { runs: SharedRunLog::stocked(self.logged_from, &self.tip, runs), ..self }
     }
 
     /// Keeps only what was synced: the newest snapshot, and the log below it.
@@ -151,6 +171,8 @@ fn undone_to(fork: &Chain, commons: &Commons) -> Chain {
 #[derive(Default)]
 struct Waiting {
     whole: bool,
+    /// It came in a proven run, and so without its bundle.
+    proven: bool,
     outline: bool,
     slices: SliceSet,
 }
@@ -214,6 +236,33 @@ impl SharedWorker {
                 let below = proven.and_then(|it| tip.ancestor(it.first - 1)).unwrap_or(tip).clone();
                 return Some(self.rewind(&below, false, commons));
             }
+            Job::CheckRun { run, edition, parts, hold } => {
+                let has_bundles = self.has_span(run.span());
+                let checked =
+                    self.saved.runs.check((run, edition), &parts, has_bundles, commons.runs());
+                let verdict = checked.map_or_else(|it| it, |bytes| self.hold(run, bytes, hold));
+                return Some(Done::RunChecked { run, edition: Some(edition), verdict });
+            }
+            Job::LoadRun { run, hold } => {
+                let bytes = self.saved.runs.get(run, commons.runs()).map(|it| it.bytes);
+                let verdict =
+                    bytes.map_or(RunVerdict::Unusable, |bytes| self.hold(run, bytes, hold));
+                return Some(Done::RunChecked { run, edition: None, verdict });
+            }
+            Job::BuildRun { span, front } => {
+                if let Some(last) = self.last_of(span).filter(|_| self.has_span(span)) {
+                    self.saved.runs.put(RunId { last, proven: front.is_some() }, commons.runs());
+                }
+                return Some(Done::RunBuilt { had_front: front.is_some() });
+            }
+            Job::ReadRun { run, index } => {
+                let run = self.saved.runs.get(run, commons.runs());
+                return Some(Done::RunRead(
+                    run.and_then(|it| it.parts.get(usize::from(index)).cloned()),
+                ));
+            }
+            Job::ReadSpan { span } => return Some(Done::SpanRead(self.last_of(span))),
+            Job::ListRuns => return Some(Done::Runs(self.saved.runs.inventory())),
             Job::Apply { block } => return Some(self.apply(block.id(), commons)),
             Job::Rewind { toward } => return Some(self.rewind(&toward, false, commons)),
             Job::Revalidate { toward } => return Some(self.rewind(&toward, true, commons)),
@@ -277,6 +326,23 @@ impl SharedWorker {
         found
     }
 
+    fn last_of(&self, span: Span) -> Option<BlockId> {
+        self.saved.tip.ancestor(span.last()).map(Chain::id)
+    }
+
+    /// Whether the log has every bundle of a span.
+    fn has_span(&self, span: Span) -> bool {
+        self.saved.logged_from <= span.first() && span.last() <= self.saved.tip.height()
+    }
+
+    fn hold(&mut self, run: RunId, bytes: usize, held: Vec<BlockId>) -> RunVerdict {
+        for block in &held {
+            let waiting = self.waiting.entry(*block).or_default();
+            if run.proven { waiting.proven = true } else { waiting.whole = true }
+        }
+        RunVerdict::Good { bytes, held }
+    }
+
     fn pool(&mut self, commons: &Commons) -> &SharedPool {
         self.pool.get_or_insert_with(|| commons.pool(Vec::new()))
     }
@@ -313,13 +379,18 @@ impl SharedWorker {
         if mined.chain.header().prev_blockhash != self.saved.tip.hash() {
             return Done::Stalled { block, cause: Stall::NotNext };
         }
-        if !self.holds(block, commons) {
+        let is_proven = !self.holds(block, commons);
+        if is_proven && !self.waiting.get(&block).is_some_and(|held| held.proven) {
             return Done::Stalled { block, cause: Stall::Missing };
         }
         self.waiting.remove(&block);
         let saved = &mut self.saved;
         saved.tip = mined.chain.clone();
-        saved.logged_from = saved.logged_from.min(block.height);
+        if is_proven {
+            saved.proven = Some(Proven::extend(saved.proven, block.height, mined.ledger));
+        }
+        saved.logged_from =
+            if is_proven { block.height + 1 } else { saved.logged_from.min(block.height) };
         while !self.is_archive
             && mined.wire_total > commons.log_bytes
             && let Some(oldest) = saved.tip.ancestor(saved.logged_from)
@@ -348,6 +419,11 @@ impl SharedWorker {
             tip = snapshot_below(&tip, tip.height().saturating_sub(1), commons);
         }
         let left = saved.move_back(tip.clone(), commons);
+        if !left.contains(toward.id()) {
+            let undone = left.iter().take_while(|block| !toward.contains(block.id()));
+            let ends = undone.filter(|block| Span::of(block.height()).last() == block.height());
+            ends.for_each(|last| saved.runs.remove(last.id(), commons.runs()));
+        }
         saved.abandoned.retain(|old| !left.contains(old.id()));
         saved.abandoned.push(left);
         let is_held = |&height: &u32| {
@@ -359,7 +435,7 @@ impl SharedWorker {
 }
 
 /// Whether the parts join to `whole`. Those that point into it are not read.
-fn is_same(parts: &[Bytes], whole: &[u8]) -> bool {
+pub fn is_same(parts: &[Bytes], whole: &[u8]) -> bool {
     let rest = parts.iter().try_fold(whole, |rest, part| {
         let (head, rest) = rest.split_at_checked(part.len())?;
         (head.as_ptr() == part.as_ptr() || head == part).then_some(rest)

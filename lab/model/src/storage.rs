@@ -6,13 +6,14 @@ use kestrel_chain::BlockId;
 use kestrel_protocol::{Done, Job, Reason, Resume, Status};
 use kestrel_scenario::{Damage, Figures, Files};
 use kestrel_store::{
-    BundleLog, Disk, LedgerView, MemoryDisk, Store, Task, is_ledger_file, replace_file,
+    BundleLog, Disk, LedgerView, MemoryDisk, RunLog, Store, Task, is_ledger_file, replace_file,
 };
-use kestrel_worker::Worker;
 use kestrel_worker::wallet::WalletFile;
+use kestrel_worker::{Runs, Worker};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::runs::Proofs;
 use crate::shared_worker::{Saved, SharedWorker};
 use crate::world::World;
 
@@ -95,8 +96,8 @@ impl Storage {
         Ok(match self {
             Storage::Own(own) => {
                 let cap = (!is_provider).then_some(world.commons.log_bytes);
-                let (worker, resume) =
-                    open_worker(&own.disk, &world.store, cap, world.commons.mark)?;
+                let (mark, proofs) = (world.commons.mark, world.commons.proofs);
+                let (worker, resume) = open_worker(&own.disk, &world.store, cap, mark, proofs)?;
                 let wallet = WalletFile::new(Arc::new(own.disk.clone()), world.coin);
                 let snapshot = worker.store().snapshots().pop();
                 let shown = Some(worker.store().verified_view());
@@ -175,10 +176,15 @@ pub fn open_worker(
     options: &kestrel_store::Options,
     log_bytes: Option<u64>,
     mark: u8,
+    proofs: Proofs,
 ) -> kestrel_store::Result<(Worker, Resume)> {
     let disk = Arc::new(disk.clone());
     let store = Store::open(disk.clone(), options.clone())?;
-    Worker::open(store, BundleLog::open(disk, log_bytes)?, mark, &mut ())
+    // Only a provider's log has no cap.
+    let replays_proofs = proofs.are_on() && log_bytes.is_some();
+    let runs = Runs::new(RunLog::open(disk.clone())?, mark, replays_proofs);
+    let log = BundleLog::open(disk, log_bytes)?;
+    Worker::open_with(store, log, Some(runs), mark, Arc::new(proofs), &mut ())
 }
 
 /// With erratic jobs, a worker rests after one block in this many.

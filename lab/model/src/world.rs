@@ -108,6 +108,7 @@ impl World {
                 genesis_height: past.options.genesis.block.height,
                 snapshot_blocks: settings.limits.snapshot_blocks,
                 log_bytes: settings.log_bytes,
+                proofs: settings.proofs,
                 pools: Default::default(),
             },
             store: past.options.clone(),

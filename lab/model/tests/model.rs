@@ -152,6 +152,13 @@ fn family(name: &str, seeds: impl Iterator<Item = u64>) -> Vec<Outcome> {
 }
 
 #[test]
+fn every_promise_holds_with_liars_kills_and_reorganisations_in_the_middle_of_runs() {
+    let outcomes = family("runs", 0..40);
+    let with_runs = outcomes.iter().filter(|it| it.blocks_from_runs > 0).count();
+    assert!(with_runs > 30, "blocks came in runs in only {with_runs} seeds");
+}
+
+#[test]
 fn every_promise_holds_under_random_faults_on_lossy_lines_behind_routers() {
     outcomes_of("homes".parse().unwrap(), (0..60).into_par_iter());
 }

@@ -6,12 +6,13 @@ use std::task::{Context, Poll};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
-use kestrel_chain::{BlockId, Bundle};
+use kestrel_chain::{BlockId, TokenBlock};
 use kestrel_ledger::Delta;
 use kestrel_network::Network;
+use kestrel_proof::RunVerifier;
 use kestrel_protocol::{Done, Job, Piece, Resume};
-use kestrel_store::{BundleLog, Disk, Folder, LedgerView, Limits, Options, Pin, Store};
-use kestrel_worker::{Observer, Reader, Worker};
+use kestrel_store::{BundleLog, Disk, Folder, LedgerView, Limits, Options, Pin, RunLog, Store};
+use kestrel_worker::{Observer, Reader, Runs, Worker};
 use tokio::sync::mpsc;
 
 use crate::api::{Block, Resumed};
@@ -26,7 +27,7 @@ pub type Errand = Box<dyn FnOnce(&mut Worker, &mut dyn Observer) -> Option<Done>
 pub struct Observers(pub Vec<Box<dyn Observer + Send>>);
 
 impl Observer for Observers {
-    fn applied(&mut self, view: &LedgerView, bundle: &Bundle, delta: &Delta) {
+    fn applied(&mut self, view: &LedgerView, bundle: &TokenBlock, delta: &Delta) {
         self.0.iter_mut().for_each(|observer| observer.applied(view, bundle, delta));
     }
 
@@ -71,7 +72,17 @@ impl Ledger {
             Resumed { block: store.view().block().into(), ledger_hash: store.ledger_hash() };
         handle.0.storage.send_modify(|storage| storage.resumed = Some(resumed));
         let log = BundleLog::open(disk.clone(), config.bundle_bytes)?;
-        let (worker, resume) = Worker::open(store, log, network.mark, &mut observers)?;
+        let replays_proofs = config.takes_proofs() && config.provider_key.is_none();
+        let runs = RunLog::open(disk.clone())?;
+        let runs = Runs::new(runs, network.mark, replays_proofs);
+        let (worker, resume) = Worker::open_with(
+            store,
+            log,
+            Some(runs),
+            network.mark,
+            Arc::new(RunVerifier),
+            &mut observers,
+        )?;
         handle.0.reader.store(Some(Arc::new(worker.reader())));
         Ok(Self { worker, resume, observers })
     }
@@ -274,6 +285,7 @@ fn is_small(job: &Job) -> bool {
         }
         // Slices are asked only of recent blocks. One that has left memory is decoded once for all of them.
         Job::Read { piece, .. } => *piece != Piece::Bundle,
+        Job::ListRuns => true,
         _ => false,
     }
 }
@@ -281,6 +293,7 @@ fn is_small(job: &Job) -> bool {
 fn phase(job: &Job) -> &'static str {
     match job {
         Job::CheckBundle { .. } | Job::CheckOutline { .. } | Job::CheckSlice { .. } => "check",
+        Job::CheckRun { .. } | Job::LoadRun { .. } | Job::BuildRun { .. } => "check",
         Job::Apply { .. } => "apply",
         Job::Rewind { .. }
         | Job::Revalidate { .. }

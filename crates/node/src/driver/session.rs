@@ -69,6 +69,8 @@ impl Session {
             upload_rate: config.upload_rate,
             max_inbound: config.max_inbound,
             seed: random()?,
+            takes_proofs: config.takes_proofs(),
+            proves: config.proves,
             records: blame::load(&*driver.disk, &roster),
         };
         let (jobs, resume) = Jobs::start(handle.clone(), ledger)?;

@@ -54,7 +54,7 @@ impl Market {
                 let bundle = reader
                     .as_ref()
                     .filter(|_| reply.complete)
-                    .and_then(|reader| reader.bundle(block));
+                    .and_then(|reader| reader.token_block(block));
                 let Some(bundle) = bundle else { break };
                 place.insert(Trade::all_in(&bundle, self.0.purse.network().dust));
             }

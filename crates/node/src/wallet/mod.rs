@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use kestrel_chain::{BlockId, Bundle};
+use kestrel_chain::{BlockId, TokenBlock};
 use kestrel_ledger::Delta;
 use kestrel_protocol::{Callee, PeerId, ProviderId, Service, Target};
 use kestrel_store::LedgerView;
@@ -63,7 +63,7 @@ struct Shared {
 /// Applied blocks that came while the wallet was busy, or yet to be read from its file.
 #[derive(Default)]
 struct Unread {
-    blocks: Vec<(BlockId, Bundle, Delta)>,
+    blocks: Vec<(BlockId, TokenBlock, Delta)>,
     bundle_bytes: usize,
 }
 
@@ -326,7 +326,7 @@ impl Purse {
 /// It writes nothing and seldom waits, so that neither the disk nor a long call holds up the ledger.
 /// What a crash loses, the search finds again.
 impl Observer for Purse {
-    fn applied(&mut self, view: &LedgerView, bundle: &Bundle, delta: &Delta) {
+    fn applied(&mut self, view: &LedgerView, bundle: &TokenBlock, delta: &Delta) {
         if !self.exists() {
             return;
         }

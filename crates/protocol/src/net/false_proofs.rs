@@ -87,6 +87,7 @@ impl Machine {
         self.check.on_false_proof(evidence);
         if !had_ended {
             self.out.event(Event::ProofsEnded);
+            self.on_proofs_ended();
         }
         if !had_evidence && self.check.proofs().evidence().is_some() {
             self.witnesses.unasked.clear();

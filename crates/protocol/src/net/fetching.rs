@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kestrel_chain::BlockId;
 
-use super::download::{DownloadEvent, Scheduler, View};
+use super::download::{DownloadEvent, Scheduler, Supplier, View};
 use super::peer::Kind;
 use super::upload::Uploader;
 use crate::limits::{FAR_BEHIND_BLOCKS, STARVED_AFTER};
@@ -14,11 +14,20 @@ use crate::{Evidence, Job, Machine, PeerId, SliceSet};
 impl Machine {
     /// Gives the scheduler an input, and carries out what follows from it.
     pub(crate) fn fetch(&mut self, input: impl FnOnce(&mut Scheduler, &View, &mut Outbox)) {
-        let view = View { target: &self.target, tree: &self.tree, replay: &self.replay };
+        let view = View {
+            target: &self.target,
+            tree: &self.tree,
+            replay: &self.replay,
+            logged: self.stocker.held(),
+            replays_runs: self.signer.is_none(),
+            takes_proofs: self.takes_proofs(),
+        };
         input(&mut self.downloads, &view, &mut self.out);
         while let Some(event) = self.downloads.poll_event() {
             match event {
                 DownloadEvent::Gained { block, all, have } => self.on_gained(block, all, have),
+                DownloadEvent::GainedRun { run, blocks } => self.on_run_gained(run, blocks),
+                DownloadEvent::Stocked => self.stocker.on_task_ended(&mut self.out),
                 DownloadEvent::Unwanted(block) if self.replay.held.contains(&block) => {}
                 DownloadEvent::Unwanted(block) => self.out.job(Job::Forget { block }),
                 DownloadEvent::Fetched { bytes } => self.uploads.on_fetched(bytes),
@@ -48,13 +57,20 @@ impl Machine {
 
     /// Blocks may be asked of this peer from now on. A provider asks only its own full node.
     pub(crate) fn enlist(&mut self, id: PeerId) {
-        let Some(peer) = self.peers.get(&id) else { return };
-        if peer.is_source() == self.signer.is_some() {
-            // The greeting has taken one round trip, another for a dial, and another over TCP.
-            let trips = 1 + u32::from(peer.dialled.is_some()) + u32::from(!peer.is_quic());
-            let round_trip = (self.out.now - peer.since) / trips;
-            self.downloads.enlist(id, peer.kind, peer.is_member(), round_trip);
+        if self.peers.get(&id).is_some_and(|peer| peer.is_source() == self.signer.is_some()) {
+            self.enlist_for_runs(id);
         }
+    }
+
+    /// The same, but a provider takes this peer too, and asks it for nothing but runs for its log.
+    pub(crate) fn enlist_for_runs(&mut self, id: PeerId) {
+        let Some(peer) = self.peers.get(&id) else { return };
+        // The greeting has taken one round trip, another for a dial, and another over TCP.
+        let trips = 1 + u32::from(peer.dialled.is_some()) + u32::from(!peer.is_quic());
+        let round_trip = (self.out.now - peer.since) / trips;
+        let mut supplier = Supplier::new(peer.kind, peer.is_member(), round_trip);
+        supplier.gives_only_runs = peer.is_source() != self.signer.is_some();
+        self.downloads.enlist(id, supplier);
     }
 
     pub(crate) fn on_holds(&mut self, id: PeerId, from: u32, to: BlockId) {

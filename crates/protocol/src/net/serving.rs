@@ -20,9 +20,10 @@ impl Machine {
             None => Duty::Nothing,
         };
         let Self { uploads, out, stats, peers, reach, target, replay, downloads, .. } = self;
+        let runs = self.stocker.held();
         let result = input(
             uploads,
-            &mut Context { out, stats, peers, reach, target, replay, downloads, duty },
+            &mut Context { out, stats, peers, reach, target, replay, downloads, duty, runs },
         );
         while let Some(event) = self.uploads.poll_event() {
             match event {
@@ -41,6 +42,7 @@ impl Machine {
         self.alarms.replay.ring();
         self.on_chain_changed();
         self.serve(Uploader::on_ledger_moved);
+        self.stocker.on_ledger_moved(&mut self.out, self.replay.tip.height());
     }
 
     /// The first words to a new member or a visitor that wants blocks.

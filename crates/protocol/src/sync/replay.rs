@@ -193,8 +193,13 @@ impl Replay {
 
     /// Drops held bundles that are not on the way to `target`.
     pub fn retarget(&mut self, out: &mut Outbox, target: &Chain) {
+        self.forget_held(out, |block| target.contains(block));
+    }
+
+    /// Drops the held blocks that are neither to be kept nor queued for the ledger.
+    pub fn forget_held(&mut self, out: &mut Outbox, keep: impl Fn(BlockId) -> bool) {
         self.held.retain(|&block| {
-            let needed = target.contains(block) || self.queued.iter().any(|b| b.id() == block);
+            let needed = keep(block) || self.queued.iter().any(|b| b.id() == block);
             if !needed {
                 out.job(Job::Forget { block });
             }

@@ -148,6 +148,7 @@ impl Machine {
         }
         self.check.on_rewound(tip.id(), ledger, proven);
         self.tree.landmarks.forget();
+        self.stocker.on_rewound(&mut self.out, tip.height());
         if tip.height() < self.target.root_height() || self.tree.find(tip.id()).is_none() {
             self.restart_headers(tip);
         }

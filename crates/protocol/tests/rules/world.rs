@@ -182,6 +182,8 @@ impl Blocks {
             max_inbound: None,
             seed: [1; 32],
             records,
+            takes_proofs: true,
+            proves: true,
         };
         Machine::new(config, resume, verifier, at(start))
     }

@@ -33,7 +33,7 @@ fn a_failed_save_loses_no_block() {
     file.wallet().unwrap();
     for height in shown.block().height - 6..=shown.block().height {
         let block = &world.blocks[&shown.hash_at(height).unwrap()];
-        file.observe(block.chain.id(), &block.bundle, &block.delta);
+        file.observe(block.chain.id(), &(&block.bundle).into(), &block.delta);
     }
     for _ in 0..2 {
         file.wallet().unwrap().follow(&shown);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kestrel_chain::{BlockId, Bundle};
+use kestrel_chain::{BlockId, TokenBlock};
 use kestrel_ledger::Delta;
 use kestrel_store::{Disk, FileInfo, Journal, LedgerView, replace_file};
 use kestrel_wallet::limits::UNSAVED_BUNDLE_BYTES;
@@ -26,7 +26,7 @@ pub struct WalletFile {
     signer: Option<Signer>,
     /// The blocks with news since the last save. The ledger will not apply them again, so the
     /// wallet that replaces a discarded one reads them from here.
-    unsaved: Vec<(BlockId, Bundle, Delta)>,
+    unsaved: Vec<(BlockId, TokenBlock, Delta)>,
 }
 
 fn storage(error: kestrel_store::Error) -> Error {
@@ -73,7 +73,7 @@ impl WalletFile {
     }
 
     /// Shows the wallet an applied block, if it is loaded.
-    pub fn observe(&mut self, block: BlockId, bundle: &Bundle, delta: &Delta) {
+    pub fn observe(&mut self, block: BlockId, bundle: &TokenBlock, delta: &Delta) {
         if self.loaded().is_some_and(|wallet| wallet.observe(block, bundle, delta)) {
             let kept: usize = self.unsaved.iter().map(|(_, bundle, _)| bundle.plain_len()).sum();
             if kept < UNSAVED_BUNDLE_BYTES {
@@ -196,7 +196,7 @@ impl WalletFile {
 
 /// It writes nothing, so that no block waits for the disk. What a crash loses, filters find again.
 impl Observer for WalletFile {
-    fn applied(&mut self, view: &LedgerView, bundle: &Bundle, delta: &Delta) {
+    fn applied(&mut self, view: &LedgerView, bundle: &TokenBlock, delta: &Delta) {
         self.observe(view.block(), bundle, delta);
     }
 

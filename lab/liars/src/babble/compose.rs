@@ -9,13 +9,13 @@ use std::sync::Arc;
 use bitcoin::hashes::Hash;
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
-use kestrel_chain::{BlockHash, BlockId, Header, Run};
+use kestrel_chain::{BlockHash, BlockId, Header, Run, Span};
 use kestrel_ledger::LedgerHash;
 use kestrel_protocol::limits::MAX_DISSENTS;
 use kestrel_protocol::{
-    Admission, Claim, Contact, Feed, Form, Heights, Hello, Message, NetworkId, NodeKey, Nonce,
-    PastHashes, Profile, ProviderId, Reach, Service, SignedPast, SliceSet, Statement, VERSION,
-    Welcome,
+    Admission, Claim, Contact, Feed, Form, Heights, HeldRuns, Hello, Message, NetworkId, NodeKey,
+    Nonce, PastHashes, Profile, ProviderId, Reach, RunId, Service, SignedPast, SliceSet, SpanSet,
+    Statement, VERSION, Welcome,
 };
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -119,7 +119,37 @@ impl Composer<'_> {
             }
             Kind::GetFalseProof => Message::GetFalseProof,
             Kind::FalseProof => Message::FalseProof(self.piece()),
+            Kind::HoldsRuns => {
+                Message::HoldsRuns(Arc::new(HeldRuns { proven: self.spans(), bare: self.spans() }))
+            }
+            Kind::GetRun => Message::GetRun {
+                run: self.run(block),
+                parts: slices,
+                waited_ms: self.pick(&[0, u32::MAX]),
+            },
+            Kind::RunPart => {
+                let (chunk, chunks) =
+                    self.pick(&[(0, 1), (0, 1), (0, 2), (1, 2), (0, 0), (0, 255)]);
+                let (run, index) = (self.run(block), self.index());
+                Message::RunPart { run, index, chunk, chunks, bytes: self.piece() }
+            }
+            Kind::NoRun => Message::NoRun { run: self.run(block) },
+            Kind::CancelRun => Message::CancelRun { run: self.run(block), parts: slices },
         }
+    }
+
+    /// The run that the peer has just named, or else one that ends in this block.
+    fn run(&mut self, last: BlockId) -> RunId {
+        match self.prompt {
+            Some(Message::GetRun { run, .. } | Message::RunPart { run, .. }) => *run,
+            _ => RunId { last, proven: self.style.random() },
+        }
+    }
+
+    fn spans(&mut self) -> SpanSet {
+        let Span(now) = Span::of(self.memory.tip().height);
+        let (back, step) = (self.pick(&[0, 2, 40]), self.pick(&[1, 1, 2]));
+        (now.saturating_sub(back)..now + self.pick(&[0, 1, 300])).step_by(step).map(Span).collect()
     }
 
     fn heights(&mut self) -> Heights {

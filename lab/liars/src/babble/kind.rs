@@ -69,4 +69,9 @@ kinds! {
     HasFalseProof: 1,
     GetFalseProof: 1,
     FalseProof: 1,
+    HoldsRuns: 2,
+    GetRun: 1,
+    RunPart: 2,
+    NoRun: 1,
+    CancelRun: 1,
 }

@@ -116,7 +116,10 @@ impl<'a> Director<'a> {
             let state = self.engine.host(id).process().map_or("off".into(), Process::describe);
             format!("{}: {state}", self.world.host(id))
         });
+        let running =
+            (0..self.world.places.len()).filter_map(|id| self.engine.host(id as HostId).process());
         Ok(Outcome {
+            blocks_from_runs: running.map(Process::blocks_from_runs).sum(),
             hosts: hosts.collect(),
             report: Report::new(timeline, &self.checker.finish(ended)),
             breakdown: self.stopwatch.finish(timeline),

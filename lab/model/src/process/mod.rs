@@ -10,7 +10,8 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain};
 use kestrel_liars::Liar;
 use kestrel_protocol::{
-    Done, Input, Job, Machine, Now, PeerId, ProviderReport, Records, Standing, State, Status, Tap,
+    Command, Done, Input, Job, Machine, Now, PeerId, ProviderReport, Records, Standing, State,
+    Status, Tap,
 };
 use kestrel_scenario::{Counters, Host, RpcFault, Seen};
 use rand::rngs::SmallRng;
@@ -39,6 +40,8 @@ pub enum Work {
     /// A job's time is up, so it takes effect.
     Job(Job),
     Task,
+    /// The prover has finished the request with this number.
+    Proven(u32, Command),
     Errand(Errand),
 }
 
@@ -87,6 +90,8 @@ pub struct Process {
     /// When the full node next names its tip, if that has not changed.
     poll_at: Nanos,
     pub rpc_fault: Option<RpcFault>,
+    /// Counts a provider's requests for proofs. Each withdraws the one before.
+    proving: u32,
     status: Option<Status>,
     /// What the last reply said: its state, and its block if that was confirmed.
     replied: Option<(State, Option<BlockId>)>,
@@ -118,6 +123,7 @@ impl Process {
             source: None,
             poll_at: NEVER,
             rpc_fault: None,
+            proving: 0,
             status: None,
             replied: None,
             marks: Marks::default(),
@@ -129,6 +135,10 @@ impl Process {
 
     pub fn liar(&self) -> Option<&Liar> {
         self.liar.as_deref()
+    }
+
+    pub fn blocks_from_runs(&self) -> u64 {
+        self.machine.stats().blocks_from_runs
     }
 
     pub fn is_synced(&self) -> bool {
@@ -203,6 +213,9 @@ impl Process {
                     self.keep_up(host, context);
                 }
                 done.map(Input::Done)
+            }
+            Work::Proven(number, command) => {
+                (number == self.proving).then_some(Input::Command(command))
             }
             Work::Errand(errand) => return self.run_errand(errand, host, context),
             Work::Task => {

@@ -8,7 +8,7 @@ use rand::Rng;
 
 use super::{Hardware, Process, Work, trace};
 use crate::computer::{Context, Note};
-use crate::cpu::rpc_cost;
+use crate::cpu::{proving_cost, rpc_cost};
 use crate::engine::Nanos;
 use crate::full_node;
 use crate::world::{MS, SECOND};
@@ -51,7 +51,7 @@ impl Process {
             Output::Close { peer } => host.sockets.close(peer, context),
             Output::Job(job @ (Job::Forget { .. } | Job::Pool { .. })) => {
                 if matches!(job, Job::Pool { .. }) {
-                    self.cpu.run(context.now, &job, host.slowdown, &world.commons.catalogue);
+                    self.cpu.run(context.now, &job, host.slowdown, world.commons.runs());
                 }
                 self.jobs.run(job, world);
             }
@@ -61,7 +61,7 @@ impl Process {
                     false => 1,
                 };
                 let slowdown = host.slowdown * luck;
-                let ends = self.cpu.run(context.now, &job, slowdown, &world.commons.catalogue);
+                let ends = self.cpu.run(context.now, &job, slowdown, world.commons.runs());
                 host.sockets.later(ends, Work::Job(job), context);
             }
             Output::Status(status) => {
@@ -125,6 +125,16 @@ impl Process {
                     blocks.iter().find_map(|block| catalogue.get(block.id())?.invalid_from);
                 let Some(block) = invalid else { return };
                 (context.now + DOUBT_TIME, Command::Dissent { block })
+            }
+            Event::Prove(span) => {
+                self.proving += 1;
+                let Some(span) = span else { return };
+                let runs = context.world.commons.runs();
+                let run = host.full_node.as_ref().and_then(|tip| runs.best(tip, span));
+                let front = run.filter(|(id, _)| id.proven).map(|(_, run)| run.front.clone());
+                let takes = proving_cost(front.as_ref().map_or(0, |it| it.len()), runs.proofs);
+                let work = Work::Proven(self.proving, Command::Proven { span, front });
+                return host.sockets.later(context.now + takes * host.slowdown, work, context);
             }
             _ => return,
         };

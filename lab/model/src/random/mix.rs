@@ -2,12 +2,13 @@
 
 use std::str::FromStr;
 
+use kestrel_protocol::PROOFS_BY_DEFAULT;
 use kestrel_scenario::Timeline;
 use rand_chacha::ChaCha8Rng;
 
 use super::storm::Storm;
-use super::{crowds, general, providers, releases, wallets};
-use crate::Stores;
+use super::{crowds, general, providers, releases, runs, wallets};
+use crate::{Proofs, Stores};
 
 /// Which faults a seed is spent on.
 #[derive(Clone, Copy)]
@@ -25,11 +26,18 @@ pub(super) struct Tuning {
     pub provider_places: Option<usize>,
     /// Whether jobs may take so long that no short limit on a wait would be fair.
     pub may_be_erratic: bool,
+    pub proofs: Proofs,
+    pub stocked: bool,
 }
 
 impl Tuning {
-    pub const USUAL: Self =
-        Self { stores: Stores::Own, provider_places: None, may_be_erratic: true };
+    pub const USUAL: Self = Self {
+        stores: Stores::Own,
+        provider_places: None,
+        may_be_erratic: true,
+        proofs: if PROOFS_BY_DEFAULT { Proofs::Tiny } else { Proofs::Off },
+        stocked: true,
+    };
     pub const STEADY: Self = Self { may_be_erratic: false, ..Self::USUAL };
 }
 
@@ -54,6 +62,7 @@ impl Mix {
         wallets::OLD_FOLDERS,
         general::HOMES,
         general::INTRODUCERS,
+        runs::RUNS,
     ];
 
     /// The command that plays one seed.

@@ -8,6 +8,7 @@ mod general;
 mod mix;
 mod providers;
 mod releases;
+mod runs;
 mod storm;
 mod wallets;
 
@@ -45,6 +46,8 @@ impl Trial {
         let settings = Settings {
             provider_places: tuning.provider_places,
             stores: tuning.stores,
+            proofs: tuning.proofs,
+            stocked: tuning.stocked,
             limits: kestrel_store::Limits {
                 snapshot_blocks: rng.random_range(3..=12),
                 overlay_changes: rng.random_range(10..200),

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::Duration;
 
-use kestrel_chain::Bundle;
+use kestrel_chain::TokenBlock;
 use kestrel_ledger::Delta;
 use kestrel_liars::Liar;
 use kestrel_node::{Clock, Datagrams, Dialling, Gateway, Stream, SystemClock, Transport, Udp};
@@ -165,7 +165,7 @@ impl Tap for MeteredTap {
 pub struct BundleCounter(pub Arc<Meter>);
 
 impl Observer for BundleCounter {
-    fn applied(&mut self, _: &LedgerView, bundle: &Bundle, _: &Delta) {
+    fn applied(&mut self, _: &LedgerView, bundle: &TokenBlock, _: &Delta) {
         self.0.bundle_bytes.fetch_add(bundle.plain_len() as u64, Relaxed);
     }
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
-use kestrel_chain::{BlockId, Bundle};
+use kestrel_chain::{BlockId, TokenBlock};
 use kestrel_ledger::Delta;
 use kestrel_network::Network;
 use kestrel_store::{
@@ -45,7 +45,7 @@ impl Audit {
         hooks: Hooks,
     ) -> Result<Audit, Error> {
         let config = Config::new(folder, Network { release: None, ..network.clone() });
-        let config = Config { bundle_bytes: Some(AUDIT_BUNDLE_BYTES), ..config };
+        let config = Config { bundle_bytes: Some(AUDIT_BUNDLE_BYTES), run_proofs: false, ..config };
         let genesis = Store::open(Arc::new(MemoryDisk::new()), store_options(&config.network))?;
         let stage_heights =
             Stage::heights(&Limits::default(), genesis.chain().height(), block.height);
@@ -128,7 +128,7 @@ fn stage_file(height: u32) -> String {
 }
 
 impl Observer for Builder {
-    fn applied(&mut self, view: &LedgerView, _: &Bundle, _: &Delta) {
+    fn applied(&mut self, view: &LedgerView, _: &TokenBlock, _: &Delta) {
         self.see(view);
     }
 

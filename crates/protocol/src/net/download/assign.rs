@@ -8,14 +8,17 @@
 //! that vanish, withhold, trickle or are overloaded. It does not fire when all peers are slow alike,
 //! as they are in a storm or behind a full line.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use kestrel_chain::RUN_BLOCKS;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::Scheduler;
 use super::pieces::Pieces;
+use super::run_parts::waited_ms;
 use super::supplier::{Backlog, Supplier};
-use super::wanted::{Request, Wanted};
+use super::wanted::{Request, Wanted, coming};
 use crate::limits::{
     LEAST_GAIN, OPEN_PIECES, PART_BYTES, READ_BYTES_PER_TURN, TRICKLE_FACTOR, TURNS_PER_REPLY,
 };
@@ -23,8 +26,28 @@ use crate::outbox::Outbox;
 use crate::{Form, Message, PeerId};
 
 impl Request {
+    /// A request that is sent now, for pieces of `bytes` each.
+    pub(super) fn pulled(
+        now: Duration,
+        (to, supplier): (PeerId, &mut Supplier),
+        pieces: Pieces,
+        form: Form,
+        bytes: usize,
+    ) -> Self {
+        let mut request = Self::new(to, pieces, form);
+        (request.pulled_at, request.due) = (Some(now), Some(now + supplier.estimate.round_trip));
+        request.enqueue(now, supplier, pieces.len(), bytes);
+        request
+    }
+
     /// Puts the request at the end of its supplier's backlog, and forecasts when it will be served.
-    fn enqueue(&mut self, now: Duration, supplier: &mut Supplier, count: usize, bytes: usize) {
+    pub(super) fn enqueue(
+        &mut self,
+        now: Duration,
+        supplier: &mut Supplier,
+        count: usize,
+        bytes: usize,
+    ) {
         let Supplier { estimate, backlog, .. } = supplier;
         let Some(due) = self.due else { return };
         // A peer that is late is expected to be as late again. One that sends other pieces while it
@@ -46,7 +69,16 @@ impl Scheduler {
     /// Counts what each supplier owes, in the order in which it will serve it.
     pub(super) fn forecast(&mut self, now: Duration) {
         self.suppliers.values_mut().for_each(|supplier| supplier.backlog = Backlog::default());
-        for wanted in self.wanted.values_mut() {
+        let mut from = 0;
+        for last in self.runs.keys().copied().chain([u32::MAX]).collect::<Vec<_>>() {
+            self.forecast_blocks(now, from..last);
+            self.forecast_run(now, last);
+            from = last;
+        }
+    }
+
+    fn forecast_blocks(&mut self, now: Duration, heights: Range<u32>) {
+        for (_, wanted) in self.wanted.range_mut(heights) {
             let is_offered = wanted.requests.iter().any(|request| request.due.is_none())
                 && self.suppliers.values().any(|it| !wanted.offered_by(it).is_empty());
             let (is_outlined, slice_bytes) = (wanted.all_slices().is_some(), wanted.slice_bytes());
@@ -64,31 +96,47 @@ impl Scheduler {
         }
     }
 
-    pub(super) fn assign(&mut self, out: &mut Outbox, fork: u32) {
-        let has_room = |it: &Supplier| it.room() > 0;
+    pub(super) fn peers_with_room(&self, out: &mut Outbox) -> Vec<PeerId> {
         let mut peers: Vec<PeerId> =
-            self.suppliers.iter().filter(|(_, it)| has_room(it)).map(|(id, _)| *id).collect();
+            self.suppliers.iter().filter(|(_, it)| it.room() > 0).map(|(id, _)| *id).collect();
         peers.shuffle(&mut out.rng);
+        peers
+    }
+
+    pub(super) fn assign(&mut self, out: &mut Outbox, fork: u32) {
+        let mut peers = self.peers_with_room(out);
         // None of a new branch can be shown without the rest. Taken in order, its last block would
         // leave the providers only once the others had, and would then cross the swarm alone.
         let (mut heights, mut whole): (Vec<u32>, Vec<u32>) =
             self.wanted.keys().partition(|height| self.wanted[height].assembly.is_some());
         heights.shuffle(&mut out.rng);
         whole.retain(|height| *height <= fork + self.lookahead());
+        whole.extend(self.runs.keys());
+        whole.sort_unstable();
+        whole.dedup();
         heights.extend(whole);
+        heights.retain(|height| self.runs.contains_key(height) || !self.is_left_to_run(*height));
 
         // A second copy is wasted bytes while the line is full or there are pieces that nobody has
         // been asked for, unless the download is about to run out of lookahead for want of it.
         let newest = self.wanted.iter().rev().find(|(_, it)| !it.requests.is_empty());
         let urgent_to = newest.map_or(0, |(height, _)| height.saturating_sub(self.lookahead() / 2));
+        let asked_runs = self.runs.iter().rev().find(|(_, it)| it.requests().next().is_some());
+        let urgent_to = asked_runs.map_or(urgent_to, |(last, _)| {
+            last.saturating_sub(self.runs_ahead() / 3 * RUN_BLOCKS).max(urgent_to)
+        });
         let is_idle = self.alarm.reached(out.now, self.downlink.full_until);
         for race_to in [urgent_to].into_iter().chain(is_idle.then_some(u32::MAX)) {
             for &height in &heights {
                 if peers.is_empty() {
                     return;
                 }
-                if self.assign_block(out, height, &peers, height <= race_to) {
-                    peers.retain(|id| has_room(&self.suppliers[id]));
+                let has_asked = match self.is_left_to_run(height) {
+                    true => self.assign_run(out, height, &peers, height <= race_to),
+                    false => self.assign_block(out, height, &peers, height <= race_to),
+                };
+                if has_asked {
+                    peers.retain(|id| self.suppliers[id].room() > 0);
                 }
             }
         }
@@ -117,10 +165,7 @@ impl Scheduler {
         } else {
             (bytes, Duration::ZERO)
         };
-        // Replies wait unread on a node that is short of processor time, and a second copy would
-        // only add to its work.
-        let turns = TURNS_PER_REPLY + (to_beat.min(PART_BYTES) / READ_BYTES_PER_TURN) as u32;
-        let margin = out.lateness.stretch(LEAST_GAIN, turns);
+        let margin = race_margin(out, to_beat);
 
         let mut offers: Vec<_> = (peers.iter().map(|id| (*id, &self.suppliers[id])))
             .map(|(id, it)| (id, it, wanted.offered_by(it) & missing))
@@ -136,7 +181,7 @@ impl Scheduler {
         offers.sort_by_key(|(time, ..)| *time);
         for (time, id, offered) in offers {
             let Some(supplier) = self.suppliers.get_mut(&id) else { continue };
-            let (coming, slack) = wanted.coming(id, time.max(own_queue) * 2 + margin);
+            let (coming, slack) = coming(&wanted.requests, id, time.max(own_queue) * 2 + margin);
             let mut pieces = offered - if may_race { coming } else { coming | wanted.asked() };
             if may_race && pieces != offered && slack < Duration::MAX {
                 self.alarm.set(now + slack + LEAST_GAIN / 10);
@@ -151,13 +196,8 @@ impl Scheduler {
             };
             for (pieces, form) in [(pieces - plain, Form::Thin), (plain, Form::Plain)] {
                 if !pieces.is_empty() {
-                    let waited = now - self.behind_since.unwrap_or(now);
-                    out.send(id, message(wanted, pieces, form, waited));
-                    let mut request = Request::new(id, pieces, form);
-                    request.pulled_at = Some(now);
-                    request.due = Some(now + supplier.estimate.round_trip);
-                    request.enqueue(now, supplier, pieces.len(), bytes);
-                    wanted.requests.push(request);
+                    out.send(id, message(wanted, pieces, form, waited_ms(now, self.behind_since)));
+                    wanted.requests.push(Request::pulled(now, (id, supplier), pieces, form, bytes));
                 }
             }
         }
@@ -165,8 +205,15 @@ impl Scheduler {
     }
 }
 
-fn message(wanted: &Wanted, pieces: Pieces, form: Form, waited: Duration) -> Message {
-    let (block, waited_ms) = (wanted.block.id(), waited.as_millis().try_into().unwrap_or(u32::MAX));
+/// What a second copy of so many bytes must be forecast to save. Replies wait unread on a node that is
+/// short of processor time, and a second copy would only add to its work.
+pub(super) fn race_margin(out: &Outbox, bytes: usize) -> Duration {
+    let turns = TURNS_PER_REPLY + (bytes.min(PART_BYTES) / READ_BYTES_PER_TURN) as u32;
+    out.lateness.stretch(LEAST_GAIN, turns)
+}
+
+fn message(wanted: &Wanted, pieces: Pieces, form: Form, waited_ms: u32) -> Message {
+    let block = wanted.block.id();
     match pieces {
         Pieces { bundle: true, .. } => Message::GetBundle { block, waited_ms },
         Pieces { outline, slices, .. } => Message::GetSlices { block, slices, outline, form },

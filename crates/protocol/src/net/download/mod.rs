@@ -1,15 +1,19 @@
-//! Fetches the bundles of the target's blocks from untrusted peers.
+//! Fetches the target's blocks from untrusted peers, as slices, bundles or runs.
 //!
 //! The [`Scheduler`] keeps one table of wanted pieces and an estimate for each peer. Its inputs
 //! change only those. [`Scheduler::run`] then compares them, and asks by the one rule in `assign`.
 
 mod assign;
+mod editions;
 mod estimate;
 mod forms;
 mod pieces;
 mod receive;
+mod run_parts;
+mod runs;
 mod supplier;
 mod wanted;
+mod wanted_run;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -18,32 +22,41 @@ use kestrel_chain::{BlockId, Chain};
 
 use self::estimate::Downlink;
 use self::pieces::Pieces;
-use self::supplier::Supplier;
+pub(crate) use self::supplier::Supplier;
 use self::wanted::Wanted;
-use super::peer::Kind;
+use self::wanted_run::WantedRun;
 use crate::limits::{
-    AHEAD_BLOCKS, AHEAD_BYTES, DELIVERY_TIMEOUT, FRESH_BLOCKS, HEDGE_AFTER, MAX_STRIKES,
-    POOL_BLOCKS, POOL_TIME, USUAL_BUNDLE_BYTES,
+    AHEAD_BLOCKS, AHEAD_BYTES, DELIVERY_TIMEOUT, FRESH_BLOCKS, MAX_STRIKES, POOL_BLOCKS, POOL_TIME,
+    USUAL_BUNDLE_BYTES, USUAL_RUN_PART_BYTES,
 };
 use crate::outbox::Outbox;
 use crate::sync::replay::Replay;
 use crate::sync::tree::{Tree, blocks_after};
 use crate::timing::Alarm;
-use crate::{Job, PeerId, SliceSet};
+use crate::{HeldRuns, Job, PeerId, RunId, SliceSet};
 
 /// What the scheduler reads of the rest of the machine.
 pub(crate) struct View<'a> {
     pub target: &'a Chain,
     pub tree: &'a Tree,
     pub replay: &'a Replay,
+    /// The runs in the node's own log.
+    pub logged: &'a HeldRuns,
+    /// A provider replays only what its own full node gives it.
+    pub replays_runs: bool,
+    pub takes_proofs: bool,
 }
 
 pub(crate) enum DownloadEvent {
     /// A piece has passed its check, and the worker now has these of a block's slices. With all of them it has the bundle.
     Gained { block: BlockId, all: SliceSet, have: SliceSet },
+    /// A run has passed its check, and the worker now has these of its blocks.
+    GainedRun { run: RunId, blocks: Vec<BlockId> },
+    /// The run that was wanted for the log has come, or nobody offers it any more.
+    Stocked,
     /// The worker may hold pieces of a block that is not being fetched.
     Unwanted(BlockId),
-    /// A whole bundle has come.
+    /// A whole bundle or run has come.
     Fetched { bytes: usize },
     /// The peer sent bytes that are provably not the block's.
     Lied(PeerId, BlockId),
@@ -57,11 +70,16 @@ type Suppliers = BTreeMap<PeerId, Supplier>;
 pub(crate) struct Scheduler {
     /// The target's next blocks that the ledger lacks, by height.
     wanted: BTreeMap<u32, Wanted>,
+    /// The runs that could stand for those blocks and the next, by their last heights.
+    runs: BTreeMap<u32, WantedRun>,
+    /// The run that is wanted for the log alone.
+    stocking: Option<Box<WantedRun>>,
     suppliers: Suppliers,
     /// The target against which the suppliers' offers were measured.
     target: Option<BlockId>,
-    /// A running mean.
+    /// Running means, of a bundle and of a part of a run.
     bundle_bytes: usize,
+    part_bytes: usize,
     downlink: Downlink,
     /// Since when the ledger has lacked blocks of the target.
     behind_since: Option<Duration>,
@@ -77,7 +95,11 @@ pub(crate) struct Scheduler {
 
 impl Scheduler {
     pub fn new() -> Self {
-        Self { bundle_bytes: USUAL_BUNDLE_BYTES, ..Self::default() }
+        Self {
+            bundle_bytes: USUAL_BUNDLE_BYTES,
+            part_bytes: USUAL_RUN_PART_BYTES,
+            ..Self::default()
+        }
     }
 
     pub fn supplier(&self, id: PeerId) -> Option<&Supplier> {
@@ -101,12 +123,14 @@ impl Scheduler {
     }
 
     pub fn is_owed_by(&self, id: PeerId) -> bool {
-        self.wanted.values().flat_map(|it| &it.requests).any(|request| request.to == id)
+        let of_runs = self.run_rows().flat_map(WantedRun::requests);
+        self.wanted.values().flat_map(|it| &it.requests).chain(of_runs).any(|it| it.to == id)
     }
 
     /// Whether bytes are waiting for this node's own processor.
     pub fn is_checking(&self) -> bool {
         self.wanted.values().any(Wanted::is_checking)
+            || self.runs.values().any(|it| it.check.is_some())
     }
 
     pub fn is_assembling(&self, block: BlockId) -> bool {
@@ -123,28 +147,31 @@ impl Scheduler {
         (AHEAD_BYTES / self.bundle_bytes).clamp(1, AHEAD_BLOCKS) as u32
     }
 
-    /// Blocks may be asked of this peer from now on. Its replies correct a `round_trip` that is too long.
-    pub fn enlist(&mut self, id: PeerId, kind: Kind, is_member: bool, round_trip: Duration) {
-        let new = || Supplier::new(kind, is_member, round_trip.min(HEDGE_AFTER));
-        self.suppliers.entry(id).or_insert_with(new);
+    /// Pieces may be asked of this peer from now on.
+    pub fn enlist(&mut self, id: PeerId, supplier: Supplier) {
+        self.suppliers.entry(id).or_insert(supplier);
         self.alarm.ring();
     }
 
     pub fn on_closed(&mut self, id: PeerId) {
         if self.suppliers.remove(&id).is_some() {
             self.wanted.values_mut().for_each(|it| it.requests.retain(|request| request.to != id));
+            self.runs
+                .values_mut()
+                .chain(self.stocking.as_deref_mut())
+                .for_each(|it| it.on_closed(id));
             self.alarm.ring();
         }
     }
 
     pub fn on_holds(&mut self, view: &View, id: PeerId, from: u32, to: BlockId) {
-        let Some(supplier) = self.supplier_mut(id) else { return };
+        let Some(supplier) = self.supplier_mut(id).filter(|it| !it.gives_only_runs) else { return };
         supplier.holds = Some((from, to));
         supplier.measure_reach(view);
     }
 
     pub fn on_have(&mut self, view: &View, id: PeerId, block: BlockId, slices: SliceSet) {
-        let Some(supplier) = self.supplier_mut(id) else { return };
+        let Some(supplier) = self.supplier_mut(id).filter(|it| !it.gives_only_runs) else { return };
         supplier.on_have(block, slices, &view.replay.tip);
     }
 
@@ -171,6 +198,7 @@ impl Scheduler {
             }
             is_wanted
         });
+        self.match_runs(view, out);
         let Some(fork) = replay.fork_height(target) else { return self.wanted.clear() };
         for block in blocks_after(target, fork, self.lookahead().max(FRESH_BLOCKS) as usize) {
             if !self.wanted.contains_key(&block.height()) && !replay.has(block.id()) {
@@ -209,11 +237,21 @@ impl Scheduler {
             self.awaited.filter(|(height, _)| *height == fork + 1).unwrap_or((fork + 1, now))
         });
         self.behind_since = fork.map(|_| self.behind_since.unwrap_or(now));
-        let Some(fork) = fork else { return self.downlink = Downlink::default() };
-
-        self.choose_forms(view, out, fork);
-        self.forecast(now);
-        self.assign(out, fork);
+        self.review_stocking(out);
+        if let Some(fork) = fork {
+            // What is under way for the log would only be in the way of the ledger's blocks.
+            self.stocking.iter_mut().for_each(|row| row.cancel(&mut self.suppliers, out));
+            self.choose_forms(view, out, fork);
+            self.forecast(now);
+            self.choose_run_forms(view, now);
+            self.assign(out, fork);
+        } else {
+            self.downlink = Downlink::default();
+            let Some(height) = self.stocking.as_ref().map(|row| row.last.height) else { return };
+            self.forecast(now);
+            let peers = self.peers_with_room(out);
+            self.assign_run(out, height, &peers, false);
+        }
         // Slowness is no lie, so a provider is not blamed for it.
         for (&id, Supplier { backlog, estimate, strikes, .. }) in &self.suppliers {
             let timeout = backlog.due.map(|due| due.max(estimate.delivered_at) + DELIVERY_TIMEOUT);

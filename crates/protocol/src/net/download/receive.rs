@@ -1,12 +1,16 @@
 //! Books replies against the table, has them checked, and acts on the verdicts.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use kestrel_chain::BlockId;
 
 use super::pieces::Pieces;
+use super::supplier::Supplier;
 use super::wanted::Wanted;
 use super::{DownloadEvent, Scheduler};
 use crate::limits::{MAX_BUNDLE_BYTES, QUEUED_SLICES, STARVED_AFTER};
+use crate::net::history_item::HistoryItem;
 use crate::net::peer::Kind;
 use crate::outbox::Outbox;
 use crate::{Form, Job, PeerId, Piece, SliceSet, Verdict};
@@ -31,21 +35,16 @@ impl Scheduler {
             self.on_stray(from);
             return None;
         };
-        let (wanted, supplier) =
-            (self.wanted.get_mut(&block.height)?, self.suppliers.get_mut(&from)?);
-        let (request, estimate) = (&mut wanted.requests[place], &mut supplier.estimate);
-        if let Some(at) = request.pulled_at {
-            estimate.round_trip = estimate.round_trip.min(now - at);
-        }
-        if let Some(due) = request.due {
-            let time = now.saturating_sub(due.max(estimate.delivered_at));
-            estimate.rate.sample(bytes, time);
-            if piece == Piece::Bundle {
-                self.downlink.on_delivery(now, due, bytes);
-            }
-        }
-        estimate.on_delivery(now, bytes);
-        supplier.strikes.0 = 0;
+        let request = &self.wanted.get(&block.height)?.requests[place];
+        self.book_delivery(
+            now,
+            from,
+            (request.pulled_at, request.due),
+            bytes,
+            piece == Piece::Bundle,
+        );
+        let wanted = self.wanted.get_mut(&block.height)?;
+        let request = &mut wanted.requests[place];
         if is_last {
             request.pieces = request.pieces - pieces;
             wanted.requests.retain(|request| !request.pieces.is_empty());
@@ -53,11 +52,76 @@ impl Scheduler {
         Some(wanted)
     }
 
+    /// Updates the estimates with bytes that answer a request that was pulled and due at these times.
+    pub(super) fn book_delivery(
+        &mut self,
+        now: Duration,
+        from: PeerId,
+        (pulled_at, due): (Option<Duration>, Option<Duration>),
+        bytes: usize,
+        is_history: bool,
+    ) {
+        let Some(Supplier { estimate, strikes, .. }) = self.suppliers.get_mut(&from) else {
+            return;
+        };
+        if let Some(at) = pulled_at {
+            estimate.round_trip = estimate.round_trip.min(now - at);
+        }
+        if let Some(due) = due {
+            let time = now.saturating_sub(due.max(estimate.delivered_at));
+            estimate.rate.sample(bytes, time);
+            if is_history {
+                self.downlink.on_delivery(now, due, bytes);
+            }
+        }
+        estimate.on_delivery(now, bytes);
+        strikes.0 = 0;
+    }
+
     /// A reply that was never asked for expels its sender.
-    fn on_stray(&mut self, from: PeerId) {
+    pub(super) fn on_stray(&mut self, from: PeerId) {
         if !self.suppliers.get_mut(&from).is_some_and(|supplier| supplier.excuse_stray()) {
             self.events.push_back(DownloadEvent::Useless(from));
         }
+    }
+
+    /// Takes the item's chunks so far from the supplier, with this one at their end, if it follows them.
+    pub(super) fn join_chunk(
+        &mut self,
+        from: PeerId,
+        item: HistoryItem,
+        (chunk, of): (u8, u8),
+        bytes: Bytes,
+    ) -> Option<Vec<Bytes>> {
+        let partial = self.supplier_mut(from).map(|supplier| &mut supplier.partial);
+        let begun = partial.and_then(|it| it.take_if(|(other, _)| chunk == 0 || *other == item));
+        let mut chunks = begun.filter(|_| chunk > 0).map_or(Vec::new(), |(_, chunks)| chunks);
+        // It may be the rest of an item that was cancelled, and has been asked for again since.
+        if usize::from(chunk) != chunks.len() {
+            self.on_stray(from);
+            return None;
+        }
+        chunks.push(bytes);
+        if chunk >= of || chunks.iter().map(Bytes::len).sum::<usize>() > item.max_bytes() {
+            self.events.push_back(DownloadEvent::Lied(from, item.block()));
+            return None;
+        }
+        Some(chunks)
+    }
+
+    /// Returns the chunks if the item is whole. Otherwise the supplier keeps them until the next comes.
+    pub(super) fn finish_or_keep(
+        &mut self,
+        from: PeerId,
+        item: HistoryItem,
+        (chunk, of): (u8, u8),
+        chunks: Vec<Bytes>,
+    ) -> Option<Vec<Bytes>> {
+        if chunk + 1 == of {
+            return Some(chunks);
+        }
+        self.supplier_mut(from)?.partial = Some((item, chunks));
+        None
     }
 
     pub fn on_bundle(
@@ -65,33 +129,21 @@ impl Scheduler {
         out: &mut Outbox,
         from: PeerId,
         block: BlockId,
-        (part, of): (u8, u8),
+        place: (u8, u8),
         bytes: Bytes,
     ) {
-        let Some(supplier) = self.supplier_mut(from) else { return self.on_stray(from) };
-        let begun = supplier.partial.take_if(|(other, _)| part == 0 || *other == block);
-        let mut parts = begun.filter(|_| part > 0).map_or(Vec::new(), |(_, parts)| parts);
-        // It may be the rest of a bundle that was cancelled, and has been asked for again since.
-        if usize::from(part) != parts.len() {
-            return self.on_stray(from);
-        }
-        let size = bytes.len();
-        parts.push(bytes);
-        let total: usize = parts.iter().map(Bytes::len).sum();
-        if part >= of || total > MAX_BUNDLE_BYTES {
-            return self.events.push_back(DownloadEvent::Lied(from, block));
-        }
-        let is_last = part + 1 == of;
-        let Some(wanted) = self.book(out, (from, block, Piece::Bundle), size, is_last) else {
-            return;
-        };
-        if is_last {
+        let (item, size) = (HistoryItem::Bundle(block), bytes.len());
+        let Some(parts) = self.join_chunk(from, item, place, bytes) else { return };
+        let is_last = place.0 + 1 == place.1;
+        if self.book(out, (from, block, Piece::Bundle), size, is_last).is_some()
+            && let Some(parts) = self.finish_or_keep(from, item, place, parts)
+            && let Some(wanted) = self.row(block)
+        {
+            let total: usize = parts.iter().map(Bytes::len).sum();
             wanted.bundles_in_check += 1;
             out.job(Job::CheckBundle { from, block: wanted.block.clone(), parts });
             self.bundle_bytes = (self.bundle_bytes * 3 + total).div_ceil(4);
             self.events.push_back(DownloadEvent::Fetched { bytes: total });
-        } else if let Some(supplier) = self.supplier_mut(from) {
-            supplier.partial = Some((block, parts));
         }
     }
 
@@ -166,12 +218,7 @@ impl Scheduler {
             Piece::Slice(index, form) => self.on_slice_checked(block, index, form, verdict),
         };
         let Some((all, have)) = all.zip(have) else { return };
-        // Later blocks count as progress only for a while, since a liar that keeps changing its tip
-        // can have them fetched again for ever.
-        self.awaited.take_if(|(height, _)| *height == block.height);
-        if self.awaited.is_none_or(|(_, since)| out.now < since + STARVED_AFTER) {
-            self.starved_since = None;
-        }
+        self.on_progress(out.now, Some(block.height));
         if self.row(block).is_some()
             && let Some(wanted) = self.wanted.get_mut(&block.height)
         {
@@ -182,6 +229,16 @@ impl Scheduler {
             }
         }
         self.events.push_back(DownloadEvent::Gained { block, all, have });
+    }
+
+    /// A good piece of the block at this height has come, or else a part of a run that is not checked yet.
+    pub(super) fn on_progress(&mut self, now: Duration, height: Option<u32>) {
+        // All but the next block count as progress only for a while, since a liar that keeps changing
+        // its tip can have them fetched again for ever.
+        self.awaited.take_if(|(awaited, _)| Some(*awaited) == height);
+        if self.awaited.is_none_or(|(_, since)| now < since + STARVED_AFTER) {
+            self.starved_since = None;
+        }
     }
 
     /// Returns the slices that are here, if the outline is good and still of use.

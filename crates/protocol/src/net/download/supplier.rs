@@ -1,5 +1,6 @@
 //! What one peer has offered, and how much it owes.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,15 +9,20 @@ use kestrel_chain::{BlockId, Chain};
 use super::View;
 use super::estimate::Estimate;
 use super::pieces::Pieces;
-use crate::SliceSet;
+use super::wanted_run::WantedRun;
 use crate::limits::{FRESH_BLOCKS, HEDGE_AFTER, MAX_STRAYS, OPEN_PIECES, STRIKE_GAP};
+use crate::net::history_item::HistoryItem;
 use crate::net::peer::Kind;
+use crate::{HeldRuns, SliceSet};
 
 #[derive(Default)]
 pub(crate) struct Supplier {
     pub kind: Kind,
     pub is_member: bool,
+    /// This node is a provider, and takes blocks only from its full node.
+    pub gives_only_runs: bool,
     pub holds: Option<(u32, BlockId)>,
+    pub runs: Arc<HeldRuns>,
     /// The height up to which its history is on the target's branch.
     reach: u32,
     /// It is asked for nothing above this height.
@@ -29,8 +35,8 @@ pub(crate) struct Supplier {
 
     pub(super) estimate: Estimate,
     pub(super) backlog: Backlog,
-    /// The parts so far of the one bundle that it is sending.
-    pub(super) partial: Option<(BlockId, Vec<Bytes>)>,
+    /// The chunks so far of the one item of history that it is sending.
+    pub(super) partial: Option<(HistoryItem, Vec<Bytes>)>,
     /// Replies to cancelled requests that may still be on their way.
     strays: usize,
     /// How many times in a row it has failed, and when it last did.
@@ -47,8 +53,10 @@ pub(super) struct Backlog {
 }
 
 impl Supplier {
-    pub(super) fn new(kind: Kind, is_member: bool, round_trip: Duration) -> Self {
-        Self { kind, is_member, estimate: Estimate::new(round_trip), ..Self::default() }
+    /// Its replies correct a `round_trip` that is too long.
+    pub fn new(kind: Kind, is_member: bool, round_trip: Duration) -> Self {
+        let estimate = Estimate::new(round_trip.min(HEDGE_AFTER));
+        Self { kind, is_member, estimate, ..Self::default() }
     }
 
     /// How many more bytes may be asked of it. A full node is on this machine, and floods no line.
@@ -82,6 +90,11 @@ impl Supplier {
     pub(super) fn covers(&self, height: u32) -> bool {
         let is_held = self.holds.is_some_and(|(from, _)| (from..=self.reach).contains(&height));
         self.kind == Kind::Source || is_held && self.ceiling.is_none_or(|ceiling| height <= ceiling)
+    }
+
+    pub(super) fn offers(&self, row: &WantedRun, proven: bool) -> bool {
+        self.runs.has(row.span(), proven)
+            && self.ceiling.is_none_or(|it| row.last.height <= it.saturating_add(FRESH_BLOCKS))
     }
 
     pub(super) fn serves_only_whole(&self, height: u32) -> bool {

@@ -9,6 +9,7 @@ use super::Suppliers;
 use super::pieces::Pieces;
 use super::supplier::Supplier;
 use crate::limits::{MAX_PARTS, OPEN_PIECES, OUTLINE_COPIES, USUAL_SLICE_BYTES};
+use crate::net::history_item::HistoryItem;
 use crate::outbox::Outbox;
 use crate::{Form, Message, PeerId, SliceSet};
 
@@ -110,29 +111,6 @@ impl Wanted {
         self.requests.iter().fold(Pieces::NONE, |asked, it| asked | owed(it)) - Pieces::OUTLINE
     }
 
-    /// The pieces that are forecast to come within `time`, or that `peer` owes itself. The second
-    /// value says how much longer that stays true if nothing comes.
-    pub fn coming(&self, peer: PeerId, time: Duration) -> (Pieces, Duration) {
-        let (mut coming, mut outlines, mut slack) = (Pieces::NONE, 0, Duration::MAX);
-        for request in &self.requests {
-            let mut timely = request.pieces;
-            if request.to == peer {
-                outlines += OUTLINE_COPIES * usize::from(timely.outline);
-            } else if request.due.is_some() {
-                let Some(left) = time.checked_sub(request.starts_in + request.each) else {
-                    continue;
-                };
-                let further = left.as_micros() / request.each.as_micros().max(1);
-                let further = (further as usize).min(timely.slices.len().saturating_sub(1));
-                timely.slices = timely.slices.iter().take(1 + further).collect();
-                slack = slack.min(left.saturating_sub(request.each * further as u32));
-            }
-            outlines += if timely.bundle { OUTLINE_COPIES } else { timely.outline.into() };
-            coming = if timely.bundle { Pieces::ALL } else { coming | timely };
-        }
-        (Pieces { outline: outlines >= OUTLINE_COPIES, ..coming }, slack)
-    }
-
     /// Withdraws every request for these pieces. If they `have_come`, those that owed them were slow.
     pub fn cancel(
         &mut self,
@@ -151,7 +129,7 @@ impl Wanted {
                 supplier.on_lost_race(out.now, due, ended);
             }
             if ended.bundle {
-                supplier.partial.take_if(|(other, _)| *other == block);
+                supplier.partial.take_if(|(item, _)| *item == HistoryItem::Bundle(block));
                 supplier.expect_strays(MAX_PARTS);
             }
             supplier.expect_strays(ended.len());
@@ -167,4 +145,31 @@ impl Wanted {
             !request.pieces.is_empty()
         });
     }
+}
+
+/// The pieces of these requests that are forecast to come within `time`, or that `peer` owes itself. The second
+/// value says how much longer that stays true if nothing comes.
+pub(super) fn coming<'a>(
+    requests: impl IntoIterator<Item = &'a Request>,
+    peer: PeerId,
+    time: Duration,
+) -> (Pieces, Duration) {
+    let (mut coming, mut outlines, mut slack) = (Pieces::NONE, 0, Duration::MAX);
+    for request in requests {
+        let mut timely = request.pieces;
+        if request.to == peer {
+            outlines += OUTLINE_COPIES * usize::from(timely.outline);
+        } else if request.due.is_some() {
+            let Some(left) = time.checked_sub(request.starts_in + request.each) else {
+                continue;
+            };
+            let further = left.as_micros() / request.each.as_micros().max(1);
+            let further = (further as usize).min(timely.slices.len().saturating_sub(1));
+            timely.slices = timely.slices.iter().take(1 + further).collect();
+            slack = slack.min(left.saturating_sub(request.each * further as u32));
+        }
+        outlines += if timely.bundle { OUTLINE_COPIES } else { timely.outline.into() };
+        coming = if timely.bundle { Pieces::ALL } else { coming | timely };
+    }
+    (Pieces { outline: outlines >= OUTLINE_COPIES, ..coming }, slack)
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_chain::BlockId;
 
 use super::{Context, Uploader};
-use crate::limits::{BULK_HAVE_GAP, BULK_SLICES, HAVE_GAP, HOLDS_GAP};
+use crate::limits::{BULK_HAVE_GAP, BULK_SLICES, HAVE_GAP, HOLDS_GAP, MAX_OFFERED_RANGES};
 use crate::net::peer::Kind;
 use crate::{Message, PeerId, SliceSet};
 
@@ -15,6 +15,9 @@ pub(super) struct Announcer {
     version: u64,
     /// The version at which the held history last changed.
     holds: u64,
+    /// The same for the log of runs, and whether that has changed again since.
+    runs: u64,
+    has_new_runs: bool,
     /// It has changed again since, and more blocks are to come. They are told together by this time.
     holds_due: Option<Duration>,
     /// The version and the time at which relays, and leaves, were last told.
@@ -24,6 +27,11 @@ pub(super) struct Announcer {
 fn holds(cx: &Context, to: BlockId) -> Message {
     // What a provider's log lacks, its full node has.
     Message::Holds { from: if cx.duty.is_provider() { 0 } else { cx.replay.held_from }, to }
+}
+
+/// Tells a peer of the runs that this node has. It comes before `Holds`, or bundles would be asked for first.
+pub(super) fn offer_runs(cx: &mut Context, id: PeerId) {
+    cx.out.send(id, Message::HoldsRuns(cx.runs.limited(MAX_OFFERED_RANGES)));
 }
 
 impl Uploader {
@@ -52,12 +60,20 @@ impl Uploader {
         self.refresh_holds(cx);
     }
 
+    pub fn on_runs_changed(&mut self, cx: &mut Context) {
+        self.announcer.has_new_runs = true;
+        self.on_ledger_moved(cx);
+    }
+
     fn refresh_holds(&mut self, cx: &Context) {
         let is_due = |due: &mut Duration| {
             cx.replay.tip == *cx.target || self.alarm.reached(cx.out.now, *due)
         };
         if self.announcer.holds_due.take_if(is_due).is_some() {
             self.announcer.holds = self.announce_soon(cx);
+            if std::mem::take(&mut self.announcer.has_new_runs) {
+                self.announcer.runs = self.announcer.holds;
+            }
         }
     }
 
@@ -75,6 +91,9 @@ impl Uploader {
         }
         self.clients.entry(id).told = self.announcer.version;
         let to = self.ration_offer(cx, id);
+        if !cx.runs.is_empty() {
+            offer_runs(cx, id);
+        }
         cx.out.send(id, holds(cx, to));
     }
 
@@ -105,6 +124,9 @@ impl Uploader {
                     if !(stocked.have - theirs).is_empty() {
                         cx.out.send(id, Message::Have { block, slices: stocked.have });
                     }
+                }
+                if self.announcer.runs > told {
+                    offer_runs(cx, id);
                 }
                 if self.announcer.holds > told {
                     cx.out.send(id, holds.clone());

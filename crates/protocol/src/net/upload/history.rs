@@ -1,4 +1,4 @@
-//! Serves whole bundles, one at a time, to the peer that has waited longest.
+//! Serves whole bundles and parts of runs, one at a time, to the peer that has waited longest.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -7,21 +7,22 @@ use kestrel_chain::BlockId;
 
 use super::{Context, Duty, UploadEvent, Uploader};
 use crate::limits::{FETCHING_VISITORS, MAX_PARTS, QUEUED_BUNDLES, ROUND_ROBIN_TURNS};
+use crate::net::history_item::HistoryItem;
 use crate::net::peer::Kind;
 use crate::outbox::Outbox;
-use crate::{Job, Message, Origin, PeerId, Piece, Shares};
+use crate::{Job, Message, Origin, PeerId, Piece, RunId, Shares, SliceSet};
 
 #[derive(Default)]
 pub(super) struct ClientHistory {
     /// What it has asked for, lowest first: it can apply nothing above that.
-    bundles: VecDeque<BlockId>,
-    /// The rest of the bundle that it is being sent.
-    parts: VecDeque<Message>,
+    asked: VecDeque<HistoryItem>,
+    /// The chunks that are left of the item that it is being sent.
+    parts: VecDeque<(HistoryItem, Message)>,
 }
 
 impl ClientHistory {
     pub fn is_busy(&self) -> bool {
-        !self.bundles.is_empty() || !self.parts.is_empty()
+        !self.asked.is_empty() || !self.parts.is_empty()
     }
 }
 
@@ -43,7 +44,7 @@ pub(super) struct History {
     last_served: Option<Origin>,
     /// Peers that have parts ready to send.
     sending: Vec<PeerId>,
-    reading: Option<(PeerId, BlockId)>,
+    reading: Option<(PeerId, HistoryItem)>,
     /// That bundle is being read from a provider's full node.
     pub reading_source: bool,
     turns: u32,
@@ -82,9 +83,35 @@ impl History {
 
 impl Uploader {
     pub fn on_get_bundle(&mut self, cx: &mut Context, id: PeerId, block: BlockId, waited_ms: u32) {
+        self.queue_history(cx, id, &[HistoryItem::Bundle(block)], waited_ms);
+    }
+
+    pub fn on_get_run(
+        &mut self,
+        cx: &mut Context,
+        id: PeerId,
+        run: RunId,
+        parts: SliceSet,
+        waited_ms: u32,
+    ) {
+        if !cx.runs.has(run.span(), run.proven) {
+            return self.send_reply(cx, id, Message::NoRun { run });
+        }
+        let items: Vec<_> = parts.iter().map(|index| HistoryItem::Part(run, index)).collect();
+        self.queue_history(cx, id, &items, waited_ms);
+    }
+
+    /// The items are one bundle, or parts of one run.
+    fn queue_history(
+        &mut self,
+        cx: &mut Context,
+        id: PeerId,
+        items: &[HistoryItem],
+        waited_ms: u32,
+    ) {
         let is_served = cx.duty.is_host() || self.payback.is_offered_to(id);
-        let Some(peer) = cx.peers.get(&id) else { return };
-        if self.clients.entry(id).history.bundles.len() == QUEUED_BUNDLES
+        let (Some(peer), Some(&first)) = (cx.peers.get(&id), items.first()) else { return };
+        if self.clients.entry(id).history.asked.len() + items.len() > QUEUED_BUNDLES
             || peer.kind == Kind::Source
         {
             return self.events.push_back(UploadEvent::Flooded(id));
@@ -93,10 +120,11 @@ impl Uploader {
         let needs_place = !peer.is_member() && visitors.get(id.0).is_none();
         let is_full = needs_place && visitors.len() >= FETCHING_VISITORS;
         let is_crowded = is_full && visitors.rival(origin, 1).is_none();
-        if !is_served || is_crowded || peer.kind == Kind::Provider {
-            return self.send_reply(cx, id, Message::NotHeld { block });
+        let is_bundle = matches!(first, HistoryItem::Bundle(_));
+        if !is_served || is_crowded || is_bundle && peer.kind == Kind::Provider {
+            return self.send_reply(cx, id, first.refusal());
         }
-        if !self.take_ration(cx, id, block, [Piece::Bundle].into_iter()) {
+        if is_bundle && !self.take_ration(cx, id, first.block(), [Piece::Bundle].into_iter()) {
             return;
         }
         let displaced = is_full.then(|| self.history.visitors.displace(origin, 1));
@@ -110,16 +138,27 @@ impl Uploader {
             Some(waiter) => waiter.since_ms = since_ms,
             None => history.enqueue(Waiter { id, origin, since_ms }),
         }
-        let bundles = &mut self.clients.entry(id).history.bundles;
-        bundles.insert(bundles.partition_point(|other| other.height <= block.height), block);
+        let asked = &mut self.clients.entry(id).history.asked;
+        let place = asked.partition_point(|other| other.block().height <= first.block().height);
+        items.iter().rev().for_each(|item| asked.insert(place, *item));
         self.alarm.ring();
     }
 
     pub(super) fn cancel_bundle(&mut self, id: PeerId, block: BlockId) {
-        let ClientHistory { bundles, parts } = &mut self.clients.entry(id).history;
-        bundles.retain(|other| *other != block);
-        parts.retain(|part| !matches!(part, Message::Bundle { block: b, .. } if *b == block));
-        if bundles.is_empty() {
+        self.cancel_history(id, |item| item == HistoryItem::Bundle(block));
+    }
+
+    pub fn cancel_run(&mut self, id: PeerId, run: RunId, parts: SliceSet) {
+        self.cancel_history(id, |item| {
+            matches!(item, HistoryItem::Part(other, index) if other == run && parts.contains(index))
+        });
+    }
+
+    fn cancel_history(&mut self, id: PeerId, is_cancelled: impl Fn(HistoryItem) -> bool) {
+        let ClientHistory { asked, parts } = &mut self.clients.entry(id).history;
+        asked.retain(|item| !is_cancelled(*item));
+        parts.retain(|(item, _)| !is_cancelled(*item));
+        if asked.is_empty() {
             self.history.forget(id);
         }
     }
@@ -139,7 +178,7 @@ impl Uploader {
                 self.history.reading_source = true;
                 cx.out.send(source, Message::GetBundle { block, waited_ms: 0 });
             }
-            _ => self.on_bundle_read(cx, bytes),
+            _ => self.on_item_read(cx, bytes),
         }
     }
 
@@ -151,42 +190,50 @@ impl Uploader {
         bytes: Option<&Bytes>,
     ) -> bool {
         let history = &self.history;
-        let awaited = history.reading_source && history.reading.is_some_and(|(_, b)| b == block);
+        let awaited = history.reading_source
+            && history.reading.is_some_and(|(_, it)| it == HistoryItem::Bundle(block));
         if awaited {
-            self.on_bundle_read(cx, bytes.cloned());
+            self.on_item_read(cx, bytes.cloned());
         }
         awaited
     }
 
-    pub(super) fn on_bundle_read(&mut self, cx: &mut Context, bytes: Option<Bytes>) {
+    pub fn on_item_read(&mut self, cx: &mut Context, bytes: Option<Bytes>) {
         let history = &mut self.history;
         history.reading_source = false;
         self.alarm.ring();
-        let Some((id, block)) = history.reading.take() else { return };
+        let Some((id, item)) = history.reading.take() else { return };
         let Some(client) = self.clients.0.get_mut(&id) else { return };
-        let asked = &mut client.history;
-        let Some(place) = asked.bundles.iter().position(|other| *other == block) else { return };
-        asked.bundles.remove(place);
-        if asked.bundles.is_empty() {
+        let ClientHistory { asked, parts } = &mut client.history;
+        let Some(place) = asked.iter().position(|other| *other == item) else { return };
+        asked.remove(place);
+        if asked.is_empty() {
             history.forget(id);
         }
         let bytes = bytes.filter(|bytes| cx.duty.is_host() || self.payback.give(bytes.len()));
-        let Some(bytes) = bytes else { return self.send_reply(cx, id, Message::NotHeld { block }) };
-        let part_bytes = cx.out.uplink.part_bytes().max(bytes.len().div_ceil(MAX_PARTS));
-        let parts = bytes.len().div_ceil(part_bytes) as u8;
-        for (part, chunk) in (0..parts).zip(bytes.chunks(part_bytes)) {
-            let bytes = bytes.slice_ref(chunk);
-            asked.parts.push_back(Message::Bundle { block, part, parts, bytes });
+        let Some(bytes) = bytes else {
+            // One refusal answers for all that was asked of a run.
+            if let HistoryItem::Part(run, _) = item {
+                self.cancel_run(id, run, SliceSet::ALL);
+            }
+            return self.send_reply(cx, id, item.refusal());
+        };
+        let chunk_bytes = cx.out.uplink.part_bytes().max(bytes.len().div_ceil(MAX_PARTS));
+        let count = bytes.len().div_ceil(chunk_bytes) as u8;
+        for (place, chunk) in (0..count).zip(bytes.chunks(chunk_bytes)) {
+            parts.push_back((item, item.chunk((place, count), bytes.slice_ref(chunk))));
         }
         history.sending.push(id);
 
-        match self.stock.get(&block).map(|it| it.all) {
+        let block = item.block();
+        match self.stock.get(&block).map(|it| it.all).filter(|_| item == HistoryItem::Bundle(block))
+        {
             Some(all) => self.count_copies(cx.stats, block, all.len(), bytes.len()),
             None => cx.stats.history_bytes_sent += bytes.len() as u64,
         }
     }
 
-    /// The peer that has a part ready to send. If there is none, it reads the next bundle.
+    /// The peer that has a part ready to send. If there is none, it reads the next item.
     pub(super) fn prepare_history(&mut self, out: &mut Outbox) -> Option<PeerId> {
         let (clients, history) = (&self.clients, &mut self.history);
         let open = |id: &PeerId| clients.0.get(id).filter(|_| clients.is_open(*id));
@@ -197,17 +244,20 @@ impl Uploader {
         if ready.is_some() || history.reading.is_some() {
             return ready;
         }
-        let wanted = |id| open(&id)?.history.bundles.front().copied();
+        let wanted = |id| open(&id)?.history.asked.front().copied();
         let id = history.next(|id| wanted(id).is_some())?;
-        let block = wanted(id)?;
-        history.reading = Some((id, block));
-        out.job(Job::Read { block, piece: Piece::Bundle });
+        let item = wanted(id)?;
+        history.reading = Some((id, item));
+        out.job(match item {
+            HistoryItem::Bundle(block) => Job::Read { block, piece: Piece::Bundle },
+            HistoryItem::Part(run, index) => Job::ReadRun { run, index },
+        });
         None
     }
 
     pub(super) fn send_part(&mut self, out: &mut Outbox, to: Option<PeerId>) -> bool {
         let next = |id| Some((id, self.clients.0.get_mut(&id)?.history.parts.pop_front()?));
-        let Some((id, part)) = to.and_then(next) else { return false };
+        let Some((id, (_, part))) = to.and_then(next) else { return false };
         let bytes = part.wire_len();
         out.uplink.on_history_sent(out.now, bytes);
         self.transmit(out, id, part, bytes);

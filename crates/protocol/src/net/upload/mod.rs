@@ -12,6 +12,7 @@ mod ration;
 mod slices;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
@@ -30,7 +31,7 @@ use crate::limits::{CONFIRM_BYTES, MAX_MESSAGE_BYTES, QUEUED_ANSWER_BYTES, SMALL
 use crate::outbox::Outbox;
 use crate::sync::replay::Replay;
 use crate::timing::{Alarm, Allowance};
-use crate::{Message, PeerId, Shares, Stats};
+use crate::{HeldRuns, Message, PeerId, Shares, Stats};
 
 /// What the uploader reads of the rest of the machine, and where its outputs go.
 pub(crate) struct Context<'a> {
@@ -42,6 +43,8 @@ pub(crate) struct Context<'a> {
     pub replay: &'a Replay,
     pub downloads: &'a Scheduler,
     pub duty: Duty,
+    /// What the log of runs holds.
+    pub runs: &'a Arc<HeldRuns>,
 }
 
 /// How much this node serves.
@@ -157,7 +160,7 @@ impl Uploader {
 
     pub fn on_closed(&mut self, cx: &mut Context, id: PeerId, peer: &Peer) {
         if peer.is_source() && self.history.reading_source {
-            self.on_bundle_read(cx, None);
+            self.on_item_read(cx, None);
         }
         self.pushes.forget(id);
         self.payback.forget(id);

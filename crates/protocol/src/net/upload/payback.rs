@@ -4,6 +4,7 @@
 //! until it has the blocks. Leaves have four times their uplink and nothing else to do with it.
 //! A leaf gives no more than it has fetched, so a relay that only pretends can't drain it.
 
+use super::announce::offer_runs;
 use super::{Context, Duty, Uploader};
 use crate::limits::FAR_BEHIND_BLOCKS;
 use crate::net::peer::Kind;
@@ -52,6 +53,9 @@ impl Uploader {
             {
                 self.payback.forget(id);
                 self.payback.offers.push((id, to.height));
+                if !cx.runs.is_empty() {
+                    offer_runs(cx, id);
+                }
                 cx.out.send(id, Message::Holds { from, to });
             }
         }

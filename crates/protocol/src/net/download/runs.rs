@@ -1,0 +1,184 @@
+//! Keeps the table of wanted runs, and chooses between a span's proven run, its bare run and its bundles.
+//!
+//! The rows of a span's blocks stay in the table of bundles meanwhile. So the choice can change at
+//! any moment, and nothing that has come is lost by it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_chain::{BlockId, Chain, RUN_BLOCKS, Span};
+
+use super::supplier::Supplier;
+use super::wanted_run::{Check, WantedRun};
+use super::{DownloadEvent, Scheduler, View};
+use crate::limits::{
+    AHEAD_BYTES, AHEAD_RUNS, FRESH_BLOCKS, HEDGE_AFTER, LEAST_GAIN, LOADED_AHEAD_RUNS, PART_BYTES,
+    RUN_BYTES_PERCENT, RUN_PARTS,
+};
+use crate::outbox::Outbox;
+use crate::sync::tree::blocks_after;
+use crate::{HeldRuns, Job, PeerId, RunId, SliceSet};
+
+impl View<'_> {
+    /// A dispute asks a provider for a proven block's bundle, and providers ration their newest.
+    fn takes_proofs_to(&self, height: u32) -> bool {
+        self.takes_proofs && height + FRESH_BLOCKS <= self.target.height()
+    }
+}
+
+impl Scheduler {
+    pub fn on_holds_runs(
+        &mut self,
+        view: &View,
+        out: &mut Outbox,
+        id: PeerId,
+        runs: Arc<HeldRuns>,
+    ) {
+        self.supplier_mut(id).into_iter().for_each(|supplier| supplier.runs = runs.clone());
+        self.match_runs(view, out);
+    }
+
+    /// Whether any peer offers this span's run.
+    pub fn is_offered(&self, span: Span, proven: bool) -> bool {
+        self.suppliers.values().any(|supplier| supplier.runs.has(span, proven))
+    }
+
+    /// Fetches these parts of a run, for the log alone, while the ledger lacks nothing. It replaces the last order, and ends in
+    /// [`DownloadEvent::Stocked`].
+    pub fn stock(&mut self, out: &mut Outbox, order: Option<(RunId, SliceSet)>) {
+        self.alarm.ring();
+        self.stocking.iter_mut().for_each(|row| row.cancel(&mut self.suppliers, out));
+        self.stocking = order.map(|(run, parts)| {
+            let mut row = WantedRun::new(run.last, Vec::new());
+            (row.needed, row.favoured) = (parts, Some(run.proven));
+            Box::new(row)
+        });
+    }
+
+    /// Drops every row, so that each is made anew for the forms that may still be taken.
+    pub fn give_up_runs(&mut self, out: &mut Outbox) {
+        std::mem::take(&mut self.runs)
+            .values_mut()
+            .for_each(|row| row.cancel(&mut self.suppliers, out));
+        if self.stocking.is_some() {
+            self.stock(out, None);
+            self.events.push_back(DownloadEvent::Stocked);
+        }
+    }
+
+    /// Gives up the order if nobody is left to fill it.
+    pub(super) fn review_stocking(&mut self, out: &mut Outbox) {
+        let Some(row) = self.stocking.as_deref().filter(|row| row.check.is_none()) else { return };
+        let offers = |it: &Supplier| row.favoured.is_some_and(|proven| it.offers(row, proven));
+        if !self.suppliers.values().any(offers) {
+            self.stock(out, None);
+            self.events.push_back(DownloadEvent::Stocked);
+        }
+    }
+
+    pub(super) fn run_rows(&self) -> impl Iterator<Item = &WantedRun> {
+        self.runs.values().chain(self.stocking.as_deref())
+    }
+
+    pub(super) fn run_row(&mut self, last: BlockId) -> Option<&mut WantedRun> {
+        self.alarm.ring();
+        let rows = self.runs.get_mut(&last.height).into_iter().chain(self.stocking.as_deref_mut());
+        rows.into_iter().find(|row| row.last == last)
+    }
+
+    /// How many runs the download may run ahead of the ledger.
+    pub(super) fn runs_ahead(&self) -> u32 {
+        (AHEAD_BYTES / (self.part_bytes * RUN_PARTS)).clamp(2, AHEAD_RUNS) as u32
+    }
+
+    /// Makes the table match what the ledger lacks, and what peers and the node's own log have.
+    pub(super) fn match_runs(&mut self, view: &View, out: &mut Outbox) {
+        let View { target, replay, logged, .. } = view;
+        self.runs.retain(|_, row| {
+            row.lacking.retain(|block| !replay.has(*block));
+            let is_wanted = !row.lacking.is_empty() && target.contains(row.last);
+            if !is_wanted {
+                row.cancel(&mut self.suppliers, out);
+            }
+            is_wanted
+        });
+        let Some(fork) = replay.fork_height(target).filter(|_| view.replays_runs) else { return };
+        let Span(first) = Span::of(fork + 1);
+        for span in (first..first + self.runs_ahead()).map(Span) {
+            let (from, to) = (span.first().max(fork + 1), span.last());
+            let Some(last) = target.ancestor(to) else { break };
+            let takes_proofs = view.takes_proofs_to(to);
+            let is_there = |proven: bool| {
+                (takes_proofs || !proven)
+                    && (logged.has(span, proven) || self.is_offered(span, proven))
+            };
+            let has = |block: &Chain| replay.has(block.id());
+            let is_had = || has(last) && last.ancestor(from).is_some_and(has);
+            if self.runs.contains_key(&to) || !is_there(true) && !is_there(false) || is_had() {
+                continue;
+            }
+            let blocks = blocks_after(last, from - 1, RUN_BLOCKS as usize);
+            let lacking = blocks.into_iter().filter(|block| !has(block)).map(Chain::id).collect();
+            let mut row = WantedRun::new(last.id(), lacking);
+            row.logged = [takes_proofs, false].into_iter().find(|it| logged.has(span, *it));
+            self.runs.insert(to, row);
+        }
+        for row in self.runs.values_mut().take_while(|row| row.span().0 < first + LOADED_AHEAD_RUNS)
+        {
+            if let Some(proven) = row.logged.take() {
+                row.check = Some(Check { since: out.now, edition: None });
+                out.job(Job::LoadRun { run: row.id(proven), hold: row.lacking.clone() });
+            }
+        }
+    }
+
+    /// Favours, for each span, the form that its suppliers together would deliver soonest. The others
+    /// must promise to be twice as quick as a proven run, because the node's own line may be the limit.
+    pub(super) fn choose_run_forms(&mut self, view: &View, now: Duration) {
+        // A processor that cannot keep up with the proofs is given bundles as well.
+        let plain_takes = self.downlink.time_for(self.bundle_bytes * RUN_BLOCKS as usize);
+        let is_overdue =
+            |check: Check| self.alarm.reached(now, check.since + HEDGE_AFTER + plain_takes);
+        let is_checking_slowly = self.runs.values().filter_map(|row| row.check).any(is_overdue);
+
+        for row in self.runs.values_mut() {
+            let pace = |serves: &dyn Fn(&Supplier) -> bool| -> f64 {
+                let each = |it: &Supplier| 1.0 / it.time_to_deliver(now, PART_BYTES).as_secs_f64();
+                self.suppliers.values().filter(|it| serves(it)).map(each).sum()
+            };
+            let lacking = row.lacking.len() as f64;
+            let covers =
+                |it: &Supplier| row.lacking.first().is_some_and(|next| it.covers(next.height));
+            let plain = pace(&covers) / lacking / 2.0;
+            let score = |proven: bool| {
+                let editions = &row.attempt(proven).editions;
+                let missing = RUN_PARTS - editions.have(editions.leading()).len();
+                let percent = f64::from(RUN_BYTES_PERCENT[usize::from(proven)]);
+                let blocks = f64::from(RUN_BLOCKS) * percent / 100.0 * missing.max(1) as f64
+                    / RUN_PARTS as f64;
+                let is_new = missing == RUN_PARTS;
+                let is_worse = blocks > lacking || proven && is_new && is_checking_slowly;
+                if proven && !view.takes_proofs_to(row.last.height) || is_worse && plain > 0.0 {
+                    return 0.0;
+                }
+                pace(&|it| it.offers(row, proven)) / blocks / if proven { 1.0 } else { 2.0 }
+            };
+            let (proven, bare) = (score(true), score(false));
+            let best = proven.max(bare);
+            let favoured = (best > 0.0 && best >= plain).then_some(proven >= bare);
+            // The suppliers of the run may fall silent, and then no input would come.
+            let is_passed_over = |it: &Supplier| {
+                favoured.is_some_and(|proven| !it.offers(row, proven)) && it.backlog.pieces == 0
+            };
+            if row.check.is_none() && self.suppliers.values().any(is_passed_over) {
+                self.alarm.set(now + LEAST_GAIN);
+            }
+            row.favoured = favoured;
+        }
+    }
+
+    /// Whether a run is coming in place of the bundle at this height.
+    pub(super) fn is_left_to_run(&self, height: u32) -> bool {
+        self.runs.get(&Span::of(height).last()).is_some_and(WantedRun::stands_for_bundles)
+    }
+}

@@ -1,0 +1,135 @@
+//! One row of the table of runs: a span whose run is wanted, its parts so far, and who owes the rest.
+
+use std::time::Duration;
+
+use kestrel_chain::{BlockId, Span};
+
+use super::Suppliers;
+use super::editions::Editions;
+use super::wanted::Request;
+use crate::limits::MAX_STRAYS;
+use crate::net::history_item::HistoryItem;
+use crate::outbox::Outbox;
+use crate::{Edition, Job, Message, PeerId, RunId, SliceSet};
+
+pub(super) struct WantedRun {
+    pub last: BlockId,
+    /// The blocks of the span that the ledger lacks, lowest first. There are none if the run is wanted
+    /// only for the log.
+    pub lacking: Vec<BlockId>,
+    /// All parts, or only those of the proofs.
+    pub needed: SliceSet,
+    /// Whether parts are now asked of the proven run or of the bare one. `None` leaves the span to bundles.
+    pub favoured: Option<bool>,
+    pub check: Option<Check>,
+    /// The form in which the node's own log has the run. It is loaded when its turn is near.
+    pub logged: Option<bool>,
+    /// The bare form, and the proven one.
+    attempts: [Attempt; 2],
+}
+
+/// The one job that is out for a row.
+#[derive(Clone, Copy)]
+pub(super) struct Check {
+    pub since: Duration,
+    /// `None` if the run is being loaded from the node's own log.
+    pub edition: Option<Edition>,
+}
+
+/// The fetching of one form of a run.
+#[derive(Default)]
+pub(super) struct Attempt {
+    /// The slices of each request stand for parts.
+    pub requests: Vec<Request>,
+    pub editions: Editions,
+}
+
+impl WantedRun {
+    pub fn new(last: BlockId, lacking: Vec<BlockId>) -> Self {
+        let (favoured, check, logged, attempts) = Default::default();
+        Self { last, lacking, needed: RunId::ALL_PARTS, favoured, check, logged, attempts }
+    }
+
+    pub fn span(&self) -> Span {
+        Span::of(self.last.height)
+    }
+
+    pub fn id(&self, proven: bool) -> RunId {
+        RunId { last: self.last, proven }
+    }
+
+    pub fn attempt(&self, proven: bool) -> &Attempt {
+        &self.attempts[usize::from(proven)]
+    }
+
+    pub fn attempt_mut(&mut self, proven: bool) -> &mut Attempt {
+        &mut self.attempts[usize::from(proven)]
+    }
+
+    pub fn requests(&self) -> impl Iterator<Item = &Request> {
+        self.attempts.iter().flat_map(|attempt| &attempt.requests)
+    }
+
+    /// Whether no bundle of the span should be asked for.
+    pub fn stands_for_bundles(&self) -> bool {
+        self.favoured.is_some() || self.check.is_some() || self.logged.is_some()
+    }
+
+    pub fn on_closed(&mut self, id: PeerId) {
+        for Attempt { requests, editions } in &mut self.attempts {
+            requests.retain(|request| request.to != id);
+            editions.on_closed(id);
+        }
+    }
+
+    /// Has an edition checked, if one is complete and no other check is out.
+    pub fn check_if_complete(&mut self, out: &mut Outbox) {
+        let complete =
+            |proven| Some((proven, self.attempt(proven).editions.complete(self.needed)?));
+        let found = self.check.is_none().then(|| [true, false].into_iter().find_map(complete));
+        let Some((proven, edition)) = found.flatten() else { return };
+        self.check = Some(Check { since: out.now, edition: Some(edition) });
+        out.job(Job::CheckRun {
+            run: self.id(proven),
+            edition,
+            parts: self.attempt(proven).editions.parts(edition),
+            hold: self.lacking.clone(),
+        });
+    }
+
+    /// Withdraws every request.
+    pub fn cancel(&mut self, suppliers: &mut Suppliers, out: &mut Outbox) {
+        for proven in [true, false] {
+            let run = self.id(proven);
+            self.attempt_mut(proven).cancel(run, RunId::ALL_PARTS, None, suppliers, out);
+        }
+    }
+}
+
+impl Attempt {
+    /// Withdraws the requests for these parts. If they have `come` in some edition, only the peers of
+    /// that edition are let off, and they were slow.
+    pub fn cancel(
+        &mut self,
+        run: RunId,
+        parts: SliceSet,
+        come: Option<Edition>,
+        suppliers: &mut Suppliers,
+        out: &mut Outbox,
+    ) {
+        self.requests.retain_mut(|request| {
+            let (ended, to) = (request.pieces.slices & parts, request.to);
+            let is_let_off = !ended.is_empty() && (come.is_none() || self.editions.of(to) == come);
+            let Some(supplier) = suppliers.get_mut(&to).filter(|_| is_let_off) else { return true };
+            if let Some(due) = request.due.filter(|_| come.is_some()) {
+                supplier.estimate.on_lost_race(out.now, due);
+            }
+            let is_ended = |item| ended.iter().any(|index| item == HistoryItem::Part(run, index));
+            supplier.partial.take_if(|(item, _)| is_ended(*item));
+            supplier.expect_strays(MAX_STRAYS);
+            out.send(to, Message::CancelRun { run, parts: ended });
+            request.pieces.slices = request.pieces.slices - ended;
+            !request.pieces.is_empty()
+        });
+    }
+}

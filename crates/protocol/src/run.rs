@@ -1,0 +1,163 @@
+//! How runs of settled blocks are named, cut into parts and offered. `docs/wire.md` has the rules.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use kestrel_chain::{BlockId, RUN_BLOCKS, Span};
+use serde::{Deserialize, Serialize};
+
+use crate::SliceSet;
+use crate::limits::{PROOF_PARTS, RUN_PARTS, SETTLED_BLOCKS};
+
+/// The numbers of the spans that start at height `from` or later, and that lie so far under a tip at
+/// height `tip` that a reorganisation will seldom reach them.
+pub fn settled_spans(from: u32, tip: u32) -> Range<u32> {
+    from.div_ceil(RUN_BLOCKS)..tip.saturating_sub(SETTLED_BLOCKS - 1) / RUN_BLOCKS
+}
+
+/// A run: the blocks of one span on one branch, with proofs or with every bare txid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RunId {
+    /// The last block of the span, which fixes the others.
+    pub last: BlockId,
+    pub proven: bool,
+}
+
+impl RunId {
+    pub const ALL_PARTS: SliceSet = SliceSet::lowest(RUN_PARTS);
+
+    pub fn span(self) -> Span {
+        Span::of(self.last.height)
+    }
+
+    /// The parts that hold its proofs. A node that has the blocks needs no others.
+    pub fn proof_parts(self) -> SliceSet {
+        SliceSet::lowest(if self.proven { PROOF_PARTS } else { 0 })
+    }
+}
+
+/// The hash of all parts of a run, with which each part starts. A run can have several valid
+/// editions, because a statement has many valid proofs, and parts of two editions don't fit together.
+pub type Edition = [u8; 32];
+
+/// Spans, as rising ranges of their numbers that neither overlap nor touch. A peer's set may break that rule, which
+/// makes it offer other spans than it meant to and harms nothing else.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpanSet(Vec<Range<u32>>);
+
+impl SpanSet {
+    pub fn contains(&self, Span(span): Span) -> bool {
+        let at = self.0.partition_point(|range| range.end <= span);
+        self.0.get(at).is_some_and(|range| range.contains(&span))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn ranges(&self) -> &[Range<u32>] {
+        &self.0
+    }
+
+    pub fn insert(&mut self, Span(span): Span) {
+        let at = self.0.partition_point(|range| range.end < span);
+        let touched = self.0[at..].iter().take_while(|range| range.start <= span + 1).count();
+        let joined = self.0[at..at + touched].iter();
+        let joined = joined.fold(span..span + 1, |a, b| a.start.min(b.start)..a.end.max(b.end));
+        self.0.splice(at..at + touched, [joined]);
+    }
+
+    pub fn remove(&mut self, Span(span): Span) {
+        if let Some(at) = self.0.iter().position(|range| range.contains(&span)) {
+            let Range { start, end } = self.0[at];
+            self.0.splice(
+                at..=at,
+                [start..span, span + 1..end].into_iter().filter(|it| !it.is_empty()),
+            );
+        }
+    }
+
+    /// Its highest `count` ranges.
+    fn newest(&self, count: usize) -> Self {
+        Self(self.0[self.0.len().saturating_sub(count)..].to_vec())
+    }
+}
+
+impl FromIterator<Span> for SpanSet {
+    fn from_iter<I: IntoIterator<Item = Span>>(spans: I) -> Self {
+        let mut set = Self::default();
+        spans.into_iter().for_each(|span| set.insert(span));
+        set
+    }
+}
+
+/// The runs that a node has logged. It has at most one for each span.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldRuns {
+    pub proven: SpanSet,
+    pub bare: SpanSet,
+}
+
+impl HeldRuns {
+    pub fn new(runs: impl Iterator<Item = RunId> + Clone) -> Self {
+        let of = |proven| runs.clone().filter(|it| it.proven == proven).map(RunId::span).collect();
+        Self { proven: of(true), bare: of(false) }
+    }
+
+    pub fn has(&self, span: Span, proven: bool) -> bool {
+        if proven { &self.proven } else { &self.bare }.contains(span)
+    }
+
+    pub fn has_any(&self, span: Span) -> bool {
+        self.proven.contains(span) || self.bare.contains(span)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.proven.is_empty() && self.bare.is_empty()
+    }
+
+    pub(crate) fn has_more_ranges_than(&self, count: usize) -> bool {
+        self.proven.0.len().max(self.bare.0.len()) > count
+    }
+
+    /// As much of it as fits in so many ranges of each form.
+    pub(crate) fn limited(self: &Arc<Self>, count: usize) -> Arc<Self> {
+        match self.has_more_ranges_than(count) {
+            true => {
+                Arc::new(Self { proven: self.proven.newest(count), bare: self.bare.newest(count) })
+            }
+            false => self.clone(),
+        }
+    }
+}
+
+/// What the log of runs holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RunInventory {
+    pub held: Arc<HeldRuns>,
+    /// The disk space that they take.
+    pub bytes: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_span_is_settled_once_six_blocks_follow_it() {
+        assert_eq!([64, 65].map(|tip| settled_spans(0, tip)), [0..1, 0..2]);
+        assert_eq!([30, 31].map(|from| settled_spans(from, 95)), [1..3, 2..3]);
+    }
+
+    #[test]
+    fn a_set_of_spans_joins_neighbours_into_ranges() {
+        let mut set: SpanSet = [7, 1, 3, 2, 2, 9].into_iter().map(Span).collect();
+        assert_eq!(set.ranges(), [1..4, 7..8, 9..10]);
+        assert_eq!(
+            Vec::from_iter((0..12).filter(|span| set.contains(Span(*span)))),
+            [1, 2, 3, 7, 9]
+        );
+        [2, 7, 8].into_iter().for_each(|span| set.remove(Span(span)));
+        assert_eq!(set.ranges(), [1..2, 3..4, 9..10]);
+    }
+}

@@ -1,0 +1,147 @@
+//! Checks, builds, logs and serves runs.
+
+mod check;
+mod parts;
+
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use kestrel_chain::{BlockId, Header, Run, Span, Statement, TokenBlock, Verifier};
+use kestrel_protocol::limits::RUN_PARTS;
+use kestrel_protocol::{HeldRuns, RunId, RunInventory};
+use kestrel_store::{LoggedRun, RunLog};
+
+pub use self::check::CheckedRun;
+pub use self::parts::Cut;
+use crate::lock;
+
+/// A node's runs. Each is logged as its [`Cut`] and then its bytes.
+pub struct Runs {
+    log: RunLog,
+    mark: u8,
+    /// Whether the ledger may take a proven block from the log. A provider's never does.
+    replays_proofs: bool,
+    /// A proof has been shown false, so no proven run is kept or replayed any more.
+    have_proofs_ended: AtomicBool,
+    /// The run that was last read for one of its blocks, since its neighbours usually follow.
+    decoded: Mutex<Option<(BlockId, Run)>>,
+}
+
+/// Only runs whose proofs have passed are logged, and the log checks its own pages.
+struct CheckedBefore;
+
+impl Verifier for CheckedBefore {
+    fn accepts(&self, _: &Statement, _: &[u8]) -> bool {
+        true
+    }
+}
+
+fn id_of(logged: &LoggedRun) -> RunId {
+    RunId { last: logged.last, proven: logged.proven }
+}
+
+impl Runs {
+    pub fn new(log: RunLog, mark: u8, replays_proofs: bool) -> Self {
+        Self {
+            log,
+            mark,
+            replays_proofs,
+            have_proofs_ended: false.into(),
+            decoded: Mutex::default(),
+        }
+    }
+
+    pub(crate) fn end_proofs(&self) {
+        self.have_proofs_ended.store(true, SeqCst);
+        self.retain(|run| !run.proven);
+    }
+
+    pub(crate) fn may_replay(&self, block: &TokenBlock) -> bool {
+        !block.rests_on_proof() || self.replays_proofs && !self.have_proofs_ended.load(SeqCst)
+    }
+
+    pub fn inventory(&self) -> RunInventory {
+        let held = Arc::new(HeldRuns::new(self.log.runs().iter().map(id_of)));
+        RunInventory { held, bytes: self.log.bytes() }
+    }
+
+    /// A failure costs only a later fetch, since the ledger needs no log to go on.
+    pub fn put(&self, last: BlockId, CheckedRun { run, cut }: &CheckedRun) {
+        let record = [&cut.to_bytes(), &run.wire()[..]].concat();
+        if let Err(error) = self.log.put(last, run.rests_on_proof(), &record) {
+            tracing::warn!(block = %last, %error, "can't log a run");
+        }
+        // The check of this run may have begun before proofs were ended.
+        if self.have_proofs_ended.load(SeqCst) {
+            self.end_proofs();
+        }
+    }
+
+    /// Keeps only the logged runs for which `keep` holds.
+    pub(crate) fn retain(&self, mut keep: impl FnMut(RunId) -> bool) {
+        self.log.retain(|logged| keep(id_of(logged)));
+        self.rest();
+    }
+
+    /// Drops the run that ends at this block's height, if that is of another branch.
+    pub(crate) fn drop_rival_of(&self, block: BlockId) {
+        if let Some(rival) = self.log.get(block.height).filter(|it| it.last != block) {
+            self.retain(|other| other != id_of(&rival));
+        }
+    }
+
+    pub(crate) fn rest(&self) {
+        lock(&self.decoded).take();
+    }
+
+    fn find(&self, id: RunId) -> Option<LoggedRun> {
+        self.log.get(id.last.height).filter(|logged| id_of(logged) == id)
+    }
+
+    pub(crate) fn read_part(&self, id: RunId, index: u8) -> Option<Bytes> {
+        let (logged, index) =
+            (self.find(id)?, Some(usize::from(index)).filter(|it| *it < RUN_PARTS)?);
+        let head = self.log.read_range(logged, 0..Cut::BYTES)?;
+        let cut = Cut::from_bytes(&head, logged.bytes.checked_sub(Cut::BYTES)?)?;
+        let range = cut.range(index);
+        let data = self.log.read_range(logged, Cut::BYTES + range.start..Cut::BYTES + range.end)?;
+        Some(cut.part(index, &data))
+    }
+
+    /// A logged run. Its blocks are checked against their headers again, and it is dropped if they fail.
+    pub(crate) fn load(&self, id: RunId) -> Option<Run> {
+        let record = self.log.read(self.find(id)?)?;
+        let wire = record.slice(Cut::BYTES.min(record.len())..);
+        let run = Run::verify(id.last.hash, self.mark, wire, &CheckedBefore);
+        run.inspect_err(|_| self.retain(|other| other != id)).ok()
+    }
+
+    /// The logged run of this span, on whatever branch.
+    pub(crate) fn of_span(&self, span: Span) -> Option<Run> {
+        let id = id_of(&self.log.get(span.last())?);
+        let cached = lock(&self.decoded).clone();
+        let is_same =
+            |(last, run): &(BlockId, Run)| *last == id.last && run.rests_on_proof() == id.proven;
+        let run = cached.filter(is_same).map(|(_, run)| run).or_else(|| self.load(id))?;
+        *lock(&self.decoded) = Some((id.last, run.clone()));
+        Some(run)
+    }
+
+    pub(crate) fn block(&self, block: BlockId) -> Option<TokenBlock> {
+        block_of(&self.of_span(Span::of(block.height))?, block)
+    }
+
+    /// The headers from the child of `parent` to the end of its span, if a logged run has them.
+    pub(crate) fn branch_after(&self, parent: BlockId) -> Vec<Header> {
+        let Some(run) = self.of_span(Span::of(parent.height + 1)) else { return Vec::new() };
+        let headers = run.blocks().iter().map(|block| *block.header());
+        headers.skip_while(|header| header.prev_blockhash != parent.hash).collect()
+    }
+}
+
+/// The run's block with this id.
+pub(crate) fn block_of(run: &Run, block: BlockId) -> Option<TokenBlock> {
+    let place = block.height - Span::of(block.height).first();
+    run.blocks().get(place as usize).filter(|it| it.block_hash() == block.hash).cloned()
+}
