@@ -53,9 +53,15 @@ pub mod flag {
     pub const MARK: usize = 8;
 }
 
+/// The bits of a slot that holds `value`, from the first word's lowest.
+pub fn slot_bits(value: &Hash) -> [u64; 4] {
+    from_fn(|pair| u64::from_be_bytes(value.as_chunks().0[pair]).rotate_left(32))
+}
+
 /// The places in a slot of the bits that are set in `value`.
 pub fn set_bits(value: &Hash) -> impl Iterator<Item = usize> {
-    (0..SLOT_BITS).filter(|bit| value[bit / 32 * 4 + 3 - bit % 32 / 8] >> (bit % 8) & 1 == 1)
+    let words = slot_bits(value);
+    (0..SLOT_BITS).filter(move |bit| words[bit / 64] >> (bit % 64) & 1 == 1)
 }
 
 /// A way to run the circuit.

@@ -1,10 +1,10 @@
 //! The commitment to the trace's bits, which is Plonky3's: ring switching, and then WHIR.
 
 use p3_binary_field::BinaryChallenger;
-use p3_binary_pcs::BooleanBackend;
 use p3_binary_pcs::whir::{
     BinaryWhirDomain, BooleanWhirPcs, BooleanWhirProver, recommended_cap_height,
 };
+use p3_binary_pcs::{BooleanBackend, BooleanMultilinearPcs as _};
 use p3_blake3::Blake3;
 use p3_challenger::HashChallenger;
 use p3_field::PrimeCharacteristicRing;
@@ -29,6 +29,9 @@ const CLEAR_VARIABLES: usize = 6;
 /// An element of [`Packed`] holds 2^6 bits.
 pub const LOG_PACKING: usize = 6;
 
+// With threads, grinding returns whichever nonce is found first, so provers' bytes would differ.
+const _: () = assert!(!p3_maybe_rayon::PARALLEL_ENABLED, "run proofs must be deterministic");
+
 type Compression = CompressionFunctionFromHasher<Blake3, 2, 32>;
 type Trees = MerkleTreeMmcs<Packed, u8, SerializingHasher<Blake3>, Compression, 2, 32>;
 pub type Transcript = BinaryChallenger<Packed, HashChallenger<u8, Blake3, 32>>;
@@ -38,6 +41,13 @@ pub type Opening = <Scheme as BooleanBackend<Element>>::Proof;
 
 pub fn transcript(statement: &Statement) -> Transcript {
     Transcript::from_hasher(statement.digest().into(), Blake3)
+}
+
+/// The transcript after step 1.
+pub fn committed(scheme: &Scheme, statement: &Statement, commitment: &Commitment) -> Transcript {
+    let mut transcript = transcript(statement);
+    scheme.observe_commitment(commitment, &mut transcript);
+    transcript
 }
 
 /// The Johnson bound rests on a theorem, and the tighter capacity bound does not.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::commitment::{Commitment, Opening};
 use crate::sumcheck::Rounds;
-use crate::{Element, ProofError, zerocheck};
+use crate::{Element, ProofError};
 
 /// A proof's first byte. It changes with the circuit, the parameters or the libraries' transcripts.
 pub const VERSION: u8 = 1;
@@ -15,7 +15,7 @@ pub const VERSION: u8 = 1;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Proof {
     pub commitment: Commitment,
-    pub rows: zerocheck::Rounds,
+    pub rows: Rounds,
     pub gates: Rounds,
     /// The three operands' values at the end of `gates`.
     pub operands: [Element; 3],

@@ -5,9 +5,12 @@
 //! The prover commits to a *trace* with one row of bits for each node of the blocks' Merkle trees.
 //! [`circuit`] says what holds within a row, and [`wiring`] what holds between rows.
 
+mod challenges;
 mod circuit;
 mod commitment;
 mod format;
+mod linear;
+mod multilinear;
 mod prover;
 mod statement;
 mod sumcheck;

@@ -3,14 +3,17 @@
 use bitcoin::hashes::Hash as _;
 use kestrel_chain::Txid;
 use p3_binary_pcs::{BooleanMultilinearPcs, PackedWords};
+use p3_challenger::FieldChallenger;
 use p3_field::PrimeCharacteristicRing;
 
+use crate::challenges::{draw, draw_point};
 use crate::circuit::{
     self, GATES, Gates, LOG_COLUMNS, LOG_SLOT_BITS, LOG_SLOTS, SLOT_BITS, WIRED_COLUMNS,
 };
 use crate::commitment::{self, LOG_PACKING};
 use crate::format::Proof;
-use crate::sumcheck::{self, draw, eq_table};
+use crate::multilinear::eq_table;
+use crate::sumcheck;
 use crate::trace::{Trace, climb};
 use crate::verifier::read_operands;
 use crate::wiring::Folding;
@@ -28,12 +31,14 @@ pub fn prove(statement: &Statement, leaves: &[Vec<Txid>]) -> Vec<u8> {
 /// A sumcheck, by its step in the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Step {
+    Rows,
     Gates,
     Columns,
     Wires,
 }
 
-/// It checks nothing, and shows `inspect` each sumcheck's tables first, so that tests can cheat with it.
+/// It checks nothing, and shows `inspect` each round over the rows and each other sumcheck's tables
+/// first, so that tests can cheat with it.
 pub(crate) fn prove_trace(
     statement: &Statement,
     trace: Trace,
@@ -47,13 +52,20 @@ pub(crate) fn prove_trace(
     let wired = packed.words_mut()[..WIRED_COLUMNS * height].to_vec();
     let (commitment, committed) = scheme.commit_packed(packed, transcript).expect(SOUND);
 
-    let (rows, mut values) = zerocheck::prove(trace, transcript);
-    let reduced =
-        zerocheck::verify(&rows, log_rows, transcript).expect("its rounds are well formed");
+    let alpha = draw(transcript, &[]);
+    let tau = draw_point(transcript, log_rows);
+    let (mut rows, mut row) = (Vec::new(), Vec::new());
+    let mut values = zerocheck::prove(trace, alpha, &tau, |round| {
+        let mut said = [round.to_vec()];
+        inspect(Step::Rows, &mut said);
+        rows.push(std::array::from_fn(|node| said[0][node]));
+        row.push(draw(transcript, &said[0]));
+        row[row.len() - 1]
+    });
     values.resize(1 << LOG_COLUMNS, Element::ZERO);
 
     let mut tables = [(); 4].map(|()| vec![Element::ZERO; 1 << LOG_COLUMNS]);
-    tables[0] = reduced.alpha.powers().collect_n(1 << LOG_COLUMNS);
+    tables[0] = alpha.powers().collect_n(1 << LOG_COLUMNS);
     read_operands(&values, |gate, operands| {
         tables[1..].iter_mut().zip(operands).for_each(|(table, operand)| table[gate] = operand);
     });
@@ -67,15 +79,14 @@ pub(crate) fn prove_trace(
     let gate_value = columns.values[1];
 
     let beta = draw(transcript, &[gate_value]);
-    let gamma = [(); LOG_SLOT_BITS].map(|()| draw(transcript, &[]));
+    let gamma = draw_point(transcript, LOG_SLOT_BITS);
     let folding = Folding::new(beta, &gamma);
-    let mut weights = vec![Element::ZERO; 1 << (LOG_SLOTS + log_rows)];
-    let _ = folding.fold(statement, |index, term| weights[index] += term);
-    let mut tables = [weights, slot_values(&wired, log_rows, &folding)];
+    let mut tables = [folding.fold(statement).0, slot_values(&wired, log_rows, &folding)];
     inspect(Step::Wires, &mut tables);
     let wires = sumcheck::prove(tables, |[weight, value]| weight * value, transcript);
+    transcript.observe_algebra_element(wires.values[1]);
 
-    let points = commitment::points((&columns.point, &reduced.row), &gamma, &wires.point);
+    let points = commitment::points((&columns.point, &row), &gamma, &wires.point);
     let (_, opening) = scheme.open_at_points(committed, &points, transcript).expect(SOUND);
     Proof {
         commitment,
@@ -92,17 +103,17 @@ pub(crate) fn prove_trace(
 
 /// Every slot of every row, with its bits folded into one value. `wired` has the slots' columns in turn.
 fn slot_values(wired: &[u64], log_rows: usize, folding: &Folding) -> Vec<Element> {
-    let mut values = vec![Element::ZERO; 1 << (LOG_SLOTS + log_rows)];
-    for (column, words) in wired.chunks(1 << (log_rows - LOG_PACKING)).enumerate() {
-        let slot = &mut values[(column / SLOT_BITS) << log_rows..];
-        for (rows, mut word) in slot.chunks_mut(1 << LOG_PACKING).zip(words.iter().copied()) {
-            while word != 0 {
-                rows[word.trailing_zeros() as usize] += folding.bit_weights[column % SLOT_BITS];
-                word &= word - 1;
-            }
+    let height = 1 << (log_rows - LOG_PACKING);
+    let value = |index: usize| {
+        let (slot, row) = (index >> log_rows, index % (1 << log_rows));
+        let mut bits = [0; SLOT_BITS / 64];
+        for bit in 0..SLOT_BITS {
+            let word = wired[(slot * SLOT_BITS + bit) * height + row / 64];
+            bits[bit / 64] |= (word >> (row % 64) & 1) << (bit % 64);
         }
-    }
-    values
+        folding.slot_value.apply(bits)
+    };
+    (0..1 << (LOG_SLOTS + log_rows)).map(value).collect()
 }
 
 /// Each column's coefficient in `a + rho·b + rho²·c`, at the gate `point`.

@@ -6,8 +6,8 @@ use crate::statement::{FEWEST_ROWS, log_rows};
 use crate::{prover, verify};
 
 /// What the prover needs for each row of a padded trace, and besides. Both are measured.
-const MEMORY_BYTES_PER_ROW: u64 = 150_000;
-const MEMORY_BYTES_FIXED: u64 = 100_000_000;
+const MEMORY_BYTES_PER_ROW: u64 = 106_000;
+const MEMORY_BYTES_FIXED: u64 = 150_000_000;
 
 /// The product's only verifier.
 #[derive(Clone, Copy, Debug)]
@@ -50,7 +50,7 @@ impl Prover for RunProver {
 
     /// A line through the measured sizes.
     fn proof_bytes(&self, nodes: usize) -> usize {
-        42_000 + 8_000 * log_rows(nodes)
+        32_000 + 8_500 * log_rows(nodes)
     }
 
     fn prove(&self, statement: &Statement, leaves: &[Vec<Txid>]) -> Vec<u8> {

@@ -3,14 +3,17 @@
 use std::panic::catch_unwind;
 
 use kestrel_chain::MAX_PROOF_BYTES;
-use p3_binary_pcs::BooleanMultilinearPcs;
-use p3_field::PrimeCharacteristicRing;
+use p3_binary_pcs::BooleanMultilinearPcs as _;
+use p3_field::{Field, PrimeCharacteristicRing};
 
-use crate::circuit::{self, GATES, Gates, LOG_COLUMNS, LOG_SLOT_BITS, LOG_SLOTS};
+use crate::challenges::Challenges;
+use crate::circuit::{self, GATES, Gates, LOG_COLUMNS, LOG_SLOTS};
 use crate::format::Proof;
-use crate::sumcheck::{self, Evaluation, draw, eq_table};
+use crate::linear::Factor;
+use crate::multilinear::{eq, eq_table, evaluate};
+use crate::sumcheck::reduce;
 use crate::wiring::Folding;
-use crate::{Element, Statement, commitment, zerocheck};
+use crate::{Element, Statement, commitment};
 
 /// Any of these shows that the proof is bad. None says anything about the blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -31,6 +34,8 @@ pub enum ProofError {
     Wires,
     #[error("the proof's values are not those that it committed to")]
     Opening,
+    #[error("the proof made the verifier panic")]
+    Panicked,
 }
 
 pub fn verify(statement: &kestrel_chain::Statement, proof: &[u8]) -> Result<(), ProofError> {
@@ -39,50 +44,46 @@ pub fn verify(statement: &kestrel_chain::Statement, proof: &[u8]) -> Result<(), 
 
 pub(crate) fn verify_bytes(statement: &Statement, proof: &[u8]) -> Result<(), ProofError> {
     // Plonky3 does not promise never to panic on a malformed proof, and these bytes are a stranger's.
-    catch_unwind(|| check(statement, &Proof::decode(proof)?)).unwrap_or(Err(ProofError::Malformed))
+    catch_unwind(|| check(statement, &Proof::decode(proof)?)).unwrap_or(Err(ProofError::Panicked))
 }
 
 fn check(statement: &Statement, proof: &Proof) -> Result<(), ProofError> {
+    use ProofError::{Columns, Gates, Malformed, Opening, Rows, Wires};
     let require = |holds: bool, error| if holds { Ok(()) } else { Err(error) };
-    let (log_rows, transcript) = (statement.log_rows(), &mut commitment::transcript(statement));
+    let log_rows = statement.log_rows();
+    let rounds = [&proof.rows, &proof.gates, &proof.columns, &proof.wires].map(Vec::len);
+    require(rounds == [log_rows, LOG_COLUMNS, LOG_COLUMNS, LOG_SLOTS + log_rows], Malformed)?;
+
+    // 1. The statement and the trace are fixed before any challenge.
     let scheme = commitment::scheme(log_rows);
-    // 1. The trace is fixed before any challenge.
-    scheme.observe_commitment(&proof.commitment, transcript);
+    let transcript = &mut commitment::committed(&scheme, statement, &proof.commitment);
+    let Challenges { alpha, tau, row, gate, rho, column, beta, gamma, slot_and_row } =
+        Challenges::draw(proof, log_rows, transcript);
 
     // 2. All rows become one.
-    let rows = zerocheck::verify(&proof.rows, log_rows, transcript).ok_or(ProofError::Rows)?;
+    let summand = reduce(Element::ZERO, &proof.rows, &row).ok_or(Rows)?;
+    let error = summand * eq(&tau, &row).try_inverse().ok_or(Rows)?;
 
     // 3. All gates become one.
-    let gates = sumcheck::verify(&proof.gates, LOG_COLUMNS, transcript).ok_or(ProofError::Gates)?;
+    let summand = reduce(error, &proof.gates, &gate).ok_or(Gates)?;
     let [a, b, c] = proof.operands;
-    require(gates.sum == rows.sum, ProofError::Gates)?;
-    require(gates.summand == powers_at(rows.alpha, &gates.point) * (a * b + c), ProofError::Gates)?;
+    require(summand == powers_at(alpha, &gate) * (a * b + c), Gates)?;
 
     // 4. That gate's operands become one value of the trace.
-    let rho = draw(transcript, &proof.operands);
-    let mix = |[a, b, c]: [Element; 3]| a + rho * (b + rho * c);
-    let columns =
-        sumcheck::verify(&proof.columns, LOG_COLUMNS, transcript).ok_or(ProofError::Columns)?;
-    require(columns.sum == mix(proof.operands), ProofError::Columns)?;
-    let weight = mix(operand_weights(&gates.point, &columns.point));
-    require(columns.summand == weight * proof.gate_value, ProofError::Columns)?;
+    let summand = reduce(a + rho * (b + rho * c), &proof.columns, &column).ok_or(Columns)?;
+    require(summand == coefficient(&gate, &column, rho) * proof.gate_value, Columns)?;
 
     // 5. All wires become another value of the trace.
-    let beta = draw(transcript, &[proof.gate_value]);
-    let gamma = [(); LOG_SLOT_BITS].map(|()| draw(transcript, &[]));
-    let wires = sumcheck::verify(&proof.wires, LOG_SLOTS + log_rows, transcript)
-        .ok_or(ProofError::Wires)?;
-    let mut weight = Evaluation::at(&wires.point);
-    let total = Folding::new(beta, &gamma).fold(statement, |index, term| weight.add(index, term));
-    require(wires.sum == total, ProofError::Wires)?;
-    require(wires.summand == weight.value() * proof.wire_value, ProofError::Wires)?;
+    let (weights, total) = Folding::new(beta, &gamma).fold(statement);
+    let summand = reduce(total, &proof.wires, &slot_and_row).ok_or(Wires)?;
+    require(summand == evaluate(weights, &slot_and_row) * proof.wire_value, Wires)?;
 
     // 6. Both values are the committed trace's.
-    let points = commitment::points((&columns.point, &rows.row), &gamma, &wires.point);
+    let points = commitment::points((&column, &row), &gamma, &slot_and_row);
     let values = [proof.gate_value, proof.wire_value];
     scheme
         .verify_at_points(&proof.commitment, &points, &values, &proof.opening, transcript)
-        .map_err(|_| ProofError::Opening)
+        .map_err(|_| Opening)
 }
 
 /// The multilinear extension of the table of `alpha`'s powers.
@@ -91,13 +92,13 @@ fn powers_at(alpha: Element, point: &[Element]) -> Element {
     point.iter().rev().zip(squares).map(|(&r, power)| Element::ONE + r + r * power).product()
 }
 
-/// The multilinear extensions, at one gate and one column, of each operand's coefficients.
-fn operand_weights(gate: &[Element], column: &[Element]) -> [Element; 3] {
-    let mut weights = [(); 3].map(|()| Evaluation::at(gate));
-    read_operands(&eq_table(column), |gate, operands| {
-        weights.iter_mut().zip(operands).for_each(|(weight, operand)| weight.add(gate, operand));
+/// The multilinear extension of each column's coefficient in each gate's `a + rho·b + rho²·c`.
+fn coefficient(gate: &[Element], column: &[Element], rho: Element) -> Element {
+    let (rho, mut by_gate) = (Factor::new(rho), vec![Element::ZERO; 1 << LOG_COLUMNS]);
+    read_operands(&eq_table(column), |gate, [a, b, c]| {
+        by_gate[gate] = a + rho.times(b + rho.times(c));
     });
-    weights.map(|weight| weight.value())
+    evaluate(by_gate, gate)
 }
 
 /// Gives `read` the operands of each gate's error `a·b + c`, if the columns have these values. A

@@ -3,10 +3,13 @@
 //! Rows follow the trees in order, each from its leaves up and from left to right. The verifier
 //! derives every wire from the statement alone.
 
+use std::collections::BTreeMap;
+
 use p3_field::PrimeCharacteristicRing;
 
-use crate::circuit::{Slot, flag, set_bits};
-use crate::sumcheck::eq_table;
+use crate::circuit::{LOG_SLOTS, Slot, flag, slot_bits};
+use crate::linear::{Factor, LinearMap};
+use crate::multilinear::eq_table;
 use crate::{Element, Hash, Statement};
 
 /// A slot of a row, and what it must equal.
@@ -57,38 +60,38 @@ pub fn wires(statement: &Statement, mut tie: impl FnMut(Wire)) {
 
 /// Folds all wires into one linear equation, with random coefficients.
 pub struct Folding {
-    /// The weight of each bit in a slot's value.
-    pub bit_weights: Vec<Element>,
+    /// Folds a slot's bits into one value.
+    pub slot_value: LinearMap<4>,
     /// Successive wires are weighted by its powers.
-    beta: Element,
+    beta: Factor,
 }
 
 impl Folding {
     pub fn new(beta: Element, gamma: &[Element]) -> Self {
-        Self { bit_weights: eq_table(gamma), beta }
+        let bit_weights = eq_table(gamma);
+        Self { slot_value: LinearMap::new(|bit| bit_weights[bit]), beta: Factor::new(beta) }
     }
 
-    /// Gives `add` each term's weight, by its slot's index in a table of all slots of all rows.
-    /// Returns what the weighted slots must add up to.
-    pub fn fold(&self, statement: &Statement, mut add: impl FnMut(usize, Element)) -> Element {
+    /// The weight of each slot of each row, and what the weighted slots must add up to.
+    pub fn fold(&self, statement: &Statement) -> (Vec<Element>, Element) {
         let log_rows = statement.log_rows();
         let index = |slot: Slot, row: usize| (slot as usize) << log_rows | row;
+        let mut weights = vec![Element::ZERO; 1 << (LOG_SLOTS + log_rows)];
         let (mut weight, mut total) = (Element::ONE, Element::ZERO);
+        // Flags have few values, so each is multiplied once, by the sum of its weights.
+        let mut by_flags = BTreeMap::<u32, Element>::new();
         wires(statement, |Wire { row, slot, source }| {
-            weight *= self.beta;
-            add(index(slot, row), weight);
+            weight = self.beta.times(weight);
+            weights[index(slot, row)] += weight;
             match source {
-                Source::Node(child) => add(index(Slot::Parent, child), weight),
-                Source::Known(hash) => total += weight * self.value(set_bits(&hash)),
-                Source::Flags(flags) => {
-                    total += weight * self.value((0..32).filter(|bit| flags >> bit & 1 == 1));
-                }
+                Source::Node(child) => weights[index(Slot::Parent, child)] += weight,
+                Source::Known(hash) => total += weight * self.slot_value.apply(slot_bits(&hash)),
+                Source::Flags(flags) => *by_flags.entry(flags).or_default() += weight,
             }
         });
-        total
-    }
-
-    fn value(&self, bits: impl Iterator<Item = usize>) -> Element {
-        bits.map(|bit| self.bit_weights[bit]).sum()
+        for (flags, weight) in by_flags {
+            total += weight * self.slot_value.apply([flags.into(), 0, 0, 0]);
+        }
+        (weights, total)
     }
 }

@@ -1,178 +1,234 @@
-//! Reduces "every gate holds in every row" to a claim on one random combination of the rows.
+//! The prover's side of the sumcheck over the rows, which is most of its own work.
 //!
-//! This is the zerocheck of Plonky3's prover, which is fast on bits. That prover would go on to send
-//! the value of every column, 1.5 MB in all, so it is stopped here.
+//! The summand is `eq(tau, row)` times the row's *error*: the sum of every gate's `a·b + c + column`,
+//! weighted by powers of `alpha`. The verifier treats it as any other sumcheck, so nothing here bears
+//! on soundness.
+//!
+//! One round would turn each pair of the trace's bits into 24 bytes. So the first rounds are worked
+//! out on the bits. The error is quadratic in each variable, so its values at 0 and 1 and its leading
+//! coefficient, called its value at infinity, fix it. At those three the columns are still bits.
 
-use p3_air::{Air, AirBuilder, BaseAir, WindowAccess};
-use p3_commit::MultilinearPcs;
 use p3_field::{Field, PrimeCharacteristicRing};
-use p3_matrix::dense::RowMajorMatrix;
-use p3_multi_stark::config::MultiStarkConfig;
-use p3_multi_stark::transcript::{MultiStarkShape, MultiStarkVerifierTranscript};
-use p3_multi_stark::zerocheck::AirZerocheck;
-use p3_multi_stark::{BooleanTensorBackend, ProverInstance, ProverInstances, prove_with_backend};
-use p3_multilinear_util::point::Point;
-use p3_sumcheck::generic_degree::GenericDegreeProof;
-use p3_sumcheck::layout::Table;
-use p3_sumcheck::{OpeningEvals, OpeningProtocol, PrescribedPointPcs};
 
-use crate::circuit::{self, COLUMNS, Gates};
-use crate::commitment::Transcript;
+use crate::Element;
+use crate::circuit::{self, COLUMNS, GATES, Gates};
+use crate::commitment::LOG_PACKING;
+use crate::linear::{Factor, LinearMap};
+use crate::multilinear::{eq, eq_table, fold};
+use crate::sumcheck::nodes;
 use crate::trace::Trace;
-use crate::{Element, Packed};
 
-pub type Rounds = GenericDegreeProof<Packed, Element>;
+/// Rounds on bits, which cost 1.5 times as much for each one more, and halve the others' cost and memory.
+const BIT_ROUNDS: usize = 6;
+const LANES: usize = 1 << LOG_PACKING;
 
-/// With each column read at `row`, the gates' errors add up to `sum`. The last gate has weight 1,
-/// and each earlier one `alpha` times the weight of the next.
-pub struct Reduced {
-    pub row: Vec<Element>,
-    pub alpha: Element,
-    pub sum: Element,
+/// A quadratic's values at 0, 1 and infinity.
+type Quadratic = [Element; 3];
+
+fn at([zero, one, infinity]: Quadratic, x: Element) -> Element {
+    zero + x * (zero + one + infinity + x * infinity)
 }
 
-/// Gives the rounds, and each column's value at the row that they end on. [`verify`] then moves the transcript.
-pub fn prove(trace: Trace, transcript: &Transcript) -> (Rounds, Vec<Element>) {
-    const SOUND: &str = "the circuit and the trace have the shape that the prover takes";
-    let (key, _) =
-        p3_multi_stark::setup(&Reveal, &[&Circuit], &mut transcript.clone()).expect(SOUND);
-    let table = Table::from_packed_bits(RowMajorMatrix::new(trace.words, COLUMNS), trace.log_rows);
-    let instances = ProverInstances::new(vec![ProverInstance::new(&Circuit, table, &key, &[])]);
-    let transcript = &mut transcript.clone();
-    let proof = prove_with_backend::<_, _, BooleanTensorBackend>(&Reveal, instances, 0, transcript);
-    proof.map(|proof| (proof.sumcheck, proof.opening)).expect(SOUND)
+/// Tells `send` each round, and takes its challenge. Returns each column's value at the last point.
+pub fn prove(
+    trace: Trace,
+    alpha: Element,
+    tau: &[Element],
+    mut send: impl FnMut([Element; 4]) -> Element,
+) -> Vec<Element> {
+    // Each round's polynomial is `eq` of the variables so far, times a quadratic for all later ones.
+    let mut point = Vec::new();
+    let mut round = |quadratic: Quadratic| {
+        let (before, now) = (eq(tau, &point), tau[point.len()]);
+        let r = send(nodes().map(|x| before * eq(&[now], &[x]) * at(quadratic, x)));
+        point.push(r);
+        r
+    };
+
+    let bit_rounds = BIT_ROUNDS.min(trace.log_rows - LOG_PACKING);
+    let mut grid = grid(&trace, alpha, &tau[bit_rounds..], bit_rounds);
+    let (mut first, mut claim) = (Vec::new(), Element::ZERO);
+    for done in 1..=bit_rounds {
+        let later = tau[done..bit_rounds].iter().rev();
+        let summed = later.fold(grid.clone(), |grid, &tau| {
+            grid.chunks(3).map(|values| values[0] + tau * (values[0] + values[1])).collect()
+        });
+        let quadratic = summed.try_into().expect("one variable is left");
+        let (r, third) = (round(quadratic), grid.len() / 3);
+        grid = (0..third).map(|i| at([0, 1, 2].map(|x| grid[x * third + i]), r)).collect();
+        claim = at(quadratic, r);
+        first.push(r);
+    }
+
+    let (mut rows, alpha) = (fold_bits(trace, &first), Factor::new(alpha));
+    let mut slopes = vec![Element::ZERO; COLUMNS];
+    for (done, &now) in tau.iter().enumerate().skip(bit_rounds) {
+        let (low, high) = rows.split_at(rows.len() / 2);
+        let (mut zero, mut infinity) = (Element::ZERO, Element::ZERO);
+        let pairs = low.chunks(COLUMNS).zip(high.chunks(COLUMNS));
+        for ((low, high), weight) in pairs.zip(eq_table(&tau[done + 1..])) {
+            slopes.iter_mut().zip(low.iter().zip(high)).for_each(|(it, (&x, &y))| *it = x + y);
+            zero += weight * RowError::of(low, &alpha, true);
+            infinity += weight * RowError::of(&slopes, &alpha, false);
+        }
+        // The round before has fixed `zero + now·(zero + one)`.
+        let quadratic = [zero, zero + (claim + zero) * now.inverse(), infinity];
+        let r = round(quadratic);
+        claim = at(quadratic, r);
+        fold(&mut rows, r);
+    }
+    rows.shrink_to_fit();
+    rows
 }
 
-/// Plonky3's verifier, as far as the end of its zerocheck.
-pub fn verify(rounds: &Rounds, log_rows: usize, transcript: &mut Transcript) -> Option<Reduced> {
-    let shape = MultiStarkShape::new::<Packed, _>(&[&Circuit], &[log_rows], 0, false, false);
-    let mut steps = MultiStarkVerifierTranscript::<_, Packed>::new(transcript, shape);
-    steps.preprocessed_commitment(None::<Packed>).ok()?;
-    // The transcript has the commitment already.
-    steps.main_commitment(|_| ());
-    steps.public_values(&[&[]]).ok()?;
-    steps.lookup_argument(|_| ());
-    let reduced = steps.zerocheck(|transcript| {
-        AirZerocheck::new(&[&OneGate], 0).verify_reduction(rounds, &[log_rows], &[&[]], transcript)
-    });
-    steps.abort();
-    let reduced = reduced.ok()?;
-    let row = reduced.point.as_slice().to_vec();
-    let sum = reduced.final_sum * Point::eval_eq(&reduced.tau, &row).try_inverse()?;
-    Some(Reduced { row, alpha: reduced.alpha, sum })
+/// The error with each of the first variables at 0, 1 and infinity, summed over the `later` ones.
+fn grid(trace: &Trace, alpha: Element, later: &[Element], variables: usize) -> Vec<Element> {
+    let (words, lanes) = later.split_at(later.len() - LOG_PACKING);
+    let (words, lanes) = (eq_table(words), eq_table(lanes));
+    let powers = alpha.powers().collect_n(GATES);
+    let mut grid = vec![Element::ZERO; 3usize.pow(variables as u32)];
+    for (word, &weight) in words.iter().enumerate() {
+        let corners = Vec::from_iter(trace.words.chunks(COLUMNS).skip(word).step_by(words.len()));
+        let mut values = grid.iter_mut();
+        visit(&corners, true, &mut |columns, is_finite| {
+            let value = values.next().expect("there is one for each point");
+            *value += weight * LaneErrors::of(columns, &powers, is_finite, &lanes);
+        });
+    }
+    grid
 }
 
-struct Circuit;
-
-impl BaseAir<Packed> for Circuit {
-    fn width(&self) -> usize {
-        COLUMNS
+/// Gives `read` the columns at each point of the grid in order, and whether no variable is infinite.
+fn visit(corners: &[&[u64]], is_finite: bool, read: &mut dyn FnMut(&[u64], bool)) {
+    if let [columns] = corners {
+        return read(columns, is_finite);
     }
-
-    fn main_next_row_columns(&self) -> Vec<usize> {
-        Vec::new()
-    }
+    let (low, high) = corners.split_at(corners.len() / 2);
+    visit(low, is_finite, read);
+    visit(high, is_finite, read);
+    let xor = |(x, y): (&&[u64], &&[u64])| Vec::from_iter(x.iter().zip(*y).map(|(x, y)| x ^ y));
+    let slopes = Vec::from_iter(low.iter().zip(high).map(xor));
+    visit(&Vec::from_iter(slopes.iter().map(Vec::as_slice)), false, read);
 }
 
-impl<B: AirBuilder<F = Packed>> Air<B> for Circuit {
-    fn eval(&self, builder: &mut B) {
-        let main = builder.main();
-        circuit::run(&mut Constraints { builder, row: main.current_slice() });
+/// The rows, one after another, with their first variables set to `point`.
+fn fold_bits(trace: Trace, point: &[Element]) -> Vec<Element> {
+    let weights = eq_table(point);
+    let weigh = LinearMap::new(|bit| weights.get(bit).copied().unwrap_or(Element::ZERO));
+    let stride = trace.words.len() / weights.len();
+    let mut rows = vec![Element::ZERO; stride * LANES];
+    for (word, rows) in rows.chunks_mut(LANES * COLUMNS).enumerate() {
+        for column in 0..COLUMNS {
+            let mut square = [0; LANES];
+            let corners = trace.words[word * COLUMNS + column..].iter().step_by(stride);
+            square.iter_mut().zip(corners).for_each(|(into, word)| *into = *word);
+            transpose(&mut square);
+            for (lane, bits) in square.into_iter().enumerate() {
+                rows[lane * COLUMNS + column] = weigh.apply([bits]);
+            }
+        }
     }
+    rows
 }
 
-struct Constraints<'a, B: AirBuilder> {
-    builder: &'a mut B,
-    row: &'a [B::Var],
-}
-
-impl<B: AirBuilder> Gates for Constraints<'_, B> {
-    type Bit = B::Expr;
-
-    fn zero(&self) -> B::Expr {
-        B::Expr::ZERO
-    }
-
-    fn column(&self, column: usize) -> B::Expr {
-        self.row[column].into()
-    }
-
-    fn xor(x: &B::Expr, y: &B::Expr) -> B::Expr {
-        x.clone() + y.clone()
-    }
-
-    fn gate(&mut self, column: usize, a: &B::Expr, b: &B::Expr, c: &B::Expr) {
-        self.builder.assert_zero(a.clone() * b.clone() + c.clone() + self.row[column]);
-    }
-}
-
-/// Stands for [`Circuit`] in the verifier, which reads only its degree, and would expand every gate to find that.
-struct OneGate;
-
-impl BaseAir<Packed> for OneGate {
-    fn width(&self) -> usize {
-        1
-    }
-}
-
-impl<B: AirBuilder<F = Packed>> Air<B> for OneGate {
-    fn eval(&self, builder: &mut B) {
-        let bit = builder.main().current_slice()[0];
-        builder.assert_zero(bit * bit);
-    }
-}
-
-/// Stands for the commitment, which was made beforehand, and hands back the columns' values unproven.
-struct Reveal;
-
-type Tables = Vec<Table<Packed>>;
-
-impl MultiStarkConfig for Reveal {
-    type Val = Packed;
-    type Challenge = Element;
-    type Challenger = Transcript;
-    type Pcs = Self;
-
-    fn pcs(&self) -> &Self {
-        self
-    }
-
-    fn min_num_variables(&self) -> usize {
-        1
-    }
-
-    fn build_witness(&self, tables: Tables) -> Tables {
-        tables
-    }
-
-    fn committed_table<'a>(&self, tables: &'a Tables, index: usize) -> &'a Table<Packed> {
-        &tables[index]
+/// Bit `j` of word `i` becomes bit `i` of word `j`.
+fn transpose(square: &mut [u64; LANES]) {
+    for shift in [32, 16, 8, 4, 2, 1] {
+        let mask = u64::MAX / ((1 << shift) + 1);
+        for low in (0..LANES).filter(|low| low & shift == 0) {
+            let swapped = (square[low] >> shift ^ square[low + shift]) & mask;
+            square[low] ^= swapped << shift;
+            square[low + shift] ^= swapped;
+        }
     }
 }
 
-#[rustfmt::skip]
-impl MultilinearPcs<Element, Transcript> for Reveal {
-    type Val = Packed;
-    type Commitment = Packed;
-    type ProverData = Tables;
-    type Proof = Vec<Element>;
-    type Error = ();
-    type ProverError = ();
-    type Witness = Tables;
-    type OpeningProtocol = OpeningProtocol;
-
-    fn num_vars(&self) -> usize { 0 }
-    fn commit(&self, tables: Tables, _: &mut Transcript) -> Result<(Packed, Tables), ()> { Ok((Packed::ZERO, tables)) }
-    fn observe_commitment(&self, _: &Packed, _: &mut Transcript) {}
-    fn open(&self, _: Tables, _: OpeningProtocol, _: &mut Transcript) -> Result<Vec<Element>, ()> { Err(()) }
-    fn verify(&self, _: &Packed, _: &Vec<Element>, _: &mut Transcript, _: OpeningProtocol) -> Result<(), ()> { Err(()) }
+/// The errors of 64 rows of bits. At infinity only the products count.
+struct LaneErrors<'a> {
+    columns: &'a [u64],
+    /// The weights of the gates that are still to come, the next one last.
+    powers: std::slice::Iter<'a, Element>,
+    linear_mask: u64,
+    /// The gates' weights, summed by each byte of their errors.
+    sums: Box<[[Element; 256]; 8]>,
 }
 
-#[rustfmt::skip]
-impl PrescribedPointPcs<Element, Transcript> for Reveal {
-    fn open_at_known(&self, _: Tables, _: &OpeningProtocol, _: &[Point<Element>], known: &[Option<OpeningEvals<Element>>], _: &mut Transcript) -> Result<Vec<Element>, ()> {
-        Ok(known[0].as_ref().ok_or(())?.current().to_vec())
+impl<'a> LaneErrors<'a> {
+    fn of(
+        columns: &'a [u64],
+        powers: &'a [Element],
+        is_finite: bool,
+        lanes: &[Element],
+    ) -> Element {
+        let (linear_mask, sums) = (u64::from(is_finite).wrapping_neg(), [[Element::ZERO; _]; _]);
+        let mut errors = Self { columns, powers: powers.iter(), linear_mask, sums: sums.into() };
+        circuit::run(&mut errors);
+        let error = |lane: usize| {
+            let with_lane = (0..256).filter(|byte| byte >> (lane % 8) & 1 == 1);
+            with_lane.map(|byte| errors.sums[lane / 8][byte]).sum::<Element>()
+        };
+        lanes.iter().enumerate().map(|(lane, &weight)| weight * error(lane)).sum()
     }
-    fn open_at(&self, _: Tables, _: &OpeningProtocol, _: &[Point<Element>], _: &mut Transcript) -> Result<Vec<Element>, ()> { Err(()) }
-    fn verify_at(&self, _: &Packed, _: &Vec<Element>, _: &OpeningProtocol, _: &[Point<Element>], _: &mut Transcript) -> Result<Vec<OpeningEvals<Element>>, ()> { Err(()) }
+}
+
+impl Gates for LaneErrors<'_> {
+    type Bit = u64;
+
+    fn zero(&self) -> u64 {
+        0
+    }
+
+    fn column(&self, column: usize) -> u64 {
+        self.columns[column]
+    }
+
+    fn xor(x: &u64, y: &u64) -> u64 {
+        x ^ y
+    }
+
+    #[inline]
+    fn gate(&mut self, column: usize, a: &u64, b: &u64, c: &u64) {
+        let error = a & b ^ (c ^ self.columns[column]) & self.linear_mask;
+        let weight = *self.powers.next_back().expect("there is a weight for each gate");
+        for (sums, byte) in self.sums.iter_mut().zip(error.to_le_bytes()) {
+            sums[usize::from(byte)] += weight;
+        }
+    }
+}
+
+/// The error of one row of elements.
+struct RowError<'a> {
+    columns: &'a [Element],
+    alpha: &'a Factor,
+    is_finite: bool,
+    sum: Element,
+}
+
+impl<'a> RowError<'a> {
+    fn of(columns: &'a [Element], alpha: &'a Factor, is_finite: bool) -> Element {
+        let mut error = Self { columns, alpha, is_finite, sum: Element::ZERO };
+        circuit::run(&mut error);
+        error.sum
+    }
+}
+
+impl Gates for RowError<'_> {
+    type Bit = Element;
+
+    fn zero(&self) -> Element {
+        Element::ZERO
+    }
+
+    fn column(&self, column: usize) -> Element {
+        self.columns[column]
+    }
+
+    fn xor(x: &Element, y: &Element) -> Element {
+        *x + *y
+    }
+
+    fn gate(&mut self, column: usize, a: &Element, b: &Element, c: &Element) {
+        let linear = if self.is_finite { *c + self.columns[column] } else { Element::ZERO };
+        self.sum = self.alpha.times(self.sum) + *a * *b + linear;
+    }
 }

@@ -1,10 +1,11 @@
-//! The proof that `docs/run-proofs.md` gives as its test vector.
+//! The proof that `docs/run-proofs.md` gives as its test vector. `KESTREL_WRITE_VECTORS=1` writes it anew.
+#![allow(clippy::disallowed_methods)]
 
 use kestrel_chain::{Bundle, Prover, Statement};
 use kestrel_proof::{RunProver, verify};
 
 const VECTORS: &str = include_str!("../../../docs/vectors.json");
-const PROOF: &[u8] = include_bytes!("../../../docs/run-proof.bin");
+const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/run-proof.bin");
 const MARK: u8 = 0x4b;
 
 #[test]
@@ -14,10 +15,12 @@ fn the_vector_is_accepted_and_is_what_the_prover_gives() {
     let bundle = Bundle::from_block(&raw, MARK).unwrap();
     let mut statement = Statement::new(MARK);
     statement.push_bundle(&bundle).unwrap();
-    assert_eq!(verify(&statement, PROOF), Ok(()));
     let leaves = [bundle.leaves().map(|leaf| leaf.txid()).collect()];
-    assert!(
-        RunProver::LARGEST.prove(&statement, &leaves) == PROOF,
-        "a change of bytes needs a new version"
-    );
+    let proof = RunProver::LARGEST.prove(&statement, &leaves);
+    if std::env::var_os("KESTREL_WRITE_VECTORS").is_some() {
+        std::fs::write(PATH, &proof).unwrap();
+    }
+    let published = std::fs::read(PATH).unwrap();
+    assert_eq!(verify(&statement, &published), Ok(()));
+    assert!(proof == published, "a change of bytes needs a new version");
 }

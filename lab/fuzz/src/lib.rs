@@ -11,9 +11,9 @@ mod kept;
 mod machine;
 mod market;
 mod peers;
-mod proofs;
 mod quic;
 mod rpc;
+mod runs;
 mod storage;
 mod traders;
 mod trading;
@@ -30,7 +30,9 @@ pub const TARGETS: &[Target] = &[
     blocks::RAW_BLOCK,
     blocks::BUNDLE,
     blocks::TRANSACTIONS,
-    proofs::RUN_PROOF,
+    runs::RUN,
+    runs::FALSE_PROOF,
+    runs::RUN_PROOF,
     machine::MESSAGE,
     machine::MACHINE,
     market::MARKET,

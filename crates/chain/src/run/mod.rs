@@ -1,4 +1,5 @@
 //! Runs: the token data of a span of settled blocks, in far fewer bytes than their bundles.
+//! Section 9 of `docs/protocol.md` is normative.
 
 mod cover;
 mod error;

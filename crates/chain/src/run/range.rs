@@ -1,6 +1,9 @@
 //! An adaptive binary range coder. It is written here because a run's bytes must follow from the
 //! specification alone, and no library promises that its output never changes.
 
+// Coded bits are random by design, so a branch on one would often be mispredicted.
+use std::hint::select_unpredictable as select;
+
 use crate::Reader;
 
 /// Odds are in units of 2^-16.
@@ -20,9 +23,9 @@ impl Odds {
 
     #[inline]
     fn learn(&mut self, bit: bool) {
-        let distance = if bit { self.of_one.wrapping_neg() } else { self.of_one };
+        let distance = select(bit, self.of_one.wrapping_neg(), self.of_one);
         let step = distance / self.weight;
-        self.of_one = if bit { self.of_one + step } else { self.of_one - step };
+        self.of_one = self.of_one.wrapping_add(select(bit, step, step.wrapping_neg()));
         self.weight += u16::from(self.weight < MEMORY);
     }
 }
@@ -44,7 +47,8 @@ impl Interval {
 
     #[inline]
     fn narrow(&mut self, split: u32, bit: bool) {
-        (self.low, self.high) = if bit { (self.low, split) } else { (split + 1, self.high) };
+        self.low = select(bit, self.low, split + 1);
+        self.high = select(bit, split, self.high);
     }
 
     /// Takes off the top byte, if both ends agree on it.

@@ -2,12 +2,15 @@ use bitcoin::absolute::LockTime;
 use bitcoin::hashes::Hash;
 use bitcoin::transaction::Version;
 use bitcoin::{Amount, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Txid};
-use kestrel_chain::{Bundle, BundleError, MAX_WIRE_BYTES, Outline, Pool, Slice, write_varint};
+use kestrel_chain::{
+    Bundle, BundleError, MAX_WIRE_BYTES, Outline, Pool, RUN_BLOCKS, Slice, write_varint,
+};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 
 use crate::blocks::*;
+use crate::runs::{FORGEABLE, linked, round_trip};
 
 /// Templates, near misses of them, data with repeated starts and trailing zeros, and anything.
 fn script() -> impl Strategy<Value = Vec<u8>> {
@@ -63,21 +66,40 @@ fn transaction() -> impl Strategy<Value = (Transaction, Vec<Option<Index>>)> {
     })
 }
 
+type Draft = ((Transaction, Vec<Option<Index>>), u32, bool);
+
+/// Adds the drafts, each with its lock time, marked or not, and spending from those before it.
+fn extend(txdata: &mut Vec<Transaction>, drafts: Vec<Draft>) {
+    for (number, ((mut tx, parents), lock_time, marked)) in drafts.into_iter().enumerate() {
+        for (input, parent) in tx.input.iter_mut().zip(parents) {
+            let parent = parent
+                .map(|parent| parent.get(&txdata[txdata.len().saturating_sub(8)..]).compute_txid());
+            input.previous_output.txid = parent.unwrap_or(input.previous_output.txid);
+        }
+        tx.lock_time = LockTime::from_consensus(lock_time);
+        tx.input[0].script_sig.push_slice([number as u8]);
+        txdata.push(with_mark(tx, marked));
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(100))]
 
     #[test]
+    fn any_transactions_come_back_exactly_from_a_run(drafts in vec((transaction(), number(), any::<bool>()), 0..20), each in 1..4usize) {
+        let mut txdata = vec![coinbase()];
+        extend(&mut txdata, drafts);
+        let mut contents = txdata[1..].chunks(each);
+        let block = |_| block_of([&txdata[..1], contents.next().unwrap_or_default()].concat());
+        let bundles = linked((0..RUN_BLOCKS).map(block));
+        round_trip(&bundles, None);
+        round_trip(&bundles, Some(&FORGEABLE));
+    }
+
+    #[test]
     fn any_transactions_come_back_exactly(drafts in vec((transaction(), number(), any::<bool>()), 0..12), bare in select(&[0, 122][..])) {
         let mut txdata: Vec<_> = [coinbase()].into_iter().chain((0..bare).map(|at| numbered(at, false))).collect();
-        for (number, ((mut tx, parents), lock_time, marked)) in drafts.into_iter().enumerate() {
-            for (input, parent) in tx.input.iter_mut().zip(parents) {
-                let parent = parent.map(|parent| parent.get(&txdata[txdata.len().saturating_sub(8)..]).compute_txid());
-                input.previous_output.txid = parent.unwrap_or(input.previous_output.txid);
-            }
-            tx.lock_time = LockTime::from_consensus(lock_time);
-            tx.input[0].script_sig.push_slice([number as u8]);
-            txdata.push(with_mark(tx, marked));
-        }
+        extend(&mut txdata, drafts);
         let block = block_of(txdata);
         let truth = bundle(&block);
         prop_assert!(Bundle::verify(&block.header, MARK, truth.wire()).unwrap().leaves().eq(truth.leaves()));

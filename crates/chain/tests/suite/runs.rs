@@ -1,11 +1,12 @@
 //! Runs, with a stand-in for the proof system.
 
-use bitcoin::hashes::{Hash, sha256};
+use bitcoin::consensus::serialize;
+use bitcoin::hashes::{Hash, sha256, sha256d};
 use bitcoin::{Block, BlockHash, Txid};
 use bytes::Bytes;
 use kestrel_chain::*;
 
-use crate::blocks::{MARK, block_of, bundle, coinbase, numbered};
+use crate::blocks::{MARK, block_of, bundle, coinbase, numbered, spend, with_mark};
 
 /// Its proof is a hash of the statement, so anyone can forge one, but none fits another statement.
 pub struct Forgeable {
@@ -33,6 +34,14 @@ impl Prover for Forgeable {
 impl Verifier for Forgeable {
     fn accepts(&self, statement: &Statement, proof: &[u8]) -> bool {
         proof == FORGEABLE.prove(statement, &[])
+    }
+}
+
+struct Credulous;
+
+impl Verifier for Credulous {
+    fn accepts(&self, _: &Statement, _: &[u8]) -> bool {
+        true
     }
 }
 
@@ -178,6 +187,89 @@ fn a_false_proof_and_the_true_bundle_make_evidence_that_anyone_can_check() {
         let last = bundles[29].block_hash();
         assert_eq!(Run::verify(last, MARK, run.wire(), &Sound).unwrap_err(), RunError::Proof);
     }
+}
+
+/// A true statement can differ from the bundle's, if it breaks a rule that no proof checks.
+#[test]
+fn a_true_proof_cannot_be_passed_off_as_false() {
+    let bundle = &span(|_| 4)[0];
+    let ids = Vec::from_iter(bundle.leaves().map(|leaf| leaf.txid().to_byte_array()));
+    let verdict = |count: u8, named: &[[u8; 32]], coinbase: &[u8]| {
+        let gaps = vec![0; named.len() - 1];
+        let (root, header) = (bundle.header().merkle_root, serialize(bundle.header()));
+        let tree = [&root[..], &[count, gaps.len() as u8], &gaps, named.as_flattened()].concat();
+        let wire = [&[1, 1][..], &tree, &[0], coinbase, &header, &bundle.wire()].concat();
+        FalseProof::verify(MARK, wire.into(), &Credulous).map(drop)
+    };
+    let coinbase = bundle.coinbase().bytes();
+    assert_eq!(verdict(4, &ids[..1], coinbase), Ok(()));
+    assert_eq!(verdict(4, &ids[..2], coinbase), Err(RunError::NotFalse));
+    assert_eq!(verdict(4, &ids[..3], coinbase), Err(StatementError::Unmarked.into()));
+    let node = sha256d::Hash::hash(ids[..2].as_flattened()).to_byte_array();
+    assert_eq!(verdict(2, &[node], coinbase), Err(RunError::NotFalse));
+    // Some pairs of nodes read as a transaction, but none as a coinbase.
+    let other = bundle.marked().next().unwrap();
+    assert_eq!(verdict(2, &ids[1..2], other.bytes()), Err(RunError::NotFalse));
+}
+
+#[test]
+fn a_front_is_refused_unless_each_proof_has_blocks_of_its_own() {
+    let front = |covers: &[u32]| {
+        let proofs = covers.iter().flat_map(|blocks| [&blocks.to_le_bytes()[..], &[0]].concat());
+        Run::front(&Vec::from_iter([1, covers.len() as u8].into_iter().chain(proofs))).map(drop)
+    };
+    assert_eq!(front(&[1, 1 << 29]), Ok(()));
+    for covers in [&[0][..], &[3, 6], &[1 << 30]] {
+        assert_eq!(front(covers), Err(RunError::Malformed));
+    }
+    let with_proof_of = |len: usize| {
+        let mut wire = vec![1, 1, 1, 0, 0, 0];
+        write_varint(&mut wire, len as u64);
+        wire.resize(wire.len() + len, 0);
+        Run::front(&wire).is_ok()
+    };
+    assert!(with_proof_of(MAX_PROOF_BYTES) && !with_proof_of(MAX_PROOF_BYTES + 1));
+}
+
+#[test]
+fn a_few_bytes_cannot_grow_past_a_block() {
+    let bundles = span(|_| 3);
+    let mut wide = spend(OutPoint::new(Txid::all_zeros(), 0), 0);
+    wide.output = vec![wide.output[0].clone(); 1_000];
+    let wide = Tx::strip(&with_mark(wide, true));
+    let verdict = |copies: usize, bare: usize| {
+        let mut blocks =
+            Vec::from_iter(bundles.iter().map(|it| (*it.header(), Vec::from_iter(it.leaves()))));
+        blocks[7].1.extend(vec![Leaf::Full(Tx::parse(&wide).unwrap()); copies]);
+        blocks[7].1.extend(vec![Leaf::Bare(Txid::all_zeros()); bare]);
+        let wire = Run::encode_leaves(MARK, &blocks, Some(&FORGEABLE)).unwrap();
+        assert!(wire.len() < 20_000);
+        verify(&bundles, wire).map(drop)
+    };
+    let too_large = Err(RunError::Block(BundleError::TooLarge));
+    assert_eq!(
+        [verdict(110, 0), verdict(111, 0), verdict(110, 200)],
+        [Ok(()), too_large, too_large]
+    );
+    assert_eq!(verify(&bundles, vec![1; MAX_RUN_BYTES + 1]).unwrap_err(), RunError::TooLarge);
+}
+
+#[test]
+fn a_txid_or_a_script_that_an_earlier_block_has_is_not_written_again() {
+    let length = |repeats: bool| {
+        let mut parent = Txid::hash(b"first");
+        let block = |place: u32| {
+            let fresh = |what: u8| Txid::hash(&[what, if repeats { 0 } else { place as u8 }]);
+            let mut tx = spend(OutPoint::new(if repeats { parent } else { fresh(0) }, 0), 0);
+            tx.input.extend(spend(OutPoint::new(fresh(1), place), 0).input);
+            tx.output[0].script_pubkey = [&[0x51, 32], &fresh(2)[..]].concat().into();
+            let tx = with_mark(tx, true);
+            parent = tx.compute_txid();
+            block_of(vec![coinbase(), tx])
+        };
+        round_trip(&linked((0..RUN_BLOCKS).map(block)), None).wire().len()
+    };
+    assert!(length(true) + 29 * 3 * 28 < length(false));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 
 use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::{Block, ScriptBuf, Transaction};
-use kestrel_chain::{Pool, Reader};
+use kestrel_chain::{Pool, RUN_BLOCKS, Reader, Run};
 use kestrel_ledger::Payload;
 use serde_json::{Value, json};
 
@@ -104,6 +104,27 @@ fn bundle_vector(world: &World) -> Value {
     })
 }
 
+/// The chain's blocks, and then blocks of a coinbase and one bare txid.
+fn run_vector(world: &World) -> Value {
+    let mut blocks = world.blocks[1..4].to_vec();
+    while blocks.len() < RUN_BLOCKS as usize {
+        let other = draft(&[coin(blocks.len() as _)], "", &[ScriptBuf::new()]);
+        let last = &blocks[blocks.len() - 1];
+        let txdata = vec![last.txdata[0].clone(), with_mark(other, false)];
+        let mut block = Block { header: last.header, txdata };
+        block.header.prev_blockhash = last.block_hash();
+        block.header.merkle_root = block.compute_merkle_root().unwrap();
+        blocks.push(block);
+    }
+    let bundles = Vec::from_iter(blocks.iter().map(bundle));
+    let run = |front: &[u8]| hex::encode(Run::complete(front, &bundles).unwrap());
+    json!({
+        "blocks": Vec::from_iter(blocks.iter().map(serialize_hex)),
+        "run_without_proofs": run(&[1, 0]),
+        "run_with_an_empty_proof_of_all_but_the_last_block": run(&[1, 1, 0xff, 0xff, 0xff, 0x1f, 0]),
+    })
+}
+
 #[test]
 fn the_published_vectors_are_what_the_code_gives() {
     let (chain, world) = chain();
@@ -116,6 +137,7 @@ fn the_published_vectors_are_what_the_code_gives() {
         "payloads": payloads(),
         "chain": chain,
         "bundle": bundle_vector(&world),
+        "run": run_vector(&world),
     });
     if std::env::var_os("KESTREL_WRITE_VECTORS").is_some() {
         std::fs::write(PATH, format!("{vectors:#}\n")).unwrap();

@@ -1,0 +1,109 @@
+//! Runs, their proofs, and evidence against those.
+
+use std::sync::LazyLock;
+
+use bitcoin::hex::FromHex;
+use bytes::Bytes;
+use kestrel_chain::{Bundle, FalseProof, Leaf, Prover, RUN_BLOCKS, Run, Statement, Txid, Verifier};
+use kestrel_proof::verify;
+use kestrel_traffic::{History, Load, World};
+
+use crate::Target;
+use crate::fixture::{END_TIME, MARK};
+
+/// Proving takes seconds, so this starts from the specification's vector.
+const PROOF: &[u8] = include_bytes!("../../../docs/run-proof.bin");
+
+static STATEMENT: LazyLock<Statement> = LazyLock::new(|| {
+    let vectors: serde_json::Value =
+        serde_json::from_str(include_str!("../../../docs/vectors.json")).unwrap();
+    let raw = Vec::from_hex(vectors["bundle"]["block"].as_str().unwrap()).unwrap();
+    let mut statement = Statement::new(MARK);
+    statement.push_bundle(&Bundle::from_block(&raw, MARK).unwrap()).unwrap();
+    statement
+});
+
+pub const RUN_PROOF: Target = Target {
+    name: "run_proof",
+    run: |data| assert_eq!(verify(&STATEMENT, data).is_ok(), data == PROOF),
+    seeds: || vec![PROOF.to_vec()],
+};
+
+/// Small blocks, and a last one with every odd shape.
+static SPAN: LazyLock<Vec<Bundle>> = LazyLock::new(|| {
+    let odd = Load { transfers: 3, others: 5, chained: 3, ..Load::ODD };
+    let history = History::new(1, 40, END_TIME).then(RUN_BLOCKS - 1, Load::new(1, 2)).then(1, odd);
+    let mut world = World::new(&history);
+    let blocks = world.blocks().skip(history.fan_out_height() as usize + 1);
+    blocks.map(|block| block.bundle(MARK).unwrap()).collect()
+});
+
+/// A proof system whose proofs are one byte. Its verifier knows the truth, or else accepts anything.
+enum Oracle {
+    Sound,
+    Broken,
+}
+
+impl Prover for Oracle {
+    fn max_nodes(&self) -> usize {
+        50
+    }
+
+    fn proof_bytes(&self, _: usize) -> usize {
+        // The sound prover leaves some blocks with their txids.
+        if matches!(self, Self::Sound) { 500 } else { 0 }
+    }
+
+    fn prove(&self, _: &Statement, _: &[Vec<Txid>]) -> Vec<u8> {
+        vec![0]
+    }
+}
+
+impl Verifier for Oracle {
+    fn accepts(&self, statement: &Statement, _: &[u8]) -> bool {
+        let mut truth = Statement::new(MARK);
+        SPAN.iter().for_each(|bundle| truth.push_bundle(bundle).unwrap());
+        matches!(self, Self::Broken)
+            || statement.trees().iter().all(|tree| truth.trees().contains(tree))
+    }
+}
+
+fn verify_run(wire: Bytes, oracle: Oracle) -> Option<Run> {
+    Run::verify(SPAN[SPAN.len() - 1].block_hash(), MARK, wire, &oracle).ok()
+}
+
+/// Whatever passes a sound verifier is the truth. Whatever else passes a broken one can be refuted.
+pub const RUN: Target = Target {
+    name: "run",
+    run: |data| {
+        let completed = Run::front(data).and_then(|front| Run::complete(front, &SPAN));
+        for wire in [Bytes::copy_from_slice(data)].into_iter().chain(completed) {
+            let Some(run) = verify_run(wire.clone(), Oracle::Broken) else { continue };
+            let is_sound = verify_run(wire, Oracle::Sound).is_some();
+            assert_eq!(is_sound, SPAN.iter().all(|bundle| run.refute(bundle).is_none()));
+            let mut pairs = run.blocks().iter().zip(&*SPAN);
+            assert!(!is_sound || pairs.all(|(block, bundle)| block.marked().eq(bundle.marked())));
+        }
+    },
+    seeds: || {
+        let provers = [None, Some(&Oracle::Sound as &dyn Prover)];
+        provers.map(|prover| Run::encode(MARK, &SPAN, prover).unwrap().into()).into()
+    },
+};
+
+pub const FALSE_PROOF: Target = Target {
+    name: "false_proof",
+    run: |data| {
+        assert!(FalseProof::verify(MARK, Bytes::copy_from_slice(data), &Oracle::Sound).is_err());
+    },
+    seeds: || {
+        let leaves = |bundle: &'static Bundle| (*bundle.header(), Vec::from_iter(bundle.leaves()));
+        let mut blocks = Vec::from_iter(SPAN.iter().map(leaves));
+        for leaf in blocks.iter_mut().flat_map(|(_, leaves)| &mut leaves[1..]) {
+            *leaf = Leaf::Bare(leaf.txid());
+        }
+        let wire = Run::encode_leaves(MARK, &blocks, Some(&Oracle::Broken)).unwrap();
+        let run = verify_run(wire, Oracle::Broken).unwrap();
+        SPAN.iter().filter_map(|bundle| Some(run.refute(bundle)?.wire().into())).take(2).collect()
+    },
+};
