@@ -102,9 +102,10 @@ fn a_provider_serves_a_trader_takes_a_new_roster_and_stops_cleanly() {
     refuses(&mut site.command("node --data-dir t --api 127.0.0.1:0"), "another Kestrel process");
 
     let findings = site.json("provider check --data-dir p");
-    let address =
-        findings.as_array().unwrap().iter().find(|finding| finding["subject"] == "address");
-    assert_eq!(address.unwrap()["grade"], "ok", "{findings}");
+    for subject in ["address", "udp"] {
+        let finding = findings.as_array().unwrap().iter().find(|it| it["subject"] == subject);
+        assert_eq!(finding.unwrap()["grade"], "ok", "{findings}");
+    }
 
     let mut edited = site.network.clone();
     edited.roster.number = 2;

@@ -186,6 +186,11 @@ impl Internet {
         sh(&format!("ip route add {outside} via {}", backbone[1]));
         if family == Family::V6 {
             sh(&format!("ip -n carrier{number} route add {outside} via {}", wan[1]));
+            // As in a real home, the laptop knows its router by a link-local address.
+            sh(&format!(
+                "ip -n router{number} address add fe80::1/64 dev laptop{number}
+                 ip -n laptop{number} -6 route replace default via fe80::1 dev wan"
+            ));
         }
 
         let random = if router == Router::RandomPorts { "random" } else { "" };
@@ -203,6 +208,7 @@ impl Internet {
                 chain outbound {{ type nat hook postrouting priority srcnat; oifname wan masquerade {random}; }}
             }}
             table inet firewall {{
+                set pinholes {{ type inet_proto . ipv6_addr . inet_service; }}
                 counter calls {{ }}
                 counter punches {{ }}
                 chain arriving {{
@@ -213,6 +219,7 @@ impl Internet {
                 }}
                 chain through {{
                     type filter hook forward priority filter; {blocked}
+                    meta l4proto . ip6 daddr . th dport @pinholes accept;
                     ct status dnat accept; iifname wan ct state new drop;
                 }}
             }}\nEND"
@@ -338,9 +345,14 @@ impl Home<'_> {
         ["tcp", "udp"].into_iter().flat_map(ports).collect()
     }
 
+    /// Takes the laptop's address away, and with it its routes.
+    pub fn unplug_laptop(&self) {
+        sh(&format!("ip -n laptop{} address flush dev wan", self.number));
+    }
+
     /// Gives the laptop another address in place of its own, and returns it.
-    pub fn renumber_laptop(&self) -> &'static str {
-        let (ip, address) = (format!("ip -n laptop{}", self.number), "192.168.1.3");
+    pub fn renumber_laptop(&self, host: u8) -> String {
+        let (ip, address) = (format!("ip -n laptop{}", self.number), format!("192.168.1.{host}"));
         sh(&format!(
             "{ip} address flush dev wan; {ip} address add {address}/24 dev wan
              {ip} route replace default via {ROUTER_IP}"

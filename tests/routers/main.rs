@@ -9,6 +9,7 @@ mod programs;
 mod responder;
 
 use std::process::{Command, ExitCode};
+use std::time::Duration;
 
 use libtest_mimic::{Arguments, Trial};
 
@@ -20,6 +21,7 @@ const TESTS: &[(&str, fn())] = &[
     ("a_block_passes_between_two_nodes_that_nobody_can_dial", || punch(Family::V4)),
     ("a_block_passes_between_two_ipv6_firewalls", || punch(Family::V6)),
     ("a_port_is_mapped_renewed_and_given_back_unless_relaying_is_off", mapping),
+    ("an_ipv6_pinhole_is_opened_renewed_and_closed", pinhole),
     ("a_private_network_never_calls_the_router", private_network),
     ("a_node_follows_over_tcp_where_udp_is_blocked", udp_blocked),
     ("a_node_whose_address_changes_notices_and_follows_on", moving),
@@ -115,6 +117,20 @@ fn mapping() {
     assert_eq!(shy.calls_to_router(), 0);
 }
 
+fn pinhole() {
+    let internet = Internet::new(Family::V6, false);
+    let mut home = internet.home(1, Router::KeepsPort);
+    home.start_responder(Speaks::Pinholes);
+    let mut node = home.start_node("");
+    home.await_reach("direct");
+    let grants = || home.responder_log().matches("add udp").count();
+    eventually(|| (grants() > 1).then_some(()).ok_or("it has not renewed"));
+    assert!(home.can_be_dialled(7413));
+    node.signal("TERM");
+    assert!(node.0.wait().unwrap().success());
+    assert_eq!(home.responder_log().matches("delete").count(), 2, "{}", home.responder_log());
+}
+
 /// Its providers have public addresses even so, as those of a lab run on several machines may.
 fn private_network() {
     let internet = Internet::new(Family::V4, true);
@@ -140,12 +156,26 @@ fn moving() {
     let internet = Internet::new(Family::V4, false);
     let mut home = internet.home(1, Router::KeepsPort);
     home.start_responder(Speaks::Pcp);
-    let _node = home.start_node("");
+    let node = home.start_node("");
     home.await_reach("mapped");
 
-    let address = home.renumber_laptop();
-    let has = |log: String, text: &str| log.contains(text).then_some(()).ok_or(log);
-    eventually(|| has(home.node_log(), "joined another network"));
-    home.await_block(&internet.mine());
-    eventually(|| has(home.responder_log(), &format!("to {address}")));
+    let has = |log: String, text: &str, count| {
+        (log.matches(text).count() >= count).then_some(()).ok_or(log)
+    };
+    let join = |host, moves| {
+        let address = home.renumber_laptop(host);
+        eventually(|| has(home.node_log(), "joined another network", moves));
+        home.await_block(&internet.mine());
+        eventually(|| has(home.responder_log(), &format!("to {address}"), 1));
+    };
+    join(3, 1);
+
+    // A laptop that wakes has no network at first.
+    node.signal("STOP");
+    home.unplug_laptop();
+    std::thread::sleep(Duration::from_secs(4));
+    let wakes = home.node_log().matches("woke from sleep").count();
+    node.signal("CONT");
+    eventually(|| has(home.node_log(), "woke from sleep", wakes + 1));
+    join(4, 2);
 }

@@ -19,12 +19,15 @@ pub enum Speaks {
     Pcp,
     NatPmp,
     Upnp,
+    /// PCP for the IPv6 firewall.
+    Pinholes,
 }
 
 pub fn serve(speaks: &str) {
     match speaks {
         "Pcp" => serve_datagrams(Table::pcp),
         "NatPmp" => serve_datagrams(Table::nat_pmp),
+        "Pinholes" => serve_pinholes(),
         _ => serve_upnp(),
     }
 }
@@ -70,16 +73,10 @@ impl Table {
     }
 
     fn pcp(&mut self, request: &[u8], from: IpAddr) -> Vec<u8> {
-        assert_eq!((request.len(), &request[..2]), (60, &[2, 1][..]));
-        let client = IpAddr::from(<[u8; 16]>::try_from(&request[8..24]).unwrap());
-        assert_eq!(client.to_canonical(), from);
-        let protocol = if request[36] == 6 { "tcp" } else { "udp" };
-        let seconds = u32_at(request, 4).min(LIFETIME_S);
-        let inside = (from, u16_at(request, 40)).into();
+        let (protocol, seconds, inside) = read_pcp(request, from);
         let outside = self.lease(protocol, inside, u16_at(request, 42), seconds);
         let ip = Ipv4Addr::new(198, 18, 0, 1).to_ipv6_mapped().octets();
-        let header = [&[2, 0x81, 0, 0][..], &seconds.to_be_bytes(), &[0; 16]].concat();
-        [&header[..], &request[24..42], &outside.to_be_bytes(), &ip].concat()
+        pcp_reply(request, seconds, outside, &ip)
     }
 
     fn nat_pmp(&mut self, request: &[u8], from: IpAddr) -> Vec<u8> {
@@ -120,6 +117,20 @@ impl Table {
     }
 }
 
+/// The protocol, the lifetime to grant and the inside address of a MAP request.
+fn read_pcp(request: &[u8], from: IpAddr) -> (&'static str, u32, SocketAddr) {
+    assert_eq!((request.len(), &request[..2]), (60, &[2, 1][..]));
+    let client = IpAddr::from(<[u8; 16]>::try_from(&request[8..24]).unwrap());
+    assert_eq!(client.to_canonical(), from);
+    let protocol = if request[36] == 6 { "tcp" } else { "udp" };
+    (protocol, u32_at(request, 4).min(LIFETIME_S), (from, u16_at(request, 40)).into())
+}
+
+fn pcp_reply(request: &[u8], seconds: u32, outside: u16, ip: &[u8]) -> Vec<u8> {
+    let header = [&[2, 0x81, 0, 0][..], &seconds.to_be_bytes(), &[0; 16]].concat();
+    [&header[..], &request[24..42], &outside.to_be_bytes(), ip].concat()
+}
+
 fn u16_at(bytes: &[u8], at: usize) -> u16 {
     u16::from_be_bytes(*bytes[at..].first_chunk().unwrap())
 }
@@ -139,6 +150,21 @@ fn answer_for_ever(socket: UdpSocket, mut answer: impl FnMut(&[u8], IpAddr) -> V
 fn serve_datagrams(answer: fn(&mut Table, &[u8], IpAddr) -> Vec<u8>) {
     let (socket, mut table) = (UdpSocket::bind((ROUTER_IP, 5351)).unwrap(), Table::default());
     answer_for_ever(socket, |request, from| answer(&mut table, request, from));
+}
+
+/// A pinhole has the same address and port on both sides.
+fn serve_pinholes() {
+    // The reply must come from the address that was asked.
+    let interface = sh("ip -o address show to fe80::1 | cut -d: -f1");
+    let socket = UdpSocket::bind(format!("[fe80::1%{}]:5351", interface.trim())).unwrap();
+    answer_for_ever(socket, |request, from| {
+        let (protocol, seconds, inside) = read_pcp(request, from);
+        let verb = if seconds == 0 { "delete" } else { "add" };
+        let element = format!("{protocol} . {from} . {}", inside.port());
+        sh(&format!("nft {verb} element inet firewall pinholes {{ {element} }}"));
+        println!("{verb} {element}");
+        pcp_reply(request, seconds, inside.port(), &request[8..24])
+    });
 }
 
 fn serve_upnp() {

@@ -55,6 +55,11 @@ pub trait Datagrams: Send {
 
     /// Sends one byte that passes this computer's own routers and dies before it reaches `to`.
     fn punch(&mut self, to: SocketAddr) -> io::Result<()>;
+
+    /// An address at which, by an ICMP error that anyone can forge, a datagram did not arrive.
+    fn take_bounce(&mut self) -> Option<SocketAddr> {
+        None
+    }
 }
 
 /// Makes the streams between nodes. It is called on the node's network runtime.

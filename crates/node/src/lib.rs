@@ -45,7 +45,7 @@ pub use hooks::{
 pub use limits::LEASE;
 pub use market::Market;
 pub use net::udp::Udp;
-pub use net::visit::visit;
+pub use net::visit::{visit, visit_over_quic};
 pub use node::Node;
 pub use platform::{allow_many_files, interrupted};
 pub use services::release::audit::Audit;

@@ -6,6 +6,9 @@ use kestrel_protocol::limits::MAX_MESSAGE_BYTES;
 
 /// The driver runs at least this often, to renew the lease.
 pub const PULSE: Duration = Duration::from_secs(1);
+/// A node looks this often at its route while it has none, and for so long after a sleep.
+pub const ROUTE_POLL: Duration = Duration::from_millis(50);
+pub const NETWORK_SETTLES: Duration = Duration::from_secs(15);
 /// A view confirms nothing this long after the driver last ran. A longer gap counts as sleep.
 pub const LEASE: Duration = Duration::from_secs(3);
 
@@ -46,6 +49,10 @@ pub const QUIC_PAUSE: Duration = Duration::from_secs(10);
 pub const KEEP_ALIVE: Duration = Duration::from_secs(10);
 /// It ends when a packet has drawn no answer for this long. This must be longer than `KEEP_ALIVE`.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// After a sign that its peer is gone, it ends unless a ping is answered in this time and three round trips.
+pub const DOUBT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Such signs that the UDP socket keeps until the driver's next turn.
+pub const BOUNCES: usize = 64;
 /// A lost first packet is sent again after three of these.
 pub const INITIAL_RTT: Duration = Duration::from_millis(100);
 /// The least time between two stateless resets.

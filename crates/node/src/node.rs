@@ -60,7 +60,7 @@ impl Node {
         let udp = net::bind_udp(listen.unwrap_or((config.usual_ip(), 0).into()));
         let (mapper, mapping) = match (hooks.transport.gateway(), listen) {
             (Gateway::System, Some(listen)) if config.wants_mapping(listen) => {
-                Mapper::new(listen.port(), udp.as_ref()).unzip()
+                Mapper::new(listen, udp.as_ref()).unzip()
             }
             (Gateway::Forwards(port), Some(_)) => (None, Some(Mapping::fixed(port))),
             _ => (None, None),

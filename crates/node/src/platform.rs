@@ -1,10 +1,11 @@
 //! Everything in the node that differs between operating systems.
 
 use std::fs::File;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, UdpSocket};
 
 /// `Instant` stops during sleep on Linux and macOS. These clocks do not.
 #[cfg(unix)]
@@ -82,6 +83,19 @@ pub fn lockable(folder: &Path) -> std::io::Result<File> {
 #[cfg(not(unix))]
 pub fn lockable(folder: &Path) -> std::io::Result<File> {
     File::options().create(true).truncate(false).write(true).open(folder.join("lock"))
+}
+
+/// The destination of the oldest datagram that an ICMP error is queued for, which it removes.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+pub fn next_bounce(socket: &UdpSocket) -> Option<SocketAddr> {
+    use rustix::net::{RecvFlags, recvfrom};
+    let (.., to) = recvfrom(socket, &mut [0; 1], RecvFlags::ERRQUEUE | RecvFlags::DONTWAIT).ok()?;
+    to?.try_into().ok()
+}
+
+#[cfg(not(any(target_os = "linux", target_os = "android")))]
+pub fn next_bounce(_: &UdpSocket) -> Option<SocketAddr> {
+    None
 }
 
 pub fn random<const N: usize>() -> Result<[u8; N], crate::Error> {

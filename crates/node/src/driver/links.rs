@@ -62,7 +62,9 @@ impl Links {
         bells: Rc<Bells<Cause>>,
         roster: Arc<Roster>,
     ) -> Rc<Self> {
-        ports.quic.iter().for_each(|quic| quic.set_waker(bells.add(Cause::Datagrams)));
+        let datagrams = bells.add(Cause::Datagrams);
+        datagrams.wake_by_ref();
+        ports.quic.iter().for_each(|quic| quic.set_waker(datagrams.clone()));
         Rc::new(Self {
             driver,
             ports,

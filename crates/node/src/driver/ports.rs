@@ -3,11 +3,11 @@
 use std::cell::RefCell;
 use std::net::{SocketAddr, UdpSocket};
 
-use kestrel_network::{SigningKey, is_public};
+use kestrel_network::{Endpoint, SigningKey, is_public};
 use tokio::net::TcpListener;
 
 use super::Driver;
-use super::location::Location;
+use super::location::{Location, source_for};
 use crate::Error;
 use crate::net::Bound;
 use crate::net::dial::Dialler;
@@ -47,14 +47,21 @@ impl Ports {
         let socket = udp.and_then(|udp| driver.transport.datagrams(udp));
         let quic = socket.map(|socket| Quic::new(socket, &identity, listener.is_some()));
         let dialler = Dialler::new(driver.transport.clone(), quic.clone());
-        Ok(Self { identity, listener, quic, dialler, mapping, location: RefCell::default() })
+        let roster = driver.handle.roster();
+        let endpoints = roster.providers.iter().flat_map(|provider| &provider.addresses);
+        let addresses = endpoints.filter_map(|endpoint| match endpoint {
+            Endpoint::Ip(address) => Some(*address),
+            Endpoint::Name(..) => None,
+        });
+        let location = RefCell::new(Location::new(source_for as _, addresses));
+        Ok(Self { identity, listener, quic, dialler, mapping, location })
     }
 
     /// A provider has proved its key at this address.
     pub fn note_provider(&self, address: SocketAddr) {
-        if self.location.borrow_mut().note_provider(address) && is_public(address.ip()) {
-            self.mapping.iter().for_each(Mapping::note_online);
-        }
+        let own = self.location.borrow_mut().note_provider(address);
+        let own = own.filter(|_| is_public(address.ip()));
+        self.mapping.iter().zip(own).for_each(|(mapping, own)| mapping.note_online(own));
     }
 
     pub fn listening_port(&self) -> Option<u16> {

@@ -139,7 +139,8 @@ impl Session {
 
             // An alarm that rings early costs one idle turn, which is less than moving it at every turn.
             let now = Instant::now();
-            let due = now + engine.deadline().saturating_sub(engine.elapsed()).min(PULSE);
+            let due = engine.deadline().min(self.ports.location.borrow().deadline());
+            let due = now + due.saturating_sub(engine.elapsed()).min(PULSE);
             let due = self.links.deadline().map_or(due, |links| links.min(due));
             if alarm_rang || due < alarm.deadline() {
                 alarm.as_mut().reset(due);

@@ -10,7 +10,7 @@ use tokio::io::Interest;
 use tokio::net::UdpSocket;
 
 use crate::hooks::{Batch, Datagrams};
-use crate::limits::{PUNCH_HOPS, UDP_RECEIVE_BYTES};
+use crate::limits::{BOUNCES, PUNCH_HOPS, UDP_RECEIVE_BYTES};
 
 /// The kernel joins datagrams from one sender up to this size.
 const BATCH_BYTES: usize = 1 << 16;
@@ -21,6 +21,7 @@ pub struct Udp {
     state: UdpSocketState,
     is_ipv6: bool,
     received: Box<[u8]>,
+    bounces: Vec<SocketAddr>,
 }
 
 impl Udp {
@@ -29,13 +30,33 @@ impl Udp {
         let state = UdpSocketState::new((&socket).into())?;
         // The system may grant less, which costs only lost datagrams while the node is busy.
         let _ = SockRef::from(&socket).set_recv_buffer_size(UDP_RECEIVE_BYTES);
+        // Without ICMP errors, a peer that is gone takes longer to notice.
+        let _ = state.enable_transport_errors((&socket).into());
         let is_ipv6 = socket.local_addr()?.is_ipv6();
         let received = vec![0; BATCH_BYTES].into();
-        Ok(Self { socket: UdpSocket::from_std(socket)?, state, is_ipv6, received })
+        Ok(Self {
+            socket: UdpSocket::from_std(socket)?,
+            state,
+            is_ipv6,
+            received,
+            bounces: Vec::new(),
+        })
     }
 
     pub fn local_address(&self) -> io::Result<SocketAddr> {
         self.socket.local_addr()
+    }
+
+    /// Whether a call has failed only in order to report ICMP errors, which Linux does with
+    /// whichever call comes next. They take up the socket's buffer until they are read.
+    fn has_bounced(&mut self) -> bool {
+        let mut count = 0;
+        for to in std::iter::from_fn(|| crate::platform::next_bounce(&self.socket)).take(BOUNCES) {
+            count += 1;
+            let to = SocketAddr::new(to.ip().to_canonical(), to.port());
+            self.bounces.extend((self.bounces.len() < BOUNCES).then_some(to));
+        }
+        count > 0
     }
 
     /// An IPv6 socket reaches IPv4 peers at their mapped addresses.
@@ -56,7 +77,7 @@ impl Datagrams for Udp {
             let receive = || self.state.recv((&self.socket).into(), buffers, &mut meta);
             match self.socket.try_io(Interest::READABLE, receive) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                received => break received.map(drop)?,
+                received => break received.map(drop).inspect_err(|_| _ = self.has_bounced())?,
             }
         }
         let [RecvMeta { mut addr, len, stride, dst_ip, .. }] = meta;
@@ -72,11 +93,14 @@ impl Datagrams for Udp {
             segment_size: Some(batch.stride),
             src_ip: batch.local,
         };
+        // One more try at most, or a flood of forged errors could hold the thread here.
+        let mut may_retry = true;
         loop {
             ready!(self.socket.poll_send_ready(cx))?;
             let send = || self.state.try_send((&self.socket).into(), &transmit);
             match self.socket.try_io(Interest::WRITABLE, send) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                Err(_) if self.has_bounced() && std::mem::take(&mut may_retry) => {}
                 sent => return Poll::Ready(sent),
             }
         }
@@ -87,6 +111,8 @@ impl Datagrams for Udp {
     }
 
     fn punch(&mut self, to: SocketAddr) -> io::Result<()> {
+        // The last punch has drawn an ICMP error, which would fail this one.
+        self.has_bounced();
         let socket = SockRef::from(&self.socket);
         let (usual, set_hops): (_, fn(&socket2::Socket, u32) -> _) = match to {
             SocketAddr::V4(_) => (socket.ttl_v4()?, socket2::Socket::set_ttl_v4),
@@ -96,6 +122,10 @@ impl Datagrams for Udp {
         set_hops(&socket, PUNCH_HOPS)?;
         let sent = socket.send_to(&[0], &self.destination(to).into());
         set_hops(&socket, usual).and(sent.map(drop))
+    }
+
+    fn take_bounce(&mut self) -> Option<SocketAddr> {
+        self.bounces.pop()
     }
 }
 
@@ -130,5 +160,25 @@ mod tests {
             arrived.extend(poll_fn(|cx| far.poll_receive(cx).map_ok(note)).await.unwrap());
         }
         assert_eq!(arrived, [&[0][..], &[1, 1, 1], &[2, 2]]);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_datagram_that_reaches_no_socket_is_reported_and_costs_the_next_one_nothing() {
+        let (mut near, mut far) = (bind(), bind());
+        // A connected socket takes datagrams from its one peer, and keeps the port from other tests.
+        let closed = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        closed.connect(closed.local_addr().unwrap()).unwrap();
+        let [nobody, to] = [closed.local_addr(), far.local_address()].map(Result::unwrap);
+        let mut bounce = None;
+        while bounce.is_none() {
+            for remote in [nobody, to] {
+                let batch = Batch { remote, local: None, bytes: &[1], stride: 1 };
+                poll_fn(|cx| near.poll_send(cx, batch)).await.unwrap();
+            }
+            poll_fn(|cx| far.poll_receive(cx).map_ok(drop)).await.unwrap();
+            bounce = near.take_bounce();
+        }
+        assert_eq!(bounce, Some(nobody));
     }
 }

@@ -2,29 +2,60 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::net::Ipv6Addr;
+use std::pin::pin;
 use std::sync::Arc;
 
-use kestrel_network::{Network, Provider};
+use kestrel_network::{Network, Provider, SigningKey};
 use kestrel_protocol::{Hello, Message, VERSION, Welcome};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::dial::{Dialler, Over, Route};
 use super::link::{Inbox, Outbox};
-use super::tls::Keys;
+use super::quic::Quic;
+use super::tls::{Identity, Keys};
+use super::udp::Udp;
 use crate::Tcp;
 use crate::limits::DIAL_TIMEOUT;
+use crate::platform::random;
 
 /// Dials a provider, checks its key, and asks for a fresh statement, as a node does when it starts.
 pub async fn visit(network: &Network, provider: &Provider) -> io::Result<Welcome> {
+    greet(network, provider, None).await
+}
+
+/// The same over QUIC, in place of TCP.
+pub async fn visit_over_quic(network: &Network, provider: &Provider) -> io::Result<Welcome> {
+    let socket = super::bind_udp((Ipv6Addr::UNSPECIFIED, 0).into());
+    let socket = Udp::new(socket.ok_or(io::Error::other("this computer has no UDP"))?)?;
+    let identity = Identity::new(SigningKey::from_bytes(&random().map_err(io::Error::other)?));
+    let quic = Quic::new(Box::new(socket), &identity, false);
+    let mut greeting = pin!(greet(network, provider, Some(quic.clone())));
+    let mut alarm = pin!(sleep_until(Instant::now()));
+    poll_fn(|cx| {
+        quic.set_waker(cx.waker().clone());
+        quic.receive();
+        let greeted = greeting.as_mut().poll(cx);
+        quic.transmit();
+        if let Some(due) = quic.deadline() {
+            alarm.as_mut().reset(due);
+            alarm.as_mut().poll(cx).is_ready().then(|| cx.waker().wake_by_ref());
+        }
+        greeted
+    })
+    .await
+}
+
+async fn greet(network: &Network, provider: &Provider, quic: Option<Quic>) -> io::Result<Welcome> {
     let route = Route {
         endpoints: provider.addresses.clone(),
         keys: Keys { pin: Some(provider.key.0.to_bytes()), own: None },
-        over: Over::Tcp,
+        over: if quic.is_some() { Over::Quic } else { Over::Tcp },
         private: network.private_addresses,
     };
-    let mut stream = Dialler::new(Arc::new(Tcp), None).dial(&route).await?.channel;
+    let mut stream = Dialler::new(Arc::new(Tcp), quic).dial(&route).await?.channel;
 
-    let nonce = crate::platform::random().map_err(io::Error::other)?;
+    let nonce = random().map_err(io::Error::other)?;
     let hello =
         Hello { version: VERSION, network: network.id(), nonce: Some(nonce), ..Hello::default() };
     let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());

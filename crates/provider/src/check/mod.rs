@@ -92,9 +92,12 @@ pub fn check(
     findings.0
 }
 
+fn block_on<T>(work: impl Future<Output = std::io::Result<T>>) -> std::io::Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
+}
+
 fn check_address(findings: &mut Findings, network: &Network, listed: &Provider) {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    match runtime.and_then(|runtime| runtime.block_on(kestrel_node::visit(network, listed))) {
+    match block_on(kestrel_node::visit(network, listed)) {
         Ok(welcome) if welcome.fresh.is_some() => {
             findings.add("address", Grade::Ok, "it answers there, and signs")
         }
@@ -107,7 +110,16 @@ fn check_address(findings: &mut Findings, network: &Network, listed: &Provider) 
             let message = format!(
                 "no answer ({error}); check the router's forwarding, best from outside your network"
             );
-            findings.add("address", Grade::Warning, message);
+            return findings.add("address", Grade::Warning, message);
+        }
+    }
+    match block_on(kestrel_node::visit_over_quic(network, listed)) {
+        Ok(_) => findings.add("udp", Grade::Ok, "it answers over QUIC too"),
+        Err(error) => {
+            let message = format!(
+                "no answer over QUIC ({error}), so nodes fall back to the slower TCP; open and forward the port for UDP too"
+            );
+            findings.add("udp", Grade::Warning, message);
         }
     }
 }

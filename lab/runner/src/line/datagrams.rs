@@ -77,4 +77,8 @@ impl Datagrams for ShapedDatagrams {
     fn punch(&mut self, to: SocketAddr) -> io::Result<()> {
         self.line.wire().open_router(to).map(drop)
     }
+
+    fn take_bounce(&mut self) -> Option<SocketAddr> {
+        self.line.wire().gateway.take_bounce()
+    }
 }

@@ -153,7 +153,15 @@ impl Line {
 
     /// The pump lives on the runtime of the sockets, so that a write wakes no other thread.
     fn start_pump(&self) {
-        self.0.pump.call_once(|| drop(tokio::spawn(self.clone().pump())));
+        self.0.pump.call_once(|| {
+            let pump = tokio::spawn(self.clone().pump());
+            // Without its pump the host would seem merely cut off, which a scenario may well expect.
+            tokio::spawn(async {
+                if pump.await.is_err_and(|error| error.is_panic()) {
+                    std::process::abort();
+                }
+            });
+        });
     }
 
     async fn pump(self) {

@@ -93,6 +93,10 @@ impl Gateway {
         Poll::Ready(())
     }
 
+    pub fn take_bounce(&mut self) -> Option<SocketAddr> {
+        self.socket.as_mut()?.0.take_bounce()
+    }
+
     /// Empties the real sockets, and hands over what the router lets in.
     pub fn receive(&mut self, cx: &mut Context, now: Instant, mut admit: impl FnMut(Batch)) {
         let is_open = self.is_open();

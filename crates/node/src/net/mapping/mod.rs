@@ -4,9 +4,10 @@
 //! protocol gave it. It begins only once a provider has answered at a public address, which no
 //! demo, test or lab run has.
 
+mod pinhole;
 mod router;
 
-use std::net::{Ipv4Addr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,11 +18,14 @@ use tokio::time::timeout;
 
 use crate::limits::{MAPPING_LIFETIME, MAPPING_RELEASE, MAPPING_RENEWAL, MAPPING_TRIES};
 use crate::platform::random;
+use pinhole::Pinhole;
 use router::{Forward, Method, Protocol, Refusal};
 
 /// The driver's end.
 pub struct Mapping {
     joined: Arc<Notify>,
+    /// `None` unless the node listens on IPv6.
+    ipv6: Option<watch::Sender<Option<Ipv6Addr>>>,
     /// The outside port that the router forwards.
     port: watch::Receiver<Option<u16>>,
 }
@@ -29,11 +33,15 @@ pub struct Mapping {
 impl Mapping {
     /// One that no router is asked about.
     pub fn fixed(port: u16) -> Self {
-        Self { joined: Arc::default(), port: watch::channel(Some(port)).1 }
+        Self { joined: Arc::default(), ipv6: None, port: watch::channel(Some(port)).1 }
     }
 
-    /// The node has reached the internet after a start, a sleep or a move, perhaps by a new router.
-    pub fn note_online(&self) {
+    /// The node has reached the internet from this address after a start, a sleep or a move, perhaps
+    /// by a new router.
+    pub fn note_online(&self, own: IpAddr) {
+        if let (IpAddr::V6(own), Some(ipv6)) = (own, &self.ipv6) {
+            ipv6.send_replace(Some(own));
+        }
         self.joined.notify_one();
     }
 
@@ -55,6 +63,7 @@ pub struct Mapper {
     protocols: &'static [Protocol],
     joined: Arc<Notify>,
     port: watch::Sender<Option<u16>>,
+    ipv6: watch::Receiver<Option<Ipv6Addr>>,
     lan: Option<Lan>,
     /// One for each protocol, all with the same outside port, once the router has agreed.
     forwards: Vec<Forward>,
@@ -78,25 +87,36 @@ impl Lan {
 
 impl Mapper {
     /// UDP is mapped only if the node has that port too, or it could open another program's.
-    pub fn new(tcp_port: u16, udp: Option<&UdpSocket>) -> Option<(Self, Mapping)> {
-        let udp_port = udp.and_then(|udp| udp.local_addr().ok()).map(|address| address.port());
-        let protocols: &[_] = if udp_port == Some(tcp_port) {
+    pub fn new(tcp: SocketAddr, udp: Option<&UdpSocket>) -> Option<(Self, Mapping)> {
+        let protocols: &[_] = if udp.and_then(|udp| udp.local_addr().ok()) == Some(tcp) {
             &[Protocol::Tcp, Protocol::Udp]
         } else {
             &[Protocol::Tcp]
         };
-        let inside = NonZeroU16::new(tcp_port)?;
+        let inside = NonZeroU16::new(tcp.port())?;
         let (joined, (port, forwarded)) = (Arc::<Notify>::default(), watch::channel(None));
-        let mapping = Mapping { joined: joined.clone(), port: forwarded };
-        Some((Self { inside, protocols, joined, port, lan: None, forwards: Vec::new() }, mapping))
+        let (told, ipv6) = watch::channel(None);
+        let mapping = Mapping {
+            joined: joined.clone(),
+            ipv6: tcp.is_ipv6().then_some(told),
+            port: forwarded,
+        };
+        Some((
+            Self { inside, protocols, joined, port, ipv6, lan: None, forwards: Vec::new() },
+            mapping,
+        ))
     }
 
     pub async fn run(mut self, stopping: impl Future<Output = ()>) {
+        let Some(mut pinhole) = Pinhole::new(self.inside, self.protocols, self.ipv6.clone()) else {
+            return;
+        };
         tokio::select! {
-            () = self.keep_up() => {}
+            _ = async { tokio::join!(self.keep_up(), pinhole.keep_up()) } => {}
             () = stopping => {}
         }
-        let _ = timeout(MAPPING_RELEASE, self.release()).await;
+        let release = async { tokio::join!(self.release(), pinhole.release()) };
+        let _ = timeout(MAPPING_RELEASE, release).await;
     }
 
     async fn keep_up(&mut self) {

@@ -22,6 +22,8 @@ const GAIN: f64 = 1.5;
 const RATE_ROUNDS: usize = 6;
 /// Slow start ends when a queue has lengthened the round trip by this factor.
 const QUEUED_RTT: f64 = 1.25;
+/// After this many busy rounds that all seem queued, the sender finds out whether they are.
+const STALE_ROUNDS: u32 = 32;
 /// Timers and schedulers are too coarse to measure a rate over less.
 const SHORTEST_ROUND: Duration = Duration::from_millis(5);
 /// A round that loses more than this share, and more than these few datagrams, met congestion.
@@ -48,6 +50,9 @@ struct RateWindow {
     round: Round,
     /// In bytes a second, newest first.
     rates: VecDeque<f64>,
+    least_rtt: Duration,
+    /// Busy rounds since a round trip was last near the least.
+    stale_rounds: u32,
 }
 
 /// A round ends when a packet that was sent after it began is acknowledged.
@@ -56,13 +61,14 @@ struct Round {
     began: Instant,
     acked: u64,
     lost: u64,
+    least_rtt: Duration,
     /// The sender ran out of data, so the path may be faster than this round shows.
     app_limited: bool,
 }
 
 impl Round {
     fn new(began: Instant, app_limited: bool) -> Self {
-        Self { began, acked: 0, lost: 0, app_limited }
+        Self { began, acked: 0, lost: 0, least_rtt: Duration::MAX, app_limited }
     }
 
     fn met_congestion(&self) -> bool {
@@ -77,13 +83,24 @@ struct Ack {
     bytes: u64,
     app_limited: bool,
     smoothed_rtt: Duration,
-    least_rtt: Duration,
 }
 
 impl RateWindow {
     fn new(now: Instant) -> Self {
-        let round = Round::new(now, true);
-        Self { bytes: INITIAL_WINDOW, in_slow_start: true, round, rates: VecDeque::new() }
+        Self {
+            bytes: INITIAL_WINDOW,
+            in_slow_start: true,
+            round: Round::new(now, true),
+            rates: VecDeque::new(),
+            least_rtt: Duration::MAX,
+            stale_rounds: 0,
+        }
+    }
+
+    /// A longer route looks like a queue of the sender's own making. So for one round it keeps less
+    /// in flight than the path holds, and then believes that round's quickest trip, as BBR does.
+    fn is_draining(&self) -> bool {
+        self.stale_rounds >= STALE_ROUNDS
     }
 
     fn set(&mut self, bytes: u64) {
@@ -95,20 +112,29 @@ impl RateWindow {
     }
 
     fn on_ack(&mut self, now: Instant, ack: Ack) {
-        let least_rtt = ack.least_rtt.max(SHORTEST_ROUND);
+        let rtt = (now - ack.sent).max(SHORTEST_ROUND);
+        self.least_rtt = self.least_rtt.min(rtt);
+        self.round.least_rtt = self.round.least_rtt.min(rtt);
         self.round.acked += ack.bytes;
         self.round.app_limited |= ack.app_limited;
         if self.in_slow_start && !ack.app_limited {
             self.set(self.bytes + ack.bytes);
-            self.in_slow_start = ack.smoothed_rtt < least_rtt.mul_f64(QUEUED_RTT);
+            self.in_slow_start = ack.smoothed_rtt < self.least_rtt.mul_f64(QUEUED_RTT);
         }
         if ack.sent > self.round.began && now >= self.round.began + SHORTEST_ROUND {
             let ended = std::mem::replace(&mut self.round, Round::new(now, ack.app_limited));
-            self.end_round(&ended, now, least_rtt);
+            self.end_round(&ended, now);
         }
     }
 
-    fn end_round(&mut self, round: &Round, now: Instant, least_rtt: Duration) {
+    fn end_round(&mut self, round: &Round, now: Instant) {
+        if self.is_draining() {
+            return (self.least_rtt, self.stale_rounds) = (round.least_rtt, 0);
+        }
+        let least_rtt = self.least_rtt;
+        let seems_queued = round.least_rtt >= least_rtt.mul_f64(QUEUED_RTT);
+        self.stale_rounds =
+            if seems_queued { self.stale_rounds + u32::from(!round.app_limited) } else { 0 };
         if round.met_congestion() {
             self.in_slow_start = false;
             self.rates.clear();
@@ -153,9 +179,8 @@ impl Controller for AtLeastCubic {
         // CUBIC's window must not grow on where it is capped, or a loss would not bring it down.
         let is_capped = self.cubic.window() >= *CONGESTION_WINDOW.end();
         self.cubic.on_ack(now, sent, bytes, app_limited || is_capped, rtt);
-        let (smoothed_rtt, least_rtt) = (rtt.get(), rtt.min());
         let was_in_slow_start = self.by_rate.in_slow_start;
-        self.by_rate.on_ack(now, Ack { sent, bytes, app_limited, smoothed_rtt, least_rtt });
+        self.by_rate.on_ack(now, Ack { sent, bytes, app_limited, smoothed_rtt: rtt.get() });
         // The library's CUBIC would go on doubling until it had overflowed the line's buffer.
         if was_in_slow_start && !self.by_rate.in_slow_start {
             self.cubic.on_congestion_event(now, sent, false, 0);
@@ -172,7 +197,10 @@ impl Controller for AtLeastCubic {
     }
 
     fn window(&self) -> u64 {
-        self.by_rate.bytes.max(self.cubic.window())
+        match self.by_rate.is_draining() {
+            true => self.by_rate.bytes / 2,
+            false => self.by_rate.bytes.max(self.cubic.window()),
+        }
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {

@@ -14,7 +14,7 @@ use quinn_proto::{
     WriteError,
 };
 
-use crate::limits::{SMALL_FRAME_BYTES, UNSENT_BYTES};
+use crate::limits::{DOUBT_TIMEOUT, SMALL_FRAME_BYTES, UNSENT_BYTES};
 
 pub struct Connection {
     pub quic: quinn_proto::Connection,
@@ -36,6 +36,8 @@ pub struct Connection {
     owner_saw_much: bool,
     /// How many packets have been lost, and until when the last of them may leave a gap.
     losses: (u64, Instant),
+    /// When it ends, unless the peer is heard first.
+    pub doubted_until: Option<Instant>,
 }
 
 fn the_stream() -> StreamId {
@@ -57,6 +59,7 @@ impl Connection {
             held: Arc::default(),
             owner_saw_much: false,
             losses: (0, now),
+            doubted_until: None,
         }
     }
 
@@ -67,6 +70,19 @@ impl Connection {
     pub fn fail(&mut self, kind: io::ErrorKind, cause: impl ToString) {
         self.failure.get_or_insert_with(|| (kind, cause.to_string()));
         self.wake_owner();
+    }
+
+    /// Something suggests that the peer is gone. Anyone can forge such a sign, so it only makes this
+    /// end ask. Returns whether it does.
+    pub fn doubt(&mut self, now: Instant) -> bool {
+        let is_new = self.is_established && self.failure.is_none() && self.doubted_until.is_none();
+        if is_new {
+            self.guarded(|it| {
+                it.doubted_until = Some(now + DOUBT_TIMEOUT + 3 * it.quic.rtt());
+                it.quic.ping();
+            });
+        }
+        is_new
     }
 
     /// Runs library code on state that the peer has shaped. A fault there must cost one connection,

@@ -22,6 +22,7 @@ pub struct Endpoint {
     socket: Box<dyn Datagrams>,
     /// A connection stays until its stream is dropped, so its handle is not reused before that.
     connections: HashMap<ConnectionHandle, Box<Connection>>,
+    by_address: BTreeSet<(SocketAddr, ConnectionHandle)>,
     /// Connections that may have something to send. They take turns.
     queue: VecDeque<ConnectionHandle>,
     timers: BTreeSet<(Instant, ConnectionHandle)>,
@@ -43,6 +44,7 @@ impl Endpoint {
             quic: quinn_proto::Endpoint::new(config, callee, false, None),
             socket,
             connections: HashMap::new(),
+            by_address: BTreeSet::new(),
             queue: VecDeque::new(),
             timers: BTreeSet::new(),
             unproven: Unproven::default(),
@@ -72,13 +74,24 @@ impl Endpoint {
                 let mut reply = Vec::new();
                 match self.quic.handle(now, remote, local, None, datagram, &mut reply) {
                     Some(DatagramEvent::ConnectionEvent(handle, event)) => {
-                        self.deliver(now, handle, event)
+                        if self.connection(handle).quic.remote_address() == remote {
+                            self.deliver(now, handle, event);
+                        } else {
+                            // The peer's router has given it a new address. A stray byte makes it doubt
+                            // the connection, which it could not otherwise tell from a quiet one.
+                            let stray = Batch { remote, local, bytes: &[0], stride: 1 };
+                            let _ = self.socket.poll_send(&mut Context::from_waker(&waker), stray);
+                        }
                     }
                     Some(DatagramEvent::NewConnection(caller)) => {
                         callers.extend(self.screen(now, caller))
                     }
-                    Some(DatagramEvent::Response(transmit)) => self.reply(&transmit, &reply),
-                    None => {}
+                    // A peer that has restarted sends resets which this node cannot verify.
+                    Some(DatagramEvent::Response(transmit)) => {
+                        self.reply(&transmit, &reply);
+                        self.doubt(now, remote);
+                    }
+                    None => self.doubt(now, remote),
                 }
             }
         }
@@ -94,6 +107,7 @@ impl Endpoint {
     ) {
         let connection = self.connection(handle);
         let was_established = connection.is_established();
+        connection.doubted_until = None;
         connection.guarded(|connection| {
             connection.quic.handle_event(event);
             connection.settle(now);
@@ -103,6 +117,29 @@ impl Endpoint {
             self.unproven.note_proven(from);
         }
         self.enqueue(handle);
+    }
+
+    fn doubt(&mut self, now: Instant, address: SocketAddr) {
+        let range = (address, ConnectionHandle(0))..=(address, ConnectionHandle(usize::MAX));
+        for (_, handle) in Vec::from_iter(self.by_address.range(range).copied()) {
+            if self.connection(handle).doubt(now) {
+                self.enqueue(handle);
+            }
+        }
+    }
+
+    /// If it is this node's own address that has changed, all its connections are dead. So the
+    /// others that it dialled are tried at once.
+    fn give_up(&mut self, handle: ConnectionHandle) {
+        let connection = self.connection(handle);
+        connection.fail(io::ErrorKind::ConnectionReset, "the peer is gone");
+        if connection.quic.side().is_client() {
+            let dialled = self.connections.iter().filter(|(_, it)| it.quic.side().is_client());
+            for handle in Vec::from_iter(dialled.map(|(handle, _)| *handle)) {
+                self.connection(handle).guarded(|it| it.quic.ping());
+                self.enqueue(handle);
+            }
+        }
     }
 
     /// Lets a caller through, or asks it to prove its address first.
@@ -139,7 +176,13 @@ impl Endpoint {
                 connection.quic.handle_timeout(now);
                 connection.settle(now);
             });
+            if connection.doubted_until.take_if(|until| *until <= now).is_some() {
+                self.give_up(handle);
+            }
             self.enqueue(handle);
+        }
+        while let Some(address) = self.socket.take_bounce() {
+            self.doubt(now, address);
         }
         if let Some((transmit, bytes)) = &self.blocked
             && send(&mut *self.socket, &self.waker, transmit, bytes).is_ready()
@@ -173,6 +216,7 @@ impl Endpoint {
             (quic.poll_transmit(now, most, &mut self.scratch), quic.poll_timeout())
         });
         let (transmit, due) = polled.unwrap_or_default();
+        let due = due.into_iter().chain(connection.doubted_until).min();
         if due != connection.timer {
             if let Some(old) = std::mem::replace(&mut connection.timer, due) {
                 self.timers.remove(&(old, handle));
@@ -219,6 +263,7 @@ impl Endpoint {
     }
 
     fn add(&mut self, handle: ConnectionHandle, quic: quinn_proto::Connection) -> ConnectionHandle {
+        self.by_address.insert((quic.remote_address(), handle));
         self.connections.insert(handle, Box::new(Connection::new(quic, super::now())));
         self.note_changed(handle);
         handle
@@ -252,6 +297,7 @@ impl Endpoint {
     /// stateless reset (RFC 9000, section 10.2).
     pub fn close(&mut self, handle: ConnectionHandle) {
         let Some(mut connection) = self.connections.remove(&handle) else { return };
+        self.by_address.remove(&(connection.quic.remote_address(), handle));
         let (now, mut bytes) = (super::now(), Vec::new());
         let farewell = connection.guarded(|Connection { quic, .. }| {
             quic.close(now, 0u32.into(), Bytes::new());

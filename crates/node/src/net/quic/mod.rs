@@ -49,7 +49,6 @@ impl Quic {
 
     /// The waker is woken whenever a turn is needed before the [deadline](Quic::deadline).
     pub fn set_waker(&self, waker: Waker) {
-        waker.wake_by_ref();
         self.0.borrow_mut().waker = waker;
     }
 

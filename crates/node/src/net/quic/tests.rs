@@ -32,6 +32,8 @@ struct Lines {
     lost: u64,
     /// A full buffer holds the sender back, as a network card does, and drops nothing.
     holds_back: bool,
+    /// What a change of route has added to the delay.
+    detour: Duration,
     count: u64,
 }
 
@@ -41,6 +43,9 @@ struct Line {
     waker: Option<Waker>,
     busy_until: Option<Instant>,
     is_deaf: bool,
+    /// Where its router now shows it. Nothing for its old address arrives any more.
+    moved_to: Option<SocketAddr>,
+    bounces: Vec<SocketAddr>,
     sent: Vec<(Instant, usize)>,
     overflowed: usize,
 }
@@ -71,7 +76,7 @@ impl Datagrams for Plug {
 
     fn poll_send(&mut self, cx: &mut Context, batch: Batch) -> Poll<io::Result<()>> {
         let (mut lines, now) = (self.net.0.lock().unwrap(), Instant::now());
-        let Lines { hosts, lost, holds_back, count } = &mut *lines;
+        let Lines { hosts, lost, holds_back, detour, count } = &mut *lines;
         if *holds_back && hosts[&self.address].busy_until > Some(now + BUFFER / 10) {
             self.room.as_mut().reset(now + BUFFER / 20);
             ready!(self.room.as_mut().poll(cx));
@@ -87,9 +92,12 @@ impl Datagrams for Plug {
             let leaves = *line.busy_until.insert(starts + BYTE_TIME * datagram.len() as u32);
             *count += 1;
             let luck = *blake3::hash(&count.to_le_bytes()).as_bytes().first_chunk().unwrap();
-            let far = hosts.get_mut(&batch.remote).unwrap();
+            let from = line.moved_to.unwrap_or(self.address);
+            let mut lines = hosts.iter_mut();
+            let far = lines.find(|(address, it)| it.moved_to.unwrap_or(**address) == batch.remote);
+            let Some((_, far)) = far else { continue };
             if u64::from_le_bytes(luck) % 1_000 >= *lost && !far.is_deaf {
-                far.arriving.insert((leaves + DELAY, *count), (self.address, datagram.to_vec()));
+                far.arriving.insert((leaves + DELAY + *detour, *count), (from, datagram.to_vec()));
                 far.waker.iter().for_each(Waker::wake_by_ref);
             }
         }
@@ -102,6 +110,10 @@ impl Datagrams for Plug {
 
     fn punch(&mut self, _: SocketAddr) -> io::Result<()> {
         Ok(())
+    }
+
+    fn take_bounce(&mut self) -> Option<SocketAddr> {
+        self.net.0.lock().unwrap().hosts.get_mut(&self.address).unwrap().bounces.pop()
     }
 }
 
@@ -297,6 +309,75 @@ fn a_provider_that_restarts_resets_the_connections_of_its_last_run() {
         near.write_all(&[0; 20]).await.unwrap();
         let ended = timeout(3 * DELAY, near.read_u8()).await.unwrap();
         assert_eq!(ended.unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    });
+}
+
+/// Whether a connection on which this end has just spoken ends within three seconds.
+async fn ends_soon(stream: &mut Box<dyn Channel>) -> bool {
+    stream.write_all(&[0; 20]).await.unwrap();
+    timeout(Duration::from_secs(3), stream.read_u8()).await.is_ok_and(|read| read.is_err())
+}
+
+#[test]
+fn an_icmp_error_ends_a_connection_to_a_killed_peer_and_a_forged_one_ends_none() {
+    simulate(async |net| {
+        let (caller, mut callee) = (net.host(1), net.host(2));
+        let [mut near, _far] = caller.call(&mut callee).await;
+        for _ in 0..20 {
+            caller.line(|line| line.bounces.push(callee.address));
+            assert!(!ends_soon(&mut near).await);
+        }
+        callee.turns.abort();
+        assert!(!ends_soon(&mut near).await, "a peer that is only paused is dropped");
+        caller.line(|line| line.bounces.push(callee.address));
+        assert!(ends_soon(&mut near).await);
+    });
+}
+
+#[test]
+fn a_lite_node_that_restarts_with_a_new_key_is_soon_noticed() {
+    simulate(async |net| {
+        let (caller, mut relay) = (net.host(1), net.host(2));
+        let [mut near, _far] = caller.call(&mut relay).await;
+        sleep(10 * DELAY).await;
+        relay.turns.abort();
+        let _again = net.host_with(2, &identity(3));
+        assert!(ends_soon(&mut near).await);
+    });
+}
+
+#[test]
+fn a_node_whose_router_gets_a_new_address_learns_that_all_its_connections_are_dead() {
+    simulate(async |net| {
+        let (caller, mut relays) = (net.host(1), [net.host(2), net.host(3)]);
+        let [mut busy, _far] = caller.call(&mut relays[0]).await;
+        let [mut quiet, _far] = caller.call(&mut relays[1]).await;
+        sleep(10 * DELAY).await;
+        caller.line(|line| line.moved_to = Some(([192, 0, 2, 99], 7413).into()));
+        assert!(ends_soon(&mut busy).await);
+        assert!(timeout(Duration::from_secs(2), quiet.read_u8()).await.unwrap().is_err());
+    });
+}
+
+#[test]
+fn a_lossy_line_is_filled_again_after_its_route_grows_longer() {
+    simulate(async |net| {
+        let (leaf, mut relay) = (net.host(1), net.host(2));
+        let [mut near, mut far] = leaf.call(&mut relay).await;
+        net.0.lock().unwrap().lost = 10;
+        spawn_local(async move { while far.write_all(&[0; 10_000]).await.is_ok() {} });
+        let mut time_for = async |bytes| {
+            let began = Instant::now();
+            near.read_exact(&mut vec![0; bytes]).await.unwrap();
+            began.elapsed().as_secs_f64()
+        };
+        time_for(2_000_000).await;
+        let before = time_for(20_000_000).await;
+        net.0.lock().unwrap().detour = DELAY;
+        time_for(10_000_000).await;
+        let after = time_for(20_000_000).await;
+        // The bytes alone take 8 s.
+        assert!(before < 9.0 && after < 10.0, "{before} {after}");
     });
 }
 
