@@ -10,7 +10,8 @@ use bytes::Bytes;
 use kestrel_chain::BlockId;
 use kestrel_network::{Network, Roster};
 use kestrel_protocol::{
-    Callee, CatchUp, Command, Done, Event, PeerId, ProviderReport, Reach, Service, Stats, Target,
+    Annex, Callee, CatchUp, Command, Done, Event, Frontier, PeerId, ProviderReport, Reach, Service,
+    Stats, Target,
 };
 use kestrel_worker::{Observer, Reader, Worker};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
@@ -35,6 +36,7 @@ pub(crate) struct Shared {
     pub roster: watch::Sender<Arc<Roster>>,
     pub peers: watch::Sender<BTreeMap<PeerId, Peer>>,
     pub relaying: AtomicBool,
+    pub annexed: watch::Sender<()>,
     pub reach: watch::Sender<Reach>,
     pub catch_up: watch::Sender<Option<CatchUp>>,
     pub events: broadcast::Sender<Event>,
@@ -69,6 +71,7 @@ pub struct Report {
     pub roster: Arc<Roster>,
     pub providers: Vec<ProviderReport>,
     pub stats: Stats,
+    pub frontier: Frontier,
 }
 
 impl Handle {
@@ -82,6 +85,7 @@ impl Handle {
             reader: ArcSwapOption::empty(),
             peers: watch::Sender::default(),
             relaying: AtomicBool::new(false),
+            annexed: watch::Sender::default(),
             reach: watch::Sender::default(),
             catch_up: watch::Sender::default(),
             events: broadcast::Sender::new(EVENT_QUEUE),
@@ -153,6 +157,11 @@ impl Handle {
         self.0.relaying.load(Ordering::Relaxed)
     }
 
+    /// Changes whenever the [report](Handle::report)'s frontier has a new annex.
+    pub fn annexes(&self) -> watch::Receiver<()> {
+        self.0.annexed.subscribe()
+    }
+
     /// How other nodes can reach it.
     pub fn reach(&self) -> Reach {
         *self.0.reach.borrow()
@@ -195,6 +204,11 @@ impl Handle {
     /// Tells a provider's machine that its full node rejected this block.
     pub async fn dissent(&self, block: BlockId) {
         let _ = self.0.requests.send(Request::Command(Command::Dissent { block })).await;
+    }
+
+    /// Gives a provider's machine what it signs for wallets about this block.
+    pub async fn annex(&self, block: BlockId, annex: Annex) {
+        let _ = self.0.requests.send(Request::Command(Command::Annex { block, annex })).await;
     }
 
     /// Runs `errand` on the ledger's thread, between two jobs. If it moves the tip, it must return the

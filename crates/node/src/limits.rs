@@ -149,8 +149,6 @@ pub const SUBMIT_PAUSES: [Duration; 4] =
 pub const ORDER_SEARCH_WAIT: Duration = Duration::from_secs(20);
 /// How long a call for the wallet's balance or history waits for the search to reach the newest block.
 pub const BALANCE_PATIENCE: Duration = Duration::from_millis(1_500);
-/// Filters that a node's own wallet has fetched, on their way to be kept for others.
-pub const FETCHED_FILTERS: usize = 16;
 /// Applied blocks that wait for a busy wallet, or one that is being opened: more than a restart
 /// replays at mean traffic. Past that, the ledger's thread waits.
 pub const UNREAD_BUNDLE_BYTES: usize = 16 << 20;

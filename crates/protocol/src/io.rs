@@ -8,7 +8,8 @@ use kestrel_chain::{BlockId, Chain, Span};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blame, ConflictRecord, Done, Job, Machine, Message, Origin, ProviderId, Reach, Service, Status,
+    Annex, Blame, ConflictRecord, Done, Job, Machine, Message, Origin, ProviderId, Reach, Service,
+    Status,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -173,6 +174,8 @@ pub enum Command {
     Dissent { block: BlockId },
     /// Answers [`Event::Prove`] with the front of the span's run, which has its proofs. `None` if proving failed.
     Proven { span: Span, front: Option<Bytes> },
+    /// What a provider signs for wallets while this block is its tip.
+    Annex { block: BlockId, annex: Annex },
 }
 
 #[derive(Clone, Debug)]
@@ -212,6 +215,8 @@ pub enum Event {
         service: Service,
         body: Bytes,
     },
+    /// [`Machine::frontier`] has a new annex.
+    Annexed,
     /// Worth keeping on disk, for [`Records`](crate::Records).
     Blamed(Box<Blame>),
     /// The same, in place of that provider's earlier record.

@@ -30,6 +30,7 @@ pub use job::*;
 pub use machine::Machine;
 pub use message::*;
 pub use net::address::is_public;
+pub use net::annexes::Frontier;
 pub use past::*;
 pub use run::*;
 pub use share::{Origin, Shares};

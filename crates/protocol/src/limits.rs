@@ -114,6 +114,8 @@ pub(crate) const DISSENT_TAKES: Duration = secs(4);
 pub(crate) const LATE_AFTER: Duration = secs(3);
 /// A provider whose replay takes this long signs its full node's tip without a ledger hash.
 pub(crate) const REPLAY_TAKES: Duration = secs(2);
+/// A provider's statement of a new block waits this long for its annex, and is then signed without.
+pub const ANNEX_TAKES: Duration = ms(150);
 /// Blocks after which an overruled dissenter has its say again. For a provider that was
 /// overruled with a majority, it doubles each time.
 pub const CLEAN_RECORD_BLOCKS: u32 = 1_000;

@@ -12,6 +12,7 @@ use crate::limits::{
     PING_COST, PROFILE_COST,
 };
 use crate::net::admission::{Members, Visitors};
+use crate::net::annexes::{Annexes, Frontier};
 use crate::net::balance::Balancer;
 use crate::net::calls::Calls;
 use crate::net::dialler::Dialler;
@@ -100,6 +101,7 @@ pub struct Machine {
     pub(crate) balancer: Balancer,
     pub(crate) gossip: Gossip,
     pub(crate) feeds: Feeds,
+    pub(crate) annexes: Annexes,
     pub(crate) downloads: Scheduler,
     pub(crate) uploads: Uploader,
     pub(crate) stocker: Stocker,
@@ -152,6 +154,7 @@ impl Machine {
             balancer: Balancer::default(),
             gossip: Gossip::new(rules.roster.len()),
             feeds: Feeds::default(),
+            annexes: Annexes::new(rules.roster.len()),
             downloads: Scheduler::new(),
             uploads: Uploader::default(),
             stocker: Stocker::new(turns, &mut out),
@@ -228,6 +231,10 @@ impl Machine {
 
     pub fn providers(&self) -> Vec<ProviderReport> {
         self.check.roster.report(self.out.now, &self.target)
+    }
+
+    pub fn frontier(&self) -> Frontier {
+        self.annexes.frontier(&self.peers, &self.target, self.check.shown())
     }
 
     pub fn stats(&self) -> Stats {
@@ -406,6 +413,10 @@ impl Machine {
             Command::Tell { peer, service, body } => self.tell(peer, service, body),
             Command::Expel { peer } => self.expel(peer),
             Command::Proven { span, front } => self.stocker.on_proven(&mut self.out, span, front),
+            Command::Annex { block, annex } => {
+                self.signer.iter_mut().for_each(|signer| signer.annex.set(block, annex));
+                self.alarms.review.ring();
+            }
             Command::Dissent { block } => {
                 self.signer.iter_mut().for_each(|signer| signer.on_rejected(block));
                 self.alarms.review.ring();

@@ -293,7 +293,7 @@ pub enum Admission {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Feed {
     Nothing,
-    /// Those that change a provider's tip, ledger hash or dissents.
+    /// Those that change a provider's tip, ledger hash, dissents or annex.
     Changes,
     /// Heartbeats too.
     Everything,

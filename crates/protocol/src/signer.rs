@@ -15,6 +15,7 @@ use crate::limits::{
     ASK_DIRECTLY, DISSENT_AFTER, DOUBT_AFTER, DOUBTED_BLOCKS, HEARTBEAT, MAX_DISSENTS, MAX_LAG,
     REPLAY_TAKES, SOURCE_SILENCE,
 };
+use crate::net::annexes::OwnAnnex;
 use crate::outbox::Outbox;
 use crate::sync::replay::Rewind;
 use crate::sync::tree::{blocks_after, distance};
@@ -55,6 +56,7 @@ pub(crate) struct Signer {
     admit_at: Option<Duration>,
     /// What it last signed for everyone, and when.
     last: Option<(Arc<Statement>, Duration)>,
+    pub annex: OwnAnnex,
     doubts: Vec<Doubt>,
     /// Blocks that the full node rejected, newest last.
     rejected: Vec<BlockId>,
@@ -77,6 +79,7 @@ impl Signer {
             word: None,
             admit_at: None,
             last: None,
+            annex: OwnAnnex::default(),
             doubts: Vec::new(),
             rejected: Vec::new(),
             dissents: Vec::new(),
@@ -174,13 +177,15 @@ impl Machine {
             signer.word = Some((announced, None));
         }
 
+        let has_news = (arrived || is_slow) && !signer.annex.is_awaited(now, alarm, announced);
         let due = match &signer.last {
             Some((last, at)) => {
-                (arrived || is_slow) && Some((last.claim.block, last.claim.ledger)) != signer.word
+                let Claim { block, ledger, annex, .. } = last.claim;
+                has_news && (Some((block, ledger)), annex) != (signer.word, signer.annex.of(block))
                     || last.claim.dissents != signer.dissents
                     || alarm.reached(now, *at + heartbeat)
             }
-            None => arrived || is_slow,
+            None => has_news,
         };
         let (ready, woke) = (signer.ready, signer.woke);
         if due && let Some(statement) = self.sign(None) {
@@ -229,7 +234,8 @@ impl Machine {
         signer.last_time_ms = clock.max(signer.last_time_ms + u64::from(nonce.is_none()));
         let (provider, time_ms, dissents) =
             (signer.id, signer.last_time_ms, signer.dissents.clone());
-        let claim = Claim { provider, block, ledger, time_ms, dissents, nonce };
+        let annex = signer.annex.of(block);
+        let claim = Claim { provider, block, ledger, time_ms, dissents, nonce, annex };
         Some(claim.sign(&self.rules.network, &signer.key))
     }
 

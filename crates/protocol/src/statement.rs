@@ -29,13 +29,27 @@ pub struct Claim {
     /// Blocks that its full node rejects, or has not followed though they have more work.
     pub dissents: Vec<BlockId>,
     pub nonce: Option<Nonce>,
+    #[serde(default)]
+    pub annex: Option<Annex>,
+}
+
+/// What a provider tells wallets about the block of a claim. The cross-check never reads it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Annex {
+    /// Commits to the provider's filters of that block and of those just before it.
+    pub digest: [u8; 16],
+    /// In base units for 1,000 virtual bytes.
+    pub fee_rate: Option<u64>,
 }
 
 impl Claim {
-    /// The bytes that the signature covers.
+    /// The bytes that the signature covers. A missing annex adds none, so the evidence that nodes
+    /// have kept from before there were annexes still verifies.
     pub fn signed_bytes(&self, network: &NetworkId) -> Vec<u8> {
         let prefix = [DOMAIN, network].concat();
-        postcard::to_extend(self, prefix).expect("a vector takes any claim")
+        let mut bytes = postcard::to_extend(self, prefix).expect("a vector takes any claim");
+        bytes.truncate(bytes.len() - usize::from(self.annex.is_none()));
+        bytes
     }
 
     pub fn sign(self, network: &NetworkId, key: &SigningKey) -> Statement {
@@ -76,8 +90,8 @@ mod zero_for_none {
     }
 }
 
-/// The wire form of a list of statements. Providers mostly agree, so one that has the same block
-/// and ledger hash as the one before leaves them out.
+/// The wire form of a list of statements. Providers mostly agree, so one that has the same block,
+/// ledger hash and annex as the one before leaves them out.
 pub(crate) mod runs {
     use std::sync::Arc;
 
@@ -88,7 +102,7 @@ pub(crate) mod runs {
     use crate::limits::MAX_PROVIDERS;
 
     #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-    struct State(BlockId, #[serde(with = "zero_for_none")] Option<LedgerHash>);
+    struct State(BlockId, #[serde(with = "zero_for_none")] Option<LedgerHash>, Option<Annex>);
 
     #[derive(Serialize, Deserialize)]
     struct Item {
@@ -103,9 +117,9 @@ pub(crate) mod runs {
     pub fn serialize<S: Serializer>(list: &[Arc<Statement>], to: S) -> Result<S::Ok, S::Error> {
         let mut last = None;
         to.collect_seq(list.iter().map(|statement| {
-            let Claim { provider, block, ledger, time_ms, dissents, nonce } =
+            let Claim { provider, block, ledger, time_ms, dissents, nonce, annex } =
                 statement.claim.clone();
-            let state = Some(State(block, ledger));
+            let state = Some(State(block, ledger, annex));
             let state = state.filter(|_| std::mem::replace(&mut last, state) != state);
             Item { state, provider, time_ms, dissents, nonce, signature: statement.signature }
         }))
@@ -122,8 +136,9 @@ pub(crate) mod runs {
         let statements = items.into_iter().map(|item| {
             let Item { state, provider, time_ms, dissents, nonce, signature } = item;
             last = state.or(last);
-            let State(block, ledger) = last.ok_or_else(|| D::Error::missing_field("state"))?;
-            let claim = Claim { provider, block, ledger, time_ms, dissents, nonce };
+            let State(block, ledger, annex) =
+                last.ok_or_else(|| D::Error::missing_field("state"))?;
+            let claim = Claim { provider, block, ledger, time_ms, dissents, nonce, annex };
             Ok(Arc::new(Statement { claim, signature }))
         });
         statements.collect()

@@ -6,7 +6,7 @@ use ed25519_dalek::SigningKey;
 use kestrel_chain::BlockId;
 use kestrel_ledger::LedgerHash;
 use kestrel_protocol::limits::MAX_MESSAGE_BYTES;
-use kestrel_protocol::{Claim, DecodeError, Form, Message, SliceSet, VERSION};
+use kestrel_protocol::{Annex, Claim, DecodeError, Form, Message, SliceSet, VERSION};
 use proptest::prelude::*;
 
 const NETWORK: [u8; 32] = [0x11; 32];
@@ -17,7 +17,15 @@ fn block() -> BlockId {
 
 fn claim(provider: u8) -> Claim {
     let (ledger, time_ms) = (Some(LedgerHash([0x33; 32])), 1_800_000_000_000);
-    Claim { provider, block: block(), ledger, time_ms, dissents: Vec::new(), nonce: None }
+    Claim {
+        provider,
+        block: block(),
+        ledger,
+        time_ms,
+        dissents: Vec::new(),
+        nonce: None,
+        annex: None,
+    }
 }
 
 fn statements() -> Message {
@@ -50,7 +58,14 @@ fn a_missing_ledger_hash_is_written_as_zeros() {
     let claim = Claim { ledger: None, ..claim(3) };
     let statement = Arc::new(claim.sign(&NETWORK, &SigningKey::from_bytes(&[0x44; 32])));
     let bytes = hex::encode(encoded(&Message::Statements(vec![statement])));
-    assert!(bytes.contains(&("22".repeat(32) + &"00".repeat(32) + "03")), "{bytes}");
+    assert!(bytes.contains(&("22".repeat(32) + &"00".repeat(32) + "0003")), "{bytes}");
+}
+
+#[test]
+fn an_annex_is_signed_after_the_bytes_that_a_claim_has_without_one() {
+    let annex = Some(Annex { digest: [0x55; 16], fee_rate: Some(9) });
+    let expected = [&claim(3).signed_bytes(&NETWORK)[..], &[1], &[0x55; 16], &[1, 9]].concat();
+    assert_eq!(Claim { annex, ..claim(3) }.signed_bytes(&NETWORK), expected);
 }
 
 #[test]

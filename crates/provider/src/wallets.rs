@@ -5,18 +5,18 @@ use std::time::Instant;
 
 use bitcoin::{OutPoint, TxOut};
 use kestrel_chain::{BlockHash, BlockId};
-use kestrel_network::SigningKey;
 use kestrel_node::fair::{Tasks, Turns};
 use kestrel_node::{Handle, Mail, Market, Setup, blocking};
+use kestrel_protocol::limits::HEARTBEAT;
 use kestrel_protocol::{Origin, Service};
-use kestrel_wallet::Digest;
 use kestrel_wallet::filter::{self, Indexed};
 use kestrel_wallet::limits::{
     MAX_PARCEL_TRANSACTIONS, MAX_QUERY_BLOCKS, MAX_QUERY_OUTPUTS, REPLY_BYTES,
 };
 use kestrel_wallet::lookup::Lookup;
 use kestrel_wallet::query::{self, Answer, Query};
-use tokio::time::timeout_at;
+use kestrel_wallet::{Annex, Digest, Excerpt};
+use tokio::time::{timeout, timeout_at};
 
 use crate::cache::Cache;
 use crate::index::{Chain, Index};
@@ -33,9 +33,7 @@ pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>) {
         market: setup.market(),
         base,
         index,
-        network: handle.network().id(),
         mark: handle.network().mark,
-        key: handle.config().provider_key.clone().expect("a provider has a key"),
         blocks: Cache::new(CACHED_BLOCKS),
         filters: Cache::new(CACHED_FILTERS),
         fee_rate: Default::default(),
@@ -44,6 +42,7 @@ pub fn attach(setup: &mut Setup, base: BaseNode, index: Arc<Index>) {
         looking_up: Turns::new(PARALLEL_LOOKUPS),
         handle,
     });
+    setup.spawn(Caller { desk: desk.clone(), origin: Origin::own(0) }.annex_tips());
     // Searches have their own queue, so that no flood of them delays a swap.
     let [searches, submissions] = [(); 2].map(|()| Tasks::new(WAITING_WALLET_CALLS));
     setup.spawn(async move {
@@ -80,9 +79,7 @@ struct Desk {
     market: Market,
     base: BaseNode,
     index: Arc<Index>,
-    network: [u8; 32],
     mark: u8,
-    key: SigningKey,
     blocks: Cache<Arc<Indexed>>,
     filters: Cache<Arc<Filter>>,
     fee_rate: tokio::sync::Mutex<Option<(Instant, Option<u64>)>>,
@@ -110,7 +107,6 @@ impl Caller {
 
     async fn answer(&self, query: Query) -> Option<Answer> {
         match query {
-            Query::Relayed { .. } => None,
             Query::Submit(transactions) => self.submit(transactions).await,
             Query::Unspent(outputs) => self.unspent(outputs).await,
             Query::Hashes(blocks) => {
@@ -123,7 +119,9 @@ impl Caller {
                 }
                 Some(Answer::Hashes { hashes, fee_rate: self.fee_rate().await })
             }
-            Query::Digest { block, .. } => Some(Answer::Digest(self.digest(block).await)),
+            Query::Excerpt { annex, depth } => {
+                self.excerpt(annex, depth).await.map(Answer::Excerpt)
+            }
             Query::Filters(blocks) => {
                 let mut bytes = 0;
                 let filters =
@@ -195,11 +193,32 @@ impl Caller {
         self.series(|_| blocks.next()).await
     }
 
-    async fn digest(&self, block: BlockId) -> Option<Digest> {
+    /// The digest for a block, and the filters that it names.
+    async fn digest(&self, block: BlockId) -> (Digest, Vec<Arc<Filter>>) {
         let filters = self.series(|last| Some(last.map_or(block.hash, |last| last.parent))).await;
-        filters.first()?;
-        let hashes = filters.iter().map(|filter| filter.hash).collect();
-        Some(Digest::sign(&self.desk.network, &self.desk.key, block, hashes, self.fee_rate().await))
+        (Digest(filters.iter().map(|filter| filter.hash).collect()), filters)
+    }
+
+    async fn excerpt(&self, annex: Annex, depth: u8) -> Option<Excerpt> {
+        let (digest, filters) = self.digest(annex.block).await;
+        let filter = filters.get(usize::from(depth))?.bytes.clone().into();
+        (digest.hash() == annex.digest).then_some(Excerpt { digest, filter })
+    }
+
+    /// Gives the machine an annex for each tip of the full node. It gives it again now and then,
+    /// since the full node may have failed, and a new roster brings a new machine.
+    async fn annex_tips(self) {
+        let handle = &self.desk.handle;
+        loop {
+            let block = handle.view().target;
+            let ((digest, _), fee_rate) = tokio::join!(self.digest(block), self.fee_rate());
+            if !digest.0.is_empty() {
+                handle
+                    .annex(block, kestrel_protocol::Annex { digest: digest.hash(), fee_rate })
+                    .await;
+            }
+            let _ = timeout(HEARTBEAT, handle.wait_for(|view| view.target != block)).await.is_ok();
+        }
     }
 
     /// `next` names each block, given the filter before.

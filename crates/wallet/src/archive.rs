@@ -5,7 +5,9 @@ use bitcoin::BlockHash;
 use kestrel_chain::BlockId;
 
 use crate::filter::{self, Indexed};
+use crate::limits::MAX_QUERY_BLOCKS;
 use crate::query::{Answer, Query};
+use crate::{Digest, Excerpt};
 
 pub trait Archive {
     /// The height of the provider's tip.
@@ -20,7 +22,17 @@ pub trait Archive {
         true
     }
 
-    /// None for a question that is no part of a search, or that relays answer.
+    /// The block and as many of its ancestors as a digest covers, newest first.
+    fn recent(&self, block: BlockHash) -> Vec<&Indexed> {
+        let blocks = std::iter::successors(self.indexed(block), |it| self.indexed(it.parent()));
+        blocks.take(MAX_QUERY_BLOCKS).collect()
+    }
+
+    fn digest(&self, block: BlockHash) -> Digest {
+        Digest(self.recent(block).into_iter().map(|it| filter::hash(it.filter())).collect())
+    }
+
+    /// None for a question that is no part of a search.
     fn answer(&self, query: &Query) -> Option<Answer> {
         let filters = |blocks: &[BlockHash]| -> Vec<_> {
             blocks.iter().map_while(|&block| Some(self.indexed(block)?.filter())).collect()
@@ -32,6 +44,13 @@ pub trait Archive {
             }
             Query::Filters(blocks) => {
                 Answer::Filters(filters(blocks).into_iter().map(<[u8]>::to_vec).collect())
+            }
+            Query::Excerpt { annex, depth } => {
+                let digest =
+                    Some(self.digest(annex.block.hash)).filter(|it| it.hash() == annex.digest)?;
+                let filter =
+                    self.recent(annex.block.hash).get(usize::from(*depth))?.filter().to_vec();
+                Answer::Excerpt(Excerpt { digest, filter: filter.into() })
             }
             Query::Proofs { height, hash, fingerprints, from } => {
                 let hash = hash.or_else(|| Some(self.block_at(*height)?.hash))?;

@@ -5,7 +5,7 @@
 //! seed it may have used also knows *far keys*: a long run past the last key that it has seen paid.
 
 use std::collections::BTreeMap;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use bitcoin::NetworkKind;
 use bitcoin::bip32::{ChildNumber, DerivationPath, Fingerprint, KeySource, Xpriv, Xpub};
@@ -99,7 +99,7 @@ impl Drop for Signer {
 }
 
 struct Keys {
-    derived: Vec<OutputKey>,
+    derived: Arc<Vec<OutputKey>>,
     ring: Ring,
     /// One past the highest index that is known to have been paid or handed out.
     top: u32,
@@ -121,7 +121,7 @@ pub(crate) struct Keychain {
     /// Of the master key. Release 5b2e521 did not save it, so its wallets lack it until unlocked.
     pub fingerprint: Option<Fingerprint>,
     branches: [Keys; 5],
-    owners: Table<OutputKey, KeyId>,
+    owners: Arc<Table<OutputKey, KeyId>>,
     /// How many far keys each branch has. They are looked for in the ledger and in transactions, but
     /// not in filters, where each would add false matches. None if the seed began with a ring.
     far: Option<u32>,
@@ -129,12 +129,12 @@ pub(crate) struct Keychain {
 
 impl Keychain {
     pub fn new(public: [Xpub; 5], ring: u32) -> Self {
-        let keys = |_| Keys { derived: Vec::new(), ring: Ring::new(ring), top: 0 };
+        let keys = |_| Keys { derived: Arc::default(), ring: Ring::new(ring), top: 0 };
         Self {
             public,
             fingerprint: None,
             branches: Branch::ALL.map(keys),
-            owners: Table::default(),
+            owners: Arc::default(),
             far: None,
         }
     }
@@ -270,11 +270,22 @@ impl Keychain {
     }
 
     pub fn extend(&mut self, branch: Branch, more: &[OutputKey]) {
-        let derived = &mut self.branches[branch as usize].derived;
+        let derived = Arc::make_mut(&mut self.branches[branch as usize].derived);
+        let owners = Arc::make_mut(&mut self.owners);
         for &key in more {
             let id = KeyId { branch, index: derived.len() as u32 };
-            self.owners.insert(key, id);
+            owners.insert(key, id);
             derived.push(key);
+        }
+    }
+
+    /// Keeps the derived keys in the same memory as `other` does, if they are the same keys.
+    pub fn share_with(&mut self, other: &Self) {
+        if self.public == other.public && self.extent() == other.extent() {
+            self.owners = other.owners.clone();
+            for (keys, theirs) in self.branches.iter_mut().zip(&other.branches) {
+                keys.derived = theirs.derived.clone();
+            }
         }
     }
 

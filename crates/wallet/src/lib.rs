@@ -56,7 +56,7 @@ mod wallet;
 
 pub use amount::Asset;
 pub use archive::Archive;
-pub use digest::Digest;
+pub use digest::{Annex, Digest, Excerpt};
 pub use error::Error;
 pub use export::utc;
 pub use follow::Ledger;

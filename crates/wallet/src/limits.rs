@@ -67,7 +67,7 @@ pub(crate) const MAX_SIGNING_LAG_BLOCKS: u32 = 128;
 
 /// A wallet that nobody has asked about for this long, and that expects nothing, searches this often.
 pub const IDLE_SEARCH: Duration = Duration::from_secs(600);
-/// It also searches once it is this far behind, while relays' digests still cover all its blocks.
+/// It also searches once it is this far behind, while providers' digests still cover all its blocks.
 pub(crate) const IDLE_LAG_BLOCKS: u32 = 12;
 /// How long the base-coin balance waits for slower providers before it moves on without them, and
 /// the blocks of the quickest one's lead that add a second to that.
@@ -85,10 +85,15 @@ pub(crate) const UNHEARD_AFTER: Duration = Duration::from_secs(45);
 /// How long one provider's search waits for filters, or for proofs, that another's is fetching.
 pub(crate) const FILTER_TURN: Duration = Duration::from_secs(2);
 pub(crate) const PROOF_TURN: Duration = Duration::from_millis(500);
-/// Relays between a wallet and a provider on the way to a digest or a filter, and the time allowed for each.
-pub(crate) const RELAY_HOPS: u8 = 2;
-pub(crate) const RELAY_PATIENCE: Duration = Duration::from_millis(750);
-/// A relay fetches and keeps digests for this many of the newest blocks.
+/// Peers that are asked for a new block's filter before a provider is, and the time before each next.
+pub(crate) const RELAY_TRIES: u32 = 3;
+pub(crate) const RELAY_PATIENCE: Duration = Duration::from_millis(250);
+/// How long a relay keeps a call for a filter that it lacks.
+pub(crate) const RELAYED_CALL_TIME: Duration = Duration::from_secs(15);
+/// How long a wallet whose ledger has a block waits for a provider's annex and the filter that it names,
+/// before it asks that provider itself. The rest of [`SEARCH_GRACE`] is the provider's, whatever relays do.
+pub(crate) const SWARM_PATIENCE: Duration = Duration::from_millis(1_500);
+/// A relay fetches filters for the annexes of this many of the newest blocks.
 pub(crate) const RELAYED_BLOCKS: u32 = 4;
 /// Filters that a relay keeps for others: about half an hour's.
 pub(crate) const RELAYED_FILTER_BYTES: usize = 512 << 10;

@@ -1,14 +1,14 @@
 //! What wallets ask of providers and relays. No answer is trusted: each is proven, or only ever adds work.
 
 use bitcoin::{BlockHash, OutPoint, TxOut};
-use kestrel_chain::{BlockId, Header};
+use kestrel_chain::Header;
 use kestrel_ledger::SpendProof;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::filter::FilterHash;
 use crate::lookup::{Fingerprint, Listing, Lookup};
-use crate::{Digest, ProviderKey};
+use crate::{Annex, Excerpt};
 
 const VERSION: u8 = 2;
 
@@ -26,20 +26,14 @@ pub enum Query {
         fingerprints: Vec<Fingerprint>,
         from: u32,
     },
-    /// Filters by their hashes, asked of a relay. One that lacks the first fetches it as it does a digest.
-    Relayed {
-        hashes: Vec<FilterHash>,
-        hops: u8,
+    /// The filter of the block that is `depth` below an annex's, asked of a relay or a provider. A
+    /// relay that lacks it fetches it first.
+    Excerpt {
+        annex: Annex,
+        depth: u8,
     },
     /// Whether all of these outputs are as described, and unspent in the chain and the mempool.
     Unspent(Vec<(OutPoint, TxOut)>),
-    /// A provider's digest for a new block, asked of it or of a relay. A relay that lacks it asks
-    /// another if `hops` is above zero, and otherwise the provider.
-    Digest {
-        provider: ProviderKey,
-        block: BlockId,
-        hops: u8,
-    },
     Lookup(Lookup),
 }
 
@@ -60,8 +54,7 @@ pub enum Answer {
         next: Option<u32>,
     },
     Unspent(bool),
-    /// None if the provider lacks the block.
-    Digest(Option<Digest>),
+    Excerpt(Excerpt),
     /// The provider's full node has deleted the first block asked for, and all others below `first`.
     Pruned {
         first: u32,

@@ -1,57 +1,36 @@
-//! A relay's service to wallets: it passes on providers' digests and filters for the newest blocks.
+//! Fetches the filters of the newest blocks from the swarm, for the node's own wallet and, on a
+//! relay, for other nodes' wallets.
 //!
-//! Every node ranks its relays in the same way for one provider and block, and asks its first. That
-//! relay does the same once more, so the questions gather at a few relays, and only those visit the
-//! provider. A digest is signed and a filter is asked for by its hash, so a relay can only withhold
-//! them, and then the wallet goes to the provider itself.
+//! A node asks the peer that brought it the block's header, which has just asked its own. So a filter
+//! follows the header from the providers to everyone, at one message for each node. A provider's
+//! statement names the filter by a hash, so a peer can only withhold it. If the ledger has the block
+//! before the filter has come, the node asks its next peers, and at last a provider.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::net::SocketAddr;
 use std::time::Duration;
 
-use kestrel_chain::BlockId;
+use bytes::Bytes;
 
-use crate::filter::{self, FilterHash};
+use crate::filter::FilterHash;
 use crate::limits::{
-    LAGGARD_PAUSE, LAGGARD_TRIES, MAX_QUERY_BLOCKS, RELAY_HOPS, RELAY_PATIENCE, RELAYED_BLOCKS,
+    MAX_QUERY_BLOCKS, RELAY_PATIENCE, RELAY_TRIES, RELAYED_BLOCKS, RELAYED_CALL_TIME,
     RELAYED_FILTER_BYTES,
 };
-use crate::query::{self, Answer, Query};
+use crate::query::{Answer, Query};
 use crate::searcher::{Recipient, Request};
-use crate::{Digest, ProviderKey};
-
-/// A relay that this node has dialled.
-#[derive(Clone, Copy, Debug)]
-pub struct Relay {
-    /// The driver's number for the connection.
-    pub peer: u64,
-    pub address: SocketAddr,
-    /// False if it was reached through a punched hole.
-    pub is_dialable: bool,
-}
-
-impl Relay {
-    /// The relay to ask about one provider and block. Nobody knows the block's hash in time to choose
-    /// an address that ranks first. Dialable relays are preferred because they are fewer, so fewer
-    /// pass a question on to the provider.
-    pub(crate) fn first_for(
-        relays: &[Self],
-        provider: &ProviderKey,
-        block: BlockId,
-    ) -> Option<u64> {
-        let rank = |address| *blake3::hash(&query::encode(&(block, provider, address))).as_bytes();
-        relays.iter().min_by_key(|it| (!it.is_dialable, rank(it.address))).map(|relay| relay.peer)
-    }
-}
+use crate::{Annex, Digest, Excerpt, ProviderKey};
 
 /// What the driver knows of the node, at one instant.
-pub struct Situation<'a> {
+pub struct Situation {
     pub now: Duration,
-    /// The height of the ledger's block.
-    pub tip: u32,
-    pub block_at: &'a dyn Fn(u32) -> Option<BlockId>,
-    pub providers: &'a [ProviderKey],
-    pub relays: &'a [Relay],
+    /// The height of the best header.
+    pub target: u32,
+    /// The height up to which the node shows that header's branch.
+    pub shown: u32,
+    /// The providers' newest annexes.
+    pub annexes: Vec<(ProviderKey, Annex)>,
+    /// The peers to ask, best first.
+    pub sources: Vec<Recipient>,
 }
 
 #[derive(Debug)]
@@ -64,243 +43,160 @@ pub enum Action {
     Ask(Request),
 }
 
-/// A driver calls [`Relaying::poll`] after each call and each answer, whenever the ledger moves, and
-/// at the [deadline](Relaying::deadline).
+/// A driver calls [`Relaying::poll`] after each call and each answer, whenever the ledger or a
+/// provider's annex changes, and at the [deadline](Relaying::deadline).
+#[derive(Default)]
 pub struct Relaying {
-    network: [u8; 32],
-    digests: BTreeMap<Subject, Digest>,
+    /// By annex and depth. One that is over is kept too, which bounds the work that callers can cause.
+    fetches: BTreeMap<(Annex, u8), Fetch>,
+    digests: BTreeMap<Annex, Digest>,
     /// Oldest first.
-    filters: VecDeque<(FilterHash, Vec<u8>)>,
-    /// There is one fetch for each number of hops left, so that relays that ask each other don't wait
-    /// on each other. One that has failed is kept too, which bounds the work that callers can cause.
-    fetches: BTreeMap<(Wanted, u8), Fetch>,
-    unread: Vec<(u64, Query)>,
+    filters: VecDeque<(FilterHash, Bytes)>,
+    replies: Vec<Action>,
     last_request: u64,
 }
 
-type Subject = (BlockId, ProviderKey);
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Wanted {
-    Digest(Subject),
-    Filter(FilterHash),
-}
-
+#[derive(Default)]
 struct Fetch {
-    /// The digest that is wanted, or that names the filter.
-    subject: Subject,
-    /// The height of the block whose filter is wanted.
-    height: u32,
     /// Each call, and when it is refused so that the caller's place is free for another.
-    callers: Vec<(u64, Query, Duration)>,
-    stage: Stage,
-}
-
-#[derive(Clone, Copy)]
-enum Stage {
-    Unstarted,
-    AtRelay {
-        request: u64,
-        until: Duration,
-    },
-    AtProvider {
-        request: u64,
-        tries: u32,
-    },
-    /// The provider is asked next.
-    Paused {
-        until: Duration,
-        tries: u32,
-    },
-    Over,
+    callers: Vec<(u64, Duration)>,
+    /// A provider that has signed the annex. Nothing is asked until there is one, so callers can't
+    /// make up work.
+    signer: Option<ProviderKey>,
+    /// Whom it has asked, each with the request while that is open.
+    asked: Vec<(Recipient, Option<u64>)>,
+    /// When the next is asked although a request is open. That waits until the ledger has the block,
+    /// since a swarm that is slow with the block is as slow with its filter.
+    next_try: Option<Duration>,
+    /// Nobody more is asked.
+    is_spent: bool,
 }
 
 impl Relaying {
-    pub fn new(network: [u8; 32]) -> Self {
-        let (digests, filters, fetches, unread, last_request) = Default::default();
-        Self { network, digests, filters, fetches, unread, last_request }
-    }
-
-    /// Takes another node's question. The driver numbers the calls, and each gets one reply.
-    pub fn asked(&mut self, call: u64, query: Query) {
-        self.unread.push((call, query));
-    }
-
-    /// Keeps a filter for others. The node's own wallet gives those that it has fetched.
-    pub fn keep(&mut self, filter: Vec<u8>) {
-        let hash = filter::hash(&filter);
-        if filter.len() > RELAYED_FILTER_BYTES / 4 || self.filter(&hash).is_some() {
-            return;
-        }
-        self.filters.push_back((hash, filter));
-        let size = |(hash, filter): &(FilterHash, Vec<u8>)| hash.len() + filter.len();
-        while self.filters.iter().map(size).sum::<usize>() > RELAYED_FILTER_BYTES {
-            self.filters.pop_front();
+    /// Takes a question. The driver numbers the calls, and each gets one reply.
+    pub fn asked(&mut self, call: u64, query: Query, now: Duration) {
+        let key = match query {
+            Query::Excerpt { annex, depth } if usize::from(depth) < MAX_QUERY_BLOCKS => {
+                (annex, depth)
+            }
+            _ => return self.replies.push(Action::Reply { call, answer: None }),
+        };
+        match self.held(key) {
+            None => {
+                self.fetches.entry(key).or_default().callers.push((call, now + RELAYED_CALL_TIME))
+            }
+            answer => self.replies.push(Action::Reply { call, answer }),
         }
     }
 
     /// Takes the answer to a request, or None if the call has failed. Every request needs one.
-    pub fn answer(&mut self, id: u64, answer: Option<Answer>, now: Duration) {
-        let asker = self.fetches.iter_mut().find(|(_, fetch)| match fetch.stage {
-            Stage::AtRelay { request, .. } | Stage::AtProvider { request, .. } => request == id,
-            _ => false,
+    pub fn answer(&mut self, id: u64, answer: Option<Answer>) {
+        let ended = self.fetches.iter_mut().find_map(|(key, fetch)| {
+            fetch.asked.iter_mut().find_map(|(_, request)| request.take_if(|it| *it == id))?;
+            Some((*key, fetch))
         });
-        let Some((&(wanted, _), fetch)) = asker else { return };
-        let is_lacking = matches!(answer, Some(Answer::Digest(None)));
-        fetch.stage = match fetch.stage {
-            Stage::AtRelay { .. } => Stage::Paused { until: now, tries: 0 },
-            Stage::AtProvider { tries, .. } if is_lacking && tries < LAGGARD_TRIES => {
-                Stage::Paused { until: now + LAGGARD_PAUSE, tries }
-            }
-            _ => Stage::Over,
+        let (Some(((annex, depth), fetch)), Some(Answer::Excerpt(excerpt))) = (ended, answer)
+        else {
+            return;
         };
-        match (wanted, answer) {
-            (Wanted::Digest((block, provider)), Some(Answer::Digest(Some(digest))))
-                if digest.is_for(&self.network, &provider, block) =>
-            {
-                fetch.stage = Stage::Over;
-                self.digests.insert((block, provider), digest);
-            }
-            (Wanted::Filter(hash), Some(Answer::Filters(mut filters)))
-                if filters.first().is_some_and(|filter| filter::hash(filter) == hash) =>
-            {
-                fetch.stage = Stage::Over;
-                self.keep(filters.swap_remove(0));
-            }
-            _ => {}
-        }
+        let Some(hash) = excerpt.check(annex, depth) else { return };
+        let answer = || Some(Answer::Excerpt(excerpt.clone()));
+        let callers = std::mem::take(&mut fetch.callers).into_iter();
+        self.replies.extend(callers.map(|(call, _)| Action::Reply { call, answer: answer() }));
+        (fetch.asked, fetch.is_spent) = (Vec::new(), true);
+        self.digests.insert(annex, excerpt.digest);
+        self.keep(hash, excerpt.filter);
+    }
+
+    /// Whether some call has yet to be answered. If none has, a poll gives nothing.
+    pub fn is_busy(&self) -> bool {
+        self.deadline().is_some()
     }
 
     pub fn deadline(&self) -> Option<Duration> {
-        let deadlines = self.fetches.values().flat_map(|fetch| {
-            let own = match fetch.stage {
-                Stage::AtRelay { until, .. } | Stage::Paused { until, .. } => Some(until),
-                _ => None,
-            };
-            fetch.callers.first().map(|(.., until)| *until).into_iter().chain(own)
+        let deadlines = self.fetches.values().filter_map(|fetch| {
+            let (_, refusal) = *fetch.callers.first()?;
+            Some(fetch.next_try.map_or(refusal, |at| at.min(refusal)))
         });
-        deadlines.min()
+        deadlines.chain(self.replies.first().map(|_| Duration::ZERO)).min()
     }
 
     pub fn poll(&mut self, situation: &Situation) -> Vec<Action> {
-        let mut actions = Vec::new();
-        let is_new =
-            |(block, _): &Subject| block.height.saturating_add(RELAYED_BLOCKS) > situation.tip;
-        self.digests.retain(|subject, _| is_new(subject));
-        for (call, query) in std::mem::take(&mut self.unread) {
-            let answer = self.held(&query);
-            match self.fetch_for(&query, situation).filter(|_| answer.is_none()) {
-                Some((key @ (_, hops), fetch)) => {
-                    let until = situation.now + RELAY_PATIENCE * (u32::from(hops) + 1);
-                    self.fetches.entry(key).or_insert(fetch).callers.push((call, query, until));
-                }
-                None => actions.push(Action::Reply { call, answer }),
+        let mut actions = std::mem::take(&mut self.replies);
+        self.fetches.retain(|&(annex, depth), fetch| {
+            let is_new = annex.block.height.saturating_add(RELAYED_BLOCKS) > situation.target;
+            if fetch.signer.is_none() {
+                fetch.signer = situation.signer_of(annex, self.last_request);
             }
-        }
-        for (key @ (wanted, _), mut fetch) in std::mem::take(&mut self.fetches) {
-            let is_held = match wanted {
-                Wanted::Digest(subject) => self.digests.contains_key(&subject),
-                Wanted::Filter(hash) => self.filter(&hash).is_some(),
-            };
-            if is_held || !is_new(&fetch.subject) {
-                fetch.stage = Stage::Over;
+            if let Some(to) = is_new.then(|| fetch.next_recipient(situation)).flatten() {
+                self.last_request += 1;
+                fetch.asked.push((to, Some(self.last_request)));
+                let query = Query::Excerpt { annex, depth };
+                actions.push(Action::Ask(Request { id: self.last_request, to, query }));
             }
-            actions.extend(self.advance(key, &mut fetch, situation).map(Action::Ask));
-            let is_over = matches!(fetch.stage, Stage::Over);
+            let may_hedge = annex.block.height <= situation.shown && fetch.is_asking();
+            let next_try = fetch.next_try.filter(|at| *at > situation.now);
+            fetch.next_try = (may_hedge && !fetch.is_spent)
+                .then(|| next_try.unwrap_or(situation.now + RELAY_PATIENCE));
+            let is_over = !is_new || fetch.is_spent && !fetch.is_asking();
             let ended =
-                fetch.callers.extract_if(.., |(.., until)| is_over || *until <= situation.now);
-            actions.extend(
-                ended.map(|(call, query, _)| Action::Reply { call, answer: self.held(&query) }),
-            );
-            let is_idle = matches!(fetch.stage, Stage::Unstarted) && fetch.callers.is_empty();
-            if is_new(&fetch.subject) && !is_idle {
-                self.fetches.insert(key, fetch);
-            }
-        }
+                fetch.callers.extract_if(.., |(_, until)| is_over || *until <= situation.now);
+            actions.extend(ended.map(|(call, _)| Action::Reply { call, answer: None }));
+            is_new && (fetch.signer.is_some() || !fetch.callers.is_empty())
+        });
+        self.digests.retain(|annex, _| self.fetches.keys().any(|(other, _)| other == annex));
         actions
     }
 
-    fn filter(&self, hash: &FilterHash) -> Option<&Vec<u8>> {
+    fn filter(&self, hash: &FilterHash) -> Option<&Bytes> {
         self.filters.iter().find(|(its, _)| its == hash).map(|(_, filter)| filter)
     }
 
-    /// The answer, if it is at hand. Filters are given up to the first that is missing.
-    fn held(&self, query: &Query) -> Option<Answer> {
-        match query {
-            Query::Digest { provider, block, .. } => {
-                Some(Answer::Digest(Some(self.digests.get(&(*block, *provider))?.clone())))
-            }
-            Query::Relayed { hashes, .. } => {
-                let mut room = RELAYED_FILTER_BYTES;
-                let filters = hashes.iter().take(MAX_QUERY_BLOCKS).map_while(|hash| {
-                    let filter = self.filter(hash)?;
-                    room = room.checked_sub(filter.len())?;
-                    Some(filter.clone())
-                });
-                Some(filters.collect::<Vec<_>>()).filter(|it| !it.is_empty()).map(Answer::Filters)
-            }
-            _ => None,
+    fn held(&self, (annex, depth): (Annex, u8)) -> Option<Answer> {
+        let digest = self.digests.get(&annex)?;
+        let filter = self.filter(digest.0.get(usize::from(depth))?)?.clone();
+        Some(Answer::Excerpt(Excerpt { digest: digest.clone(), filter }))
+    }
+
+    fn keep(&mut self, hash: FilterHash, filter: Bytes) {
+        if filter.len() > RELAYED_FILTER_BYTES / 4 || self.filter(&hash).is_some() {
+            return;
+        }
+        self.filters.push_back((hash, filter));
+        let size = |(hash, filter): &(FilterHash, Bytes)| hash.len() + filter.len();
+        while self.filters.iter().map(size).sum::<usize>() > RELAYED_FILTER_BYTES {
+            self.filters.pop_front();
         }
     }
+}
 
-    /// A filter is fetched only if a provider has signed its hash, so callers can't make up work.
-    fn fetch_for(&self, query: &Query, situation: &Situation) -> Option<((Wanted, u8), Fetch)> {
-        let (wanted, subject, depth, hops) = match *query {
-            Query::Digest { provider, block, hops } if situation.providers.contains(&provider) => {
-                (Wanted::Digest((block, provider)), (block, provider), 0, hops)
-            }
-            Query::Relayed { ref hashes, hops } => {
-                let (hash, mut digests) = (*hashes.first()?, self.digests.iter().rev());
-                let (subject, depth) =
-                    digests.find_map(|(of, it)| Some((*of, it.depth_of(&hash)?)))?;
-                (Wanted::Filter(hash), subject, depth, hops)
-            }
-            _ => return None,
-        };
-        let height = subject.0.height.checked_sub(depth)?;
-        let fetch = Fetch { subject, height, callers: Vec::new(), stage: Stage::Unstarted };
-        (hops < RELAY_HOPS).then_some(((wanted, hops), fetch))
+impl Situation {
+    /// One of the providers that have signed this annex. `turn` spreads the choice over them.
+    fn signer_of(&self, annex: Annex, turn: u64) -> Option<ProviderKey> {
+        let mut signers = self.annexes.iter().filter(|(_, signed)| *signed == annex);
+        let place = (turn as usize).checked_rem(signers.clone().count())?;
+        signers.nth(place).map(|(key, _)| *key)
+    }
+}
+
+impl Fetch {
+    fn is_asking(&self) -> bool {
+        self.asked.iter().any(|(_, request)| request.is_some())
     }
 
-    /// Takes a fetch to its next stage if the time has come, and gives the request for that.
-    fn advance(
-        &mut self,
-        (wanted, hops): (Wanted, u8),
-        fetch: &mut Fetch,
-        situation: &Situation,
-    ) -> Option<Request> {
-        let ((block, provider), now) = (fetch.subject, situation.now);
-        let (relay, tries) = match fetch.stage {
-            // The caller may be a moment ahead.
-            Stage::Unstarted if (situation.block_at)(block.height) == Some(block) => {
-                (Relay::first_for(situation.relays, &provider, block).filter(|_| hops > 0), 0)
-            }
-            Stage::AtRelay { until, .. } if until <= now => (None, 0),
-            Stage::Paused { until, tries } if until <= now => (None, tries),
-            _ => return None,
-        };
-        let query = match (wanted, relay) {
-            (Wanted::Digest(_), _) => {
-                Query::Digest { provider, block, hops: hops.saturating_sub(1) }
-            }
-            (Wanted::Filter(hash), Some(_)) => {
-                Query::Relayed { hashes: vec![hash], hops: hops - 1 }
-            }
-            (Wanted::Filter(_), None) => {
-                Query::Filters(Vec::from_iter((situation.block_at)(fetch.height).map(|it| it.hash)))
-            }
-        };
-        self.last_request += 1;
-        let request = self.last_request;
-        fetch.stage = match relay {
-            Some(_) => Stage::AtRelay { request, until: now + RELAY_PATIENCE * hops.into() },
-            None => Stage::AtProvider { request, tries: tries + 1 },
-        };
-        Some(Request {
-            id: request,
-            to: relay.map_or(Recipient::Provider(provider), Recipient::Relay),
-            query,
-        })
+    /// Whom to ask now, if all that were asked have failed or the last has had its time.
+    fn next_recipient(&mut self, situation: &Situation) -> Option<Recipient> {
+        let is_due = self.next_try.is_some_and(|at| situation.now >= at) || !self.is_asking();
+        let signer =
+            self.signer.filter(|_| is_due && !self.is_spent && !self.callers.is_empty())?;
+        // A provider that refuses has other filters, and then so have the relays round it.
+        let is_disowned = self.asked.iter().any(|it| matches!(it, (Recipient::Provider(_), None)));
+        let is_unasked = |source: &Recipient| self.asked.iter().all(|(other, _)| other != source);
+        let source = situation.sources.iter().copied().find(is_unasked);
+        let source = source.filter(|_| !is_disowned && self.asked.len() < RELAY_TRIES as usize);
+        let last_resort = Some(Recipient::Provider(signer)).filter(is_unasked);
+        self.is_spent = source.is_none();
+        source.or(last_resort)
     }
 }
 
@@ -308,107 +204,159 @@ impl Relaying {
 mod tests {
     use bitcoin::BlockHash;
     use bitcoin::hashes::Hash;
-    use ed25519_dalek::SigningKey;
+    use kestrel_chain::BlockId;
 
     use super::*;
+    use crate::filter;
 
-    const NETWORK: [u8; 32] = [7; 32];
     const TIP: u32 = 9;
+    const SIGNER: ProviderKey = [1; 32];
     const FILTER: &[u8] = b"of the block below the tip";
 
-    fn block(height: u32) -> BlockId {
-        BlockId { height, hash: BlockHash::hash(&height.to_le_bytes()) }
+    fn excerpt(filter: &'static [u8]) -> Excerpt {
+        Excerpt { digest: Digest(vec![[0; 16], filter::hash(FILTER)]), filter: filter.into() }
     }
 
-    fn key() -> SigningKey {
-        SigningKey::from_bytes(&[1; 32])
+    fn annex(height: u32) -> Annex {
+        let block = BlockId { height, hash: BlockHash::hash(&height.to_le_bytes()) };
+        Annex { block, digest: excerpt(FILTER).digest.hash() }
     }
 
-    fn provider() -> ProviderKey {
-        key().verifying_key().to_bytes()
+    /// A node, and all that it has asked and replied.
+    #[derive(Default)]
+    struct Node {
+        relaying: Relaying,
+        now: Duration,
+        lacks_tip: bool,
+        signed: Vec<(ProviderKey, Annex)>,
+        sources: Vec<Recipient>,
+        requests: Vec<Request>,
+        replies: Vec<Option<Answer>>,
     }
 
-    fn digest(key: &SigningKey) -> Option<Answer> {
-        let hashes = vec![[0; 16], filter::hash(FILTER)];
-        Some(Answer::Digest(Some(Digest::sign(&NETWORK, key, block(TIP), hashes, None))))
-    }
+    impl Node {
+        /// Three wallets have asked it for the same filter.
+        fn asked(sources: impl IntoIterator<Item = Recipient>) -> Self {
+            let (signed, sources) = (vec![(SIGNER, annex(TIP))], sources.into_iter().collect());
+            let mut node = Self { signed, sources, ..Self::default() };
+            (0..3).for_each(|_| node.ask(annex(TIP), 1));
+            node
+        }
 
-    fn for_digest(height: u32) -> Query {
-        Query::Digest { provider: provider(), block: block(height), hops: 1 }
-    }
+        fn ask(&mut self, annex: Annex, depth: u8) {
+            self.relaying.asked(0, Query::Excerpt { annex, depth }, self.now);
+            self.poll();
+        }
 
-    fn for_filter(filter: &[u8]) -> Query {
-        Query::Relayed { hashes: vec![filter::hash(filter)], hops: 1 }
-    }
-
-    /// The requests and the replies of one poll.
-    fn poll(relaying: &mut Relaying, now: Duration) -> (Vec<Request>, Vec<Option<Answer>>) {
-        let block_at = &|height| (height <= TIP).then(|| block(height));
-        let (providers, relays) = (
-            &[provider()],
-            &[Relay { peer: 5, address: ([192, 0, 2, 1], 1).into(), is_dialable: true }],
-        );
-        let (mut requests, mut replies) = (Vec::new(), Vec::new());
-        for action in relaying.poll(&Situation { now, tip: TIP, block_at, providers, relays }) {
-            match action {
-                Action::Ask(request) => requests.push(request),
-                Action::Reply { answer, .. } => replies.push(answer),
+        fn poll(&mut self) {
+            let (now, annexes, sources) = (self.now, self.signed.clone(), self.sources.clone());
+            let shown = TIP - u32::from(self.lacks_tip);
+            for action in
+                self.relaying.poll(&Situation { now, target: TIP, shown, annexes, sources })
+            {
+                match action {
+                    Action::Ask(request) => self.requests.push(request),
+                    Action::Reply { answer, .. } => self.replies.push(answer),
+                }
             }
         }
-        (requests, replies)
+
+        fn wait(&mut self) {
+            self.now = self.relaying.deadline().unwrap();
+            self.poll();
+        }
+
+        fn hear(&mut self, request: usize, filter: Option<&'static [u8]>) {
+            self.relaying
+                .answer(self.requests[request].id, filter.map(excerpt).map(Answer::Excerpt));
+            self.poll();
+        }
+
+        fn recipients(&self) -> Vec<Recipient> {
+            self.requests.iter().map(|request| request.to).collect()
+        }
     }
 
-    /// Three wallets ask, the next relay gives `relayed`, and the provider gives `true_answer`.
-    fn share_one_fetch(
-        relaying: &mut Relaying,
-        query: Query,
-        relayed: Option<Answer>,
-        true_answer: Option<Answer>,
-    ) -> Query {
-        (0..3).for_each(|call| relaying.asked(call, query.clone()));
-        let [first] = <[_; 1]>::try_from(poll(relaying, Duration::ZERO).0).unwrap();
-        assert_eq!(first.to, Recipient::Relay(5));
-        relayed.into_iter().for_each(|it| relaying.answer(first.id, Some(it), Duration::ZERO));
-        let now = relaying.deadline().unwrap();
-        let (mut requests, replies) = poll(relaying, now);
-        assert_eq!((requests.len(), replies.len()), (1, 0));
-        assert_eq!(requests[0].to, Recipient::Provider(provider()));
-        relaying.answer(requests[0].id, true_answer.clone(), now);
-        relaying.asked(3, query);
-        let (more, replies) = poll(relaying, now);
-        assert_eq!((more.len(), replies, relaying.deadline()), (0, vec![true_answer; 4], None));
-        requests.remove(0).query
+    fn served(count: usize) -> Vec<Option<Answer>> {
+        vec![Some(Answer::Excerpt(excerpt(FILTER))); count]
     }
 
     #[test]
-    fn callers_share_one_fetch_which_goes_to_the_provider_if_the_next_relay_forges_or_is_silent() {
-        let filters = |filter: &[u8]| Some(Answer::Filters(vec![filter.to_vec()]));
-        for forges in [true, false] {
-            let relaying = &mut Relaying::new(NETWORK);
-            let forged = digest(&SigningKey::from_bytes(&[2; 32])).filter(|_| forges);
-            share_one_fetch(relaying, for_digest(TIP), forged, digest(&key()));
-            let forged = filters(b"forged").filter(|_| forges);
-            let asked = share_one_fetch(relaying, for_filter(FILTER), forged, filters(FILTER));
-            assert_eq!(asked, Query::Filters(vec![block(TIP - 1).hash]));
-        }
+    fn callers_share_one_fetch_from_the_first_source_and_later_ones_need_none() {
+        let mut node = Node::asked([5, 6].map(Recipient::Relay));
+        node.hear(0, Some(FILTER));
+        node.ask(annex(TIP), 1);
+        assert_eq!((node.recipients(), &node.replies), (vec![Recipient::Relay(5)], &served(4)));
+        assert_eq!(node.relaying.deadline(), None);
+    }
+
+    #[test]
+    fn a_source_that_forges_refuses_or_is_silent_gives_way_to_the_next_and_then_to_the_signer() {
+        let mut node = Node::asked([5, 6, 7, 8].map(Recipient::Relay));
+        node.hear(0, Some(b"forged"));
+        node.hear(1, None);
+        assert_eq!(node.requests.len(), 3);
+        node.wait();
+        assert_eq!(
+            (node.now, &node.recipients()[3..]),
+            (RELAY_PATIENCE, &[Recipient::Provider(SIGNER)][..])
+        );
+        // A slow answer is as good as a prompt one.
+        node.hear(2, Some(FILTER));
+        assert_eq!(node.replies, served(3));
+    }
+
+    #[test]
+    fn a_silent_source_keeps_its_turn_while_the_block_itself_is_on_its_way() {
+        let mut node = Node::asked([5, 6].map(Recipient::Relay));
+        node.lacks_tip = true;
+        node.poll();
+        node.now += 10 * RELAY_PATIENCE;
+        node.poll();
+        assert_eq!((node.requests.len(), node.replies.len()), (1, 0));
+        node.lacks_tip = false;
+        node.poll();
+        node.wait();
+        assert_eq!((node.now, node.requests.len()), (11 * RELAY_PATIENCE, 2));
+    }
+
+    #[test]
+    fn a_provider_with_other_filters_sends_its_members_straight_to_the_signer() {
+        let other = Recipient::Provider([2; 32]);
+        let mut node = Node::asked([other, Recipient::Relay(5)]);
+        node.hear(0, None);
+        assert_eq!(node.recipients(), [other, Recipient::Provider(SIGNER)]);
     }
 
     #[test]
     fn a_fetch_that_has_failed_is_not_repeated() {
-        share_one_fetch(&mut Relaying::new(NETWORK), for_digest(TIP), None, None);
+        let mut node = Node::asked([]);
+        node.hear(0, None);
+        node.ask(annex(TIP), 1);
+        assert_eq!((node.requests.len(), node.replies), (1, vec![None; 4]));
     }
 
     #[test]
-    fn old_blocks_unknown_blocks_and_unsigned_filters_cause_no_fetch_and_leave_nothing_behind() {
-        let mut relaying = Relaying::new(NETWORK);
-        let stranger = Query::Digest { provider: [3; 32], block: block(TIP), hops: 1 };
-        let queries =
-            [for_digest(TIP - RELAYED_BLOCKS), for_digest(u32::MAX), for_filter(FILTER), stranger];
-        (0..).zip(queries).for_each(|(call, query)| relaying.asked(call, query));
-        for (now, refused) in [(Duration::ZERO, 3), (2 * RELAY_PATIENCE, 1)] {
-            let (requests, replies) = poll(&mut relaying, now);
-            assert_eq!((requests.len(), replies), (0, vec![None; refused]));
-        }
-        assert!(relaying.fetches.is_empty());
+    fn a_caller_that_has_the_statement_first_is_served_once_it_comes() {
+        let mut node = Node::default();
+        node.ask(annex(TIP), 1);
+        node.signed.push((SIGNER, annex(TIP)));
+        node.poll();
+        node.hear(0, Some(FILTER));
+        assert_eq!(node.replies, served(1));
+    }
+
+    #[test]
+    fn old_unsigned_and_too_deep_filters_cause_no_fetch_and_leave_nothing_behind() {
+        let old = annex(TIP - RELAYED_BLOCKS);
+        let mut node =
+            Node { signed: vec![(SIGNER, old), ([2; 32], annex(TIP))], ..Node::default() };
+        node.ask(old, 0);
+        node.ask(annex(TIP), MAX_QUERY_BLOCKS as u8);
+        node.ask(annex(u32::MAX), 0);
+        assert_eq!(node.replies, [None, None]);
+        node.wait();
+        assert_eq!((node.now, node.requests.len(), node.replies.len()), (RELAYED_CALL_TIME, 0, 3));
+        assert!(node.relaying.fetches.is_empty());
     }
 }

@@ -116,6 +116,11 @@ impl Wallet {
         Ok(wallet)
     }
 
+    /// Saves memory in a program that holds many copies of one wallet, as a simulation does.
+    pub fn share_keys_with(&mut self, copy: &Self) {
+        self.keys.share_with(&copy.keys);
+    }
+
     /// Takes over a wallet of release 5b2e521. It may be an old copy of one that went past the ring.
     fn upgrade(&mut self) {
         self.record(Record::Ringed);

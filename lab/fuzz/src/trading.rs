@@ -61,11 +61,11 @@ pub const WALLET_QUERY: Target = Target {
         let mut answers = answers.into_iter();
         for seconds in 0..8 {
             let now = Duration::from_secs(seconds);
-            let providers = vec![Provider { key: [0; 32], is_blamed: false, heard_at: Some(now) }];
+            let providers =
+                vec![Provider { key: [0; 32], heard_at: Some(now), ..Provider::default() }];
             // The chain is too short for a lookup, unless the node seems to be catching up.
             let ledger = Shown { is_synced: from > 0 || seconds > 2, ..TRADERS.shown.clone() };
-            let situation =
-                Situation { now, attended_at: now, target: 17, providers, relays: vec![] };
+            let situation = Situation { now, attended_at: now, target: 17, providers, next: None };
             for request in searcher.poll(&mut wallet, &ledger, &situation) {
                 searcher.answer(request.id, answers.next());
             }

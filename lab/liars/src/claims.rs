@@ -13,6 +13,7 @@ use kestrel_scenario::Lie;
 use crate::babble::Babbler;
 use crate::cover_up::Books;
 use crate::plot::Plot;
+use crate::wallets;
 
 /// A stale liar can trail by at most this many blocks.
 const MAX_TRAIL_BLOCKS: usize = 4_096;
@@ -33,11 +34,6 @@ impl Claims {
     pub fn new(network: NetworkId, signer: Option<(ProviderId, SigningKey)>) -> Self {
         let (trail, first_seen, forged, books) = Default::default();
         Self { network, signer, trail, first_seen, forged, books }
-    }
-
-    /// Its network, and its key if it is a provider.
-    pub fn identity(&self) -> (&NetworkId, Option<&SigningKey>) {
-        (&self.network, self.signer.as_ref().map(|(_, key)| key))
     }
 
     /// A babbler that signs in this host's name, and knows where its ledger stands.
@@ -159,6 +155,8 @@ impl Claims {
             claim.ledger = claim.ledger.map(|ledger| LedgerHash(plot.hash(&ledger.0)));
         }
         claim.ledger.take_if(|_| plot.tells(Lie::NoLedgerHash));
+        let annex = honest.annex.filter(|_| claim.block == honest.block);
+        claim.annex = annex.map(|annex| wallets::annex(plot, annex));
         if claim == *honest {
             return None;
         }
@@ -191,7 +189,8 @@ mod tests {
             let (block, ledger) = at(height);
             claims.reached(block, ledger);
             let (ledger, time_ms, dissents) = (Some(ledger), height.into(), Vec::new());
-            let honest = Claim { provider: 3, block, ledger, time_ms, dissents, nonce: None };
+            let honest =
+                Claim { provider: 3, block, ledger, time_ms, dissents, nonce: None, annex: None };
             let honest = Message::Statements(vec![Arc::new(honest.sign(&network, &key))]);
             let Some(Message::Statements(told)) = claims.rewrite(&plot, None, honest) else {
                 panic!()

@@ -38,6 +38,7 @@ pub fn message(plot: &Plot, tip: BlockId, count: u64, unix_ms: u64) -> Message {
                 time_ms: unix_ms,
                 dissents: Vec::new(),
                 nonce: None,
+                annex: None,
             };
             Message::Statements(vec![Arc::new(Statement { claim, signature: [noise; 2] })])
         }

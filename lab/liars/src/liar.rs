@@ -97,11 +97,7 @@ impl Liar {
 
     /// What this liar says to a wallet's call, if not what an honest provider would.
     fn false_answer(&self, peer: PeerId, call: &[u8]) -> Option<Bytes> {
-        wallets::answer(
-            self.plot.as_ref().filter(|plot| plot.targets(peer))?,
-            self.claims.identity(),
-            call,
-        )
+        wallets::answer(self.plot.as_ref().filter(|plot| plot.targets(peer))?, call)
     }
 
     fn follow_switch(&mut self) {

@@ -1,21 +1,28 @@
 //! False answers to wallets.
 
 use bytes::Bytes;
-use ed25519_dalek::SigningKey;
-use kestrel_protocol::NetworkId;
+use kestrel_protocol::Annex;
 use kestrel_scenario::Lie;
-use kestrel_wallet::Digest;
 use kestrel_wallet::limits::MAX_QUERY_BLOCKS;
 use kestrel_wallet::query::{self, Answer, Query};
+use kestrel_wallet::{Digest, Excerpt};
 
 use crate::plot::Plot;
 
+fn empty_digest() -> Digest {
+    Digest(vec![kestrel_wallet::filter::hash(&[0]); MAX_QUERY_BLOCKS])
+}
+
+/// The annex that a provider signs in place of its honest one.
+pub fn annex(plot: &Plot, honest: Annex) -> Annex {
+    match plot.tells(Lie::Truncate) {
+        true => Annex { digest: empty_digest().hash(), fee_rate: Some(u64::MAX) },
+        false => honest,
+    }
+}
+
 /// The lie that answers a wallet's query, which the honest provider then never sees.
-pub fn answer(
-    plot: &Plot,
-    (network, key): (&NetworkId, Option<&SigningKey>),
-    body: &[u8],
-) -> Option<Bytes> {
+pub fn answer(plot: &Plot, body: &[u8]) -> Option<Bytes> {
     let answer = match query::decode(body)? {
         Query::Submit(_) if plot.tells(Lie::DropSwaps) => Answer::Accepted,
         Query::Unspent(_) if plot.tells(Lie::DropSwaps) => Answer::Unspent(false),
@@ -24,11 +31,9 @@ pub fn answer(
             let hashes = vec![kestrel_wallet::filter::hash(&[0]); blocks.len()];
             Answer::Hashes { hashes, fee_rate: Some(u64::MAX) }
         }
-        // A relay lacks the provider's key, so its digest is a forgery.
-        Query::Digest { block, .. } if plot.tells(Lie::Truncate) => {
-            let hashes = vec![kestrel_wallet::filter::hash(&[0]); MAX_QUERY_BLOCKS];
-            let key = key.cloned().unwrap_or(SigningKey::from_bytes(&[0; 32]));
-            Answer::Digest(Some(Digest::sign(network, &key, block, hashes, Some(u64::MAX))))
+        // It is a forgery unless the annex is that of a provider that tells the same lie.
+        Query::Excerpt { .. } if plot.tells(Lie::Truncate) => {
+            Answer::Excerpt(Excerpt { digest: empty_digest(), filter: vec![0].into() })
         }
         Query::Filters(blocks) if plot.tells(Lie::Truncate) => {
             Answer::Filters(vec![vec![0]; blocks.len()])

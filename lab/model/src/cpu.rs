@@ -33,6 +33,8 @@ const REWIND_NS: Nanos = 2_000_000;
 /// A provider's call to its full node, and for each byte of a block, hex decoding and bundling.
 const RPC_NS: Nanos = 500_000;
 const RPC_BYTE_NS: Nanos = 8;
+/// Making a block's filter, for each byte of the block.
+const FILTER_BYTE_NS: Nanos = 11;
 
 /// Threads that run checks and reads, beside the machine's thread and the ledger's.
 const CHECK_THREADS: usize = 2;
@@ -52,6 +54,11 @@ fn proofs_in(front_bytes: usize) -> Nanos {
 
 pub fn proving_cost(front_bytes: usize, proofs: Proofs) -> Nanos {
     proof_cost(PROVING_NS, proofs) * proofs_in(front_bytes)
+}
+
+/// Fetching a block from the full node and making its filter.
+pub fn filter_cost(block_bytes: usize) -> Nanos {
+    rpc_cost(block_bytes) + FILTER_BYTE_NS * block_bytes as Nanos
 }
 
 /// When each thread of one process is next free.

@@ -38,8 +38,6 @@ pub use runs::Proofs;
 
 /// Up to this many nodes get stores of their own, if the scenario strikes disks.
 const OWN_STORE_NODES: usize = 2_000;
-/// Up to this many nodes of a home world get wallets, each of which takes half a megabyte.
-const WALLET_NODES: usize = 20_000;
 
 /// How hosts run their jobs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,11 +116,6 @@ pub fn play(timeline: &Timeline, settings: &Settings) -> anyhow::Result<Outcome>
         !timeline.has_market(),
         "`trade` steps use the HTTP API; play them with `lab run`"
     );
-    let mut timeline = timeline.clone();
-    if timeline.nodes.len() > WALLET_NODES {
-        timeline.leave_out_wallets();
-    }
-    let timeline = &timeline;
     anyhow::ensure!(
         settings.stores == Stores::Own || !timeline.handles_wallets(),
         "steps on wallets and folders need `--stores own`"

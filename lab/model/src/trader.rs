@@ -22,6 +22,8 @@ use crate::oracle::hash_of;
 use crate::world::{EPOCH, SECOND, World};
 
 /// What one swap trades, in the smallest units, and a coin that covers it with its fees.
+/// The least that a vault may take to open.
+const KDF_MEMORY_MIB: u32 = 8;
 const LOT_TOKENS: u64 = 1_000_000;
 const LOT_PRICE_SATS: u64 = 100_000;
 const COIN_SATS: u64 = 2 * LOT_PRICE_SATS;
@@ -202,12 +204,13 @@ fn set_up(errand: Errand, node: u32, height: u32, file: &mut WalletFile, context
 }
 
 fn create(trader: u32, origin: Origin, world: &World) -> Wallet {
-    wallet_of(world.draw("wallet", world.id(Host::Node(trader)), 0), world.coin, origin)
+    wallet_of(world.draw("wallet", world.id(Host::Node(trader)), 0), "", world.coin, origin)
 }
 
-pub fn wallet_of(secret: [u8; 32], network: Network, origin: Origin) -> Wallet {
+pub fn wallet_of(secret: [u8; 32], passphrase: &str, network: Network, origin: Origin) -> Wallet {
     let seed = Seed::from_entropy(*secret.first_chunk().expect("a draw has 32 bytes"));
-    let vault = Vault::seal(&seed, "", 0, [0; 24]).expect("no passphrase needs no memory");
+    let vault =
+        Vault::seal(&seed, passphrase, KDF_MEMORY_MIB, [0; 24]).expect("the cost is allowed");
     Wallet::create(network, vault, Signer::new(&seed, network.coin_type), origin)
 }
 

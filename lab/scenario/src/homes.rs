@@ -52,8 +52,6 @@ pub enum Wallets {
     Traders,
     /// A wait ends only once the node's wallet has given its tokens and its base coin as well.
     Everyone,
-    /// The scenario asks for [`Wallets::Everyone`], the player can't, and the report says so.
-    LeftOut,
 }
 
 /// What holds for every host of a home world.

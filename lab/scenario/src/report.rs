@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt, fs, io, path::Path};
 use serde::{Serialize, Serializer};
 
 use crate::{
-    Limits, Mode, Promise, Router, Size, Summary, Timeline, WaitLimits, Wallets, summary::Usage,
+    Limits, Mode, Promise, Router, Size, Summary, Timeline, WaitLimits, summary::Usage,
     waits::Waits,
 };
 
@@ -139,10 +139,6 @@ impl Report {
             report.violations.push(format!(
                 "scenario: {audits} of {traders} traders were audited, with {sides} swaps"
             ));
-        }
-
-        if timeline.homes.as_ref().is_some_and(|homes| homes.wallets == Wallets::LeftOut) {
-            report.unmeasured.push("run: wallets, so every wait ends with the ledger".to_owned());
         }
 
         let lines = timeline.homes.as_ref().map_or(&[][..], |homes| &homes.lines);

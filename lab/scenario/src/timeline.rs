@@ -106,13 +106,6 @@ impl Timeline {
         self.homes.as_ref().is_some_and(|homes| homes.wallets == Wallets::Everyone)
     }
 
-    /// For a player that can't give every node a wallet. The report lists them as unmeasured.
-    pub fn leave_out_wallets(&mut self) {
-        if let Some(homes) = self.homes.as_mut().filter(|it| it.wallets == Wallets::Everyone) {
-            homes.wallets = Wallets::LeftOut;
-        }
-    }
-
     /// Whether any step slows a processor.
     pub fn slows_processors(&self) -> bool {
         self.steps

@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::task::Waker;
 use std::time::Duration;
 
-use kestrel_protocol::{Input, Machine, NoTap, Now, Output, ProviderReport, Stats, Tap};
+use kestrel_protocol::{Frontier, Input, Machine, NoTap, Now, Output, ProviderReport, Stats, Tap};
 
 use crate::limits::LEASE;
 use crate::{Clock, Handle};
@@ -86,9 +86,9 @@ impl Engine {
         self.woke.take()
     }
 
-    pub fn report(&self) -> (Vec<ProviderReport>, Stats) {
+    pub fn report(&self) -> (Vec<ProviderReport>, Stats, Frontier) {
         let (machine, _) = &*self.machine.borrow();
-        (machine.providers(), machine.stats())
+        (machine.providers(), machine.stats(), machine.frontier())
     }
 
     pub fn take_tap(&self) -> Box<dyn Tap> {

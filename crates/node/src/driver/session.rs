@@ -231,8 +231,9 @@ impl Session {
                 }));
             }
             Request::Report(reply) => {
-                let (providers, stats) = self.engine.report();
-                let _ = reply.send(Report { roster: self.roster.clone(), providers, stats });
+                let (providers, stats, frontier) = self.engine.report();
+                let _ =
+                    reply.send(Report { roster: self.roster.clone(), providers, stats, frontier });
             }
             Request::Errand(errand) => self.jobs.errand(errand),
             Request::Reload => return Some(End::Reload),
@@ -252,6 +253,7 @@ impl Session {
                 tracing::info!(relaying, "a node relays for as long as others can reach it");
                 shared.relaying.store(relaying, Ordering::Relaxed);
             }
+            Event::Annexed => shared.annexed.send_replace(()),
             Event::Reached(reach) => _ = shared.reach.send_replace(reach),
             Event::CatchingUp(catch_up) => _ = shared.catch_up.send_replace(catch_up),
             Event::Told { peer, origin, service, body } => {

@@ -16,19 +16,19 @@ use std::time::Duration;
 
 use kestrel_chain::{BlockId, TokenBlock};
 use kestrel_ledger::Delta;
-use kestrel_protocol::{Callee, PeerId, ProviderId, Service, Target};
+use kestrel_network::Roster;
+use kestrel_protocol::{Callee, ProviderId, ProviderReport, Service};
 use kestrel_store::LedgerView;
 use kestrel_wallet::query::{self, Answer, Query};
-use kestrel_wallet::relay::Relay;
 use kestrel_wallet::searcher::{Recipient, Request};
 use kestrel_wallet::{Error, Ledger, Network, Parcel, ProviderKey, Wallet};
 use kestrel_worker::Observer;
-use kestrel_worker::wallet::{Shown, WalletFile};
-use tokio::sync::{Notify, mpsc, watch};
+use kestrel_worker::wallet::{Outlook, Shown, WalletFile, callee};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::timeout;
 
-use crate::limits::{BALANCE_PATIENCE, FETCHED_FILTERS, ORDER_SEARCH_WAIT, UNREAD_BUNDLE_BYTES};
-use crate::{Handle, Peer, Setup};
+use crate::limits::{BALANCE_PATIENCE, ORDER_SEARCH_WAIT, UNREAD_BUNDLE_BYTES};
+use crate::{Handle, Setup};
 pub(crate) use http::{Body, Keyed, Refusal, Reply, bad_request, idempotency_key};
 
 /// The way to a node's wallet, for routes and other services. Clones are cheap.
@@ -41,8 +41,9 @@ struct Shared {
     file: Mutex<WalletFile>,
     exists: AtomicBool,
     unread: Mutex<Unread>,
-    /// Takes the filters that the search fetches to the relay's service.
-    fetched: mpsc::Sender<Vec<u8>>,
+    /// Takes the search's questions to the service that fetches filters from the swarm. The search
+    /// has only a few open for each provider.
+    swarm: mpsc::UnboundedSender<relay::Question>,
     /// The number of the newest saved event. None while there is no wallet.
     progress: watch::Sender<Option<u64>>,
     /// Whether the wallet can sign.
@@ -77,7 +78,7 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
     let file = WalletFile::new(setup.disk(), network);
     let exists = file.may_exist();
     let (parcels, outgoing) = mpsc::unbounded_channel();
-    let (fetched, filters) = mpsc::channel(FETCHED_FILTERS);
+    let (swarm, questions) = mpsc::unbounded_channel();
     let purse = Purse(Arc::new(Shared {
         attended: handle.clock().elapsed().as_secs().into(),
         handle,
@@ -85,7 +86,7 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
         file: Mutex::new(file),
         exists: exists.into(),
         unread: Mutex::default(),
-        fetched,
+        swarm,
         progress: watch::Sender::new(None),
         is_unlocked: watch::Sender::new(false),
         parcels,
@@ -101,7 +102,7 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
     // A provider answers wallets from its full node.
     if purse.0.handle.config().provider_key.is_none() {
         let mailbox = setup.mailbox(Service::Wallet);
-        setup.spawn(relay::serve(purse.clone(), mailbox, filters));
+        setup.spawn(relay::serve(purse.clone(), mailbox, questions));
     }
     setup.spawn(purse.clone().follow());
     setup.spawn(search::run(purse.clone()));
@@ -293,34 +294,35 @@ impl Purse {
     }
 
     fn providers(&self) -> Vec<(ProviderId, ProviderKey)> {
-        (0..)
-            .zip(self.0.handle.roster().providers.iter().map(|provider| provider.key.0.to_bytes()))
-            .collect()
+        (0..).zip(keys_of(&self.0.handle.roster())).collect()
     }
 
-    fn relays(&self) -> Vec<Relay> {
-        let relay = |(&PeerId(peer), it): (&PeerId, &Peer)| match it.dialled? {
-            Target::Relay(address) => Some(Relay { peer, address, is_dialable: true }),
-            Target::Punched { address, .. } => Some(Relay { peer, address, is_dialable: false }),
-            _ => None,
-        };
-        self.0.handle.peers().borrow().iter().filter_map(relay).collect()
+    /// Gives `read` what the machine knows now. None if the node is stopping.
+    async fn look<T>(&self, read: impl FnOnce(Outlook, &[ProviderReport]) -> T) -> Option<T> {
+        // The clock comes first, so that no provider seems to have been heard later than it was.
+        let now = self.0.handle.clock().elapsed();
+        let report = self.0.handle.report().await?;
+        let outlook = Outlook { now, roster: &keys_of(&report.roster), frontier: &report.frontier };
+        Some(read(outlook, &report.providers))
     }
 
-    async fn send(&self, Request { to, query, .. }: &Request) -> Option<Answer> {
-        let callee = match *to {
-            Recipient::Relay(peer) => Callee::Peer(PeerId(peer)),
-            Recipient::Provider(key) => {
-                Callee::Provider(self.providers().into_iter().find(|(_, its)| *its == key)?.0)
-            }
-        };
-        self.ask(callee, query).await
+    async fn send(&self, Request { to, query, .. }: Request) -> Option<Answer> {
+        if to == Recipient::Swarm {
+            let (reply, answer) = oneshot::channel();
+            self.0.swarm.send((query, reply)).ok()?;
+            return answer.await.ok();
+        }
+        self.ask(callee(to, &keys_of(&self.0.handle.roster()))?, &query).await
     }
 
     async fn ask(&self, callee: Callee, question: &Query) -> Option<Answer> {
         let body = query::encode(question).into();
         query::decode(&self.0.handle.ask(callee, Service::Wallet, body).await?)
     }
+}
+
+fn keys_of(roster: &Roster) -> Vec<ProviderKey> {
+    roster.providers.iter().map(|provider| provider.key.0.to_bytes()).collect()
 }
 
 /// It writes nothing and seldom waits, so that neither the disk nor a long call holds up the ledger.

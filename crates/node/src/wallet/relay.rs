@@ -1,42 +1,74 @@
-//! Drives [`Relaying`], by which a relay passes digests and filters on to wallets.
+//! Drives [`Relaying`], which fetches new filters from the swarm for this node's wallet and for others.
 
 use std::collections::BTreeMap;
 
-use kestrel_chain::BlockId;
-use kestrel_wallet::query;
-use kestrel_wallet::relay::{Action, Relaying, Situation};
-use tokio::sync::mpsc;
+use kestrel_wallet::query::{self, Answer, Query};
+use kestrel_wallet::relay::{Action, Relaying};
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::Purse;
 use crate::{Call, Mail, Mailbox};
 
-/// `fetched` brings the filters that the node's own wallet gets.
+/// A question of the node's own wallet, and where the answer goes.
+pub(super) type Question = (Query, oneshot::Sender<Answer>);
+
+/// Dropping one refuses its call.
+enum Caller {
+    Own(oneshot::Sender<Answer>),
+    Peer(Call),
+}
+
+#[derive(Default)]
+struct Desk {
+    relaying: Relaying,
+    callers: BTreeMap<u64, Caller>,
+    last_call: u64,
+}
+
+impl Desk {
+    fn take(&mut self, caller: Caller, query: Query, purse: &Purse) {
+        self.last_call += 1;
+        self.relaying.asked(self.last_call, query, purse.0.handle.clock().elapsed());
+        self.callers.insert(self.last_call, caller);
+    }
+
+    fn reply(&mut self, call: u64, answer: Option<Answer>) {
+        match self.callers.remove(&call).zip(answer) {
+            Some((Caller::Own(reply), answer)) => _ = reply.send(answer),
+            Some((Caller::Peer(call), answer)) => call.answer(query::encode(&answer).into()),
+            None => {}
+        }
+    }
+}
+
 pub(super) async fn serve(
     purse: Purse,
     mut mailbox: Mailbox,
-    mut fetched: mpsc::Receiver<Vec<u8>>,
+    mut own: mpsc::UnboundedReceiver<Question>,
 ) {
-    let (handle, mut relaying) = (&purse.0.handle, Relaying::new(purse.network().id));
-    let (mut callers, mut last_call, mut requests) =
-        (BTreeMap::<u64, Call>::new(), 0, JoinSet::new());
+    let (handle, mut annexes) = (&purse.0.handle, purse.0.handle.annexes());
+    let (mut desk, mut requests) = (Desk::default(), JoinSet::new());
     loop {
-        let (now, tip) = (handle.clock().elapsed(), handle.view().block());
-        for action in purse.poll_relaying(&mut relaying) {
-            match action {
-                Action::Reply { call, answer } => {
-                    if let Some((call, answer)) = callers.remove(&call).zip(answer) {
-                        call.answer(query::encode(&answer).into());
+        let shown = handle.view().block();
+        if desk.relaying.is_busy() {
+            annexes.mark_unchanged();
+            let Some(situation) = purse.look(|outlook, _| outlook.for_relaying()).await else {
+                return;
+            };
+            for action in desk.relaying.poll(&situation) {
+                match action {
+                    Action::Reply { call, answer } => desk.reply(call, answer),
+                    Action::Ask(request) => {
+                        let purse = purse.clone();
+                        requests.spawn(async move { (request.id, purse.send(request).await) });
                     }
-                }
-                Action::Ask(request) => {
-                    let purse = purse.clone();
-                    requests.spawn(async move { (request.id, purse.send(&request).await) });
                 }
             }
         }
-        let pause = relaying.deadline().map(|due| due.saturating_sub(now));
+        let pause =
+            desk.relaying.deadline().map(|due| due.saturating_sub(handle.clock().elapsed()));
         tokio::select! {
             mail = mailbox.recv() => {
                 let Some(mail) = mail else { return };
@@ -45,33 +77,15 @@ pub(super) async fn serve(
                         && handle.is_relaying()
                         && let Some(query) = query::decode(&std::mem::take(&mut call.body))
                     {
-                        last_call += 1;
-                        relaying.asked(last_call, query);
-                        callers.insert(last_call, call);
+                        desk.take(Caller::Peer(call), query, &purse);
                     }
                 }
             }
-            Some(filter) = fetched.recv() => relaying.keep(filter),
-            Some(Ok((id, answer))) = requests.join_next() => {
-                relaying.answer(id, answer, handle.clock().elapsed())
-            }
-            _ = handle.wait_for(|view| view.block() != tip), if !callers.is_empty() => {}
+            Some((query, reply)) = own.recv() => desk.take(Caller::Own(reply), query, &purse),
+            Some(Ok((id, answer))) = requests.join_next() => desk.relaying.answer(id, answer),
+            _ = annexes.changed(), if pause.is_some() => {}
+            _ = handle.wait_for(|view| view.block() != shown), if pause.is_some() => {}
             () = sleep(pause.unwrap_or_default()), if pause.is_some() => {}
         }
-    }
-}
-
-impl Purse {
-    fn poll_relaying(&self, relaying: &mut Relaying) -> Vec<Action> {
-        let (handle, ledger) = (&self.0.handle, self.0.handle.view().ledger);
-        let block_at = |height| -> Option<BlockId> { Some(ledger.chain().ancestor(height)?.id()) };
-        let providers: Vec<_> = self.providers().into_iter().map(|(_, key)| key).collect();
-        relaying.poll(&Situation {
-            now: handle.clock().elapsed(),
-            tip: ledger.block().height,
-            block_at: &block_at,
-            providers: &providers,
-            relays: &self.relays(),
-        })
     }
 }

@@ -111,7 +111,8 @@ impl Machine {
         let (new, is_answer) = (&latest.claim, latest.claim.nonce.is_some());
         let is_change = outgoing.statement.as_ref().map(|old| {
             let old = &old.claim;
-            (old.block, old.ledger, &old.dissents) != (new.block, new.ledger, &new.dissents)
+            (old.block, old.ledger, &old.dissents, old.annex)
+                != (new.block, new.ledger, &new.dissents, new.annex)
         });
         let ends_silence = outgoing.statement.as_ref().is_some_and(|old| {
             Duration::from_millis(new.time_ms.saturating_sub(old.claim.time_ms)) > ASK_DIRECTLY

@@ -2,6 +2,7 @@
 
 pub(crate) mod address;
 pub(crate) mod admission;
+pub(crate) mod annexes;
 pub(crate) mod balance;
 pub(crate) mod calls;
 pub(crate) mod connections;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain, Checkpoint, Header, MAX_FUTURE_S};
+use rand::Rng;
 
 use super::landmarks::{Landmarks, Progress, Search};
 use super::tree::blocks_after;
@@ -16,6 +17,9 @@ use crate::{Evidence, Job, Machine, Message, PeerId};
 pub(crate) struct PeerHeaders {
     /// The last tip that it announced.
     pub announced: Option<BlockId>,
+    /// Its place among the peers that announced that tip. A relay ranks them by time. Nobody waits
+    /// for a leaf, so it ranks them at random, which spreads its requests.
+    pub rank: Duration,
     /// Blocks that it named and that this node has no header for, newest naming last.
     wanted: Vec<BlockId>,
     request: Option<(BlockId, Duration)>,
@@ -57,7 +61,12 @@ impl Machine {
             return self.expel(id);
         }
         let Some(peer) = self.peers.get_mut(&id) else { return };
-        peer.headers.announced = Some(tip);
+        if peer.headers.announced.replace(tip) != Some(tip) {
+            peer.headers.rank = match self.host {
+                Some(_) => self.out.now,
+                None => Duration::from_nanos(self.out.rng.random()),
+            };
+        }
         if peer.is_source() {
             self.alarms.review.ring();
         }

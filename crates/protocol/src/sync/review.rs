@@ -8,7 +8,7 @@ use kestrel_ledger::{LedgerHash, Proven};
 use super::replay::Rewind;
 use crate::check::{CheckEvent, Verdict, View};
 use crate::limits::{AUDITED_BLOCKS, EXPIRY_STEP, SILENCE};
-use crate::{Event, Job, Machine, Output, Reason, RollbackCause, Status};
+use crate::{Event, Job, Machine, Output, ProviderId, Reason, RollbackCause, Status};
 
 impl Machine {
     pub(crate) fn review(&mut self) {
@@ -52,7 +52,10 @@ impl Machine {
     pub(crate) fn act_on_check(&mut self) {
         while let Some(event) = self.check.poll_event() {
             match event {
-                CheckEvent::Resolved(provider) => self.on_statement_resolved(provider),
+                CheckEvent::Resolved(provider) => {
+                    self.on_statement_resolved(provider);
+                    self.take_annex(provider);
+                }
                 CheckEvent::Ask(provider) => self.dialler.ask(provider),
                 CheckEvent::Blamed(blame) => {
                     let provider = blame.provider;
@@ -75,6 +78,16 @@ impl Machine {
                 }
                 CheckEvent::Advanced(height) => self.peers.on_block_shown(self.out.now, height),
             }
+        }
+    }
+
+    fn take_annex(&mut self, provider: ProviderId) {
+        let watch = &self.check.roster[provider];
+        if let Some((latest, block)) = watch.latest.as_ref().zip(watch.tip.as_ref())
+            && let Some(annex) = latest.claim.annex.filter(|_| latest.claim.block == block.id())
+            && self.annexes.offer(provider, block, annex, &self.target)
+        {
+            self.out.event(Event::Annexed);
         }
     }
 

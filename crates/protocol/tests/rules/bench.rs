@@ -26,6 +26,7 @@ pub struct Script {
     pub shuns_disputes: bool,
     /// What it gives when it is asked for evidence of a false proof.
     pub evidence: Option<Bytes>,
+    pub annex: Option<Annex>,
     /// It signs its tip without a ledger hash.
     pub replaying: bool,
     pub bad_bundles: bool,
@@ -240,9 +241,10 @@ impl Bench {
         let ledger = if script.wrong_ledger { LedgerHash([0xee; 32]) } else { ledger };
         let ledger = Some(ledger).filter(|_| !script.replaying);
         let dissents = script.dissent.iter().map(|name| self.blocks[name].id()).collect();
+        let annex = script.annex;
         self.signed = (at(self.now).unix.as_millis() as u64).max(self.signed + 1);
         let time_ms = self.signed.saturating_add_signed(1_000 * script.clock_error_s);
-        let claim = Claim { provider, block, ledger, time_ms, dissents, nonce };
+        let claim = Claim { provider, block, ledger, time_ms, dissents, nonce, annex };
         claim.sign(&NETWORK, &key(provider))
     }
 

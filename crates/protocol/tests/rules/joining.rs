@@ -122,6 +122,7 @@ fn visits_to_a_provider_that_sheds(seconds: u64) -> Vec<Duration> {
                         time_ms,
                         dissents: Vec::new(),
                         nonce: hello.nonce,
+                        annex: None,
                     };
                     let (admission, fresh) =
                         (Admission::Visitor, Some(claim.sign(&NETWORK, &key(0))));

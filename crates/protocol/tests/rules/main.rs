@@ -2,6 +2,7 @@
 //! `kestrel lab faults` tests them in combination.
 
 mod age;
+mod annexes;
 mod bench;
 mod deep_forks;
 mod disputes;

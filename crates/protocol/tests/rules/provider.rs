@@ -33,6 +33,8 @@ pub struct Provider {
     answer: Option<Statement>,
     /// What it has sent its member.
     pub told: Vec<Brief>,
+    /// The annex of each of those.
+    pub annexes: Vec<Option<Annex>>,
     /// Whatever else it has sent to lite nodes.
     pub sent: Vec<Message>,
     pub reason: Reason,
@@ -71,6 +73,7 @@ impl Provider {
             visitors: 0,
             answer: None,
             told: Vec::new(),
+            annexes: Vec::new(),
             sent: Vec::new(),
             reason: Reason::Starting,
             closed: Vec::new(),
@@ -224,7 +227,10 @@ impl Provider {
             }
             Message::Hello(_) => return Some(welcome(Admission::Visitor, Vec::new())),
             Message::Welcome(welcome) => self.answer = welcome.fresh,
-            Message::Statements(told) => self.told.push(self.read(&told[0].claim)),
+            Message::Statements(told) => {
+                self.told.push(self.read(&told[0].claim));
+                self.annexes.push(told[0].claim.annex);
+            }
             other => self.sent.push(other),
         }
         None

@@ -4,16 +4,21 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use kestrel_basechain::Order;
-use kestrel_node::{Hooks, Peer};
+use kestrel_node::{Config, Hooks, Peer};
 use kestrel_protocol::{Command, Input, Machine, Message, Now, Service, Tap, Target};
 use kestrel_scenario::Lie;
 use kestrel_store::MemoryDisk;
 use kestrel_wallet::query::{self, Answer, Query};
-use kestrel_wallet::{Digest, filter};
+use kestrel_wallet::{Digest, Excerpt, filter};
 use serde_json::json;
 
-use crate::bench::{Bench, LOAD, eventually, key, rpc};
-use crate::trader::{COIN, Count, Trader, liar};
+use crate::bench::{Bench, LOAD, eventually, rpc};
+use crate::trader::{COIN, Count, Trader, liar_with};
+
+/// A provider with one place, which a relay keeps. Leaves then have only that relay to ask.
+fn one_place(bench: &Bench, name: &str) -> Config {
+    Config { max_inbound: Some(1), ..bench.config(name) }
+}
 
 fn await_relay(leaf: &Trader) {
     let is_relay = |peer: &Peer| matches!(peer.dialled, Some(Target::Relay(_)));
@@ -24,9 +29,12 @@ fn await_relay(leaf: &Trader) {
 #[test]
 fn a_wallet_takes_filters_from_a_relay_that_has_them() {
     let (bench, asked) = (Bench::new(1), Arc::new(AtomicUsize::new(0)));
-    let filters = |query| if let Query::Filters(blocks) = query { blocks.len() } else { 0 };
+    let filters = |query| match query {
+        Query::Filters(blocks) => blocks.len(),
+        other => matches!(other, Query::Excerpt { .. }).into(),
+    };
     let hooks = Hooks { tap: Box::new(Count(asked.clone(), filters)), ..bench.hooks() };
-    let _provider = bench.provider_with(0, bench.config("p0"), rpc(&bench.base), hooks);
+    let _provider = bench.provider_with(0, one_place(&bench, "p0"), rpc(&bench.base), hooks);
     let restore = json!({ "words": "abandon ".repeat(11) + "about", "passphrase": "" });
     let again = json!({ "from_height": bench.tip().height - 15 });
     let relay = Trader::with(&bench, bench.relay("relay"), "relay");
@@ -52,12 +60,13 @@ fn a_wallet_takes_filters_from_a_relay_that_has_them() {
 }
 
 #[test]
-fn wallets_behind_a_relay_cost_a_provider_one_question_for_a_blocks_hash_and_one_for_its_filter() {
+fn wallets_behind_a_relay_cost_a_provider_one_question_for_a_block() {
     let (bench, asked) = (Bench::new(1), Arc::new(AtomicUsize::new(0)));
-    let hashes =
-        |query| matches!(query, Query::Hashes(_) | Query::Digest { .. } | Query::Filters(_)).into();
+    let hashes = |query| {
+        matches!(query, Query::Hashes(_) | Query::Excerpt { .. } | Query::Filters(_)).into()
+    };
     let hooks = Hooks { tap: Box::new(Count(asked.clone(), hashes)), ..bench.hooks() };
-    let _provider = bench.provider_with(0, bench.config("p0"), rpc(&bench.base), hooks);
+    let _provider = bench.provider_with(0, one_place(&bench, "p0"), rpc(&bench.base), hooks);
     let relay = bench.relay("relay");
     bench.expect_current(&relay);
     let leaves = ["a", "b", "c"].map(|name| Trader::start(&bench, name, &MemoryDisk::new()));
@@ -71,37 +80,34 @@ fn wallets_behind_a_relay_cost_a_provider_one_question_for_a_blocks_hash_and_one
         bench.mine(Order::extend(1, LOAD));
         leaves.iter().for_each(|leaf| _ = leaf.balance());
         let questions = asked.load(Ordering::SeqCst) - before;
-        (questions == 2).then_some(()).ok_or(format!("{questions} questions"))
+        (questions == 1).then_some(()).ok_or(format!("{questions} questions"))
     });
 }
 
 #[derive(Clone, Copy)]
 enum Trick {
     Silence,
-    /// Gives the lying provider's digest, of empty filters, for the honest one's.
+    /// Gives the lying provider's empty filter for the honest one's.
     Forgery,
 }
 
-/// A relay that is honest but for digests. It counts the questions about provider 1.
-struct Trickster(Trick, [u8; 32], Arc<AtomicUsize>);
+/// A relay that is honest but for filters. It counts the questions about true ones.
+struct Trickster(Trick, Arc<AtomicUsize>);
 
 impl Tap for Trickster {
     fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
-        let Self(trick, network, asked) = self;
+        let Self(trick, asked) = self;
         if let Input::Received {
             peer,
             message: Message::Ask { call, service: Service::Wallet, body },
         } = &input
-            && let Some(Query::Digest { provider, block, .. }) = query::decode(body)
+            && let Some(Query::Excerpt { annex, .. }) = query::decode(body)
         {
-            asked.fetch_add(
-                (provider == key(1).verifying_key().to_bytes()).into(),
-                Ordering::SeqCst,
-            );
+            let digest = Digest(vec![filter::hash(&[0]); 16]);
+            asked.fetch_add((annex.digest != digest.hash()).into(), Ordering::SeqCst);
             if let Trick::Forgery = trick {
-                let digest =
-                    Digest::sign(network, &key(0), block, vec![filter::hash(&[0]); 16], None);
-                let body = Some(query::encode(&Answer::Digest(Some(digest))).into());
+                let forged = Answer::Excerpt(Excerpt { digest, filter: vec![0].into() });
+                let body = Some(query::encode(&forged).into());
                 machine.handle(
                     now,
                     Input::Command(Command::Answer { peer: *peer, call: *call, body }),
@@ -115,27 +121,36 @@ impl Tap for Trickster {
 
 fn a_deposit_is_found_in_spite_of(trick: Trick) {
     let (bench, asked) = (Bench::new(2), Arc::new(AtomicUsize::new(0)));
-    let (_liar, _honest) = (liar(&bench, 0, Lie::Truncate), bench.provider(1));
-    let payer = Trader::funded(&bench, "payer", &MemoryDisk::new(), "");
-    let tap = Box::new(Trickster(trick, bench.network.id(), asked.clone()));
+    let _liar = liar_with(&bench, 0, Lie::Truncate, one_place(&bench, "p0"));
+    let _honest = bench.provider_with(1, one_place(&bench, "p1"), rpc(&bench.base), bench.hooks());
+    let tap = Box::new(Trickster(trick, asked.clone()));
     let relay = bench.relay_with("relay", Hooks { tap, ..bench.hooks() });
     bench.expect_current(&relay);
+    let payer = Trader::funded(&bench, "payer", &MemoryDisk::new(), "");
     let payee = Trader::start(&bench, "payee", &MemoryDisk::new());
     payee.ok("", json!({ "passphrase": "" }));
     await_relay(&payee);
     let to = payee.addresses().coin_address;
-    payer.balance();
-    payer.confirm(&payer.ok("/send", json!({ "to": to, "amount": (COIN / 2).to_string() })));
-    payee.expect(|balance| balance.coin.total == Some((COIN / 2).into()));
-    assert!(asked.load(Ordering::SeqCst) > 0);
+    let (mut paid, amount) = (0, COIN / 100);
+    // On a busy machine the annex may come too late, and then the relay has no chance to cheat.
+    eventually(|| {
+        let before = asked.load(Ordering::SeqCst);
+        payer.balance();
+        payer.confirm(&payer.ok("/send", json!({ "to": to, "amount": amount.to_string() })));
+        paid += amount;
+        payee.expect(|balance| balance.coin.total == Some(paid.into()));
+        (asked.load(Ordering::SeqCst) > before)
+            .then_some(())
+            .ok_or("the relay was not asked".into())
+    });
 }
 
 #[test]
-fn a_relay_that_forges_an_honest_providers_digest_hides_nothing() {
+fn a_relay_that_forges_an_honest_providers_filter_hides_nothing() {
     a_deposit_is_found_in_spite_of(Trick::Forgery);
 }
 
 #[test]
-fn a_relay_that_withholds_digests_hides_nothing() {
+fn a_relay_that_withholds_filters_hides_nothing() {
     a_deposit_is_found_in_spite_of(Trick::Silence);
 }

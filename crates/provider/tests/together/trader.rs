@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use kestrel_basechain::Order;
 use kestrel_liars::Liar;
-use kestrel_node::{Hooks, Node};
+use kestrel_node::{Config, Hooks, Node};
 use kestrel_protocol::{Input, Machine, Message, Now, Service, Tap};
 use kestrel_scenario::{Lie, Lying};
 use kestrel_store::MemoryDisk;
@@ -139,11 +139,15 @@ impl<'a> Trader<'a> {
 
 /// A provider that tells `lie`, and drops swaps.
 pub fn liar(bench: &Bench, index: u8, lie: Lie) -> Node {
+    liar_with(bench, index, lie, bench.config(&format!("p{index}")))
+}
+
+pub fn liar_with(bench: &Bench, index: u8, lie: Lie, config: Config) -> Node {
     let liar = Liar::new(bench.network.id(), bench.network.mark, Some((index, key(index))));
     let lies = vec![lie, Lie::DropSwaps];
     liar.switch().set(Some(Lying { lies, toward: 1.0, together: false, plot: 1 }));
     let hooks = Hooks { tap: Box::new(liar), ..bench.hooks() };
-    bench.provider_with(index, bench.config(&format!("p{index}")), rpc(&bench.base), hooks)
+    bench.provider_with(index, config, rpc(&bench.base), hooks)
 }
 
 /// Sums a measure of the wallets' queries that a provider gets.

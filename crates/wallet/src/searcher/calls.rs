@@ -18,7 +18,9 @@ pub struct Request {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Recipient {
     Provider(ProviderKey),
-    /// By its [`crate::relay::Relay::peer`].
+    /// The node's own [`Relaying`](crate::relay::Relaying). Only the searcher asks it.
+    Swarm,
+    /// By the driver's number for the connection. Only `Relaying` asks one.
     Relay(u64),
 }
 
@@ -32,8 +34,6 @@ pub(super) enum Purpose {
 struct Call {
     lane: ProviderKey,
     purpose: Purpose,
-    /// Only relays have one. The driver ends a call to a provider.
-    deadline: Option<Duration>,
     /// Some once the call has ended.
     answer: Option<Option<Answer>>,
 }
@@ -48,19 +48,21 @@ pub(super) struct Calls {
 }
 
 impl Calls {
-    /// Asks the lane's provider, or else `relay` until a deadline.
-    pub fn ask(
-        &mut self,
-        lane: ProviderKey,
-        query: Query,
-        purpose: Purpose,
-        relay: Option<(u64, Duration)>,
-    ) {
+    /// Asks the lane's provider. The driver ends a call that takes too long.
+    pub fn ask(&mut self, lane: ProviderKey, query: Query, purpose: Purpose) {
+        let id = self.send(Recipient::Provider(lane), query);
+        self.open.insert(id, Call { lane, purpose, answer: None });
+    }
+
+    /// The request belongs to no lane, so the caller must look out for the answer.
+    pub fn ask_swarm(&mut self, query: Query) -> u64 {
+        self.send(Recipient::Swarm, query)
+    }
+
+    fn send(&mut self, to: Recipient, query: Query) -> u64 {
         self.last_id += 1;
-        let to = relay.map_or(Recipient::Provider(lane), |(peer, _)| Recipient::Relay(peer));
-        let deadline = relay.map(|(_, deadline)| deadline);
-        self.open.insert(self.last_id, Call { lane, purpose, deadline, answer: None });
         self.unsent.push(Request { id: self.last_id, to, query });
+        self.last_id
     }
 
     pub fn answer(&mut self, id: u64, answer: Option<Answer>) {
@@ -69,12 +71,8 @@ impl Calls {
         }
     }
 
-    /// Begins a poll, and fails the calls whose time is up.
-    pub fn expire(&mut self, now: Duration) {
+    pub fn begin_poll(&mut self) {
         self.wake = None;
-        for call in self.open.values_mut().filter(|it| it.deadline.is_some_and(|due| due <= now)) {
-            call.answer.get_or_insert(None);
-        }
     }
 
     pub fn take_answer(&mut self, lane: &ProviderKey) -> Option<(Purpose, Option<Answer>)> {
@@ -83,7 +81,7 @@ impl Calls {
     }
 
     pub fn take_requests(&mut self) -> Vec<Request> {
-        self.unsent.retain(|request| self.open.contains_key(&request.id));
+        self.unsent.retain(|it| it.to == Recipient::Swarm || self.open.contains_key(&it.id));
         std::mem::take(&mut self.unsent)
     }
 
@@ -101,6 +99,6 @@ impl Calls {
     }
 
     pub fn deadline(&self) -> Option<Duration> {
-        self.open.values().filter_map(|call| call.deadline).chain(self.wake).min()
+        self.wake
     }
 }

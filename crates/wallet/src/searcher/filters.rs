@@ -1,5 +1,5 @@
 //! One provider's search of the newest blocks, by their filters. Every wallet needs the same bytes
-//! for those, so it asks relays first, and the provider only if they fail.
+//! for those, so it takes them from the swarm, and asks the provider only if that fails.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,20 +7,20 @@ use std::time::Duration;
 use kestrel_chain::BlockId;
 
 use super::calls::Purpose;
-use super::{Context, Outcome, Relay, Setback};
+use super::excerpts::Progress;
+use super::{Context, Outcome, Setback, Shared};
 use crate::Step;
 use crate::filter::{self, FilterHash};
-use crate::limits::{FILTER_TURN, MAX_PROOF_PAGES, MAX_QUERY_BLOCKS, RELAY_HOPS};
+use crate::limits::{FILTER_TURN, MAX_PROOF_PAGES, MAX_QUERY_BLOCKS, SWARM_PATIENCE};
 use crate::lookup::Fingerprint;
 use crate::query::{Answer, Query};
 
-/// The filters that lanes are reading. Providers that agree share one download.
+/// The filters that lanes have from the providers themselves. Providers that agree share one download.
 pub(super) type Filters = BTreeMap<FilterHash, Vec<u8>>;
 
 pub(super) enum Call {
-    Digest(Vec<BlockId>),
     Hashes(Vec<BlockId>),
-    Filters { claims: Vec<(BlockId, FilterHash)>, is_relayed: bool },
+    Filters(Vec<(BlockId, FilterHash)>),
     Proofs { block: BlockId, fingerprints: Vec<Fingerprint>, replies: usize },
 }
 
@@ -31,6 +31,8 @@ pub(super) struct FilterSearch {
     /// The proofs that it gave last.
     done: Option<Step>,
     defers_until: Option<Duration>,
+    /// When the provider is asked for its hashes, if the swarm has not brought them by then.
+    swarm_due: Option<Duration>,
 }
 
 fn is_asking(context: &Context) -> bool {
@@ -65,18 +67,54 @@ impl FilterSearch {
             };
             let claims: Vec<_> =
                 self.claims.iter().copied().skip_while(|it| it.0 != block).collect();
-            let Some(filter) = context.shared.filters.get(&claims[0].1) else {
+            let (hash, shared) = (&claims[0].1, &context.shared);
+            let Some(filter) =
+                shared.excerpts.filter(hash).or(shared.filters.get(hash).map(Vec::as_slice))
+            else {
                 self.fetch_unless_another_does(claims, context);
                 return Ok(());
             };
             context.wallet.read_filter(block, filter).ok_or(Setback::Failed)?;
         }
-        if !std::mem::take(self).claims.is_empty() {
+        if !self.claims.is_empty() {
+            *self = Self::default();
             // The lane may now be far enough behind for a lookup.
-            context.shared.calls.wake_at(context.situation.now);
+            if context.cursor() < ledger.block().height {
+                context.shared.calls.wake_at(context.situation.now);
+            }
         }
-        begin(context, needs_fee_rate);
-        Ok(())
+        self.begin(context, needs_fee_rate);
+        if self.claims.is_empty() { Ok(()) } else { self.advance(context, false) }
+    }
+
+    /// Gets the provider's hashes of the blocks up to the tip, if those are few enough.
+    fn begin(&mut self, context: &mut Context, needs_fee_rate: bool) {
+        let (cursor, tip) = (context.cursor(), context.ledger.block());
+        let is_near = tip.height.saturating_sub(cursor) as usize <= MAX_QUERY_BLOCKS;
+        let blocks = match is_near && context.is_wanted {
+            true => context.wallet.unsearched(context.ledger, &context.provider),
+            false => Vec::new(),
+        };
+        if blocks.is_empty() {
+            self.swarm_due = None;
+            return if needs_fee_rate {
+                ask_hashes(blocks, context)
+            };
+        }
+        context.shared.last_round = context.situation.now;
+        let progress = match context.listed().annex {
+            Some(annex) if blocks.contains(&annex.block) => {
+                let Shared { excerpts, calls, .. } = context.shared;
+                excerpts.fetch(annex, (annex.block.height - cursor) as u8, calls)
+            }
+            Some(_) => Progress::Coming,
+            None => Progress::Failed,
+        };
+        match progress {
+            Progress::Whole(hashes) => self.claims = blocks.into_iter().zip(hashes).collect(),
+            Progress::Coming if context.defers(&mut self.swarm_due, SWARM_PATIENCE) => {}
+            _ => ask_hashes(blocks, context),
+        }
     }
 
     fn fetch_unless_another_does(
@@ -85,24 +123,16 @@ impl FilterSearch {
         context: &mut Context,
     ) {
         let is_coming = context.shared.calls.iter().any(|(_, call)| {
-            matches!(call, Purpose::Filters(Call::Filters { claims: theirs, .. }) if theirs.contains(&claims[0]))
+            matches!(call, Purpose::Filters(Call::Filters(theirs)) if theirs.contains(&claims[0]))
         });
         if !is_coming || !context.defers(&mut self.defers_until, FILTER_TURN) {
-            fetch(claims, context);
+            let query = Query::Filters(claims.iter().map(|(block, _)| block.hash).collect());
+            context.ask(query, Purpose::Filters(Call::Filters(claims)));
         }
     }
 
     pub fn take(&mut self, call: Call, answer: Option<Answer>, context: &mut Context) -> Outcome {
         match (call, answer) {
-            (Call::Digest(blocks), Some(Answer::Digest(Some(digest))))
-                if let Some(&tip) = blocks.last()
-                    && digest.is_for(&context.wallet.network.id, &context.provider, tip)
-                    && let Some(hashes) = digest.last(blocks.len()) =>
-            {
-                context.estimated(digest.fee_rate);
-                self.claims = blocks.into_iter().zip(hashes).collect();
-            }
-            (Call::Digest(blocks), _) => ask_hashes(blocks, context),
             (Call::Hashes(blocks), Some(Answer::Hashes { hashes, fee_rate })) => {
                 context.estimated(fee_rate);
                 if hashes.is_empty() && !blocks.is_empty() {
@@ -111,12 +141,11 @@ impl FilterSearch {
                 self.claims = blocks.into_iter().zip(hashes).collect();
             }
             (Call::Hashes(_), Some(Answer::Pruned { first })) => context.pruned(first)?,
-            (Call::Filters { claims, .. }, Some(Answer::Filters(filters)))
+            (Call::Filters(claims), Some(Answer::Filters(filters)))
                 if are_claimed(&filters, &claims) =>
             {
                 context.shared.filters.extend(claims.into_iter().map(|it| it.1).zip(filters));
             }
-            (Call::Filters { claims, is_relayed: true }, _) => ask_filters(claims, context),
             (
                 Call::Proofs { block, fingerprints, replies },
                 Some(Answer::Proofs { proofs, next, .. }),
@@ -138,48 +167,23 @@ impl FilterSearch {
     }
 }
 
-/// Asks for the provider's hashes of the blocks up to the tip, if those are few enough.
-fn begin(context: &mut Context, needs_fee_rate: bool) {
-    let (provider, tip) = (context.provider, context.ledger.block());
-    let is_near = tip.height.saturating_sub(context.cursor()) as usize <= MAX_QUERY_BLOCKS;
-    let blocks = match is_near && context.is_wanted {
-        true => context.wallet.unsearched(context.ledger, &provider),
-        false => Vec::new(),
+/// Asks the swarm for the provider's filters of the blocks that the ledger is still fetching.
+pub(super) fn prefetch(context: &mut Context) {
+    let next = context.listed().annex.zip(context.situation.next);
+    let Some((annex, (_, fork))) = next.filter(|(annex, (target, _))| annex.block == *target)
+    else {
+        return;
     };
-    if blocks.is_empty() {
-        return if needs_fee_rate {
-            ask_hashes(blocks, context)
-        };
-    }
-    context.shared.last_round = context.situation.now;
-    match Relay::first_for(&context.situation.relays, &provider, tip) {
-        Some(peer) if blocks.last() == Some(&tip) => {
-            let query = Query::Digest { provider, block: tip, hops: RELAY_HOPS - 1 };
-            context.ask_relay(peer, query, Purpose::Filters(Call::Digest(blocks)));
-        }
-        _ => ask_hashes(blocks, context),
+    let count = annex.block.height.saturating_sub(context.cursor().min(fork)) as usize;
+    if context.is_wanted && (1..=MAX_QUERY_BLOCKS).contains(&count) {
+        let Shared { excerpts, calls, .. } = context.shared;
+        excerpts.fetch(annex, count as u8, calls);
     }
 }
 
 fn ask_hashes(blocks: Vec<BlockId>, context: &mut Context) {
     let query = Query::Hashes(blocks.iter().map(|block| block.hash).collect());
     context.ask(query, Purpose::Filters(Call::Hashes(blocks)));
-}
-
-/// Asks the relay that gave the digest, since it has the provider's word for these hashes.
-fn fetch(claims: Vec<(BlockId, FilterHash)>, context: &mut Context) {
-    let (newest, _) = claims[claims.len() - 1];
-    let Some(peer) = Relay::first_for(&context.situation.relays, &context.provider, newest) else {
-        return ask_filters(claims, context);
-    };
-    let hashes = claims.iter().map(|(_, hash)| *hash).collect();
-    let purpose = Purpose::Filters(Call::Filters { claims, is_relayed: true });
-    context.ask_relay(peer, Query::Relayed { hashes, hops: RELAY_HOPS - 1 }, purpose);
-}
-
-fn ask_filters(claims: Vec<(BlockId, FilterHash)>, context: &mut Context) {
-    let query = Query::Filters(claims.iter().map(|(block, _)| block.hash).collect());
-    context.ask(query, Purpose::Filters(Call::Filters { claims, is_relayed: false }));
 }
 
 /// Whether there are some filters, and each has the hash that it should.

@@ -5,6 +5,7 @@
 //! tip reads [filters], which relays can share.
 
 mod calls;
+mod excerpts;
 mod filters;
 mod pages;
 mod pool;
@@ -12,18 +13,20 @@ mod pool;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kestrel_chain::BlockId;
+
 use self::calls::{Calls, Purpose};
+use self::excerpts::Excerpts;
 use self::filters::{FilterSearch, Filters};
 use self::pages::Pages;
 use self::pool::Pool;
 use crate::limits::{
     EARLY_TRIES, GRACE_BLOCKS_PER_SECOND, IDLE_LAG_BLOCKS, IDLE_SEARCH, LAGGARD_PAUSE,
-    LAGGARD_TRIES, RELAY_HOPS, RELAY_PATIENCE, SEARCH_BACKOFF, SEARCH_GRACE, UNHEARD_AFTER,
+    LAGGARD_TRIES, SEARCH_BACKOFF, SEARCH_GRACE, UNHEARD_AFTER,
 };
 use crate::lookup::Lookup;
 use crate::query::{Answer, Query};
-use crate::relay::Relay;
-use crate::{Ledger, ProviderKey, Wallet};
+use crate::{Annex, Ledger, ProviderKey, Wallet};
 pub use calls::{Recipient, Request};
 
 /// What the driver knows of the node, at one instant.
@@ -35,17 +38,25 @@ pub struct Situation {
     /// The height that the ledger is catching up to.
     pub target: u32,
     pub providers: Vec<Provider>,
-    pub relays: Vec<Relay>,
+    /// The target's block, and the height up to which its branch is the ledger's.
+    pub next: Option<(BlockId, u32)>,
 }
 
+#[derive(Default)]
 pub struct Provider {
     pub key: ProviderKey,
     pub is_blamed: bool,
     /// When the node last had a statement from it.
     pub heard_at: Option<Duration>,
+    /// The newest that it has signed, and the fee rate that came with it.
+    pub annex: Option<Annex>,
+    pub fee_rate: Option<u64>,
+    /// The node has stopped waiting for it, as silent or far behind, and it has signed the target's
+    /// blocks only up to this height.
+    pub stuck_at: Option<u32>,
 }
 
-/// A driver calls [`Searcher::poll`] after each answer, whenever the ledger or its target moves, when
+/// A driver calls [`Searcher::poll`] after each answer, whenever the ledger, its target or an annex changes, when
 /// a client asks about the wallet, and at the [deadline](Searcher::deadline). It must start a new
 /// searcher if the wallet's changes could not be saved.
 #[derive(Default)]
@@ -61,6 +72,7 @@ struct Shared {
     calls: Calls,
     pool: Pool,
     filters: Filters,
+    excerpts: Excerpts,
     /// When a lane last began on new blocks.
     last_round: Duration,
 }
@@ -108,6 +120,7 @@ struct Context<'a> {
 impl Searcher {
     /// Takes the answer to a request, or None if the call has failed. Every request needs one.
     pub fn answer(&mut self, request: u64, answer: Option<Answer>) {
+        self.shared.excerpts.answer(request, answer.as_ref());
         self.shared.calls.answer(request, answer);
     }
 
@@ -125,7 +138,7 @@ impl Searcher {
     ) -> Vec<Request> {
         let (now, is_ready) = (situation.now, ledger.is_synced() && wallet.is_at(ledger));
         self.follow_roster(situation);
-        self.shared.calls.expire(now);
+        self.shared.calls.begin_poll();
         let goal = if is_ready { ledger.block().height } else { situation.target };
         let is_wanted = wallet.is_expecting()
             || goal.saturating_sub(wallet.search.front()) >= IDLE_LAG_BLOCKS
@@ -153,6 +166,7 @@ impl Searcher {
         let lanes = || self.lanes.values();
         self.shared.pool.retain(|height| lanes().any(|lane| lane.pages.has_hit_at(height)));
         self.shared.filters.retain(|hash, _| lanes().any(|lane| lane.filters.claims(hash)));
+        self.shared.excerpts.sweep(|hash| lanes().any(|lane| lane.filters.claims(hash)));
         self.shared.calls.take_requests()
     }
 
@@ -180,7 +194,8 @@ impl Searcher {
         let keys = |pick: &dyn Fn(&Provider) -> bool| -> Vec<_> {
             situation.providers.iter().filter(|it| pick(it)).map(|it| it.key).collect()
         };
-        let awaited = keys(&|it| self.lanes[&it.key].is_awaited(situation.now));
+        let awaited =
+            keys(&|it| self.lanes[&it.key].is_awaited(situation.now) && !it.is_exhausted(wallet));
         let overdue = self.lead.filter(|(_, due)| *due <= situation.now).map_or(0, |lead| lead.0);
         let lead = wallet.conclude(&keys(&|_| true), &keys(&|it| it.is_blamed), &awaited, overdue);
         let front = wallet.search.front();
@@ -189,6 +204,13 @@ impl Searcher {
             let extra = Duration::from_secs(((height - front) / GRACE_BLOCKS_PER_SECOND).into());
             earlier.unwrap_or((height, situation.now + SEARCH_GRACE + extra))
         });
+    }
+}
+
+impl Provider {
+    /// Whether it has nothing more to show. It is neither asked nor awaited until it signs again.
+    fn is_exhausted(&self, wallet: &Wallet) -> bool {
+        self.stuck_at.is_some_and(|height| wallet.search.cursor(&self.key) >= height)
     }
 }
 
@@ -225,6 +247,11 @@ impl Lane {
                 (Purpose::Pages(call), answer) => self.pages.take(call, answer, context)?,
             }
         }
+        let listed = context.listed();
+        context.estimated(listed.fee_rate);
+        if listed.is_exhausted(context.wallet) {
+            return Ok(());
+        }
         self.probe(context);
         let has_had_its_tries = !context.is_ready && self.setbacks >= EARLY_TRIES;
         if context.situation.now < self.paused_until || has_had_its_tries {
@@ -233,6 +260,7 @@ impl Lane {
         if !context.is_ready {
             self.filters = FilterSearch::default();
         }
+        filters::prefetch(context);
         let was_idle = self.pages.is_idle(context);
         if self.filters.is_idle(context) {
             self.pages.advance(context)?;
@@ -243,7 +271,8 @@ impl Lane {
                 self.silent_since.get_or_insert(context.situation.now);
             }
         } else if context.is_ready {
-            self.filters.advance(context, !std::mem::replace(&mut self.is_tried, true))?;
+            let is_first = !std::mem::replace(&mut self.is_tried, true);
+            self.filters.advance(context, is_first && listed.annex.is_none())?;
         }
         Ok(())
     }
@@ -283,18 +312,19 @@ fn doubled(times: u32) -> Duration {
     SEARCH_BACKOFF.start.saturating_mul(2u32.saturating_pow(times))
 }
 
-impl Context<'_> {
+impl<'a> Context<'a> {
+    /// What the node knows of the lane's provider.
+    fn listed(&self) -> &'a Provider {
+        let mut providers = self.situation.providers.iter();
+        providers.find(|it| it.key == self.provider).expect("lanes follow the roster")
+    }
+
     fn cursor(&self) -> u32 {
         self.wallet.search.cursor(&self.provider)
     }
 
     fn ask(&mut self, query: Query, purpose: Purpose) {
-        self.shared.calls.ask(self.provider, query, purpose, None);
-    }
-
-    fn ask_relay(&mut self, peer: u64, query: Query, purpose: Purpose) {
-        let relay = (peer, self.situation.now + RELAY_PATIENCE * RELAY_HOPS.into());
-        self.shared.calls.ask(self.provider, query, purpose, Some(relay));
+        self.shared.calls.ask(self.provider, query, purpose);
     }
 
     /// Whether to leave to another lane what it is already fetching. `until` holds the end of the

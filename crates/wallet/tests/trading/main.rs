@@ -1,5 +1,6 @@
 //! Wallets against a simulated full node, which checks every script, lock and fee that they produce.
 
+mod annexes;
 mod cheat;
 mod cheating;
 mod copies;

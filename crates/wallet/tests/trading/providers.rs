@@ -8,7 +8,7 @@ use kestrel_chain::BlockId;
 use kestrel_wallet::filter::{self, Indexed};
 use kestrel_wallet::query::{self, Answer, Query};
 use kestrel_wallet::searcher::{self, Recipient, Searcher, Situation};
-use kestrel_wallet::{Archive, Ledger, Wallet};
+use kestrel_wallet::{Annex, Archive, Ledger, Wallet};
 
 use crate::world::{Shown, World};
 
@@ -36,6 +36,8 @@ pub struct Provider {
     pub asked: Vec<Query>,
     /// When the node last had a statement from it.
     pub heard_at: Option<Duration>,
+    pub annex: Option<Annex>,
+    pub stuck_at: Option<u32>,
 }
 
 impl Provider {
@@ -45,6 +47,8 @@ impl Provider {
             delay: ROUND_TRIP,
             asked: Vec::new(),
             heard_at: None,
+            annex: None,
+            stuck_at: None,
         }
     }
 
@@ -85,6 +89,8 @@ impl Provider {
 #[derive(Default)]
 pub struct Line {
     pub providers: Vec<Provider>,
+    /// It answers for the swarm, and is honest unless a test sets it.
+    pub swarm: Option<Provider>,
     pub now: Duration,
     /// Both ways.
     pub bytes: usize,
@@ -129,18 +135,23 @@ impl Line {
             key: [n; 32],
             is_blamed: false,
             heard_at: it.heard_at,
+            annex: it.annex,
+            fee_rate: None,
+            stuck_at: it.stuck_at,
         };
         let situation = Situation {
             now: self.now,
             attended_at: self.now,
             target: world.shown().block().height,
             providers: (1..).zip(&self.providers).map(provider).collect(),
-            relays: Vec::new(),
+            next: Some((world.shown().block(), shown.block().height)),
         };
         wallet.follow(shown);
         for request in self.searcher.poll(wallet, shown, &situation) {
-            let Recipient::Provider([number, ..]) = request.to else { panic!("there is no relay") };
-            let provider = &mut self.providers[usize::from(number) - 1];
+            let provider = match request.to {
+                Recipient::Provider([number, ..]) => &mut self.providers[usize::from(number) - 1],
+                _ => self.swarm.get_or_insert_with(Provider::honest),
+            };
             let answer = (provider.behaviour)(world, &request.query);
             self.bytes += query::encode(&request.query).len() + query::encode(&answer).len();
             self.answers.insert((self.now + provider.delay, request.id), answer);

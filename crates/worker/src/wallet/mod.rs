@@ -1,7 +1,9 @@
-//! Joins a wallet to the store: its file, and the ledger as it reads it.
+//! Joins a wallet to the node: its file, the ledger as it reads it, and the machine's view of the providers.
 
 mod file;
+mod outlook;
 mod shown;
 
 pub use file::WalletFile;
+pub use outlook::{Outlook, callee};
 pub use shown::Shown;

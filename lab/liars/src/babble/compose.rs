@@ -13,9 +13,9 @@ use kestrel_chain::{BlockHash, BlockId, Header, Run, Span};
 use kestrel_ledger::LedgerHash;
 use kestrel_protocol::limits::MAX_DISSENTS;
 use kestrel_protocol::{
-    Admission, Claim, Contact, Feed, Form, Heights, HeldRuns, Hello, Message, NetworkId, NodeKey,
-    Nonce, PastHashes, Profile, ProviderId, Reach, RunId, Service, SignedPast, SliceSet, SpanSet,
-    Statement, VERSION, Welcome,
+    Admission, Annex, Claim, Contact, Feed, Form, Heights, HeldRuns, Hello, Message, NetworkId,
+    NodeKey, Nonce, PastHashes, Profile, ProviderId, Reach, RunId, Service, SignedPast, SliceSet,
+    SpanSet, Statement, VERSION, Welcome,
 };
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -293,6 +293,10 @@ impl Composer<'_> {
             time_ms: self.pick(&[now, now, now, odd_time]),
             dissents: self.several(most_dissents.min(1), most_dissents, Self::block),
             nonce: self.maybe(Self::nonce).flatten(),
+            annex: self.maybe(|it| Annex {
+                digest: it.noise.random(),
+                fee_rate: it.noise.random::<bool>().then_some(u64::MAX),
+            }),
         }
     }
 

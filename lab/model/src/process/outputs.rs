@@ -1,16 +1,18 @@
 //! Carries out what the machine asks, and plays a provider's full node.
 
+use kestrel_chain::BlockId;
 use kestrel_protocol::limits::SOURCE_POLL;
-use kestrel_protocol::{Command, Event, Input, Job, Message, Output, Service, Target};
+use kestrel_protocol::{Annex, Command, Event, Input, Job, Message, Output, Service, Target};
 use kestrel_scenario::{RpcCall, RpcFailure, Seen};
 use kestrel_wallet::query::{self, Answer, Query};
 use rand::Rng;
 
 use super::{Hardware, Process, Work, trace};
 use crate::computer::{Context, Note};
-use crate::cpu::{proving_cost, rpc_cost};
+use crate::cpu::{filter_cost, proving_cost, rpc_cost};
 use crate::engine::Nanos;
 use crate::full_node;
+use crate::wallets::Answers;
 use crate::world::{MS, SECOND};
 
 /// How long a provider takes to get a doubted block from its signers and hear its full node's word.
@@ -68,6 +70,9 @@ impl Process {
                 if self.status.is_some_and(|old| old.target != status.target) {
                     self.marks.on_header(context.now);
                 }
+                if self.status.is_none_or(|old| old.target != status.target) {
+                    annex_tip(status.target, host, context);
+                }
                 if world.traced == Some(context.id) {
                     trace("  ", &self.standings(), context);
                 }
@@ -76,9 +81,9 @@ impl Process {
                 self.status = Some(status);
             }
             Output::Event(event) => {
-                let event = match &mut self.wallet {
-                    Some(wallet) => {
-                        wallet.on_event(event, host.now(self.started, context.now).elapsed)
+                let event = match self.wallet.as_mut().zip(world.wallets.as_ref()) {
+                    Some((wallet, common)) => {
+                        wallet.on_event(event, host.now(self.started, context.now).elapsed, common)
                     }
                     None => Some(event),
                 };
@@ -112,8 +117,7 @@ impl Process {
                 if let Some((tip, wallets)) =
                     host.full_node.as_ref().zip(context.world.wallets.as_ref()) =>
             {
-                let key = &context.world.keys[context.id as usize];
-                let body = wallets.answers.get(body, tip, key, context.world);
+                let body = wallets.answers.get(body, tip, context.world);
                 (context.now + rpc_cost(0), Command::Answer { peer, call, body })
             }
             Event::Asked { peer, call, .. } => {
@@ -190,4 +194,19 @@ impl Process {
         };
         host.sockets.later(at, Work::Input(input), context);
     }
+}
+
+/// A provider makes the filter of each new tip, and gives its machine the annex. Where no node has a
+/// wallet in use, nobody reads the digest, so the model spares itself the filter.
+fn annex_tip(block: BlockId, host: &mut Hardware, context: &mut Context) {
+    let world = context.world;
+    let Some(mined) = host.full_node.as_ref().and(world.commons.catalogue.get(block)) else {
+        return;
+    };
+    let annex = match world.wallets {
+        Some(_) => Answers::annex(&mined.chain, world),
+        None => Annex { digest: [0; 16], fee_rate: None },
+    };
+    let at = context.now + filter_cost(mined.raw.len()) * host.slowdown;
+    host.sockets.later(at, Work::Input(Input::Command(Command::Annex { block, annex })), context);
 }

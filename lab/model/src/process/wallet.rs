@@ -24,8 +24,8 @@ impl Process {
         let (Some(wallet), Some(status), Host::Node(node)) = (wallet, self.status, host.who) else {
             return false;
         };
-        let (providers, file) = (|| self.machine.providers(), &mut host.wallet_file);
-        let (calls, balance) = wallet.poll((now.elapsed, status), providers, file, context.world);
+        let (machine, file) = (&self.machine, &mut host.wallet_file);
+        let (calls, balance) = wallet.poll((now.elapsed, status), machine, file, context.world);
         if let Some(balance) = balance {
             context.note(Note::Seen(Seen::WalletBalance { node, balance }));
             self.note_caught_up(node, status.block.height, context);

@@ -1,61 +1,71 @@
 //! What an honest provider answers to wallets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use bytes::Bytes;
-use ed25519_dalek::SigningKey;
 use kestrel_chain::{BlockHash, BlockId, Chain};
-use kestrel_wallet::filter::{self, Indexed};
-use kestrel_wallet::limits::MAX_QUERY_BLOCKS;
-use kestrel_wallet::query::{self, Answer, Query};
-use kestrel_wallet::{Archive, Digest};
+use kestrel_protocol::Annex;
+use kestrel_wallet::filter::Indexed;
+use kestrel_wallet::query::{self, Answer};
+use kestrel_wallet::{Archive, Excerpt};
 
 use crate::world::World;
 
-/// Answers by the provider's tip and the question. The fleet has one wallet, so few differ.
+/// The fleet has one wallet, so few questions and answers differ, and each is kept once.
 #[derive(Default)]
-pub struct Answers(Mutex<BTreeMap<(BlockId, Bytes), Known>>);
+pub struct Answers {
+    /// By the provider's tip and the question.
+    known: Mutex<BTreeMap<(BlockId, Bytes), Known>>,
+    filters: Mutex<BTreeSet<Bytes>>,
+    /// Excerpts as relays send them.
+    bodies: Mutex<BTreeSet<Bytes>>,
+}
 
 /// Worked out once, by whichever thread first needs it.
 type Known = Arc<OnceLock<Option<Bytes>>>;
 
 impl Answers {
     /// `tip` is that of the provider's full node.
-    pub fn get(&self, body: Bytes, tip: &Chain, key: &SigningKey, world: &World) -> Option<Bytes> {
-        let (query, blocks) = (query::decode(&body)?, Blocks { tip, world });
-        let work_out = || {
-            let answer = match query {
-                Query::Digest { block, .. } => Answer::Digest(blocks.digest(block, key)),
-                _ => blocks.answer(&query)?,
-            };
-            Some(query::encode(&answer).into())
-        };
-        // Only the provider that a question names signs its digest, and only that answer is kept.
-        if matches!(query, Query::Digest { provider, .. } if provider != key.verifying_key().to_bytes())
-        {
-            return work_out();
-        }
-        let mut known = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+    pub fn get(&self, body: Bytes, tip: &Chain, world: &World) -> Option<Bytes> {
+        let query = query::decode(&body)?;
+        let mut known = self.known.lock().unwrap_or_else(PoisonError::into_inner);
         let answer = known.entry((tip.id(), body)).or_default().clone();
         drop(known);
+        let work_out = || Some(query::encode(&Blocks { tip, world }.answer(&query)?).into());
         answer.get_or_init(work_out).clone()
     }
+
+    /// What a provider signs for wallets while its full node is at `tip`.
+    pub fn annex(tip: &Chain, world: &World) -> Annex {
+        Annex { digest: Blocks { tip, world }.digest(tip.hash()).hash(), fee_rate: None }
+    }
+
+    pub fn encode(&self, answer: &Answer) -> Bytes {
+        intern(&self.bodies, query::encode(answer).into())
+    }
+
+    pub fn decode(&self, body: &[u8]) -> Option<Answer> {
+        let mut answer = query::decode(body)?;
+        if let Answer::Excerpt(Excerpt { filter, .. }) = &mut answer {
+            *filter = intern(&self.filters, std::mem::take(filter));
+        }
+        Some(answer)
+    }
+}
+
+/// The one copy of these bytes that all hosts share.
+fn intern(copies: &Mutex<BTreeSet<Bytes>>, bytes: Bytes) -> Bytes {
+    let mut copies = copies.lock().unwrap_or_else(PoisonError::into_inner);
+    copies.get(&bytes).cloned().unwrap_or_else(|| {
+        copies.insert(bytes.clone());
+        bytes
+    })
 }
 
 struct Blocks<'a> {
     tip: &'a Chain,
     world: &'a World,
-}
-
-impl Blocks<'_> {
-    fn digest(&self, block: BlockId, key: &SigningKey) -> Option<Digest> {
-        let chain = &self.world.commons.catalogue.get(block)?.chain;
-        let filters = chain.iter().take(MAX_QUERY_BLOCKS).map_while(|it| self.indexed(it.hash()));
-        let hashes: Vec<_> = filters.map(|it| filter::hash(it.filter())).collect();
-        hashes.first()?;
-        Some(Digest::sign(&self.world.rules.network, key, block, hashes, None))
-    }
 }
 
 impl Archive for Blocks<'_> {

@@ -14,7 +14,7 @@ use kestrel_chain::{BlockId, Chain, Header, OutPoint, TxMerkleNode};
 use kestrel_ledger::{Entry, Owner, View};
 use kestrel_wallet::{Ledger, Network, Origin, Wallet};
 
-use self::archive::Answers;
+pub use self::archive::Answers;
 pub use self::open::OpenWallet;
 use crate::trader;
 use crate::world::World;
@@ -36,8 +36,8 @@ impl WalletFile {
 pub struct Common {
     /// With the product's own ring, which sets the size of a lookup.
     network: Network,
-    /// The file of a wallet that was last used at each block.
-    files: Mutex<BTreeMap<BlockId, WalletFile>>,
+    /// The file of a wallet that was last used at each block, and that wallet, whose keys all share.
+    files: Mutex<BTreeMap<BlockId, (WalletFile, Arc<Wallet>)>>,
     pub answers: Answers,
 }
 
@@ -46,19 +46,28 @@ impl Common {
         Self { network, files: Mutex::default(), answers: Answers::default() }
     }
 
-    fn file_at(&self, tip: &Chain, world: &World) -> WalletFile {
+    /// Opens a node's wallet, which at its first start is as old as its ledger. It stays locked.
+    fn open(&self, file: &mut WalletFile, tip: &Chain, world: &World) -> Wallet {
         let make = || {
             let origin = Origin::New { height: tip.height() };
-            let mut wallet =
-                trader::wallet_of(world.draw("common wallet", 0, 0), self.network, origin);
+            let secret = world.draw("common wallet", 0, 0);
+            let mut wallet = trader::wallet_of(secret, "passphrase", self.network, origin);
             wallet.receive(false);
             wallet.follow(&Headers { tip, is_synced: true, world });
             let mut file = WalletFile::default();
             file.save(&mut wallet);
-            file
+            (file, Arc::new(wallet))
         };
         let mut files = self.files.lock().unwrap_or_else(PoisonError::into_inner);
-        files.entry(tip.id()).or_insert_with(make).clone()
+        if file.0.is_empty() {
+            *file = files.entry(tip.id()).or_insert_with(make).0.clone();
+        }
+        let (_, original) = files.values().next().expect("every file was made here").clone();
+        drop(files);
+        let writes: Vec<_> = file.0.iter().map(|write| write.to_vec()).collect();
+        let mut wallet = Wallet::open(self.network, &writes).expect("the wallet wrote it");
+        wallet.share_keys_with(&original);
+        wallet
     }
 }
 

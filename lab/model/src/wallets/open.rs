@@ -4,15 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_chain::Chain;
-use kestrel_protocol::{
-    Callee, Command, Event, PeerId, ProviderId, ProviderReport, Service, Standing, State, Status,
-    Target,
-};
+use kestrel_protocol::{Command, Event, Machine, PeerId, Service, State, Status};
 use kestrel_scenario::WalletBalance;
-use kestrel_wallet::query::{self, Answer};
-use kestrel_wallet::relay::{self, Action, Relay, Relaying};
-use kestrel_wallet::searcher::{self, Provider, Recipient, Request, Searcher};
+use kestrel_wallet::query;
+use kestrel_wallet::relay::{Action, Relaying};
+use kestrel_wallet::searcher::{Request, Searcher};
 use kestrel_wallet::{ProviderKey, Wallet};
+use kestrel_worker::wallet::{Outlook, callee};
 
 use super::{Common, Headers, WalletFile};
 use crate::world::World;
@@ -26,9 +24,8 @@ pub struct OpenWallet {
     searcher: Searcher,
     relaying: Relaying,
     is_relay: bool,
-    relays: Vec<Relay>,
-    /// Other wallets' open calls, by the numbers that [`Relaying`] knows them by.
-    callers: BTreeMap<u64, (PeerId, u64)>,
+    /// The open calls that [`Relaying`] has, by its numbers. Those of the node's own search have no peer.
+    callers: BTreeMap<u64, (Option<PeerId>, u64)>,
     calls_taken: u64,
     /// Whether anything has happened since the search, and the relay's service, last ran.
     has_news: (bool, bool),
@@ -37,18 +34,12 @@ pub struct OpenWallet {
 }
 
 impl OpenWallet {
-    /// At its first start, a node's wallet is as old as its ledger.
     pub fn open(file: &mut WalletFile, tip: &Chain, common: &Common, world: &World) -> Self {
-        if file.0.is_empty() {
-            *file = common.file_at(tip, world);
-        }
-        let writes: Vec<_> = file.0.iter().map(|write| write.to_vec()).collect();
         Self {
-            wallet: Wallet::open(common.network, &writes).expect("the wallet wrote it"),
+            wallet: common.open(file, tip, world),
             searcher: Searcher::default(),
-            relaying: Relaying::new(common.network.id),
+            relaying: Relaying::default(),
             is_relay: false,
-            relays: Vec::new(),
             callers: BTreeMap::new(),
             calls_taken: 0,
             has_news: (true, false),
@@ -61,48 +52,36 @@ impl OpenWallet {
     }
 
     /// Takes an event that is for the wallet, and gives any other back.
-    pub fn on_event(&mut self, event: Event, now: Duration) -> Option<Event> {
+    pub fn on_event(&mut self, event: Event, now: Duration, common: &Common) -> Option<Event> {
         match event {
             Event::Relaying(is_relay) => self.is_relay = is_relay,
-            Event::PeerUp { peer: PeerId(peer), dialled, .. } => {
-                self.relays.retain(|relay| relay.peer != peer);
-                self.relays.extend(match dialled? {
-                    Target::Relay(address) => Some(Relay { peer, address, is_dialable: true }),
-                    Target::Punched { address, .. } => {
-                        Some(Relay { peer, address, is_dialable: false })
-                    }
-                    _ => None,
-                });
-            }
-            Event::PeerDown { peer } => self.relays.retain(|relay| relay.peer != peer.0),
+            Event::Annexed => self.has_news = (true, true),
             Event::Asked { peer, call, service: Service::Wallet, ref body, .. }
                 if self.is_relay
                     && let Some(query) = query::decode(body) =>
             {
-                self.calls_taken += 1;
-                self.callers.insert(self.calls_taken, (peer, call));
-                self.relaying.asked(self.calls_taken, query);
-                self.has_news.1 = true;
+                self.take_call((Some(peer), call), query, now);
             }
             Event::Answered { call, body } => {
-                self.on_answer(call, body.and_then(|body| query::decode(&body)), now);
+                let answer = body.and_then(|body| common.answers.decode(&body));
+                if call & RELAYING_CALL == 0 {
+                    self.searcher.answer(call, answer);
+                    self.has_news.0 = true;
+                } else {
+                    self.relaying.answer(call ^ RELAYING_CALL, answer);
+                    self.has_news.1 = true;
+                }
             }
             other => return Some(other),
         }
         None
     }
 
-    fn on_answer(&mut self, call: u64, answer: Option<Answer>, now: Duration) {
-        if call & RELAYING_CALL != 0 {
-            self.has_news.1 = true;
-            return self.relaying.answer(call ^ RELAYING_CALL, answer, now);
-        }
-        if let Some(Answer::Filters(filters)) = answer.as_ref().filter(|_| self.is_relay) {
-            filters.iter().for_each(|filter| self.relaying.keep(filter.clone()));
-            self.has_news.1 = true;
-        }
-        self.searcher.answer(call, answer);
-        self.has_news.0 = true;
+    fn take_call(&mut self, caller: (Option<PeerId>, u64), query: query::Query, now: Duration) {
+        self.calls_taken += 1;
+        self.callers.insert(self.calls_taken, caller);
+        self.relaying.asked(self.calls_taken, query, now);
+        self.has_news.1 = true;
     }
 
     /// When the search, and the relay's service, next have something to do.
@@ -113,7 +92,7 @@ impl OpenWallet {
         };
         [
             due(self.has_news.0, self.searcher.deadline()),
-            due(self.has_news.1, self.relaying.deadline()),
+            due(self.has_news.1 && self.relaying.is_busy(), self.relaying.deadline()),
         ]
     }
 
@@ -127,54 +106,54 @@ impl OpenWallet {
     pub fn poll(
         &mut self,
         (now, status): (Duration, Status),
-        reports: impl FnOnce() -> Vec<ProviderReport>,
+        machine: &Machine,
         file: &mut WalletFile,
         world: &World,
     ) -> (Vec<Command>, Option<WalletBalance>) {
         let [is_searching, is_relaying] = self.deadlines().map(|due| due <= now);
         self.has_news = (false, false);
-        let shown = world.commons.catalogue.get(status.block).expect("it was applied");
-        let is_synced = status.reason_at(now).state() == State::Synced;
-        let ledger = Headers { tip: &shown.chain, is_synced, world };
         let roster: Vec<_> = world.rules.roster.iter().map(|key| key.to_bytes()).collect();
-
+        let outlook = Outlook { now, roster: &roster, frontier: &machine.frontier() };
         let mut commands = Vec::new();
-        if is_relaying {
-            commands = self.relay(now, ledger.tip, &roster);
+        if let Some(common) = world.wallets.as_ref().filter(|_| is_relaying) {
+            commands = self.relay(&outlook, common);
         }
         if !is_searching {
             return (commands, None);
         }
-        let providers = roster.iter().zip(reports()).map(|(&key, report)| Provider {
-            key,
-            is_blamed: report.standing == Standing::Blamed,
-            heard_at: report.heard_ms_ago.map(|ago| now.saturating_sub(Duration::from_millis(ago))),
-        });
-        let situation = searcher::Situation {
-            now,
-            attended_at: now,
-            target: status.target.height,
-            providers: providers.collect(),
-            relays: self.relays.clone(),
-        };
+        let shown = world.commons.catalogue.get(status.block).expect("it was applied");
+        let is_synced = status.reason_at(now).state() == State::Synced;
+        let ledger = Headers { tip: &shown.chain, is_synced, world };
         self.wallet.follow(&ledger);
-        let requests = self.searcher.poll(&mut self.wallet, &ledger, &situation);
+        let situation = outlook.for_search(&machine.providers(), now);
+        for request in self.searcher.poll(&mut self.wallet, &ledger, &situation) {
+            match ask(&request, 0, &roster) {
+                Some(command) => commands.push(command),
+                None => self.take_call((None, request.id), request.query, now),
+            }
+        }
         file.save(&mut self.wallet);
-        commands.extend(requests.into_iter().map(|request| ask(request, 0, &roster)));
         (commands, self.new_balance(&ledger))
     }
 
-    fn relay(&mut self, now: Duration, tip: &Chain, providers: &[ProviderKey]) -> Vec<Command> {
-        let (block_at, relays) = (&|height| Some(tip.ancestor(height)?.id()), &self.relays);
-        let situation = relay::Situation { now, tip: tip.height(), block_at, providers, relays };
+    fn relay(&mut self, outlook: &Outlook, common: &Common) -> Vec<Command> {
         let command = |action| match action {
-            Action::Ask(request) => ask(request, RELAYING_CALL, providers),
+            Action::Ask(request) => ask(&request, RELAYING_CALL, outlook.roster),
             Action::Reply { call, answer } => {
                 let (peer, call) = self.callers.remove(&call).expect("a call gets one reply");
-                Command::Answer { peer, call, body: answer.map(|it| query::encode(&it).into()) }
+                let Some(peer) = peer else {
+                    self.searcher.answer(call, answer);
+                    self.has_news.0 = true;
+                    return None;
+                };
+                Some(Command::Answer {
+                    peer,
+                    call,
+                    body: answer.map(|it| common.answers.encode(&it)),
+                })
             }
         };
-        self.relaying.poll(&situation).into_iter().map(command).collect()
+        self.relaying.poll(&outlook.for_relaying()).into_iter().filter_map(command).collect()
     }
 
     fn new_balance(&mut self, ledger: &Headers) -> Option<WalletBalance> {
@@ -184,18 +163,8 @@ impl OpenWallet {
     }
 }
 
-fn ask(Request { id, to, query }: Request, mark: u64, roster: &[ProviderKey]) -> Command {
-    let to = match to {
-        Recipient::Relay(peer) => Callee::Peer(PeerId(peer)),
-        Recipient::Provider(key) => {
-            let id = roster.iter().position(|it| *it == key).expect("the roster never changes");
-            Callee::Provider(id as ProviderId)
-        }
-    };
-    Command::Ask {
-        call: id | mark,
-        to,
-        service: Service::Wallet,
-        body: query::encode(&query).into(),
-    }
+/// None if the request is for the node's own [`Relaying`].
+fn ask(Request { id, to, query }: &Request, mark: u64, roster: &[ProviderKey]) -> Option<Command> {
+    let (to, body) = (callee(*to, roster)?, query::encode(query).into());
+    Some(Command::Ask { call: id | mark, to, service: Service::Wallet, body })
 }

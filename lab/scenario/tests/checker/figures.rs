@@ -136,13 +136,9 @@ fn with_wallets_a_wait_ends_when_both_balances_are_right_at_the_block() {
     };
     let stage = at_home(Wallets::Everyone).at(1.5).shows(NEXT).see(gives(None));
     let stage = stage.at(2.0).see(gives(Some((TIP, 0)))).at(2.5).see(gives(Some((NEXT, 7))));
-    let mut stage = stage.at(3.0).see(gives(Some((NEXT, 0))));
+    let stage = stage.at(3.0).see(gives(Some((NEXT, 0))));
     let wait = |stage: &Stage| stage.report().waits["main"].by_router[&Router::NoUdp].max_s;
     assert_eq!(wait(&stage), 2.0);
-
-    stage.timeline.leave_out_wallets();
-    assert_eq!(wait(&stage), 0.5);
-    assert_eq!(stage.report().unmeasured, ["run: wallets, so every wait ends with the ledger"]);
 }
 
 #[test]

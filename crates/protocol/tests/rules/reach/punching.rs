@@ -392,8 +392,15 @@ fn a_node_whose_port_is_mapped_too_late_for_the_first_call_asks_for_another() {
         };
         let block = Blocks::new()["a0"].id();
         let (ledger, time_ms) = (Some(true_ledger(block)), at(node.now).unix.as_millis() as u64);
-        let claim =
-            Claim { provider: 0, block, ledger, time_ms, dissents: vec![], nonce: asked.nonce };
+        let claim = Claim {
+            provider: 0,
+            block,
+            ledger,
+            time_ms,
+            dissents: vec![],
+            nonce: asked.nonce,
+            annex: None,
+        };
         let (fresh, referrals) = (Some(claim.sign(&NETWORK, &key(0))), [1, 2, 3].map(host).into());
         let welcome = Welcome { roster_number: 0, admission, fresh, referrals, seen: seen() };
         node.hear(first, Message::Welcome(welcome.into()));

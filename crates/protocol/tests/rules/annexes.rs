@@ -1,0 +1,54 @@
+//! What providers sign for wallets, and which of it a node keeps.
+
+use kestrel_protocol::limits::ANNEX_TAKES;
+use kestrel_protocol::{Annex, Callee, Command, Input};
+
+use crate::bench::Bench;
+use crate::provider::Provider;
+
+fn annex(number: u8) -> Option<Annex> {
+    Some(Annex { digest: [number; 16], fee_rate: None })
+}
+
+/// Gives the provider the annex of its block `a1`, `a2` and so on.
+fn give_annex(provider: &mut Provider, height: u8) {
+    let (block, annex) = (provider.blocks[&format!("a{height}")].id(), annex(height).unwrap());
+    provider.give(Input::Command(Command::Annex { block, annex }));
+}
+
+#[test]
+fn a_statement_waits_a_moment_for_its_annex_and_is_signed_again_if_that_comes_later() {
+    let mut provider = Provider::new();
+    give_annex(&mut provider, 1);
+    provider.annexes.clear();
+    provider.full_node_reaches("a2");
+    provider.pass(ANNEX_TAKES / 2);
+    give_annex(&mut provider, 2);
+    assert_eq!(provider.annexes, [annex(2)]);
+
+    provider.full_node_reaches("a3");
+    provider.pass(ANNEX_TAKES);
+    assert_eq!(provider.annexes, [annex(2), None]);
+    give_annex(&mut provider, 3);
+    assert_eq!(provider.annexes, [annex(2), None, annex(3)]);
+}
+
+#[test]
+fn a_node_takes_one_annex_from_a_provider_for_each_better_block() {
+    let mut bench = Bench::synced(3);
+    for (tip, signed, kept) in [("a2", 1, 1), ("a2", 2, 1), ("a1", 3, 1), ("a3", 4, 4)] {
+        bench.change(0..1, |script| (script.tip, script.annex) = (tip.into(), annex(signed)));
+        let annexes = bench.machine.frontier().annexes;
+        assert_eq!((annexes[0].map(|(_, annex)| annex), annexes[1]), (annex(kept), None));
+    }
+}
+
+#[test]
+fn peers_that_have_announced_the_target_are_asked_for_its_filters_first() {
+    for provider in 0..3 {
+        let mut bench = Bench::synced(3);
+        bench.reach(provider..provider + 1, "a2");
+        bench.announce(provider, "a2");
+        assert_eq!(bench.machine.frontier().sources[0], Callee::Provider(provider));
+    }
+}

@@ -1,0 +1,118 @@
+//! The search of a new block by the annexes that providers sign, among peers that forge and withhold.
+
+use std::time::Duration;
+
+use kestrel_wallet::limits::SEARCH_GRACE;
+use kestrel_wallet::query::{Answer, Query};
+use kestrel_wallet::{Annex, Archive, Digest, Excerpt, Ledger, filter};
+
+use crate::providers::{Line, Provider, ROUND_TRIP};
+use crate::trader::{Trader, market};
+use crate::truth::Truth;
+use crate::world::World;
+
+fn annex(world: &World) -> Option<Annex> {
+    let block = world.shown().block();
+    Some(Annex { block, digest: world.digest(block.hash).hash() })
+}
+
+fn empty() -> Excerpt {
+    Excerpt { digest: Digest(vec![filter::hash(&[0]); 16]), filter: vec![0].into() }
+}
+
+/// A wallet that has searched every block with three honest providers, which have signed the tip.
+fn following() -> (World, Trader, Line) {
+    let (world, mut trader, _) = market();
+    let mut line =
+        Line::to([(); 3].map(|()| Provider { annex: annex(&world), ..Provider::honest() }));
+    run(&mut line, &world, &mut trader, 2 * SEARCH_GRACE);
+    assert!(is_whole(&world, &mut trader));
+    line.providers.iter_mut().for_each(|provider| provider.asked.clear());
+    (world, trader, line)
+}
+
+/// Every total that the wallet gives meanwhile must be right.
+fn run(line: &mut Line, world: &World, trader: &mut Trader, time: Duration) {
+    let (truth, shown) = (Truth::of(world, trader), world.shown());
+    trader.observe(world, &shown);
+    line.run((world, &shown), &mut trader.wallet, time, |wallet| {
+        let coin = wallet.balance(&shown).unwrap().coin;
+        assert_eq!(coin.total, Some(truth.holdings(coin.block.height).1), "{coin:?}");
+    });
+}
+
+fn is_whole(world: &World, trader: &mut Trader) -> bool {
+    trader.balance(world).coin.block == world.shown().block()
+}
+
+#[test]
+fn new_blocks_are_searched_while_the_ledger_fetches_them_and_no_provider_is_asked() {
+    let (mut world, mut trader, mut line) = following();
+    let before = world.shown();
+    world.mine(3);
+    line.providers.iter_mut().for_each(|provider| provider.annex = annex(&world));
+    line.swarm = Some(Provider::honest());
+    line.run((&world, &before), &mut trader.wallet, ROUND_TRIP, |_| {});
+    run(&mut line, &world, &mut trader, Duration::ZERO);
+    assert!(is_whole(&world, &mut trader));
+    assert_eq!((line.count(|_| true), line.swarm.unwrap().asked.len()), (0, 3));
+}
+
+#[test]
+fn two_liars_hide_no_deposit_whatever_the_swarm_does_with_the_honest_annex_or_its_filter() {
+    for (has_annex, forges) in [(true, true), (true, false), (false, false)] {
+        let (mut world, mut trader, mut line) = following();
+        world.pay(&trader.wallet.receive(true).coin_script, 7_000, 0);
+        world.mine(1);
+        let false_annex = Annex { block: world.shown().block(), digest: empty().digest.hash() };
+        for liar in &mut line.providers[1..] {
+            *liar = Provider { annex: Some(false_annex), ..Provider::hiding() };
+        }
+        if has_annex {
+            line.providers[0].annex = annex(&world);
+        }
+        line.swarm = Some(Provider::new(move |_, query| {
+            let is_false = matches!(query, Query::Excerpt { annex, .. } if *annex == false_annex);
+            (is_false || forges).then(|| Answer::Excerpt(empty()))
+        }));
+        run(&mut line, &world, &mut trader, 2 * SEARCH_GRACE);
+        assert!(is_whole(&world, &mut trader), "{has_annex} {forges}");
+    }
+}
+
+#[test]
+fn a_swarm_that_never_answers_leaves_the_providers_most_of_the_grace() {
+    let (mut world, mut trader, mut line) = following();
+    world.mine(1);
+    line.providers.iter_mut().for_each(|provider| provider.annex = annex(&world));
+    line.swarm = Some(Provider { delay: 100 * SEARCH_GRACE, ..Provider::honest() });
+    run(&mut line, &world, &mut trader, SEARCH_GRACE / 2);
+    assert!(is_whole(&world, &mut trader));
+}
+
+#[test]
+fn the_annex_of_a_replaced_block_is_not_read_as_that_of_its_rival() {
+    let (mut world, mut trader, mut line) = following();
+    world.mine(1);
+    line.providers.iter_mut().for_each(|provider| provider.annex = annex(&world));
+    let paid = world.pay(&trader.wallet.receive(true).coin_script, 7_000, 0);
+    world.reorganise(1, vec![world.transaction(paid.txid).unwrap().clone()]);
+    run(&mut line, &world, &mut trader, SEARCH_GRACE);
+    assert!(is_whole(&world, &mut trader));
+}
+
+#[test]
+fn a_provider_that_the_node_has_given_up_on_is_not_awaited_until_it_signs_again() {
+    let (mut world, mut trader, mut line) = following();
+    line.providers[0].stuck_at = Some(world.shown().block().height);
+    world.mine(1);
+    line.providers[1..].iter_mut().for_each(|provider| provider.annex = annex(&world));
+    run(&mut line, &world, &mut trader, ROUND_TRIP);
+    assert!(is_whole(&world, &mut trader));
+    run(&mut line, &world, &mut trader, SEARCH_GRACE);
+    assert_eq!((trader.balance(&world).coin.unheard_providers, line.count(|_| true)), (1, 0));
+
+    (line.providers[0].stuck_at, line.providers[0].annex) = (None, annex(&world));
+    run(&mut line, &world, &mut trader, ROUND_TRIP);
+    assert_eq!(trader.balance(&world).coin.unheard_providers, 0);
+}

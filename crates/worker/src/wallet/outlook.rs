@@ -1,0 +1,81 @@
+//! Puts what the machine knows into the terms of the wallet's search and of a relay's service to wallets.
+
+use std::time::Duration;
+
+use kestrel_protocol::{Callee, Frontier, PeerId, ProviderId, ProviderReport, Standing};
+use kestrel_wallet::searcher::{self, Provider, Recipient};
+use kestrel_wallet::{Annex, ProviderKey, relay};
+
+/// The machine's frontier at one instant, with the roster's keys in the order of its provider ids.
+pub struct Outlook<'a> {
+    pub now: Duration,
+    pub roster: &'a [ProviderKey],
+    pub frontier: &'a Frontier,
+}
+
+impl Outlook<'_> {
+    fn annex(&self, provider: usize) -> Option<(Annex, Option<u64>)> {
+        let (block, annex) = (*self.frontier.annexes.get(provider)?)?;
+        Some((Annex { block, digest: annex.digest }, annex.fee_rate))
+    }
+
+    pub fn for_search(
+        &self,
+        reports: &[ProviderReport],
+        attended_at: Duration,
+    ) -> searcher::Situation {
+        let provider = |(id, (&key, report)): (usize, (&ProviderKey, &ProviderReport))| {
+            let heard_ago = report.heard_ms_ago.map(Duration::from_millis);
+            // A provider that has not been heard since a wake may only be far away.
+            let is_stuck = heard_ago.is_some()
+                && matches!(report.standing, Standing::Silent | Standing::Behind | Standing::Late);
+            let (annex, fee_rate) = self.annex(id).unzip();
+            Provider {
+                key,
+                is_blamed: report.standing == Standing::Blamed,
+                heard_at: heard_ago.map(|ago| self.now.saturating_sub(ago)),
+                annex,
+                fee_rate: fee_rate.flatten(),
+                stuck_at: report.fork_height.filter(|_| is_stuck),
+            }
+        };
+        let Frontier { target, fork_height, .. } = *self.frontier;
+        searcher::Situation {
+            now: self.now,
+            attended_at,
+            target: target.height,
+            providers: self.roster.iter().zip(reports).enumerate().map(provider).collect(),
+            next: Some((target, fork_height)),
+        }
+    }
+
+    pub fn for_relaying(&self) -> relay::Situation {
+        let annex = |(id, key): (usize, &ProviderKey)| Some((*key, self.annex(id)?.0));
+        let source = |callee: &Callee| match *callee {
+            Callee::Peer(PeerId(peer)) => Some(Recipient::Relay(peer)),
+            Callee::Provider(id) => {
+                self.roster.get(usize::from(id)).copied().map(Recipient::Provider)
+            }
+            Callee::Relay(_) => None,
+        };
+        relay::Situation {
+            now: self.now,
+            target: self.frontier.target.height,
+            shown: self.frontier.fork_height,
+            annexes: self.roster.iter().enumerate().filter_map(annex).collect(),
+            sources: self.frontier.sources.iter().filter_map(source).collect(),
+        }
+    }
+}
+
+/// Whom the machine calls for a request. None for the node's own service, and for a provider that
+/// has left the roster.
+pub fn callee(to: Recipient, roster: &[ProviderKey]) -> Option<Callee> {
+    match to {
+        Recipient::Swarm => None,
+        Recipient::Relay(peer) => Some(Callee::Peer(PeerId(peer))),
+        Recipient::Provider(key) => {
+            Some(Callee::Provider(roster.iter().position(|it| *it == key)? as ProviderId))
+        }
+    }
+}
