@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use bitcoin::bip158::{GcsFilterReader, GcsFilterWriter};
+use bitcoin::bip158::GcsFilterWriter;
 use bitcoin::consensus::Decodable;
 use bitcoin::hashes::{Hash, siphash24};
 use bitcoin::{BlockHash, OutPoint, Transaction, VarInt};
@@ -85,30 +85,61 @@ pub fn hash(filter: &[u8]) -> FilterHash {
 }
 
 /// The fingerprints of the items that `filter` holds, in order. None if it is malformed.
+///
+/// The `bitcoin` crate's reader takes a bit at a time and says only whether any item matches, so
+/// this decodes the set itself, in one pass. A trader waits for it after every block.
 pub(crate) fn matches(
     block: BlockHash,
-    filter: &[u8],
+    mut filter: &[u8],
     items: impl FnOnce() -> Vec<Item>,
 ) -> Option<Vec<Fingerprint>> {
-    // The reader multiplies this count without checking it.
-    let VarInt(count) = VarInt::consensus_decode(&mut &filter[..]).ok()?;
-    if count > filter.len() as u64 {
+    let VarInt(count) = VarInt::consensus_decode(&mut filter).ok()?;
+    // Each value takes at least this many bits, which bounds the work and the sums below.
+    if count > 8 * filter.len() as u64 / u64::from(GOLOMB_P + 1) {
         return None;
     }
     let (keys, items) = (keys(block), if count == 0 { Vec::new() } else { items() });
-    let reader = GcsFilterReader::new(keys.0, keys.1, GOLOMB_M, GOLOMB_P);
-    let (mut found, mut groups) = (Vec::new(), vec![&items[..]]);
-    while let Some(group) = groups.pop() {
-        let query = group.iter().map(|item| item.as_slice());
-        if group.is_empty() || !reader.match_any(&mut &filter[..], query).ok()? {
-            continue;
-        }
-        match group {
-            [item] => found.push(fingerprint(item)),
-            _ => groups.extend(<[_; 2]>::from(group.split_at(group.len() / 2))),
-        }
+    let (mut bits, mut value) = (Bits { bytes: filter, at: 0 }, 0);
+    let next = |_| bits.golomb_rice().map(|gap| (value += gap, value).1);
+    let values: Vec<u64> = (0..count).map(next).collect::<Option<_>>()?;
+    let is_held = |item: &&Item| {
+        let hash = siphash24::Hash::hash_to_u64_with_keys(keys.0, keys.1, &item[..]);
+        let value = (u128::from(hash) * u128::from(count * GOLOMB_M)) >> 64;
+        values.binary_search(&(value as u64)).is_ok()
+    };
+    Some(sorted(items.iter().filter(is_held).map(fingerprint).collect()))
+}
+
+/// Reads bits, the highest of each byte first.
+struct Bits<'a> {
+    bytes: &'a [u8],
+    at: usize,
+}
+
+impl Bits<'_> {
+    /// The next 32 bits, with zeros past the end.
+    fn peek(&self) -> u32 {
+        let rest = self.bytes.get(self.at / 8..).unwrap_or_default();
+        let word = rest
+            .first_chunk()
+            .copied()
+            .unwrap_or_else(|| std::array::from_fn(|index| rest.get(index).copied().unwrap_or(0)));
+        (u64::from_be_bytes(word) << (self.at % 8) >> 32) as u32
     }
-    Some(sorted(found))
+
+    /// A quotient in unary, and then a remainder of `GOLOMB_P` bits.
+    fn golomb_rice(&mut self) -> Option<u64> {
+        let (start, mut ones) = (self.at, u32::BITS);
+        while ones == u32::BITS {
+            ones = self.peek().leading_ones();
+            self.at += ones as usize;
+        }
+        let quotient = (self.at - start) as u64;
+        // The zero that ends the quotient is the first of these bits.
+        let remainder = self.peek() >> (u32::BITS - 1 - u32::from(GOLOMB_P));
+        self.at += usize::from(GOLOMB_P) + 1;
+        (self.at <= 8 * self.bytes.len()).then_some(quotient << GOLOMB_P | u64::from(remainder))
+    }
 }
 
 /// The transaction in `proof`, if it is in the block with this header.
@@ -201,5 +232,43 @@ impl Indexed {
     pub fn prove(&self, fingerprints: &[Fingerprint], from: u32) -> Answer {
         let (proofs, next) = self.proofs(fingerprints, from);
         Answer::Proofs { header: *self.bundle.header(), proofs, next }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::bip158::GcsFilterReader;
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_filter_matches_the_items_that_the_bitcoin_crate_finds_in_it(
+            block: [u8; 32],
+            scripts in vec(any::<([u8; 32], bool)>(), 0..60),
+        ) {
+            let (block, mut filter) = (BlockHash::from_byte_array(block), Vec::new());
+            let (k0, k1) = keys(block);
+            let mut writer = GcsFilterWriter::new(&mut filter, k0, k1, GOLOMB_M, GOLOMB_P);
+            let items: Vec<_> = scripts.iter().map(|(key, _)| script_item(false, key)).collect();
+            let added = items.iter().zip(&scripts).filter(|(_, (_, is_added))| *is_added);
+            added.for_each(|(item, _)| writer.add_element(item));
+            writer.finish().unwrap();
+            let reader = GcsFilterReader::new(k0, k1, GOLOMB_M, GOLOMB_P);
+            let is_held = |item: &&Item| reader.match_any(&mut &filter[..], [&item[..]].into_iter()).unwrap();
+            let expected = sorted(items.iter().filter(is_held).map(fingerprint).collect());
+            prop_assert_eq!(matches(block, &filter, || items.clone()), Some(expected));
+            prop_assert_eq!(matches(block, &filter[..filter.len() - 1], || items), None);
+        }
+    }
+
+    #[test]
+    fn a_quotient_may_be_longer_than_a_word_but_must_end() {
+        let read = |bytes: &[u8]| Bits { bytes, at: 0 }.golomb_rice();
+        let ones = [0xff; 9];
+        assert_eq!(read(&[&ones[..], &[0, 0, 0x50]].concat()), Some(72 << GOLOMB_P | 5));
+        assert_eq!(read(&ones), None);
     }
 }
