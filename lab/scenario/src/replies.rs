@@ -7,10 +7,10 @@ use crate::{Hash, MinedItem, WalletBalance, WalletHistory};
 
 impl From<&Balance> for WalletBalance {
     fn from(Balance { block, tokens, coin, .. }: &Balance) -> Self {
-        let total = coin.total.filter(|_| coin.unheard_providers == 0);
         Self {
             tokens: (Hash(block.hash.to_byte_array()), tokens.total.0 as i64),
-            coin: total.map(|total| (Hash(coin.block.hash.to_byte_array()), total.0 as i64)),
+            coin: coin.total.map(|total| (Hash(coin.block.hash.to_byte_array()), total.0 as i64)),
+            has_unheard: coin.unheard_providers > 0,
         }
     }
 }
