@@ -235,7 +235,7 @@ mod tests {
 
     #[test]
     fn babblers_say_every_kind_of_message_and_each_is_well_formed_and_well_signed() {
-        let said: Vec<_> = (0..300).flat_map(said).collect();
+        let said: Vec<_> = (0..1_200).flat_map(said).collect();
         for kind in Kind::ALL {
             assert!(said.iter().any(|message| Kind::of(message) == *kind), "none said {kind:?}");
         }
