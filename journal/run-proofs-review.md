@@ -1,51 +1,54 @@
 # A review of run proofs
 
 A model that did not write the code read `crates/proof` at `97a777f` against [its specification](../docs/run-proofs.md). It ran nothing: no build, no test and
-no forged proof. So every "a test would fail" below is reasoned, not seen. This was a short reading, and it is not an audit.
+no forged proof. This was a short reading, and it is not an audit. No cryptographer has seen the construction.
 
-**It found no way to prove a false statement.** It found one essential check that no test guards, one slow path, and a gap in the written argument.
+**It found no way to prove a false statement.** It left seven points open, which the crate's author then closed.
 
-## Open
+## Its points
 
-1. *Since mended.* No test guarded the check that joins a sumcheck's rounds, without which anyone could prove anything. `a_changed_proof_is_refused` aimed at it,
-   but a later check gave the same error. `a_round_that_contradicts_the_one_before_is_refused` now fails without it.
-2. **Only the vector guards what enters the transcript.** Prover and verifier share `draw` and `digest`. If `draw` observed nothing, or the digest left out the named txids,
-   only the tests that use `run-proof.bin` would fail, and that file is made afresh for each version. Either change would allow forgeries. The five changes in
-   `a_true_statement_is_proven_and_the_proof_fits_no_other` include no change of a txid alone. The same gap covers the operands before `ρ`, and `gate_value` before `β`.
-3. **`Statement::push` takes quadratic time.** Each call counts the nodes of all earlier trees again. A statement of 65,536 tiny blocks, which the limits allow, costs about
-   2^31 visits to a tree before any proof is read. A running total mends it. It matters once a peer can choose the length of a run.
-4. **Every lie that is proven is in a statement of one block, and nearly all are at its lowest level.** No test cuts a node from its parent higher up, repeats a whole
-   subtree, hides a marked odd last leaf, or lies in a second block. One loop makes all of those wires, and it reads as right. No test has children that differ in one bit only.
-5. **`Statement::push` takes marked txids, not transactions.** The caller must hash each one itself, and no type makes it do so.
-6. **The prover's bytes are fixed only while `p3-maybe-rayon` runs without its `parallel` feature**, as it does now. With it, grinding returns whichever nonce a thread finds first.
-   Any crate in the build could turn it on. Proofs would stay valid.
-7. No test proves a trace of over 512 rows, and the largest has 65,536. Only the benchmark goes further.
-
-## Would a test fail without it?
-
-Each constraint on wires was taken as removed from `wiring::wires`, and each check as removed from the verifier alone.
-
-| Check or constraint | The test that would fail |
+| Point | What was done |
 |---|---|
-| The commitment enters the transcript | Any honest proof, since the prover's transcript has it |
-| The zerocheck's sum is 0, and it has all its rounds | `a_changed_proof_is_refused` |
-| `gates.sum == rows.sum` | `a_false_gate_is_refused` |
-| The gates' summand | `a_sumcheck_over_other_tables_…`, case `Gates, 0` |
-| `columns.sum == mix(operands)` | The same, `Gates, 1`. It falsifies `a`, and never `b` or `c` |
-| The columns' summand | The same, `Columns, 0` |
-| `wires.sum == total` | Every test that calls `fails_only_at` |
-| The wires' summand | `a_sumcheck_over_other_tables_…`, case `Wires, 0` |
-| The opening, for each of its two values | The same, `Columns, 1` and `Wires, 1` |
-| A sumcheck has the right number of rounds | `a_changed_proof_is_refused`, but only because the panic that follows gives another error |
-| A sumcheck's rounds agree | **None** |
-| `catch_unwind` | **None** is known to make the library panic |
-| The length, the version, and no trailing bytes | `a_changed_proof_is_refused` |
-| The wires for a root, a node and a named leaf, and flags 1 to 5 and 8 to 15 | The tests that the specification names |
-| Flag 0 is 1 | `a_row_cannot_drop_its_constant`, which never calls the verifier |
-| The unused flags are 0 | **None.** No gate reads them, so nothing rests on it |
-| Any one gate | `every_column_but_the_inputs_is_set_once_from_earlier_ones`, which counts them |
-| A statement has at most 65,536 blocks | **None.** Only the limit on nodes is tested |
-| The statement's other rules | `a_statement_takes_only_what_a_bundle_could_hold` |
+| No test guarded the check that joins a sumcheck's rounds | `a_round_that_contradicts_the_sum_or_the_round_before_is_refused` |
+| Only the vector guarded what enters the transcript | The verifier draws all challenges in one function. Tests change each field of the statement and each value of each message, and require that exactly the later challenges change. `wire_value` now enters too |
+| `Statement::push` took quadratic time | It keeps a running total, and a statement has at most 30 blocks |
+| Every proven lie was in one block, and nearly all were at its lowest level | New lies cut a high node, repeat and drop a whole subtree, hide and change an odd last leaf, and sit in a second block. Other tests have children that differ in each one bit, and a hidden leaf with each first byte |
+| `Statement::push` took txids on trust | It takes transactions, which only hashing makes |
+| Any crate could turn on threads in the library, and so change the prover's bytes | That build no longer compiles |
+| No test proved over 512 rows | One proves 8,192, the least size at which the prover takes all its paths. `kestrel lab bench run` proves and checks the largest |
+
+Since that reading, step 2 has become a sumcheck of our own, and the verifier multiplies by tables (`run-proofs.md`). The findings below on `OneGate` and the gates' weights are about the code before that.
+
+## Seen to fail
+
+A scratch build had a switch for each of these, which removed it. Wires and the transcript were changed for prover and verifier alike. With no switch the tests passed, and with each the named test failed.
+In the first three groups it failed because the verifier *accepted* the false proof, except where the row says otherwise.
+
+| Removed | The test that failed |
+|---|---|
+| The root's wire | `another_tree_cannot_stand_for_the_root`, `a_later_block_can_neither_…` |
+| A node's wire, left or right | `a_node_cannot_be_cut_from_its_parent`, `a_high_node_of_a_later_block_…` |
+| A named leaf's wire, left or right | `a_named_transaction_cannot_be_changed`, and for the left `a_named_last_leaf_…` |
+| Flag 0 | `a_row_cannot_drop_its_constant` |
+| Flag 1, 2 or 15 | `a_leaf_cannot_be_hidden_by_false_inputs` |
+| Flag 3 or 4 | `a_marked_leaf_cannot_be_hidden_on_either_side`, and for 3 `a_marked_last_leaf_…` |
+| Flag 5 | `a_repeated_tail_…`, `a_last_leaf_cannot_be_dropped_…`, and both `a_whole_subtree_…` |
+| The flags' whole wire | `an_unused_flag_cannot_be_set` |
+| | |
+| The sum of step 2 | `a_false_gate_is_refused` |
+| The sum of step 3 | `a_false_gate_is_refused_when_the_rounds_over_the_rows_deny_it` |
+| The sum of step 4; the last claim of step 3, 4 or 5; the opening | `a_sumcheck_over_other_tables_…` |
+| The sum of step 5 | `a_marked_leaf_cannot_be_hidden_on_either_side` |
+| | |
+| The version, or the ban on trailing bytes | `a_changed_proof_is_refused` |
+| The limit on length | The same, by another error |
+| The count of rounds | `a_sumcheck_with_a_round_more_or_fewer_…`, by another error |
+| | |
+| The agreement of later rounds | `a_round_that_contradicts_…` |
+| The commitment, the rounds, the operands or either value, from the transcript | `every_message_is_bound_…` |
+| The mark, a root, a count, a position or a txid, from the digest | `a_true_statement_is_proven_and_every_challenge_…` |
+| One bit of the test for equal children, or for the mark | `children_that_differ_in_any_one_bit_…`, `a_hidden_leaf_counts_as_marked_…` |
+| `catch_unwind` | `a_panic_in_the_check_refuses_the_proof`. No known proof makes the library panic, so the test breaks the statement |
 
 ## What held
 
