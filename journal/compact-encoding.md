@@ -54,7 +54,7 @@ shows that it leaves nothing for a compressor to find.
 **References into the ledger.** A token input's 32-byte txid could be a few bytes that the receiver resolves in
 its ledger. By arithmetic that saves about 40 more bytes of 176 for each transaction. But a slice could then be
 checked only by a node whose ledger is at the block's parent, which ends both checking ahead in a catch-up and
-relaying by a node that is a block behind.
+relaying by a node that is a block behind. `run-format.md` weighs the same for runs.
 
 **References across slices.** A busy owner's script is sent once in each slice. Sharing it across the bundle
 would make a bundle more than its slices back to back, so every relay would encode again.

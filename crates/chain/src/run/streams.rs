@@ -9,6 +9,9 @@ use crate::{Reader, write_varint};
 type Tree = [Odds; 256];
 
 const CONTEXTS: usize = 256;
+/// The most bytes that a run may code for each byte of its streams. Real traffic codes a sixth of one.
+/// Without a limit, 150 KB from a liar could take over a second to decode.
+const MAX_CODED_PER_BYTE: usize = 4;
 
 /// Bytes with one context share a tree.
 #[inline]
@@ -58,7 +61,7 @@ pub(super) struct Writer {
 impl Writer {
     pub(super) fn finish(self, out: &mut Vec<u8>) {
         let (mut model, mut encoder) = (Model::new(), Encoder::new());
-        for [context, byte] in self.fields {
+        for &[context, byte] in &self.fields {
             model.byte(context, |odds, place| {
                 let bit = byte >> place & 1 == 1;
                 encoder.bit(odds, bit);
@@ -66,10 +69,12 @@ impl Writer {
             });
         }
         let coded = encoder.finish();
+        let least = out.len() + self.fields.len().div_ceil(MAX_CODED_PER_BYTE);
         write_varint(out, coded.len() as u64);
         out.reserve_exact(coded.len() + self.raw.len());
         out.extend_from_slice(&coded);
         out.extend_from_slice(&self.raw);
+        out.resize(out.len().max(least), 0);
     }
 }
 
@@ -92,17 +97,27 @@ pub(super) struct Streams<'a> {
     model: Model,
     coded: Decoder<'a>,
     raw: Reader<'a>,
+    /// How many more bytes may be decoded.
+    allowance: usize,
 }
 
 impl<'a> Streams<'a> {
     /// Takes what [`Writer::finish`] wrote, which ends the run.
     pub(super) fn open(mut raw: Reader<'a>) -> Option<Self> {
+        let allowance = raw.rest().len() * MAX_CODED_PER_BYTE;
         let len = raw.varint32()?;
-        Some(Self { coded: Decoder::new(raw.take(len as usize)?)?, model: Model::new(), raw })
+        Some(Self {
+            coded: Decoder::new(raw.take(len as usize)?)?,
+            model: Model::new(),
+            raw,
+            allowance,
+        })
     }
 
     pub(super) fn is_finished(&self) -> bool {
-        self.coded.is_finished() && self.raw.is_empty()
+        let is_padding =
+            self.allowance < MAX_CODED_PER_BYTE && self.raw.rest().iter().all(|&byte| byte == 0);
+        self.coded.is_finished() && (self.raw.is_empty() || is_padding)
     }
 }
 
@@ -113,6 +128,7 @@ impl<'a> Source<'a> for Streams<'a> {
     }
 
     fn field(&mut self, field: Field) -> Option<u8> {
+        self.allowance = self.allowance.checked_sub(1)?;
         self.model.byte(context(field), |odds, _| self.coded.bit(odds))
     }
 }

@@ -243,7 +243,7 @@ fn a_few_bytes_cannot_grow_past_a_block() {
         blocks[7].1.extend(vec![Leaf::Full(Tx::parse(&wide).unwrap()); copies]);
         blocks[7].1.extend(vec![Leaf::Bare(Txid::all_zeros()); bare]);
         let wire = Run::encode_leaves(MARK, &blocks, Some(&FORGEABLE)).unwrap();
-        assert!(wire.len() < 20_000);
+        assert!(wire.len() < 60_000);
         verify(&bundles, wire).map(drop)
     };
     let too_large = Err(RunError::Block(BundleError::TooLarge));
@@ -252,6 +252,22 @@ fn a_few_bytes_cannot_grow_past_a_block() {
         [Ok(()), too_large, too_large]
     );
     assert_eq!(verify(&bundles, vec![1; MAX_RUN_BYTES + 1]).unwrap_err(), RunError::TooLarge);
+}
+
+#[test]
+fn a_run_that_would_take_long_to_decode_for_its_length_is_padded_and_no_other() {
+    let mut wide = spend(OutPoint::new(Txid::all_zeros(), 0), 0);
+    wide.output[0].script_pubkey = [&[0x6a, 75][..], &[1; 75]].concat().into();
+    wide.output = vec![wide.output[0].clone(); 100];
+    let block = block_of(vec![coinbase(), with_mark(wide, true)]);
+    let bundles = linked(vec![block; RUN_BLOCKS as usize]);
+    let wire = round_trip(&bundles, None).wire();
+    assert!(wire.len() > 30 * 100 * 71 / 4);
+    let unpadded = &wire[..wire.iter().rposition(|&byte| byte != 0).unwrap() + 100];
+    let (last, short) = wire.split_last().unwrap();
+    for changed in [unpadded, short, &[short, &[last + 1]].concat(), &[&wire[..], &[0]].concat()] {
+        assert_eq!(verify(&bundles, changed.to_vec()).unwrap_err(), RunError::Malformed);
+    }
 }
 
 #[test]
