@@ -44,17 +44,69 @@ the circuit symbolically to learn its degree. The flags became one slot, so the 
 
 The constant 1 and the mark are input columns that a wire fixes. So the gates have no constant term, padding rows are all zeros, and one circuit serves every network.
 
-## CPU features
+## An ordinary build
 
-The library picks its multiplication at compile time, and an ordinary x86-64 build gets the software one. That is three times slower at both ends. It still checks 180 Mbit/s of ids on one core.
-Both builds give the same bytes. Setting `pclmulqdq` for the whole binary would drop processors from before 2010, and is not done yet.
+The library picks its multiplication at compile time, and an ordinary x86-64 build gets a software one that takes about 100 ns. Setting `pclmulqdq` for the whole binary would make it crash on old processors and on
+some virtual machines, and any `RUSTFLAGS` would silently undo it. So we looked at what a check multiplies.
+
+Nearly all of its 600,000 products can have one factor fixed: `β` along the wires, `ρ` across the gates, and one challenge for each halving of a table. Multiplying by a fixed element is linear over GF(2), so 24 table
+lookups do it. The same tables fold a known txid, which had taken a step for each bit. A full proof's check fell from **85 ms to 29 ms** on an idle core. With the instruction it had taken 25 to 30, and now takes about 20.
+A quarter of what is left is the library's ring switch, which does not depend on the proof's size.
+
+## Our own zerocheck
+
+The library's zerocheck did four rounds on bits and then held 6 GB of field elements, which was the prover's peak. It also had to be stopped halfway, through stand-in types that a reviewer had to trust. Ours does six rounds on
+bits, by running the circuit on words at the 729 points of {0, 1, ∞}^6, and so holds 1.5 GB. The verifier sees one more ordinary sumcheck. Single runs, for 30 mean blocks:
+
+| | Before | After |
+|---|---|---|
+| CPU, ordinary build | 356 s, on a busy machine | 204 s, on an idle one |
+| The same for 3 blocks, on one machine | 47 s | 25 s |
+| CPU, with `pclmulqdq`, on a busy machine | 107 s | 59 s |
+| Memory | 9.9 GB | 7.0 GB |
+| Proof | 168.5 KB | 169.1 KB |
+
+The peak is now in the library's opening, which holds the codeword and two tables of 2^26 elements. A third of an ordinary build's time is the library's additive transform. Tables could take about a quarter off the whole, by
+arithmetic. That was not built, because a provider gains more from one compiler flag, and no trader waits for the prover.
+
+| Nodes in a proof | 4,096 | 8,192 | 16,384 | 32,768 | 65,536 |
+|---|---|---|---|---|---|
+| Memory | 0.46 GB | 0.90 GB | 1.75 GB | 3.5 GB | 7.0 GB |
+| Proof | 134 KB | 140 KB | 156 KB | 163 KB | 169 KB |
+
+## WHIR's parameters
+
+Each row is one run with `pclmulqdq`, and all but the first ran side by side on a busy machine, which added about a third to their times.
+
+| | Proof | Memory | CPU |
+|---|---|---|---|
+| **Rate 1/4, a first fold of 5, and 20 bits of grinding** | 169 KB | 7.0 GB | 59 s |
+| A first fold of 4 | 164 KB | 7.5 GB | 109 s |
+| A first fold of 6 | 186 KB | 6.7 GB | 77 s |
+| That, with later rates falling by 16 | 178 KB | 6.7 GB | 89 s |
+| 24 bits of grinding | 162 KB | 7.0 GB | 89 s |
+| Rate 1/8 | 137 KB | 9.7 GB | 119 s |
+| Rate 1/2 | Over the limit of 262 KB | | |
+
+Only rate 1/8 gains much: 1.1 KB a block, or 4% of a run. It was not taken, because it gives back all the memory that was saved, and fewer volunteers would prove.
+
+## Rooflines
+
+Milliseconds of one core for each run of 30 mean blocks, in an ordinary build, on an idle 8-core virtual machine. A night has 17 runs and 2.5 s, and three weeks have 960 and 120 s.
+
+| Stage | Floor | Measured | A night | Three weeks | Can it run beside the rest? |
+|---|---|---|---|---|---|
+| Download of 807 KB, on cable | 65 | | 1.1 s | 62 s | |
+| Decoding and txids | About 1: hashing 1 MB in 16 lanes | 7.4 | 0.13 s | 7 s | On any core |
+| The proof | About 8: 600,000 products at the instruction's 5 ns, and the ring switch | 29 | 0.5 s | 28 s | On any core |
+| Lookups, rules and ledger hash | About 2: 17,000 cache misses | 34 | 0.6 s | 32 s | Lookups run ahead. The rest is one thread |
+| The address index and snapshots | About 2: sorting and writing 12,000 changes | 21 | 0.4 s | 20 s | As tasks |
+
+The last two rows are from `kestrel lab bench replay --load mean`, which also logs each bundle, as a run's blocks are not. The work comes to 1.4 cores at cable's speed, and no one thread needs much over half of the line's time. So the
+line is the bottleneck on cable and below, with a processor twice as slow too. On fibre all four cores would be busy.
+
+Replay is furthest from its floor, and was not changed. Most of its lookups' time goes on checking index pages again for each block, which `late-damage.md` found to be necessary. Checking them once for each run would be the next step.
 
 ## What is not built
 
-Nodes don't use the proofs. In order, that needs:
-
-1. The open points of [the review](run-proofs-review.md), which was a model's reading. No cryptographer has seen the construction.
-2. A format for a run: the counts, positions and transactions of up to 30 blocks with shared lists, and the proof. By arithmetic that is 31 KB a block before any sharing.
-3. Runs as pieces of the download scheduler, a log of them on relays, and replay and the wallet from blocks that lack their bare ids.
-4. The guards: a provider's ledger hash that agrees, disputes that end in one plain bundle, and evidence of a false proof.
-5. Proving in the background on providers. Its 9.7 GB is too much to turn on for every volunteer, and half as many blocks would cost about twice the bytes.
+No cryptographer has seen the construction. [The review](run-proofs-review.md) was a model's reading.

@@ -17,6 +17,7 @@ use crate::linear::{Factor, LinearMap};
 use crate::multilinear::{eq, eq_table, fold};
 use crate::sumcheck::nodes;
 use crate::trace::Trace;
+use crate::verifier::read_operands;
 
 /// Rounds on bits, which cost 1.5 times as much for each one more, and halve the others' cost and memory.
 const BIT_ROUNDS: usize = 6;
@@ -68,8 +69,8 @@ pub fn prove(
         let pairs = low.chunks(COLUMNS).zip(high.chunks(COLUMNS));
         for ((low, high), weight) in pairs.zip(eq_table(&tau[done + 1..])) {
             slopes.iter_mut().zip(low.iter().zip(high)).for_each(|(it, (&x, &y))| *it = x + y);
-            zero += weight * RowError::of(low, &alpha, true);
-            infinity += weight * RowError::of(&slopes, &alpha, false);
+            zero += weight * row_error(low, &alpha, true);
+            infinity += weight * row_error(&slopes, &alpha, false);
         }
         // The round before has fixed `zero + now·(zero + one)`.
         let quadratic = [zero, zero + (claim + zero) * now.inverse(), infinity];
@@ -197,38 +198,10 @@ impl Gates for LaneErrors<'_> {
 }
 
 /// The error of one row of elements.
-struct RowError<'a> {
-    columns: &'a [Element],
-    alpha: &'a Factor,
-    is_finite: bool,
-    sum: Element,
-}
-
-impl<'a> RowError<'a> {
-    fn of(columns: &'a [Element], alpha: &'a Factor, is_finite: bool) -> Element {
-        let mut error = Self { columns, alpha, is_finite, sum: Element::ZERO };
-        circuit::run(&mut error);
-        error.sum
-    }
-}
-
-impl Gates for RowError<'_> {
-    type Bit = Element;
-
-    fn zero(&self) -> Element {
-        Element::ZERO
-    }
-
-    fn column(&self, column: usize) -> Element {
-        self.columns[column]
-    }
-
-    fn xor(x: &Element, y: &Element) -> Element {
-        *x + *y
-    }
-
-    fn gate(&mut self, column: usize, a: &Element, b: &Element, c: &Element) {
-        let linear = if self.is_finite { *c + self.columns[column] } else { Element::ZERO };
-        self.sum = self.alpha.times(self.sum) + *a * *b + linear;
-    }
+fn row_error(columns: &[Element], alpha: &Factor, is_finite: bool) -> Element {
+    let mut error = Element::ZERO;
+    read_operands(columns, |_, [a, b, c]| {
+        error = alpha.times(error) + a * b + if is_finite { c } else { Element::ZERO };
+    });
+    error
 }
