@@ -50,7 +50,7 @@ The library picks its multiplication at compile time, and an ordinary x86-64 bui
 some virtual machines, and any `RUSTFLAGS` would silently undo it. So we looked at what a check multiplies.
 
 Nearly all of its 600,000 products can have one factor fixed: `β` along the wires, `ρ` across the gates, and one challenge for each halving of a table. Multiplying by a fixed element is linear over GF(2), so 24 table
-lookups do it. The same tables fold a known txid, which had taken a step for each bit. A full proof's check fell from **85 ms to 29 ms** on an idle core. With the instruction it had taken 25 to 30, and now takes about 20.
+lookups do it. The same tables fold a known txid, which had taken a step for each bit. A full proof's check fell from **79 ms to 29 ms** on one machine. With the instruction it had taken 25 to 30, and now takes about 20.
 A quarter of what is left is the library's ring switch, which does not depend on the proof's size.
 
 ## Our own zerocheck
@@ -63,6 +63,7 @@ bits, by running the circuit on words at the 729 points of {0, 1, ∞}^6, and so
 | CPU, ordinary build | 356 s, on a busy machine | 204 s, on an idle one |
 | The same for 3 blocks, on one machine | 47 s | 25 s |
 | CPU, with `pclmulqdq`, on a busy machine | 107 s | 59 s |
+| CPU, built for its own processor, on a loaded 8-core machine | | 84 s |
 | Memory | 9.9 GB | 7.0 GB |
 | Proof | 168.5 KB | 169.1 KB |
 
