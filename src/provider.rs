@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use anyhow::{Context as _, bail, ensure};
 use kestrel_network::{PublicKey, SigningKey, generate_key, read_key, write_key, write_private};
 use kestrel_node::folder::{LockedFolder, is_in_use};
-use kestrel_node::{DEFAULT_PORT, Hooks, stored_roster};
+use kestrel_node::{DEFAULT_PORT, Hooks, ProverCommand, machine_memory, stored_roster};
 use kestrel_provider::{BaseNode, Grade, Login, Rpc};
 use kestrel_store::Folder;
 use serde::Serialize;
@@ -26,6 +26,9 @@ pub enum Command {
     Check(Args),
     /// Run the provider
     Run(Args),
+    /// Make the proofs of one run, for a provider that has started this process
+    #[command(hide = true)]
+    Prove,
 }
 
 #[derive(clap::Args)]
@@ -47,6 +50,7 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         Command::Init(args) => init(args.into(), context),
         Command::Check(args) => check(args.into(), context),
         Command::Run(args) => start(args.into(), context),
+        Command::Prove => Ok(kestrel_provider::run_prover()?),
     }
 }
 
@@ -132,8 +136,17 @@ fn start(settings: Settings, context: &Context) -> anyhow::Result<()> {
     settings.listen.get_or_insert((Ipv4Addr::UNSPECIFIED, DEFAULT_PORT).into());
     settings.upload_mbit.get_or_insert(UPLOAD_MBIT);
     settings.history_mb.get_or_insert(HISTORY_MB);
-    let (key, rpc, config) =
+    let (key, rpc, mut config) =
         (key(context)?, rpc(&settings.provider)?, settings.node_config(context)?);
+    let memory_bytes = match settings.provider.prover_mb {
+        Some(mb) => Some(mb.saturating_mul(1_000_000)).filter(|bytes| *bytes > 0),
+        None => kestrel_provider::usual_prover_memory(machine_memory()),
+    };
+    if let Some(memory_bytes) = memory_bytes.filter(|_| config.run_proofs) {
+        let program = std::env::current_exe().context("cannot find this program's file")?;
+        let arguments = vec!["provider".into(), "prove".into()];
+        config.prover = Some(ProverCommand { program, arguments, memory_bytes });
+    }
     crate::node::serve(kestrel_provider::start(config, key, rpc, Hooks::default())?)
 }
 

@@ -390,3 +390,25 @@ fn the_demo_tells_its_story_and_ends_cleanly_at_ctrl_c() {
     eventually("all have gone", || processes_in(folder.path()).is_empty());
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
 }
+
+#[test]
+fn nodes_that_return_catch_up_over_real_proofs_among_liars_and_through_a_kill() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("test.toml"), include_str!("scenarios/runs.toml")).unwrap();
+    let run = lab(folder.path(), "run test.toml --out out --proofs on --keep").output().unwrap();
+    let report = report(folder.path(), run);
+    assert_eq!(
+        [&report["wrong_balances"], &report["waits"]["main"]["never"]],
+        [0, 0],
+        "{report:#}"
+    );
+    assert_eq!(report["waits"]["main"]["count"], 3, "{report:#}");
+
+    // Only the following nodes and the provider start with a proven run.
+    let has_proven_run = |host: &fs::DirEntry| {
+        let files = fs::read_dir(host.path()).into_iter().flatten().flatten();
+        files.into_iter().any(|file| file.file_name().to_string_lossy().contains("-proven-"))
+    };
+    let hosts = fs::read_dir(folder.path().join("out/work")).unwrap().flatten();
+    assert!(hosts.filter(has_proven_run).count() > 1 + 5);
+}

@@ -82,6 +82,10 @@ settings! {
         #[arg(long, env = "KESTREL_ARCHIVE", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
         #[arg(value_parser = BoolishValueParser::new())]
         archive: bool,
+        /// Catch up on a third of the bytes, with run proofs in place of other transactions' ids [default: false]
+        #[arg(long, env = "KESTREL_RUN_PROOFS", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
+        #[arg(value_parser = BoolishValueParser::new())]
+        run_proofs: bool,
         /// Threads that check large blocks [default: the cores, up to 8]
         #[arg(long, env = "KESTREL_THREADS", value_name = "N")]
         threads: usize,
@@ -113,6 +117,9 @@ settings! {
         /// Where nodes reach this provider, if not at the roster's address. Repeat it for up to 4
         #[arg(long, env = "KESTREL_ADDRESS", value_name = "HOST:PORT", value_delimiter = ',')]
         address: Vec<Endpoint>,
+        /// Memory for making run proofs, in MB; 0 makes none [default: what the shortest runs need, if the machine has three times that]
+        #[arg(long, env = "KESTREL_PROVER_MB", value_name = "N")]
+        prover_mb: u64,
     }
 }
 
@@ -154,6 +161,10 @@ impl Settings {
             self.max_peers.unwrap_or(0) <= MOST_PEERS,
             "the cap on peers can be {MOST_PEERS} at most"
         );
+        if let Some(mb @ 1..) = self.provider.prover_mb {
+            let is_enough = kestrel_provider::is_enough_to_prove(mb.saturating_mul(1_000_000));
+            ensure!(is_enough, "no run proof can be made in {mb} MB; give --prover-mb more, or 0");
+        }
         Ok(self.provider.address.as_deref().map_or(Ok(()), check_addresses)?)
     }
 
@@ -210,6 +221,7 @@ impl Settings {
             (_, Some(mb)) => Some(mb.saturating_mul(1_000_000)),
             _ => config.bundle_bytes,
         };
+        config.run_proofs = self.run_proofs.unwrap_or(config.run_proofs);
         config.threads = self.threads.map_or(config.threads, |threads| threads.min(MOST_THREADS));
         Ok(config)
     }

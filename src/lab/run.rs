@@ -103,6 +103,7 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         nodes: args.play.nodes,
         seed: args.play.seed,
         size: args.play.size,
+        proofs: args.play.proofs,
         cache: args.worlds.unwrap_or_else(|| own.with_file_name("kestrel-worlds")),
         binary: std::path::absolute(args.binary.unwrap_or(own))?,
         work: args.work.unwrap_or_else(|| args.play.out.join("work")),

@@ -41,14 +41,22 @@ pub struct Config {
     pub bundle_bytes: Option<u64>,
     /// Whether to take runs that rest on proofs. An archive never does, since it must have every bundle.
     pub run_proofs: bool,
-    /// Whether a service answers a provider's requests for proofs. `kestrel-provider` sets it.
-    pub proves: bool,
+    /// How a provider makes such proofs. With `None` it makes none.
+    pub prover: Option<ProverCommand>,
     /// Most threads that check large blocks at once. With 0 the network thread checks them itself.
     pub threads: usize,
     /// Makes this a provider for as long as the key is in the roster. `kestrel-provider` sets it.
     pub provider_key: Option<SigningKey>,
     /// Where that provider tells the network to find it. Empty leaves it to the roster.
     pub addresses: Vec<Endpoint>,
+}
+
+/// A program that runs `kestrel_provider::run_prover`, and the most memory that it may use.
+#[derive(Clone, Debug)]
+pub struct ProverCommand {
+    pub program: PathBuf,
+    pub arguments: Vec<String>,
+    pub memory_bytes: u64,
 }
 
 impl Config {
@@ -106,7 +114,7 @@ impl Config {
             max_inbound: None,
             bundle_bytes: Some(kestrel_store::LOG_BYTES),
             run_proofs: kestrel_protocol::PROOFS_BY_DEFAULT,
-            proves: false,
+            prover: None,
             threads: std::thread::available_parallelism()
                 .map_or(1, |cores| cores.get().min(MOST_THREADS)),
             provider_key: None,

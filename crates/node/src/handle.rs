@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use bytes::Bytes;
-use kestrel_chain::BlockId;
+use kestrel_chain::{BlockId, Span};
 use kestrel_network::{Network, Roster};
 use kestrel_protocol::{
     Annex, Callee, CatchUp, Command, Done, Event, Frontier, PeerId, ProviderReport, Reach, Service,
@@ -39,6 +39,7 @@ pub(crate) struct Shared {
     pub annexed: watch::Sender<()>,
     pub reach: watch::Sender<Reach>,
     pub catch_up: watch::Sender<Option<CatchUp>>,
+    pub span_to_prove: watch::Sender<Option<Span>>,
     pub events: broadcast::Sender<Event>,
     pub storage: watch::Sender<Storage>,
     /// The pinned release snapshot, while the store holds it whole.
@@ -88,6 +89,7 @@ impl Handle {
             annexed: watch::Sender::default(),
             reach: watch::Sender::default(),
             catch_up: watch::Sender::default(),
+            span_to_prove: watch::Sender::default(),
             events: broadcast::Sender::new(EVENT_QUEUE),
             storage: watch::Sender::default(),
             release: watch::Sender::default(),
@@ -209,6 +211,16 @@ impl Handle {
     /// Gives a provider's machine what it signs for wallets about this block.
     pub async fn annex(&self, block: BlockId, annex: Annex) {
         let _ = self.0.requests.send(Request::Command(Command::Annex { block, annex })).await;
+    }
+
+    /// The span that a provider's machine wants proven now.
+    pub fn span_to_prove(&self) -> watch::Receiver<Option<Span>> {
+        self.0.span_to_prove.subscribe()
+    }
+
+    /// Gives the machine the front of that span's run, or `None` if it could not be proven.
+    pub async fn proven(&self, span: Span, front: Option<Bytes>) {
+        let _ = self.0.requests.send(Request::Command(Command::Proven { span, front })).await;
     }
 
     /// Runs `errand` on the ledger's thread, between two jobs. If it moves the tip, it must return the

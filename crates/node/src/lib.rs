@@ -35,7 +35,7 @@ mod wallet;
 
 pub use blocking::{blocking, finished};
 pub use clock::{Clock, SystemClock};
-pub use config::{Config, DEFAULT_PORT};
+pub use config::{Config, DEFAULT_PORT, ProverCommand};
 pub use driver::store_options;
 pub use error::Error;
 pub use handle::{Handle, Peer, Report};
@@ -47,7 +47,7 @@ pub use market::Market;
 pub use net::udp::Udp;
 pub use net::visit::{visit, visit_over_quic};
 pub use node::Node;
-pub use platform::{allow_many_files, interrupted};
+pub use platform::{allow_many_files, become_background_process, interrupted, machine_memory};
 pub use services::release::audit::Audit;
 pub use services::roster::stored_roster;
 pub use setup::{Call, Mail, Mailbox, Setup, SourceLink};

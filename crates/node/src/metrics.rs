@@ -124,6 +124,7 @@ fn register_progress(registry: &mut Registry, view: &View, Report { stats, .. }:
     }
     for (name, help, value) in [
         ("applied_blocks", "Blocks applied to the ledger", stats.blocks_applied),
+        ("run_blocks", "Blocks that came in runs", stats.blocks_from_runs),
         (
             "shed_callers",
             "Callers closed before their handshake, for lack of uplink",

@@ -113,3 +113,37 @@ pub fn detect_dead_peer(stream: &TcpStream, after: Duration) -> std::io::Result<
         &socket2::TcpKeepalive::new().with_time(after / 2).with_interval(after / 6),
     )
 }
+
+/// The memory that this process can have: the machine's, or its control group's if that is less. It is 0
+/// where the system does not say.
+pub fn machine_memory() -> u64 {
+    let read = |path: &Path| std::fs::read_to_string(path).unwrap_or_default();
+    let total =
+        read("/proc/meminfo".as_ref()).split_whitespace().nth(1).and_then(|kb| kb.parse().ok());
+    let groups = read("/proc/self/cgroup".as_ref());
+    let group = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
+    let limit = |group: &Path| {
+        read(&Path::new("/sys/fs/cgroup").join(group).join("memory.max")).trim().parse().ok()
+    };
+    Path::new(group).ancestors().filter_map(limit).fold(total.unwrap_or(0u64) * 1024, u64::min)
+}
+
+/// Gives this process the lowest priority and a hard limit on memory, and makes it the first that Linux
+/// ends when memory runs out.
+pub fn become_background_process(memory_bytes: u64) -> std::io::Result<()> {
+    #[cfg(unix)]
+    {
+        use rustix::process::{Resource, Rlimit, getrlimit, setpriority_process, setrlimit};
+        const LOWEST_PRIORITY: i32 = 19;
+        setpriority_process(None, LOWEST_PRIORITY)?;
+        let limit =
+            getrlimit(Resource::Data).maximum.map_or(memory_bytes, |it| it.min(memory_bytes));
+        setrlimit(Resource::Data, Rlimit { current: Some(limit), maximum: Some(limit) })?;
+        setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
+        // Other systems have no such file.
+        let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
+    }
+    #[cfg(not(unix))]
+    let _ = memory_bytes;
+    Ok(())
+}

@@ -7,6 +7,7 @@ mod doubt;
 mod index;
 mod limits;
 mod offers;
+mod proving;
 mod rpc;
 mod source;
 mod wallets;
@@ -16,6 +17,7 @@ use kestrel_node::{Config, Error, Hooks, Node};
 
 pub use base::{BaseNode, Submitted, Unready};
 pub use check::{Finding, Grade, check};
+pub use proving::{is_enough_to_prove, run_prover, usual_prover_memory};
 pub use rpc::{Login, Rpc, RpcError};
 
 /// Starts a provider. It needs `config.listen`, and waits for as long as its full node is not ready.
@@ -28,6 +30,7 @@ pub fn start(mut config: Config, key: SigningKey, rpc: Rpc, hooks: Hooks) -> Res
     Node::start_with(config, hooks, |setup| {
         source::attach(setup, base.clone());
         doubt::attach(setup, base.clone());
+        proving::attach(setup);
         offers::attach(setup, base.clone());
         let index = index::attach(setup, base.clone());
         wallets::attach(setup, base.clone(), index);

@@ -188,7 +188,8 @@ pub fn chain_at(params: &Params, genesis: &Checkpoint, layers: &[Arc<Layer>]) ->
             false => chain.extend_trusted(params, &header).ok(),
         });
     }
-    let pages = layers[layers.len() - 1].table().pages();
-    let chain = chain.filter(|chain| chain.checkpoint() == tip);
-    chain.ok_or_else(|| pages.report("its headers don't lead to its block"))
+    if let Some(chain) = chain.filter(|chain| chain.checkpoint() == tip) {
+        return Ok(chain);
+    }
+    Err(layers[layers.len() - 1].sorted()?.pages().report("its headers don't lead to its block"))
 }

@@ -35,7 +35,8 @@ pub(crate) struct Seen {
     parent: BlockHash,
     /// The wallet's entries that it made or removed.
     touched: Vec<OutPoint>,
-    /// False once the wallet has learnt of keys or coins that it did not look for then.
+    /// False once the wallet has learnt of keys or coins that it did not look for then, or if the block
+    /// came without a branch that the wallet needs.
     pub thorough: bool,
 }
 
@@ -54,7 +55,7 @@ impl Wallet {
         }
         let own = |entries: &[_]| self.keys.amounts(entries.iter().chain(&delta.transient));
         let (spent, created) = (own(&delta.spent), own(&delta.created));
-        let has_news = !relevant.is_empty();
+        let (has_news, mut thorough) = (!relevant.is_empty(), true);
         for (txid, transaction) in relevant {
             let moved = Moved::of(&transaction, txid, &spent, &created);
             let detaches = transaction
@@ -68,6 +69,7 @@ impl Wallet {
             if !self.graph.holds(block, txid) {
                 // A block that rests on a run's proof has no branches, so the search asks for this one.
                 let bundle = data.bundle().filter(|_| detaches);
+                thorough &= !detaches || bundle.is_some();
                 let proof = bundle.and_then(|it| SpendProof::new(block.height, it, &transaction));
                 let time = data.header().time;
                 // A search that passed this transaction has also passed whatever spent its outputs.
@@ -77,7 +79,7 @@ impl Wallet {
         }
         let touched = spent.into_keys().chain(created.into_keys()).collect();
         let parent = data.header().prev_blockhash;
-        self.seen.insert(block, Seen { parent, touched, thorough: true });
+        self.seen.insert(block, Seen { parent, touched, thorough });
         if self.seen.len() > MAX_SEEN_BLOCKS {
             self.seen.pop_first();
         }

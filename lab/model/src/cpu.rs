@@ -21,12 +21,12 @@ const APPLY_BYTE_NS: Nanos = 3;
 /// Indexing displaced transactions, for each uncompressed byte, if the node has not rested since.
 const POOL_BYTE_NS: Nanos = 3;
 /// Decoding a run, hashing its parts and its transactions, and logging it, for each byte of the run.
-const RUN_BYTE_NS: Nanos = 12;
+const RUN_BYTE_NS: Nanos = 16;
 /// Encoding a span's bundles as a run, for each uncompressed byte.
 const BUILD_BYTE_NS: Nanos = 8;
 /// Checking a proof of the largest size, and making one, in an ordinary build.
-const PROOF_CHECK_NS: Nanos = 90_000_000;
-const PROVING_NS: Nanos = 330_000_000_000;
+const PROOF_CHECK_NS: Nanos = 27_000_000;
+const PROVING_NS: Nanos = 200_000_000_000;
 /// The model's tiny proofs take so many times less.
 const TINY_PROOF_SHARE: Nanos = 100;
 const REWIND_NS: Nanos = 2_000_000;

@@ -40,6 +40,8 @@ pub struct Venue {
     pub logs: PathBuf,
     pub layout: Layout,
     pub simulate_delay: bool,
+    /// Whether the world has run proofs, if not as usual.
+    pub proofs: Option<bool>,
     /// The history's last block time.
     pub end_time: u32,
     /// The Unix second that the lab's clocks call `end_time`. `None` is the end of the preparation.
@@ -81,7 +83,7 @@ impl Venue {
     /// Prepares the world. No process runs yet.
     pub async fn into_stage(self, timeline: &Timeline, recorder: Recorder) -> Result<Arc<Stage>> {
         allow_files_for(self.layout.my_nodes().len() as u64, timeline.awaits_wallets())?;
-        let recipe = Recipe::new(timeline, self.end_time);
+        let recipe = Recipe::new(timeline, self.end_time, self.proofs, &self.cache);
         let cached = recipe.ensure(&self.binary, &self.cache).await?;
         let world = Prepared::install(recipe, &cached, self.work.join("world"))?;
         let ends_at = self.history_ends_at.unwrap_or(crate::clock::unix_ms() / 1000);

@@ -33,6 +33,9 @@ pub struct Launch {
     /// Its place in the home world. A build that plays it says [`Notice::AtHome`].
     #[serde(default)]
     pub home: Option<Home>,
+    /// Whether it takes run proofs. No provider of a lab run makes any, since the world comes with them.
+    #[serde(default)]
+    pub run_proofs: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -46,6 +46,8 @@ pub struct Plan {
     pub work: PathBuf,
     pub keep_work: bool,
     pub simulate_delay: bool,
+    /// Whether the world has run proofs, if not as usual.
+    pub proofs: Option<bool>,
     pub spread: Option<Spread>,
 }
 
@@ -118,7 +120,8 @@ impl Plan {
     /// Only makes the world, and says where it is.
     pub fn prepare(&self) -> Result<PathBuf> {
         let timeline = load(&self.scenario, self.nodes, self.seed, self.size)?;
-        interruptible(Recipe::new(&timeline, CACHED_END_TIME).ensure(&self.binary, &self.cache))
+        let recipe = Recipe::new(&timeline, CACHED_END_TIME, self.proofs, &self.cache);
+        interruptible(recipe.ensure(&self.binary, &self.cache))
     }
 
     /// Plays this machine's share. There is a report only if that is the whole run.
@@ -168,6 +171,7 @@ impl Plan {
         let venue = Venue {
             binary: self.binary.clone(),
             cache: self.cache.clone(),
+            proofs: self.proofs,
             work: self.work.clone(),
             logs: self.out.join("logs"),
             layout,

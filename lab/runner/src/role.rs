@@ -16,6 +16,8 @@ use crate::line::{Home, Speed};
 use crate::stage::Stage;
 use crate::usage::cores;
 
+const LAPTOP_CORES: usize = 4;
+
 pub struct Role {
     pub host: Host,
     pub launch: Launch,
@@ -86,8 +88,11 @@ impl Role {
             listen: Layout::listen_address(stage.layout.peer_address(host)),
             is_reachable,
             upload_bytes_per_s: line.upload_cap(host, timeline.homes.is_some()),
-            // Where nodes outnumber the cores, more threads would only add switches.
-            threads: (provider.is_none() && stage.layout.my_nodes().len() > cores()).then_some(0),
+            // Where nodes outnumber the cores, more threads would only add switches. The few that have
+            // proofs to check get a laptop's.
+            threads: (provider.is_none() && stage.layout.my_nodes().len() > cores()).then_some(
+                if stage.world.has_proofs && start != Start::Following { LAPTOP_CORES } else { 0 },
+            ),
             provider,
             fragile_disk: false,
             conditions: Conditions {
@@ -99,6 +104,7 @@ impl Role {
                 is_asleep: false,
             },
             home: None,
+            run_proofs: stage.world.has_proofs,
         };
         Self { host, launch, start, needs_backup: false, awaits_wallet: timeline.awaits_wallets() }
     }

@@ -10,7 +10,8 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, anyhow};
 use kestrel_basechain::script;
-use kestrel_scenario::{Start, Timeline};
+use kestrel_protocol::PROOFS_BY_DEFAULT;
+use kestrel_scenario::{NodeSpec, Start, Timeline};
 use kestrel_traffic::History;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,11 @@ pub const CACHED_END_TIME: u32 = 1_790_000_000;
 /// Worlds kept in the cache. A run holds links to its own, so eviction never harms it.
 const CACHED_WORLDS: usize = 4;
 
+/// The cache's folder of run proofs.
+const PROOFS_FOLDER: &str = "proofs";
+/// A longer absence takes hours of proving, which nobody should meet unasked.
+const USUALLY_PROVEN_BLOCKS: u32 = 600;
+
 /// What `kestrel lab prepare` reads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Recipe {
@@ -34,6 +40,17 @@ pub struct Recipe {
     pub release_age: u32,
     /// A data folder is kept for each of these distances from the tip.
     pub ages: BTreeSet<u32>,
+    /// `None` if the world has no run proofs.
+    #[serde(default)]
+    pub proofs: Option<Proofs>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proofs {
+    /// The spans with any of the newest so many blocks are proven.
+    pub blocks: u32,
+    /// Where proofs are kept.
+    pub folder: PathBuf,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,6 +66,7 @@ pub struct Prepared {
     folder: PathBuf,
     pub history: History,
     pub facts: Facts,
+    pub has_proofs: bool,
 }
 
 pub fn template_name(age: u32) -> String {
@@ -64,12 +82,23 @@ fn age(start: Start) -> Option<u32> {
 }
 
 impl Recipe {
-    pub fn new(timeline: &Timeline, end_time: u32) -> Self {
+    /// Unless `proofs` says otherwise, a home world has them if the product does and there are few to make.
+    pub fn new(timeline: &Timeline, end_time: u32, proofs: Option<bool>, cache: &Path) -> Self {
         let world = &timeline.world;
         let starts = timeline.nodes.iter().map(|node| node.start);
         let ages: BTreeSet<_> = starts.filter_map(age).chain([0]).collect();
         let history = script::history(timeline, end_time);
-        Self { history, release_age: world.snapshot_age_blocks, ages }
+        let lacks = |node: &NodeSpec| match node.start {
+            Start::Release => world.snapshot_age_blocks,
+            start => age(start).unwrap_or(history.height()),
+        };
+        let blocks = timeline.nodes.iter().map(lacks).max().unwrap_or(0);
+        let is_usual =
+            PROOFS_BY_DEFAULT && timeline.homes.is_some() && blocks <= USUALLY_PROVEN_BLOCKS;
+        let proofs = proofs
+            .unwrap_or(is_usual)
+            .then(|| Proofs { blocks, folder: cache.join(PROOFS_FOLDER) });
+        Self { history, release_age: world.snapshot_age_blocks, ages, proofs }
     }
 
     /// The folder in `cache` that holds this world as `binary` makes it, made now if need be.
@@ -82,6 +111,12 @@ impl Recipe {
         if !folder.join(FACTS_FILE).exists() {
             fs::create_dir_all(cache).with_context(no_cache)?;
             evict(cache);
+            if let Some(Proofs { blocks, folder }) = &self.proofs {
+                let folder = folder.display();
+                eprintln!(
+                    "Proving {blocks} blocks. That takes a core some minutes for each 30 that are not in {folder}."
+                );
+            }
             let draft = tempfile::Builder::new().prefix("draft").tempdir_in(cache)?;
             let log = draft.path().join("prepare.log");
             let mut maker = Process::spawn(binary, ["lab", "prepare"], &log)?;
@@ -118,7 +153,7 @@ impl Prepared {
             clone_tree(cached, &folder).context("cannot copy the world")?;
         }
         let facts = serde_json::from_slice(&fs::read(folder.join(FACTS_FILE))?)?;
-        Ok(Self { folder, history: recipe.history, facts })
+        Ok(Self { folder, history: recipe.history, facts, has_proofs: recipe.proofs.is_some() })
     }
 
     pub fn release_snapshot(&self) -> PathBuf {

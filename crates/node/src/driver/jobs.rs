@@ -156,9 +156,10 @@ impl Jobs {
 
     /// Returns the result at once if the job was small enough to run here.
     pub fn submit(&self, job: Job) -> Option<Done> {
+        let has_no_threads = self.handle.config().threads == 0;
         if job.is_ledger_job() {
             let _ = self.ledger.send(Work::Job(job));
-        } else if is_ordered(&job) || is_small(&job) || self.handle.config().threads == 0 {
+        } else if is_ordered(&job) || is_small(&job) || has_no_threads && !is_long(&job) {
             return timed(&self.handle, phase(&job), || self.reader.run(job));
         } else {
             let (handle, reader, reporter) =
@@ -273,6 +274,11 @@ fn lookup_pool(threads: usize) -> Option<rayon::ThreadPool> {
 /// These must take effect before any later job starts.
 fn is_ordered(job: &Job) -> bool {
     matches!(job, Job::Pool { .. } | Job::Forget { .. })
+}
+
+/// These take tens of milliseconds, for which no new block should wait.
+fn is_long(job: &Job) -> bool {
+    matches!(job, Job::CheckRun { .. } | Job::LoadRun { .. } | Job::BuildRun { .. })
 }
 
 fn is_small(job: &Job) -> bool {

@@ -70,7 +70,7 @@ impl Session {
             max_inbound: config.max_inbound,
             seed: random()?,
             takes_proofs: config.takes_proofs(),
-            proves: config.proves,
+            proves: config.prover.is_some(),
             records: blame::load(&*driver.disk, &roster),
         };
         let (jobs, resume) = Jobs::start(handle.clone(), ledger)?;
@@ -256,6 +256,7 @@ impl Session {
             Event::Annexed => shared.annexed.send_replace(()),
             Event::Reached(reach) => _ = shared.reach.send_replace(reach),
             Event::CatchingUp(catch_up) => _ = shared.catch_up.send_replace(catch_up),
+            Event::Prove(span) => _ = shared.span_to_prove.send_replace(span),
             Event::Told { peer, origin, service, body } => {
                 self.post(service, Mail::Note { peer, origin, body })
             }

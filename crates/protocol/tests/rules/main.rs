@@ -15,6 +15,7 @@ mod rounds;
 mod serving;
 mod shares;
 mod signing;
+mod stocking;
 mod swarm;
 mod world;
 

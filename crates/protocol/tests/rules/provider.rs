@@ -1,8 +1,10 @@
 //! One provider, beside a scripted full node and a ledger that can be held up.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
+use kestrel_chain::Span;
 use kestrel_protocol::*;
 
 use crate::world::{Blocks, NETWORK, START, at, key, true_ledger, welcome};
@@ -45,6 +47,10 @@ pub struct Provider {
     pub doubts: usize,
     /// The length of each.
     pub slice_bytes: usize,
+    /// What its log of runs holds, the jobs that are left to the test, and what it has asked of its prover.
+    pub logged: Arc<HeldRuns>,
+    pub jobs: Vec<Job>,
+    pub proving: Vec<Option<Span>>,
 }
 
 pub fn brief(block: &str, has_ledger: bool, dissents: &[&str]) -> Brief {
@@ -80,6 +86,9 @@ impl Provider {
             reads: 0,
             doubts: 0,
             slice_bytes: 4,
+            logged: Arc::default(),
+            jobs: Vec::new(),
+            proving: Vec::new(),
         };
         provider.greet(MEMBER, Hello { join: true, ..Hello::default() });
         provider.full_node_reaches("a1");
@@ -213,6 +222,12 @@ impl Provider {
                     None => self.inputs.push_back(Input::Done(done)),
                 }
             }
+            Output::Job(Job::ListRuns) => {
+                let inventory = RunInventory { held: self.logged.clone(), bytes: 0 };
+                self.inputs.push_back(Input::Done(Done::Runs(inventory)));
+            }
+            Output::Job(job) => self.jobs.push(job),
+            Output::Event(Event::Prove(span)) => self.proving.push(span),
             _ => {}
         }
     }

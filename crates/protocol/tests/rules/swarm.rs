@@ -2,6 +2,7 @@
 
 mod catching_up;
 mod lines;
+mod runs;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -33,6 +34,9 @@ struct Leaf {
     are_alive: bool,
     /// How often it has asked its provider for blocks.
     rescues: usize,
+    /// The jobs that are left to the test.
+    jobs: Vec<Job>,
+    closed: Vec<PeerId>,
 }
 
 impl Leaf {
@@ -64,6 +68,8 @@ impl Leaf {
             joining,
             are_alive: false,
             rescues: 0,
+            jobs: Vec::new(),
+            closed: Vec::new(),
         };
         leaf.give(Input::Tick);
         assert_eq!(leaf.relays.len(), usize::from(referrals));
@@ -183,6 +189,14 @@ impl Leaf {
             },
             Output::Job(Job::Read { block, piece }) => {
                 Done::Read { block, piece, bytes: Some(Bytes::from_static(BUNDLE)) }
+            }
+            Output::Job(job) => {
+                self.jobs.push(job);
+                return None;
+            }
+            Output::Close { peer } => {
+                self.closed.push(peer);
+                return None;
             }
             _ => return None,
         };

@@ -7,5 +7,7 @@ mod filters;
 mod following;
 mod release;
 mod roster;
+#[cfg(unix)]
+mod runs;
 mod trader;
 mod wallet;

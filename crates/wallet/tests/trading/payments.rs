@@ -1,11 +1,13 @@
 //! Honest traders.
 
+use bitcoin::Amount;
+use kestrel_chain::{RUN_BLOCKS, is_marked};
 use kestrel_wallet::api::{Change, Kind, Outcome, State, Units};
 use kestrel_wallet::{Action, Error, Ledger, Order, Side, Terms};
 
-use crate::cheat::{Cheat, build, output, payload};
+use crate::cheat::{Cheat, build, output, payload, prevout};
 use crate::trader::{COIN, HONEST, LIAR, TOKENS, Trader, market, offer_of, sell, send};
-use crate::world::{Shown, World};
+use crate::world::{MARK, Shown, World};
 
 const START: (i128, i128) = (TOKENS as i128, COIN as i128);
 
@@ -263,6 +265,46 @@ fn a_plain_spend_is_noticed_and_its_tokens_are_recovered() {
     owner.place(&mut world, send(&to, 1));
     world.mine(1);
     assert_eq!((owner.audit(&mut world).0, payee.audit(&mut world).0), (999, 1_001));
+}
+
+#[test]
+fn tokens_that_a_marked_spend_detached_are_recovered_though_its_block_came_by_proof() {
+    for searches_by_filter in [false, true] {
+        let (mut world, mut owner, mut other) = market();
+        // Only a block with an unmarked transaction needs a proof.
+        let own_address = other.wallet.receive(false).coin_address;
+        other.place(&mut world, send(&own_address, 5_000));
+        let cheat = Cheat::new(&owner);
+        let (tokens, coin) = (cheat.tokens(&world), cheat.coin(&world));
+        let change = prevout(&world, coin);
+        let mut spend = build(
+            &[tokens, coin],
+            vec![output(change.value.to_sat() - 50_000, &change.script_pubkey)],
+        );
+        while !is_marked(spend.compute_txid(), MARK) {
+            spend.output[0].value -= Amount::ONE_SAT;
+        }
+        world.send(cheat.sign(&world, spend)).unwrap();
+        world.mine(RUN_BLOCKS);
+        owner.observe_by_proof(&world);
+        if searches_by_filter {
+            owner.wallet.follow(&world.shown());
+            owner.search(&world, HONEST, true);
+        } else {
+            owner.sync(&mut world);
+        }
+
+        world.mine(100 - RUN_BLOCKS);
+        owner.observe(&world, &world.shown());
+        owner.wallet.follow(&world.shown());
+        owner.search(&world, HONEST, true);
+        owner.wallet.conclude(&[HONEST], &[], &[HONEST], u32::MAX);
+        assert_eq!(owner.balance(&world).tokens.detached, TOKENS.into());
+        owner.place(&mut world, Action::Reattach);
+        world.mine(1);
+        owner.audit(&mut world);
+        assert_eq!(owner.balance(&world).tokens.maturing, TOKENS.into());
+    }
 }
 
 #[test]

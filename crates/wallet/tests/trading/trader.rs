@@ -8,7 +8,7 @@ use std::time::Duration;
 use bitcoin::bip32::{ChildNumber, Xpub};
 use bitcoin::secp256k1::Secp256k1;
 use bitcoin::{OutPoint, ScriptBuf, Transaction};
-use kestrel_chain::Chain;
+use kestrel_chain::{Chain, MAX_PROOF_NODES, Prover, RUN_BLOCKS, Run, Statement, Txid, Verifier};
 use kestrel_wallet::api::{Activity, Balance, Change, Kind, Outcome, State, Units};
 use kestrel_wallet::{
     Action, Error, Ledger, Offer, Order, Origin, ProviderKey, Seed, Signer, Step, Vault, Wallet,
@@ -16,7 +16,7 @@ use kestrel_wallet::{
 };
 
 use crate::providers::{Line, Provider};
-use crate::world::{Shown, World};
+use crate::world::{MARK, Shown, World};
 
 pub const HONEST: ProviderKey = [1; 32];
 pub const LIAR: ProviderKey = [2; 32];
@@ -183,6 +183,39 @@ impl Trader {
             self.wallet.observe(block.chain.id(), &block.bundle, &block.delta);
         }
         self.applied = tip.clone();
+    }
+
+    /// Shows the wallet the next blocks as they come in a proven run, with no Merkle branches.
+    pub fn observe_by_proof(&mut self, world: &World) {
+        struct Trusted;
+        impl Prover for Trusted {
+            fn max_nodes(&self) -> usize {
+                MAX_PROOF_NODES
+            }
+            fn proof_bytes(&self, _: usize) -> usize {
+                0
+            }
+            fn prove(&self, _: &Statement, _: &[Vec<Txid>]) -> Vec<u8> {
+                vec![0]
+            }
+        }
+        impl Verifier for Trusted {
+            fn accepts(&self, _: &Statement, _: &[u8]) -> bool {
+                true
+            }
+        }
+        let heights = (1..=RUN_BLOCKS).map(|step| self.applied.height() + step);
+        let blocks = Vec::from_iter(
+            heights.map(|it| &world.blocks[&world.base.tip().ancestor(it).unwrap().hash()]),
+        );
+        let bundles = Vec::from_iter(blocks.iter().map(|block| block.bundle.clone()));
+        self.applied = blocks[blocks.len() - 1].chain.clone();
+        let wire = Run::encode(MARK, &bundles, Some(&Trusted)).unwrap();
+        let run = Run::verify(self.applied.hash(), MARK, wire, &Trusted).unwrap();
+        assert!(run.blocks()[0].rests_on_proof());
+        for (block, proven) in blocks.iter().zip(run.blocks()) {
+            self.wallet.observe(block.chain.id(), proven, &block.delta);
+        }
     }
 
     /// Jumps to the tip, as a node does from a release snapshot.

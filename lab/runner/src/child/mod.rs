@@ -4,6 +4,7 @@
 mod disk;
 mod hooks;
 mod prepare;
+mod proofs;
 mod switchboard;
 
 use std::io::Write;
@@ -114,6 +115,7 @@ pub fn run() -> Result<()> {
         public_port: Some(launch.listen.port()),
         upload_rate: launch.upload_bytes_per_s,
         threads: launch.threads.unwrap_or(defaults.threads),
+        run_proofs: launch.run_proofs,
         ..defaults
     };
     let meter = controls.meter.clone();

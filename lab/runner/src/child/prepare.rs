@@ -1,18 +1,26 @@
 //! `kestrel lab prepare`: replays a history once, and keeps what nodes of each age would hold.
 
+use std::collections::VecDeque;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
+use kestrel_chain::{BlockId, Bundle, RUN_BLOCKS, Run, Span};
 use kestrel_ledger::{Owner, apply};
 use kestrel_network::{Network, Release as Pinned};
-use kestrel_store::{BundleLog, Folder, LOG_BYTES, Options, Release, Stage, Store};
+use kestrel_proof::RunVerifier;
+use kestrel_protocol::limits::SETTLED_BLOCKS;
+use kestrel_protocol::settled_spans;
+use kestrel_store::{BundleLog, Folder, LOG_BYTES, Options, Release, RunLog, Stage, Store};
 use kestrel_traffic::{Block, World};
+use kestrel_worker::{CheckedRun, Runs};
 
+use super::proofs::prove_all;
 use super::{hear, tell};
 use crate::folders::clone_tree;
-use crate::world::{FACTS_FILE, Facts, NETWORK_FILE, RELEASE_FILE, Recipe, template_name};
+use crate::world::{FACTS_FILE, Facts, NETWORK_FILE, Proofs, RELEASE_FILE, Recipe, template_name};
 use crate::{process, product};
 
 /// Changes kept in memory while the ledger is fanned out.
@@ -26,17 +34,26 @@ struct Replica {
     store: Store,
     /// Absent while the blocks are too old for any log to hold.
     log: Option<BundleLog>,
+    runs: Runs,
 }
 
 impl Replica {
-    fn open(path: PathBuf, options: Options) -> Result<Self> {
-        let store = Store::open(Arc::new(Folder::open(&path)?), options)?;
-        Ok(Self { path, store, log: None })
+    fn open(path: PathBuf, options: Options, mark: u8) -> Result<Self> {
+        let folder = Arc::new(Folder::open(&path)?);
+        let runs = Runs::new(RunLog::open(folder.clone())?, mark, false);
+        Ok(Self { path, store: Store::open(folder, options)?, log: None, runs })
     }
 
-    fn apply(&mut self, block: &Block, mark: u8, logged: bool) -> Result<()> {
-        let bundle = block.bundle(mark)?;
-        let delta = self.store.read(|view| apply(view, block.id().height, &bundle))??;
+    fn stock(&self, span: Span, wire: Bytes, mark: u8) -> Result<()> {
+        let header = self.store.view().header(span.last())?.context("the span is not applied")?;
+        let last = BlockId { height: span.last(), hash: header.block_hash() };
+        let run = CheckedRun::verify(last, mark, wire, &RunVerifier).context("a run is false")?;
+        self.runs.put(last, &run);
+        Ok(())
+    }
+
+    fn apply(&mut self, block: &Block, bundle: &Bundle, logged: bool) -> Result<()> {
+        let delta = self.store.read(|view| apply(view, block.id().height, bundle))??;
         self.store.commit(&block.chain, delta)?;
         if logged {
             let log = match self.log.take() {
@@ -90,7 +107,7 @@ fn replay(
     let scratch = tempfile::tempdir_in(out)?;
     let mut bulk = options.clone();
     bulk.limits.overlay_changes = BULK_CHANGES;
-    let mut replica = Replica::open(scratch.path().join("old"), bulk)?;
+    let mut replica = Replica::open(scratch.path().join("old"), bulk, history.mark)?;
     let mut pinned = None;
     // The steps stop where the ledger was fanned out, which would only make them huge.
     let release_height = history.height().saturating_sub(recipe.release_age);
@@ -98,9 +115,32 @@ fn replay(
         Stage::heights(&options.limits, options.genesis.block.height, release_height);
     undo_heights.retain(|height| *height >= history.fan_out_height());
     let mut earlier = Vec::new();
+    let (mut recent, mut to_prove, mut logged_from) = (VecDeque::new(), Vec::new(), 0);
     for block in blocks {
         let age = history.height() - block.id().height;
-        replica.apply(&block, history.mark, block.id().height > history.fan_out_height())?;
+        let (height, bundle) = (block.id().height, block.bundle(history.mark)?);
+        replica.apply(&block, &bundle, height > history.fan_out_height())?;
+        // A node that follows the chain builds the run of each span as it settles.
+        recent.push_back(bundle);
+        if recent.len() > (RUN_BLOCKS + SETTLED_BLOCKS) as usize {
+            recent.pop_front();
+        }
+        let settled = settled_spans(history.fan_out_height() + 1, height).next_back().map(Span);
+        if let Some(span) = settled.filter(|span| span.last() + SETTLED_BLOCKS == height) {
+            let bundles = Vec::from_iter(recent.iter().take(RUN_BLOCKS as usize).cloned());
+            if recipe.proofs.as_ref().is_some_and(|it| span.last() + it.blocks > history.height()) {
+                to_prove.push((span, bundles.clone()));
+            }
+            if span.first() >= logged_from {
+                replica.stock(span, Run::encode(history.mark, &bundles, None)?, history.mark)?;
+            }
+        }
+        if let Some(Proofs { folder, .. }) = recipe.proofs.as_ref().filter(|_| age == 0) {
+            let (spans, bundles): (Vec<_>, Vec<_>) = to_prove.drain(..).unzip();
+            for (span, wire) in spans.into_iter().zip(prove_all(history.mark, &bundles, folder)?) {
+                replica.stock(span, wire, history.mark)?;
+            }
+        }
         if undo_heights.contains(&block.id().height) {
             earlier.insert(0, Stage::from(replica.store.view()));
         }
@@ -111,8 +151,12 @@ fn replay(
             let (pin, folder) = (release.pin(), Folder::open(scratch.path().join("new"))?);
             pinned = Some(Pinned { hash: pin.0, bytes: release.bytes(), block: release.block() });
             pin.install(&out.join(RELEASE_FILE), &folder)?;
-            replica =
-                Replica::open(folder.path().into(), Options { pin: Some(pin), ..options.clone() })?;
+            replica = Replica::open(
+                folder.path().into(),
+                Options { pin: Some(pin), ..options.clone() },
+                history.mark,
+            )?;
+            logged_from = block.id().height + 1;
         }
         if recipe.ages.contains(&age) {
             replica.keep_as(&out.join(template_name(age)))?;

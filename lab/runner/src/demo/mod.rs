@@ -92,6 +92,7 @@ async fn open(binary: PathBuf, folder: &Path) -> Result<Company> {
     let venue = Venue {
         binary,
         cache: folder.join("cache"),
+        proofs: None,
         work: folder.into(),
         logs: folder.into(),
         layout,

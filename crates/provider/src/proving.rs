@@ -1,0 +1,116 @@
+//! Proves the spans that the machine asks for, in a process of its own.
+//!
+//! A proof takes minutes and gigabytes. A process can be given the lowest priority and a hard limit on
+//! memory, can be stopped at once, and returns all its memory. If it fails, the provider goes on.
+
+use std::io::{self, Read, Write};
+use std::process::Stdio;
+
+use bytes::Bytes;
+use kestrel_chain::{Bundle, Header, Run, Span};
+use kestrel_node::{Handle, ProverCommand, Setup, become_background_process, blocking};
+use kestrel_proof::RunProver;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::process::Command;
+
+/// By default a provider proves only if the largest prover takes at most one part in this many of
+/// its machine's memory. Smaller provers make longer runs, so they are left to the operator's choice.
+const MEMORY_SHARE: u64 = 3;
+
+/// What the prover reads from its standard input, after its length as 8 little-endian bytes.
+#[derive(Serialize, Deserialize)]
+struct Order {
+    mark: u8,
+    memory_bytes: u64,
+    bundles: Vec<(Header, Bytes)>,
+}
+
+/// The memory to give the prover on a machine that has so much, if the operator says nothing.
+pub fn usual_prover_memory(machine_bytes: u64) -> Option<u64> {
+    Some(RunProver::LARGEST.memory_bytes()).filter(|needed| needed * MEMORY_SHARE <= machine_bytes)
+}
+
+/// Whether any prover fits in so much memory.
+pub fn is_enough_to_prove(memory_bytes: u64) -> bool {
+    RunProver::within(memory_bytes).is_some()
+}
+
+pub fn attach(setup: &mut Setup) {
+    let handle = setup.handle();
+    let Some(prover) = handle.config().prover.clone() else { return };
+    setup.spawn(async move {
+        let mut wanted = handle.span_to_prove();
+        loop {
+            let span = *wanted.borrow_and_update();
+            let work = async {
+                if let Some(span) = span {
+                    let front = prove(&handle, &prover, span).await;
+                    match &front {
+                        Ok(_) => tracing::info!(%span, "proved a run"),
+                        Err(error) => tracing::warn!(%span, %error, "cannot prove a run"),
+                    }
+                    handle.proven(span, front.ok()).await;
+                }
+                std::future::pending::<()>().await
+            };
+            // Dropping the work ends its process.
+            tokio::select! {
+                () = work => {}
+                changed = wanted.changed() => if changed.is_err() { return },
+            }
+        }
+    });
+}
+
+/// Returns the front of the span's run.
+async fn prove(handle: &Handle, prover: &ProverCommand, span: Span) -> io::Result<Bytes> {
+    let (reader, mark, memory_bytes) =
+        (handle.reader(), handle.network().mark, prover.memory_bytes);
+    let order = blocking(move || {
+        let bundles =
+            reader?.bundles_of(span)?.iter().map(|it| (*it.header(), it.wire())).collect();
+        postcard::to_stdvec(&Order { mark, memory_bytes, bundles }).ok()
+    });
+    let order =
+        order.await.ok_or_else(|| io::Error::other("its bundles are not all in the log"))?;
+
+    let mut command = Command::new(&prover.program);
+    command.args(&prover.arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
+    let mut child = command.spawn()?;
+    let pipes = child.stdin.take().zip(child.stdout.take());
+    let (mut input, mut output) = pipes.expect("both were asked for");
+    input.write_u64_le(order.len() as u64).await?;
+    input.write_all(&order).await?;
+    let mut front = Vec::new();
+    output.read_to_end(&mut front).await?;
+    match child.wait().await? {
+        status if status.success() => Ok(front.into()),
+        status => {
+            Err(io::Error::other(format!("the prover ended with {status}; it may lack memory")))
+        }
+    }
+}
+
+/// The body of the prover's process: reads one order, and writes the front of its run.
+pub fn run_prover() -> io::Result<()> {
+    let (mut length, mut order) = ([0; size_of::<u64>()], Vec::new());
+    io::stdin().read_exact(&mut length)?;
+    io::stdin().take(u64::from_le_bytes(length)).read_to_end(&mut order)?;
+    let Order { mark, memory_bytes, bundles } =
+        postcard::from_bytes(&order).map_err(io::Error::other)?;
+    drop(order);
+    // The provider keeps its end of the pipe open, so this ends the prover if the provider is killed.
+    std::thread::spawn(|| {
+        let _ = io::stdin().read(&mut [0]);
+        std::process::exit(1);
+    });
+    become_background_process(memory_bytes)?;
+
+    let prover = RunProver::within(memory_bytes).ok_or(io::ErrorKind::OutOfMemory)?;
+    let bundles = bundles.into_iter().map(|(header, wire)| Bundle::verify(&header, mark, wire));
+    let bundles: Vec<_> = bundles.collect::<Result<_, _>>().map_err(io::Error::other)?;
+    let wire = Run::encode(mark, &bundles, Some(&prover)).map_err(io::Error::other)?;
+    io::stdout().write_all(Run::front(&wire).map_err(io::Error::other)?)?;
+    io::stdout().flush()
+}
