@@ -155,6 +155,20 @@ fn traders_swap_in_the_home_world_beside_the_other_wallets() {
 }
 
 #[test]
+fn a_laptop_that_returns_buys_from_the_book() {
+    let folder = tempfile::tempdir().unwrap();
+    let steps = "[homes]\n[[fleet]]\n[[fleet]]\nname = 'absent'\nshare = 0.125\n\
+        start = { away = { blocks = 60 } }\n\
+        [[step]]\nat_s = 1\ndo = 'start'\nnodes = 'absent'\nwith_purchase = 'main'";
+    let world = WORLD.replace("[world]", "[world]\noffers = 200");
+    fs::write(folder.path().join("test.toml"), world + steps).unwrap();
+    let report =
+        report(folder.path(), lab(folder.path(), "run test.toml --out out").output().unwrap());
+    let waits = &report["waits"]["main"];
+    assert_eq!([&waits["count"], &waits["never"]], [1, 0], "{report:#}");
+}
+
+#[test]
 fn a_line_that_changes_in_the_home_world_is_refused() {
     let step = "[homes]\n[[step]]\nat_s = 1\ndo = 'line'\nnodes = 'all'\nloss = 0.1";
     let folder = scenario(step);

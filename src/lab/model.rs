@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
-use kestrel_model::{Proofs, Settings, Stores};
+use kestrel_model::{Load, Outcome, Proofs, Settings, Stores};
 use kestrel_scenario::{Host, Mode, Options, Timeline};
 
 use super::run::{PlayArgs, conclude};
@@ -96,5 +96,25 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         outcome.early_copies,
         outcome.breakdown,
     );
+    eprint!("{}", market_figures(&outcome));
     conclude(&outcome.report, context)
+}
+
+/// How full the traders made the blocks, and what that cost the busiest provider.
+fn market_figures(outcome: &Outcome) -> String {
+    let (traded, loads) = (&outcome.traded, &outcome.provider_loads);
+    let (Some(least), Some(most)) = (traded.iter().min(), traded.iter().max()) else {
+        return String::new();
+    };
+    let mbit = |bytes: fn(&Load) -> u64| loads.iter().map(bytes).max().unwrap_or(0) as f64 * 8e-6;
+    let seconds = outcome.report.duration_s;
+    format!(
+        "{} blocks held {} of the traders' transactions, from {least} to {most} each.\n\
+         A provider sent at most {:.1} Mbit/s over the run and {:.1} Mbit in one second, and received {:.1} Mbit/s.\n",
+        traded.len(),
+        traded.iter().sum::<usize>(),
+        mbit(|load| load.sent) / seconds,
+        mbit(|load| load.busiest_second),
+        mbit(|load| load.received) / seconds,
+    )
 }

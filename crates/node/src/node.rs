@@ -13,11 +13,12 @@ use crate::limits::{IDLE_THREAD, SERVICE_THREADS, STOP_TIMEOUT};
 use crate::net::mapping::{Mapper, Mapping};
 use crate::setup::Task;
 use crate::view::Board;
-use crate::{Config, Error, Gateway, Handle, Hooks, Setup, api, net, platform, services};
+use crate::{Config, Error, Gateway, Handle, Hooks, Market, Setup, api, net, platform, services};
 
 /// A running node. Dropping it stops it.
 pub struct Node {
     handle: Handle,
+    market: Market,
     api: Option<SocketAddr>,
     listen: Option<SocketAddr>,
     services: runtime::Handle,
@@ -70,6 +71,7 @@ impl Node {
         let mut setup = Setup::new(handle.clone(), disk.clone());
         services::attach(&mut setup, hooks.transport.clone())?;
         attach(&mut setup)?;
+        let market = setup.market();
         let Setup { routes, mut tasks, observers, mailboxes, source, .. } = setup;
 
         let ledger = Ledger::open(&handle, &disk, Observers(observers))?;
@@ -84,6 +86,7 @@ impl Node {
         let services = runtime("service", SERVICE_THREADS)?;
         let mut node = Self {
             handle: handle.clone(),
+            market,
             api: api_address,
             listen,
             services: services.handle().clone(),
@@ -111,6 +114,10 @@ impl Node {
 
     pub fn handle(&self) -> &Handle {
         &self.handle
+    }
+
+    pub fn market(&self) -> &Market {
+        &self.market
     }
 
     pub fn api_address(&self) -> Option<SocketAddr> {

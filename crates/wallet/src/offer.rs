@@ -41,7 +41,7 @@ pub struct Offer {
 
 impl Offer {
     /// An offer of `tokens` on `output`, still without its signature.
-    pub(crate) fn new(
+    pub fn new(
         network: &Network,
         (outpoint, output): (OutPoint, &TxOut),
         tokens: Tokens,
@@ -61,7 +61,8 @@ impl Offer {
         }
     }
 
-    pub(crate) fn signed(mut self, keypair: &Keypair) -> Self {
+    /// `keypair` is that of the output, with its taproot tweak.
+    pub fn signed(mut self, keypair: &Keypair) -> Self {
         let signature = SECP.sign_schnorr_no_aux_rand(&self.digest(), keypair).serialize();
         self.signature.as_flattened_mut().copy_from_slice(&signature);
         self

@@ -8,6 +8,7 @@ use kestrel_chain::{BlockHash, BlockId, Bundle, Chain, Header, Outline};
 use kestrel_ledger::LedgerHash;
 use kestrel_liars::Replayed;
 use kestrel_scenario::Figures;
+use kestrel_store::LedgerView;
 use kestrel_wallet::filter::Indexed;
 
 use crate::engine::Nanos;
@@ -39,6 +40,8 @@ pub struct Mined {
     pub published: Option<Nanos>,
     /// For liars, who meet only published blocks.
     pub replayed: Option<Arc<Replayed>>,
+    /// The ledger at this block, for the market of hosts that have no store of their own.
+    pub view: Option<LedgerView>,
     pub cut: OnceLock<Cut>,
     pub indexed: OnceLock<Indexed>,
     /// The bare run and the proven one, if this block ends a span.

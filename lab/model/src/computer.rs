@@ -1,21 +1,25 @@
 //! One simulated laptop or server, and what a scenario can do to it.
 
-use kestrel_chain::BlockId;
+use kestrel_chain::{BlockId, Chain};
 use kestrel_liars::Liar;
+use kestrel_market::Listing;
 use kestrel_protocol::{Config, Input, Machine, Role};
-use kestrel_scenario::{Host, HostEvent, Lie, Lying, Seen};
+use kestrel_scenario::{Host, HostEvent, Lie, Lying, Move, Seen};
+use kestrel_traders::Statement;
 use kestrel_wallet::Offer;
 use rand::{SeedableRng, rngs::SmallRng};
 
 use crate::backup::Backup;
 use crate::engine::{self, NEVER, Nanos};
 use crate::full_node::Tips;
+use crate::load::Load;
+use crate::market::{Carriers, FullNodeCall, Sent, Shopper};
 use crate::oracle::hash_of;
 use crate::phases::Marks;
 use crate::process::{Hardware, Process, Work, trace};
 use crate::sockets::{Packet, Parting, Sockets};
 use crate::storage::Storage;
-use crate::trader::{Errand, Need};
+use crate::trader::{Errand, LOT, Need};
 use crate::wallets::OpenWallet;
 use crate::world::{PORT, SECOND, World};
 
@@ -44,6 +48,19 @@ pub enum Event {
     Errand(Errand),
     /// Offers for a trader to take.
     Offers(Vec<Offer>),
+    /// Blocks were mined before the host first ran. A shared store is given them, up to this one.
+    Preload(Chain),
+    /// Absent sellers' offers, for a provider's book.
+    List(Vec<Listing>),
+    /// The `trade` step with this index.
+    Trade {
+        step: usize,
+        how: Move,
+    },
+    Purchase {
+        step: usize,
+        shopper: Box<Shopper>,
+    },
     /// Asks for counters.
     Count,
 }
@@ -52,6 +69,11 @@ pub enum Note {
     Seen(Seen),
     /// Raw transactions that a provider has given its full node.
     Submitted(Vec<Vec<u8>>),
+    FullNode(Box<FullNodeCall>),
+    Sent(Box<Sent>),
+    Statement(Box<Statement>),
+    /// A provider's, since it was last counted.
+    Load(Load),
     Need(Need),
     /// A trader has made a wallet with these descriptors.
     Wallet(Vec<String>),
@@ -158,6 +180,12 @@ impl Computer {
         }
     }
 
+    fn settle(&mut self, context: &mut Context) {
+        if let Some(process) = self.process.as_mut().filter(|_| self.frozen.is_none()) {
+            process.settle(&mut self.hardware, context);
+        }
+    }
+
     fn strike(&mut self, event: HostEvent, context: &mut Context) {
         trace("!!", &event, context);
         let host = &mut self.hardware;
@@ -190,7 +218,11 @@ impl Computer {
             HostEvent::FailRpc(fault) => {
                 self.process.iter_mut().for_each(|process| process.rpc_fault = Some(fault));
             }
-            HostEvent::Honest {} => self.set_lying(None, context),
+            HostEvent::Cheat { how } => host.trader.get_or_insert_default().bot.cheat = Some(how),
+            HostEvent::Honest {} => {
+                host.trader.iter_mut().for_each(|trader| trader.bot.cheat = None);
+                self.set_lying(None, context);
+            }
             // The director moves hosts between sides, and the checker does the expecting.
             _ => {}
         }
@@ -247,6 +279,14 @@ impl Computer {
         let process =
             self.process.insert(Box::new(Process::new(machine, liar, jobs, height, context.now)));
         process.wallet = wallet;
+        if world.carriers == Carriers::Everyone
+            || world.carriers == Carriers::Providers && world.is_provider(context.id)
+        {
+            process.open_market(host, context);
+        }
+        if let (Some(trader), Host::Node(node)) = (&mut host.trader, host.who) {
+            trader.bot.on_start(node);
+        }
         process.keep_up(host, context);
         host.sockets.map_port(context);
         // A node opens its wallet as it starts, so that the wallet sees the blocks of the catch-up.
@@ -260,6 +300,7 @@ impl Computer {
         let Some(mut process) = self.process.take() else { return };
         let (host, lose_power) = (&mut self.hardware, parting == Parting::Silent);
         process.count(host.who, context);
+        process.end_purchase(context);
         host.sockets.close_all(parting, context);
         host.sockets.next_run();
         host.storage.close(process.jobs, lose_power, context.world, &mut host.rng);
@@ -341,6 +382,34 @@ impl engine::Host for Computer {
                 self.on_work(Work::Errand(errand), context);
             }
             Event::Offers(offers) => self.hardware.trader.get_or_insert_default().learn(offers),
+            Event::Preload(tip) => {
+                if let Storage::Shared(saved) = &mut self.hardware.storage {
+                    saved.tip = tip;
+                }
+            }
+            Event::List(listings) => {
+                if let Some(market) = self.process.as_mut().and_then(|it| it.market.as_mut()) {
+                    market.list(listings);
+                }
+                self.settle(context);
+            }
+            Event::Trade { step, how } => {
+                context.note(Note::Seen(Seen::Did { step }));
+                if let (Some(trader), Host::Node(node)) =
+                    (&mut self.hardware.trader, self.hardware.who)
+                {
+                    trader.bot.add(node, step, how, LOT, context);
+                }
+                self.settle(context);
+            }
+            Event::Purchase { step, shopper } => {
+                context.note(Note::Seen(Seen::Did { step }));
+                match &mut self.process {
+                    Some(process) => process.add_shopper(*shopper, context),
+                    None => shopper.give_up(context),
+                }
+                self.settle(context);
+            }
             Event::Count => {
                 if let Some(process) = &mut self.process {
                     process.count(self.hardware.who, context);

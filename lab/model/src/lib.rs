@@ -11,6 +11,8 @@ mod director;
 mod engine;
 mod full_node;
 mod line;
+mod load;
+mod market;
 mod miners;
 mod oracle;
 mod past;
@@ -32,6 +34,7 @@ use std::time::Duration;
 use kestrel_scenario::{Action, Host, HostEvent, Report, Timeline};
 use kestrel_store::{LOG_BYTES, Limits};
 
+pub use load::Load;
 pub use phases::Breakdown;
 pub use random::{Mix, Trial};
 pub use runs::Proofs;
@@ -106,16 +109,16 @@ pub struct Outcome {
     pub events: u64,
     /// How many mined transactions touched a trader's wallet, on any branch.
     pub wallet_movements: usize,
+    /// In a scenario with a market, the traders' transactions in each block after time zero.
+    pub traded: Vec<usize>,
+    /// The bytes of messages that each provider's line carried after time zero.
+    pub provider_loads: Vec<Load>,
     /// How many blocks came in runs, to the processes that still ran at the end.
     pub blocks_from_runs: u64,
 }
 
 /// Plays the timeline on the current rayon pool. A broken promise is in the report, not an error.
 pub fn play(timeline: &Timeline, settings: &Settings) -> anyhow::Result<Outcome> {
-    anyhow::ensure!(
-        !timeline.has_market(),
-        "`trade` steps use the HTTP API; play them with `lab run`"
-    );
     anyhow::ensure!(
         settings.stores == Stores::Own || !timeline.handles_wallets(),
         "steps on wallets and folders need `--stores own`"

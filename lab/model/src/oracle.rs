@@ -62,6 +62,8 @@ pub struct Oracle {
     pub worker: Worker,
     pub catalogue: Arc<Catalogue>,
     pub watched: Watched,
+    /// Whether the catalogue gets the ledger at each further block.
+    pub keeps_views: bool,
 }
 
 impl Oracle {
@@ -87,6 +89,7 @@ impl Oracle {
             replayed: published
                 .and_then(|_| Replayed::read(&self.worker.reader(), chain.id()))
                 .map(Arc::new),
+            view: self.keeps_views.then(|| view.clone()),
             raw: bytes,
             is_whole,
             cut: OnceLock::new(),

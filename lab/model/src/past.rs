@@ -209,7 +209,8 @@ fn replay_product(
     let cap = (settings.stores == Stores::Shared).then_some(LOG_BYTES);
     let options = Options { limits, ..options.clone() };
     let (worker, _) = open_worker(&archive, &options, cap, mark, settings.proofs)?;
-    let mut oracle = Oracle { worker, catalogue: Arc::new(Catalogue::new()), watched };
+    let mut oracle =
+        Oracle { worker, catalogue: Arc::new(Catalogue::new()), watched, keeps_views: false };
     let mut release = None;
     for (index, block) in blocks.iter().cloned().enumerate() {
         let is_release = release_at == Some(&block.chain);

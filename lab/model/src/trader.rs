@@ -6,18 +6,20 @@
 use std::collections::VecDeque;
 
 use bitcoin::hashes::Hash as _;
-use kestrel_protocol::{Callee, Command, ProviderId, Service};
+use kestrel_chain::BlockId;
 use kestrel_scenario::{Hash, Host, HostEvent, Seen, SwapEntry, WalletHistory};
+use kestrel_traders::{Lot, SPARE_COINS, Statement};
 use kestrel_traffic::Payment;
 use kestrel_wallet::api::{Kind, Outcome};
 use kestrel_wallet::{
-    Action, Error, Ledger, Network, Offer, Origin, ProviderKey, Seed, Signer, Step, Vault, Wallet,
-    filter, query,
+    Action, Error, Ledger, Network, Offer, Origin, Parcel, ProviderKey, Seed, Signer, Step, Vault,
+    Wallet, filter,
 };
 use kestrel_worker::wallet::{Shown, WalletFile};
 
 use crate::catalogue::Catalogue;
 use crate::computer::{Context, Note};
+use crate::market::{Bot, Carriers, Submissions};
 use crate::oracle::hash_of;
 use crate::world::{EPOCH, SECOND, World};
 
@@ -26,6 +28,7 @@ use crate::world::{EPOCH, SECOND, World};
 const KDF_MEMORY_MIB: u32 = 8;
 const LOT_TOKENS: u64 = 1_000_000;
 const LOT_PRICE_SATS: u64 = 100_000;
+pub const LOT: Lot = Lot { tokens: LOT_TOKENS, price: LOT_PRICE_SATS };
 const COIN_SATS: u64 = 2 * LOT_PRICE_SATS;
 /// What each payment of a `pay` step sends.
 const PAYMENT_TOKENS: u64 = 1;
@@ -45,6 +48,8 @@ pub enum Errand {
     Review,
     /// Reads the balance and the history as they stand, with no search of the chain.
     Look,
+    /// Gives a statement for the audit, once every move in the market is over.
+    Audit,
     Fund,
     Pay(u32),
     Restore {
@@ -80,7 +85,9 @@ pub enum Need {
 pub struct Trader {
     wanted: VecDeque<Offer>,
     offered: usize,
-    calls: u64,
+    pub bot: Bot,
+    /// For a node that has no market service.
+    pub submissions: Submissions,
 }
 
 impl Trader {
@@ -88,7 +95,7 @@ impl Trader {
         self.wanted.extend(offers);
     }
 
-    /// Returns the calls that send the wallet's transactions to every provider.
+    /// Returns the transactions to send.
     pub fn run(
         &mut self,
         errand: Errand,
@@ -96,7 +103,7 @@ impl Trader {
         file: &mut WalletFile,
         ledger: &Shown<'_>,
         context: &mut Context,
-    ) -> Vec<Command> {
+    ) -> Vec<Parcel> {
         let world = context.world;
         let time = EPOCH.as_secs() + context.now / SECOND;
         if matches!(file.wallet(), Err(Error::NoWallet)) {
@@ -107,13 +114,23 @@ impl Trader {
             // A real search takes time, during which a client may ask.
             sights.extend(look(node, wallet, ledger));
             if !matches!(errand, Errand::Look) {
-                search(wallet, ledger, world);
+                search(wallet, ledger, world, |_| true);
                 sights.extend(look(node, wallet, ledger));
             }
             match errand {
-                Errand::Prepare { buys, sells } => self.prepare(buys, sells, wallet, ledger, time),
+                Errand::Prepare { buys, sells } => {
+                    let spare = if world.carriers == Carriers::Nobody { 0 } else { SPARE_COINS };
+                    self.prepare((buys, sells, spare), wallet, ledger, time)
+                }
                 Errand::Swap => self.swap(node, wallet, ledger, time),
                 Errand::Review => Ok(history(node, wallet)),
+                Errand::Audit if self.bot.is_busy() => Ok(None),
+                Errand::Audit => {
+                    let (balance, descriptors) =
+                        (wallet.balance(ledger)?, wallet.info().descriptors);
+                    let items = wallet.history(None, usize::MAX, false).items;
+                    Ok(Some(Note::Statement(Box::new(Statement { balance, items, descriptors }))))
+                }
                 Errand::Fund => Ok(Some(funds(wallet, 1, 1))),
                 Errand::Pay(count) => {
                     let to = world.watched.outsider();
@@ -138,28 +155,18 @@ impl Trader {
             }
             _ => {}
         }
-        let bodies = parcels.iter().map(|parcel| query::encode(&parcel.query()).into());
-        let mut calls = Vec::new();
-        for body in bodies.collect::<Vec<bytes::Bytes>>() {
-            for provider in 0..world.keys.len() as ProviderId {
-                self.calls += 1;
-                let (call, to) = (self.calls, Callee::Provider(provider));
-                calls.push(Command::Ask { call, to, service: Service::Wallet, body: body.clone() });
-            }
-        }
-        calls
+        parcels
     }
 
     fn prepare(
         &mut self,
-        buys: usize,
-        sells: usize,
+        (buys, sells, spare): (usize, usize, usize),
         wallet: &mut Wallet,
         ledger: &dyn Ledger,
         time: u64,
     ) -> Result<Option<Note>, Error> {
         if wallet.history(None, 1, false).items.is_empty() {
-            return Ok(Some(funds(wallet, sells, buys + sells + 1)));
+            return Ok(Some(funds(wallet, sells + spare, buys + sells + spare + 1)));
         }
         while self.offered < sells {
             let sell = Action::Sell { tokens: LOT_TOKENS.into(), price: LOT_PRICE_SATS.into() };
@@ -229,18 +236,26 @@ fn look(node: u32, wallet: &mut Wallet, ledger: &dyn Ledger) -> impl Iterator<It
     balance.into_iter().chain(history.map(|history| Seen::WalletHistory { node, history }))
 }
 
-fn search(wallet: &mut Wallet, ledger: &dyn Ledger, world: &World) -> Option<()> {
+/// A block that `may_pay` rules out gets an empty filter, which is quicker to read than its own.
+pub fn search(
+    wallet: &mut Wallet,
+    ledger: &dyn Ledger,
+    world: &World,
+    may_pay: impl Fn(BlockId) -> bool,
+) -> Option<()> {
     let catalogue: &Catalogue = &world.commons.catalogue;
     let indexed = |block| Some(catalogue.get(block)?.indexed(world.commons.mark));
+    let filter =
+        |block| if may_pay(block) { Some(indexed(block)?.filter()) } else { Some(&[0][..]) };
     while ledger.is_synced() && wallet.is_unsearched(ledger, &SEARCHED_WITH) {
-        let claim = |block| Some((block, filter::hash(indexed(block)?.filter())));
+        let claim = |block| Some((block, filter::hash(filter(block)?)));
         let claims: Vec<_> =
             wallet.unsearched(ledger, &SEARCHED_WITH).into_iter().map_while(claim).collect();
         claims.first()?;
         let mut done = None;
         while let Some(step) = wallet.search(ledger, SEARCHED_WITH, &claims, done.as_ref()) {
             match &step {
-                Step::Filter(block) => wallet.read_filter(*block, indexed(*block)?.filter())?,
+                Step::Filter(block) => wallet.read_filter(*block, filter(*block)?)?,
                 Step::Proofs(block, fingerprints) => {
                     let mut from = Some(0);
                     while let Some(position) = from {

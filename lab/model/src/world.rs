@@ -11,6 +11,7 @@ use kestrel_scenario::flow::{Control, Path};
 use kestrel_scenario::{Host, Line, Router, Tcp, Timeline};
 
 use crate::engine::{HostId, Nanos};
+use crate::market::Carriers;
 use crate::oracle::Watched;
 use crate::past::Past;
 use crate::shared_worker::Commons;
@@ -57,6 +58,7 @@ pub struct World {
     /// Set if every node has a wallet. The traders, who come first, have their own.
     pub wallets: Option<wallets::Common>,
     pub traders: u32,
+    pub carriers: Carriers,
     /// The providers', then the nodes'.
     pub places: Vec<Place>,
     /// In a home world, the kernels' TCP. Elsewhere connections have no windows and lose nothing.
@@ -89,6 +91,7 @@ impl World {
             )?,
             wallets: None,
             traders: timeline.world.traders,
+            carriers: Carriers::of(timeline),
             seed: timeline.seed,
             rules: Arc::new(Rules {
                 network,

@@ -220,6 +220,35 @@ fn an_old_folder_or_a_restored_wallet_gives_right_figures_or_none() {
 }
 
 /// A refused payment is no failure, so a wallet that refused them all would pass every check.
+#[test]
+fn traders_end_with_what_their_swaps_say_among_faults_and_cheats() {
+    let outcomes = family("market", 0..40);
+    let sides: u64 = outcomes.iter().map(|outcome| outcome.report.swap_sides_audited).sum();
+    // Each seed begins with one swap, which has two sides.
+    assert!(sides > 4 * outcomes.len() as u64, "only {sides} sides of swaps were audited");
+}
+
+#[test]
+fn a_crowd_of_buyers_gets_its_purchases_into_blocks() {
+    for (nodes, offers) in [(40, 200), (400, 6_000)] {
+        let scenario = format!(
+            "world = {{ live_outputs = 500, other_transactions = 5, mean_transfers = 0, \
+                snapshot_age_blocks = 5, offers = {offers} }}
+            step = [
+                {{ at_s = 1, do = 'purchase', nodes = 'all', count = 40, over_s = 20, event = 'main' }},
+                {{ at_s = 25, do = 'mine' }},
+            ]"
+        );
+        let options = Options { mode: Mode::Model, nodes: Some(nodes), seed: 1, size: None };
+        let timeline = Timeline::parse("purchases", &scenario, options).unwrap();
+        let Outcome { report, traded, .. } = play(&timeline, &Settings::new(&timeline)).unwrap();
+        let waits = &report.waits["main"];
+        // More buyers come in this one block than an order passes over rows.
+        assert!(report.passed() && waits.never == 0 && waits.count >= 36, "{report}");
+        assert_eq!(traded, [waits.count as usize]);
+    }
+}
+
 fn assert_wallets_were_busy(outcomes: &[Outcome]) {
     let busy = outcomes.iter().filter(|outcome| outcome.wallet_movements > 60).count();
     assert!(busy >= 5, "only {busy} seeds had more transactions than a chain has keys");

@@ -15,6 +15,7 @@ use crate::chain::BaseChain;
 use crate::clock::Stopwatch;
 use crate::fleet::Fleet;
 use crate::layout::Layout;
+use crate::market::purchases;
 use crate::member::Cue;
 use crate::record::Recorder;
 use crate::role::Role;
@@ -55,6 +56,7 @@ pub struct Company {
     /// On machine 0.
     pub chain: Option<BaseChain>,
     pub traders: Traders,
+    purchases: JoinSet<()>,
     _tunnels: JoinSet<()>,
 }
 
@@ -114,7 +116,8 @@ impl Company {
         };
         let fleet = Fleet::new(&stage, &timeline, roles);
         let _tunnels = tunnel::open_all(&stage).await?;
-        Ok(Self { traders: Traders::default(), stage, timeline, fleet, chain, _tunnels })
+        let (traders, purchases) = Default::default();
+        Ok(Self { traders, purchases, stage, timeline, fleet, chain, _tunnels })
     }
 
     /// Installs every host, and starts those that run at time zero.
@@ -137,10 +140,15 @@ impl Company {
     async fn try_settle(&mut self) -> Result<()> {
         let providers: Vec<_> = self.stage.layout.my_providers().map(Host::Provider).collect();
         self.fleet.start(providers.clone()).await;
+        let mut offers = Vec::new();
         if let Some(chain) = &self.chain {
             holders::fund(&self.stage, &self.timeline, chain).await?;
+            offers = purchases::stock(&self.stage, self.timeline.world.offers, chain).await?;
         }
         self.await_synced(&providers).await?;
+        for provider in providers.iter().filter(|_| !offers.is_empty()) {
+            let _ = self.fleet.members[provider].cue(Cue::List(offers.clone())).await;
+        }
 
         let spec = |&node: &u32| self.timeline.nodes[node as usize];
         let mut nodes: Vec<_> = self.stage.layout.my_nodes().collect();
@@ -155,6 +163,9 @@ impl Company {
             self.traders = Traders::enrol(&self.stage, &self.timeline, chain).await?;
             self.await_synced(&nodes).await?;
             chain.witnessed().await?;
+        }
+        if self.timeline.world.offers > 0 {
+            purchases::let_book_spread(&self.stage).await;
         }
         Ok(())
     }
@@ -219,6 +230,15 @@ impl Company {
                     self.traders.handle_wallet(node, event, chain);
                 }
                 (.., None) => {}
+                (Host::Node(node), HostEvent::Purchase {}, Some(member)) => {
+                    self.stage.observe(Seen::Did { step });
+                    self.purchases.spawn(purchases::buy(
+                        self.stage.clone(),
+                        node,
+                        member.clone(),
+                        step,
+                    ));
+                }
                 (_, HostEvent::Partition { .. } | HostEvent::Heal {}, _) => {
                     self.stage.observe(Seen::Did { step });
                 }
@@ -247,6 +267,9 @@ impl Company {
         self.traders.finish().await;
         if let Some(chain) = &self.chain {
             chain.stop_miners().await?;
+            if self.timeline.world.offers > 0 {
+                purchases::record_arrivals(&self.stage, chain).await?;
+            }
         }
         self.fleet.cue_all(|| Cue::Finish).await;
         let end = self.stage.watch.now();

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use kestrel_scenario::{Counters, Hash, Lying, RpcFault};
+use kestrel_wallet::Offer;
 use serde::{Deserialize, Serialize};
 
 use crate::line::{Home, Speed, Traffic};
@@ -77,6 +78,8 @@ pub enum Order {
         seed: u64,
     },
     FailRpc(RpcFault),
+    /// Put these in the book.
+    List(Vec<Offer>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,7 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bitcoin::hashes::Hash as _;
 use kestrel_scenario::{Hash, Millis, Receipt, Seen, SwapEntry};
-use kestrel_wallet::api::{Activity, History, Info, Kind, State};
+use kestrel_traders::all_receipts;
+use kestrel_wallet::api::{History, Info, Kind, State};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::time::sleep;
@@ -74,9 +75,7 @@ impl Desk {
 
     /// Records all that the wallet holds, by calls that began at `sent`.
     pub fn record_holdings(&self, sent: Millis, info: &Info, history: &History) {
-        let items = history.items.iter().map(item_receipt);
-        let cancellations = history.items.iter().flat_map(cancellation_receipts);
-        let receipts = items.chain(cancellations).chain([keys_receipt(info)]).collect();
+        let receipts = all_receipts(info, &history.items);
         self.stage.observe(Seen::Holds { node: self.node, sent, receipts });
     }
 
@@ -96,31 +95,4 @@ impl Desk {
         }
         Ok(Seen::History { node: self.node, block: product::hash(block.hash), swaps })
     }
-}
-
-pub fn keys_receipt(info: &Info) -> Receipt {
-    Receipt::Keys { digest: digest(&info.descriptors.join(" ")) }
-}
-
-/// Covers what never changes in an item, so that a later order can't pass for one that was lost.
-pub fn item_receipt(item: &Activity) -> Receipt {
-    let offer = item.offer.as_ref().map(|offer| &offer.text);
-    Receipt::Item { id: item.id, digest: digest(&format!("{} {} {offer:?}", item.kind, item.time)) }
-}
-
-/// The cancellations that an item in this state honours.
-pub fn cancellation_receipts(item: &Activity) -> impl Iterator<Item = Receipt> + use<> {
-    let kinds: &[bool] = match item.state {
-        State::Negotiating | State::Signed | State::Pending | State::Reorged => &[],
-        // With no transaction there is no race, and no reorganisation can undo it.
-        State::Cancelled if item.txid.is_none() => &[true, false],
-        State::Cancelling | State::Cancelled => &[false],
-        State::Confirmed | State::Final | State::Conflicted => &[false],
-    };
-    let id = item.id;
-    kinds.iter().map(move |&certain| Receipt::Cancellation { id, certain })
-}
-
-fn digest(text: &str) -> u64 {
-    u64::from_le_bytes(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("32 bytes"))
 }

@@ -33,7 +33,7 @@ fn holders(timeline: &Timeline) -> Vec<u32> {
     own.map(|(node, _)| node).filter(|&node| node >= timeline.world.traders).collect()
 }
 
-fn network(stage: &Stage) -> Result<Network> {
+pub fn network(stage: &Stage) -> Result<Network> {
     let facts = kestrel_network::Network::read(&stage.network_file())?;
     Ok(Network::new(facts.id(), &facts.coin_prefix, facts.mark, facts.genesis.block.height)?)
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_scenario::{Hash, Host, HostEvent, Millis, Reply, Seen};
+use kestrel_wallet::Offer;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -41,6 +42,8 @@ pub enum Cue {
     Unreachable(Vec<SocketAddr>),
     /// Records its counters, and keeps its folder for a later [`kestrel_scenario::Damage::Stale`].
     TimeZero,
+    /// Has a provider put these in its book.
+    List(Vec<Offer>),
     /// Ends its process.
     Leave,
     /// Records its counters and stops watching it.
@@ -165,6 +168,7 @@ impl Actor {
                 self.count(self.stage.watch.now()).await?;
                 self.stop_client().await;
             }
+            Cue::List(offers) => self.order(Order::List(offers)).await?,
             Cue::Nothing => {}
             Cue::Leave => self.end().await,
         }

@@ -98,6 +98,12 @@ pub(crate) fn load(
 ) -> Result<Timeline> {
     let timeline = Timeline::load(scenario, Options { mode: Mode::Real, nodes, seed, size })?;
     anyhow::ensure!(!timeline.slows_processors(), "only `lab model` plays `slow-cpu` steps");
+    let cheats = |step: &Step| matches!(step.action, Action::Host(_, HostEvent::Cheat { .. }));
+    ensure!(!timeline.steps.iter().any(cheats), "only `lab model` plays `cheat` steps");
+    ensure!(
+        timeline.awaits_wallets() || timeline.purchases().next().is_none(),
+        "`lab run` plays `purchase` steps only with `[homes]`, where every node has a wallet"
+    );
     let changes_line = |step: &Step| matches!(step.action, Action::Host(_, HostEvent::Line(_)));
     ensure!(
         timeline.homes.is_none() || !timeline.steps.iter().any(changes_line),

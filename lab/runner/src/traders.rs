@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use bitcoin::ScriptBuf;
 use kestrel_basechain::Order;
 use kestrel_scenario::{Action, Host, HostEvent, Move, Seen, Timeline};
+use kestrel_traders::{SPARE_COINS, item_receipt, keys_receipt};
 use kestrel_traffic::Payment;
 use kestrel_wallet::api::{Activity, Info};
 use serde::Deserialize;
@@ -20,7 +21,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::chain::BaseChain;
 use crate::desk::{Desk, POLL};
-use crate::historian::{item_receipt, keys_receipt};
 use crate::market::Market;
 use crate::stage::Stage;
 
@@ -29,9 +29,6 @@ pub const LOT_TOKENS: u64 = 250;
 pub const LOT_PRICE_SATS: u64 = 5_000_000;
 /// Base coin for each swap that a trader makes or offers, fees included.
 const COIN_SATS: u64 = 2 * LOT_PRICE_SATS;
-
-/// Further coins of each kind for a trader in the market, who has several orders open at once.
-const MARKET_COINS: usize = 3;
 
 /// More wallets than this are each asked less often, so that the asking slows no swap.
 const WATCHED_AT_ONCE: usize = 4;
@@ -67,7 +64,7 @@ impl Traders {
         let customer = |seller: u32| (seller + count - 1) % count;
         let sells = |seller: u32| buys[customer(seller) as usize];
 
-        let spare = if timeline.has_market() { MARKET_COINS } else { 0 };
+        let spare = if timeline.has_market() { SPARE_COINS } else { 0 };
         let mut creating = JoinSet::new();
         for node in 0..count {
             let desk = Desk::at(stage, node)?;

@@ -4,7 +4,7 @@ use std::{fmt, num::NonZeroU16};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Line, Lying, Move, State};
+use crate::{Cheat, Line, Lying, Move, State};
 
 /// A lite node or a provider, by its index in the timeline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -163,6 +163,13 @@ pub enum HostEvent {
     /// makes one, from the call until it is in a miner's mempool.
     Trade {
         how: Move,
+    },
+    /// Has any node buy one of the world's `offers` from the best rows of the book, as soon as it is
+    /// ready. The step's event times that, until the swap is in a miner's mempool.
+    Purchase {},
+    /// Makes a trader dishonest in its live swaps, until `honest`. Only the model plays it.
+    Cheat {
+        how: Cheat,
     },
     /// Asks the player for nothing but a reply from the node: the checker requires that the
     /// next one is in this state.

@@ -17,6 +17,8 @@ use crate::{
 /// Keeps a slip of the finger from filling the memory.
 const MAX_NODES: u32 = 10_000_000;
 const MAX_STEPS: usize = 20_000_000;
+/// Leaves room in the book for the offers that a full block takes.
+const MAX_OFFERS: u32 = 12_000;
 /// The longest roster.
 const MAX_PROVIDERS: u32 = 64;
 
@@ -50,6 +52,8 @@ pub(crate) fn expand(
     let (mut world, span) = or_default(&scenario.world);
     let sane = world.block_interval_s > 0 && world.retarget_blocks > 1 && world.miners > 0;
     Mistake::unless(sane, &span, "the chain needs an interval, a retarget period and a miner")?;
+    let sane = world.offers <= MAX_OFFERS && (world.offers == 0 || world.traders == 0);
+    Mistake::unless(sane, &span, "a world has up to 12,000 `offers`, and then no `traders`")?;
     world.traders = world.traders.min(nodes);
     for group in &scenario.fleet {
         if let Start::Away { blocks } = group.get_ref().start {
@@ -119,7 +123,9 @@ fn stream(seed: u64, number: u64) -> ChaCha8Rng {
 
 fn events(scenario: &Scenario, planned: &[Planned]) -> Result<Vec<Event>, Mistake> {
     let mut events: Vec<Event> = Vec::new();
-    for name in planned.iter().filter_map(|step| step.schedule.event.as_ref()) {
+    let names =
+        planned.iter().flat_map(|step| [&step.schedule.event, &step.schedule.with_purchase]);
+    for name in names.flatten() {
         if events.iter().all(|event| event.name != *name) {
             let limits = scenario.events.get(name).map(|limits| limits.get_ref().clone());
             events.push(Event { name: name.clone(), limits: limits.unwrap_or_default() });
@@ -143,6 +149,10 @@ fn check(step: &Planned, world: &World, has_homes: bool) -> Result<(), Mistake> 
     let spreads = [schedule.over_s, schedule.rate_per_s].into_iter().flatten().count();
     require(spreads < 2, "give `over_s` or `rate_per_s`, not both")?;
     require(schedule.reachable.is_none() || schedule.nodes.is_some(), "`reachable` needs `nodes`")?;
+    if schedule.with_purchase.is_some() || matches!(step.what, What::Host(HostEvent::Purchase {})) {
+        let is_sound = schedule.nodes.is_some() && schedule.for_s.is_none() && world.offers > 0;
+        require(is_sound, "a purchase needs `nodes` and `offers`, and takes no `for_s`")?;
+    }
 
     match &step.what {
         What::Chain(event) => {
@@ -167,7 +177,7 @@ fn check(step: &Planned, world: &World, has_homes: bool) -> Result<(), Mistake> 
             require(lying.toward <= 1.0, "`toward` is a share, up to 1")
         }
         What::Host(HostEvent::Line(line)) => line.check(has_homes, &step.span),
-        What::Host(HostEvent::Swap {} | HostEvent::Trade { .. }) => {
+        What::Host(HostEvent::Swap {} | HostEvent::Trade { .. } | HostEvent::Cheat { .. }) => {
             require(schedule.nodes.is_some() && world.traders > 1, "a swap needs two `traders`")
         }
         What::Host(HostEvent::Expect { .. }) => {
@@ -209,8 +219,8 @@ impl Expansion<'_> {
             (None, Some(gap)) => 1 + horizon.saturating_sub(first) / gap,
             (None, None) => 1,
         };
-        let event: Option<EventId> =
-            self.events.iter().position(|event| Some(&event.name) == schedule.event.as_ref());
+        let [event, purchase]: [Option<EventId>; 2] = [&schedule.event, &schedule.with_purchase]
+            .map(|name| self.events.iter().position(|event| Some(&event.name) == name.as_ref()));
 
         for repeat in 0..repeats {
             let fits = self.steps.len().max(repeats as usize) < MAX_STEPS;
@@ -219,7 +229,11 @@ impl Expansion<'_> {
             for (offset, action) in self.actions(step, rng)? {
                 let at = begins + offset;
                 let Some(lasts) = schedule.for_s else {
-                    self.steps.push((number, Step { at, action, event }));
+                    self.steps.push((number, Step { at, action: action.clone(), event }));
+                    if let (Action::Host(host, _), event @ Some(_)) = (action, purchase) {
+                        let action = Action::Host(host, HostEvent::Purchase {});
+                        self.steps.push((number, Step { at, action, event }));
+                    }
                     continue;
                 };
                 let undo = opposite(&action).ok_or_else(|| {
@@ -244,7 +258,7 @@ impl Expansion<'_> {
             What::Host(event) => event,
         };
         let hosts = self.fleet.pick(&step.schedule, &step.span, rng)?;
-        if let HostEvent::Swap {} | HostEvent::Trade { .. } = event {
+        if let HostEvent::Swap {} | HostEvent::Trade { .. } | HostEvent::Cheat { .. } = event {
             let trades = |host: &Host| matches!(host, Host::Node(node) if *node < self.traders);
             Mistake::unless(hosts.iter().all(trades), &step.span, "only `traders` can trade")?;
         }
@@ -288,7 +302,7 @@ fn opposite(action: &Action) -> Option<Action> {
         Clock { .. } => Clock { offset_s: 0 },
         SlowCpu { .. } => SlowCpu { times: NonZeroU16::MIN },
         FillDisk {} => FreeDisk {},
-        Lie(_) => Honest {},
+        Lie(_) | Cheat { .. } => Honest {},
         _ => return None,
     };
     Some(Action::Host(host, undo))

@@ -37,5 +37,5 @@ pub use timeline::{
     Event, EventId, Limits, Line, Millis, Mode, NodeSpec, Options, Run, Size, Start, Step,
     Timeline, WaitLimits, World, millis,
 };
-pub use trading::{Books, Delivery, Holdings, Item, Move, Placed, Receipt};
+pub use trading::{Books, Cheat, Delivery, Holdings, Item, Move, Placed, Purchase, Receipt};
 pub use wallet::{MinedItem, Movement, WalletBalance, WalletHistory, is_wallet_file};

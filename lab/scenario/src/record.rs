@@ -5,7 +5,8 @@ use std::{fmt, str::FromStr, sync::Arc};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    Books, Delivery, Host, Millis, Movement, Placed, Receipt, WalletBalance, WalletHistory,
+    Books, Delivery, Host, Millis, Movement, Placed, Purchase, Receipt, WalletBalance,
+    WalletHistory,
 };
 
 /// A block hash or txid, in hash order. Its text is reversed, as the base chain prints it.
@@ -183,6 +184,16 @@ pub enum Seen {
         node: u32,
         bytes: u64,
         blocks: u32,
+    },
+    /// The order of a `purchase` step is over. It has no swap if it signed nothing.
+    Purchased {
+        step: usize,
+        swap: Option<Purchase>,
+    },
+    /// A transaction has been in a miner's mempool from that time on.
+    InMempool {
+        txid: Hash,
+        since: Millis,
     },
 }
 

@@ -81,6 +81,12 @@ impl Timeline {
             .any(|step| matches!(step.action, Action::Host(_, HostEvent::Trade { .. })))
     }
 
+    /// The indices of the `purchase` steps.
+    pub fn purchases(&self) -> impl Iterator<Item = usize> {
+        let buys = |step: &Step| matches!(step.action, Action::Host(_, HostEvent::Purchase {}));
+        self.steps.iter().enumerate().filter(move |(_, step)| buys(step)).map(|(index, _)| index)
+    }
+
     /// Whether any step works on a wallet or its files, apart from trading.
     pub fn handles_wallets(&self) -> bool {
         self.steps
@@ -211,6 +217,8 @@ pub struct World {
     pub history: BlockSize,
     /// The first this many nodes have funded wallets.
     pub traders: u32,
+    /// Standing offers in the book at time zero, whose sellers are away.
+    pub offers: u32,
 }
 
 impl World {
@@ -243,6 +251,7 @@ impl Default for World {
             blocks_before_snapshot: 0,
             history: BlockSize::Mean,
             traders: 0,
+            offers: 0,
         }
     }
 }

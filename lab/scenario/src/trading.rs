@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Millis;
+use crate::{Hash, Millis};
 
 /// One call by a trader. Its amount and price are drawn from the seed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,26 @@ pub enum Move {
     Sell,
     /// Cancels one of its open offers, quotes or swaps.
     Cancel,
+}
+
+/// One way for a trader to break its word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Cheat {
+    /// Once it holds a swap that both sides have signed, it falls silent, and sends that much later.
+    Stall,
+    /// As a taker it drops half of its calls to makers, so that it leaves swaps at every stage.
+    Abandon,
+    /// It spends the coins of its unconfirmed swaps again, also where others have built on them.
+    DoubleSpend,
+}
+
+/// The swap of a `purchase` step. Two that are for one row are rivals.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Purchase {
+    pub txid: Hash,
+    /// A hash of the row's id.
+    pub row: Hash,
 }
 
 /// An order that a node accepted.

@@ -17,8 +17,8 @@ pub(super) struct Chooser {
     is_dry_run: bool,
     /// Until then the order waits for any rows that might beat those that have come.
     patience: Duration,
-    /// The providers' answers, and whether a row has been chosen by them.
-    shortlists: Option<(Shortlists, bool)>,
+    /// They serve one choice, since in a busy market they are out of date by the next.
+    shortlists: Option<Shortlists>,
 }
 
 pub(super) struct Choice {
@@ -35,31 +35,26 @@ impl Chooser {
 
     pub fn poll(&mut self, turn: &mut Turn, wish: &mut Wish) -> Poll<Choice> {
         if let Some(tokens) = wish.open_purchase() {
-            let begin = || (Shortlists::begin(turn, tokens), false);
-            ready!(self.shortlists.get_or_insert_with(begin).0.poll(turn));
+            let begin = || Shortlists::begin(turn, tokens);
+            ready!(self.shortlists.get_or_insert_with(begin).poll(turn));
         }
         find_own(turn.wallet, turn.ledger, turn.gossip.book_mut());
         let (next, fill) = self.best(turn, wish);
-        let listed = self.shortlists.as_ref().map_or(Coverage::Unknown, |(it, _)| it.coverage());
+        let listed = self.shortlists.as_ref().map_or(Coverage::Unknown, Shortlists::coverage);
         let known = turn.gossip.coverage(self.side).or_further(listed);
         let is_certain = !wish.may_be_beaten(fill.as_ref(), known);
-        if !is_certain && self.shortlists.take_if(|(_, is_used)| *is_used).is_some() {
-            // The order has used up the rows that the providers named.
-            return self.poll(turn, wish);
-        }
         if !is_certain && !turn.has_reached(self.patience) {
             turn.agenda.awaits_book = true;
             return Poll::Pending;
         }
-        self.shortlists.iter_mut().for_each(|(_, is_used)| *is_used = true);
-        *wish = next;
+        (*wish, self.shortlists) = (next, None);
         Poll::Ready(Choice { fill, is_certain })
     }
 
     /// The fill to try, and the wish as it is afterwards. Rows that the providers' answers speak
     /// against count only if there is no other.
     fn best(&self, turn: &mut Turn, wish: &Wish) -> (Wish, Option<Fill>) {
-        let shortlists = self.shortlists.as_ref().map(|(shortlists, _)| shortlists);
+        let shortlists = self.shortlists.as_ref();
         let rivals = shortlists.filter(|_| !self.is_dry_run).map(|it| it.rivals(turn));
         let (rivals, mut wish): (BTreeSet<_>, _) = (rivals.unwrap_or_default(), wish.clone());
         let (taken, open): (Vec<_>, Vec<_>) = (turn.gossip.book().rows(self.side, turn.now()))

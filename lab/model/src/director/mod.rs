@@ -1,5 +1,6 @@
 //! Plays a timeline on the engine, and hands what happens to the checker.
 
+mod market;
 mod warm_up;
 
 use std::collections::BTreeSet;
@@ -19,6 +20,8 @@ use kestrel_wallet::Offer;
 
 use crate::computer::{Computer, Event, Note};
 use crate::engine::{Engine, HostId, Nanos};
+use crate::load::Load;
+use crate::market::{Carriers, Shopper};
 use crate::miners::Miners;
 use crate::oracle::{Oracle, Raw, hash_of};
 use crate::past::{Past, kind};
@@ -28,6 +31,8 @@ use crate::trader::Need;
 use crate::world::{MS, SECOND, World, one_way};
 use crate::{Outcome, Settings};
 
+/// In a market the director answers for the providers' full node, so it must hear of calls soon.
+const MARKET_STRIDE: Nanos = 10 * MS;
 /// Hosts whose state is listed when a promise is broken.
 const LISTED_HOSTS: usize = 24;
 
@@ -44,6 +49,10 @@ pub struct Director<'a> {
     stopwatch: Stopwatch,
     early_copies: f64,
     wallet_movements: usize,
+    market: market::Market,
+    provider_loads: Vec<Load>,
+    /// The longest that the hosts run before the director takes their notes.
+    stride: Nanos,
     /// The offers of traders that have finished preparing.
     offers: Vec<(HostId, Vec<Offer>)>,
     /// The simulation's time at time zero, once that has come.
@@ -80,16 +89,20 @@ impl<'a> Director<'a> {
             };
             Computer::new(host, storage.clone(), liars.contains(&host), &world)
         });
+        let has_market = world.carriers != Carriers::Nobody;
         Ok(Self {
             engine: Engine::new(computers, look_ahead),
             miners: Miners::new(timeline.world, past.full_node, timeline.seed),
-            oracle: past.oracle,
+            oracle: Oracle { keeps_views: has_market, ..past.oracle },
             reference: past.reference,
             accounts: Accounts::default(),
             checker: Checker::new(timeline),
             stopwatch: Stopwatch::default(),
             early_copies: 0.0,
             wallet_movements: 0,
+            market: Default::default(),
+            provider_loads: Vec::new(),
+            stride: if has_market { look_ahead.max(MARKET_STRIDE) } else { SECOND },
             offers: Vec::new(),
             zero: None,
             reported_s: 0,
@@ -110,6 +123,7 @@ impl<'a> Director<'a> {
         while self.checker.is_waiting() && self.millis(self.engine.now()) < timeline.give_up() {
             self.run_until(self.engine.now() + SECOND)?;
         }
+        self.audit()?;
         self.count()?;
         let ended = self.millis(self.engine.now());
         let hosts = (0..self.world.places.len().min(LISTED_HOSTS) as HostId).map(|id| {
@@ -127,6 +141,8 @@ impl<'a> Director<'a> {
             early_copies: self.early_copies,
             events: self.engine.steps(),
             wallet_movements: self.wallet_movements,
+            traded: self.market.mined,
+            provider_loads: self.provider_loads,
         })
     }
 
@@ -165,17 +181,24 @@ impl<'a> Director<'a> {
                     HostEvent::Line(line) => self.world.places[id as usize].line = line,
                     _ => {}
                 }
-                let strike = Event::Strike { step: Some(index), event: Box::new(event.clone()) };
+                let strike = match *event {
+                    HostEvent::Trade { how } => Event::Trade { step: index, how },
+                    HostEvent::Purchase {} => {
+                        let shopper = Box::new(Shopper::new(index, self.market.paid_at[&index]));
+                        Event::Purchase { step: index, shopper }
+                    }
+                    _ => Event::Strike { step: Some(index), event: Box::new(event.clone()) },
+                };
                 self.engine.inject(id, at, strike);
             }
         }
         Ok(())
     }
 
-    /// Runs the hosts and the miners, a second at a time so that few notes pile up.
+    /// Runs the hosts and the miners, a stride at a time so that few notes pile up.
     fn run_until(&mut self, end: Nanos) -> Result<()> {
         while self.engine.now() < end {
-            let until = end.min(self.engine.now() + SECOND).min(self.miners.next_at());
+            let until = end.min(self.engine.now() + self.stride).min(self.miners.next_at());
             for (at, host, note) in self.engine.run_until(until, &self.world) {
                 self.take_note(at, host, note)?;
             }
@@ -192,6 +215,12 @@ impl<'a> Director<'a> {
         match note {
             Note::Ready { node, block, marks } => self.stopwatch.ready(node, block, &marks, at),
             Note::Need(Need::Funds(payments)) => drop(self.miners.full_node.faucet(&payments)?),
+            Note::FullNode(call) => self.consult_full_node(at, host, *call),
+            Note::Sent(sent) => self.note_sent(at, host - self.world.keys.len() as HostId, *sent),
+            Note::Statement(statement) => {
+                self.market.statements.insert(host - self.world.keys.len() as HostId, *statement);
+            }
+            Note::Load(load) => self.provider_loads.extend((self.millis(at) > 0).then_some(load)),
             Note::Need(Need::Buyer(offers)) => self.offers.push((host, offers)),
             Note::Wallet(descriptors) => {
                 self.accounts.enrol(host - self.world.keys.len() as HostId, &descriptors)?;
@@ -204,17 +233,19 @@ impl<'a> Director<'a> {
             }
             Note::Seen(mut seen) => {
                 match &mut seen {
-                    Seen::Reply { reply: Reply { sent, .. }, .. } | Seen::Swap { sent, .. } => {
-                        *sent = self.millis(at)
-                    }
+                    Seen::Reply { reply: Reply { sent, .. }, .. }
+                    | Seen::Swap { sent, .. }
+                    | Seen::Holds { sent, .. } => *sent = self.millis(at),
                     // A provider's own count names no block.
                     Seen::Copies { block, copies, .. } if *block != Hash::default() => {
                         self.early_copies = self.early_copies.max(*copies);
                     }
+                    Seen::Purchased { .. } => self.list(1),
                     Seen::Did { step } => {
                         let step = &self.timeline.steps[*step];
-                        if let (Action::Host(Host::Node(node), _), Some(event)) =
+                        if let (Action::Host(Host::Node(node), what), Some(event)) =
                             (&step.action, step.event)
+                            && !matches!(what, HostEvent::Trade { .. } | HostEvent::Purchase {})
                         {
                             self.stopwatch.start_for_node(*node, event, at);
                         }
@@ -241,6 +272,9 @@ impl<'a> Director<'a> {
             let swaps = outside.map(|tx| Hash(tx.txid().to_byte_array())).collect();
             self.observe(now, Seen::Block(describe(&block.chain, !forged, swaps)));
             self.wallet_movements += movements.len();
+            if self.world.carriers != Carriers::Nobody {
+                self.note_mined(block, &movements);
+            }
             if !movements.is_empty() {
                 let movements = movements.into_iter().map(Into::into).collect();
                 self.observe(now, Seen::Moved { block: hash_of(block.chain.hash()), movements });

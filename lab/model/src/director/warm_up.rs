@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
-use kestrel_scenario::{Action, BlockShape, BlockSize, ChainEvent, Host, HostEvent, Seen, Start};
+use kestrel_scenario::{Action, Host, HostEvent, Seen, Start};
 
 use super::{Director, describe};
 use crate::computer::{Computer, Event};
@@ -29,6 +29,7 @@ impl Director<'_> {
         for block in (genesis..=tip.height()).filter_map(|height| tip.ancestor(height)) {
             self.observe(0, Seen::Block(describe(block, true, Vec::new())));
         }
+        self.pay_for_purchases()?;
         self.tell_providers();
         let runs = |&id: &HostId| match self.world.host(id) {
             Host::Provider(_) => true,
@@ -41,6 +42,9 @@ impl Director<'_> {
                 at = at.max(SECOND) + WARM_UP_GAP;
             }
             let start = Event::Strike { step: None, event: Box::new(HostEvent::Start {}) };
+            if self.timeline.world.offers > 0 {
+                self.engine.inject(id, 0, Event::Preload(self.miners.full_node.tip().clone()));
+            }
             self.engine.inject(id, at, start);
         }
         self.run_until(at.next_multiple_of(SECOND) + SETTLING)?;
@@ -53,6 +57,10 @@ impl Director<'_> {
             self.run_until(self.engine.now() + SECOND)?;
         }
         self.prepare_traders()?;
+        if self.timeline.world.offers > 0 {
+            self.list(self.timeline.world.offers as usize);
+            self.run_until(self.engine.now() + 2 * SETTLING)?;
+        }
         let zero = self.engine.now();
         self.zero = Some(zero);
         self.count()?;
@@ -87,10 +95,7 @@ impl Director<'_> {
                 }
             }
             if !preparing.is_empty() {
-                let (size, shape) = (BlockSize::Empty, BlockShape::Plain);
-                let mine = ChainEvent::Mine { blocks: 1, size, shape };
-                let blocks = self.miners.perform(&mine, self.engine.now())?;
-                self.publish(&blocks)?;
+                self.mine_empty_block()?;
                 self.run_until(self.engine.now() + PREPARING_STEP)?;
             }
         }

@@ -1,6 +1,6 @@
 //! What a process shows to those who use it and measure it.
 
-use kestrel_protocol::{Input, Now, State};
+use kestrel_protocol::{Input, Now, ProviderId, State};
 use kestrel_scenario::{self as scenario, Hash, Host, Reply, Seen};
 use kestrel_worker::wallet::Shown;
 
@@ -27,12 +27,22 @@ impl Process {
         let view = own.shown.as_ref().unwrap_or(own.worker.store().view()).clone();
         let is_synced = || synced;
         let ledger = Shown::new(view, context.world.coin.genesis_height, &is_synced);
-        let calls = trader.run(errand, node, &mut own.wallet, &ledger, context);
-        let fell_back = ledger.is_damaged().then(|| own.worker.repair(&mut own.wallet)).flatten();
-        for input in
-            fell_back.map(Input::Done).into_iter().chain(calls.into_iter().map(Input::Command))
+        let parcels = trader.run(errand, node, &mut own.wallet, &ledger, context);
+        match &mut self.market {
+            Some(market) => market.submit(parcels),
+            None => trader.submissions.add(parcels, elapsed),
+        }
+        let calls = trader.submissions.poll(elapsed, context.world.keys.len() as ProviderId, 0);
+        self.repair_if(ledger.is_damaged(), host, context);
+        calls.into_iter().for_each(|call| self.handle(Input::Command(call), host, context));
+    }
+
+    /// Has the store fall back, if a read has found damage.
+    pub(super) fn repair_if(&mut self, is_damaged: bool, host: &Hardware, context: &mut Context) {
+        if let Jobs::Own(own) = &mut self.jobs
+            && let Some(done) = is_damaged.then(|| own.worker.repair(&mut own.wallet)).flatten()
         {
-            self.handle(input, host, context);
+            self.handle(Input::Done(done), host, context);
         }
     }
 
@@ -102,6 +112,7 @@ impl Process {
                 context.note(Note::Seen(Seen::Counters { node, counters: self.counters }));
             }
             Host::Provider(provider) => {
+                context.note(Note::Load(std::mem::take(&mut self.load)));
                 // Its own count, which real runs report, goes on for as long as a block is sliced.
                 let copies = self.machine.stats().most_copies_percent as f64 / 100.0;
                 context.note(Note::Seen(Seen::Copies { provider, block: Hash::default(), copies }));

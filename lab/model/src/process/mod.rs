@@ -1,6 +1,7 @@
 //! A running node or provider: drives the real machine as the product's own driver does.
 
 mod client;
+mod market;
 mod outputs;
 mod wallet;
 
@@ -14,11 +15,14 @@ use kestrel_protocol::{
     Status, Tap,
 };
 use kestrel_scenario::{Counters, Host, RpcFault, Seen};
+use kestrel_wallet::query;
 use rand::rngs::SmallRng;
 
 use crate::computer::{Context, Note};
 use crate::cpu::Cpu;
 use crate::engine::{NEVER, Nanos};
+use crate::load::Load;
+use crate::market::{FullNodeAnswer, Marketplace, Shopper};
 use crate::oracle::hash_of;
 use crate::phases::Marks;
 use crate::sockets::{Packet, Sockets};
@@ -43,6 +47,7 @@ pub enum Work {
     /// The prover has finished the request with this number.
     Proven(u32, Command),
     Errand(Errand),
+    FullNodeSaid(Box<FullNodeAnswer>),
 }
 
 /// The parts of a host that outlive its processes.
@@ -82,6 +87,13 @@ pub struct Process {
     pub jobs: Jobs,
     pub cpu: Cpu,
     pub wallet: Option<Box<OpenWallet>>,
+    pub market: Option<Box<Marketplace>>,
+    /// The client of a `purchase` step, with its wallet once the node is ready.
+    shopper: Option<Box<(Shopper, Option<kestrel_worker::wallet::WalletFile>)>>,
+    /// Whether the market has a ledger to read. A shared store has none at the blocks of the past.
+    has_view: bool,
+    market_at: Nanos,
+    load: Load,
     started: Nanos,
     tick_at: Nanos,
     wallet_at: Nanos,
@@ -117,6 +129,11 @@ impl Process {
             jobs,
             cpu: Cpu::default(),
             wallet: None,
+            market: None,
+            shopper: None,
+            has_view: false,
+            market_at: NEVER,
+            load: Load::default(),
             started: now,
             tick_at: now,
             wallet_at: NEVER,
@@ -167,6 +184,7 @@ impl Process {
             .min(self.tick_at)
             .min(self.poll_at)
             .min(self.wallet_at)
+            .min(self.market_at)
     }
 
     fn at(&self, elapsed: Duration) -> Nanos {
@@ -188,6 +206,7 @@ impl Process {
     pub fn wake(&mut self, noticed: bool, host: &mut Hardware, context: &mut Context) {
         self.replied = None;
         self.wallet.iter_mut().for_each(|wallet| wallet.on_status());
+        self.market.iter_mut().for_each(|market| market.stir());
         if noticed {
             self.marks = Marks::default();
             let received = self.counters.bytes_received;
@@ -201,6 +220,7 @@ impl Process {
         let input = match work {
             Work::Packet(packet) => {
                 self.counters.bytes_received += packet.bytes();
+                self.load.received += packet.bytes();
                 let [news, input] = host.sockets.receive(packet, context);
                 news.into_iter().for_each(|news| self.handle(news, host, context));
                 input
@@ -218,6 +238,16 @@ impl Process {
                 (number == self.proving).then_some(Input::Command(command))
             }
             Work::Errand(errand) => return self.run_errand(errand, host, context),
+            Work::FullNodeSaid(said) => {
+                let FullNodeAnswer { peer, call, answer, accepted } = *said;
+                self.market
+                    .as_mut()
+                    .zip(accepted)
+                    .into_iter()
+                    .for_each(|(it, raw)| it.note_taken(&raw));
+                let body = answer.map(|answer| query::encode(&answer).into());
+                Some(Input::Command(Command::Answer { peer, call, body }))
+            }
             Work::Task => {
                 self.jobs.finish_task();
                 host.storage.note_arrivals();
@@ -278,6 +308,10 @@ impl Process {
             self.at(deadline).max(context.now + 1).checked_next_multiple_of(MS).unwrap_or(NEVER);
         self.wallet_at = self.wallet_due();
         self.reply(now, host, context);
+        if self.run_market(now, host, context) {
+            return self.settle(host, context);
+        }
+        self.market_at = self.market_due(host).max(context.now + 1);
     }
 }
 

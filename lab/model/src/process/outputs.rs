@@ -12,6 +12,7 @@ use crate::computer::{Context, Note};
 use crate::cpu::{filter_cost, proving_cost, rpc_cost};
 use crate::engine::Nanos;
 use crate::full_node;
+use crate::market::FullNodeCall;
 use crate::wallets::Answers;
 use crate::world::{MS, SECOND};
 
@@ -46,6 +47,7 @@ impl Process {
             Output::Send { peer, message, confirm } => {
                 if host.full_node.is_some() {
                     self.count_copy(&message, context);
+                    self.load.send(message.wire_len() as u64, context.now);
                 }
                 host.sockets.send(peer, message, confirm, context);
             }
@@ -78,9 +80,20 @@ impl Process {
                 }
                 self.jobs.show(status);
                 self.wallet.iter_mut().for_each(|wallet| wallet.on_status());
+                if self.status.is_none_or(|old| {
+                    (old.reason, old.block, old.target)
+                        != (status.reason, status.block, status.target)
+                }) {
+                    self.market.iter_mut().for_each(|market| market.stir());
+                }
                 self.status = Some(status);
             }
             Output::Event(event) => {
+                let event = match &mut self.market {
+                    Some(market) => market.on_event(event, world.carriers),
+                    None => Some(event),
+                };
+                let Some(event) = event else { return };
                 let event = match self.wallet.as_mut().zip(world.wallets.as_ref()) {
                     Some((wallet, common)) => {
                         wallet.on_event(event, host.now(self.started, context.now).elapsed, common)
@@ -105,6 +118,15 @@ impl Process {
                 return host.records.conflicts.push(*record);
             }
             Event::RolledBack { .. } => return self.counters.rollbacks += 1,
+            Event::Asked { peer, call, service: Service::Wallet, body, .. }
+                if host.full_node.is_some()
+                    && self.market.is_some()
+                    && let Some(query @ (Query::Submit(_) | Query::Unspent(_))) =
+                        query::decode(&body) =>
+            {
+                let call = FullNodeCall { run: host.sockets.run(), peer, call, query };
+                return context.note(Note::FullNode(Box::new(call)));
+            }
             Event::Asked { peer, call, service: Service::Wallet, body, .. }
                 if host.full_node.is_some()
                     && let Some(Query::Submit(transactions)) = query::decode(&body) =>

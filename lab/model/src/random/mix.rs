@@ -7,7 +7,7 @@ use kestrel_scenario::Timeline;
 use rand_chacha::ChaCha8Rng;
 
 use super::storm::Storm;
-use super::{crowds, general, providers, releases, runs, wallets};
+use super::{crowds, general, markets, providers, releases, runs, wallets};
 use crate::{Proofs, Stores};
 
 /// Which faults a seed is spent on.
@@ -62,6 +62,7 @@ impl Mix {
         wallets::OLD_FOLDERS,
         general::HOMES,
         general::INTRODUCERS,
+        markets::MARKET,
         runs::RUNS,
     ];
 

@@ -5,6 +5,7 @@
 
 mod crowds;
 mod general;
+mod markets;
 mod mix;
 mod providers;
 mod releases;

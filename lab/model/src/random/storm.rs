@@ -35,6 +35,12 @@ impl<'a> Storm<'a> {
         self.steps
     }
 
+    /// Makes room before all steps so far.
+    pub fn postpone(&mut self, by: Millis) {
+        self.steps.iter_mut().for_each(|step| step.at += by);
+        self.calm += by;
+    }
+
     /// Blocks and faults. Each seed leaves some kinds of fault out, so that the rest strike harder.
     pub fn rage(&mut self, faults: &[fn(&mut Self, Millis)]) {
         let mut kinds: Vec<fn(&mut Self, Millis)> = vec![Self::grow];

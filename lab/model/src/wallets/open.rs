@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_chain::Chain;
+use kestrel_chain::{BlockId, Chain};
 use kestrel_protocol::{Command, Event, Machine, PeerId, Service, State, Status};
 use kestrel_scenario::WalletBalance;
 use kestrel_wallet::query;
@@ -13,6 +13,7 @@ use kestrel_wallet::{ProviderKey, Wallet};
 use kestrel_worker::wallet::{Outlook, callee};
 
 use super::{Common, Headers, WalletFile};
+use crate::oracle::hash_of;
 use crate::world::World;
 
 /// Set in the number of a call that the relay's service makes, and clear in the search's.
@@ -45,6 +46,11 @@ impl OpenWallet {
             has_news: (true, false),
             shown: None,
         }
+    }
+
+    /// Whether it has given both its balances at this block.
+    pub fn is_whole_at(&self, block: BlockId) -> bool {
+        self.shown.is_some_and(|shown| shown.tokens.0 == hash_of(block.hash))
     }
 
     pub fn on_status(&mut self) {

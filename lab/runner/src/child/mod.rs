@@ -14,12 +14,14 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use anyhow::{Context, Result};
 use kestrel_basechain::Credentials;
 use kestrel_liars::{Liar, Replayed, Switch};
+use kestrel_market::Listing;
 use kestrel_network::Network;
-use kestrel_node::{Config, Handle, Hooks, Node};
+use kestrel_node::{Config, Handle, Hooks, Market, Node};
 use kestrel_provider::{Login, Rpc};
 use kestrel_scenario::{Lie, Router};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::runtime::Builder;
 
 pub use prepare::prepare;
 
@@ -141,9 +143,9 @@ pub fn run() -> Result<()> {
     early.lock().unwrap_or_else(PoisonError::into_inner).take().iter().flatten().for_each(tell);
     tell(&Notice::Listening);
 
-    let handle = node.handle().clone();
+    let (handle, market) = (node.handle().clone(), node.market().clone());
     std::thread::Builder::new().stack_size(ORDERS_STACK_BYTES).spawn(move || {
-        let Err(error) = controls.obey(&handle);
+        let Err(error) = controls.obey(&handle, &market);
         eprintln!("error: {error:#}");
         std::process::exit(1);
     })?;
@@ -151,13 +153,19 @@ pub fn run() -> Result<()> {
 }
 
 impl Controls {
-    fn obey(mut self, node: &Handle) -> Result<std::convert::Infallible> {
+    fn obey(mut self, node: &Handle, market: &Market) -> Result<std::convert::Infallible> {
         loop {
             match hear()? {
                 Order::Set(conditions) => self.set(conditions),
                 Order::BreakConnections => self.line.break_connections(),
                 Order::Count => tell(&Notice::Tally(self.tally())),
                 Order::FailRpc(fault) => self.switchboard.iter().for_each(|it| it.fail(fault)),
+                Order::List(offers) => {
+                    let height = node.view().block().height;
+                    let listings =
+                        offers.into_iter().map(|it| Listing::offer(it, height)).collect();
+                    Builder::new_current_thread().build()?.block_on(market.publish(listings));
+                }
                 Order::Stop => node.stop(),
                 Order::LosePower { seed } => {
                     let _frozen = self.disk.lose_power(seed)?;

@@ -11,8 +11,9 @@ use bitcoin::secp256k1::{Secp256k1, VerifyOnly};
 use bitcoin::{Block, OutPoint, ScriptBuf};
 use kestrel_basechain::{Client, Order};
 use kestrel_chain::BlockId;
-use kestrel_scenario::{Books, Holdings, Item, Seen};
-use kestrel_wallet::api::{Activity, Balance, History, Info, Kind, State};
+use kestrel_scenario::{Holdings, Seen};
+use kestrel_traders::{CLOSING_BLOCKS, Statement};
+use kestrel_wallet::api::{Activity, Balance, History, Info};
 use rayon::prelude::*;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
@@ -25,14 +26,6 @@ use crate::historian::WHOLE_HISTORY;
 const GAP: u32 = 20;
 /// Time for what a block sets off, such as a cancellation, to reach the mempool.
 const SETTLE: Duration = Duration::from_secs(3);
-const MOST_CLOSING_BLOCKS: usize = 10;
-
-/// What a node says of its wallet at one block.
-struct Statement {
-    balance: Balance,
-    items: Vec<Activity>,
-    descriptors: Vec<String>,
-}
 
 /// Records every trader's books, and gives their histories.
 pub async fn audit(
@@ -103,7 +96,7 @@ async fn settle(
         let is_settled = |it: &Statement| it.unsettled().next().is_none();
         let has_failed = statements.iter().any(|(_, statement)| statement.is_err());
         if has_failed
-            || blocks == MOST_CLOSING_BLOCKS
+            || blocks == CLOSING_BLOCKS
             || statements.iter().flat_map(|(_, it)| it).all(is_settled)
         {
             return Ok((tip, statements));
@@ -128,49 +121,6 @@ impl Desk {
             }
             sleep(RETRY).await;
         }
-    }
-}
-
-impl Statement {
-    fn unsettled(&self) -> impl Iterator<Item = &Activity> {
-        self.items.iter().filter(|item| match item.state {
-            State::Pending | State::Reorged | State::Cancelling => true,
-            State::Signed => item.offer.as_ref().is_none_or(|offer| !offer.open),
-            _ => false,
-        })
-    }
-
-    fn books(&self, actual: Holdings) -> Result<Books> {
-        let Balance { tokens, coin, .. } = &self.balance;
-        let shown = Holdings {
-            tokens: tokens.total.0 as i64,
-            coin: coin.total.context("no coin total")?.0 as i64,
-        };
-        let mut books = Books { actual, shown, items: Vec::new(), fees: 0 };
-        for item in &self.items {
-            let known = |figure: Option<_>| {
-                figure.with_context(|| format!("item {} lacks a figure", item.id))
-            };
-            let is_confirmed = matches!(item.state, State::Confirmed | State::Final);
-            // What is still unconfirmed shows a fee that it has yet to pay.
-            let is_over =
-                is_confirmed || matches!(item.state, State::Cancelled | State::Conflicted);
-            if is_over || item.offer.as_ref().is_some_and(|offer| offer.open) {
-                books.fees += known(item.fee)?.0 as i64;
-            }
-            if is_confirmed {
-                let legs = Holdings {
-                    tokens: known(item.tokens)?.0 as i64,
-                    coin: known(item.coin)?.0 as i64,
-                };
-                books.items.push(Item {
-                    id: item.id,
-                    is_swap: matches!(item.kind, Kind::Buy | Kind::Sell),
-                    legs,
-                });
-            }
-        }
-        Ok(books)
     }
 }
 

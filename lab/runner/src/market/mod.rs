@@ -4,30 +4,27 @@
 //! once more, to see that it trades only once.
 
 mod audit;
+pub mod purchases;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use bitcoin::hashes::Hash as _;
-use kestrel_market::api::{Book, Order, Quote, RowKind, Side, Traded};
+use kestrel_market::api::{Order, Side, Traded};
 use kestrel_node::api::ErrorBody;
-use kestrel_scenario::{Delivery, Hash, Holdings, Millis, Move, Placed, Receipt, Seen};
-use kestrel_wallet::api::{Activity, History, Options, Sell, State, Units};
-use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
+use kestrel_scenario::{Hash, Holdings, Millis, Move, Placed, Seen};
+use kestrel_traders::{Intent, Lot, Mover, cancel_receipts, delivery, item_receipt, terms};
+use kestrel_wallet::api::{Activity, History, Options, Sell, State};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::task::JoinSet;
 
 use crate::chain::BaseChain;
 use crate::desk::{Answer, Desk};
-use crate::historian::{cancellation_receipts, item_receipt};
 use crate::traders::{LOT_PRICE_SATS, LOT_TOKENS};
 
-/// Prices lie within this many percent of the usual one.
-const SPREAD_PERCENT: u64 = 10;
+const LOT: Lot = Lot { tokens: LOT_TOKENS, price: LOT_PRICE_SATS };
 
 #[derive(Default)]
 pub struct Market {
@@ -52,8 +49,8 @@ impl Market {
     pub fn play(&mut self, desk: Arc<Desk>, step: usize, how: Move) {
         let outcomes = self.outcomes.clone();
         self.moves.spawn(async move {
-            let rng = SmallRng::seed_from_u64(desk.stage.seed << 32 ^ step as u64);
-            let played = Turn { desk: &desk, step, how, rng, outcomes }.play().await;
+            let mover = Mover::new(desk.stage.seed, step);
+            let played = Turn { desk: &desk, step, how, mover, outcomes }.play().await;
             played
                 .inspect_err(|error| desk.stage.abort(format!("trader {}: {error:#}", desk.node)))
                 .ok()?
@@ -79,13 +76,7 @@ impl Market {
                 item.txid.and_then(|txid| arrivals.get(&txid)).map(|&at| stage.at_lab_time(at));
             let now =
                 histories.get(&node).and_then(|items| items.iter().find(|now| now.id == item.id));
-            let delivery = match (called, arrived) {
-                (Some(called), Some(arrived)) => Delivery::After(arrived.saturating_sub(called)),
-                (None, _) => Delivery::Interrupted,
-                _ if now.is_some_and(|now| now.state == State::Conflicted) => Delivery::Interrupted,
-                _ => Delivery::Never,
-            };
-            stage.observe(Seen::Delivered { step, delivery });
+            stage.observe(Seen::Delivered { step, delivery: delivery(called, arrived, now) });
         }
         Ok(())
     }
@@ -96,48 +87,38 @@ struct Turn<'a> {
     desk: &'a Desk,
     step: usize,
     how: Move,
-    rng: SmallRng,
+    mover: Mover,
     outcomes: Outcomes,
 }
 
 impl Turn<'_> {
     async fn play(mut self) -> Result<Option<Sent>> {
-        let tokens = self.rng.random_range(LOT_TOKENS / 10..=LOT_TOKENS);
-        let at = |percent: u64| {
-            (tokens * LOT_PRICE_SATS / LOT_TOKENS * percent / 100 + tokens % 7).into()
-        };
-        let (margin, side) = (self.rng.random_range(0..=SPREAD_PERCENT), self.side());
-        let (ask, bid, tokens) = (at(100 + margin), at(100 - margin), Units::from(tokens));
-        match self.how {
-            Move::List => {
-                let sell = Sell { tokens, price: ask, ..Sell::default() };
-                self.post("/v1/wallet/sell", &sell, terms(Side::Sell, tokens, ask), false).await?;
+        match self.mover.intent(self.how, LOT) {
+            Intent::List { tokens, price } => {
+                let sell = Sell { tokens, price, ..Sell::default() };
+                self.post("/v1/wallet/sell", &sell, terms(Side::Sell, tokens, price), false)
+                    .await?;
             }
-            Move::Quote => {
-                let price = if side == Side::Sell { ask } else { bid };
-                let quote = Quote {
-                    dry_run: false,
-                    side,
-                    tokens,
-                    price,
-                    least: None,
-                    seconds: Some(self.rng.random_range(20..120)),
-                };
-                self.post("/v1/market/quotes", &quote, terms(side, tokens, price), true).await?;
+            Intent::Quote(quote) => {
+                let terms = terms(quote.side, quote.tokens, quote.price);
+                self.post("/v1/market/quotes", &quote, terms, true).await?;
             }
-            Move::Buy => return self.trade(Side::Buy, tokens, ask, None).await,
-            Move::Sell => return self.trade(Side::Sell, tokens, bid, None).await,
-            Move::Take => return self.pick(Side::Buy, RowKind::Standing).await,
-            Move::Hit => return self.pick(side, RowKind::Live).await,
-            Move::Cancel => self.cancel().await?,
+            Intent::Trade(side, order) => return self.trade(side, order).await,
+            Intent::Pick(side, kind) => {
+                let book = self.desk.get("/v1/market/book?limit=1000").await?;
+                match self.mover.pick(book, side, kind) {
+                    Some(order) => return self.trade(side, order).await,
+                    None => self.count("the book has no such row"),
+                }
+            }
+            Intent::Cancel => self.cancel().await?,
         }
         Ok(None)
     }
 
     async fn cancel(&mut self) -> Result<()> {
-        let mut open = self.desk.get::<History>("/v1/wallet/history?open=true").await?.items;
-        open.retain(|item| item.state != State::Confirmed);
-        let Some(&Activity { id, .. }) = open.choose(&mut self.rng) else {
+        let open = self.desk.get::<History>("/v1/wallet/history?open=true").await?.items;
+        let Some(id) = self.mover.to_cancel(open) else {
             self.count("nothing is open");
             return Ok(());
         };
@@ -145,9 +126,7 @@ impl Turn<'_> {
         match self.send::<Activity>(&path, &Options::default()).await?.reply {
             Ok(item) => {
                 self.count(&item.state.to_string());
-                // Accepting the call is an acknowledgement, whatever state the reply gives.
-                let raced = Receipt::Cancellation { id, certain: false };
-                self.desk.acknowledge(cancellation_receipts(&item).chain([raced]));
+                self.desk.acknowledge(cancel_receipts(&item));
             }
             Err(refusal) => self.count(&refusal.code),
         }
@@ -159,33 +138,8 @@ impl Turn<'_> {
         *outcomes.entry(format!("{:?}: {outcome}", self.how)).or_default() += 1;
     }
 
-    fn side(&mut self) -> Side {
-        if self.rng.random() { Side::Buy } else { Side::Sell }
-    }
-
-    async fn pick(&mut self, side: Side, kind: RowKind) -> Result<Option<Sent>> {
-        let book: Book = self.desk.get("/v1/market/book?limit=1000").await?;
-        let mut rows = if side == Side::Buy { book.asks } else { book.bids };
-        rows.retain(|row| row.kind == kind && !row.own);
-        let Some(row) = rows.choose(&mut self.rng) else {
-            self.count("the book has no such row");
-            return Ok(None);
-        };
-        let tokens = self.rng.random_range(row.least.0..=row.tokens.0);
-        // The row's price and this part's are each rounded, by less than a unit.
-        let slack = if side == Side::Buy { 2 } else { -2 };
-        let limit = row.price.0 * tokens / row.tokens.0 + slack;
-        self.trade(side, Units(tokens), Units(limit), Some(row.id.clone())).await
-    }
-
-    async fn trade(
-        &self,
-        side: Side,
-        tokens: Units,
-        limit: Units,
-        row: Option<String>,
-    ) -> Result<Option<Sent>> {
-        let order = Order { tokens, limit: Some(limit), row, ..Order::default() };
+    async fn trade(&self, side: Side, order: Order) -> Result<Option<Sent>> {
+        let (tokens, limit) = (order.tokens, order.limit.unwrap_or_default());
         let path = if side == Side::Buy { "/v1/market/buy" } else { "/v1/market/sell" };
         let items =
             |traded: Traded| traded.fills.into_iter().filter_map(|fill| fill.item).collect();
@@ -257,9 +211,4 @@ impl Turn<'_> {
         let (key, body) = (format!("step-{}", self.step), serde_json::to_string(body)?);
         self.desk.persist("POST", path, Some(&key), &body).await
     }
-}
-
-fn terms(side: Side, tokens: Units, price: Units) -> Holdings {
-    let sign = if side == Side::Buy { 1 } else { -1 };
-    Holdings { tokens: sign * tokens.0 as i64, coin: -sign * price.0 as i64 }
 }

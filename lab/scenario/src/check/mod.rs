@@ -11,6 +11,7 @@ mod history;
 mod judge;
 mod meter;
 mod node;
+mod purchases;
 mod receipts;
 mod recovery;
 mod roster;
@@ -21,10 +22,10 @@ mod wallet;
 use std::collections::BTreeMap;
 
 pub use self::balance::Truth;
-use self::{blame::FirstLies, judge::Judge, node::Node, wallet::Movements};
+use self::{blame::FirstLies, judge::Judge, node::Node, purchases::Purchases, wallet::Movements};
 use crate::{
-    Action, Host, HostEvent, Millis, Observation, Promise, Seen, Summary, Timeline, WalletBalance,
-    summary::raise,
+    Action, Delivery, Host, HostEvent, Millis, Observation, Promise, Seen, Summary, Timeline,
+    WalletBalance, summary::raise,
 };
 
 /// Checks a stream of observations in memory that does not grow with the number of replies.
@@ -34,6 +35,7 @@ pub struct Checker<'a> {
     /// The wallet that each node holds, and what the reference says of all of them.
     wallets: BTreeMap<u32, u32>,
     movements: Movements,
+    purchases: Purchases,
     /// By index in the timeline; `None` for nodes whose record is missing.
     nodes: Vec<Option<Box<Node>>>,
 }
@@ -56,7 +58,8 @@ impl<'a> Checker<'a> {
         judge.meter.summary.nodes = nodes.iter().flatten().count() as u64;
         judge.meter.awaits_wallets = timeline.awaits_wallets();
         let (wallets, movements) = (timeline.wallets(), Movements::default());
-        Checker { judge, first_lies: FirstLies::new(timeline), wallets, movements, nodes }
+        let (first_lies, purchases) = (FirstLies::new(timeline), Purchases::default());
+        Checker { judge, first_lies, wallets, movements, purchases, nodes }
     }
 
     pub fn observe(&mut self, observation: &Observation, truth: &mut dyn Truth) {
@@ -151,16 +154,17 @@ impl<'a> Checker<'a> {
                     books.as_ref().map_err(|cause| format!("could not be audited: {cause}"));
                 judge.rule(Promise::Trading, who, books.and_then(|books| node.orders.check(books)));
             }),
-            Seen::Delivered { step, delivery } => {
-                let timeline = self.judge.timeline;
-                if let Some(step) = timeline.steps.get(*step)
-                    && let (Action::Host(Host::Node(node), _), Some(event)) =
-                        (&step.action, step.event)
-                {
-                    let home = timeline.nodes[*node as usize].home;
-                    self.judge.meter.delivered(event, home, *delivery);
-                }
+            Seen::Delivered { step, delivery } => self.delivered(*step, *delivery),
+            Seen::Purchased { step, swap } => {
+                let summary = &mut self.judge.meter.summary;
+                *if swap.is_some() {
+                    &mut summary.swaps_signed
+                } else {
+                    &mut summary.swaps_refused
+                } += 1;
+                self.purchases.end(*step, *swap);
             }
+            Seen::InMempool { txid, since } => self.purchases.arrived(*txid, *since),
             Seen::CaughtUp { node, bytes, blocks } => {
                 self.on(*node, |judge, _, node| judge.meter.caught_up(node, *bytes, *blocks));
             }
@@ -180,13 +184,17 @@ impl<'a> Checker<'a> {
     /// Whether some node that should get ready has not yet. It may look at every node, so ask
     /// about once a second.
     pub fn is_waiting(&self) -> bool {
-        self.nodes.iter().flatten().any(|node| self.judge.awaits(node))
+        self.purchases.is_waiting()
+            || self.nodes.iter().flatten().any(|node| self.judge.awaits(node))
     }
 
     /// Ends the run at `at`.
     pub fn finish(mut self, at: Millis) -> Summary {
         self.judge.advance(at);
         self.on_all(Judge::finish);
+        for (step, delivery) in std::mem::take(&mut self.purchases).finish() {
+            self.delivered(step, delivery);
+        }
         Summary { ended: at, ..self.judge.meter.summary }
     }
 
@@ -194,9 +202,13 @@ impl<'a> Checker<'a> {
         let Some(step) = self.judge.timeline.steps.get(index) else {
             return self.record_is_sound(Err(format!("names step {index}, which does not exist")));
         };
-        if let Action::Host(_, HostEvent::Trade { .. }) = step.action {
-            // Its event times a swap, not the node.
-            return;
+        // The events of these steps time a swap, not the node.
+        match step.action {
+            Action::Host(_, HostEvent::Trade { .. }) => return,
+            Action::Host(_, HostEvent::Purchase {}) => {
+                return self.purchases.begin(index, self.judge.meter.now);
+            }
+            _ => {}
         }
         let meter = &mut self.judge.meter;
         meter.event = step.event.or(meter.event);
@@ -218,6 +230,16 @@ impl<'a> Checker<'a> {
         }
         if let Some(event) = step.event {
             self.on_all(|judge, _, node| judge.begin_wait(node, event));
+        }
+    }
+
+    fn delivered(&mut self, step: usize, delivery: Delivery) {
+        let timeline = self.judge.timeline;
+        if let Some(step) = timeline.steps.get(step)
+            && let (Action::Host(Host::Node(node), _), Some(event)) = (&step.action, step.event)
+        {
+            let home = timeline.nodes[*node as usize].home;
+            self.judge.meter.delivered(event, home, delivery);
         }
     }
 

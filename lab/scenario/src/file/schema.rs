@@ -77,6 +77,8 @@ pub(crate) enum What {
 pub(crate) struct Schedule {
     pub at_s: f64,
     pub event: Option<String>,
+    /// Each node also makes a purchase at its moment, which is timed under this name.
+    pub with_purchase: Option<String>,
     pub repeat: Option<u32>,
     pub every_s: Option<f64>,
     pub for_s: Option<f64>,
@@ -90,9 +92,10 @@ pub(crate) struct Schedule {
 }
 
 impl Schedule {
-    pub const KEYS: [&str; 12] = [
+    pub const KEYS: [&str; 13] = [
         "at_s",
         "event",
+        "with_purchase",
         "repeat",
         "every_s",
         "for_s",

@@ -1,0 +1,393 @@
+//! A host's market service. The book, the switchboard and the trading are the product's, and this
+//! drives them as the product's node does.
+
+mod bot;
+mod shopper;
+mod submissions;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kestrel_market::api::Traded;
+use kestrel_market::limits::BOOK_SLOTS;
+use kestrel_market::message::{self, decode, encode};
+use kestrel_market::{
+    Book, Effect, Gossip, Listing, OrderError, Output, Situation, Switchboard, Switched, Trading,
+};
+use kestrel_protocol::{Callee, Command, Event, Now, PeerId, ProviderId, Service, Target};
+use kestrel_scenario::{Cheat, Timeline};
+use kestrel_wallet::query::{Answer, Query};
+use kestrel_wallet::{Ledger, Parcel, Wallet};
+use kestrel_worker::wallet::{Shown, WalletFile};
+
+pub use self::bot::{Bot, Sent};
+pub use self::shopper::Shopper;
+pub use self::submissions::Submissions;
+use crate::computer::Context;
+use crate::engine::Nanos;
+use crate::world::{MS, World};
+
+/// Lite nodes carry the book only while all their copies together have at most this many offers.
+const CARRIED_OFFERS: u64 = 2_000_000;
+
+/// The top bits of a call's number say which part made it.
+const SWITCHED_CALL: u64 = 1 << 62;
+const TRADING_CALL: u64 = 1 << 61;
+const SUBMITTED_CALL: u64 = SWITCHED_CALL | TRADING_CALL;
+const PART_BITS: u64 = 7 << 61;
+
+/// What a turn takes, and one that signs and syncs the wallet's file.
+const TURN_TIME: Nanos = MS;
+const SAVE_TIME: Nanos = 10 * MS;
+/// How long a trader that stalls sits on a signed swap.
+const STALL_TIME: Duration = Duration::from_secs(25);
+
+/// Which hosts have a market service.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Carriers {
+    Nobody,
+    /// A lite node has one only while it makes a purchase, and it has no peers in it.
+    Providers,
+    Everyone,
+}
+
+impl Carriers {
+    pub fn of(timeline: &Timeline) -> Self {
+        match u64::from(timeline.world.offers) * timeline.nodes.len() as u64 {
+            0 if !timeline.has_market() => Self::Nobody,
+            0..=CARRIED_OFFERS => Self::Everyone,
+            _ => Self::Providers,
+        }
+    }
+}
+
+/// A wallet's question that a provider passes on to its full node, from its process number `run`.
+pub struct FullNodeCall {
+    pub run: u32,
+    pub peer: PeerId,
+    pub call: u64,
+    pub query: Query,
+}
+
+#[derive(Debug)]
+pub struct FullNodeAnswer {
+    pub peer: PeerId,
+    pub call: u64,
+    pub answer: Option<Answer>,
+    /// The transaction, if it is in the mempool.
+    pub accepted: Option<Vec<u8>>,
+}
+
+/// What a client can reach while it holds the wallet.
+pub struct Desk<'a> {
+    pub wallet: &'a mut Wallet,
+    pub ledger: &'a dyn Ledger,
+    pub gossip: &'a mut Gossip,
+    pub trading: &'a mut Trading,
+    pub now: Now,
+}
+
+pub type Outcome = (u64, Result<Box<Traded>, OrderError>);
+
+/// A program that uses a node's market.
+pub trait Client {
+    /// Makes the calls that are due. The wallet is saved afterwards.
+    fn act(&mut self, desk: Desk, context: &Context);
+
+    /// Takes whether that worked, and the results of the orders that have ended.
+    fn conclude(&mut self, is_saved: bool, ended: Vec<Outcome>, context: &mut Context);
+
+    fn cheat(&self) -> Option<Cheat> {
+        None
+    }
+}
+
+/// Commands for the machine, each with how long the service takes to give it.
+pub type Commands = Vec<(Nanos, Command)>;
+
+pub struct Marketplace {
+    gossip: Gossip,
+    switchboard: Switchboard,
+    trading: Trading,
+    submissions: Submissions,
+    is_relay: bool,
+    /// Each lasting peer, where it was dialled, and whether it relays.
+    peers: BTreeMap<PeerId, (Option<Target>, bool)>,
+    callers: BTreeMap<u64, (PeerId, u64)>,
+    last_caller: u64,
+    notes: Vec<(PeerId, Bytes)>,
+    listings: Vec<Listing>,
+    /// When the book and the switchboard next have work.
+    due: Duration,
+    /// Whether the wallet, the view, the peers or the book have changed in a way that needs a turn.
+    has_news: bool,
+    was_synced: bool,
+    /// A trader that stalls says nothing until then.
+    silent_until: Duration,
+}
+
+impl Marketplace {
+    pub fn new(is_provider: bool, seed: [u8; 32], world: &World) -> Self {
+        Self {
+            gossip: Gossip::new(Book::new(world.coin, BOOK_SLOTS), is_provider),
+            switchboard: Switchboard::default(),
+            trading: Trading::new(seed),
+            submissions: Submissions::default(),
+            is_relay: is_provider,
+            peers: BTreeMap::new(),
+            callers: BTreeMap::new(),
+            last_caller: 0,
+            notes: Vec::new(),
+            listings: Vec::new(),
+            due: Duration::MAX,
+            has_news: true,
+            was_synced: false,
+            silent_until: Duration::ZERO,
+        }
+    }
+
+    /// Call it when the node's view or its wallet has changed, or its client has work.
+    pub fn stir(&mut self) {
+        (self.due, self.has_news) = (Duration::ZERO, true);
+    }
+
+    pub fn list(&mut self, listings: impl IntoIterator<Item = Listing>) {
+        self.listings.extend(listings);
+        self.due = Duration::ZERO;
+    }
+
+    pub fn note_taken(&mut self, transaction: &[u8]) {
+        self.gossip.book_mut().note_taken(transaction);
+    }
+
+    /// Takes an event that is for the market alone, and gives any other back.
+    pub fn on_event(&mut self, event: Event, carriers: Carriers) -> Option<Event> {
+        let mut rest = None;
+        match event {
+            Event::Relaying(_) | Event::PeerUp { .. } | Event::PeerDown { .. } => {
+                if carriers != Carriers::Everyone {
+                    return Some(event);
+                }
+                self.follow_peers(&event);
+                rest = Some(event);
+            }
+            Event::Told { peer, service: Service::Market, body, .. } => {
+                self.notes.push((peer, body))
+            }
+            Event::Asked { peer, origin, call, service: Service::Market, body } => {
+                self.last_caller += 1;
+                self.callers.insert(self.last_caller, (peer, call));
+                let member = Some(peer).filter(|peer| self.peers.contains_key(peer));
+                self.switchboard.called(self.last_caller, member, origin, &body);
+            }
+            Event::Answered { call, ref body } => {
+                let (number, body) = (call & !PART_BITS, body.as_ref().map(|body| body.to_vec()));
+                match call & PART_BITS {
+                    SWITCHED_CALL => self.switchboard.answered(number, body),
+                    TRADING_CALL => self.trading.answered(number, body),
+                    SUBMITTED_CALL => self.has_news |= self.submissions.answered(number, body),
+                    _ => return Some(event),
+                }
+            }
+            other => return Some(other),
+        }
+        self.due = Duration::ZERO;
+        rest
+    }
+
+    fn follow_peers(&mut self, event: &Event) {
+        match *event {
+            Event::Relaying(is_relay) => self.is_relay = is_relay,
+            Event::PeerUp { peer, dialled, relays } => {
+                _ = self.peers.insert(peer, (dialled, relays))
+            }
+            Event::PeerDown { peer } => {
+                self.peers.remove(&peer);
+                self.switchboard.retain(|its| its != peer);
+            }
+            _ => {}
+        }
+        self.has_news |= self.trading.awaits_peers();
+    }
+
+    /// The elapsed time at which to [`poll`](Marketplace::poll).
+    pub fn deadline(&self) -> Duration {
+        self.due.min(self.turn_due())
+    }
+
+    fn turn_due(&self) -> Duration {
+        let deadlines = self.trading.deadline().into_iter().chain(self.submissions.deadline());
+        if self.has_news { Duration::ZERO } else { deadlines.min().unwrap_or(Duration::MAX) }
+    }
+
+    /// Sends transactions that the wallet has released outside a turn.
+    pub fn submit(&mut self, parcels: Vec<Parcel>) {
+        self.submissions.add(parcels, self.silent_until);
+        self.stir();
+    }
+
+    /// `target` is the height that the node is catching up to.
+    pub fn poll(
+        &mut self,
+        (ledger, target, now): (&Shown<'_>, u32, Now),
+        client: Option<(&mut WalletFile, &mut dyn Client)>,
+        context: &mut Context,
+    ) -> Commands {
+        let mut commands = Commands::new();
+        self.spread(ledger, now.elapsed, &mut commands);
+        self.switch(ledger, now.elapsed, context.world.is_provider(context.id), &mut commands);
+        let providers = context.world.keys.len() as ProviderId;
+        if self.turn_due() <= now.elapsed {
+            let dialled = self.peers.iter().filter_map(|(&peer, about)| Some((peer, about.0?)));
+            let situation = Situation { now, target, providers, dialled: dialled.collect() };
+            self.turn(ledger, &situation, client, context, &mut commands);
+        }
+        let submitted = self.submissions.poll(now.elapsed, providers, SUBMITTED_CALL);
+        commands.extend(submitted.into_iter().map(|command| (SAVE_TIME, command)));
+        commands
+    }
+
+    fn spread(&mut self, ledger: &dyn Ledger, now: Duration, commands: &mut Commands) {
+        let gossip = &mut self.gossip;
+        let standing = |gossip: &Gossip| {
+            let sides = [kestrel_wallet::Side::Sell, kestrel_wallet::Side::Buy];
+            (gossip.book().version(), sides.map(|side| gossip.coverage(side)))
+        };
+        let before = standing(gossip);
+        let carries = |(&peer, &(dialled, relays)): (&PeerId, &(Option<Target>, bool))| {
+            (peer, relays || dialled.is_some())
+        };
+        gossip.carry(self.is_relay);
+        gossip.set_peers(&self.peers.iter().map(carries).collect());
+        self.listings.drain(..).for_each(|listing| gossip.publish(listing, ledger, now));
+        for (peer, body) in self.notes.drain(..) {
+            decode::<message::Note>(&body)
+                .into_iter()
+                .for_each(|it| gossip.receive(peer, it, ledger, now));
+        }
+        let next = gossip.advance(ledger, now).unwrap_or(Duration::MAX);
+        self.due = next.max(now + Duration::from_millis(1));
+        self.has_news |= self.trading.awaits_book() && standing(gossip) != before;
+        commands.extend(std::iter::from_fn(|| gossip.poll()).map(|output| match output {
+            Output::Tell(peer, note) => {
+                (0, Command::Tell { peer, service: Service::Market, body: encode(&note).into() })
+            }
+            Output::Expel(peer) => (0, Command::Expel { peer }),
+        }));
+    }
+
+    fn switch(
+        &mut self,
+        ledger: &dyn Ledger,
+        now: Duration,
+        is_provider: bool,
+        commands: &mut Commands,
+    ) {
+        self.due = self.due.min(self.switchboard.advance(now).unwrap_or(Duration::MAX));
+        while let Some(output) = self.switchboard.poll() {
+            match output {
+                Switched::Ask { call, maker, body } => {
+                    let (call, to, body) = (call | SWITCHED_CALL, Callee::Peer(maker), body.into());
+                    commands.push((0, Command::Ask { call, to, service: Service::Market, body }));
+                }
+                Switched::Reply { caller, body } => commands.push((0, self.reply(caller, body))),
+                Switched::Deliver { caller, origin, sealed } => {
+                    self.trading.delivered(caller, origin, sealed);
+                }
+                Switched::Shortlist { caller, tokens } => {
+                    let shortlist = is_provider.then(|| self.gossip.shortlist(tokens, ledger, now));
+                    commands.push((
+                        TURN_TIME,
+                        self.reply(caller, shortlist.flatten().map(|it| encode(&it))),
+                    ));
+                }
+            }
+        }
+    }
+
+    fn reply(&mut self, caller: u64, body: Option<Vec<u8>>) -> Command {
+        let (peer, call) = self.callers.remove(&caller).expect("a call gets one reply");
+        Command::Answer { peer, call, body: body.map(Into::into) }
+    }
+
+    fn turn(
+        &mut self,
+        ledger: &Shown<'_>,
+        situation: &Situation,
+        client: Option<(&mut WalletFile, &mut dyn Client)>,
+        context: &mut Context,
+        commands: &mut Commands,
+    ) {
+        self.has_news = false;
+        let (now, mut parcels, mut has_written) = (situation.now, Vec::new(), false);
+        let Some((file, client)) = client else {
+            let effects = self.trading.commit(Err(kestrel_wallet::Error::NoWallet));
+            return drop(self.carry_out(effects, 0, commands));
+        };
+        let Self { gossip, trading, submissions, was_synced, .. } = self;
+        let work = |wallet: &mut Wallet| {
+            let before = wallet.last_event();
+            // What was sent before a sleep or an outage may have reached nobody.
+            if !std::mem::replace(was_synced, ledger.is_synced()) && ledger.is_synced() {
+                wallet.resend();
+            }
+            submissions.tell(wallet);
+            client.act(Desk { wallet, ledger, gossip, trading, now }, context);
+            trading.turn(wallet, ledger, gossip, situation);
+            has_written = wallet.last_event() > before;
+            Ok(())
+        };
+        let saved = file.run(ledger, work, |parcel| parcels.push(parcel));
+        let (is_saved, mut effects) = (saved.is_ok(), self.trading.commit(saved));
+        match client.cheat() {
+            Some(Cheat::Stall) => self.stall(!parcels.is_empty(), now.elapsed, &mut effects),
+            Some(Cheat::Abandon)
+                if context.world.draw("abandon", context.id, context.now as u32)[0] < 128 =>
+            {
+                effects.retain(|it| !matches!(it, Effect::Ask { service: Service::Market, .. }));
+            }
+            _ => {}
+        }
+        self.submissions.add(parcels, self.silent_until);
+        let ended =
+            self.carry_out(effects, if has_written { SAVE_TIME } else { TURN_TIME }, commands);
+        client.conclude(is_saved, ended, context);
+        // The turn may have given the book something to publish or to ask for.
+        self.spread(ledger, now.elapsed, commands);
+        self.due = self.due.min(self.switchboard.advance(now.elapsed).unwrap_or(Duration::MAX));
+    }
+
+    fn stall(&mut self, has_signed: bool, now: Duration, effects: &mut [Effect]) {
+        if has_signed && self.silent_until + STALL_TIME <= now.max(STALL_TIME) {
+            self.silent_until = now + STALL_TIME;
+        }
+        for effect in effects.iter_mut().filter(|_| now < self.silent_until) {
+            if let Effect::Reply { body, .. } = effect {
+                *body = None;
+            }
+        }
+    }
+
+    fn carry_out(
+        &mut self,
+        effects: Vec<Effect>,
+        delay: Nanos,
+        commands: &mut Commands,
+    ) -> Vec<Outcome> {
+        let mut ended = Vec::new();
+        for effect in effects {
+            match effect {
+                Effect::Ask { call, to, service, body } => {
+                    let (call, body) = (call | TRADING_CALL, body.into());
+                    commands.push((delay, Command::Ask { call, to, service, body }));
+                }
+                Effect::Reply { caller, body } => commands.push((delay, self.reply(caller, body))),
+                Effect::Publish(listing) => self.listings.push(listing),
+                Effect::Traded { order, result } => ended.push((order, result)),
+                Effect::Cancelled { .. } => {}
+            }
+        }
+        ended
+    }
+}
