@@ -269,6 +269,8 @@ pub(crate) const REINVITE_AFTER: Duration = secs(300);
 pub(crate) const ROTATE_AFTER: Duration = secs(60);
 /// The least time between two rounds of a relay's load balancing.
 pub(crate) const BALANCE_GAP: Duration = ms(500);
+/// A relay tells a leaf again what it can send it once that has changed by one part in this many.
+pub(crate) const RATE_CHANGE_PARTS: u16 = 5;
 /// A relay passes leaves to a neighbour whose load is this many points lower...
 pub(crate) const LOAD_MARGIN_PERCENT: u8 = 6;
 /// ...at most this many to any one.
@@ -345,6 +347,11 @@ pub(crate) const LEAST_WINDOW_BYTES: usize = 32_000;
 pub(crate) const LEAST_GAIN: Duration = ms(120);
 /// Pieces asked of one peer at once, whatever their size. A host allows more than this.
 pub(crate) const OPEN_PIECES: usize = 24;
+/// A relay has this many slices of a new block pushed to it, from among as many as a mean block has.
+pub(crate) const HEAD_START_SLICES: usize = 4;
+pub(crate) const MEAN_BLOCK_SLICES: u8 = 17;
+/// No stripe is over this many times as wide as that of a leaf's median relay, or as narrow.
+pub(crate) const STRIPE_RATIO: u64 = 4;
 /// Peers asked for an outline at once.
 pub(crate) const OUTLINE_COPIES: usize = 2;
 /// A peer that sends other pieces while it sits on one counts as late by this part of that time.

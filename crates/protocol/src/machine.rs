@@ -334,6 +334,11 @@ impl Machine {
                 self.serve(|it, cx| it.on_cancel(cx, id, block, slice))
             }
             Message::Load(percent) => self.balancer.on_load(id, percent),
+            Message::Rate(rate) => self
+                .downloads
+                .supplier_mut(id)
+                .into_iter()
+                .for_each(|it| it.offered_rate = Some(rate)),
             Message::Move(address) => self.on_move(id, address),
             Message::Push { block, slices, outline, form } => {
                 self.serve(|it, cx| it.on_push(cx, id, block, (slices, outline, form)))

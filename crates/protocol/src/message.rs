@@ -191,6 +191,8 @@ pub enum Message {
         run: RunId,
         parts: SliceSet,
     },
+    /// From a relay to its leaves: the kilobytes a second that it can send to each.
+    Rate(u16),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -121,6 +121,7 @@ impl Honest {
             Message::NotHeld { block },
             Message::Push { block, slices: SliceSet::first(1), outline: true, form: Form::Plain },
             Message::Load(90),
+            Message::Rate(60),
             Message::Move(SocketAddr::from(([10, 0, 1, 3], 1))),
             Message::Profile(Profile { reach: Reach::Direct, ..profile }),
             Message::GetIntroduction,

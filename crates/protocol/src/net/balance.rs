@@ -2,7 +2,8 @@
 //!
 //! Leaves can dial only the relays that came before them, so old relays fill up while new ones
 //! stand idle, and a full block is as slow as the busiest. Relays therefore tell each other their
-//! load, and a busy one asks some of its leaves to move to a dialable neighbour.
+//! load, and a busy one asks some of its leaves to move to a dialable neighbour. It also tells its leaves
+//! what it can send each of them, and they ask most of whoever has the most to spare.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +13,9 @@ use rand::seq::IteratorRandom;
 
 use super::peer::Kind;
 use super::peers::Peers;
-use crate::limits::{BALANCE_GAP, LOAD_MARGIN_PERCENT, MOVES_PER_NEIGHBOUR, OUTBOUND_RELAYS};
+use crate::limits::{
+    BALANCE_GAP, LOAD_MARGIN_PERCENT, MOVES_PER_NEIGHBOUR, OUTBOUND_RELAYS, RATE_CHANGE_PARTS,
+};
 use crate::{Message, PeerId, Target};
 
 /// What has passed between this node and one member.
@@ -21,6 +24,8 @@ struct Dealings {
     /// A neighbouring relay's load, and what it was last told of this one's.
     theirs: Option<u8>,
     told: Option<u8>,
+    /// The rate that this leaf was last told.
+    rate: Option<u16>,
     /// Leaves sent to this neighbour.
     moves: u8,
     /// This leaf has been asked to move, or this relay has asked.
@@ -83,6 +88,7 @@ impl Balancer {
         now: Duration,
         peers: &Peers,
         Occupancy { places, leaves, relays }: Occupancy,
+        uplink_rate: u64,
         rng: &mut impl Rng,
     ) -> Vec<(PeerId, Message)> {
         let (mut messages, mut lighter) = (Vec::new(), Vec::new());
@@ -95,6 +101,15 @@ impl Balancer {
         let step = u8::try_from(100 / places.max(1)).unwrap_or(u8::MAX).max(1);
         let members = |kind| peers.iter().filter(move |(_, it)| it.is_member() && it.kind == kind);
 
+        let rate = uplink_rate / 500 / (2 * leaves + relays).max(2) as u64;
+        let rate = u16::try_from(rate).unwrap_or(u16::MAX);
+        for (&id, _) in members(Kind::Leaf) {
+            let told = &mut self.with(id).rate;
+            if told.is_none_or(|told| told.abs_diff(rate) > told / RATE_CHANGE_PARTS) {
+                *told = Some(rate);
+                messages.push((id, Message::Rate(rate)));
+            }
+        }
         for (&id, peer) in members(Kind::Relay) {
             let dealings = self.with(id);
             if dealings.told.is_none_or(|told| told.abs_diff(load) >= LOAD_MARGIN_PERCENT / 2) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kestrel_chain::BlockId;
 
-use super::download::{DownloadEvent, Scheduler, Supplier, View};
+use super::download::{DownloadEvent, News, Portion, Scheduler, Supplier, View};
 use super::peer::Kind;
 use super::upload::Uploader;
 use crate::limits::{FAR_BEHIND_BLOCKS, STARVED_AFTER};
@@ -84,11 +84,15 @@ impl Machine {
 
     /// A peer has just taken up the `count` blocks that end in `tip`.
     pub(crate) fn on_new_blocks(&mut self, id: PeerId, tip: BlockId, count: usize) {
-        // Only leaves ask for stripes, because relays that waited for each other would wait in
-        // circles. A provider's members have the block first, and nobody to wait for.
-        if self.host.is_none() && self.peers.outbound(Kind::Provider) == 0 {
-            self.downloads.on_new_blocks(id, tip, count as u32);
-        }
+        let wanted = match self.host {
+            // A provider's members have the block first, and nobody to wait for.
+            _ if self.peers.outbound(Kind::Provider) > 0 => return,
+            None => Portion::Stripe,
+            // This relay has not passed the header on yet, so that peer can't be waiting for it.
+            Some(_) if !self.target.contains(tip) => Portion::HeadStart,
+            Some(_) => return,
+        };
+        self.downloads.on_new_blocks(id, News { tip, count: count as u32, wanted });
     }
 
     /// Whether the ledger lacks history, and not just the newest few blocks.

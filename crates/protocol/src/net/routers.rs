@@ -15,8 +15,9 @@ impl Machine {
         self.follow_reach();
         self.tell_profile();
         if let Some(occupancy) = self.host.as_ref().map(Members::occupancy) {
+            let (now, rate) = (self.out.now, self.out.uplink.rate());
             let messages =
-                self.balancer.balance(self.out.now, &self.peers, occupancy, &mut self.out.rng);
+                self.balancer.balance(now, &self.peers, occupancy, rate, &mut self.out.rng);
             messages.into_iter().for_each(|(id, message)| self.out.send(id, message));
         }
     }

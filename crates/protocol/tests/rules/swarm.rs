@@ -3,6 +3,7 @@
 mod catching_up;
 mod lines;
 mod runs;
+mod stripes;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -359,9 +360,11 @@ fn a_stripe_is_owed_from_when_anyone_offers_the_block_and_a_relay_that_withheld_
 }
 
 #[test]
-fn no_stripe_is_asked_by_a_relay_or_by_a_providers_member_or_once_slices_are_pulled() {
+fn no_stripe_is_asked_by_a_relay_that_has_the_header_by_a_providers_member_or_once_slices_are_pulled()
+ {
     let mut relay = Leaf::new(Role::Listener { port: 7413 });
     relay.admit_leaf(PeerId::accepted(1));
+    relay.hear(0, Message::Tip { tip: relay.blocks["a1"].id(), headers: Vec::new() });
     let member = Leaf::with_provider(Role::Leaf, Admission::Admitted);
     let mut puller = Leaf::new(Role::Leaf);
     let block = puller.blocks["a1"].id();

@@ -74,4 +74,5 @@ kinds! {
     RunPart: 2,
     NoRun: 1,
     CancelRun: 1,
+    Rate: 1,
 }

@@ -11,6 +11,7 @@ mod pieces;
 mod receive;
 mod run_parts;
 mod runs;
+mod stripes;
 mod supplier;
 mod wanted;
 mod wanted_run;
@@ -22,6 +23,7 @@ use kestrel_chain::{BlockId, Chain};
 
 use self::estimate::Downlink;
 use self::pieces::Pieces;
+pub(crate) use self::stripes::{News, Portion};
 pub(crate) use self::supplier::Supplier;
 use self::wanted::Wanted;
 use self::wanted_run::WantedRun;
@@ -175,10 +177,10 @@ impl Scheduler {
         supplier.on_have(block, slices, &view.replay.tip);
     }
 
-    /// A relay has just taken up the `count` blocks that end in `tip`, and may push stripes of them.
-    pub fn on_new_blocks(&mut self, id: PeerId, tip: BlockId, count: u32) {
-        let supplier = self.supplier_mut(id).filter(|it| count > 0 && it.may_push(tip.height));
-        supplier.into_iter().for_each(|supplier| supplier.news = Some((tip, count)));
+    pub fn on_new_blocks(&mut self, id: PeerId, news: News) {
+        let supplier =
+            self.supplier_mut(id).filter(|it| news.count > 0 && it.may_push(news.tip.height));
+        supplier.into_iter().for_each(|supplier| supplier.news = Some(news));
     }
 
     /// The target, the ledger or what the worker holds has changed. The table is made to match.

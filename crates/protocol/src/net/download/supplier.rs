@@ -6,10 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Chain};
 
-use super::View;
 use super::estimate::Estimate;
 use super::pieces::Pieces;
 use super::wanted_run::WantedRun;
+use super::{News, View};
 use crate::limits::{FRESH_BLOCKS, HEDGE_AFTER, MAX_STRAYS, OPEN_PIECES, STRIKE_GAP};
 use crate::net::history_item::HistoryItem;
 use crate::net::peer::Kind;
@@ -30,8 +30,9 @@ pub(crate) struct Supplier {
     /// It has refused slices of a block at this height, so it serves older ones only whole.
     whole_to: u32,
     haves: Vec<(BlockId, SliceSet)>,
-    /// A tip that it has just announced, and how many of the blocks up to it are new.
-    pub(super) news: Option<(BlockId, u32)>,
+    pub(super) news: Option<News>,
+    /// The kilobytes a second that it says it can send to each of its leaves.
+    pub offered_rate: Option<u16>,
 
     pub(super) estimate: Estimate,
     pub(super) backlog: Backlog,

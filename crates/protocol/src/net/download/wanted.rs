@@ -7,6 +7,7 @@ use kestrel_chain::Chain;
 
 use super::Suppliers;
 use super::pieces::Pieces;
+use super::stripes::Stripes;
 use super::supplier::Supplier;
 use crate::limits::{MAX_PARTS, OPEN_PIECES, OUTLINE_COPIES, USUAL_SLICE_BYTES};
 use crate::net::history_item::HistoryItem;
@@ -37,8 +38,7 @@ pub(super) struct Assembly {
     pub plain_only: SliceSet,
     /// The bytes of the slices in `have` and `unchecked`.
     pub bytes: usize,
-    /// How many stripes have been given out, and of how many.
-    pub stripes: Option<(u8, u8)>,
+    pub stripes: Option<Stripes>,
 }
 
 pub(super) struct Request {
