@@ -89,18 +89,24 @@ impl Machine {
     pub(crate) fn on_ask(&mut self, id: PeerId, call: u64, service: Service, body: Bytes) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let origin = peer.origin;
-        if peer.open_calls == OPEN_CALLS || self.uploads.is_backlogged(id) {
+        if peer.open_calls.len() == OPEN_CALLS as usize || self.uploads.is_backlogged(id) {
             return self.out.send(id, Message::Answer { call, body: None });
         }
-        self.peers.update(id, |peer| peer.open_calls += 1);
+        self.peers.update(id, |peer| peer.open_calls.push((call, service)));
         self.out.event(Event::Asked { peer: id, origin, call, service, body });
     }
 
     pub(crate) fn answer(&mut self, id: PeerId, call: u64, body: Option<Bytes>) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
-        peer.open_calls = peer.open_calls.saturating_sub(1);
+        let place = peer.open_calls.iter().position(|(open, _)| *open == call);
+        let service = place.map(|place| peer.open_calls.swap_remove(place).1);
         let body = body.filter(|body| body.len() <= MAX_BODY_BYTES);
-        self.send_reply(id, Message::Answer { call, body });
+        let answer = Message::Answer { call, body };
+        match service {
+            // A new block's filter is such an answer, and the wallet is not ready without it.
+            Some(Service::Wallet) => self.serve(|it, cx| it.send_urgent_reply(cx, id, answer)),
+            _ => self.send_reply(id, answer),
+        }
     }
 
     pub(crate) fn tell(&mut self, id: PeerId, service: Service, body: Bytes) {

@@ -9,8 +9,8 @@ use crate::limits::{GREETING_TIMEOUT, VISIT_LINGER, VISITOR_IDLE};
 use crate::sync::headers::PeerHeaders;
 use crate::timing::Allowance;
 use crate::{
-    Contact, Feed, Hello, Link, NodeKey, Nonce, Origin, Profile, ProviderId, Reach, Target,
-    Transport,
+    Contact, Feed, Hello, Link, NodeKey, Nonce, Origin, Profile, ProviderId, Reach, Service,
+    Target, Transport,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,7 +91,7 @@ pub(crate) struct Peer {
     pub asked_for_peers: bool,
     pub allowance: Allowance,
     /// Its calls that a service has yet to answer.
-    pub open_calls: u32,
+    pub open_calls: Vec<(u64, Service)>,
     /// It asked for a place, and so wants new blocks and not only history.
     pub asked_to_join: bool,
     /// What it wants pushed.
@@ -128,7 +128,7 @@ impl Peer {
             other_roster: false,
             asked_for_peers: false,
             allowance: Allowance::default(),
-            open_calls: 0,
+            open_calls: Vec::new(),
             asked_to_join: false,
             subscription: Feed::Nothing,
             feed: PeerFeed::default(),
@@ -234,6 +234,6 @@ impl Peer {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.open_calls > 0 || self.headers.is_busy()
+        !self.open_calls.is_empty() || self.headers.is_busy()
     }
 }

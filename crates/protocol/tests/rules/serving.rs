@@ -188,3 +188,35 @@ fn no_piece_goes_to_one_peer_twice_but_the_bundle_may_follow_slices() {
         assert_eq!(served, [true, is_served]);
     }
 }
+
+/// Where each answer of this length comes among the slices that a member has just asked for.
+fn places_of_answers(service: Service, count: u64, bytes: usize) -> Vec<usize> {
+    let mut provider = Provider::new();
+    provider.slice_bytes = 20_000;
+    provider.full_node_reaches("a2");
+    let (block, slices) = (provider.blocks["a2"].id(), SliceSet::first(SLICES.into()));
+    provider.hear(MEMBER, Message::GetSlices { block, slices, outline: false, form: Form::Plain });
+    for call in 0..count {
+        let message = Message::Ask { call, service, body: Default::default() };
+        provider.give(Input::Received { peer: MEMBER, message });
+        let body = Some(vec![0; bytes].into());
+        provider.give(Input::Command(Command::Answer { peer: MEMBER, call, body }));
+    }
+    (0..200).for_each(|_| provider.pass(Duration::from_millis(10)));
+    let is_data = |it: &&Message| matches!(it, Message::Answer { .. } | Message::Slice { .. });
+    let sent: Vec<_> = provider.sent.iter().filter(is_data).collect();
+    assert!(sent.len() > 10, "the uplink is not busy");
+    let is_answer = |place: &usize| matches!(sent[*place], Message::Answer { .. });
+    (0..sent.len())
+        .filter(is_answer)
+        .map(|place| if place + 1 == sent.len() { LAST } else { place })
+        .collect()
+}
+
+const LAST: usize = usize::MAX;
+
+#[test]
+fn a_few_answers_to_a_members_wallet_go_before_the_slices_and_no_others_do() {
+    assert_eq!(places_of_answers(Service::Wallet, 3, 50_000), [0, 1, LAST]);
+    assert_eq!(places_of_answers(Service::Market, 1, 50_000), [LAST]);
+}

@@ -27,7 +27,10 @@ use super::download::Scheduler;
 use super::peer::Peer;
 use super::peers::Peers;
 use super::reach::Reachability;
-use crate::limits::{CONFIRM_BYTES, MAX_MESSAGE_BYTES, QUEUED_ANSWER_BYTES, SMALL_REPLY_BYTES};
+use crate::limits::{
+    CONFIRM_BYTES, MAX_MESSAGE_BYTES, QUEUED_ANSWER_BYTES, SMALL_REPLY_BYTES, URGENT_INTERVAL,
+    URGENT_KILOBYTES,
+};
 use crate::outbox::Outbox;
 use crate::sync::replay::Replay;
 use crate::timing::{Alarm, Allowance};
@@ -91,6 +94,8 @@ struct Client {
     history: ClientHistory,
     ration: ClientRation,
     reply_bytes: usize,
+    /// In kilobytes.
+    urgent_allowance: Allowance,
     unconfirmed_bytes: usize,
     confirmations: u32,
     /// The announcer's version when it was last told of slices.
@@ -135,6 +140,8 @@ pub(crate) struct Uploader {
     slices: SliceQueues,
     /// Each weighs its length in bytes.
     replies: Shares<(PeerId, Message, usize)>,
+    /// Replies that go before the slices.
+    urgent: VecDeque<(PeerId, Message, usize)>,
     history: History,
     pushes: Pushes,
     payback: Payback,
@@ -168,6 +175,7 @@ impl Uploader {
             self.history.forget(id);
             self.slices.remove_from(peer.origin, |(to, ..)| *to == id);
             self.replies.remove_from(peer.origin, |(to, ..)| *to == id);
+            self.urgent.retain(|(to, ..)| *to != id);
         }
         self.clients.0.remove(&id);
     }
@@ -204,6 +212,27 @@ impl Uploader {
         self.alarm.ring();
     }
 
+    /// The same for a reply that a member needs as soon as it does a new block, and that would
+    /// otherwise leave only after the last slice. Each member gets only so many bytes in this way.
+    pub fn send_urgent_reply(&mut self, cx: &mut Context, id: PeerId, message: Message) {
+        let (bytes, Some(peer)) = (message.wire_len(), cx.peers.get(&id)) else { return };
+        let (client, kilobytes) = (self.clients.entry(id), bytes.div_ceil(1_000) as u32);
+        let is_urgent = peer.is_member()
+            && client.reply_bytes + bytes <= 1_000 * URGENT_KILOBYTES as usize
+            && client.urgent_allowance.take(
+                cx.out.now,
+                kilobytes,
+                URGENT_KILOBYTES,
+                URGENT_INTERVAL,
+            );
+        if !is_urgent {
+            return self.send_reply(cx, id, message);
+        }
+        client.reply_bytes += bytes;
+        self.urgent.push_back((id, message, bytes));
+        self.alarm.ring();
+    }
+
     fn transmit(&mut self, out: &mut Outbox, id: PeerId, message: Message, bytes: usize) {
         let client = self.clients.entry(id);
         client.unconfirmed_bytes += bytes;
@@ -233,7 +262,8 @@ impl Uploader {
                 yields_until.inspect(|at| self.alarm.set(*at)).is_none()
             });
             if let Some(free_at) = cx.out.uplink_busy_until() {
-                if history.is_some() || !self.replies.is_empty() || !self.slices.is_empty() {
+                let has_replies = !self.replies.is_empty() || !self.urgent.is_empty();
+                if history.is_some() || has_replies || !self.slices.is_empty() {
                     self.alarm.set(free_at);
                 }
                 break;
@@ -248,6 +278,11 @@ impl Uploader {
     /// Sends one message, if any lane has one ready.
     fn send_next(&mut self, cx: &mut Context, history: Option<PeerId>) -> bool {
         let first = if self.slices.priority_lapsed { 0 } else { PRIORITY_LANES };
+        let urgent = self.urgent.iter().position(|(to, ..)| self.clients.is_open(*to));
+        if let Some(reply) = urgent.and_then(|place| self.urgent.remove(place)) {
+            self.transmit_reply(cx.out, reply);
+            return true;
+        }
         if LANES[..first].iter().any(|lane| self.send_slice(cx, *lane)) {
             return true;
         }
@@ -262,9 +297,11 @@ impl Uploader {
 
     fn send_queued_reply(&mut self, out: &mut Outbox) -> bool {
         let next = self.replies.pop(|(to, ..)| self.clients.is_open(*to));
-        let Some((to, message, bytes)) = next else { return false };
+        next.map(|reply| self.transmit_reply(out, reply)).is_some()
+    }
+
+    fn transmit_reply(&mut self, out: &mut Outbox, (to, message, bytes): (PeerId, Message, usize)) {
         self.clients.entry(to).reply_bytes -= bytes;
         self.transmit(out, to, message, bytes);
-        true
     }
 }
