@@ -234,7 +234,7 @@ impl Machine {
     }
 
     pub fn frontier(&self) -> Frontier {
-        self.annexes.frontier(&self.peers, &self.target, self.check.shown())
+        self.annexes.frontier(&self.peers, &self.target, &self.check, self.out.now)
     }
 
     pub fn stats(&self) -> Stats {

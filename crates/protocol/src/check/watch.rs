@@ -98,6 +98,14 @@ impl Watch {
         self.tip.as_ref().is_some_and(|tip| tip.contains(block))
     }
 
+    /// Whether it has been heard, and has since fallen silent or failed to keep up. Unlike its standing,
+    /// this gives a provider that was far behind no new grace when the target changes branch.
+    pub fn is_stuck(&self, now: Duration) -> bool {
+        let is_far = self.far_since.is_some_and(|since| now >= since + FAR_GRACE);
+        self.heard.is_some()
+            && (is_far || matches!(self.standing, Standing::Silent | Standing::Late))
+    }
+
     pub fn is_absent(&self) -> bool {
         self.absent_since.is_some()
     }

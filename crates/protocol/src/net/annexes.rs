@@ -6,6 +6,7 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain};
 
 use super::peers::Peers;
+use crate::check::CrossCheck;
 use crate::limits::ANNEX_TAKES;
 use crate::timing::Alarm;
 use crate::{Annex, Callee, ProviderId};
@@ -18,6 +19,9 @@ pub struct Frontier {
     pub fork_height: u32,
     /// Each provider's newest annex, and the block that it is about.
     pub annexes: Vec<Option<(BlockId, Annex)>>,
+    /// For each provider that has fallen silent or failed to keep up, the last of the target's heights
+    /// that it has signed.
+    pub stuck_at: Vec<Option<u32>>,
     /// Lasting peers to ask about the target, best first. On a relay the first is the one that
     /// brought the header, so relays that each wait for their first never wait in a circle.
     pub sources: Vec<Callee>,
@@ -50,7 +54,17 @@ impl Annexes {
         is_better
     }
 
-    pub fn frontier(&self, peers: &Peers, target: &Chain, shown: &Chain) -> Frontier {
+    pub fn frontier(
+        &self,
+        peers: &Peers,
+        target: &Chain,
+        check: &CrossCheck,
+        now: Duration,
+    ) -> Frontier {
+        let stuck_at = check.roster.iter().map(|(_, watch)| {
+            let tip = watch.tip.as_ref().filter(|_| watch.is_stuck(now))?;
+            target.fork_point(tip).map(Chain::height)
+        });
         let members = peers.iter().filter(|(_, peer)| peer.is_member() && peer.supplies());
         let mut members: Vec<_> = members.collect();
         members.sort_by_key(|(_, it)| (it.headers.announced != Some(target.id()), it.headers.rank));
@@ -61,8 +75,9 @@ impl Annexes {
             self.0.iter().map(|it| it.as_ref().map(|(block, annex)| (block.id(), *annex)));
         Frontier {
             target: target.id(),
-            fork_height: target.fork_point(shown).map_or(0, Chain::height),
+            fork_height: target.fork_point(check.shown()).map_or(0, Chain::height),
             annexes: annexes.collect(),
+            stuck_at: stuck_at.collect(),
             sources: sources.collect(),
         }
     }

@@ -52,3 +52,16 @@ fn peers_that_have_announced_the_target_are_asked_for_its_filters_first() {
         assert_eq!(bench.machine.frontier().sources[0], Callee::Provider(provider));
     }
 }
+
+#[test]
+fn a_provider_that_has_long_been_far_behind_stays_stuck_through_a_reorganisation() {
+    let mut bench = Bench::synced(5);
+    bench.fork("b", "a1", 6);
+    bench.reach(1..5, "a6");
+    assert_eq!(bench.machine.frontier().stuck_at, [None; 5]);
+    bench.wait(20);
+    // Provider 1 is only a moment late with the new branch.
+    bench.reach(2..5, "b7");
+    assert_eq!(bench.shows(), Ok("b7"));
+    assert_eq!(bench.machine.frontier().stuck_at, [Some(1), None, None, None, None]);
+}

@@ -26,9 +26,6 @@ impl Outlook<'_> {
     ) -> searcher::Situation {
         let provider = |(id, (&key, report)): (usize, (&ProviderKey, &ProviderReport))| {
             let heard_ago = report.heard_ms_ago.map(Duration::from_millis);
-            // A provider that has not been heard since a wake may only be far away.
-            let is_stuck = heard_ago.is_some()
-                && matches!(report.standing, Standing::Silent | Standing::Behind | Standing::Late);
             let (annex, fee_rate) = self.annex(id).unzip();
             Provider {
                 key,
@@ -36,7 +33,7 @@ impl Outlook<'_> {
                 heard_at: heard_ago.map(|ago| self.now.saturating_sub(ago)),
                 annex,
                 fee_rate: fee_rate.flatten(),
-                stuck_at: report.fork_height.filter(|_| is_stuck),
+                stuck_at: self.frontier.stuck_at.get(id).copied().flatten(),
             }
         };
         let Frontier { target, fork_height, .. } = *self.frontier;
