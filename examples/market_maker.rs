@@ -5,16 +5,17 @@
 //! ```
 //!
 //! It keeps one live quote on each side of a price, and leans against its own position: after it has
-//! bought it lowers both, and after it has sold it raises them. Its quotes expire if it dies.
+//! bought it lowers both, and after it has sold it raises them. It changes each quote with one call,
+//! and the node keeps its stock in enough outputs. Its quotes expire if it dies.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use kestrel_market::api::{Quote, Side};
+use kestrel_market::api::{Quote, Side, Withdrawn};
 use kestrel_node::folder::{read_address, read_token};
-use kestrel_wallet::api::{Activity, Balance, History, Kind, State, Units};
+use kestrel_wallet::api::{Activity, Balance, History, Kind, Outputs, Requote, State, Units};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
@@ -33,10 +34,23 @@ struct Bot {
     /// How far each quote is from that, in hundredths of a percent
     #[arg(long, default_value_t = 100)]
     margin: u16,
+    /// The least that takers must pay, in base units for a virtual byte
+    #[arg(long)]
+    least_fee_rate: Option<f64>,
+    /// Withdraw all of the wallet's quotes, and stop
+    #[arg(long)]
+    stop: bool,
 }
 
-fn main() {
+fn main() -> Result<()> {
     let (bot, mut start) = (Bot::parse(), None);
+    if bot.stop {
+        // Once this has answered, the node signs nothing more for them.
+        let Withdrawn { items } =
+            bot.call("/v1/market/quotes/withdraw", Some((None, json!({}))))?;
+        println!("withdrew {} quotes", items.len());
+        return Ok(());
+    }
     loop {
         // The node may be restarting or out of sync. It has saved whatever it answered.
         if let Err(error) = bot.turn(&mut start) {
@@ -66,46 +80,64 @@ impl Bot {
         bid.and(ask)
     }
 
-    /// Replaces a quote unless it is whole and at the right price.
+    /// Tops a quote up and re-prices it, unless it is whole, at the right price and not about to expire.
     fn keep(&self, quote: Option<&Activity>, side: Side, price: Units, event: u64) -> Result<()> {
-        let (tokens, size) =
-            (self.tokens.into(), |leg: Option<Units>| leg.map(|leg| Units(leg.0.abs())));
-        if let Some(quote) = quote {
-            if (size(quote.tokens), size(quote.coin)) == (Some(tokens), Some(price)) {
+        let (tokens, seconds) = (self.tokens.into(), Some(QUOTE_SECONDS));
+        let size = |leg: Option<Units>| leg.map(|leg| Units(leg.0.abs()));
+        let soon =
+            SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs() + u64::from(QUOTE_SECONDS / 2);
+        let item: Activity = match quote {
+            Some(quote)
+                if (size(quote.tokens), size(quote.coin)) == (Some(tokens), Some(price))
+                    && quote.expires > Some(soon) =>
+            {
                 return Ok(());
             }
-            // If a taker has just filled the rest, this leaves that swap alone.
-            let path = format!("/v1/market/quotes/{}/withdraw", quote.id);
-            self.call::<Activity>(&path, Some((format!("bot-withdraw-{}", quote.id), json!({}))))?;
-        }
-        let quote = Quote {
-            side,
-            tokens,
-            price,
-            least: None,
-            seconds: Some(QUOTE_SECONDS),
-            dry_run: false,
+            // A swap that is under way completes at the old price, and takers never find the quote gone.
+            Some(quote) => {
+                let change = Requote { price, tokens: Some(tokens), seconds, ..Requote::default() };
+                self.call(
+                    &format!("/v1/market/quotes/{}/change", quote.id),
+                    Some((None, json!(change))),
+                )?
+            }
+            None => {
+                let least_fee_rate = self.least_fee_rate;
+                let quote = Quote { seconds, least_fee_rate, ..Quote::new(side, tokens, price) };
+                // Should the reply be lost, the same key makes the same quote and no second one.
+                let key = format!("bot-{side:?}-{event}");
+                self.call("/v1/market/quotes", Some((Some(key), json!(quote))))?
+            }
         };
-        // Should the reply be lost, the same key makes the same quote and no second one.
-        let key = format!("bot-{side:?}-{event}");
-        let item: Activity = self.call("/v1/market/quotes", Some((key, json!(quote))))?;
-        println!("quote {}: {side:?} {} for {}", item.id, tokens.0, price.0);
+        let Outputs { outputs, .. } = self.call("/v1/wallet/outputs", None)?;
+        println!(
+            "quote {}: {side:?} {} for {}, with {} outputs",
+            item.id,
+            tokens.0,
+            price.0,
+            outputs.len()
+        );
         Ok(())
     }
 
-    /// A GET, or a POST with an idempotency key.
-    fn call<T: DeserializeOwned>(&self, path: &str, post: Option<(String, Value)>) -> Result<T> {
+    /// A GET, or a POST that may have an idempotency key.
+    fn call<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        post: Option<(Option<String>, Value)>,
+    ) -> Result<T> {
         let address = read_address(&self.folder).context("no node is running there")?;
         let token = format!("Bearer {}", read_token(&self.folder).context("it has no API token")?);
         let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
         let agent = ureq::Agent::from(config.timeout_global(Some(Duration::from_secs(60))).build());
         let url = format!("http://{address}{path}");
         let mut reply = match post {
-            Some((key, body)) => agent
-                .post(url)
-                .header("authorization", token)
-                .header("idempotency-key", key)
-                .send_json(body),
+            Some((key, body)) => {
+                let request = agent.post(url).header("authorization", token);
+                key.into_iter()
+                    .fold(request, |it, key| it.header("idempotency-key", key))
+                    .send_json(body)
+            }
             None => agent.get(url).header("authorization", token).call(),
         }?;
         let body: Value = reply.body_mut().read_json()?;

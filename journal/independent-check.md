@@ -404,8 +404,8 @@ In the first five rows `crowd` failed whenever it was played, by a fault of the 
 | 20 | A replay after damage restarted the quiet timer, so a node that had called a block too old confirmed it again for 27 s | 2925737 |
 | 21 | A running node's history lost 41 token amounts for a moment, and the reason was in no reply that a client could catch | 2925737 |
 | 22 | Once providers spoke QUIC, the crowd no longer drained: over half of its replies were `no_provider` for 100 s | 97a777f |
-| 23 | A live sale that a restart cut short stayed `signed` for 49 blocks. The wallet also waits 30 s from each start, which the manual did not say, and faults kept restarting the node. `histories_add_up` can still fail on this at the end of a run | The manual now says so |
-| 24 | A reorganisation of 110 blocks took the coin that paid for an offer's cancellation, and the offer read `signed` and open for 0.5 s until the wallet cancelled it anew. `cancellations_survive` is left strict | Open. The promises page states it as a limit |
+| 23 | A live sale that a restart cut short stayed `signed` for 49 blocks. The wallet also waits 30 s from each start, which the manual did not say, and faults kept restarting the node. `histories_add_up` can still fail on this at the end of a run | Such a swap is now cancelled at once after a start |
+| 24 | A reorganisation of 110 blocks took the coin that paid for an offer's cancellation, and the offer read `signed` and open for 0.5 s until the wallet cancelled it anew. `cancellations_survive` is left strict | The item now stays `cancelling`. Whoever holds its text can still take it meanwhile, which the promises page states |
 | 25 | When a reorganisation removes an offer's first transaction, a wallet that was restored from words gives that offer as 0 KST for its full price, until it is mined again. It showed 0 for −357 for 5 s. The book was right. `listed_offers_are_backed` caught it only because it takes an offer's terms from any copy's history | The amount is now unknown until then |
 
 Two things were seen and break no promise. A wallet that pruning made skip about 70 blocks says that its history is incomplete from the genesis. And after

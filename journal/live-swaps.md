@@ -1,5 +1,7 @@
 # Live swaps
 
+[Many swaps in one block](market-making.md) has since replaced the seals, the holds, the rule on confirmed tokens and the cancellations that are described here.
+
 ## Who signs first
 
 Whoever signs first gives the other a free option, which costs a fee to end. If the maker signed first, a swap would take one

@@ -65,6 +65,8 @@ enum Command {
     Bump(trade::history::Amend),
     /// Withdraw an offer, or try to stop something that is not yet confirmed
     Cancel(trade::history::Amend),
+    /// List, split and merge the wallet's outputs
+    Outputs(trade::outputs::Args),
     /// Recover tokens whose output was spent as plain coin
     Reattach(trade::reattach::Args),
     /// Set up, check and run a provider
@@ -114,6 +116,7 @@ fn main() -> ExitCode {
         Command::History(args) => trade::history::run(args, &context),
         Command::Bump(amend) => amend.run("bump", &context),
         Command::Cancel(amend) => amend.run("cancel", &context),
+        Command::Outputs(args) => trade::outputs::run(args, &context),
         Command::Reattach(args) => trade::reattach::run(args, &context),
         Command::Provider(command) => provider::run(*command, &context),
         Command::Token(command) => launch::token::run(*command, &context),

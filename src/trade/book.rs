@@ -53,7 +53,9 @@ fn side(title: &str, rows: &[Row], count: usize, ids: bool) -> String {
             RowKind::Live => format!("live, any part from {}", row.least.decimal(Asset::TOKEN)),
         };
         let id = if ids { format!("  {}", row.id) } else { String::new() };
-        let how = format!("{how}{}{id}", if row.own { " (yours)" } else { "" });
+        let rate =
+            row.least_fee_rate.map_or(String::new(), |rate| format!(", fee rate {rate} or more"));
+        let how = format!("{how}{rate}{}{id}", if row.own { " (yours)" } else { "" });
         line(
             &coins_each(row.unit_price),
             &row.tokens.decimal(Asset::TOKEN),

@@ -1,9 +1,10 @@
-//! What `buy` and `sell` share: trading with the book at once, and posting a live quote.
+//! What `buy` and `sell` share: trading with the book at once, and posting a live quote. Changing
+//! a quote is here too.
 
 use anyhow::{Context as _, bail, ensure};
 use kestrel_market::api::{Fill, Order, Quote, RowKind, Side, Traded};
 use kestrel_wallet::Asset;
-use kestrel_wallet::api::{Activity, Advice, Info, Preview, Units};
+use kestrel_wallet::api::{Activity, Advice, Info, Preview, Requote, Units};
 
 use super::order::{Consent, unit_price, unlocked, warnings};
 use super::text;
@@ -12,16 +13,97 @@ use crate::cli::Context;
 const USUAL_MINUTES: u32 = 10;
 
 #[derive(clap::Args)]
+#[command(mut_group("Settings", |group| group.requires("live")))]
 pub struct Live {
     /// Post a live quote, of which others may trade any part while this node is online and unlocked
     #[arg(long, conflicts_with_all = ["fee_rate", "row"], requires = "price")]
     pub live: bool,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+/// How a live quote trades.
+#[derive(clap::Args)]
+pub struct Settings {
     /// The smallest part to trade, in KST
-    #[arg(long, value_name = "KST", requires = "live")]
+    #[arg(long, value_name = "KST")]
     least: Option<String>,
     /// How long the quote lasts [default: 10]
-    #[arg(long, requires = "live", value_parser = clap::value_parser!(u32).range(1..=1440))]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1440))]
     minutes: Option<u32>,
+    /// The least that takers must pay, in base units for a virtual byte [default: half the providers' estimate]
+    #[arg(long, value_name = "RATE", value_parser = kestrel_wallet::typed::fee_rate)]
+    least_fee_rate: Option<f64>,
+    /// The most base coin to spend on splitting the stock, so that many can trade in one block [default: what the preview shows]
+    #[arg(long, value_name = "COIN")]
+    fee_budget: Option<String>,
+}
+
+impl Settings {
+    fn least(&self) -> anyhow::Result<Option<Units>> {
+        Ok(self.least.as_ref().map(|least| Units::parse(least, Asset::TOKEN)).transpose()?)
+    }
+
+    fn fee_budget(&self) -> anyhow::Result<Option<Units>> {
+        Ok(self.fee_budget.as_ref().map(|budget| Units::parse(budget, Asset::COIN)).transpose()?)
+    }
+}
+
+#[derive(clap::Args)]
+#[command(mut_arg("fee_rate", |arg| arg.hide(true).conflicts_with("id")))]
+#[command(mut_arg("minutes", |arg| arg.help("How long the quote lasts from now on")))]
+pub struct Change {
+    /// The quote's id in `kestrel history`
+    id: u64,
+    /// How many KST to trade from now on, whatever has been filled
+    #[arg(allow_negative_numbers = true)]
+    tokens: String,
+    /// Base coin for all of them, such as 0.015
+    #[arg(long = "for", alias = "price", value_name = "COIN")]
+    price: String,
+    /// Change only the rate, to that of these amounts, and trade no more than is left
+    #[arg(long)]
+    rate_only: bool,
+    #[command(flatten)]
+    settings: Settings,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+impl Change {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        let Self { id, settings, consent, .. } = &self;
+        let tokens = Units::parse(&self.tokens, Asset::TOKEN)?;
+        let change = Requote {
+            price: Units::parse(&self.price, Asset::COIN)?,
+            per: Some(tokens),
+            tokens: Some(tokens).filter(|_| !self.rate_only),
+            least: settings.least()?,
+            seconds: settings.minutes.map(|minutes| minutes * 60),
+            least_fee_rate: settings.least_fee_rate,
+            fee_budget: settings.fee_budget()?,
+            dry_run: false,
+        };
+        let (client, path) = (context.client()?, format!("/v1/market/quotes/{id}/change"));
+        let preview = client.post::<Preview>(&path, &Requote { dry_run: true, ..change.clone() });
+        let describe = |preview: &Preview| describe_quote(preview, "");
+        if consent.dry_run {
+            return context.show(&preview?, describe);
+        }
+        consent.review(preview, describe, |preview| &preview.advice)?;
+        context.show(&client.order(&path, consent.key.as_deref(), &change)?, text::item)
+    }
+}
+
+fn describe_quote(preview: &Preview, lasting: &str) -> String {
+    format!(
+        "A live quote to {} up to {} for {}, or any part at {}{lasting}. Takers pay the fees.\n{}",
+        if preview.tokens.0 > 0 { "buy" } else { "sell" },
+        Units(preview.tokens.0.abs()).named(Asset::TOKEN),
+        Units(preview.coin.0.abs()).named(Asset::COIN),
+        unit_price(&preview.advice).unwrap_or_default(),
+        warnings(&preview.advice),
+    )
 }
 
 /// What a dry run of a live quote prints as JSON.
@@ -88,31 +170,21 @@ impl Deal {
 
     pub fn quote(self, live: Live, consent: &Consent, context: &Context) -> anyhow::Result<()> {
         let price = self.price.context("a live quote needs --for")?;
-        let least = live.least.map(|least| Units::parse(&least, Asset::TOKEN)).transpose()?;
-        let minutes = live.minutes.unwrap_or(USUAL_MINUTES);
-        let quote = Quote {
-            side: self.side,
-            tokens: self.tokens,
-            price,
-            least,
+        let minutes = live.settings.minutes.unwrap_or(USUAL_MINUTES);
+        let mut quote = Quote {
+            least: live.settings.least()?,
             seconds: Some(minutes * 60),
-            dry_run: false,
+            least_fee_rate: live.settings.least_fee_rate,
+            fee_budget: live.settings.fee_budget()?,
+            ..Quote::new(self.side, self.tokens, price)
         };
-        let describe = |preview: &Preview| {
-            format!(
-                "A live quote to {} up to {} for {}, or any part at {}, for {minutes} minutes. \
-                 Takers pay the fees.\n{}",
-                self.verb(),
-                self.tokens.named(Asset::TOKEN),
-                price.named(Asset::COIN),
-                unit_price(&preview.advice).unwrap_or_default(),
-                warnings(&preview.advice),
-            )
-        };
+        let describe =
+            |preview: &Preview| describe_quote(preview, &format!(", for {minutes} minutes"));
         let (client, path) = (context.client()?, "/v1/market/quotes");
         let preview = client.post::<Preview>(path, &Quote { dry_run: true, ..quote.clone() });
         if consent.dry_run {
             let preview = preview?;
+            quote.fee_budget = preview.fee_budget;
             let shown = QuotePreview { quote: &quote, advice: &preview.advice };
             return context.show(&shown, |_| describe(&preview));
         }
@@ -121,7 +193,9 @@ impl Deal {
                 "a live quote needs the wallet to stay unlocked; run `kestrel wallet unlock` first"
             );
         }
-        consent.review(preview, describe, |preview| &preview.advice)?;
+        if let Some(preview) = consent.review(preview, describe, |preview| &preview.advice)? {
+            quote.fee_budget = preview.fee_budget;
+        }
         let item: Activity = client.order(path, consent.key.as_deref(), &quote)?;
         context.show(&item, text::item)
     }

@@ -7,6 +7,7 @@ pub mod history;
 mod market;
 pub mod offer;
 mod order;
+pub mod outputs;
 pub mod reattach;
 pub mod receive;
 mod secret;

@@ -1,7 +1,8 @@
-//! `kestrel offer`: the book, and taking and cancelling offers.
+//! `kestrel offer`: the book, and taking, changing and cancelling offers.
 
 use std::path::Path;
 
+use kestrel_market::api::Withdrawn;
 use kestrel_wallet::api::{Options, Take};
 
 use super::history::Amend;
@@ -23,6 +24,10 @@ pub enum Command {
     },
     /// Withdraw one of this wallet's offers, with a transaction, or a live quote, for free
     Cancel(Amend),
+    /// Change a live quote in one step. A swap that is under way completes at the old price
+    Change(super::market::Change),
+    /// End all of this wallet's live quotes, for free
+    WithdrawAll,
 }
 
 pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
@@ -38,5 +43,13 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             })
         }
         Command::Cancel(amend) => amend.run("cancel", context),
+        Command::Change(change) => change.run(context),
+        Command::WithdrawAll => {
+            let withdrawn = context.client()?.post("/v1/market/quotes/withdraw", &())?;
+            context.show(&withdrawn, |Withdrawn { items }| match items.is_empty() {
+                true => "No live quote was open.".into(),
+                false => items.iter().map(super::text::item).collect(),
+            })
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use kestrel_chain::BlockId;
 use kestrel_wallet::Asset;
-use kestrel_wallet::api::{Activity, RefusedPart, State, Units};
+use kestrel_wallet::api::{Activity, LiveQuote, RefusedPart, State, Units};
 use kestrel_wallet::limits::FINAL_DEPTH;
 
 /// A leg of a trade, with its sign.
@@ -25,6 +25,7 @@ pub fn state(item: &Activity) -> String {
             Some(why) => format!("negotiating, but paused because {why}"),
             None => "negotiating, open to takers".into(),
         },
+        (state, ..) if let Some(why) = &item.paused => format!("{state}, but {why}"),
         (state, ..) if let Some(refusal) = &item.refusal => match refusal.of {
             RefusedPart::Order => format!("{state}, but refused by providers"),
             RefusedPart::Bump => {
@@ -48,6 +49,17 @@ pub fn item(item: &Activity) -> String {
         ("coin", Some(change(item.coin, Asset::COIN))),
         ("fee", item.fee.map(|fee| fee.named(Asset::COIN))),
         ("to", item.to.clone()),
+        (
+            "quote",
+            item.quote.filter(|&quote| quote != item.id).map(|quote| format!("item {quote}")),
+        ),
+        ("takers", item.live.as_ref().map(takers)),
+        (
+            "budget",
+            item.live
+                .as_ref()
+                .map(|it| it.fee_budget.named(Asset::COIN) + " for splitting its stock"),
+        ),
         ("txid", item.txid.map(|txid| txid.to_string())),
         ("in", item.block.map(block)),
         ("refusal", item.refusal.as_ref().map(|refusal| refusal.reason.clone())),
@@ -60,6 +72,13 @@ pub fn item(item: &Activity) -> String {
         ),
     ];
     format!("{} {}, {}\n{}", item.kind, item.id, item.utc(), table(lines))
+}
+
+fn takers(LiveQuote { least, least_fee_rate, .. }: &LiveQuote) -> String {
+    format!(
+        "trade at least {}, at a fee rate of at least {least_fee_rate}",
+        least.named(Asset::TOKEN)
+    )
 }
 
 /// Labelled lines, without those that have no value.

@@ -4,6 +4,7 @@
 
 mod base;
 mod check;
+mod crowd;
 mod issue;
 #[path = "../programs/mod.rs"]
 mod programs;

@@ -20,7 +20,7 @@ fn trader<'a>(folder: &'a Path, base: &'a Base, name: &'static str) -> Node<'a> 
     node
 }
 
-fn mempool(base: &Base) -> Vec<Value> {
+pub fn mempool(base: &Base) -> Vec<Value> {
     base.call("getrawmempool", json!([]))
 }
 

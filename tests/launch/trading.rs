@@ -10,6 +10,7 @@ use bitcoin::key::{Secp256k1, TapTweak};
 use bitcoin::sighash::{Prevouts, SighashCache, TapSighashType};
 use bitcoin::transaction::Version;
 use bitcoin::{Amount, NetworkKind, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness};
+use kestrel_node::folder::{read_address, read_token};
 use kestrel_wallet::Seed;
 use serde_json::{Value, json};
 
@@ -21,21 +22,33 @@ use crate::programs::{Running, command, eventually, free_address, kestrel};
 pub struct Node<'a> {
     folder: &'a Path,
     base: &'a Base,
-    name: &'static str,
+    name: String,
     _process: Running,
 }
 
 impl<'a> Node<'a> {
-    pub fn start(folder: &'a Path, base: &'a Base, name: &'static str, line: &str) -> Self {
+    pub fn start(folder: &'a Path, base: &'a Base, name: &str, line: &str) -> Self {
         let line = format!(
             "{line} --data-dir {name} --api 127.0.0.1:0 --network launch/network.toml --log warn"
         );
         let process = command(folder, &line).stdout(Stdio::null()).spawn().unwrap();
-        Self { folder, base, name, _process: Running(process) }
+        Self { folder, base, name: name.into(), _process: Running(process) }
     }
 
     pub fn run(&self, line: &str) -> Result<Value, String> {
         kestrel(self.folder, &format!("--data-dir {} {line}", self.name))
+    }
+
+    /// Makes a call to its HTTP API, and gives the reply or the refusal.
+    pub fn post(&self, path: &str, body: Value) -> Result<Value, Value> {
+        let folder = self.folder.join(&self.name);
+        let (address, token) = (read_address(&folder).unwrap(), read_token(&folder).unwrap());
+        let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
+        let request = ureq::Agent::from(config.build()).post(format!("http://{address}{path}"));
+        let mut reply =
+            request.header("authorization", format!("Bearer {token}")).send_json(body).unwrap();
+        let body = reply.body_mut().read_json().unwrap();
+        if reply.status().is_success() { Ok(body) } else { Err(body) }
     }
 
     /// The reply to a command, once it is for the full node's tip.

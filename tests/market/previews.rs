@@ -19,7 +19,7 @@ fn every_kind_of_trade_shows_its_unit_price_and_warns_of_a_bad_one() {
     buyer.run::<Traded>("buy 100 --for 0.0002 --yes");
     floor.mine(1);
     seller.holdings();
-    seller.run::<Activity>("buy 100 --for 0.0001 --live --yes");
+    seller.run::<Activity>("buy 100 --for 0.0001 --live --fee-budget 0 --yes");
     buyer.expect_book(&[(10, 20_000)], &[(100, 10_000)]);
 
     let take = format!("offer take {}", dear.offer.unwrap().text.unwrap());
@@ -56,14 +56,14 @@ fn a_dry_run_refuses_what_its_order_would_and_bounds_its_fees() {
     floor.mine(2);
     maker.holdings();
     maker.run::<Activity>("sell 5900 --for 0.059 --live --least 100 --yes");
-    maker.run::<Activity>("buy 2000 --for 0.002 --live --yes");
+    maker.run::<Activity>("buy 2000 --for 0.002 --live --fee-budget 0 --yes");
     taker.expect_book(&[(50, 10_000), (5_900, 5_900_000)], &[(2_000, 200_000)]);
     taker.run::<Traded>("buy 50 --for 0.0001 --yes");
     floor.await_mempool(1);
 
     assert!(taker.text("balance").unwrap().contains("waiting    50 KST"));
     for (trader, order, complaint) in [
-        (&taker, "sell 1050 --now --for 0.001", "1000 can be spent now"),
+        (&taker, "sell 1051 --now --for 0.001", "1050 can be spent now"),
         (&taker, "sell 1051 --for 0.001 --live", "this needs 1051 KST"),
         (&maker, "buy 50 --for 0.0001", "nothing in the book"),
     ] {

@@ -1,13 +1,11 @@
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
-use kestrel_basechain::Order;
 use kestrel_market::api::{Traded, Trades};
 use kestrel_wallet::api::{Activity, State};
 
-use crate::bench::{LOAD, eventually};
+use crate::bench::eventually;
 use crate::floor::{COIN, Floor, TOKENS};
 use crate::programs::Running;
 
@@ -66,8 +64,8 @@ fn a_buyer_finds_the_offers_of_a_seller_who_is_offline() {
 fn live_quotes_are_traded_in_parts_across_a_crash_until_cancelled() {
     let floor = Floor::new();
     let [mut maker, taker] = floor.traders(["maker", "taker"]);
-    let ask: Activity = maker.run("sell 400 --for 0.0040 --live --yes");
-    maker.run::<Activity>("buy 400 --for 0.0020 --live --least 50 --yes");
+    let ask: Activity = maker.run("sell 400 --for 0.0040 --live --fee-budget 0 --yes");
+    maker.run::<Activity>("buy 400 --for 0.0020 --live --fee-budget 0 --least 50 --yes");
     taker.expect_book(&[(400, 400_000)], &[(400, 200_000)]);
     assert!(taker.text("sell 49 --now --dry-run").is_err());
     assert!(taker.text("buy 30 --for 0.00029999 --yes").is_err());
@@ -100,7 +98,7 @@ fn live_quotes_are_traded_in_parts_across_a_crash_until_cancelled() {
 fn a_maker_that_falls_silent_after_the_takers_signature_gets_no_free_option() {
     let floor = Floor::new();
     let [maker, taker] = floor.traders(["maker", "taker"]);
-    maker.run::<Activity>("sell 400 --for 0.0040 --live --yes");
+    maker.run::<Activity>("sell 400 --for 0.0040 --live --fee-budget 0 --yes");
     taker.expect_book(&[(400, 400_000)], &[]);
     maker.hearing.store(1, Ordering::SeqCst);
     let complaint = taker.text("buy 30 --for 0.0003 --yes").unwrap_err();
@@ -121,7 +119,7 @@ fn a_maker_that_falls_silent_after_the_takers_signature_gets_no_free_option() {
 fn a_taker_that_crashes_after_signing_cancels_once_it_is_back() {
     let floor = Floor::new();
     let [maker, mut taker] = floor.traders(["maker", "taker"]);
-    maker.run::<Activity>("sell 400 --for 0.0040 --live --yes");
+    maker.run::<Activity>("sell 400 --for 0.0040 --live --fee-budget 0 --yes");
     taker.expect_book(&[(400, 400_000)], &[]);
     maker.hearing.store(1, Ordering::SeqCst);
     let order = "buy 30 --for 0.0003 --yes --key once";
@@ -132,11 +130,8 @@ fn a_taker_that_crashes_after_signing_cancels_once_it_is_back() {
     maker.hearing.store(usize::MAX, Ordering::SeqCst);
     taker.start();
     assert!(taker.text(order).unwrap_err().contains("item 2"), "the repeat signs nothing more");
-    eventually(|| {
-        floor.bench.mine(Order::extend(1, LOAD));
-        std::thread::sleep(Duration::from_secs(1));
-        (taker.item(2).state == State::Cancelled).then_some(()).ok_or("it is not cancelled".into())
-    });
+    floor.mine(1);
+    assert_eq!(taker.item(2).state, State::Cancelled);
     assert_eq!(
         [maker.holdings(), taker.holdings()],
         [(TOKENS, COIN), (TOKENS, COIN - taker.fees())]
@@ -149,12 +144,17 @@ fn the_example_bot_quotes_both_sides_and_earns_its_margin() {
     let [maker, taker] = floor.traders(["maker", "taker"]);
     let program =
         Path::new(env!("CARGO_BIN_EXE_kestrel")).with_file_name("examples").join("market_maker");
-    let mut bot = Command::new(program);
-    bot.arg(maker.folder())
-        .args(["--tokens", "100", "--price", "100000", "--margin", "500"])
-        .stdout(Stdio::null());
-    let _bot = Running(bot.spawn().expect("a plain `cargo test` builds the example"));
+    let command = || {
+        let mut bot = Command::new(&program);
+        bot.arg(maker.folder()).args(["--tokens", "100", "--price", "100000", "--margin", "500"]);
+        bot
+    };
+    let bot = command().stdout(Stdio::null()).spawn();
+    let bot = Running(bot.expect("a plain `cargo test` builds the example"));
 
+    taker.expect_book(&[(100, 105_000)], &[(100, 95_000)]);
+    // Its node splits the tokens and the coin.
+    floor.mine(2);
     taker.expect_book(&[(100, 105_000)], &[(100, 95_000)]);
     taker.run::<Traded>("buy 50 --for 0.000525 --yes");
     floor.mine(1);
@@ -162,5 +162,10 @@ fn the_example_bot_quotes_both_sides_and_earns_its_margin() {
     taker.run::<Traded>("sell 50 --now --for 0.0004875 --yes");
     floor.mine(1);
     taker.expect_book(&[(100, 105_000)], &[(100, 95_000)]);
-    assert_eq!(maker.holdings(), (TOKENS, COIN + 52_500 - 48_750));
+    assert_eq!(maker.holdings(), (TOKENS, COIN + 52_500 - 48_750 - maker.fees()));
+
+    drop(bot);
+    let stopped = command().arg("--stop").output().unwrap();
+    assert_eq!(String::from_utf8(stopped.stdout).unwrap(), "withdrew 2 quotes\n");
+    taker.expect_book(&[], &[]);
 }

@@ -6,11 +6,12 @@ use std::time::Duration;
 use bitcoin::Txid;
 use kestrel_chain::BlockId;
 use kestrel_ledger::Tokens;
-use kestrel_wallet::Ledger;
 use kestrel_wallet::api::{Activity, Advice, Block, State, Units};
+use kestrel_wallet::{Error, Ledger, Posting, Terms};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::limits::USUAL_QUOTE_S;
 use crate::{Gossip, Source};
 pub use kestrel_wallet::Side;
 
@@ -69,6 +70,9 @@ pub struct Row {
     pub unit_price: f64,
     /// Whether it is this wallet's.
     pub own: bool,
+    /// The least that a live quote's maker wants takers to pay, in base units for a virtual byte.
+    /// If it is null, half the providers' estimate will do.
+    pub least_fee_rate: Option<f64>,
     /// A standing offer's text.
     pub offer: Option<String>,
 }
@@ -83,6 +87,7 @@ impl From<&crate::Row<'_>> for Row {
             price: row.rate.part(row.most).price.into(),
             unit_price: unit_price(row.rate.price, row.rate.tokens),
             own: row.is_own,
+            least_fee_rate: row.least_fee_rate().map(|rate| rate as f64 / 1000.0),
             offer: if let Source::Standing(offer) = row.source {
                 Some(offer.to_string())
             } else {
@@ -206,7 +211,7 @@ impl Traded {
         let done = || fills.iter().filter(|fill| !fill.has_failed());
         let is_planned_live = |fill: &Fill| fill.item.is_none() && fill.kind == Some(RowKind::Live);
         let warning = "If the maker of a live quote does not sign after you have, that swap is \
-            cancelled for you, which costs a fee.";
+            cancelled for you, which costs at most what its fee would have.";
         let warnings = Vec::from_iter(fills.iter().any(is_planned_live).then(|| warning.into()));
         let tokens = Units(done().map(|fill| fill.tokens.0).sum());
         let price = Units(done().map(|fill| fill.price.0).sum());
@@ -228,16 +233,45 @@ pub struct Quote {
     pub least: Option<Units>,
     /// How long it lasts, up to a day. The default is 600.
     pub seconds: Option<u32>,
+    /// The least that a taker must pay, in base units for a virtual byte. A swap that lingers is a
+    /// free option for its taker. The default is half the providers' estimate.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub least_fee_rate: Option<f64>,
+    /// The most that the node may spend in fees to keep the stock in several outputs. A dry run shows
+    /// the default, which is at most a twentieth of `price`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fee_budget: Option<Units>,
     /// Reply with a preview, and post nothing.
     #[serde(default)]
     pub dry_run: bool,
 }
 
 impl Quote {
+    pub fn new(side: Side, tokens: Units, price: Units) -> Self {
+        let (least, seconds, least_fee_rate, fee_budget, dry_run) = Default::default();
+        Self { side, tokens, price, least, seconds, least_fee_rate, fee_budget, dry_run }
+    }
+
     /// As [`Order::identity`].
     pub fn identity(&self) -> impl Serialize {
         (self.side, self.tokens, self.price, self.least, self.seconds)
     }
+
+    pub fn posting(&self) -> Result<Posting, Error> {
+        Ok(Posting {
+            terms: Terms::new(self.side, self.tokens, self.price)?,
+            least: Tokens(self.least.map_or(1, |least| least.0.try_into().unwrap_or(0))),
+            seconds: self.seconds.unwrap_or(USUAL_QUOTE_S),
+            least_fee_rate: self.least_fee_rate,
+            fee_budget: self.fee_budget,
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Withdrawn {
+    /// The quotes that were open.
+    pub items: Vec<Activity>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -283,8 +317,7 @@ mod tests {
         let (tokens, price) = (Units(3), Units(70));
         let order = Order { tokens, limit: Some(price), max_fee: Some(price), ..Order::default() };
         assert_eq!(encode(&order.identity())[1..], *b"\x013\x01\x0270\0\0\0");
-        let (side, least, seconds) = (Side::Sell, None, Some(9));
-        let quote = Quote { side, tokens, price, least, seconds, dry_run: false };
+        let quote = Quote { seconds: Some(9), ..Quote::new(Side::Sell, tokens, price) };
         assert_eq!(encode(&quote.identity())[1..], *b"\x01\x013\x0270\0\x01\x09");
     }
 }

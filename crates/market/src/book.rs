@@ -284,6 +284,18 @@ impl Book {
         self.height < self.taken_until
     }
 
+    /// Leaves out a sheet that its maker says is out of date, until a newer one comes. That is no
+    /// failure, since honest makers change their quotes all the time.
+    pub fn await_renewal(&mut self, fill: &Fill) {
+        if let Some(held) = self.held.get_mut(&fill.row.outpoint)
+            && let (Listing::Sheet(sheet), Source::Live(stall)) = (&held.listing, &fill.source)
+            && sheet.stall == *stall
+        {
+            held.shunned_until = held.shunned_until.max(self.height + SHUN_BLOCKS);
+            self.version += 1;
+        }
+    }
+
     pub(crate) fn note_announced(&mut self, outpoint: &OutPoint, now: Duration) {
         if let Some(held) = self.held.get_mut(outpoint) {
             held.announced = Some(now);

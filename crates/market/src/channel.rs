@@ -111,14 +111,10 @@ impl Exchange {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::message::Refusal;
+    use crate::message::{Refusal, Ticket};
 
     fn request() -> Request {
-        let block = kestrel_chain::BlockId {
-            height: 7,
-            hash: bitcoin::hashes::Hash::from_byte_array([0x5a; 32]),
-        };
-        Request::Share { quote: 1, tokens: kestrel_ledger::Tokens(9), block, insists: false }
+        Request::Settle { ticket: Ticket([0x5a; 32]), proposal: vec![7; 20] }
     }
 
     #[test]

@@ -31,7 +31,7 @@ pub use coverage::Coverage;
 pub use gossip::{Gossip, Output};
 pub use host::{Switchboard, Switched};
 pub use listing::{Host, Id, Listing, Route, Sheet, Stall};
-pub use maker::{Firm, Maker, Settlement, Step};
+pub use maker::{Maker, Settlement, Step};
 pub use price::{coins_each, price_warning};
 pub use row::{Row, RowId, Source};
 pub use spends::WholeBlock;

@@ -121,19 +121,28 @@ pub(crate) const UNSPENT_DOUBT: Duration = ms(1_000);
 
 // Live swaps
 
-/// A taker's pauses while a maker says to wait. Together they outlast another taker's hold.
-pub(crate) const MAKER_WAITS: [Duration; 3] = [ms(300), ms(700), ms(1_200)];
+/// A taker's mean pauses while a maker says to wait, of which the last repeats, and how long it goes on.
+pub(crate) const MAKER_WAITS: [Duration; 4] = [ms(100), ms(200), ms(300), ms(500)];
+pub(crate) const SHARE_TIME: Duration = ms(12_000);
+/// How often a taker sends a signed swap whose reply is lost.
+pub(crate) const SETTLE_TRIES: u32 = 3;
+/// Versions of one swap that a taker signs, and changes of one maker's quotes that an order follows.
+pub(crate) const MAX_VERSIONS: u32 = 8;
+pub(crate) const MAX_CHANGES: usize = 12;
 /// A live swap is cancelled once it has been stalled for both of these.
 pub const STALLED_BLOCKS: u32 = 2;
 pub const STALLED_TIME: Duration = ms(30_000);
-/// How long a maker stands by a share, unless it cancels the quote.
-pub const FIRM_FOR: Duration = ms(15_000);
-/// How long it keeps the share's coins from other takers, and for how many takers at once.
-pub const HOLD_FOR: Duration = ms(2_000);
-pub(crate) const MAX_HOLDS: usize = 64;
+/// How long a maker stands by a share, and the part of that in which a taker still signs.
+pub const FIRM_FOR: Duration = ms(10_000);
+pub(crate) const SIGN_WITHIN: Duration = ms(7_000);
+/// How long a share is kept from other takers without a hold, and when its bond is checked for one.
+pub const COURTESY_FOR: Duration = ms(2_500);
+pub const BOND_CHECK_AFTER: Duration = ms(1_000);
 /// A maker answers this many requests at once, and then one in each interval.
-pub(crate) const REQUEST_BURST: u32 = 100;
-pub(crate) const REQUEST_INTERVAL: Duration = ms(20);
+pub(crate) const REQUEST_BURST: u32 = 200;
+pub(crate) const REQUEST_INTERVAL: Duration = ms(8);
+/// How long a quote lasts unless its maker says otherwise.
+pub const USUAL_QUOTE_S: u32 = 600;
 /// Swaps that one order may make.
 pub const MAX_FILLS: usize = 8;
 /// The usual sizes of the two kinds of swap, for comparing rows with their fees.

@@ -1,11 +1,13 @@
-//! What the book holds. Each listing stands on one ledger entry, which is what makes it scarce.
+//! What the book holds. Each listing stands on one ledger entry, which is what makes it scarce. A
+//! maker with no tokens may use an output of base coin instead.
 
 use std::cmp::Reverse;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bitcoin::OutPoint;
 use bitcoin::hashes::Hash;
-use kestrel_ledger::{Entry, SpendProof, Tokens};
+use kestrel_ledger::{Entry, SpendProof};
 use kestrel_protocol::ProviderId;
 use kestrel_wallet::limits::MAX_QUOTES;
 use kestrel_wallet::{Ledger, Network, Offer, Quote, Voucher, Wallet};
@@ -36,7 +38,7 @@ pub enum Listing {
     },
 }
 
-/// One maker's live quotes, signed by the owner of an entry.
+/// One maker's live quotes, signed by the owner of an output.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sheet {
     pub stall: Stall,
@@ -79,11 +81,20 @@ pub(crate) enum Flaw {
 }
 
 impl Stall {
-    /// Whether the two differ only in the time that has passed.
-    pub fn is_like(&self, other: &Self) -> bool {
-        let timeless = |quote: &Quote| Quote { seconds: 0, ..*quote };
-        (self.key, &self.routes) == (other.key, &other.routes)
-            && self.quotes.iter().map(timeless).eq(other.quotes.iter().map(timeless))
+    /// Whether a `later` one differs only in the time that has `passed`.
+    pub fn is_like(&self, later: &Self, passed: Duration) -> bool {
+        let is_like = |(old, new): (&Quote, &Quote)| {
+            // Both were rounded to whole seconds, twice.
+            (u64::from(new.seconds) + passed.as_secs()).abs_diff(old.seconds.into()) <= 3
+                && *old == Quote { seconds: old.seconds, ..*new }
+        };
+        (self.key, &self.routes, self.quotes.len())
+            == (later.key, &later.routes, later.quotes.len())
+            && self.quotes.iter().zip(&later.quotes).all(is_like)
+    }
+
+    pub fn quote(&self, id: u64) -> Option<&Quote> {
+        self.quotes.iter().find(|quote| quote.id == id)
     }
 }
 
@@ -103,13 +114,9 @@ impl Sheet {
 
     fn is_sound(&self, entry: &Entry, network: &Network) -> bool {
         let Self { stall, until, serial, voucher } = self;
-        let is_sound = |quote: &Quote| {
-            quote.rate.check().is_ok()
-                && [Tokens(1), quote.least, quote.most, quote.rate.tokens].is_sorted()
-        };
         stall.routes.len() <= MAX_ROUTES
             && stall.quotes.len() <= MAX_QUOTES
-            && stall.quotes.iter().all(is_sound)
+            && stall.quotes.iter().all(Quote::is_sound)
             && voucher.is_by(&entry.owner, network, &encode(&(stall, until, serial)))
     }
 }
@@ -163,7 +170,10 @@ impl Listing {
     /// The entry that it stands on, if the ledger's chain bears it out. This is the cheap check, and
     /// is repeated at each block.
     pub(crate) fn entry(&self, ledger: &dyn Ledger) -> Option<Entry> {
-        let entry = ledger.entry(&self.outpoint())?;
+        let entry = match self {
+            Self::Sheet(sheet) => sheet.voucher.entry(ledger)?,
+            _ => ledger.entry(&self.outpoint())?,
+        };
         match self {
             Self::Offer { offer, .. } => offer.verify_entry(ledger).ok()?,
             Self::Sheet(_) => {}

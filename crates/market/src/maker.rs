@@ -1,55 +1,88 @@
-//! A maker's answers to takers.
+//! A maker's answers to takers, and the promises that those make.
 //!
-//! Takers are anonymous, and asking costs them nothing. So a maker writes and reserves nothing until
-//! it holds a swap that the taker has signed. It seals each share, to know it again when it returns.
+//! A [`Firm`] is a promise: for a short time the maker signs at its terms, whatever becomes of the
+//! quote. Its outputs and its part of the quote are kept from other takers in one of two ways.
+//!
+//! - Takers are anonymous, and asking costs them nothing. So a new firm is kept only as a courtesy,
+//!   for a moment, and not at all while some caller is failing to finish.
+//! - It becomes a *hold*, which lasts as long as the firm, once providers say that the coin which
+//!   signed the request is unspent. A coin gets one hold, and holds cover at most half the stock.
+//!
+//! Nothing is written until the maker has a swap that the taker has signed.
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bitcoin::consensus::serialize;
 use bitcoin::{OutPoint, Psbt, TxOut};
 use kestrel_protocol::{Allowance, Now};
 use kestrel_wallet::limits::MAX_QUERY_OUTPUTS;
-use kestrel_wallet::{Error, Ledger, Share, Wallet};
-use serde::{Deserialize, Serialize};
+use kestrel_wallet::{Bond, Error, Ledger, Quote, Reserved, Share, Terms, Wallet};
 
-use crate::limits::{FIRM_FOR, HOLD_FOR, MAX_HOLDS, REQUEST_BURST, REQUEST_INTERVAL};
-use crate::message::{Refusal, Reply, Request, encode};
+use crate::limits::{
+    BOND_CHECK_AFTER, COURTESY_FOR, FIRM_FOR, REQUEST_BURST, REQUEST_INTERVAL, UNSPENT_TIMEOUT,
+};
+use crate::message::{Refusal, Reply, Request, Ticket};
+use crate::row::better;
 
 /// A share that its maker stands by for a few seconds.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Firm {
-    pub share: Share,
+struct Firm {
+    ticket: Ticket,
+    share: Share,
+    bond: Bond,
     /// In the maker's elapsed time.
+    given: Duration,
+    /// When it is forgotten. A proposal that came in time puts that off while providers are asked.
     until: Duration,
-    seal: [u8; 32],
+    standing: Standing,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    New,
+    /// Providers have been asked about its bond.
+    Checked,
+    Held,
+    /// Its taker proposed something unsound. It is kept only as a sign that callers fail to finish.
+    Void,
+}
+
+impl Firm {
+    fn is_young(&self, now: Duration) -> bool {
+        matches!(self.standing, Standing::New | Standing::Checked)
+            && now < self.given + COURTESY_FOR
+    }
+
+    fn is_held(&self) -> bool {
+        self.standing == Standing::Held
+    }
 }
 
 pub enum Step {
     Reply(Reply),
-    /// Ask providers about [`Settlement::inputs`], and then call [`Settlement::settle`].
+    /// Ask providers about [`Settlement::inputs`], and then call [`Maker::settle`].
     Settle(Box<Settlement>),
 }
 
 /// A proposal around one of this maker's shares.
 pub struct Settlement {
-    share: Share,
+    ticket: Ticket,
     proposal: Psbt,
     /// The taker's. A swap with a false one would use up the quote and trade nothing.
     pub inputs: Vec<(OutPoint, TxOut)>,
 }
 
 pub struct Maker {
-    secret: [u8; 32],
-    /// The coins of recent shares, oldest first, which other takers are kept off for a moment.
-    holds: VecDeque<(Duration, Vec<OutPoint>)>,
+    /// What requests are encrypted to. A bond names it, so that no other maker can pass one on.
+    key: [u8; 32],
+    /// Oldest first. The rate of requests bounds them.
+    firms: Vec<Firm>,
     requests: Allowance,
 }
 
 impl Maker {
-    /// `secret` must be new at every start.
-    pub fn new(secret: [u8; 32]) -> Self {
-        Self { secret, holds: VecDeque::new(), requests: Allowance::default() }
+    pub fn new(key: [u8; 32]) -> Self {
+        Self { key, firms: Vec::new(), requests: Allowance::default() }
     }
 
     /// Whether to look at another request now.
@@ -64,97 +97,208 @@ impl Maker {
         now: Now,
         request: Request,
     ) -> Step {
+        self.expire(wallet, now.elapsed);
         let step = match request {
-            Request::Share { block, insists: false, .. } if block != ledger.block() => {
-                Err(Refusal::Wait)
+            Request::Share { ticket, quote, terms, bond } => {
+                self.stand_by(wallet, ledger, now, (ticket, *bond), (quote, terms)).map(Step::Reply)
             }
-            Request::Share { quote, tokens, insists, .. } => {
-                self.holds.retain(|(until, _)| *until > now.elapsed);
-                let held = self.holds.iter().flat_map(|(_, coins)| coins).copied().collect();
-                let mut share =
-                    |avoid| wallet.share(ledger, now.unix.as_secs(), (quote, tokens), &avoid);
-                match share(held) {
-                    Ok(share) => Ok(share),
-                    // Holds only spare honest takers a race. They can't keep one out.
-                    Err(_) => (share(Default::default()).map_err(refusal))
-                        .and_then(|share| insists.then_some(share).ok_or(Refusal::Wait)),
-                }
-                .map(|share| Step::Reply(Reply::Firm(self.stand_by(share, now.elapsed).into())))
-            }
-            Request::Settle { firm, proposal } => {
-                self.receive(wallet, now.elapsed, *firm, &proposal)
+            Request::Settle { ticket, proposal } => {
+                self.receive(wallet, now.elapsed, ticket, &proposal)
             }
         };
+        self.expire(wallet, now.elapsed);
         step.unwrap_or_else(|refusal| Step::Reply(Reply::Refused(refusal)))
     }
 
-    fn stand_by(&mut self, share: Share, now: Duration) -> Firm {
-        if self.holds.len() == MAX_HOLDS {
-            self.holds.pop_front();
-        }
-        self.holds
-            .push_back((now + HOLD_FOR, share.inputs.iter().map(|(coin, _)| *coin).collect()));
-        let until = now + FIRM_FOR;
-        Firm { seal: self.seal(&share, until).into(), share, until }
+    /// Forgets the firms that have lapsed, and tells the wallet which outputs the others promise.
+    pub fn expire(&mut self, wallet: &mut Wallet, now: Duration) {
+        self.firms.retain(|firm| now < firm.until);
+        let open = self.firms.iter().filter(|firm| firm.is_held() || firm.is_young(now));
+        wallet.set_promised(open.flat_map(|firm| firm.share.outpoints()).collect());
     }
 
-    fn seal(&self, share: &Share, until: Duration) -> blake3::Hash {
-        blake3::keyed_hash(&self.secret, &encode(&(share, until)))
+    pub fn forget_firms(&mut self) {
+        self.firms.clear();
+    }
+
+    fn stand_by(
+        &mut self,
+        wallet: &mut Wallet,
+        ledger: &dyn Ledger,
+        now: Now,
+        (ticket, bond): (Ticket, Bond),
+        (quote, terms): (u64, Terms),
+    ) -> Result<Reply, Refusal> {
+        if let Some(firm) = self.firms.iter().find(|firm| firm.ticket == ticket) {
+            return Ok(Reply::Firm(firm.share.clone().into()));
+        }
+        if terms.check().is_err() || !bond.is_for(wallet.network(), &ticket.bond_text(&self.key)) {
+            return Err(Refusal::Unsound);
+        }
+        wallet.ready_to_sign(ledger).and(wallet.check_unlocked()).map_err(refusal)?;
+        let mut open = wallet.open_quotes(now.unix.as_secs());
+        open.retain(|it| it.rate.side == terms.side && it.least <= it.most);
+        // A quote that has ended may have been replaced by another, which the taker has yet to hear of.
+        let order = |a: &Quote, b: &Quote| {
+            (b.id == quote).cmp(&(a.id == quote)).then(better(a.rate, b.rate))
+        };
+        let current = open.into_iter().min_by(order).ok_or(Refusal::Gone)?;
+        if current.id != quote
+            || !(current.least..=current.most).contains(&terms.tokens)
+            || better(current.rate.part(terms.tokens), terms).is_gt()
+        {
+            return Ok(Reply::Changed(current));
+        }
+
+        let young: Vec<_> = self.firms.iter().filter(|it| it.is_young(now.elapsed)).collect();
+        let all_finish = self.firms.iter().all(|it| it.is_held() || it.is_young(now.elapsed));
+        // Where courtesy must give way, the oldest firms lose it first.
+        let counts = std::iter::successors(Some(young.len()), |&it| {
+            (it > 0 && !all_finish).then_some(it / 2)
+        });
+        let share = { counts }.find_map(|count| {
+            let kept = self.holds().chain(young[young.len() - count..].iter().copied());
+            let reserved = Reserved { taker: Some(bond.outpoint), ..reserved(kept, quote) };
+            wallet.share(ledger, now.unix.as_secs(), (quote, terms.tokens), &reserved).ok()
+        });
+        let (share, given) = (share.ok_or(Refusal::Wait)?, now.elapsed);
+        let (reply, standing) = (Reply::Firm(share.clone().into()), Standing::New);
+        self.firms.push(Firm { ticket, share, bond, given, until: given + FIRM_FOR, standing });
+        Ok(reply)
+    }
+
+    fn holds(&self) -> impl Iterator<Item = &Firm> {
+        self.firms.iter().filter(|firm| firm.is_held())
+    }
+
+    /// When [`Maker::bonds_to_check`] next has something.
+    pub fn next_check(&self) -> Option<Duration> {
+        let next = self.firms.iter().find(|firm| firm.standing == Standing::New);
+        next.map(|firm| firm.given + BOND_CHECK_AFTER)
+    }
+
+    /// The bonds to ask providers about, for [`Maker::hold`]. Most swaps are over before that is
+    /// due. A firm that could not be held anyway causes no question.
+    pub fn bonds_to_check(
+        &mut self,
+        wallet: &Wallet,
+        now: Duration,
+    ) -> Vec<(Ticket, (OutPoint, TxOut))> {
+        let is_due =
+            |firm: &Firm| firm.standing == Standing::New && firm.given + BOND_CHECK_AFTER <= now;
+        let due: Vec<_> = (0..self.firms.len()).filter(|&at| is_due(&self.firms[at])).collect();
+        due.iter().for_each(|&at| self.firms[at].standing = Standing::Checked);
+        let due = due.into_iter().map(|at| &self.firms[at]).filter(|it| self.can_hold(wallet, it));
+        due.map(|it| (it.ticket, (it.bond.outpoint, it.bond.output.clone()))).collect()
+    }
+
+    /// Turns a firm whose bond is unspent into a hold, if there is room for one.
+    pub fn hold(&mut self, wallet: &Wallet, ticket: Ticket) {
+        let is_ready = |it: &Firm| it.ticket == ticket && it.standing == Standing::Checked;
+        if let Some(at) = self.firms.iter().position(|it| is_ready(it) && self.can_hold(wallet, it))
+        {
+            self.firms[at].standing = Standing::Held;
+        }
+    }
+
+    fn can_hold(&self, wallet: &Wallet, firm: &Firm) -> bool {
+        let Share { quote, terms, .. } = firm.share;
+        let Reserved { mut outputs, tokens, .. } = reserved(self.holds(), quote);
+        self.holds().all(|other| other.bond.outpoint != firm.bond.outpoint)
+            && firm.share.outpoints().all(|outpoint| outputs.insert(outpoint))
+            && tokens.saturating_add(terms.tokens.0) <= wallet.room_for(&firm.share).0 / 2
+            && wallet.is_half_of_stock(terms.side, &outputs)
+    }
+
+    /// Until when a taker may still complete a firm that was given by `since`, for a quote that has
+    /// ended. None if there is no such firm.
+    pub fn bound_until(&self, wallet: &Wallet, since: Duration) -> Option<Duration> {
+        let open =
+            self.firms.iter().filter(|it| it.standing != Standing::Void && it.given <= since);
+        open.filter(|firm| wallet.has_ended(firm.share.quote)).map(|firm| firm.until).max()
     }
 
     fn receive(
-        &self,
+        &mut self,
         wallet: &Wallet,
         now: Duration,
-        firm: Firm,
+        ticket: Ticket,
         proposal: &[u8],
     ) -> Result<Step, Refusal> {
-        let Firm { share, until, seal } = firm;
         let proposal = Psbt::deserialize(proposal).map_err(|_| Refusal::Unsound)?;
         if let Some(signed) = wallet.accepted(&proposal) {
             return Ok(Step::Reply(Reply::Signed(serialize(&signed))));
         }
-        // The hash's comparison takes constant time.
-        if self.seal(&share, until) != seal || until < now {
-            return Err(Refusal::Gone);
-        }
+        let is_open = |it: &&mut Firm| it.standing != Standing::Void && now < it.given + FIRM_FOR;
+        let firm = self.firms.iter_mut().find(|firm| firm.ticket == ticket).filter(is_open);
+        let firm = firm.ok_or(Refusal::Lapsed)?;
         let all = proposal.unsigned_tx.input.iter().zip(&proposal.inputs);
-        let theirs = all.filter(|(input, _)| !share.spends(&input.previous_output));
+        let theirs = all.filter(|(input, _)| !firm.share.spends(&input.previous_output));
         let inputs: Option<Vec<_>> = theirs
             .map(|(input, about)| Some((input.previous_output, about.witness_utxo.clone()?)))
             .collect();
         let inputs =
             inputs.filter(|inputs| inputs.len() <= MAX_QUERY_OUTPUTS).ok_or(Refusal::Unsound)?;
-        Ok(Step::Settle(Settlement { share, proposal, inputs }.into()))
+        firm.until = firm.until.max(now + UNSPENT_TIMEOUT + COURTESY_FOR);
+        Ok(Step::Settle(Settlement { ticket, proposal, inputs }.into()))
     }
-}
 
-impl Settlement {
     /// Send the reply only once the wallet is saved.
     pub fn settle(
-        self,
+        &mut self,
         wallet: &mut Wallet,
         ledger: &dyn Ledger,
         now: Now,
+        Settlement { ticket, proposal, .. }: Settlement,
         inputs_exist: bool,
     ) -> Reply {
-        // A repeat of this proposal may have spent them meanwhile.
-        let signed = match wallet.accepted(&self.proposal) {
-            Some(signed) => Ok(signed),
-            None if !inputs_exist => Err(Refusal::Unsound),
-            None => wallet
-                .accept(ledger, now.unix.as_secs(), &self.share, self.proposal)
-                .map_err(refusal),
+        // A repeat of this proposal may have been signed meanwhile.
+        if let Some(signed) = wallet.accepted(&proposal) {
+            return Reply::Signed(serialize(&signed));
+        }
+        self.expire(wallet, now.elapsed);
+        let is_open = |firm: &Firm| firm.ticket == ticket && firm.standing != Standing::Void;
+        let Some(at) = self.firms.iter().position(is_open) else {
+            return Reply::Refused(Refusal::Lapsed);
         };
+        let (firm, share) = (&self.firms[at], &self.firms[at].share);
+        let others = reserved(self.holds().filter(|other| other.ticket != ticket), share.quote);
+        let is_free = || {
+            share.outpoints().all(|outpoint| !others.outputs.contains(&outpoint))
+                && share.terms.tokens.0.saturating_add(others.tokens) <= wallet.room_for(share).0
+        };
+        let signed = match inputs_exist {
+            false => Err(Refusal::Unsound),
+            true if !firm.is_held() && !is_free() => Err(Refusal::Lapsed),
+            true => wallet.accept(ledger, now.unix.as_secs(), share, proposal).map_err(refusal),
+        };
+        match signed {
+            Err(Refusal::Wait) => {}
+            Err(Refusal::Unsound) => self.firms[at].standing = Standing::Void,
+            _ => drop(self.firms.remove(at)),
+        }
+        self.expire(wallet, now.elapsed);
         signed.map_or_else(Reply::Refused, |signed| Reply::Signed(serialize(&signed)))
     }
 }
 
+/// The outputs of some firms, and what they take of one quote.
+fn reserved<'a>(firms: impl Iterator<Item = &'a Firm>, quote: u64) -> Reserved {
+    let (mut outputs, mut tokens) = (BTreeSet::new(), 0_u64);
+    for Firm { share, .. } in firms {
+        outputs.extend(share.outpoints());
+        if share.quote == quote {
+            tokens = tokens.saturating_add(share.terms.tokens.0);
+        }
+    }
+    Reserved { outputs, tokens, taker: None }
+}
+
 fn refusal(error: Error) -> Refusal {
     match error {
-        Error::Unsafe(_) => Refusal::Unsound,
         Error::Unsynced => Refusal::Wait,
         Error::Locked | Error::Rescanning(_) => Refusal::Unable,
-        _ => Refusal::Gone,
+        Error::Changed(_) => Refusal::Lapsed,
+        _ => Refusal::Unsound,
     }
 }

@@ -1,14 +1,13 @@
 //! What nodes say to each other about the market.
 
-use kestrel_chain::BlockId;
 use kestrel_ledger::Tokens;
-use kestrel_wallet::Terms;
+use kestrel_wallet::{Bond, Quote, Share, Terms};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Firm, Id, Listing};
+use crate::{Id, Listing};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// One way, between peers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,18 +78,39 @@ pub struct Shortlist {
     pub is_contested: bool,
 }
 
+/// A taker's secret name for one firm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket(pub [u8; 32]);
+
+impl Ticket {
+    /// What a taker's bond signs, for the maker with this key.
+    pub fn bond_text(&self, maker: &[u8; 32]) -> Vec<u8> {
+        encode(&("bond", maker, self))
+    }
+}
+
 /// Taker to maker.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    /// Asks for a firm share in part of a quote. Unless it `insists`, the maker may say to wait.
-    Share { quote: u64, tokens: Tokens, block: BlockId, insists: bool },
-    /// The swap as a PSBT, with the taker's signatures.
-    Settle { firm: Box<Firm>, proposal: Vec<u8> },
+    /// Asks for a firm share in a quote, on `terms` or better. They are as the maker sees them.
+    Share { ticket: Ticket, quote: u64, terms: Terms, bond: Box<Bond> },
+    /// The swap as a PSBT, with the taker's signatures and unconfirmed parents.
+    Settle { ticket: Ticket, proposal: Vec<u8> },
+}
+
+impl Request {
+    pub fn ticket(&self) -> Ticket {
+        let (Self::Share { ticket, .. } | Self::Settle { ticket, .. }) = self;
+        *ticket
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
-    Firm(Box<Firm>),
+    /// A share that the maker stands by for a few seconds.
+    Firm(Box<Share>),
+    /// The quote no longer allows those terms. This is how it stands now, or what has taken its place.
+    Changed(Quote),
     /// The whole swap, in the base chain's encoding.
     Signed(Vec<u8>),
     Refused(Refusal),
@@ -99,7 +119,7 @@ pub enum Reply {
 /// It has no text, so that a maker gives away nothing about its wallet and can put nothing in a log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
-    #[error("the maker is busy, or at another block")]
+    #[error("the maker is busy")]
     Wait,
     #[error("the maker no longer offers that")]
     Gone,
@@ -107,6 +127,8 @@ pub enum Refusal {
     Unable,
     #[error("the maker finds the swap unsound")]
     Unsound,
+    #[error("the maker's promise has lapsed, or another taker got its coins first")]
+    Lapsed,
 }
 
 pub fn encode(message: &impl Serialize) -> Vec<u8> {

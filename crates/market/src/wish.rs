@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::Units;
-use kestrel_wallet::{Error, Intent, Ledger, Lots, Side, Terms, Wallet};
+use kestrel_wallet::{Error, Intent, Ledger, Quote, Side, Terms, Wallet};
 
 use crate::api::Order;
-use crate::limits::{LIVE_VBYTES, MAX_FILLS, STANDING_VBYTES};
+use crate::limits::{LIVE_VBYTES, MAX_CHANGES, MAX_FILLS, STANDING_VBYTES};
 use crate::row::better;
-use crate::{Book, Coverage, Row, RowId, Source};
+use crate::{Book, Coverage, Row, RowId, Source, Stall};
 
 /// An order to trade up to an amount at once, and how far it has come.
 #[derive(Clone, Debug)]
@@ -23,13 +23,15 @@ pub struct Wish {
     /// In base units for 1,000 virtual bytes.
     fee_rate: u64,
     left: Tokens,
-    /// What a sale has left to draw on, if that was enough for all of it.
-    lots: Option<Lots>,
-    tied_up: Tokens,
     fills: usize,
     /// The worst rate of those, as its maker sees it.
     worst: Option<Terms>,
     tried: BTreeSet<RowId>,
+    /// The quotes that makers have named in place of listed ones, each alone in its stall.
+    changed: Vec<(RowId, Stall)>,
+    changes: usize,
+    /// The lowest fee rate that would have let it use a row which was better than its next fill.
+    wanted_fee_rate: Option<u64>,
 }
 
 /// One swap that would go towards a wish.
@@ -63,41 +65,49 @@ impl Wish {
             wallet.check_unlocked()?;
         }
         let limit = order.limit.map(|_| price);
-        let lots =
-            (side == Side::Sell).then(|| wallet.lots()).filter(|lots| lots.total() >= tokens);
         Ok(Self {
-            lots,
             side,
             tokens,
             limit,
             only,
             fee_rate,
             left: tokens,
-            tied_up: Tokens::ZERO,
             fills: 0,
             worst: None,
             tried: BTreeSet::new(),
+            changed: Vec::new(),
+            changes: 0,
+            wanted_fee_rate: None,
         })
     }
 
     /// The best fill from a row that has not been tried. The fee counts, so that a crumb at a fine
-    /// rate does not win, and neither does one that would tie up tokens which the rest of a sale needs.
-    /// It is greedy, and may miss a better mix of whole lots.
+    /// rate does not win. It is greedy, and may miss a better mix of whole lots.
     pub fn next(&mut self, book: &Book, now: Duration) -> Option<Fill> {
         self.next_among(book.rows(self.side.opposite(), now))
     }
 
     pub(crate) fn next_among(&mut self, rows: Vec<Row<'_>>) -> Option<Fill> {
-        let fits =
-            rows.iter().filter_map(|row| self.fit(row).map(|fit| (self.stranded(fit.0), row, fit)));
-        let (_, row, (terms, _)) = fits
-            .min_by(|a, b| a.0.cmp(&b.0).then(better(self.with_fee(&a.2), self.with_fee(&b.2))))?;
-        self.tried.insert(row.id);
+        let listed = rows.into_iter().filter(|row| !self.tried.contains(&row.id));
+        let rows = listed.chain(self.changed.iter().map(|(id, stall)| changed_row(*id, stall)));
+        let fits = rows.filter_map(|row| Some((row, self.fit(&row)?)));
+        let (cheap, dear): (Vec<_>, Vec<_>) =
+            fits.partition(|(row, _)| row.least_fee_rate() <= Some(self.fee_rate));
+        let best =
+            cheap.into_iter().min_by(|a, b| better(self.with_fee(&a.1), self.with_fee(&b.1)));
+        let missed =
+            dear.iter().filter(|it| best.is_none_or(|best| better(it.1.0, best.1.0).is_lt()));
+        let wanted = missed.filter_map(|(row, _)| row.least_fee_rate());
+        self.wanted_fee_rate = wanted.chain(self.wanted_fee_rate).min();
+        let (row, (terms, _)) = best?;
         let source = match row.source {
             Source::Standing(offer) => Source::Standing(offer.clone()),
             Source::Live(stall) => Source::Live(stall.clone()),
         };
-        Some(Fill { row: row.id, terms: terms.mirrored(), source })
+        let fill = Fill { row: row.id, terms: terms.mirrored(), source };
+        self.tried.insert(fill.row);
+        self.changed.retain(|(id, _)| *id != fill.row);
+        Some(fill)
     }
 
     /// The tokens that it still wants, if it is a purchase from whichever rows are best.
@@ -142,10 +152,23 @@ impl Wish {
         limit.is_none_or(|limit| better(terms, limit).is_le())
     }
 
-    /// How much of a sale could not follow this fill.
-    fn stranded(&self, fill: Terms) -> u64 {
-        let rest = self.left.0 - fill.tokens.0;
-        self.lots.as_ref().map_or(0, |lots| rest.saturating_sub(lots.after(fill.tokens).total().0))
+    /// Takes the quote that a maker has named in place of the one in `fill`, to be weighed against
+    /// the other rows. False if it does not fit the order.
+    pub fn follow(&mut self, fill: &Fill, quote: Quote) -> bool {
+        let Source::Live(stall) = &fill.source else { return false };
+        let id = RowId { quote: Some(quote.id), ..fill.row };
+        let stall = Stall { quotes: vec![quote], ..stall.clone() };
+        let fits = self.changes < MAX_CHANGES
+            && quote.is_sound()
+            && quote.rate.side != self.side
+            && self.fit(&changed_row(id, &stall)).is_some();
+        if fits {
+            self.changes += 1;
+            self.tried.insert(id);
+            self.changed.retain(|(its, _)| *its != id);
+            self.changed.push((id, stall));
+        }
+        fits
     }
 
     /// The maker's terms for as much of the row as is wanted, and the fee.
@@ -156,9 +179,14 @@ impl Wish {
             && !row.is_own
             && terms.price > 0
             && self.only.is_none_or(|only| only == row.id)
-            && self.allows(terms)
-            && !self.tried.contains(&row.id);
+            && self.allows(terms);
         fits.then(|| (terms, self.fee(row.id.quote.is_some())))
+    }
+
+    /// The worst terms that the order allows for the tokens of a fill.
+    pub fn worst_for(&self, fill: &Fill) -> Terms {
+        let whole = |price| Terms { side: self.side, tokens: self.tokens, price };
+        self.limit.map_or(fill.terms, |price| whole(price).part(fill.terms.tokens))
     }
 
     /// Counts a fill that was signed, or in a dry run would be.
@@ -167,10 +195,6 @@ impl Wish {
         self.fills += 1;
         self.worst =
             self.worst.into_iter().chain([fill.terms.mirrored()]).max_by(|a, b| better(*a, *b));
-        self.lots = self.lots.as_ref().map(|lots| lots.after(fill.terms.tokens));
-        let free = self.lots.as_ref().map_or(self.left, |lots| lots.total().min(self.left));
-        self.tied_up.0 += self.left.0 - free.0;
-        self.left = free;
     }
 
     /// The order's limit or, if it named none, the tightest that allows the fills so far.
@@ -178,9 +202,22 @@ impl Wish {
         self.limit.or(self.worst.map(|worst| worst.part(self.tokens).price)).unwrap_or(0)
     }
 
-    /// How much of a sale was given up because its tokens went into the change of its own swaps.
-    pub fn tied_up(&self) -> Tokens {
-        self.tied_up
+    /// The fee rate that a maker wanted, if the order passed over a better row for lack of it.
+    pub fn wanted_fee_rate(&self) -> Option<u64> {
+        self.wanted_fee_rate
+    }
+}
+
+fn changed_row(id: RowId, stall: &Stall) -> Row<'_> {
+    let Quote { rate, least, most, .. } = stall.quotes[0];
+    Row { id, rate, least, most, is_own: false, source: Source::Live(stall) }
+}
+
+impl Row<'_> {
+    /// What its maker wants takers to pay, in base units for 1,000 virtual bytes.
+    pub(crate) fn least_fee_rate(&self) -> Option<u64> {
+        let Source::Live(stall) = self.source else { return None };
+        stall.quote(self.id.quote?)?.least_fee_rate
     }
 }
 

@@ -194,6 +194,3 @@ pub const MAX_TRADES: usize = 10_000;
 /// How far back trades are read, and for how long in one call.
 pub const TRADE_BLOCKS: u32 = 1_440;
 pub const TRADE_READING: Duration = Duration::from_millis(200);
-
-/// How long a live quote lasts unless told, in seconds.
-pub const USUAL_QUOTE_S: u32 = 600;

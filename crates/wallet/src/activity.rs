@@ -6,10 +6,10 @@ use bitcoin::{OutPoint, Txid};
 use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Change, Event, Kind, State};
+use crate::api::{Change, Event, Kind, State, Summary};
 use crate::graph::Known;
 use crate::limits::{FINAL_DEPTH, MAX_EVENTS};
-use crate::quote::Quoted;
+use crate::postings::Quoted;
 use crate::record::Record;
 use crate::{Error, Offer, Terms, Wallet};
 
@@ -23,7 +23,7 @@ pub(crate) enum Role {
 }
 
 /// This wallet's side of a live swap, or what is left of a quote.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Negotiation {
     pub terms: Terms,
     pub quoted: Option<Quoted>,
@@ -43,6 +43,8 @@ pub(crate) struct Activity {
     /// ancestor was cancelled.
     pub abandoned: bool,
     pub is_sweep: bool,
+    /// The quote that it fills, splits the stock of, or has taken over from an earlier item.
+    pub quote: Option<u64>,
     /// As last announced.
     pub state: Option<State>,
     /// Whether its offer's tokens were in the ledger, when the wallet last had that at its tip.
@@ -128,7 +130,16 @@ impl Wallet {
         let Activities { events, .. } = &self.activities;
         let missed = self.activities.last_event().checked_sub(after);
         let kept = missed.and_then(|missed| events.len().checked_sub(missed.try_into().ok()?));
-        Ok(events.range(kept.ok_or(Error::EventsExpired)?..).cloned().collect())
+        let mut events: Vec<_> =
+            events.range(kept.ok_or(Error::EventsExpired)?..).cloned().collect();
+        let mut summaries = BTreeMap::new();
+        for event in &mut events {
+            if let Change::Activity { id, item, .. } = &mut event.change {
+                let summary = || self.activity(*id).ok().map(Summary::from);
+                *item = *summaries.entry(*id).or_insert_with(summary);
+            }
+        }
+        Ok(events)
     }
 
     pub fn last_event(&self) -> u64 {
@@ -161,8 +172,21 @@ impl Wallet {
         self.restate();
     }
 
-    /// Announces the states that have changed.
+    /// Announces an item whose state is the same, since clients read it again only when they hear of it.
+    pub(crate) fn announce_again(&mut self, id: u64) {
+        if let Some(state) = self.activities.get(id).ok().and_then(|item| item.state) {
+            self.record(Record::Changed { id, state, block: self.search.tip() });
+        }
+    }
+
+    /// Announces the states that have changed, and what that means for the quotes.
     pub(crate) fn restate(&mut self) {
+        self.restate_stale();
+        self.review_quotes();
+        self.restate_stale();
+    }
+
+    fn restate_stale(&mut self) {
         for id in std::mem::take(&mut self.activities.stale) {
             let activity = self.activities.get(id).expect("only items go stale");
             let (state, _) = self.assess(activity);
@@ -226,6 +250,10 @@ impl Wallet {
             (_, Some(_)) => (State::Cancelling, cancel),
             _ if activity.abandoned && deal.or(split).is_some_and(|it| self.is_withdrawn(it.0)) => {
                 (State::Cancelling, deal.or(split))
+            }
+            // A rival has spent what was to pay for its cancellation, and the wallet will make another.
+            _ if deal.or(split).is_some() && self.was_cancelled_here(activity) => {
+                (State::Cancelling, None)
             }
             (Some((_, known)), _) if known.was_mined => (State::Reorged, deal),
             (Some((_, known)), _) if known.is_complete() => (State::Pending, deal),

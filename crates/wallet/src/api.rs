@@ -175,7 +175,7 @@ pub struct TokenBalance {
     pub total: Units,
     /// What a payment or an offer can use now, the unconfirmed change of payments included.
     pub spendable: Units,
-    /// The part of `spendable` that a live swap can use, since the other side can check it.
+    /// What a live swap can use now. That includes what unconfirmed swaps leave the wallet.
     #[serde(default)]
     pub swappable: Units,
     /// Held up until an unconfirmed swap, cancellation or replacement is mined.
@@ -265,6 +265,100 @@ pub struct Take {
     pub agreed: Agreed,
 }
 
+/// One of the two things that a wallet holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Holding {
+    #[default]
+    Tokens,
+    Coin,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Outputs {
+    #[schema(value_type = Block)]
+    pub block: BlockId,
+    /// Those with tokens first, and the largest first. Detached tokens ride on no output.
+    pub outputs: Vec<Output>,
+}
+
+/// An output that the wallet holds, or will once its unconfirmed transactions are mined.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Output {
+    #[schema(value_type = String)]
+    pub outpoint: OutPoint,
+    pub tokens: Units,
+    pub coin: Units,
+    pub confirmed: bool,
+    pub state: OutputState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum OutputState {
+    Spendable,
+    /// It comes from an unconfirmed swap or cancellation, so only a trade can use it yet.
+    Swappable,
+    Waiting,
+    Offered,
+    Maturing,
+    /// Base coin that was sent to a token address.
+    Stranded,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Split {
+    pub asset: Holding,
+    /// How many nearly equal outputs to make, from 2 to 100. One transaction has room for about 20 of tokens.
+    pub parts: u32,
+    /// The default is the largest that can be spent.
+    #[schema(value_type = Option<String>)]
+    pub output: Option<OutPoint>,
+    pub fee_rate: Option<f64>,
+    #[serde(default)]
+    pub dry_run: bool,
+    #[serde(default)]
+    pub agreed: Agreed,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Merge {
+    pub asset: Holding,
+    /// The default is all that can be spent, or the smallest 700.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub outputs: Vec<OutPoint>,
+    pub fee_rate: Option<f64>,
+    #[serde(default)]
+    pub dry_run: bool,
+    #[serde(default)]
+    pub agreed: Agreed,
+}
+
+/// A change to a live quote. What is left out stays as it is.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Requote {
+    /// Base units for `per` tokens.
+    pub price: Units,
+    /// The default is `tokens`.
+    pub per: Option<Units>,
+    /// How much to trade from now on, whatever has been filled.
+    pub tokens: Option<Units>,
+    pub least: Option<Units>,
+    /// How long it lasts from now on, up to a day.
+    pub seconds: Option<u32>,
+    /// Base units for a virtual byte.
+    pub least_fee_rate: Option<f64>,
+    /// The most to spend from now on in fees for splitting the stock.
+    pub fee_budget: Option<Units>,
+    /// Reply with a preview, and change nothing.
+    #[serde(default)]
+    pub dry_run: bool,
+}
+
 /// The body of an order that needs no terms.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -338,14 +432,16 @@ pub struct Preview {
     pub agreed: Agreed,
     /// The unsigned transaction, in base64. A quote is posted and cancelled without one.
     pub psbt: Option<String>,
+    /// For a live quote, the most that the node may spend in fees to keep its stock in several outputs.
+    pub fee_budget: Option<Units>,
 }
 
 impl Preview {
     pub(crate) fn new(block: BlockId, tokens: Units, coin: Units, fee: Units) -> Self {
         let agreed =
             Agreed { tokens: Some(tokens), coin: Some(coin), fee: Some(fee), stops: Vec::new() };
-        let (to, advice, psbt) = Default::default();
-        Self { block, tokens, coin, fee, fee_rate: 1.0, to, advice, agreed, psbt }
+        let (to, advice, psbt, fee_budget) = Default::default();
+        Self { block, tokens, coin, fee, fee_rate: 1.0, to, advice, agreed, psbt, fee_budget }
     }
 }
 
@@ -403,7 +499,7 @@ macro_rules! display_in_lower_case {
         }
     )*};
 }
-display_in_lower_case!(Kind, State);
+display_in_lower_case!(Kind, State, Holding, OutputState);
 
 /// One item of the history. Its legs have moved only if it is `confirmed` or `final`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -435,8 +531,39 @@ pub struct Activity {
     pub rejected: Option<String>,
     /// What they refuse, which may be only an attempt to speed the item up or to stop it.
     pub refusal: Option<Refused>,
-    /// Why an open quote can't be taken just now. It goes on by itself once that has passed.
+    /// Why an open quote can't be taken just now, or a lost cancellation is not yet made again. It
+    /// goes on by itself once that has passed.
     pub paused: Option<String>,
+    /// The first item of the wallet's live quote that this one fills, splits the stock of, or carries on.
+    pub quote: Option<u64>,
+    /// Set while the item is an open quote.
+    pub live: Option<LiveQuote>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LiveQuote {
+    /// The smallest part that it trades.
+    pub least: Units,
+    /// The least that a taker must pay, in base units for a virtual byte.
+    pub least_fee_rate: f64,
+    /// What the node may still spend in fees to keep the stock in several outputs.
+    pub fee_budget: Units,
+}
+
+/// An item's amounts as they are when an event is sent, which may be after further changes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Summary {
+    pub kind: Kind,
+    pub tokens: Option<Units>,
+    pub coin: Option<Units>,
+    pub fee: Option<Units>,
+    pub quote: Option<u64>,
+}
+
+impl From<Activity> for Summary {
+    fn from(Activity { kind, tokens, coin, fee, quote, .. }: Activity) -> Self {
+        Self { kind, tokens, coin, fee, quote }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -499,12 +626,14 @@ pub struct Event {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum Change {
-    /// An item of the history is new, or has a new state.
+    /// An item of the history is new, has a new state, or is a quote that has changed.
     Activity {
         id: u64,
         state: State,
         #[schema(value_type = Option<Block>)]
         block: Option<BlockId>,
+        #[serde(flatten)]
+        item: Option<Summary>,
     },
     /// The chain no longer holds `from`. Events for the items that this touches follow.
     Reorganisation {

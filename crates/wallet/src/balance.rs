@@ -56,7 +56,7 @@ impl Wallet {
             offered: lines.of(&[Line::Offered]),
             detached: lines.of(&[Line::Detached]),
             maturing: lines.of(&[Line::Maturing]),
-            swappable: sum(coins.for_taker().tokens.iter().map(|output| output.tokens)),
+            swappable: sum(self.swap_funds(ledger)?.tokens.iter().map(|output| output.tokens)),
         };
         Ok(Balance { block, tokens, coin, outside_ring: self.outside_ring().count() as u32 })
     }

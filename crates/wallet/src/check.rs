@@ -1,22 +1,22 @@
 //! The one gate before any signature. It takes nothing on trust from whoever built the
 //! transaction, this wallet included: it runs the real token rules and counts what comes back.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bitcoin::absolute::LockTime;
 use bitcoin::key::Keypair;
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::transaction::Version;
 use bitcoin::{
-    OutPoint, Psbt, TapSighashType, Transaction, TxOut, Witness, XOnlyPublicKey, taproot,
+    OutPoint, Psbt, TapSighashType, Transaction, TxOut, Txid, Witness, XOnlyPublicKey, taproot,
 };
-use kestrel_chain::TxMerkleNode;
 use kestrel_ledger::{Delta, Entry, Tokens, View, preview};
 
 use crate::draft::SIGNATURE_VBYTES;
-use crate::graph::{Moved, is_recovery};
-use crate::keys::SECP;
-use crate::limits::{MAX_RELAYED_CHAIN, MAX_RELAYED_CHAIN_VBYTES};
+use crate::graph::{Known, Made, Moved, Parent, is_recovery, spends};
+use crate::keys::{SECP, owner};
+use crate::limits::{MAX_RELAYED_CHAIN, MAX_RELAYED_CHAIN_VBYTES, MAX_RELAYED_CLUSTER};
+use crate::lineage::{Lineage, WithPending, too_long_chain};
 use crate::pending::{ancestry, cluster, progeny};
 use crate::{Error, Ledger, Wallet};
 
@@ -39,53 +39,17 @@ pub(crate) struct Checked {
     pub prevouts: Vec<TxOut>,
     pub moved: Moved,
     pub net: Net,
+    pub foreign: Vec<Parent>,
 }
 
 impl Checked {
     pub fn psbt(&self) -> &Psbt {
         &self.psbt
     }
-}
 
-/// The ledger, and the entries that a transaction's unconfirmed ancestors would give this wallet.
-///
-/// A transfer of confirmed entries moves the same tokens on every fork that mines it. A recovery
-/// does not, since another may win the race, so its outputs and all that rests on them are left out.
-/// Nothing here is taken from what the wallet recorded of those ancestors: each is replayed.
-struct WithPending<'a> {
-    ledger: &'a dyn Ledger,
-    pending: BTreeMap<OutPoint, Entry>,
-}
-
-impl<'a> WithPending<'a> {
-    fn new(wallet: &Wallet, ledger: &'a dyn Ledger, tx: &Transaction) -> Result<Self, Error> {
-        let mut view = Self { ledger, pending: BTreeMap::new() };
-        let (height, mark) = (ledger.block().height + 1, Some(wallet.network.mark));
-        for txid in ancestry(&wallet.graph, tx.input.iter().map(|it| it.previous_output.txid)) {
-            let ancestor = &wallet.graph.txs[&txid].tx;
-            if !is_recovery(ancestor)
-                && let Ok(delta) =
-                    preview(&view, height, mark, ancestor).map_err(Error::unsafe_because)?
-            {
-                let is_own = |entry: &Entry| wallet.keys.owner(entry.owner.script()).is_some();
-                view.pending.extend(delta.created.into_iter().filter(|(_, entry)| is_own(entry)));
-            }
-        }
-        Ok(view)
-    }
-}
-
-impl View for WithPending<'_> {
-    fn entry(&self, outpoint: &OutPoint) -> Option<Entry> {
-        self.ledger.entry(outpoint).or_else(|| self.pending.get(outpoint).copied())
-    }
-
-    fn genesis_height(&self) -> u32 {
-        self.ledger.genesis_height()
-    }
-
-    fn merkle_root(&self, height: u32) -> Option<TxMerkleNode> {
-        self.ledger.merkle_root(height)
+    /// The record of it for a wallet that pays `fee`, and whose `change` is the last output.
+    pub fn made(&self, fee: u64, change: bool) -> Made {
+        Made { prevouts: self.prevouts.clone(), fee, change }
     }
 }
 
@@ -105,12 +69,32 @@ impl Wallet {
         Error::unsafe_because("it spends unconfirmed tokens that may never arrive")
     }
 
+    /// Whether a transaction has only this wallet's inputs and outputs, as a cancellation does.
+    fn keeps_all(&self, tx: &Transaction) -> bool {
+        let mut paid = tx.output.iter().filter(|output| !output.script_pubkey.is_op_return());
+        spends(tx).all(|from| self.own_key(&from).is_some())
+            && paid.all(|output| self.keys.owner(&output.script_pubkey).is_some())
+    }
+
+    /// The entry that one of the wallet's unconfirmed outputs had, or was to have.
+    fn recorded_entry(&self, outpoint: OutPoint) -> Option<(OutPoint, Entry)> {
+        let parent = self.graph.txs.get(&outpoint.txid).filter(|it| it.block.is_none())?;
+        // A deposit that only the search found was never replayed, but what spends it was.
+        let spenders = self.graph.spenders(&outpoint).flat_map(|(_, known)| &known.moved);
+        let spent = spenders.flat_map(|moved| &moved.spent).find(|(from, _)| *from == outpoint);
+        let tokens = parent.created(outpoint.vout).or(spent.map(|(_, tokens)| *tokens));
+        let tokens = tokens.filter(|&tokens| tokens > Tokens::ZERO)?;
+        Some((outpoint, Entry::new(tokens, owner(&self.graph.output(&outpoint)?.script_pubkey))))
+    }
+
     /// Passes `psbt` only if, on any fork that mines it, the wallet changes by `least` or better.
-    /// Of the wallet's outputs it may spend only those that `may_spend`.
+    /// Of the wallet's outputs it may spend only those that `may_spend`. `foreign` has the
+    /// unconfirmed ancestors that the other side has shown.
     pub(crate) fn check(
         &self,
         ledger: &dyn Ledger,
         psbt: Psbt,
+        foreign: Vec<Parent>,
         may_spend: impl Fn(&OutPoint) -> bool,
         least: Net,
     ) -> Result<Checked, Error> {
@@ -126,9 +110,14 @@ impl Wallet {
             prevouts.ok_or_else(|| Error::unsafe_because("an input is not native segwit"))?;
         let distinct: BTreeSet<_> = tx.input.iter().map(|input| input.previous_output).collect();
         require(distinct.len() == tx.input.len(), "it spends an output twice")?;
-        self.check_relayed(tx)?;
+        let lineage = Lineage::of(&self.graph, spends(tx), &foreign);
+        self.check_relayed(tx, &lineage)?;
 
-        let view = WithPending::new(self, ledger, tx)?;
+        let mut view = WithPending::new(self, ledger, &lineage)?;
+        if self.keeps_all(tx) && !lineage.transactions().any(|(_, tx)| is_recovery(tx)) {
+            // If the record of a removed deposit proved wrong, the tokens would at worst be detached.
+            spends(tx).filter_map(|from| self.recorded_entry(from)).for_each(|it| view.assume(it));
+        }
         let mut net = Net::default();
         for (input, prevout) in tx.input.iter().zip(&prevouts) {
             // Any other kind of input lets its owner change the txid, and so lose the mark. A false
@@ -150,9 +139,11 @@ impl Wallet {
                     "it misstates one of this wallet's coins",
                 )?;
                 let parent = self.graph.txs.get(&outpoint.txid).filter(|it| it.block.is_none());
-                if parent.and_then(|parent| parent.created(outpoint.vout)) > Some(Tokens::ZERO)
-                    && view.entry(outpoint).is_none()
-                {
+                let has_tokens = |parent: &Known| match parent.created(outpoint.vout) {
+                    Some(tokens) => tokens > Tokens::ZERO,
+                    None => self.own_key(outpoint).is_some_and(|key| !key.branch.is_coin()),
+                };
+                if parent.is_some_and(has_tokens) && view.entry(outpoint).is_none() {
                     return Err(self.why_tokens_are_missing(outpoint));
                 }
                 net.coin -= i128::from(prevout.value.to_sat());
@@ -163,7 +154,7 @@ impl Wallet {
                 )?;
                 let entry = view.entry(outpoint);
                 require(
-                    entry.is_none_or(|entry| entry.recovered.is_none()),
+                    !view.rests_on_recovery(outpoint),
                     "the other side's tokens come straight from a recovery",
                 )?;
                 require(
@@ -194,28 +185,32 @@ impl Wallet {
                 net.tokens, net.coin, least.tokens, least.coin
             )));
         }
-        Ok(Checked { psbt, prevouts, moved, net })
+        Ok(Checked { psbt, prevouts, moved, net, foreign })
     }
 
     /// Refuses what full nodes would: a repeat, or one more in too long a chain of unconfirmed ones.
-    fn check_relayed(&self, tx: &Transaction) -> Result<(), Error> {
+    fn check_relayed(&self, tx: &Transaction, lineage: &Lineage) -> Result<(), Error> {
         if self.graph.txs.contains_key(&tx.compute_txid()) {
             return Err(Error::WrongState("the wallet already holds this very transaction".into()));
         }
-        let inputs = || tx.input.iter().map(|input| input.previous_output);
-        let rivals = inputs().flat_map(|from| self.graph.spenders(&from)).map(|(txid, _)| txid);
+        let rivals = spends(tx).flat_map(|from| self.graph.spenders(&from)).map(|(txid, _)| txid);
         let evicted = progeny(&self.graph, rivals);
-        let mut kin = cluster(&self.graph, inputs().map(|from| from.txid));
-        kin.retain(|txid| !evicted.contains(txid) && !self.is_outranked(&self.graph.txs[txid]));
-        let vbytes =
-            self.weigh(&kin).1 + tx.vsize() as u64 + SIGNATURE_VBYTES * inputs().count() as u64;
-        if kin.len() >= MAX_RELAYED_CHAIN || !kin.is_empty() && vbytes > MAX_RELAYED_CHAIN_VBYTES {
-            return Err(Error::WrongState(
-                "this rests on more unconfirmed transactions than full nodes relay; wait for a block"
-                    .into(),
-            ));
-        }
-        Ok(())
+        let staying = |mut kin: Vec<Txid>| {
+            kin.retain(|txid| !evicted.contains(txid) && !self.is_outranked(&self.graph.txs[txid]));
+            kin
+        };
+        let vbytes = tx.vsize() as u64 + SIGNATURE_VBYTES * tx.input.len() as u64;
+        let fits = |count: usize, most: usize, others: u64| {
+            count < most && (count == 0 || vbytes + others <= MAX_RELAYED_CHAIN_VBYTES)
+        };
+        let own_fit = |kin: Vec<Txid>, most| fits(kin.len(), most, self.weigh(&kin).1);
+        let ancestors = || lineage.transactions().map(|(txid, _)| txid);
+        let ancestor_vbytes = lineage.transactions().map(|(_, tx)| tx.vsize() as u64).sum();
+        let is_relayed = fits(ancestors().count(), MAX_RELAYED_CHAIN, ancestor_vbytes)
+            && own_fit(staying(cluster(&self.graph, ancestors())), MAX_RELAYED_CLUSTER)
+            && ancestors()
+                .all(|it| own_fit(staying(progeny(&self.graph, [it])), MAX_RELAYED_CHAIN));
+        is_relayed.then_some(()).ok_or_else(too_long_chain)
     }
 
     fn run_rules(

@@ -6,12 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::OutPoint;
 use kestrel_ledger::{Entry, RECOVERY_BLOCKS};
 
-use crate::Wallet;
 use crate::api::Units;
 use crate::graph::Coin;
 use crate::keys::{Branch, KeyId};
 use crate::limits::{COINBASE_MATURITY_BLOCKS, PEGOUT_MATURITY_BLOCKS};
 use crate::pending::{Footing, Unmined};
+use crate::{Side, Wallet};
 
 /// An output that an order may use.
 #[derive(Clone, Copy, Debug)]
@@ -22,6 +22,21 @@ pub(crate) struct Spendable {
     pub tokens: u64,
     pub recovered: bool,
     pub confirmed: bool,
+    /// How many unconfirmed transactions are joined to its own by spending.
+    pub chain: usize,
+    /// It is in a share that a taker may still sign.
+    pub is_promised: bool,
+}
+
+impl Spendable {
+    /// Its tokens for a seller, or its base coin for a buyer.
+    pub fn worth(&self, side: Side) -> u64 {
+        if side == Side::Sell { self.tokens } else { self.value }
+    }
+
+    fn is_plain(&self) -> bool {
+        self.tokens == 0 && self.key.branch.is_coin()
+    }
 }
 
 /// No output is in both lists, so choosing base coin can never spend tokens.
@@ -31,11 +46,23 @@ pub(crate) struct Funds {
     pub tokens: Vec<Spendable>,
 }
 
+impl Funds {
+    /// What that side of a swap gives.
+    pub fn of_side(self, side: Side) -> Vec<Spendable> {
+        if side == Side::Sell { self.tokens } else { self.coin }
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(&Spendable) -> bool) {
+        self.coin.retain(&keep);
+        self.tokens.retain(&keep);
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Line {
     Spendable,
-    /// An output of a transaction that someone else can replace. Only a swap may spend it, because
-    /// a swap that is lost with its parent fails whole, and a payee would just go unpaid.
+    /// An output of a transaction that someone else can replace. Only a trade may spend it, because
+    /// a trade that is lost with its parent fails whole, and a payee would just go unpaid.
     Contested,
     Waiting,
     Offered,
@@ -45,10 +72,14 @@ pub(crate) enum Line {
     WithTokens,
 }
 
+impl Line {
+    /// The lines that are free now or after the next block.
+    pub const FREE_SOON: [Self; 3] = [Self::Spendable, Self::Contested, Self::Waiting];
+}
+
 #[derive(Default)]
 pub(crate) struct Coins {
-    firm: Funds,
-    contested: Vec<Spendable>,
+    outputs: Vec<(Spendable, Line)>,
     tokens: Sums,
     coin: Sums,
 }
@@ -104,6 +135,8 @@ impl Coins {
                 tokens: entry.map_or(0, |entry| entry.amount.0),
                 recovered: entry.is_some_and(|entry| entry.recovered.is_some()),
                 confirmed: true,
+                chain: 0,
+                is_promised: wallet.promised.contains(&outpoint),
             };
             let line = if is_ripe { Line::Spendable } else { Line::Maturing };
             coins.add(output, or_claimed(&outpoint, Some(output.key), line), is_counted);
@@ -118,7 +151,7 @@ impl Coins {
                 coins.tokens.add(line, entry.amount.0);
             }
         }
-        for &Unmined { txid, known, footing, .. } in &unmined {
+        for &Unmined { txid, known, footing, cluster, .. } in &unmined {
             let line = match footing {
                 Footing::Losing => continue,
                 Footing::Unsettled => Line::Waiting,
@@ -138,8 +171,16 @@ impl Coins {
                     coins.coin.add(Line::WithTokens, value);
                     continue;
                 }
-                let output =
-                    Spendable { outpoint, key, value, tokens, recovered: false, confirmed: false };
+                let output = Spendable {
+                    outpoint,
+                    key,
+                    value,
+                    tokens,
+                    recovered: false,
+                    confirmed: false,
+                    chain: cluster,
+                    is_promised: wallet.promised.contains(&outpoint),
+                };
                 coins.add(output, or_claimed(&outpoint, Some(output.key), line), true);
             }
         }
@@ -147,17 +188,15 @@ impl Coins {
     }
 
     fn add(&mut self, output: Spendable, line: Line, is_counted: bool) {
-        let is_plain = output.tokens == 0 && output.key.branch.is_coin();
         self.tokens.add(line, output.tokens);
         if is_counted {
-            self.coin.add(if is_plain { line } else { Line::WithTokens }, output.value);
+            self.coin.add(if output.is_plain() { line } else { Line::WithTokens }, output.value);
         }
-        match line {
-            Line::Spendable if output.tokens > 0 => self.firm.tokens.push(output),
-            Line::Spendable if is_plain => self.firm.coin.push(output),
-            Line::Contested if is_plain => self.contested.push(output),
-            _ => {}
-        }
+        self.outputs.push((output, line));
+    }
+
+    pub fn outputs(&self) -> &[(Spendable, Line)] {
+        &self.outputs
     }
 
     pub fn tokens(&self) -> &Sums {
@@ -169,24 +208,32 @@ impl Coins {
     }
 
     /// What nobody else can take away again.
-    pub fn for_payment(self) -> Funds {
-        self.firm
+    pub fn for_payment(&self) -> Funds {
+        self.funds(&[Line::Spendable])
     }
 
-    /// What a taker may bring to a swap. The other side must find the tokens in its own ledger, and
-    /// takes none straight from a recovery.
-    pub fn for_taker(self) -> Funds {
-        let Self { firm: mut funds, contested, .. } = self;
-        funds.coin.extend(contested);
-        funds.tokens.retain(|output| output.confirmed && !output.recovered);
+    /// What an order may spend if it fails whole with its parent.
+    pub fn for_trade(&self) -> Funds {
+        self.funds(&[Line::Spendable, Line::Contested])
+    }
+
+    /// The other side of a swap takes no tokens straight from a recovery.
+    pub fn for_swap(&self) -> Funds {
+        let mut funds = self.for_trade();
+        funds.tokens.retain(|output| !output.recovered);
         funds
     }
 
-    /// A maker's coin must be confirmed too, since the taker pays the fee for the whole swap.
-    pub fn for_maker(self) -> Funds {
-        let mut funds = self.for_taker();
-        funds.coin.retain(|coin| coin.confirmed);
-        funds
+    pub fn free_soon(&self) -> Funds {
+        self.funds(&Line::FREE_SOON)
+    }
+
+    fn funds(&self, lines: &[Line]) -> Funds {
+        let outputs = || self.outputs.iter().filter(|it| lines.contains(&it.1)).map(|it| it.0);
+        Funds {
+            coin: outputs().filter(Spendable::is_plain).collect(),
+            tokens: outputs().filter(|output| output.tokens > 0).collect(),
+        }
     }
 }
 

@@ -101,6 +101,10 @@ impl Draft {
         self.recovery.clone().or((!self.amounts.is_empty()).then(transfer))
     }
 
+    pub fn payload_bytes(&self) -> usize {
+        self.payload().map_or(0, |payload| payload.script(0).len())
+    }
+
     fn to_transaction(&self, change: Option<TxOut>) -> Transaction {
         let payload = self.payload().map(|payload| output(0, payload.script(0)));
         let outputs = self.outputs.iter().cloned().chain(payload).chain(change).collect();
@@ -191,15 +195,17 @@ impl Wallet {
         held: Vec<Spendable>,
         tokens: u64,
     ) -> Result<(), Error> {
-        let spendable = held.iter().map(|output| output.tokens).sum();
-        let chosen = choose(&held, tokens, |output| output.tokens)?;
-        let chosen = chosen.ok_or(Error::InsufficientTokens { needed: tokens, spendable })?;
-        self.spend(draft, &chosen);
+        self.give_tokens(draft, &choose_tokens(&held, tokens)?, tokens);
+        Ok(())
+    }
+
+    /// The same with just these inputs, which must hold enough.
+    pub(crate) fn give_tokens(&self, draft: &mut Draft, chosen: &[Spendable], tokens: u64) {
+        self.spend(draft, chosen);
         let change = chosen.iter().map(|output| output.tokens).sum::<u64>() - tokens;
         if change > 0 {
             draft.pay_tokens(self.carrier(Branch::TokenChange), change);
         }
-        Ok(())
     }
 
     /// Adds inputs from `coins` until they cover the draft's outputs, `more` and the fee. Returns
@@ -250,7 +256,11 @@ impl Wallet {
 
     /// Miners weigh a transaction together with its unconfirmed ancestors. So it has a rate only if
     /// it also pays what they lack for that rate.
-    fn owed_for_parents(&self, inputs: impl Iterator<Item = OutPoint>, rate: u64) -> u64 {
+    pub(crate) fn owed_for_parents(
+        &self,
+        inputs: impl Iterator<Item = OutPoint>,
+        rate: u64,
+    ) -> u64 {
         let (paid, vbytes) = self.weigh(&ancestry(&self.graph, inputs.map(|from| from.txid)));
         Fee::at(rate).of(vbytes).saturating_sub(paid)
     }
@@ -287,9 +297,15 @@ impl Wallet {
     }
 }
 
+pub(crate) fn choose_tokens(held: &[Spendable], tokens: u64) -> Result<Vec<Spendable>, Error> {
+    let spendable = held.iter().map(|output| output.tokens).sum();
+    let chosen = choose(held, tokens, |output| output.tokens)?;
+    chosen.ok_or(Error::InsufficientTokens { needed: tokens, spendable })
+}
+
 /// Outputs worth `target` together: the smallest that is enough alone, or else the largest few.
-/// Confirmed ones go first. None if all of them are not enough.
-pub(crate) fn choose(
+/// Those promised to a taker go last, and confirmed ones first. None if all of them are not enough.
+fn choose(
     outputs: &[Spendable],
     target: u64,
     worth: impl Fn(&Spendable) -> u64,
@@ -298,6 +314,9 @@ pub(crate) fn choose(
         return Ok(Some(Vec::new()));
     }
     let mut outputs = outputs.to_vec();
+    if outputs.iter().filter(|output| !output.is_promised).map(&worth).sum::<u64>() >= target {
+        outputs.retain(|output| !output.is_promised);
+    }
     let confirmed: u64 = outputs.iter().filter(|output| output.confirmed).map(&worth).sum();
     let one_confirmed = outputs.iter().any(|output| output.confirmed && worth(output) >= target);
     if one_confirmed || (confirmed >= target && outputs.len() <= MAX_INPUTS) {

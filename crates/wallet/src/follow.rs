@@ -76,6 +76,9 @@ impl Wallet {
                 self.search.repeat_from(block.height);
                 self.record(Record::Mined { block, time, txid, proof });
             }
+            self.keep_proof(block, txid, || {
+                SpendProof::new(block.height, data.bundle()?, &transaction)
+            });
         }
         let touched = spent.into_keys().chain(created.into_keys()).collect();
         let parent = data.header().prev_blockhash;
@@ -103,7 +106,9 @@ impl Wallet {
     pub(crate) fn concerns(&self, tx: Tx<'_>) -> bool {
         tx.outputs().any(|(_, script)| self.keys.owner(Script::from_bytes(script)).is_some())
             || tx.inputs().map(|input| input.outpoint).any(|outpoint| {
-                self.own_key(&outpoint).is_some() || self.graph.spenders(&outpoint).next().is_some()
+                self.own_key(&outpoint).is_some()
+                    || self.graph.spenders(&outpoint).next().is_some()
+                    || self.graph.replaces_foreign(&outpoint, || tx.txid())
             })
     }
 

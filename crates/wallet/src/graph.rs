@@ -68,6 +68,27 @@ fn recovered_by(transaction: &Transaction) -> Option<OutPoint> {
     Some(Tx::parse(&proof.spender)?.inputs().nth(input as usize)?.outpoint)
 }
 
+pub(crate) fn spends(transaction: &Transaction) -> impl Iterator<Item = OutPoint> {
+    transaction.input.iter().map(|input| input.previous_output)
+}
+
+pub(crate) fn is_complete(transaction: &Transaction) -> bool {
+    transaction.input.iter().all(|input| !input.witness.is_empty())
+}
+
+/// Another party's transaction that a swap descends from.
+#[derive(Clone)]
+pub(crate) struct Parent {
+    pub txid: Txid,
+    pub tx: Transaction,
+}
+
+impl From<Transaction> for Parent {
+    fn from(tx: Transaction) -> Self {
+        Self { txid: tx.compute_txid(), tx }
+    }
+}
+
 pub(crate) struct Known {
     pub tx: Transaction,
     /// Rises with each transaction that the wallet learns of.
@@ -82,11 +103,20 @@ pub(crate) struct Known {
     /// A mined transaction conflicts with it, or with an ancestor.
     pub dead: bool,
     pub activity: Option<u64>,
+    /// Its ancestors that the other side showed as unconfirmed, parents first. The wallet does not
+    /// follow them, and takes them for unconfirmed for as long as this one is.
+    pub foreign: Vec<Parent>,
 }
 
 impl Known {
     pub fn spends(&self) -> impl Iterator<Item = OutPoint> {
-        self.tx.input.iter().map(|input| input.previous_output)
+        spends(&self.tx)
+    }
+
+    /// What it and its foreign ancestors spend, each with its spender. Any other spender shuts it out.
+    pub fn needs(&self, txid: Txid) -> impl Iterator<Item = (OutPoint, Txid)> {
+        let all = self.foreign.iter().map(|it| (it.txid, &it.tx)).chain([(txid, &self.tx)]);
+        all.flat_map(|(txid, tx)| spends(tx).map(move |from| (from, txid)))
     }
 
     pub fn outpoints(&self, txid: Txid) -> impl Iterator<Item = OutPoint> + use<> {
@@ -99,7 +129,7 @@ impl Known {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.tx.input.iter().all(|input| !input.witness.is_empty())
+        is_complete(&self.tx)
     }
 
     pub fn created(&self, vout: u32) -> Option<Tokens> {
@@ -139,6 +169,10 @@ pub(crate) struct Graph {
     dead: BTreeSet<Txid>,
     /// By their places in `txs`.
     spenders: Table<OutPoint, SmallVec<[usize; 2]>>,
+    /// The transactions whose foreign ancestors spend each output, with that ancestor.
+    dependants: BTreeMap<OutPoint, Vec<(Txid, Txid)>>,
+    /// The transactions that each foreign ancestor was saved with.
+    heirs: BTreeMap<Txid, Vec<Txid>>,
 }
 
 impl Graph {
@@ -165,9 +199,40 @@ impl Graph {
             was_mined: false,
             dead: false,
             activity,
+            foreign: Vec::new(),
         };
         self.txs.insert(txid, known);
         self.open.insert(txid);
+    }
+
+    /// None if `txid` is not known.
+    pub fn add_foreign(&mut self, txid: Txid, parents: Vec<Transaction>) -> Option<()> {
+        let known = self.txs.get_mut(&txid)?;
+        known.foreign = parents.into_iter().map(Parent::from).collect();
+        known.foreign.iter().for_each(|it| self.heirs.entry(it.txid).or_default().push(txid));
+        for (from, by) in known.needs(txid).filter(|(_, by)| *by != txid) {
+            self.dependants.entry(from).or_default().push((txid, by));
+        }
+        Some(())
+    }
+
+    /// A foreign ancestor of some open transaction.
+    pub fn foreign(&self, txid: Txid) -> Option<&Transaction> {
+        let heir = self.heirs.get(&txid)?.iter().find(|heir| self.open.contains(*heir))?;
+        self.txs[heir].foreign.iter().find(|it| it.txid == txid).map(|it| &it.tx)
+    }
+
+    /// Whether a transaction that spends `outpoint` would replace the foreign ancestor of one here.
+    pub fn replaces_foreign(&self, outpoint: &OutPoint, spender: impl Fn() -> Txid) -> bool {
+        self.dependants.get(outpoint).is_some_and(|all| all.iter().any(|(_, by)| *by != spender()))
+    }
+
+    /// The transactions that spend one of this one's outputs, or whose foreign ancestors do.
+    pub fn children(&self, txid: Txid) -> impl Iterator<Item = Txid> {
+        self.txs[&txid].outpoints(txid).flat_map(|outpoint| {
+            let further = self.dependants.get(&outpoint).into_iter().flatten().map(|it| it.0);
+            self.spenders(&outpoint).map(|(child, _)| child).chain(further)
+        })
     }
 
     pub fn holds(&self, block: BlockId, txid: Txid) -> bool {
@@ -241,13 +306,12 @@ impl Graph {
         let mut suspects: Vec<Txid> = self.open.iter().copied().collect();
         while let Some(txid) = suspects.pop() {
             let known = &self.txs[&txid];
-            let lost = |outpoint: OutPoint| {
-                self.mined_spender(&outpoint).is_some()
+            let lost = |(outpoint, by): (OutPoint, Txid)| {
+                self.mined_spender(&outpoint).is_some_and(|(spender, _)| spender != by)
                     || self.txs.get(&outpoint.txid).is_some_and(|parent| parent.dead)
             };
-            if self.open.contains(&txid) && known.spends().any(lost) {
-                let children = known.outpoints(txid).flat_map(|outpoint| self.spenders(&outpoint));
-                suspects.extend(children.map(|(child, _)| child));
+            if self.open.contains(&txid) && known.needs(txid).any(lost) {
+                suspects.extend(self.children(txid));
                 self.open.remove(&txid);
                 self.txs.get_mut(&txid).expect("looked up above").dead = true;
                 self.dead.insert(txid);

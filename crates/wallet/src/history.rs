@@ -42,8 +42,7 @@ impl Wallet {
     pub fn open_offers(&self) -> Vec<Offer> {
         let unsettled =
             self.activities.unsettled.iter().filter_map(|&id| self.activities.get(id).ok());
-        let signed = unsettled
-            .filter(|it| it.state == Some(State::Signed) && !self.has_lost_cancellation(it));
+        let signed = unsettled.filter(|it| it.state == Some(State::Signed));
         let offers =
             signed.flat_map(|activity| &activity.offers).filter_map(|(_, offer)| offer.as_ref());
         offers.filter(|offer| self.entries.contains_key(&offer.outpoint)).cloned().collect()
@@ -103,7 +102,9 @@ impl Wallet {
                 .filter(|txid| self.graph.open.contains(txid))
                 .and_then(|txid| self.outbox.refusal(txid).map(String::from)),
             refusal,
-            paused: self.pause_of(id).map(String::from),
+            paused: self.pause_of(id).or(self.pause_of_cancellation(activity)).map(String::from),
+            quote: activity.quote,
+            live: self.live_quote(id),
         })
     }
 

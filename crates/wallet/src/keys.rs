@@ -203,6 +203,11 @@ impl Keychain {
         KeyId { branch, index: self.branches[branch as usize].ring.next() }
     }
 
+    /// The key to hand out after `nth` others.
+    pub fn upcoming(&self, branch: Branch, nth: u64) -> KeyId {
+        KeyId { branch, index: self.branches[branch as usize].ring.upcoming(nth) }
+    }
+
     /// The newest key handed out if nothing has paid it yet, and otherwise the next.
     pub fn unpaid(&self, branch: Branch) -> KeyId {
         KeyId { branch, index: self.branches[branch as usize].ring.unpaid() }

@@ -34,8 +34,19 @@ pub const FALLBACK_FEE_KVB: u64 = 2_000;
 pub(crate) const MAX_INPUTS: usize = 700;
 /// Inputs that a maker may bring to a live swap. The taker pays the fee for them.
 pub const MAX_SHARE_INPUTS: usize = 12;
-/// Token outputs that are weighed when rows are chosen for a sale.
-pub(crate) const PLANNED_LOTS: usize = 32;
+/// The unconfirmed ancestors that one side of a swap may show the other.
+pub(crate) const MAX_PARENT_BYTES: usize = 32_000;
+/// The largest proof of base coin that a wallet keeps to list its quotes against.
+pub(crate) const MAX_STAKE_PROOF_BYTES: usize = 6_000;
+/// Outputs into which a maker splits its stock. One swap can still take all of them.
+pub(crate) const STOCK_OUTPUTS: usize = MAX_SHARE_INPUTS;
+/// A maker wants one output for this many of the fills that its quotes allow.
+pub(crate) const FILLS_PER_OUTPUT: usize = 4;
+/// A quote's usual fee budget pays for this many splits, but is at most its price over `BUDGET_SHARE`.
+pub(crate) const BUDGET_SPLITS: u64 = 4;
+pub(crate) const BUDGET_SHARE: u64 = 20;
+/// Parts into which one order may split an output.
+pub const MAX_PARTS: u32 = 100;
 /// The longest OP_RETURN script that every full node relays.
 pub const MAX_PAYLOAD_BYTES: usize = 83;
 /// Live quotes that a wallet may have open, and how long each may last.
@@ -48,6 +59,8 @@ pub(crate) const MAX_CLUSTER: usize = 20;
 /// itself included, and this many virtual bytes in them.
 pub(crate) const MAX_RELAYED_CHAIN: usize = 25;
 pub(crate) const MAX_RELAYED_CHAIN_VBYTES: u64 = 101_000;
+/// Those with a cluster mempool count all that are joined by spending, and take this many.
+pub(crate) const MAX_RELAYED_CLUSTER: usize = 64;
 /// Blocks on top of base coin that left Litecoin's MWEB extension, before it can be spent.
 pub(crate) const PEGOUT_MATURITY_BLOCKS: u32 = 6;
 pub(crate) const COINBASE_MATURITY_BLOCKS: u32 = 100;

@@ -3,10 +3,8 @@
 
 use bitcoin::OutPoint;
 
-use crate::api::Kind;
 use crate::coins::Spendable;
-use crate::draft::{Draft, Fee, INPUT_VBYTES};
-use crate::keys::Branch;
+use crate::draft::{Fee, INPUT_VBYTES};
 use crate::limits::MAX_INPUTS;
 use crate::plan::Plan;
 use crate::{Error, Wallet};
@@ -52,13 +50,6 @@ impl Wallet {
                 ),
             }));
         }
-        let mut draft = Draft::default();
-        self.spend(&mut draft, &tokens);
-        self.spend(&mut draft, &coins);
-        if !tokens.is_empty() {
-            let amount = tokens.iter().map(|output| output.tokens).sum();
-            draft.pay_tokens(self.carrier(Branch::TokenChange), amount);
-        }
-        Ok(Plan::new(Kind::Send, None, self.fund(draft, inside, fee)?, 0, 0))
+        self.merge(&[tokens, coins].concat(), inside, fee)
     }
 }

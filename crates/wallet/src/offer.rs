@@ -133,11 +133,6 @@ impl Offer {
 }
 
 impl Wallet {
-    /// The outputs on which this wallet has tokens. A listing that stands on one is its own.
-    pub fn token_outputs(&self) -> Vec<OutPoint> {
-        self.entries.keys().copied().collect()
-    }
-
     /// The outputs of the open offers whose price and text a restore has not found.
     pub fn unpriced_offers(&self) -> Vec<OutPoint> {
         let items = self.activities.unsettled.iter().filter_map(|&id| self.activities.get(id).ok());
@@ -154,10 +149,7 @@ impl Wallet {
         });
         if let Some(id) = id.filter(|_| offer.verify(&self.network, ledger).is_ok()) {
             self.record(Record::Listed { id, outpoint, offer: Some(offer.clone()) });
-            // The state is the same, but clients read an item again only when they hear of it.
-            if let Some(state) = self.activities.get(id).ok().and_then(|item| item.state) {
-                self.record(Record::Changed { id, state, block: Some(ledger.block()) });
-            }
+            self.announce_again(id);
         }
     }
 }

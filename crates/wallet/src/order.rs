@@ -5,7 +5,7 @@ use kestrel_ledger::Tokens;
 use serde::Serialize;
 
 use crate::activity::Role;
-use crate::api::{Advice, Agreed, Kind, Outcome, Preview, Units};
+use crate::api::{Advice, Agreed, Holding, Kind, Outcome, Preview, Units};
 use crate::check::Checked;
 use crate::draft::Funded;
 use crate::error::items;
@@ -36,6 +36,17 @@ pub enum Action {
     Bump(u64),
     /// Moves what release 5b2e521 left outside the rings of keys into them.
     Migrate,
+    /// Divides the named output, or else the largest, into nearly equal parts.
+    Split {
+        asset: Holding,
+        output: Option<OutPoint>,
+        parts: u32,
+    },
+    /// Joins the named outputs, or else all that can be spent.
+    Merge {
+        asset: Holding,
+        outputs: Vec<OutPoint>,
+    },
 }
 
 impl Action {
@@ -92,42 +103,98 @@ impl Wallet {
             Some(preview) => return Ok(preview),
             None => {
                 self.ready_to_sign(ledger)?;
-                let Plan { item, role, funded, least, offer, is_sweep, stops, warnings } =
-                    self.plan(ledger, &order.action, rate)?;
-                let Funded { psbt, fee, change, rate } = funded;
-                let checked = self.check(ledger, psbt, |_| true, least.after_fee(fee))?;
-                let (tokens, coin) = match offer {
-                    Some((tokens, price)) => (-i128::from(tokens.0), price.into()),
-                    None => (checked.net.tokens, checked.net.coin + i128::from(fee)),
-                };
-                let (tokens, coin) = (Units(tokens), Units(coin));
-                let mut preview = Preview::new(ledger.block(), tokens, coin, fee.into());
-                preview.agreed.stops.clone_from(&stops);
+                let plan = self.plan(ledger, &order.action, rate)?;
+                let checked = self.check_plan(ledger, &plan)?;
+                let mut preview = self.preview(ledger, &order.action, &plan, &checked);
                 if order.dry_run {
-                    let is_trade = matches!(order.action, Action::Sell { .. } | Action::Take(_));
-                    return Ok(Outcome::Preview(Preview {
-                        fee_rate: rate as f64 / 1000.0,
-                        to: if let Item::New { to, .. } = item { to } else { None },
-                        advice: Advice::new(is_trade.then_some((tokens, coin)), warnings),
-                        psbt: Some(self.with_key_origins(checked.psbt().clone()).to_string()),
-                        ..preview
-                    }));
+                    preview.psbt = Some(self.with_key_origins(checked.psbt().clone()).to_string());
+                    return Ok(Outcome::Preview(preview));
                 }
                 order.agreed.allows(&preview)?;
-                let made = Made { prevouts: checked.prevouts.clone(), fee, change };
-                let id = self.commit(ledger, time, item, role, &checked, made)?;
-                if let Some((tokens, price)) = offer {
-                    self.sign_offer(id, &checked, tokens, price);
+                let id = self.sign_plan(ledger, time, plan, &checked)?;
+                if let (Action::Cancel(_), Some(quote)) = (&order.action, self.postings.of_item(id))
+                {
+                    // The swap was the quote's last fill, and its failure must not bring that back.
+                    self.end_quote(quote);
                 }
-                if is_sweep {
-                    self.record(Record::Swept { id });
-                }
-                stops.into_iter().for_each(|id| self.record(Record::Abandoned { id }));
                 id
             }
         };
         self.remember(key, &request, id);
         self.restate();
+        self.activity(id).map(Outcome::Placed)
+    }
+
+    /// Signs a plan that needs no preview, and gives its item.
+    pub(crate) fn carry_out(
+        &mut self,
+        ledger: &dyn Ledger,
+        time: u64,
+        plan: Plan,
+    ) -> Result<u64, Error> {
+        let checked = self.check_plan(ledger, &plan)?;
+        self.sign_plan(ledger, time, plan, &checked)
+    }
+
+    fn check_plan(&self, ledger: &dyn Ledger, plan: &Plan) -> Result<Checked, Error> {
+        let least = plan.least.after_fee(plan.funded.fee);
+        self.check(ledger, plan.funded.psbt.clone(), Vec::new(), |_| true, least)
+    }
+
+    fn preview(
+        &self,
+        ledger: &dyn Ledger,
+        action: &Action,
+        plan: &Plan,
+        checked: &Checked,
+    ) -> Preview {
+        let Funded { fee, rate, .. } = plan.funded;
+        let (tokens, coin) = match plan.offer {
+            Some((tokens, price)) => (-i128::from(tokens.0), price.into()),
+            None => (checked.net.tokens, checked.net.coin + i128::from(fee)),
+        };
+        let (tokens, coin) = (Units(tokens), Units(coin));
+        let is_trade = matches!(action, Action::Sell { .. } | Action::Take(_));
+        let mut preview = Preview {
+            fee_rate: rate as f64 / 1000.0,
+            to: if let Item::New { to, .. } = &plan.item { to.clone() } else { None },
+            advice: Advice::new(is_trade.then_some((tokens, coin)), plan.warnings.clone()),
+            ..Preview::new(ledger.block(), tokens, coin, fee.into())
+        };
+        preview.agreed.stops.clone_from(&plan.stops);
+        preview
+    }
+
+    fn sign_plan(
+        &mut self,
+        ledger: &dyn Ledger,
+        time: u64,
+        Plan { item, role, funded, offer, is_sweep, stops, .. }: Plan,
+        checked: &Checked,
+    ) -> Result<u64, Error> {
+        let made = checked.made(funded.fee, funded.change);
+        let id = self.commit(ledger, time, item, role, checked, made)?;
+        if let Some((tokens, price)) = offer {
+            self.sign_offer(id, checked, tokens, price);
+        }
+        if is_sweep {
+            self.record(Record::Swept { id });
+        }
+        stops.into_iter().for_each(|id| self.record(Record::Abandoned { id }));
+        Ok(id)
+    }
+
+    /// Runs `make`, which gives an item, unless an earlier call with this idempotency key did.
+    pub fn once(
+        &mut self,
+        key: Option<&str>,
+        request: &impl Serialize,
+        make: impl FnOnce(&mut Self) -> Result<u64, Error>,
+    ) -> Result<Outcome, Error> {
+        let id = match self.recall(key, request)? {
+            Some(id) => id,
+            None => make(self).inspect(|&id| self.remember(key, request, id))?,
+        };
         self.activity(id).map(Outcome::Placed)
     }
 
@@ -192,7 +259,7 @@ impl Wallet {
                     let free = Preview::new(ledger.block(), Units(0), Units(0), Units(0));
                     return Ok(Some(Outcome::Preview(free)));
                 }
-                self.abandon(*id)?;
+                self.withdraw(*id)?;
                 self.activity(*id).map(Outcome::Placed).map(Some)
             }
             _ => Ok(None),
@@ -223,6 +290,10 @@ impl Wallet {
         self.record(Record::Transaction { tx, made: Some(made) });
         self.record(Record::Moved { txid, moved: checked.moved.clone() });
         self.record(Record::Linked { id, txid, role });
+        if !checked.foreign.is_empty() {
+            let parents = checked.foreign.iter().map(|parent| parent.tx.clone()).collect();
+            self.record(Record::Descended { txid, parents });
+        }
         self.outbox.push(txid);
         Ok(id)
     }

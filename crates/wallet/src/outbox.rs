@@ -1,14 +1,16 @@
 //! Transactions on their way to the providers, and the providers' verdicts on them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use bitcoin::{Transaction, Txid};
+use bitcoin::{OutPoint, Transaction, Txid};
 
 use crate::Wallet;
 use crate::activity::{Activity, Role};
 use crate::api::{Refused, RefusedPart};
+use crate::graph::is_complete;
 use crate::limits::{MAX_PARCEL_TRANSACTIONS, MAX_REASON_CHARS};
-use crate::pending::{ancestry, progeny, txid_of};
+use crate::lineage::Lineage;
+use crate::pending::{progeny, txid_of};
 use crate::query::Query;
 
 #[derive(Default)]
@@ -16,6 +18,8 @@ pub(crate) struct Outbox {
     queue: VecDeque<Txid>,
     /// Why most providers refused each of these, when it was last sent.
     refusals: BTreeMap<Txid, String>,
+    /// Those that they have taken.
+    accepted: BTreeSet<Txid>,
 }
 
 impl Outbox {
@@ -27,6 +31,10 @@ impl Outbox {
         self.refusals.get(&txid).map(String::as_str)
     }
 
+    pub fn is_accepted(&self, txid: Txid) -> bool {
+        self.accepted.contains(&txid)
+    }
+
     /// Says whether the verdict has tipped.
     fn note(&mut self, txid: Txid, refusal: Option<&str>) -> bool {
         let plain = |reason: &str| {
@@ -34,8 +42,14 @@ impl Outbox {
             plain.take(MAX_REASON_CHARS).collect()
         };
         match refusal {
-            Some(reason) => self.refusals.insert(txid, plain(reason)).is_none(),
-            None => self.refusals.remove(&txid).is_some(),
+            Some(reason) => {
+                self.accepted.remove(&txid);
+                self.refusals.insert(txid, plain(reason)).is_none()
+            }
+            None => {
+                self.accepted.insert(txid);
+                self.refusals.remove(&txid).is_some()
+            }
         }
     }
 }
@@ -63,10 +77,11 @@ impl Wallet {
                 && self.graph.txs[&txid].is_complete()
                 && !self.is_withdrawn(txid)
             {
-                let ancestors = ancestry(&self.graph, [txid]).into_iter().filter(|it| *it != txid);
-                let family = ancestors.chain([txid]).map(|txid| &self.graph.txs[&txid]);
+                let tx = &self.graph.txs[&txid].tx;
+                let ancestors = Lineage::of(&self.graph, [OutPoint::new(txid, 0)], &[]);
+                let ancestors = ancestors.transactions().filter(|it| it.0 != txid).map(|it| it.1);
                 let mut transactions: Vec<_> =
-                    family.filter(|it| it.is_complete()).map(|it| it.tx.clone()).collect();
+                    ancestors.filter(|it| is_complete(it)).chain([tx]).cloned().collect();
                 transactions.drain(..transactions.len().saturating_sub(MAX_PARCEL_TRANSACTIONS));
                 return Some(Parcel { txid, transactions });
             }
@@ -78,6 +93,7 @@ impl Wallet {
     pub fn resend(&mut self) {
         self.outbox.queue = self.graph.pending().into_iter().map(|(txid, _)| txid).collect();
         self.outbox.refusals.retain(|txid, _| self.graph.open.contains(txid));
+        self.outbox.accepted.retain(|txid| self.graph.open.contains(txid));
     }
 
     /// Notes why most providers refuse a parcel, or that they don't. That may be a lie, so it only

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::{OutPoint, Txid};
+use bitcoin::Txid;
 
 use crate::Wallet;
 use crate::draft::value_of;
@@ -28,6 +28,8 @@ pub(crate) struct Unmined<'a> {
     pub txid: Txid,
     pub known: &'a Known,
     pub footing: Footing,
+    /// How many unconfirmed transactions are joined to it by spending, itself included.
+    pub cluster: usize,
     /// False for a swap that providers refuse, which has mostly lost a race. Spending its coins
     /// again is safe, since that only makes sure of the loss.
     pub holds_inputs: bool,
@@ -40,10 +42,10 @@ impl Wallet {
         let clusters = cluster_sizes(&self.graph);
         let mut footings = BTreeMap::new();
         let assess = |(txid, known): (Txid, &'_ Known)| {
-            let inherited = known.spends().filter(|from| self.graph.open.contains(&from.txid));
+            let inherited = parents(&self.graph, txid).filter(|it| self.graph.open.contains(it));
             // A parent that was not signed here is a deposit that a reorganisation removed.
             let inherited = inherited
-                .map(|from| footings.get(&from.txid).copied().unwrap_or(Footing::Unsettled));
+                .map(|parent| footings.get(&parent).copied().unwrap_or(Footing::Unsettled));
             let footing = inherited.fold(self.own_footing(txid, known), Footing::min);
             footings.insert(txid, footing);
             if clusters[&txid] > MAX_CLUSTER { footing.min(Footing::Unsettled) } else { footing }
@@ -53,6 +55,7 @@ impl Wallet {
             txid,
             known,
             footing,
+            cluster: clusters[&txid],
             holds_inputs: self.outbox.refusal(txid).is_none() || self.is_all_own(known),
         };
         pending.into_iter().zip(footings).map(unmined).collect()
@@ -63,9 +66,12 @@ impl Wallet {
         // Whoever holds an offer's text can spend its output.
         let is_contested = !self.is_all_own(known)
             || known.spends().any(|from| self.activities.listed.contains_key(&from));
+        // Only the other side can complete a swap that lacks its signature or that providers refuse,
+        // and it could replace this one anyway.
+        let is_threat = |it: &Known| !is_contested || it.is_complete() && !self.is_refused(it);
         if self.is_outranked(known) || is_refused && is_contested {
             Footing::Losing
-        } else if is_refused || !known.is_complete() || self.graph.rivals(known).next().is_some() {
+        } else if is_refused || !known.is_complete() || self.graph.rivals(known).any(is_threat) {
             Footing::Unsettled
         } else if is_contested {
             Footing::Contested
@@ -120,16 +126,19 @@ pub(crate) fn ancestry(graph: &Graph, txids: impl IntoIterator<Item = Txid>) -> 
 
 /// The same with their descendants.
 pub(crate) fn progeny(graph: &Graph, txids: impl IntoIterator<Item = Txid>) -> Vec<Txid> {
-    reach(graph, txids, |txid| children(graph, txid).collect())
+    reach(graph, txids, |txid| graph.children(txid).collect())
 }
 
-/// For each open transaction, how many are joined to it by spending, itself included.
+/// For each open transaction, how many are joined to it by spending, itself and foreign
+/// ancestors included.
 fn cluster_sizes(graph: &Graph) -> BTreeMap<Txid, usize> {
     let mut sizes = BTreeMap::new();
     for &txid in &graph.open {
         if !sizes.contains_key(&txid) {
             let cluster = cluster(graph, [txid]);
-            sizes.extend(cluster.iter().map(|&member| (member, cluster.len())));
+            let foreign = cluster.iter().flat_map(|member| &graph.txs[member].foreign);
+            let size = cluster.len() + foreign.map(|it| it.txid).collect::<BTreeSet<_>>().len();
+            sizes.extend(cluster.iter().map(|&member| (member, size)));
         }
     }
     sizes
@@ -137,16 +146,11 @@ fn cluster_sizes(graph: &Graph) -> BTreeMap<Txid, usize> {
 
 /// The open transactions that are joined to `txids` by spending.
 pub(crate) fn cluster(graph: &Graph, txids: impl IntoIterator<Item = Txid>) -> Vec<Txid> {
-    reach(graph, txids, |txid| parents(graph, txid).chain(children(graph, txid)).collect())
+    reach(graph, txids, |txid| parents(graph, txid).chain(graph.children(txid)).collect())
 }
 
 fn parents(graph: &Graph, txid: Txid) -> impl Iterator<Item = Txid> {
-    graph.txs[&txid].spends().map(|from: OutPoint| from.txid)
-}
-
-fn children(graph: &Graph, txid: Txid) -> impl Iterator<Item = Txid> {
-    let outputs = graph.txs[&txid].outpoints(txid);
-    outputs.flat_map(|outpoint| graph.spenders(&outpoint)).map(|(child, _)| child)
+    graph.txs[&txid].needs(txid).map(|(from, _)| from.txid)
 }
 
 fn reach(

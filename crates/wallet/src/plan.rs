@@ -6,7 +6,7 @@ use kestrel_ledger::{Payload, RECOVERY_BLOCKS, Tokens};
 use crate::activity::Role;
 use crate::api::{Kind, Units};
 use crate::check::Net;
-use crate::coins::Coins;
+use crate::coins::{Coins, Funds};
 use crate::draft::{Draft, Fee, Funded, INPUT_VBYTES, output};
 use crate::error::coin;
 use crate::keys::Branch;
@@ -64,6 +64,8 @@ impl Wallet {
             Action::Reattach => self.plan_reattach(ledger, fee),
             Action::Cancel(id) => self.plan_cancel(*id, rate),
             Action::Migrate => self.plan_migrate(fee),
+            Action::Split { asset, output, parts } => self.plan_split(*asset, *output, *parts, fee),
+            Action::Merge { asset, outputs } => self.plan_merge(*asset, outputs, fee),
             Action::Bump(id) => self.plan_bump(ledger, *id, rate),
         }
     }
@@ -124,18 +126,23 @@ impl Wallet {
     }
 
     fn plan_sell(&self, tokens: u64, price: u64, fee: Fee) -> Result<Plan, Error> {
-        let funds = self.funds();
-        let mut draft = Draft::default();
-        draft.pay_tokens(self.carrier(Branch::Offer), tokens);
-        self.fund_tokens(&mut draft, funds.tokens, tokens)?;
-        let plan = Plan::new(Kind::Sell, None, self.fund(draft, funds.coin, fee)?, 0, 0);
+        let fund = |funds: Funds| {
+            let mut draft = Draft::default();
+            draft.pay_tokens(self.carrier(Branch::Offer), tokens);
+            self.fund_tokens(&mut draft, funds.tokens, tokens)?;
+            self.fund(draft, funds.coin, fee)
+        };
+        // An offer that is lost with the purchase of its tokens costs nothing, and nobody can have taken it.
+        let coins = Coins::of(self);
+        let funded = fund(coins.for_payment()).or_else(|_| fund(coins.for_trade()))?;
+        let plan = Plan::new(Kind::Sell, None, funded, 0, 0);
         let (offer, warnings) = (Some((Tokens(tokens), price)), vec![OFFER_WARNING.into()]);
         Ok(Plan { role: Role::Split, offer, warnings, ..plan })
     }
 
     fn plan_take(&self, ledger: &dyn Ledger, offer: &Offer, fee: Fee) -> Result<Plan, Error> {
         let funded =
-            self.fund(self.draft_take(ledger, offer)?, Coins::of(self).for_taker().coin, fee)?;
+            self.fund(self.draft_take(ledger, offer)?, Coins::of(self).for_trade().coin, fee)?;
         Ok(Plan::new(Kind::Buy, None, funded, offer.tokens.0.into(), -i128::from(offer.price)))
     }
 

@@ -1,97 +1,46 @@
 //! Live quotes: a standing wish to buy or sell any part of an amount, at one rate, for a time.
 //!
-//! A quote is an item of the history that is `negotiating`. It signs nothing, so cancelling it is
-//! free. Each partial fill is a new item and shrinks the quote; the last fill takes over its item.
-
-use std::cmp::Reverse;
+//! A quote is an item of the history that is `negotiating`. It signs nothing, so changing or
+//! cancelling it is free. Each partial fill is a new item and shrinks the quote; the last fill takes
+//! over its item.
 
 use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
-use crate::activity::{Activity, Negotiation};
-use crate::api::{Advice, Kind, Preview, State, Units};
+use crate::api::{Advice, LiveQuote, Preview, Requote, Units};
 use crate::check::Net;
-use crate::coins::{Coins, Funds, Line, Spendable};
-use crate::limits::{MAX_COIN, MAX_QUOTES, MAX_SHARE_INPUTS, QUOTE_SECONDS};
-use crate::order::{Item, amount};
+use crate::coins::{Coins, Line};
+use crate::error::coin;
+use crate::limits::{MAX_COIN, MAX_QUOTES, QUOTE_SECONDS};
+use crate::order::{amount, fee_rate};
+use crate::postings::{Posted, Quota, Quoted, Settings};
 use crate::record::Record;
-use crate::{Error, Ledger, Wallet};
+use crate::{Error, Ledger, Side, Terms, Wallet};
 
 const QUOTE_WARNING: &str = "Others can take any part at this price, and your node signs without \
     asking again. The quote is paused while the node is off or the wallet is locked, as it is after \
     a restart if it has a passphrase.";
-const NO_FUNDS: &str = "too little of what it trades is confirmed and free";
+const NO_FUNDS: &str = "too little of what it trades is free, or that waits for a block";
+const NO_STAKE: &str = "the wallet has no confirmed output to list it against; `kestrel wallet \
+    rescan` finds one, and so does any payment to the wallet";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Side {
-    Buy,
-    Sell,
+/// A quote to post.
+#[derive(Clone, Copy, Debug)]
+pub struct Posting {
+    pub terms: Terms,
+    /// A fill is at least this much, or all that is left.
+    pub least: Tokens,
+    pub seconds: u32,
+    /// Base units for a virtual byte. The default follows the providers' estimate.
+    pub least_fee_rate: Option<f64>,
+    /// The most to spend on splitting the stock. The preview shows the default.
+    pub fee_budget: Option<Units>,
 }
 
-impl Side {
-    pub fn opposite(self) -> Self {
-        if self == Self::Buy { Self::Sell } else { Self::Buy }
+impl Posting {
+    pub fn new(terms: Terms, least: Tokens, seconds: u32) -> Self {
+        Self { terms, least, seconds, least_fee_rate: None, fee_budget: None }
     }
-}
-
-/// A swap as one wallet sees it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Terms {
-    pub side: Side,
-    pub tokens: Tokens,
-    /// Base units for all of the tokens.
-    pub price: u64,
-}
-
-impl Terms {
-    /// Refuses amounts that no transaction could have.
-    pub fn new(side: Side, tokens: Units, price: Units) -> Result<Self, Error> {
-        Ok(Self {
-            side,
-            tokens: Tokens(amount(tokens, u64::MAX)?),
-            price: amount(price, MAX_COIN)?,
-        })
-    }
-
-    /// The same swap as the other wallet sees it.
-    pub fn mirrored(self) -> Self {
-        Self { side: self.side.opposite(), ..self }
-    }
-
-    /// The terms for `tokens` at the same rate, rounded in this side's favour.
-    pub fn part(self, tokens: Tokens) -> Self {
-        let (all, whole) =
-            (u128::from(self.price) * u128::from(tokens.0), self.tokens.0.max(1).into());
-        let price = if self.side == Side::Sell { all.div_ceil(whole) } else { all / whole };
-        Self { tokens, price: price.try_into().unwrap_or(u64::MAX), ..self }
-    }
-
-    /// The same check as [`Terms::new`] makes.
-    pub fn check(self) -> Result<Self, Error> {
-        Self::new(self.side, self.tokens.0.into(), self.price.into())
-    }
-
-    pub(crate) fn net(self) -> Result<Net, Error> {
-        let (tokens, price) = (i128::from(self.check()?.tokens.0), i128::from(self.price));
-        Ok(match self.side {
-            Side::Buy => Net { tokens, coin: -price },
-            Side::Sell => Net { tokens: -tokens, coin: price },
-        })
-    }
-
-    pub(crate) fn kind(self) -> Kind {
-        if self.side == Side::Buy { Kind::Buy } else { Kind::Sell }
-    }
-}
-
-/// What a quote was posted with.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Quoted {
-    rate: Terms,
-    least: Tokens,
-    /// Unix seconds.
-    pub expires: u64,
 }
 
 /// An open quote, as takers see it.
@@ -104,24 +53,32 @@ pub struct Quote {
     pub most: Tokens,
     /// How much longer it lasts.
     pub seconds: u32,
+    /// The maker's own, in base units for 1,000 virtual bytes.
+    pub least_fee_rate: Option<u64>,
+}
+
+impl Quote {
+    /// Whether an honest maker could have listed it.
+    pub fn is_sound(&self) -> bool {
+        self.rate.check().is_ok()
+            && [Tokens(1), self.least, self.most, self.rate.tokens].is_sorted()
+    }
 }
 
 impl Wallet {
-    /// Opens a quote for `seconds`. A fill is at least `least` tokens, or all that is left.
+    /// Opens a quote, and gives its item.
     pub fn quote(
         &mut self,
         ledger: &dyn Ledger,
         time: u64,
-        terms: Terms,
-        least: Tokens,
-        seconds: u32,
+        posting: &Posting,
     ) -> Result<u64, Error> {
-        let quoted = Some(self.plan_quote(ledger, time, terms, least, seconds)?);
+        let settings = self.plan_quote(ledger, time, posting)?;
         self.check_unlocked()?;
-        let id = self.open_activity(Some(terms.kind()), time, None);
-        self.record(Record::Agreed { id, negotiation: Negotiation { terms, quoted } });
+        let quote = self.open_activity(Some(posting.terms.kind()), time, None);
+        self.record(Record::Posted { quote, settings });
         self.restate();
-        Ok(id)
+        Ok(quote)
     }
 
     /// What the same call to [`Wallet::quote`] would do if all of the quote were taken.
@@ -129,63 +86,179 @@ impl Wallet {
         &mut self,
         ledger: &dyn Ledger,
         time: u64,
-        terms: Terms,
-        least: Tokens,
-        seconds: u32,
+        posting: &Posting,
     ) -> Result<Preview, Error> {
-        let Quoted { least, .. } = self.plan_quote(ledger, time, terms, least, seconds)?;
-        let Net { tokens, coin } = terms.net()?;
-        let (tokens, coin) = (Units(tokens), Units(coin));
-        let mut warnings = vec![QUOTE_WARNING.into()];
-        if self.capacity(&Coins::of(self).for_maker(), terms) < least {
+        let settings = self.plan_quote(ledger, time, posting)?;
+        self.describe_quote(ledger, &settings, posting.terms.tokens, 0)
+    }
+
+    /// Changes the quote of item `id` in one write, and gives the item that now stands for it.
+    pub fn requote(
+        &mut self,
+        ledger: &dyn Ledger,
+        time: u64,
+        id: u64,
+        change: &Requote,
+    ) -> Result<u64, Error> {
+        let (quote, settings) = self.plan_requote(ledger, time, id, change)?;
+        self.check_unlocked()?;
+        self.record(Record::Posted { quote, settings });
+        self.restate();
+        Ok(self.posted(quote)?.item)
+    }
+
+    /// What the changed quote would do if all that is left of it were taken.
+    pub fn preview_requote(
+        &mut self,
+        ledger: &dyn Ledger,
+        time: u64,
+        id: u64,
+        change: &Requote,
+    ) -> Result<Preview, Error> {
+        let (quote, settings) = self.plan_requote(ledger, time, id, change)?;
+        let posted = self.posted(quote)?;
+        let left = self.tally(posted, settings.quota).left();
+        self.describe_quote(ledger, &settings, left, self.spent_on_stock(posted))
+    }
+
+    fn describe_quote(
+        &self,
+        ledger: &dyn Ledger,
+        settings: &Settings,
+        left: Tokens,
+        spent: u64,
+    ) -> Result<Preview, Error> {
+        let Quoted { rate, least, .. } = settings.quoted;
+        let Net { tokens, coin: paid } = rate.part(left).net()?;
+        let (tokens, paid) = (Units(tokens), Units(paid));
+        let (mut warnings, budget) =
+            (vec![QUOTE_WARNING.into()], settings.fee_budget.saturating_sub(spent));
+        if budget > 0 {
+            warnings.push(format!(
+                "So that many can trade in one block, your node may split what the quote trades into \
+                 several outputs, for at most {} in fees.",
+                coin(budget)
+            ));
+        }
+        if self.capacity(&self.stock(ledger)?, rate) < least.min(left) {
             warnings.push(format!("The quote starts paused, because {NO_FUNDS}."));
         }
-        let advice = Advice::new(Some((tokens, coin)), warnings);
-        Ok(Preview { advice, ..Preview::new(ledger.block(), tokens, coin, Units(0)) })
+        Ok(Preview {
+            advice: Advice::new(Some((tokens, paid)), warnings),
+            fee_budget: Some(budget.into()),
+            ..Preview::new(ledger.block(), tokens, paid, Units(0))
+        })
     }
 
     fn plan_quote(
         &mut self,
         ledger: &dyn Ledger,
         time: u64,
-        terms: Terms,
+        posting: &Posting,
+    ) -> Result<Settings, Error> {
+        let Posting { terms, least, seconds, least_fee_rate, fee_budget } = *posting;
+        let settings = Settings {
+            quoted: self.quoted(terms, terms.tokens, least, expiry(time, seconds)?)?,
+            quota: Quota { first_fill: 0, tokens: terms.tokens },
+            least,
+            least_fee_rate: least_fee_rate.map(fee_rate).transpose()?,
+            fee_budget: fee_budget.map_or(Ok(self.usual_fee_budget(terms)), budget)?,
+        };
+        self.check_funds(ledger, terms)?;
+        self.check_place(time)?;
+        self.stake(None)
+            .ok_or_else(|| Error::WrongState(format!("no quote can be posted, as {NO_STAKE}")))?;
+        Ok(settings)
+    }
+
+    fn plan_requote(
+        &mut self,
+        ledger: &dyn Ledger,
+        time: u64,
+        id: u64,
+        change: &Requote,
+    ) -> Result<(u64, Settings), Error> {
+        self.ready_to_sign(ledger)?;
+        let quote = self.quote_of(id)?;
+        let posted = self.posted(quote)?;
+        let (old, is_open) = (posted.settings, self.is_negotiating(posted.item));
+        if !self.postings.is_running(quote) || seconds_left(&old, time) == 0 {
+            return Err(Error::WrongState(format!("the quote of item {id} has ended")));
+        }
+        if !is_open && change.tokens.is_none() {
+            let why = format!("the quote of item {id} is filled; give `tokens` to open it again");
+            return Err(Error::WrongState(why));
+        }
+        let per = change.per.or(change.tokens).ok_or_else(|| {
+            Error::BadRequest(
+                "give `tokens` or `per`, to say how many tokens `price` is for".into(),
+            )
+        })?;
+        let tokens = |units| amount(units, u64::MAX).map(Tokens);
+        let quota = match change.tokens {
+            Some(units) => Quota { first_fill: posted.fills.len(), tokens: tokens(units)? },
+            None => old.quota,
+        };
+        let least = change.least.map_or(Ok(old.least.min(quota.tokens)), tokens)?;
+        let rate = Terms::new(old.quoted.rate.side, per, change.price)?;
+        let expires = change.seconds.map_or(Ok(old.quoted.expires), |it| expiry(time, it))?;
+        let more = change.fee_budget.map(budget).transpose()?;
+        let settings = Settings {
+            quoted: self.quoted(rate, quota.tokens, least, expires)?,
+            quota,
+            least,
+            least_fee_rate: change.least_fee_rate.map(fee_rate).transpose()?.or(old.least_fee_rate),
+            fee_budget: more.map_or(old.fee_budget, |more| self.spent_on_stock(posted) + more),
+        };
+        if !is_open {
+            self.check_place(time)?;
+        }
+        // A new price must never be refused for lack of funds, or the old one would stand.
+        if quota.tokens > old.quota.tokens {
+            self.check_funds(ledger, rate.part(quota.tokens))?;
+        }
+        Ok((quote, settings))
+    }
+
+    fn quoted(
+        &self,
+        rate: Terms,
+        all: Tokens,
         least: Tokens,
-        seconds: u32,
+        expires: u64,
     ) -> Result<Quoted, Error> {
-        let (dust, longest) = (self.network.dust, QUOTE_SECONDS.end());
-        if terms.check()?.price < dust {
+        // Takers refuse a rate that is stated for fewer tokens than are offered.
+        let times = i128::from(all.0.div_ceil(rate.check()?.tokens.0));
+        let scaled = |units: u64| Units(times.saturating_mul(units.into()));
+        let (rate, dust) =
+            (Terms::new(rate.side, scaled(rate.tokens.0), scaled(rate.price))?, self.network.dust);
+        if rate.part(all).price < dust {
             return Err(Error::BadAmount(format!("a quote is for at least {dust} base units")));
         }
-        if !(Tokens(1)..=terms.tokens).contains(&least) {
-            return Err(Error::BadAmount(
-                "the least part is from 1 token to the whole quote".into(),
-            ));
+        if !(Tokens(1)..=all).contains(&least) {
+            let why = "the least part is from 1 token to the whole quote";
+            return Err(Error::BadAmount(why.into()));
         }
-        if !QUOTE_SECONDS.contains(&seconds) {
-            return Err(Error::BadRequest(format!("a quote lasts from 1 to {longest} seconds")));
-        }
-        self.check_funds(ledger, terms)?;
-        if self.quotes(time).count() >= MAX_QUOTES {
-            return Err(Error::WrongState(format!(
-                "{MAX_QUOTES} quotes are open; cancel one first"
-            )));
-        }
-        let no_stake = "a quote is listed against confirmed tokens of its maker's, and this wallet \
-            has none outside offers; buy a few first";
-        self.stake(None).ok_or_else(|| Error::WrongState(no_stake.into()))?;
-
         // The payment must be an output that full nodes relay.
-        let relayed = (u128::from(terms.tokens.0) * u128::from(dust)).div_ceil(terms.price.into());
-        let least = least.max(Tokens(relayed as u64));
-        Ok(Quoted { rate: terms, least, expires: time + u64::from(seconds) })
+        let relayed = (u128::from(rate.tokens.0) * u128::from(dust)).div_ceil(rate.price.into());
+        Ok(Quoted { rate, least: least.max(Tokens(relayed as u64)), expires })
+    }
+
+    fn check_place(&self, time: u64) -> Result<(), Error> {
+        match self.quotes(time).count() < MAX_QUOTES {
+            true => Ok(()),
+            false => {
+                Err(Error::WrongState(format!("{MAX_QUOTES} quotes are open; cancel one first")))
+            }
+        }
     }
 
     /// Refuses unless the wallet could give its side of `terms`, now or after the next block.
     fn check_funds(&mut self, ledger: &dyn Ledger, terms: Terms) -> Result<(), Error> {
         self.ready_to_sign(ledger)?;
-        let (coins, soon) = (Coins::of(self), [Line::Spendable, Line::Contested, Line::Waiting]);
-        let [coin, tokens] =
-            [coins.coin(), coins.tokens()].map(|sums| sums.of(&soon).0.try_into().unwrap_or(0));
+        let coins = Coins::of(self);
+        let [coin, tokens] = [coins.coin(), coins.tokens()]
+            .map(|sums| sums.of(&Line::FREE_SOON).0.try_into().unwrap_or(0));
         match terms.side {
             Side::Buy if coin < terms.price => {
                 Err(Error::InsufficientCoin { needed: terms.price, spendable: coin })
@@ -198,138 +271,148 @@ impl Wallet {
     }
 
     /// Ends the quotes that have expired, and gives the others, each for as much as one swap could
-    /// trade now. That is nothing while the wallet is locked or waits for its change.
+    /// trade now. That is nothing while the wallet is locked or its stock waits for a block.
     pub fn open_quotes(&mut self, time: u64) -> Vec<Quote> {
-        let (expired, mut open): (Vec<_>, Vec<_>) =
-            self.negotiating(time).partition(|quote| quote.seconds == 0);
-        for quote in expired {
-            self.record(Record::Abandoned { id: quote.id });
-            self.restate();
+        let expired =
+            self.postings.running().filter(|(_, it)| seconds_left(&it.settings, time) == 0);
+        for quote in expired.map(|(quote, _)| quote).collect::<Vec<_>>() {
+            self.end_quote(quote);
         }
+        let mut open: Vec<_> = self.quotes(time).collect();
         if open.is_empty() {
             return open;
         }
-        let funds = self.signer.as_ref().map(|_| Coins::of(self).for_maker()).unwrap_or_default();
+        let funds = self.signer.as_ref().map(|_| self.likely_stock()).unwrap_or_default();
         for Quote { rate, most, .. } in &mut open {
             *most = self.capacity(&funds, *rate).min(*most);
         }
         open
     }
 
-    /// The most tokens that one swap can trade at a rate.
-    fn capacity(&self, funds: &Funds, rate: Terms) -> Tokens {
-        if rate.side == Side::Sell {
-            return Tokens(largest(&funds.tokens, |output| output.tokens));
-        }
-        // A buyer also needs a carrier, and change.
-        let coin = largest(&funds.coin, |coin| coin.value).saturating_sub(2 * self.network.dust);
-        let affordable = u128::from(coin) * u128::from(rate.tokens.0) / u128::from(rate.price);
-        Tokens(affordable.try_into().unwrap_or(u64::MAX))
+    /// The open quotes, each for all that is left of it.
+    pub(crate) fn quotes(&self, time: u64) -> impl Iterator<Item = Quote> {
+        let open = self.postings.running().filter(|(_, posted)| self.is_negotiating(posted.item));
+        let quotes = open.map(move |(id, posted)| {
+            let Settings { quoted, quota, least_fee_rate, .. } = posted.settings;
+            let (most, seconds) =
+                (self.tally(posted, quota).left(), seconds_left(&posted.settings, time));
+            Quote {
+                id,
+                rate: quoted.rate,
+                least: quoted.least.min(most),
+                most,
+                seconds,
+                least_fee_rate,
+            }
+        });
+        // Failed fills can bring back more quotes than takers would read.
+        quotes.filter(|quote| quote.seconds > 0).take(MAX_QUOTES)
+    }
+
+    /// The quote for which an item stands, if that is open.
+    fn open_quote(&self, id: u64) -> Option<&Posted> {
+        self.postings.get(self.postings.of_item(id).filter(|_| self.is_negotiating(id))?)
+    }
+
+    pub(crate) fn posted(&self, quote: u64) -> Result<&Posted, Error> {
+        self.postings.get(quote).ok_or(Error::NotFound(quote))
+    }
+
+    fn quote_of(&self, id: u64) -> Result<u64, Error> {
+        self.activities.get(id)?;
+        let no_quote = || Error::WrongState(format!("item {id} is no live quote"));
+        self.postings.of_item(id).ok_or_else(no_quote)
     }
 
     /// Why takers can't trade with an item, if it is an open quote and they can't.
     pub(crate) fn pause_of(&self, id: u64) -> Option<&'static str> {
-        let (left, Quoted { rate, least, .. }) = self.open_quote(id)?;
+        let posted = self.open_quote(id)?;
+        let Settings { quoted: Quoted { rate, least, .. }, quota, .. } = posted.settings;
         if self.signer.is_none() {
             Some("the wallet is locked")
         } else if !self.has_entries_at_tip() {
             Some("the node is not synced")
         } else if self.stake(None).is_none() {
-            Some("the wallet has no confirmed tokens outside offers to list it against")
+            Some(NO_STAKE)
         } else {
-            (self.capacity(&Coins::of(self).for_maker(), rate) < least.min(left))
-                .then_some(NO_FUNDS)
+            let least = least.min(self.tally(posted, quota).left());
+            (self.capacity(&self.likely_stock(), rate) < least).then_some(NO_FUNDS)
         }
     }
 
-    /// What is left of a quote that has not been ended, and what it was posted with.
-    fn open_quote(&self, id: u64) -> Option<(Tokens, Quoted)> {
-        let activity = self.activities.get(id).ok()?;
-        activity.state.filter(|&state| state == State::Negotiating)?;
-        let Negotiation { terms, quoted } = **activity.negotiation.as_ref()?;
-        Some((terms.tokens, quoted?))
+    /// The settings of an item, if it is an open quote.
+    pub(crate) fn live_quote(&self, id: u64) -> Option<LiveQuote> {
+        let posted = self.open_quote(id)?;
+        Some(LiveQuote {
+            least: posted.settings.quoted.least.0.into(),
+            least_fee_rate: self.least_fee_rate(&posted.settings) as f64 / 1000.0,
+            fee_budget: self.fee_budget_left(posted).into(),
+        })
     }
 
-    pub(crate) fn end_quotes(&mut self) {
-        for quote in self.negotiating(0).collect::<Vec<_>>() {
-            self.record(Record::Abandoned { id: quote.id });
+    /// Ends the quote of item `id`. Unlike a cancellation, it leaves
+    /// alone a swap that has just filled the rest of it.
+    pub fn withdraw(&mut self, id: u64) -> Result<(), Error> {
+        let is_live = self.activities.get(id)?.negotiation.is_some();
+        let quote = self.quote_of(id).or_else(|error| if is_live { Ok(id) } else { Err(error) })?;
+        self.end_quote(quote);
+        Ok(())
+    }
+
+    /// Ends every quote in one write, and gives the items of those that were open.
+    pub fn withdraw_all(&mut self) -> Vec<u64> {
+        let (quotes, mut items): (Vec<_>, Vec<_>) =
+            self.postings.running().map(|(quote, posted)| (quote, posted.item)).unzip();
+        items.retain(|&id| self.is_negotiating(id));
+        quotes.into_iter().for_each(|quote| self.end_quote(quote));
+        items
+    }
+
+    /// Whether a quote has been withdrawn or has expired.
+    pub fn has_ended(&self, quote: u64) -> bool {
+        !self.postings.is_running(quote)
+    }
+
+    pub(crate) fn end_quote(&mut self, quote: u64) {
+        let running = self.postings.get(quote).filter(|_| self.postings.is_running(quote));
+        let Some(id) = running.map(|posted| posted.item) else { return };
+        self.record(Record::Withdrawn { quote });
+        if self.is_negotiating(id) {
+            self.record(Record::Abandoned { id });
         }
         self.restate();
     }
 
-    fn quotes(&self, time: u64) -> impl Iterator<Item = Quote> {
-        self.negotiating(time).filter(|quote| quote.seconds > 0)
-    }
-
-    fn negotiating(&self, time: u64) -> impl Iterator<Item = Quote> {
-        self.activities.unsettled.iter().filter_map(move |&id| {
-            let (left, Quoted { rate, least, expires }) = self.open_quote(id)?;
-            // A clock that has been set back must not keep a quote open for ever.
-            let seconds = u32::try_from(expires.saturating_sub(time)).ok();
-            let seconds = seconds.filter(|left| QUOTE_SECONDS.contains(left)).unwrap_or(0);
-            Some(Quote { id, rate, least: least.min(left), most: left, seconds })
-        })
-    }
-
-    /// The terms on which an open quote trades `tokens`.
-    pub(crate) fn part_of(&self, id: u64, time: u64, tokens: Tokens) -> Result<Terms, Error> {
-        let fits = |quote: &Quote| quote.id == id && (quote.least..=quote.most).contains(&tokens);
-        let quote = self.quotes(time).find(fits);
-        let gone = || Error::WrongState(format!("item {id} is no open quote for that amount"));
-        Ok(quote.ok_or_else(gone)?.rate.part(tokens))
-    }
-
-    /// What is left of a quote after `fill`. None if that is too little to pay for.
-    fn rest(&self, id: u64, fill: Terms) -> Option<Negotiation> {
-        let Negotiation { terms, quoted } = **self.activities.get(id).ok()?.negotiation.as_ref()?;
-        let terms = quoted?.rate.part(terms.tokens.checked_sub(fill.tokens)?);
-        (terms.price >= self.network.dust).then_some(Negotiation { terms, quoted })
-    }
-
-    pub(crate) fn item_for_fill(&self, quote: u64, fill: Terms) -> Item {
-        match self.rest(quote, fill) {
-            Some(_) => Item::New { kind: fill.kind(), to: None },
-            None => Item::Old(quote),
+    /// Takes over the open quotes of release 5b2e521. Their makers agreed to no fees.
+    pub(crate) fn upgrade_quotes(&mut self) {
+        let old = (1..=self.activities.last_id()).filter_map(|id| {
+            let negotiation = self.activities.get(id).ok()?.negotiation.as_ref()?;
+            let is_old = self.is_negotiating(id) && self.postings.of_item(id).is_none();
+            Some((id, negotiation.quoted.filter(|_| is_old)?, negotiation.terms.tokens))
+        });
+        for (quote, quoted, tokens) in old.collect::<Vec<_>>() {
+            let (quota, least) = (Quota { first_fill: 0, tokens }, quoted.least);
+            let settings = Settings { quoted, quota, least, least_fee_rate: None, fee_budget: 0 };
+            self.record(Record::Posted { quote, settings });
         }
-    }
-
-    /// Shrinks a quote, in the same write as the signature. So no crash can fill it twice.
-    pub(crate) fn note_fill(&mut self, quote: u64, id: u64, terms: Terms) {
-        if let Some(negotiation) = self.rest(quote, terms) {
-            self.record(Record::Agreed { id: quote, negotiation });
-        }
-        self.record(Record::Agreed { id, negotiation: Negotiation { terms, quoted: None } });
-    }
-
-    /// Ends a quote if it is still open. Unlike a cancellation, it leaves alone a swap that has just
-    /// filled the rest of it.
-    pub fn withdraw(&mut self, id: u64) -> Result<(), Error> {
-        match self.activities.get(id)? {
-            Activity { negotiation: None, .. } => {
-                Err(Error::WrongState(format!("item {id} is no live quote")))
-            }
-            Activity { txs, .. } if txs.is_empty() => self.abandon(id),
-            _ => Ok(()),
-        }
-    }
-
-    /// Ends a quote. Once something is signed, only a cancellation can end an item.
-    pub(crate) fn abandon(&mut self, id: u64) -> Result<(), Error> {
-        let activity = self.activities.get(id)?;
-        if !activity.txs.is_empty() {
-            return Err(Error::WrongState(format!("item {id} is signed; cancel it instead")));
-        }
-        if !activity.abandoned {
-            self.record(Record::Abandoned { id });
-            self.restate();
-        }
-        Ok(())
     }
 }
 
-/// The most that one share can bring.
-fn largest(outputs: &[Spendable], worth: impl Fn(&Spendable) -> u64) -> u64 {
-    let mut worths: Vec<_> = outputs.iter().map(worth).collect();
-    worths.sort_unstable_by_key(|&worth| Reverse(worth));
-    worths.iter().take(MAX_SHARE_INPUTS).sum()
+fn expiry(time: u64, seconds: u32) -> Result<u64, Error> {
+    let longest = QUOTE_SECONDS.end();
+    match QUOTE_SECONDS.contains(&seconds) {
+        true => Ok(time + u64::from(seconds)),
+        false => Err(Error::BadRequest(format!("a quote lasts from 1 to {longest} seconds"))),
+    }
+}
+
+/// A clock that has been set back must not keep a quote open for ever.
+fn seconds_left(settings: &Settings, time: u64) -> u32 {
+    let seconds = u32::try_from(settings.quoted.expires.saturating_sub(time)).ok();
+    seconds.filter(|left| QUOTE_SECONDS.contains(left)).unwrap_or(0)
+}
+
+fn budget(units: Units) -> Result<u64, Error> {
+    let budget = u64::try_from(units.0).ok().filter(|&budget| budget <= MAX_COIN);
+    budget.ok_or_else(|| Error::BadAmount("the fee budget is out of range".into()))
 }

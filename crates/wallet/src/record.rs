@@ -10,6 +10,7 @@ use crate::activity::{Negotiation, Role};
 use crate::api::{Kind, State};
 use crate::graph::{Made, Moved};
 use crate::keys::{Branch, KeyId, OutputKey};
+use crate::postings::{Part, Settings};
 use crate::search::{Findings, Position};
 use crate::{Error, Offer, Vault};
 
@@ -115,6 +116,31 @@ pub(crate) enum Record {
     },
     /// The master key's, for the key origins in PSBTs.
     Fingerprint(bitcoin::bip32::Fingerprint),
+    /// A quote is new, or has been changed.
+    Posted {
+        quote: u64,
+        settings: Settings,
+    },
+    Attached {
+        id: u64,
+        quote: u64,
+        part: Part,
+    },
+    /// A quote has been withdrawn, or has expired.
+    Withdrawn {
+        quote: u64,
+    },
+    /// The other side's unconfirmed transactions that a swap rests on.
+    Descended {
+        txid: Txid,
+        parents: Vec<Transaction>,
+    },
+    /// A block has paid the wallet this output of base coin.
+    Proven {
+        block: BlockId,
+        outpoint: OutPoint,
+        proof: SpendProof,
+    },
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

@@ -4,11 +4,11 @@ use bitcoin::OutPoint;
 use bitcoin::hashes::Hash;
 use kestrel_ledger::Tokens;
 
-use crate::coins::{Coins, Funds, Spendable};
+use crate::coins::{Funds, Spendable};
 use crate::draft::{Fee, INPUT_VBYTES, OUTPUT_VBYTES, output};
 use crate::keys::Branch;
 use crate::limits::MAX_SHARE_INPUTS;
-use crate::swap::check_own_inputs;
+use crate::swap::{check_own_inputs, tokens_for};
 use crate::{Error, Ledger, Offer, Share, Side, Terms, Wallet};
 
 /// The most that a maker's token amounts can add to the payload of the usual share.
@@ -42,13 +42,13 @@ impl Wallet {
     ) -> Result<Cost, Error> {
         let fee = Fee::at(self.fee_rate(rate)?);
         self.ready_to_sign(ledger)?;
-        if matches!(next, Intent::Live(_)) && fee.rate < self.least_swap_rate() {
-            let least = self.least_swap_rate() as f64 / 1000.0;
+        if matches!(next, Intent::Live(_)) && fee.rate < self.usual_least_fee_rate() {
+            let least = self.usual_least_fee_rate() as f64 / 1000.0;
             return Err(Error::BadAmount(format!(
                 "a live swap needs a fee rate of at least {least}"
             )));
         }
-        let mut funds = Coins::of(self).for_taker();
+        let mut funds = self.swap_funds(ledger)?;
         for (nth, intent) in (0..).zip(earlier) {
             self.draw(ledger, &mut funds, (nth, intent), fee)?;
         }
@@ -72,27 +72,40 @@ impl Wallet {
         (nth, intent): (u32, &Intent),
         fee: Fee,
     ) -> Result<u64, Error> {
+        let mut token_change = 0;
         let mut draft = match intent {
             Intent::Take(offer) => self.draft_take(ledger, offer)?,
             Intent::Live(terms) => {
-                self.draft_swap(*terms, &self.usual_share(terms.mirrored()), funds.tokens.clone())?
+                let own = tokens_for(*terms, &funds.tokens)?;
+                token_change =
+                    own.iter().map(|it| it.tokens).sum::<u64>().saturating_sub(terms.tokens.0);
+                self.draft_swap(*terms, &self.usual_share(terms.mirrored()), &own)
             }
         };
         let (paid, change) = self.fund_coin(&mut draft, funds.coin.clone(), 0, fee)?;
         if let Intent::Live(_) = intent {
             check_own_inputs(draft.inputs.len() - 1)?;
         }
-        for outputs in [&mut funds.coin, &mut funds.tokens] {
-            outputs.retain(|output| draft.spends().all(|from| from != output.outpoint));
-        }
-        funds.coin.push(Spendable {
-            outpoint: OutPoint::new(bitcoin::Txid::all_zeros(), nth),
-            key: self.keys.next(Branch::CoinChange),
-            value: change,
-            tokens: 0,
+        funds.retain(|output| draft.spends().all(|from| from != output.outpoint));
+        let made = |vout, branch, value, tokens| Spendable {
+            outpoint: OutPoint::new(bitcoin::Txid::all_zeros(), vout),
+            key: self.keys.next(branch),
+            value,
+            tokens,
             recovered: false,
             confirmed: false,
-        });
+            chain: 1,
+            is_promised: false,
+        };
+        funds.coin.push(made(2 * nth, Branch::CoinChange, change, 0));
+        if token_change > 0 {
+            funds.tokens.push(made(
+                2 * nth + 1,
+                Branch::TokenChange,
+                self.network.dust,
+                token_change,
+            ));
+        }
         Ok(paid)
     }
 
@@ -106,7 +119,16 @@ impl Wallet {
                 (terms.price + 2 * dust, [(any(dust), terms.tokens), (any(dust), Tokens::ZERO)])
             }
         };
-        let inputs = vec![(OutPoint::null(), any(brought))];
-        Share { quote: 0, terms, inputs, outputs: outputs.into(), least_fee_rate: 0 }
+        let (inputs, (parents, quota)) =
+            (vec![(OutPoint::null(), any(brought))], Default::default());
+        Share {
+            quote: 0,
+            terms,
+            inputs,
+            outputs: outputs.into(),
+            least_fee_rate: 0,
+            parents,
+            quota,
+        }
     }
 }

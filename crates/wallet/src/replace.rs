@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::Payload;
 
-use crate::activity::{Activity, Role};
+use crate::activity::Role;
 use crate::api::{Kind, State};
 use crate::check::Net;
 use crate::coins::Coins;
@@ -134,10 +134,21 @@ impl Wallet {
     }
 
     pub(crate) fn plan_cancel(&self, id: u64, rate: Option<u64>) -> Result<Plan, Error> {
+        self.plan_cancel_with(id, rate, |draft| self.outbid(draft, rate))
+    }
+
+    /// `fee_for` prices the cancellation of a payment or a swap, and `rate` that of an offer.
+    pub(crate) fn plan_cancel_with(
+        &self,
+        id: u64,
+        rate: Option<u64>,
+        fee_for: impl Fn(&Draft) -> Result<Fee, Error>,
+    ) -> Result<Plan, Error> {
         let activity = self.activities.get(id)?;
         let (state, _) = self.assess(activity);
         let refusal = || Error::WrongState(format!("item {id} is {state}, and can't be cancelled"));
-        if !matches!(state, State::Signed | State::Pending | State::Reorged) {
+        let is_open = matches!(state, State::Signed | State::Pending | State::Reorged);
+        if !is_open && !self.has_lost_cancellation(activity) {
             return Err(refusal());
         }
         let mut draft = Draft::default();
@@ -167,7 +178,7 @@ impl Wallet {
             }
             let spent = known.moved.iter().flat_map(|moved| &moved.spent);
             let spent = spent.filter(|(from, _)| self.can_take_back(from));
-            (spent.map(|(_, amount)| amount.0).sum(), self.outbid(&draft, rate)?)
+            (spent.map(|(_, amount)| amount.0).sum(), fee_for(&draft)?)
         };
         let evicted = self.evicted_by(&draft).into_iter();
         let evicted = evicted.filter_map(|txid| self.purpose(&self.graph.txs[&txid]));
@@ -183,7 +194,7 @@ impl Wallet {
         // A cancellation can't wait for a block, and one that is lost with its coin is made again.
         let funded = self
             .fund(draft.clone(), self.funds().coin, fee)
-            .or_else(|_| self.fund(draft, Coins::of(self).for_taker().coin, fee))?;
+            .or_else(|_| self.fund(draft, Coins::of(self).for_trade().coin, fee))?;
         let warning = format!(
             "This also stops {}, which can't be mined without item {id}. Order again what you \
              still want, once the cancellation is mined.",
@@ -202,19 +213,6 @@ impl Wallet {
                 && parent.created(from.vout) != Some(Default::default());
             parent.block.is_some() || parent.made.is_some() && !recovers
         })
-    }
-
-    /// The items to cancel again, because a rival has spent what was to pay their cancellation's fee.
-    pub fn lost_cancellations(&self) -> Vec<u64> {
-        let is_lost =
-            |id: &u64| self.activities.get(*id).is_ok_and(|it| self.has_lost_cancellation(it));
-        self.activities.unsettled.iter().copied().filter(is_lost).collect()
-    }
-
-    pub(crate) fn has_lost_cancellation(&self, activity: &Activity) -> bool {
-        let is_own = |txid: &Txid| self.graph.txs[txid].made.is_some();
-        matches!(activity.state, Some(State::Signed | State::Pending | State::Reorged))
-            && activity.txs.iter().any(|(txid, role)| *role == Role::Cancel && is_own(txid))
     }
 
     /// The open transactions that spend one of a draft's inputs.

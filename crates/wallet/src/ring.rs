@@ -24,7 +24,12 @@ impl Ring {
     /// The key to hand out next. Once `GAP` unpaid keys are out, the last is handed out again,
     /// because other BIP86 wallets stop looking after such a run.
     pub fn next(&self) -> u32 {
-        self.index(self.issued.max(self.paid).min(self.paid + u64::from(GAP) - 1))
+        self.upcoming(0)
+    }
+
+    /// The key to hand out after `nth` others.
+    pub fn upcoming(&self, nth: u64) -> u32 {
+        self.index((self.issued.max(self.paid) + nth).min(self.paid + u64::from(GAP) - 1))
     }
 
     /// The newest key handed out if nothing has paid it yet, and otherwise the next.

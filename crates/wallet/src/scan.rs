@@ -99,7 +99,7 @@ impl Wallet {
             items.extend(self.graph.coins.keys().map(|outpoint| spend_item(marked, outpoint)));
         }
         // A rival for another party's input may be in a block that was read before there was a swap.
-        for outpoint in self.graph.open.iter().flat_map(|txid| self.graph.txs[txid].spends()) {
+        for (outpoint, _) in self.graph.open.iter().flat_map(|&it| self.graph.txs[&it].needs(it)) {
             items.extend([false, true].map(|marked| spend_item(marked, &outpoint)));
         }
         items
@@ -109,9 +109,10 @@ impl Wallet {
     /// on the ledger's chain, the transactions that it has replayed only look unconfirmed.
     pub(crate) fn watched_up_to(&self, last: u32, is_placed: bool) -> Vec<Fingerprint> {
         let coins = self.graph.coins.iter().filter(|(_, coin)| coin.height <= last);
-        let open = self.graph.open.iter().map(|txid| &self.graph.txs[txid]);
-        let open = open.filter(|known| is_placed || known.made.is_some() || known.was_mined);
-        let outpoints = coins.map(|(outpoint, _)| *outpoint).chain(open.flat_map(|it| it.spends()));
+        let open = self.graph.open.iter().map(|txid| (*txid, &self.graph.txs[txid]));
+        let open = open.filter(|(_, known)| is_placed || known.made.is_some() || known.was_mined);
+        let needed = open.flat_map(|(txid, known)| known.needs(txid)).map(|(from, _)| from);
+        let outpoints = coins.map(|(outpoint, _)| *outpoint).chain(needed);
         let scripts = self.keys.watched().map(|key| script_item(false, key));
         let items = scripts.chain(outpoints.map(|outpoint| spend_item(false, &outpoint)));
         items.map(|item| fingerprint(&item)).collect()
@@ -167,6 +168,9 @@ impl Wallet {
             }
             self.learn(&transaction);
             let detached = self.lacks_proof(block, txid);
+            self.keep_proof(block, txid, || {
+                Some(SpendProof { height: block.height, ..proof.clone() })
+            });
             if is_held && !detached {
                 continue;
             }

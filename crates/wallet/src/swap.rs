@@ -8,54 +8,31 @@
 //! ```
 //!
 //! Each side signs the whole transaction after checking it against its own terms, so neither
-//! needs to trust the other or the channel. Anyone may ask for a share, so giving one reserves and
-//! records nothing. A maker that stalls holds a free option on the taker's signature, which only a
+//! needs to trust the other or the channel. Each shows the other the unconfirmed ancestors of its
+//! inputs. Anyone may ask for a share, so giving one records nothing. A maker that stalls holds a free option on the taker's signature, which only a
 //! cancellation ends.
 //!
 //! A swap is laid out as the taking of a standing offer is, so that the chain shows its price:
 //! output 0 pays the seller, and output 1 carries the buyer's tokens. The payment includes the coin
 //! that carried the tokens, unless the seller needs that for its token change.
 
-use std::collections::BTreeSet;
-
 use bitcoin::sighash::SighashCache;
-use bitcoin::{OutPoint, Psbt, Transaction, TxOut};
+use bitcoin::{Psbt, Transaction, TxOut};
 use kestrel_ledger::Tokens;
-use serde::{Deserialize, Serialize};
 
 use crate::activity::{Negotiation, Role};
 use crate::api::State;
 use crate::check::{Checked, is_signed, require};
 use crate::coins::{Coins, Funds, Spendable};
-use crate::draft::{Draft, Fee, input, output, value_of};
-use crate::graph::Made;
+use crate::draft::{Draft, Fee, choose_tokens, input, output, value_of};
+use crate::graph::spends;
 use crate::keys::Branch;
-use crate::limits::{
-    FEE_RATE_KVB, MAX_COIN, MAX_PAYLOAD_BYTES, MAX_QUERY_OUTPUTS, MAX_SHARE_INPUTS,
-};
+use crate::limits::{MAX_COIN, MAX_PAYLOAD_BYTES, MAX_QUERY_OUTPUTS, MAX_SHARE_INPUTS};
+use crate::lineage::{Lineage, attach_parents, detach_parents, read_parents};
 use crate::order::Item;
+use crate::postings::Part;
 use crate::record::Record;
-use crate::{Error, Ledger, Side, Terms, Wallet, error};
-
-/// What the maker brings to a swap, and the outputs that it wants.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Share {
-    /// The history's item for the quote.
-    pub quote: u64,
-    /// As the maker sees them.
-    pub terms: Terms,
-    pub inputs: Vec<(OutPoint, TxOut)>,
-    /// Each with its tokens: what the maker trades for, and then its change.
-    pub outputs: Vec<(TxOut, Tokens)>,
-    /// In base units for 1,000 virtual bytes. A swap that lingers is a free option for the taker.
-    pub least_fee_rate: u64,
-}
-
-impl Share {
-    pub fn spends(&self, outpoint: &OutPoint) -> bool {
-        self.inputs.iter().any(|(its, _)| its == outpoint)
-    }
-}
+use crate::{Error, Ledger, Share, Side, Terms, Wallet, error};
 
 /// What a taker will pay in fees for one swap.
 #[derive(Clone, Copy, Debug, Default)]
@@ -73,76 +50,24 @@ impl From<Option<f64>> for FeeLimit {
 }
 
 impl Wallet {
-    /// As the maker: its part in a swap for `tokens` of an open quote, without the coins in `avoid`.
-    pub fn share(
-        &mut self,
-        ledger: &dyn Ledger,
-        time: u64,
-        (quote, tokens): (u64, Tokens),
-        avoid: &BTreeSet<OutPoint>,
-    ) -> Result<Share, Error> {
-        self.ready_to_sign(ledger)?;
-        self.check_unlocked()?;
-        let terms = self.part_of(quote, time, tokens)?;
-        let mut funds = Coins::of(self).for_maker();
-        funds.coin.retain(|coin| !avoid.contains(&coin.outpoint));
-        funds.tokens.retain(|output| !avoid.contains(&output.outpoint));
-        let Funds { coin, tokens: held } = funds;
-        let mut draft = self.leg(terms, held)?;
-        let left = match terms.side {
-            Side::Buy => self.fund_coin(&mut draft, coin, terms.price, Fee::at(0))?.1,
-            Side::Sell => {
-                let brought = value_of(draft.inputs.iter().map(|(_, prevout)| prevout));
-                let spare = brought.saturating_sub(self.network.dust);
-                let change = if spare < self.network.dust { 0 } else { spare };
-                if let Some(carrier) = draft.outputs.get_mut(1) {
-                    carrier.value += bitcoin::Amount::from_sat(spare - change);
-                }
-                let carriers = value_of(&draft.outputs[1..]);
-                let payout = terms.price + brought - change - carriers;
-                draft.outputs[0].value = bitcoin::Amount::from_sat(payout);
-                change
-            }
-        };
-        if left > 0 {
-            draft.outputs.push(output(left, self.next_script(Branch::CoinChange)));
-        }
-        if draft.inputs.len() > MAX_SHARE_INPUTS {
-            return Err(Error::TooManyInputs);
-        }
-        let inputs = draft.inputs.iter().map(|(input, from)| (input.previous_output, from.clone()));
-        Ok(Share {
-            quote,
-            terms,
-            inputs: inputs.collect(),
-            outputs: draft.payments().collect(),
-            least_fee_rate: self.least_swap_rate(),
-        })
-    }
-
-    /// The least rate at which this wallet, as a maker, completes a swap. Other makers hear the same
-    /// providers' estimates, and so ask about the same.
-    pub(crate) fn least_swap_rate(&self) -> u64 {
-        (self.fee_estimate() / 2).max(*FEE_RATE_KVB.start())
-    }
-
-    /// The output that this wallet trades for, and a seller's token inputs and change.
-    fn leg(&self, terms: Terms, held: Vec<Spendable>) -> Result<Draft, Error> {
+    /// This wallet's inputs, the output that it trades for, and a seller's token change.
+    pub(crate) fn leg(&self, terms: Terms, inputs: &[Spendable]) -> Draft {
         let mut draft = Draft::default();
         if terms.side == Side::Buy {
+            self.spend(&mut draft, inputs);
             draft.pay_tokens(self.carrier(Branch::TokenChange), terms.tokens.0);
         } else {
             draft.outputs.push(output(terms.price, self.next_script(Branch::CoinChange)));
-            self.fund_tokens(&mut draft, held, terms.tokens.0)?;
+            self.give_tokens(&mut draft, inputs, terms.tokens.0);
             if draft.amounts.is_empty() {
                 draft.outputs[0].value += bitcoin::Amount::from_sat(self.network.dust);
             }
         }
-        Ok(draft)
+        draft
     }
 
     /// As the taker: builds the swap around the maker's share, and signs it in a new item that is
-    /// `signed`.
+    /// `signed`. The PSBT also carries the unconfirmed ancestors of this wallet's inputs.
     pub fn propose(
         &mut self,
         ledger: &dyn Ledger,
@@ -151,7 +76,56 @@ impl Wallet {
         theirs: &Share,
         fees: impl Into<FeeLimit>,
     ) -> Result<(u64, Psbt), Error> {
-        let fees: FeeLimit = fees.into();
+        let item = Item::New { kind: terms.kind(), to: None };
+        self.sign_proposal(ledger, (time, item), terms, theirs, fees.into())
+    }
+
+    /// As the taker: signs another version of a swap that its maker has not completed, for the same
+    /// tokens. It spends all that the last version did, so at most one is mined and none needs cancelling.
+    pub fn propose_again(
+        &mut self,
+        ledger: &dyn Ledger,
+        id: u64,
+        terms: Terms,
+        theirs: &Share,
+        fees: FeeLimit,
+    ) -> Result<(u64, Psbt), Error> {
+        self.sign_proposal(ledger, (0, Item::Old(id)), terms, theirs, fees)
+    }
+
+    /// This wallet's inputs in the newest version of a swap that it has proposed on such terms.
+    fn proposed_inputs(&self, id: u64, terms: Terms) -> Result<Vec<Spendable>, Error> {
+        let activity = self.activities.get(id)?;
+        let is_alike =
+            |it: &Negotiation| (it.terms.side, it.terms.tokens) == (terms.side, terms.tokens);
+        let is_open = activity.negotiation.as_deref().is_some_and(is_alike)
+            && self.assess(activity).0 == State::Signed;
+        let (txid, _) = activity.txs.last().filter(|_| is_open).ok_or_else(|| {
+            Error::WrongState(format!("item {id} is no swap that waits for its maker"))
+        })?;
+        let own = self.graph.txs[txid].spends().filter_map(|outpoint| {
+            Some(Spendable {
+                outpoint,
+                key: self.own_key(&outpoint)?,
+                value: self.graph.output(&outpoint)?.value.to_sat(),
+                tokens: self.amount_on(&outpoint).unwrap_or_default().0,
+                recovered: false,
+                confirmed: !self.graph.open.contains(&outpoint.txid),
+                chain: 0,
+                is_promised: false,
+            })
+        });
+        Ok(own.collect())
+    }
+
+    fn sign_proposal(
+        &mut self,
+        ledger: &dyn Ledger,
+        (time, item): (u64, Item),
+        terms: Terms,
+        theirs: &Share,
+        fees: FeeLimit,
+    ) -> Result<(u64, Psbt), Error> {
         let least = terms.net()?;
         let rate = self.fee_rate(fees.rate)?;
         self.ready_to_sign(ledger)?;
@@ -173,23 +147,32 @@ impl Wallet {
         let taken = i128::from(value_of(theirs.outputs.iter().map(|(output, _)| output)));
         require(brought - taken >= least.coin, "the other side wants more than the price")?;
 
-        let Funds { coin, tokens } = Coins::of(self).for_taker();
-        let funded = self.fund(self.draft_swap(terms, theirs, tokens)?, coin, Fee::at(rate))?;
+        let Funds { coin, tokens } = self.swap_funds(ledger)?;
+        let inputs = match item {
+            Item::Old(id) => self.proposed_inputs(id, terms)?,
+            Item::New { .. } => tokens_for(terms, &tokens)?,
+        };
+        if terms.side == Side::Sell {
+            // A fork may have taken the tokens of an earlier version.
+            choose_tokens(&inputs, terms.tokens.0)?;
+        }
+        let funded = self.fund(self.draft_swap(terms, theirs, &inputs), coin, Fee::at(rate))?;
         check_own_inputs(funded.psbt.inputs.len() - theirs.inputs.len())?;
         if let Some(most) = fees.most.filter(|&most| funded.fee > most) {
             let (is, most) = (error::coin(funded.fee), error::coin(most));
             return Err(Error::Changed(format!("the fee would be {is}, and {most} was agreed")));
         }
         let least = least.after_fee(funded.fee);
-        let checked = self.check(ledger, funded.psbt, |from| !theirs.spends(from), least)?;
+        let own = spends(&funded.psbt.unsigned_tx).filter(|from| !theirs.spends(from));
+        let own_parents = Lineage::of(&self.graph, own, &[]).to_show()?;
+        let foreign = read_parents(&self.graph, theirs.outpoints(), &theirs.parents)?;
+        let checked = self.check(ledger, funded.psbt, foreign, |it| !theirs.spends(it), least)?;
         // Without an input of its own, the taker would sign nothing and the maker could change anything.
         require(
             checked.prevouts.len() > theirs.inputs.len(),
             "the other side's share needs nothing from this wallet",
         )?;
-        let made =
-            Made { prevouts: checked.prevouts.clone(), fee: funded.fee, change: funded.change };
-        let item = Item::New { kind: terms.kind(), to: None };
+        let made = checked.made(funded.fee, funded.change);
         let id = self.commit(ledger, time, item, Role::Deal, &checked, made)?;
         self.record(Record::Agreed { id, negotiation: Negotiation { terms, quoted: None } });
         self.restate();
@@ -199,17 +182,13 @@ impl Wallet {
             input.final_script_witness =
                 Some(signed.witness.clone()).filter(|witness| !witness.is_empty());
         }
+        attach_parents(&mut psbt, own_parents);
         Ok((id, psbt))
     }
 
     /// Both sides' inputs and outputs, still without the taker's coin.
-    pub(crate) fn draft_swap(
-        &self,
-        terms: Terms,
-        theirs: &Share,
-        held: Vec<Spendable>,
-    ) -> Result<Draft, Error> {
-        let ours = self.leg(terms, held)?;
+    pub(crate) fn draft_swap(&self, terms: Terms, theirs: &Share, own: &[Spendable]) -> Draft {
+        let ours = self.leg(terms, own);
         let mut legs = [theirs.outputs.clone(), ours.payments().collect()];
         if terms.side == Side::Sell {
             legs.reverse();
@@ -224,7 +203,7 @@ impl Wallet {
                 Tokens(tokens) => draft.pay_tokens(output, tokens),
             }
         }
-        Ok(draft)
+        draft
     }
 
     /// As the maker: the swap that it has already signed for this proposal, if any.
@@ -236,24 +215,29 @@ impl Wallet {
 
     /// As the maker: signs a proposal built around `share`, which must be one that this wallet gave,
     /// and queues it for the providers. The same proposal again gives the same result.
+    ///
+    /// A share is a promise, so its terms hold even if the quote has since been changed or has ended.
+    /// The caller decides for how long.
     pub fn accept(
         &mut self,
         ledger: &dyn Ledger,
         time: u64,
         share: &Share,
-        proposal: Psbt,
+        mut proposal: Psbt,
     ) -> Result<Transaction, Error> {
         if let Some(signed) = self.accepted(&proposal) {
             return Ok(signed);
         }
         self.ready_to_sign(ledger)?;
-        let terms = self.part_of(share.quote, time, share.terms.tokens)?;
-        let Funds { coin, tokens } = Coins::of(self).for_maker();
-        let free = coin.iter().chain(&tokens).filter(|free| share.spends(&free.outpoint));
-        if free.count() < share.inputs.len() {
-            return Err(Error::WrongState("the share's coins have gone to another swap".into()));
+        let (quote, terms) = (share.quote, share.terms);
+        let stock = Coins::of(self).for_swap().of_side(terms.side);
+        let free = stock.iter().filter(|free| share.spends(&free.outpoint));
+        if free.count() < share.inputs.len() || self.room_for(share) < terms.tokens {
+            return Err(Error::Changed("the share has gone to another swap".into()));
         }
-        let checked = self.check(ledger, proposal, |from| share.spends(from), terms.net()?)?;
+        let parents = detach_parents(&mut proposal);
+        let foreign = read_parents(&self.graph, spends(&proposal.unsigned_tx), &parents)?;
+        let checked = self.check(ledger, proposal, foreign, |it| share.spends(it), terms.net()?)?;
         self.check_shape(share, &checked)?;
         let signed = self.sign(ledger, &checked)?;
         fully_signed(&signed, &checked.prevouts)?;
@@ -261,10 +245,11 @@ impl Wallet {
         let least = Fee::at(share.least_fee_rate).of(signed.vsize() as u64);
         require(fee >= least, "its fee is too low")?;
 
-        let made = Made { prevouts: checked.prevouts.clone(), fee: 0, change: false };
-        let item = self.item_for_fill(share.quote, terms);
-        let id = self.commit(ledger, time, item, Role::Deal, &checked, made)?;
-        self.note_fill(share.quote, id, terms);
+        let item = self.item_for_fill(self.posted(quote)?, terms);
+        let id = self.commit(ledger, time, item, Role::Deal, &checked, checked.made(0, false))?;
+        // The quote shrinks in the same write as the signature, so no crash can fill it twice.
+        self.record(Record::Attached { id, quote, part: Part::Fill });
+        self.record(Record::Agreed { id, negotiation: Negotiation { terms, quoted: None } });
         self.restate();
         Ok(signed)
     }
@@ -306,23 +291,11 @@ impl Wallet {
         }
         Ok(())
     }
+}
 
-    /// The live swaps that the other side could still complete whenever it suits: those that it has
-    /// not signed, and those that providers refuse.
-    pub fn stalled_swaps(&self) -> Vec<u64> {
-        let is_stalled = |id: &u64| {
-            let Ok(activity) = self.activities.get(*id) else { return false };
-            activity.negotiation.is_some()
-                && match self.assess(activity) {
-                    (State::Signed, _) => true,
-                    (State::Pending | State::Reorged, Some(txid)) => {
-                        self.outbox.refusal(txid).is_some() || !self.graph.txs[&txid].is_complete()
-                    }
-                    _ => false,
-                }
-        };
-        self.activities.unsettled.iter().copied().filter(is_stalled).collect()
-    }
+/// The token outputs with which a taker gives its side of `terms`.
+pub(crate) fn tokens_for(terms: Terms, held: &[Spendable]) -> Result<Vec<Spendable>, Error> {
+    choose_tokens(held, if terms.side == Side::Sell { terms.tokens.0 } else { 0 })
 }
 
 /// A maker asks providers about all of the taker's inputs in one query, and refuses more.

@@ -1,13 +1,17 @@
-//! A signature by the owner of a ledger entry, which gives a message the standing of that entry.
+//! A signature by the owner of an output, which gives a message the standing of that output.
 
 use bitcoin::hashes::Hash;
 use bitcoin::secp256k1::{Message, schnorr};
-use bitcoin::{OutPoint, XOnlyPublicKey};
-use kestrel_ledger::Owner;
+use bitcoin::{OutPoint, Script, TxOut, Txid, XOnlyPublicKey};
+use kestrel_chain::BlockId;
+use kestrel_ledger::{Entry, Owner, SpendProof, Tokens};
 use serde::{Deserialize, Serialize};
 
+use crate::coins::Coins;
 use crate::keys::SECP;
-use crate::{Network, Wallet};
+use crate::limits::MAX_STAKE_PROOF_BYTES;
+use crate::record::Record;
+use crate::{Error, Ledger, Network, Wallet};
 
 /// No transaction's digest is made with this hash, so a voucher can spend nothing.
 const CONTEXT: &str = "kestrel voucher 1";
@@ -16,41 +20,125 @@ const CONTEXT: &str = "kestrel voucher 1";
 pub struct Voucher {
     pub outpoint: OutPoint,
     signature: [[u8; 32]; 2],
+    /// For an output that is in no ledger, the transaction that made it.
+    pub proof: Option<Box<SpendProof>>,
+}
+
+/// A taker's signature by one of its coins. Providers can tell whether that coin is unspent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bond {
+    pub outpoint: OutPoint,
+    pub output: TxOut,
+    signature: [[u8; 32]; 2],
 }
 
 impl Voucher {
-    /// Whether `owner`, whom the ledger names for the outpoint, signed `message`.
+    /// The entry that it stands on. An output of base coin counts as an entry of no tokens. Nothing
+    /// shows whether that one is unspent, but making it cost a fee.
+    pub fn entry(&self, ledger: &dyn Ledger) -> Option<Entry> {
+        let Some(proof) = &self.proof else { return ledger.entry(&self.outpoint) };
+        let parent = proof.verify(ledger.merkle_root(proof.height)?)?;
+        let (_, script) = parent.outputs().nth(self.outpoint.vout as usize)?;
+        let owner = Owner::from_script(script).filter(|_| parent.txid() == self.outpoint.txid)?;
+        Some(Entry::new(Tokens::ZERO, owner))
+    }
+
+    /// Whether `owner`, whom its entry names, signed `message`.
     pub fn is_by(&self, owner: &Owner, network: &Network, message: &[u8]) -> bool {
-        let verify = || {
-            let script = Some(owner.script()).filter(|script| script.is_p2tr())?;
-            let key = XOnlyPublicKey::from_slice(&script.as_bytes()[2..]).ok()?;
-            let signature = schnorr::Signature::from_slice(self.signature.as_flattened()).ok()?;
-            SECP.verify_schnorr(&signature, &digest(network, self.outpoint, message), &key).ok()
-        };
-        verify().is_some()
+        verify(owner.script(), &self.signature, &digest(network, self.outpoint, message))
+    }
+}
+
+impl Bond {
+    pub fn is_for(&self, network: &Network, message: &[u8]) -> bool {
+        let digest = digest(network, self.outpoint, message);
+        verify(&self.output.script_pubkey, &self.signature, &digest)
     }
 }
 
 impl Wallet {
-    /// The entry to vouch with: `last` while that will do, and otherwise the largest.
+    /// The output to vouch with: `last` while that will do, and otherwise the largest entry, or
+    /// else an output of base coin.
     pub fn stake(&self, last: Option<OutPoint>) -> Option<OutPoint> {
-        let free = self
-            .entries
-            .iter()
-            .filter(|(outpoint, _)| !self.is_offered(outpoint) && !self.is_detached(outpoint));
-        free.max_by_key(|(outpoint, entry)| (Some(**outpoint) == last, entry.amount))
-            .map(|(outpoint, _)| *outpoint)
+        let entries = self.entries.iter().map(|(outpoint, entry)| (*outpoint, entry.amount));
+        let free = entries.filter(|(at, _)| !self.is_offered(at) && !self.is_detached(at));
+        let all = free.chain(self.placed_proofs().map(|(outpoint, _)| (outpoint, Tokens::ZERO)));
+        all.max_by_key(|&(outpoint, tokens)| (Some(outpoint) == last, tokens)).map(|it| it.0)
     }
 
-    /// None if the wallet is locked, or the entry is not its own.
-    pub fn vouch(&self, outpoint: OutPoint, message: &[u8]) -> Option<Voucher> {
-        let keypair = self.signer.as_ref()?.keypair(self.own_key(&outpoint)?);
-        let digest = digest(&self.network, outpoint, message);
-        let mut voucher = Voucher { outpoint, signature: Default::default() };
-        let signature = SECP.sign_schnorr_no_aux_rand(&digest, &keypair).serialize();
-        voucher.signature.as_flattened_mut().copy_from_slice(&signature);
-        Some(voucher)
+    /// The outputs on which a listing of this wallet's may stand.
+    pub fn token_outputs(&self) -> Vec<OutPoint> {
+        self.entries.keys().copied().chain(self.proven.iter().map(|(_, at, _)| *at)).collect()
     }
+
+    /// None if the wallet is locked, or the output is not its own.
+    pub fn vouch(&self, outpoint: OutPoint, message: &[u8]) -> Option<Voucher> {
+        let proof =
+            self.placed_proofs().find(|(at, _)| *at == outpoint).map(|it| it.1.clone().into());
+        Some(Voucher { outpoint, signature: self.sign_message(outpoint, message)?, proof })
+    }
+
+    /// A bond by the coin that providers are likeliest to know. For another version of a `swap`
+    /// that is not yet complete, the coins in that one count too.
+    pub fn bond(&self, message: &[u8], swap: Option<u64>) -> Result<Bond, Error> {
+        let free = Coins::of(self).for_trade().coin.into_iter();
+        let free = free.max_by_key(|coin| (coin.confirmed, coin.value)).map(|coin| coin.outpoint);
+        let used = || {
+            let (txid, _) = self.activities.get(swap?).ok()?.txs.first()?;
+            self.graph.txs[txid].spends().find(|from| self.own_key(from).is_some())
+        };
+        let coin = free.or_else(used).and_then(|at| Some((at, self.graph.output(&at)?.clone())));
+        let (outpoint, output) =
+            coin.ok_or(Error::InsufficientCoin { needed: self.network.dust, spendable: 0 })?;
+        let signature = self.sign_message(outpoint, message).ok_or(Error::Locked)?;
+        Ok(Bond { outpoint, output, signature })
+    }
+
+    fn sign_message(&self, outpoint: OutPoint, message: &[u8]) -> Option<[[u8; 32]; 2]> {
+        let keypair = self.signer.as_ref()?.keypair(self.own_key(&outpoint)?);
+        let (digest, mut signature) = (digest(&self.network, outpoint, message), [[0; 32]; 2]);
+        let bytes = SECP.sign_schnorr_no_aux_rand(&digest, &keypair).serialize();
+        signature.as_flattened_mut().copy_from_slice(&bytes);
+        Some(signature)
+    }
+
+    fn placed_proofs(&self) -> impl Iterator<Item = (OutPoint, &SpendProof)> {
+        let is_placed = |block| self.graph.blocks.get(block).is_some_and(|it| it.placed);
+        self.proven.iter().filter(move |(block, ..)| is_placed(block)).map(|(_, at, it)| (*at, it))
+    }
+
+    /// Keeps the proof of a mined transaction that pays the wallet base coin, unless it has one.
+    pub(crate) fn keep_proof(
+        &mut self,
+        block: BlockId,
+        txid: Txid,
+        prove: impl FnOnce() -> Option<SpendProof>,
+    ) {
+        let may_be_placed = |its: &BlockId| *its == block || self.unplaced.contains(its);
+        if self.placed_proofs().next().is_some()
+            || self.proven.iter().any(|it| may_be_placed(&it.0))
+        {
+            return;
+        }
+        let is_coin = |at: &OutPoint| self.own_key(at).is_some_and(|key| key.branch.is_coin());
+        let is_short =
+            |proof: &SpendProof| crate::query::encode(proof).len() <= MAX_STAKE_PROOF_BYTES;
+        if let Some(outpoint) = self.graph.txs[&txid].outpoints(txid).find(is_coin)
+            && let Some(proof) = prove().filter(is_short)
+        {
+            self.record(Record::Proven { block, outpoint, proof });
+        }
+    }
+}
+
+fn verify(script: &Script, signature: &[[u8; 32]; 2], digest: &Message) -> bool {
+    let verify = || {
+        let key =
+            XOnlyPublicKey::from_slice(script.is_p2tr().then(|| &script.as_bytes()[2..])?).ok()?;
+        let signature = schnorr::Signature::from_slice(signature.as_flattened()).ok()?;
+        SECP.verify_schnorr(&signature, digest, &key).ok()
+    };
+    verify().is_some()
 }
 
 fn digest(network: &Network, outpoint: OutPoint, message: &[u8]) -> Message {

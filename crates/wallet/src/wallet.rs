@@ -13,6 +13,7 @@ use crate::follow::Seen;
 use crate::graph::Graph;
 use crate::keys::{Branch, KeyId, Keychain, owner};
 use crate::outbox::Outbox;
+use crate::postings::Postings;
 use crate::record::{self, Birth, Record};
 use crate::search::{ProviderKey, Search};
 use crate::{Error, Network, Signer, Vault};
@@ -35,6 +36,9 @@ pub struct Wallet {
     pub(crate) keys: Keychain,
     pub(crate) graph: Graph,
     pub(crate) activities: Activities,
+    pub(crate) postings: Postings,
+    /// The outputs in shares that takers may still sign.
+    pub(crate) promised: BTreeSet<OutPoint>,
     pub(crate) search: Search,
     /// The graph's revision when gaps were last looked for, and how far most providers were behind.
     pub(crate) reviewed: Option<(u64, Option<u32>)>,
@@ -44,6 +48,9 @@ pub struct Wallet {
     is_ringed: bool,
     /// Evidence of each spend that detached tokens, for their recovery.
     pub(crate) proofs: BTreeMap<(BlockId, Txid), SpendProof>,
+    /// Evidence of an output of base coin, for listing quotes while the wallet has no tokens. There
+    /// is more than one only after a fork.
+    pub(crate) proven: Vec<(BlockId, OutPoint, SpendProof)>,
     /// Each idempotency key's request, and the item that it made.
     pub(crate) keyed: BTreeMap<String, ([u8; 16], u64)>,
 
@@ -108,6 +115,7 @@ impl Wallet {
         wallet.derive();
         wallet.graph.bury();
         wallet.activities.unsettle_all();
+        wallet.upgrade_quotes();
         wallet.restate();
         if !wallet.vault.is_encrypted() {
             wallet.unlock(Signer::new(&wallet.vault.open("")?, network.coin_type))?;
@@ -140,7 +148,7 @@ impl Wallet {
         let mut wallet = Self::open(network, writes)?;
         wallet.rescan(u32::MAX);
         // No block tells whether a quote has since been withdrawn, or how much of it is left.
-        wallet.end_quotes();
+        wallet.withdraw_all();
         Ok(wallet)
     }
 
@@ -153,11 +161,14 @@ impl Wallet {
             keys: Keychain::new(birth.public, network.ring_keys),
             graph: Graph::default(),
             activities: Activities::default(),
+            postings: Postings::default(),
+            promised: BTreeSet::new(),
             search: Search::default(),
             reviewed: None,
             is_original: false,
             is_ringed: false,
             proofs: BTreeMap::new(),
+            proven: Vec::new(),
             keyed: BTreeMap::new(),
             entries: BTreeMap::new(),
             entries_at: None,
@@ -259,12 +270,23 @@ impl Wallet {
             }
             Record::Abandoned { id } => self.activities.edit(id)?.abandoned = true,
             Record::Fingerprint(master) => self.keys.fingerprint = Some(master),
+            Record::Posted { quote, settings } => {
+                self.activities.edit(quote)?;
+                self.postings.post(quote, settings);
+            }
+            Record::Attached { id, quote, part } => {
+                self.activities.edit(id)?.quote = Some(quote);
+                self.postings.attach(quote, id, part)?;
+            }
+            Record::Withdrawn { quote } => self.postings.end(quote),
+            Record::Descended { txid, parents } => self.graph.add_foreign(txid, parents)?,
+            Record::Proven { block, outpoint, proof } => self.proven.push((block, outpoint, proof)),
             Record::Swept { id } => self.activities.edit(id)?.is_sweep = true,
             Record::Stocked { id, is_live } => self.activities.edit(id)?.is_live = Some(is_live),
             Record::Keyed { key, request, id } => drop(self.keyed.insert(key, (request, id))),
             Record::Changed { id, state, block } => {
                 self.activities.edit(id)?.state = Some(state);
-                self.activities.announce(Change::Activity { id, state, block });
+                self.activities.announce(Change::Activity { id, state, block, item: None });
             }
             Record::Reorganised { from, to } => {
                 self.activities.announce(Change::Reorganisation { from, to });

@@ -2,8 +2,9 @@
 
 use std::fmt::Debug;
 
-use kestrel_ledger::Tokens;
-use kestrel_market::message::{Call, Note, Reply, Request, Shortlist, Slot, decode, encode};
+use kestrel_market::message::{
+    Call, Note, Reply, Request, Shortlist, Slot, Ticket, decode, encode,
+};
 use kestrel_market::{Id, Listing};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -16,8 +17,7 @@ fn read<T: Serialize + DeserializeOwned + PartialEq + Debug>(data: &[u8]) -> Opt
 }
 
 pub fn request() -> Request {
-    let block = FIXTURE.below_tip(0).chain.id();
-    Request::Share { quote: 1, tokens: Tokens(5), block, insists: true }
+    Request::Settle { ticket: Ticket([1; 32]), proposal: vec![2; 40] }
 }
 
 pub const MARKET: Target = Target {

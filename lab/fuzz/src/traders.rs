@@ -10,7 +10,7 @@ use kestrel_ledger::{Entry, MemoryLedger, Owner, Payload, Tokens, View, apply, f
 use kestrel_wallet::api::Outcome;
 use kestrel_wallet::filter::Indexed;
 use kestrel_wallet::{
-    Action, Ledger, Network, Offer, Origin, Seed, Side, Signer, Terms, Vault, Wallet,
+    Action, Ledger, Network, Offer, Origin, Posting, Seed, Side, Signer, Terms, Vault, Wallet,
 };
 
 use crate::fixture::{END_TIME, FIXTURE, MARK};
@@ -156,7 +156,7 @@ impl Traders {
         let indexed = shown.mine(split, &mut wallets);
         let offer =
             wallets[0].activity(item.id).unwrap().offer.unwrap().text.unwrap().parse().unwrap();
-        let quote = wallets[0].quote(&shown, TIME, TERMS, Tokens(1), 600).unwrap();
+        let quote = wallets[0].quote(&shown, TIME, &Posting::new(TERMS, Tokens(1), 600)).unwrap();
         maker_file.extend(saved(&mut wallets[0]));
         Self { shown, indexed, offer, quote, maker_file, taker_file: saved(&mut wallets[1]) }
     }

@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use bitcoin::consensus::deserialize;
 use kestrel_ledger::Tokens;
-use kestrel_market::message::{Call, Note, Reply, Request, decode, encode};
-use kestrel_market::{Book, Firm, Gossip, Listing, Maker, Sheet, Stall, Step};
+use kestrel_market::message::{Call, Note, Reply, Request, Ticket, decode, encode};
+use kestrel_market::{Book, Gossip, Listing, Maker, Sheet, Stall, Step};
 use kestrel_protocol::{Now, PeerId};
 use kestrel_wallet::filter;
 use kestrel_wallet::lookup::{FINGERPRINT_BITS, Listing as Hits, Lookup};
 use kestrel_wallet::query::{self, Answer, Query};
 use kestrel_wallet::searcher::{Provider, Searcher, Situation};
-use kestrel_wallet::{Action, Ledger, Wallet};
+use kestrel_wallet::{Action, Ledger, Share, Wallet};
 
 use crate::Target;
 use crate::traders::{Shown, TERMS, TIME, TRADERS, network};
@@ -158,31 +158,40 @@ pub const BOOK: Target = Target {
     },
 };
 
-fn answer(wallet: &mut Wallet, request: Request) -> Reply {
-    match Maker::new([0; 32]).answer(wallet, &TRADERS.shown, NOW, request) {
-        Step::Reply(reply) => reply,
-        Step::Settle(settlement) => settlement.settle(wallet, &TRADERS.shown, NOW, true),
+const TICKET: Ticket = Ticket([1; 32]);
+
+/// A maker's wallet, with the firms that it has given.
+struct Counter(Wallet, Maker);
+
+impl Counter {
+    /// It has given one share, for [`TICKET`].
+    fn new() -> (Self, Box<Share>) {
+        let mut counter = Self(TRADERS.maker(), Maker::new([0; 32]));
+        let Reply::Firm(share) = counter.answer(ask(TICKET)) else {
+            panic!("the maker gives no share")
+        };
+        (counter, share)
+    }
+
+    fn answer(&mut self, request: Request) -> Reply {
+        let Self(wallet, maker) = self;
+        match maker.answer(wallet, &TRADERS.shown, NOW, request) {
+            Step::Reply(reply) => reply,
+            Step::Settle(settlement) => {
+                maker.settle(wallet, &TRADERS.shown, NOW, *settlement, true)
+            }
+        }
     }
 }
 
-fn ask() -> Request {
-    Request::Share {
-        quote: TRADERS.quote,
-        tokens: Tokens(100),
-        block: TRADERS.shown.block(),
-        insists: false,
-    }
+fn ask(ticket: Ticket) -> Request {
+    let bond = TRADERS.taker().bond(&ticket.bond_text(&[0; 32]), None).unwrap().into();
+    Request::Share { ticket, quote: TRADERS.quote, terms: TERMS.part(Tokens(100)), bond }
 }
 
-fn firm(maker: &mut Wallet) -> Box<Firm> {
-    let Reply::Firm(firm) = answer(maker, ask()) else { panic!("the maker gives no share") };
-    firm
-}
-
-fn propose(taker: &mut Wallet, firm: Box<Firm>) -> Option<(u64, Request)> {
-    let (id, proposal) =
-        taker.propose(&TRADERS.shown, TIME, TERMS.mirrored(), &firm.share, None).ok()?;
-    Some((id, Request::Settle { firm, proposal: proposal.serialize() }))
+fn propose(taker: &mut Wallet, share: &Share) -> Option<(u64, Request)> {
+    let (id, proposal) = taker.propose(&TRADERS.shown, TIME, TERMS.mirrored(), share, None).ok()?;
+    Some((id, Request::Settle { ticket: TICKET, proposal: proposal.serialize() }))
 }
 
 /// A taker's request to a maker, and a maker's reply to a taker.
@@ -190,17 +199,20 @@ pub const LIVE_SWAP: Target = Target {
     name: "live_swap",
     run: |data| {
         if let Some(request) = decode(data) {
-            let mut maker = TRADERS.maker();
-            firm(&mut maker);
-            answer(&mut maker, request);
-            use_wallet(&mut maker);
+            let (mut counter, _) = Counter::new();
+            counter.answer(request);
+            use_wallet(&mut counter.0);
         }
         match decode(data) {
-            Some(Reply::Firm(firm)) => _ = propose(&mut TRADERS.taker(), firm),
+            Some(Reply::Firm(share)) => {
+                let mut taker = TRADERS.taker();
+                propose(&mut taker, &share);
+                use_wallet(&mut taker);
+            }
             Some(Reply::Signed(bytes)) => {
                 let Ok(signed) = deserialize(&bytes) else { return };
                 let mut taker = TRADERS.taker();
-                let (id, _) = propose(&mut taker, firm(&mut TRADERS.maker())).unwrap();
+                let (id, _) = propose(&mut taker, &Counter::new().1).unwrap();
                 let _ = taker.complete(id, signed);
                 use_wallet(&mut taker);
             }
@@ -208,12 +220,20 @@ pub const LIVE_SWAP: Target = Target {
         }
     },
     seeds: || {
-        let mut maker = TRADERS.maker();
-        let firm = firm(&mut maker);
-        let (_, settle) = propose(&mut TRADERS.taker(), firm.clone()).unwrap();
-        let signed = answer(&mut maker, settle.clone());
+        let (mut counter, share) = Counter::new();
+        let (_, settle) = propose(&mut TRADERS.taker(), &share).unwrap();
+        let signed = counter.answer(settle.clone());
         assert!(matches!(signed, Reply::Signed(_)), "the seed's swap must go through");
-        vec![encode(&ask()), encode(&Reply::Firm(firm)), encode(&settle), encode(&signed)]
+        // The next share spends the change of that swap, and so carries it as a parent.
+        let Reply::Signed(parent) = &signed else { unreachable!() };
+        let txid = deserialize::<bitcoin::Transaction>(parent).unwrap().compute_txid();
+        let mut chained = Share { parents: vec![parent.clone()], ..*share.clone() };
+        chained.inputs[0].0 = bitcoin::OutPoint::new(txid, 2);
+        let firms = [share, chained.into()].map(|share| encode(&Reply::Firm(share)));
+        [encode(&ask(Ticket([2; 32]))), encode(&settle), encode(&signed)]
+            .into_iter()
+            .chain(firms)
+            .collect()
     },
 };
 

@@ -55,7 +55,7 @@ impl Mover {
             Move::Quote => {
                 let price = if side == Side::Sell { ask } else { bid };
                 let seconds = Some(self.0.random_range(20..120));
-                Intent::Quote(Quote { side, tokens, price, least: None, seconds, dry_run: false })
+                Intent::Quote(Quote { seconds, ..Quote::new(side, tokens, price) })
             }
             Move::Buy => Intent::Trade(Side::Buy, order(ask)),
             Move::Sell => Intent::Trade(Side::Sell, order(bid)),

@@ -6,8 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_chain::BlockId;
-use kestrel_wallet::api::Outcome;
-use kestrel_wallet::{Action, Order};
+use kestrel_wallet::Stalled;
 
 use super::{Effect, Turn};
 use crate::limits::{STALLED_BLOCKS, STALLED_TIME};
@@ -16,6 +15,9 @@ use crate::limits::{STALLED_BLOCKS, STALLED_TIME};
 pub(super) struct Canceller {
     /// The height and the elapsed time at which each swap was first seen to have stalled.
     stalled: BTreeMap<u64, (u32, Duration)>,
+    /// The swaps that were already waiting for their makers at the start. No exchange with those
+    /// is under way. None until the first look.
+    from_before: Option<Vec<u64>>,
     /// How things stood when each item was last cancelled, or could not be. Until that changes,
     /// another try would end the same way.
     tried: BTreeMap<u64, (BlockId, u64, bool)>,
@@ -27,14 +29,21 @@ impl Canceller {
             return;
         }
         let (stalled, lost) = (turn.wallet.stalled_swaps(), turn.wallet.lost_cancellations());
-        self.stalled.retain(|id, _| stalled.contains(id));
-        self.tried.retain(|id, _| stalled.contains(id) || lost.contains(id));
+        let is_stalled = |id: &u64| stalled.iter().any(|(its, _)| its == id);
+        self.stalled.retain(|id, _| is_stalled(id));
+        self.tried.retain(|id, _| is_stalled(id) || lost.contains(id));
+        let unsigned = stalled.iter().filter(|(_, why)| *why == Stalled::Unsigned).map(|it| it.0);
+        let from_before = self.from_before.get_or_insert_with(|| unsigned.collect());
+        from_before.retain(is_stalled);
+        for id in from_before.clone() {
+            self.cancel(turn, id, "a restart cut the live swap short");
+        }
         for id in lost {
             self.cancel(turn, id, "its last cancellation was lost");
         }
         // The other side of a stalled swap holds a free option. The wait lets a swap that was
-        // completed after all, unknown to this node, reach a block first.
-        for id in stalled {
+        // completed or shut out after all, unknown to this node, reach a block first.
+        for (id, _) in stalled {
             let (height, time) = *self.stalled.entry(id).or_insert((turn.height(), turn.now()));
             if turn.height() >= height + STALLED_BLOCKS && turn.has_reached(time + STALLED_TIME) {
                 self.cancel(turn, id, "the live swap has stalled");
@@ -52,14 +61,6 @@ impl Canceller {
 }
 
 pub(super) fn cancel(turn: &mut Turn, id: u64, why: &'static str) {
-    let (time, ledger) = (turn.time(), turn.ledger);
-    // Only swaps build on a swap, and none of them can be mined without it.
-    let mut order = Order { dry_run: true, ..Action::Cancel(id).into() };
-    let result = turn.wallet.place(ledger, time, &order).and_then(|outcome| {
-        if let Outcome::Preview(preview) = outcome {
-            order.agreed = preview.agreed;
-        }
-        turn.wallet.place(ledger, time, &Order { dry_run: false, ..order }).map(drop)
-    });
+    let result = turn.wallet.cancel_unattended(turn.ledger, turn.time(), id);
     turn.emit(Effect::Cancelled { id, why, result });
 }

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::task::Poll;
+use std::time::Duration;
 
 use kestrel_protocol::{Origin, Shares};
 use rand::Rng;
@@ -14,7 +15,7 @@ use super::{Effect, Turn};
 use crate::channel::{Exchange, Key};
 use crate::host::enqueue;
 use crate::limits::{REMEMBERED_REPLIES, REQUEST_INTERVAL};
-use crate::message::Reply;
+use crate::message::{Reply, Ticket};
 use crate::{Maker, Settlement, Step};
 
 pub(super) struct Counter {
@@ -25,6 +26,10 @@ pub(super) struct Counter {
     refused: Vec<u64>,
     /// The maker's rate of requests and the providers' time-out bound these.
     checking: Vec<(Inquiry, Box<Settlement>, UnspentCheck)>,
+    /// The firms whose bonds providers have been asked about.
+    bonds: Vec<(Ticket, UnspentCheck)>,
+    /// The callers who wait for the firms of ended quotes, and since when.
+    draining: Vec<(u64, Option<Duration>)>,
     /// The hashes of the latest requests with their sealed replies, oldest first.
     replies: VecDeque<(blake3::Hash, Option<Vec<u8>>)>,
 }
@@ -38,9 +43,18 @@ struct Inquiry {
 
 impl Counter {
     pub fn new(rng: &mut impl Rng) -> Self {
-        let (key, maker) = (Key::new(rng.random()), Maker::new(rng.random()));
-        let (waiting, refused, checking, replies) = Default::default();
-        Self { key, maker, waiting, refused, checking, replies }
+        let key = Key::new(rng.random());
+        let (waiting, refused, checking, bonds, replies, draining) = Default::default();
+        Self {
+            maker: Maker::new(key.public()),
+            key,
+            waiting,
+            refused,
+            checking,
+            bonds,
+            replies,
+            draining,
+        }
     }
 
     pub fn public_key(&self) -> [u8; 32] {
@@ -51,7 +65,34 @@ impl Counter {
         self.refused.extend(enqueue(&mut self.waiting, origin, caller, sealed));
     }
 
+    pub fn drain(&mut self, waiter: u64) {
+        self.draining.push((waiter, None));
+    }
+
     pub fn poll(&mut self, turn: &mut Turn) {
+        self.maker.expire(turn.wallet, turn.situation.now.elapsed);
+        self.answer_requests(turn);
+        self.check_bonds(turn);
+        self.draining.retain_mut(|(waiter, since)| {
+            let until = self.maker.bound_until(turn.wallet, *since.get_or_insert(turn.now()));
+            let is_over = until.is_none_or(|until| turn.has_reached(until));
+            is_over.then(|| turn.emit(Effect::Drained { waiter: *waiter })).is_none()
+        });
+    }
+
+    fn check_bonds(&mut self, turn: &mut Turn) {
+        for (ticket, coin) in self.maker.bonds_to_check(turn.wallet, turn.now()) {
+            self.bonds.push((ticket, UnspentCheck::begin(turn, vec![coin])));
+        }
+        self.bonds.retain_mut(|(ticket, check)| {
+            let Poll::Ready(is_unspent) = check.poll(turn) else { return true };
+            is_unspent.then(|| self.maker.hold(turn.wallet, *ticket));
+            false
+        });
+        self.maker.next_check().map(|due| turn.has_reached(due));
+    }
+
+    fn answer_requests(&mut self, turn: &mut Turn) {
         self.refused.drain(..).for_each(|caller| turn.emit(Effect::Reply { caller, body: None }));
         while let Some((key, hash)) = self.next_waiting() {
             let known = self.replies.iter().find(|(its, _)| *its == hash);
@@ -72,7 +113,8 @@ impl Counter {
                 self.checking.push((inquiry, settlement, check));
                 continue;
             };
-            let reply = settlement.settle(turn.wallet, turn.ledger, turn.situation.now, exist);
+            let reply =
+                self.maker.settle(turn.wallet, turn.ledger, turn.situation.now, *settlement, exist);
             self.reply(turn, inquiry, &reply);
         }
     }
@@ -106,13 +148,17 @@ impl Counter {
         self.replies.push_back((inquiry.hash, body));
     }
 
-    /// Forgets every request, and the replies, which may hold a signature that was never saved.
-    /// It returns the callers that have had no reply.
-    pub fn abandon(&mut self) -> Vec<u64> {
+    /// Forgets every request and every firm, and the replies, which may hold a signature that was
+    /// never saved. It ends the wait of all who have had no answer.
+    pub fn abandon(&mut self) -> Vec<Effect> {
         self.replies.clear();
+        self.bonds.clear();
+        self.maker.forget_firms();
         let waiting = std::mem::take(&mut self.waiting);
         let checking = self.checking.drain(..).flat_map(|(inquiry, ..)| inquiry.callers);
         let waiting = waiting.values().map(|(caller, _)| *caller);
-        waiting.chain(checking).chain(self.refused.drain(..)).collect()
+        let callers = waiting.chain(checking).chain(self.refused.drain(..));
+        let drained = self.draining.drain(..).map(|(waiter, _)| Effect::Drained { waiter });
+        callers.map(|caller| Effect::Reply { caller, body: None }).chain(drained).collect()
     }
 }

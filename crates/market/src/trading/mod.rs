@@ -60,6 +60,8 @@ pub enum Effect {
     Publish(Listing),
     /// An [order](Trading::order) is over.
     Traded { order: u64, result: Result<Box<Traded>, OrderError> },
+    /// A [wait](Trading::drain) is over.
+    Drained { waiter: u64 },
     /// For the log: an item was cancelled unasked, or could not be yet.
     Cancelled { id: u64, why: &'static str, result: Result<(), Error> },
 }
@@ -101,6 +103,13 @@ impl Trading {
     pub fn delivered(&mut self, caller: u64, origin: Origin, sealed: Vec<u8>) {
         self.agenda.wake_now();
         self.counter.add(caller, origin, sealed);
+    }
+
+    /// Starts a wait until no taker can complete a swap with a quote that has ended. `waiter` is the
+    /// driver's own number for it.
+    pub fn drain(&mut self, waiter: u64) {
+        self.agenda.wake_now();
+        self.counter.drain(waiter);
     }
 
     pub fn answered(&mut self, call: u64, body: Option<Vec<u8>>) {
@@ -153,14 +162,13 @@ impl Trading {
         if saved.is_err() {
             self.agenda.begin_turn();
             self.publisher.reset();
-            let refusal = |caller| Effect::Reply { caller, body: None };
             let harmless = effects.into_iter().filter_map(|effect| match effect {
-                Effect::Reply { caller, .. } => Some(refusal(caller)),
+                Effect::Reply { caller, .. } => Some(Effect::Reply { caller, body: None }),
                 // A sheet commits its maker to nothing.
-                Effect::Publish(Listing::Sheet(_)) => Some(effect),
+                Effect::Publish(Listing::Sheet(_)) | Effect::Drained { .. } => Some(effect),
                 _ => None,
             });
-            effects = harmless.chain(self.counter.abandon().into_iter().map(refusal)).collect();
+            effects = harmless.chain(self.counter.abandon()).collect();
         }
         effects.extend(self.orders.commit(saved));
         effects

@@ -5,9 +5,8 @@ use std::task::{Poll, ready};
 use std::time::Duration;
 
 use kestrel_chain::BlockId;
-use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Agreed, Outcome, Units};
-use kestrel_wallet::{Action, Asset, Error, FeeLimit, Intent, Offer, Side, Wallet};
+use kestrel_wallet::{Action, Asset, Error, FeeLimit, Intent, Offer, Quote, Side, Terms, Wallet};
 
 use super::chooser::{Choice, Chooser};
 use super::swap::{Milestone, Swap};
@@ -33,11 +32,24 @@ pub enum OrderError {
 }
 
 /// Why a row was not traded with.
+#[derive(Debug, thiserror::Error)]
 pub(super) enum Failure {
     /// Try another, and leave this one out of the next orders too.
+    #[error("{0}")]
     Row(String),
+    /// Its maker answers, but the listing is out of date.
+    #[error("{0}")]
+    Stale(String),
+    #[error("the maker now quotes {}", priced(.0.rate.part(.0.most)))]
+    Changed(Quote),
     /// No other row would do better.
+    #[error(transparent)]
     Own(Error),
+}
+
+fn priced(terms: Terms) -> String {
+    let (tokens, price) = (Units::from(terms.tokens.0), Units::from(terms.price));
+    format!("{} for {}", tokens.named(Asset::TOKEN), price.named(Asset::COIN))
 }
 
 impl From<Error> for Failure {
@@ -195,11 +207,11 @@ impl Entry {
         };
         let stopped = ready!(filling.poll(turn, &self.ticket));
         let mut done = filling.done.clone();
-        if let Tokens(tokens @ 1..) = filling.wish.tied_up() {
-            done.skipped.push(format!(
-                "{tokens} KST are in the change of these swaps, and can be sold after the next block"
-            ));
-        }
+        done.skipped.extend(
+            filling.wish.wanted_fee_rate().map(|rate| {
+                format!("a maker wants a fee rate of at least {}", rate as f64 / 1000.0)
+            }),
+        );
         done.limit = filling.wish.limit().into();
         Poll::Ready(done.end(stopped))
     }
@@ -301,7 +313,8 @@ impl Filling {
                 let quote = fill.row.quote.unwrap_or_default();
                 Stage::Swapping(
                     fill.clone(),
-                    Swap::new(stall.clone(), quote, fill.terms, fees).into(),
+                    Swap::new(stall.clone(), quote, fill.terms, self.wish.worst_for(fill), fees)
+                        .into(),
                 )
             }
         };
@@ -379,12 +392,12 @@ impl Filling {
                 self.wish.filled(fill);
                 self.done.skipped.extend(stall);
             }
-            Err(Failure::Row(cause)) => {
-                let tokens = Units::from(fill.terms.tokens.0).named(Asset::TOKEN);
-                let price = Units::from(fill.terms.price).named(Asset::COIN);
-                self.done.skipped.push(format!("{tokens} for {price}: {cause}"));
-            }
             Err(Failure::Own(error)) => return Err(error),
+            Err(Failure::Changed(quote)) if self.wish.follow(fill, quote) => {}
+            Err(failure) => {
+                turn.gossip.book_mut().await_renewal(fill);
+                self.done.skipped.push(format!("{}: {failure}", priced(fill.terms)));
+            }
         }
         // The maker of a stalled swap may yet complete it, so the same tokens must not be traded twice.
         Ok(!has_stalled)

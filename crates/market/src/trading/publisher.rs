@@ -22,6 +22,7 @@ pub(super) struct Publisher {
     hosts: Hosts,
     /// The last sheet published.
     sheet: Option<Sheet>,
+    published: Duration,
     /// The empty sheet that withdraws it, signed ahead for when the wallet is locked.
     withdrawal: Option<Sheet>,
     /// The serial of the sheet at whose renewal the hosts were last rotated.
@@ -39,7 +40,7 @@ struct Stock {
     expires: Option<Duration>,
     /// The quotes that can be traded with.
     quotes: Vec<Quote>,
-    /// The entry that a sheet stands on.
+    /// The output that a sheet stands on.
     stake: Option<OutPoint>,
 }
 
@@ -95,6 +96,8 @@ impl Publisher {
         for offer in turn.wallet.open_offers() {
             turn.emit(Effect::Publish(Listing::offer(offer, turn.height())));
         }
+        // A split that can't be made now is tried again after the next change.
+        let _ = turn.wallet.restock(turn.ledger, turn.time());
         let mut quotes = turn.wallet.open_quotes(turn.time());
         let seconds = quotes.iter().map(|quote| quote.seconds).min();
         let last = self.sheet.as_ref().map(|sheet| sheet.voucher.outpoint);
@@ -125,7 +128,9 @@ impl Publisher {
             self.sheet = None;
             return;
         }
-        if is_fresh && last.is_some_and(|last| last.stall.is_like(&stall)) {
+        if is_fresh
+            && last.is_some_and(|last| last.stall.is_like(&stall, turn.now() - self.published))
+        {
             return;
         }
         // The book may hold a sheet from before a restart, and the clock may have been set back.
@@ -141,6 +146,7 @@ impl Publisher {
                 Some((sheet, withdrawal)) => (Some(sheet), Some(withdrawal)),
                 None => (self.withdrawal.take(), None),
             };
+        self.published = turn.now();
         if let Some(sheet) = self.sheet.clone() {
             turn.emit(Effect::Publish(Listing::Sheet(sheet.into())));
         }

@@ -4,129 +4,253 @@ use std::task::{Poll, ready};
 use std::time::Duration;
 
 use bitcoin::Transaction;
-use kestrel_wallet::{FeeLimit, Terms};
+use kestrel_wallet::{Error, FeeLimit, Share, Terms};
 
 use super::Turn;
 use super::canceller::cancel;
 use super::line::MakerCall;
 use super::order::Failure;
 use super::unspent::UnspentCheck;
-use crate::limits::MAKER_WAITS;
-use crate::message::{Refusal, Reply, Request};
-use crate::{Firm, Stall};
+use crate::Stall;
+use crate::limits::{FIRM_FOR, MAKER_WAITS, MAX_VERSIONS, SETTLE_TRIES, SHARE_TIME, SIGN_WITHIN};
+use crate::message::{Refusal, Reply, Request, Ticket};
+use crate::row::better;
 
 pub(super) struct Swap {
     stall: Stall,
     quote: u64,
-    /// As the taker sees them.
+    /// As the taker sees them. It signs for no worse.
     terms: Terms,
+    /// The worst that its order allows. A swap that is already signed goes on up to these.
+    limit: Terms,
     fees: FeeLimit,
+    signed: Option<Signed>,
     stage: Stage,
 }
 
+/// The swap's item, once the wallet has signed a version.
+struct Signed {
+    id: u64,
+    versions: u32,
+    /// The share in the newest version.
+    share: Box<Share>,
+}
+
 enum Stage {
+    Starting,
     Sharing(Asking),
-    Checking(Box<Firm>, UnspentCheck),
-    Settling { id: u64, request: Request, asking: Asking },
+    Checking {
+        firm: Firm,
+        check: UnspentCheck,
+    },
+    Settling(Asking),
+    /// The maker has not completed the swap, for this cause. Providers are asked whether it still can.
+    Ending(String, UnspentCheck),
+}
+
+#[derive(Clone)]
+struct Firm {
+    ticket: Ticket,
+    share: Box<Share>,
+    /// The maker's time for it began no earlier.
+    asked: Duration,
 }
 
 pub(super) enum Milestone {
     /// The wallet has signed the swap, as this item.
     Signed(u64),
-    /// The maker has completed that item, or else this says why not and the item is being cancelled.
+    /// The maker has completed that item, or else this says why not. It is then being cancelled,
+    /// unless another transaction has already shut it out.
     Ended(u64, Option<String>),
 }
 
 impl Swap {
-    pub fn new(stall: Stall, quote: u64, terms: Terms, fees: FeeLimit) -> Self {
-        Self { stall, quote, terms, fees, stage: Stage::Sharing(Asking::default()) }
+    pub fn new(stall: Stall, quote: u64, terms: Terms, limit: Terms, fees: FeeLimit) -> Self {
+        Self { stall, quote, terms, limit, fees, signed: None, stage: Stage::Starting }
     }
 
     /// It fails only while nothing is signed.
     pub fn poll(&mut self, turn: &mut Turn) -> Poll<Result<Milestone, Failure>> {
-        let pass_over = |cause: &str| Poll::Ready(Err(Failure::Row(cause.into())));
-        match &mut self.stage {
+        loop {
+            match (ready!(self.step(turn)), &self.signed) {
+                (Ok(None), _) => {}
+                (Ok(Some(milestone)), _) => return Poll::Ready(Ok(milestone)),
+                (Err(failure), None) => return Poll::Ready(Err(failure)),
+                (Err(failure), Some(Signed { share, .. })) => {
+                    let check = UnspentCheck::begin(turn, share.inputs.clone());
+                    self.stage = Stage::Ending(failure.to_string(), check);
+                }
+            }
+        }
+    }
+
+    fn step(&mut self, turn: &mut Turn) -> Poll<Result<Option<Milestone>, Failure>> {
+        Poll::Ready(match &mut self.stage {
+            Stage::Starting => self.ask_for_share(turn).map(|()| None),
             Stage::Sharing(asking) => {
-                let (quote, tokens, block) = (self.quote, self.terms.tokens, turn.ledger.block());
-                let share = |insists| Request::Share { quote, tokens, block, insists };
-                let firm = match ready!(asking.poll(turn, &self.stall, share)) {
-                    Some(Reply::Firm(firm)) => firm,
-                    Some(Reply::Refused(refusal)) => return pass_over(&refusal.to_string()),
-                    _ => return pass_over("the maker can't be reached"),
-                };
-                if firm.share.terms != self.terms.mirrored() {
-                    return pass_over("the maker named other terms than it listed");
+                let reply = ready!(asking.poll(turn, &self.stall));
+                let (ticket, asked) = (asking.request.ticket(), asking.asked);
+                self.take_share(turn, reply, ticket, asked).map(|()| None)
+            }
+            Stage::Checking { firm, check } => {
+                let (is_unspent, firm) = (ready!(check.poll(turn)), firm.clone());
+                self.sign(turn, firm, is_unspent)
+            }
+            Stage::Settling(asking) => {
+                let reply = ready!(asking.poll(turn, &self.stall));
+                self.complete(turn, reply)
+            }
+            Stage::Ending(cause, check) => {
+                let id = self.signed.as_ref().expect("only a signed swap ends so").id;
+                // If the maker's coins are spent, the next block ends the swap one way or the other.
+                if ready!(check.poll(turn)) {
+                    cancel(turn, id, "the maker did not complete the swap");
                 }
+                Ok(Some(Milestone::Ended(id, Some(std::mem::take(cause)))))
+            }
+        })
+    }
+
+    fn ask_for_share(&mut self, turn: &mut Turn) -> Result<(), Failure> {
+        let ticket = Ticket(turn.secret());
+        let bond = turn
+            .wallet
+            .bond(&ticket.bond_text(&self.stall.key), self.signed.as_ref().map(|it| it.id))?;
+        let (quote, terms) = (self.quote, self.terms.mirrored());
+        let request = Request::Share { ticket, quote, terms, bond: bond.into() };
+        self.stage = Stage::Sharing(Asking::new(request, 1, turn.now() + SHARE_TIME));
+        Ok(())
+    }
+
+    fn take_share(
+        &mut self,
+        turn: &mut Turn,
+        reply: Option<Reply>,
+        ticket: Ticket,
+        asked: Duration,
+    ) -> Result<(), Failure> {
+        let is_within = |theirs: Terms, ours: Terms| {
+            let ours = ours.mirrored();
+            (theirs.side, theirs.tokens) == (ours.side, ours.tokens) && better(theirs, ours).is_le()
+        };
+        match reply {
+            Some(Reply::Firm(share)) if is_within(share.terms, self.terms) => {
                 // Signing for coins that don't exist would cost a cancellation.
-                let check = UnspentCheck::begin(turn, firm.share.inputs.clone());
-                self.stage = Stage::Checking(firm, check);
-                self.poll(turn)
+                let check = UnspentCheck::begin(turn, share.inputs.clone());
+                self.stage = Stage::Checking { firm: Firm { ticket, share, asked }, check };
+                Ok(())
             }
-            Stage::Checking(firm, check) => {
-                if !ready!(check.poll(turn)) {
-                    return pass_over("providers say that the maker's coins are spent");
+            Some(Reply::Firm(_)) => {
+                Err(Failure::Row("the maker named other terms than it listed".into()))
+            }
+            Some(Reply::Changed(quote)) => {
+                let terms = quote.rate.part(self.terms.tokens);
+                let fits = is_within(terms, self.limit)
+                    && (quote.least..=quote.most).contains(&terms.tokens);
+                match self.signed.as_mut().filter(|signed| fits && signed.versions < MAX_VERSIONS) {
+                    Some(signed) => signed.versions += 1,
+                    None => return Err(Failure::Changed(quote)),
                 }
-                let (id, proposal) = turn.wallet.propose(
-                    turn.ledger,
-                    turn.time(),
-                    self.terms,
-                    &firm.share,
-                    self.fees,
-                )?;
-                let request =
-                    Request::Settle { firm: firm.clone(), proposal: proposal.serialize() };
-                self.stage = Stage::Settling { id, request, asking: Asking::default() };
-                Poll::Ready(Ok(Milestone::Signed(id)))
+                (self.quote, self.terms, self.stage) =
+                    (quote.id, terms.mirrored(), Stage::Starting);
+                Ok(())
             }
-            Stage::Settling { id, request, asking } => {
-                let reply = ready!(asking.poll(turn, &self.stall, |_| request.clone()));
-                let stall = complete(turn, *id, reply).err();
-                if stall.is_some() {
-                    cancel(turn, *id, "the maker did not complete the swap");
-                }
-                Poll::Ready(Ok(Milestone::Ended(*id, stall)))
+            Some(Reply::Refused(refusal @ (Refusal::Gone | Refusal::Wait))) => {
+                Err(Failure::Stale(refusal.to_string()))
             }
+            Some(Reply::Refused(refusal)) => Err(Failure::Row(refusal.to_string())),
+            _ => Err(Failure::Row("the maker can't be reached".into())),
+        }
+    }
+
+    fn sign(
+        &mut self,
+        turn: &mut Turn,
+        firm: Firm,
+        is_unspent: bool,
+    ) -> Result<Option<Milestone>, Failure> {
+        let Firm { ticket, share, asked } = firm;
+        if !is_unspent {
+            return Err(Failure::Stale("providers say that the maker's coins are spent".into()));
+        }
+        if turn.now() > asked + SIGN_WITHIN {
+            return Err(Failure::Stale(
+                "the maker's promise would lapse before the swap reached it".into(),
+            ));
+        }
+        let (terms, time) = (share.terms.mirrored(), turn.time());
+        let (id, proposal) = match &self.signed {
+            None => turn.wallet.propose(turn.ledger, time, terms, &share, self.fees)?,
+            Some(old) => {
+                turn.wallet.propose_again(turn.ledger, old.id, terms, &share, self.fees)?
+            }
+        };
+        let request = Request::Settle { ticket, proposal: proposal.serialize() };
+        self.stage = Stage::Settling(Asking::new(request, SETTLE_TRIES, asked + FIRM_FOR));
+        let versions = self.signed.as_ref().map_or(1, |old| old.versions + 1);
+        let is_first = self.signed.replace(Signed { id, versions, share }).is_none();
+        Ok(is_first.then_some(Milestone::Signed(id)))
+    }
+
+    fn complete(
+        &mut self,
+        turn: &mut Turn,
+        reply: Option<Reply>,
+    ) -> Result<Option<Milestone>, Failure> {
+        let &Signed { id, versions, .. } =
+            self.signed.as_ref().expect("it is signed before it is sent");
+        match reply {
+            Some(Reply::Signed(raw)) => {
+                let signed = bitcoin::consensus::deserialize::<Transaction>(&raw);
+                let malformed = |_| Error::Unsafe("the maker's reply is malformed".into());
+                turn.wallet.complete(id, signed.map_err(malformed)?)?;
+                Ok(Some(Milestone::Ended(id, None)))
+            }
+            // The next version shuts this one out, so trying again costs and risks nothing.
+            Some(Reply::Refused(Refusal::Lapsed)) if versions < MAX_VERSIONS => {
+                self.stage = Stage::Starting;
+                Ok(None)
+            }
+            Some(Reply::Refused(refusal)) => Err(Failure::Row(refusal.to_string())),
+            _ => Err(Failure::Row("the maker did not answer".into())),
         }
     }
 }
 
-fn complete(turn: &mut Turn, id: u64, reply: Option<Reply>) -> Result<(), String> {
-    match reply {
-        Some(Reply::Signed(raw)) => match bitcoin::consensus::deserialize::<Transaction>(&raw) {
-            Ok(signed) => turn.wallet.complete(id, signed).map_err(|error| error.to_string()),
-            Err(_) => Err("the maker's reply is malformed".into()),
-        },
-        Some(Reply::Refused(refusal)) => Err(refusal.to_string()),
-        _ => Err("the maker did not answer".into()),
-    }
-}
-
-/// A request that is made again, after a pause, while the maker says to wait.
-#[derive(Default)]
+/// A request that is made again, after a pause, while the maker says to wait or its reply is lost.
 struct Asking {
+    request: Request,
     call: Option<MakerCall>,
+    /// When the latest try began, or is to begin.
+    asked: Duration,
     waits: usize,
-    next_try: Duration,
+    /// How many more replies may be lost.
+    tries: u32,
+    /// No try begins after this.
+    deadline: Duration,
 }
 
 impl Asking {
-    /// `request` is told whether this try is the last.
-    fn poll(
-        &mut self,
-        turn: &mut Turn,
-        stall: &Stall,
-        request: impl Fn(bool) -> Request,
-    ) -> Poll<Option<Reply>> {
-        while turn.has_reached(self.next_try) {
-            let pause = MAKER_WAITS.get(self.waits);
-            let begin = || MakerCall::begin(turn, stall, &request(pause.is_none()));
-            match (ready!(self.call.get_or_insert_with(begin).poll(turn)), pause) {
-                (Some(Reply::Refused(Refusal::Wait)), Some(&pause)) => {
-                    *self =
-                        Self { call: None, waits: self.waits + 1, next_try: turn.now() + pause };
-                }
-                (reply, _) => return Poll::Ready(reply),
+    fn new(request: Request, tries: u32, deadline: Duration) -> Self {
+        Self { request, call: None, asked: Duration::ZERO, waits: 0, tries, deadline }
+    }
+
+    fn poll(&mut self, turn: &mut Turn, stall: &Stall) -> Poll<Option<Reply>> {
+        while turn.has_reached(self.asked) {
+            let call = self.call.get_or_insert_with(|| {
+                self.asked = turn.now();
+                MakerCall::begin(turn, stall, &self.request)
+            });
+            let reply = ready!(call.poll(turn));
+            self.tries -= u32::from(reply.is_none());
+            let pause = MAKER_WAITS[self.waits.min(MAKER_WAITS.len() - 1)];
+            // A crowd that was told to wait at one moment must not come back at one moment.
+            let next = turn.now() + pause / 2 + pause * u32::from(turn.secret()[0]) / 256;
+            let is_over = !matches!(reply, None | Some(Reply::Refused(Refusal::Wait)));
+            if is_over || self.tries == 0 || next > self.deadline {
+                return Poll::Ready(reply);
             }
+            (self.call, self.asked, self.waits) = (None, next, self.waits + 1);
         }
         Poll::Pending
     }

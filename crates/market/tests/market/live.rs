@@ -5,13 +5,12 @@ use std::time::Duration;
 use bitcoin::Psbt;
 use kestrel_ledger::Tokens;
 use kestrel_market::api::Order;
-use kestrel_market::limits::{FIRM_FOR, HOLD_FOR, SHEET_BLOCKS};
-use kestrel_market::message::{Refusal, Reply, Request, decode, encode};
-use kestrel_market::{
-    Book, Coverage, Firm, Gossip, Listing, Maker, Sheet, Stall, Step, Trade, Wish,
-};
+use kestrel_market::limits::{BOND_CHECK_AFTER, COURTESY_FOR, FIRM_FOR, SHEET_BLOCKS};
+use kestrel_market::message::{Refusal, Reply, Request, Ticket, decode, encode};
+use kestrel_market::{Book, Coverage, Gossip, Listing, Maker, Sheet, Stall, Step, Trade, Wish};
 use kestrel_protocol::Now;
-use kestrel_wallet::{Action, Ledger, Side, Terms};
+use kestrel_wallet::api::{Holding, Requote, Units};
+use kestrel_wallet::{Action, Ledger, Posting, Share, Side, Terms};
 
 use crate::swarm::give;
 use crate::trader::{Trader, market, sell, send};
@@ -23,16 +22,35 @@ struct Table {
     taker: Trader,
     counter: Maker,
     quote: u64,
+    terms: Terms,
     elapsed: Duration,
+    tickets: u8,
 }
+
+struct Firm {
+    ticket: Ticket,
+    share: Share,
+}
+
+const KEY: [u8; 32] = [1; 32];
 
 impl Table {
     /// The maker quotes 300 tokens for 30,000.
     fn new(side: Side) -> Self {
         let (world, mut maker, taker) = market();
         let terms = Terms { side, tokens: Tokens(300), price: 30_000 };
-        let quote = maker.wallet.quote(&world.shown(), 0, terms, Tokens(10), 60).unwrap();
-        Self { world, maker, taker, counter: Maker::new([1; 32]), quote, elapsed: Duration::ZERO }
+        let quote =
+            maker.wallet.quote(&world.shown(), 0, &Posting::new(terms, Tokens(10), 60)).unwrap();
+        Self {
+            world,
+            maker,
+            taker,
+            counter: Maker::new(KEY),
+            quote,
+            terms,
+            elapsed: Duration::ZERO,
+            tickets: 0,
+        }
     }
 
     fn sheet(&mut self, serial: u64) -> Sheet {
@@ -58,17 +76,48 @@ impl Table {
         match self.counter.answer(&mut self.maker.wallet, &shown, now, request) {
             Step::Reply(reply) => reply,
             Step::Settle(settlement) => {
-                settlement.settle(&mut self.maker.wallet, &shown, now, inputs_exist)
+                self.counter.settle(&mut self.maker.wallet, &shown, now, *settlement, inputs_exist)
             }
         }
     }
 
-    fn share(&mut self, insists: bool) -> Result<Box<Firm>, Reply> {
-        let (quote, block) = (self.quote, self.world.shown().block());
-        match self.ask(Request::Share { quote, tokens: Tokens(100), block, insists }, true) {
-            Reply::Firm(firm) => Ok(firm),
+    fn request(&self, caller: &Trader, ticket: Ticket, tokens: u64) -> Request {
+        let bond = caller.wallet.bond(&ticket.bond_text(&KEY), None).unwrap().into();
+        Request::Share { ticket, quote: self.quote, terms: self.terms.part(Tokens(tokens)), bond }
+    }
+
+    /// Asks as `caller`, or else as the taker.
+    fn share_as(&mut self, caller: Option<&Trader>, tokens: u64) -> Result<Firm, Reply> {
+        self.tickets += 1;
+        let ticket = Ticket([self.tickets; 32]);
+        match self.ask(self.request(caller.unwrap_or(&self.taker), ticket, tokens), true) {
+            Reply::Firm(share) => Ok(Firm { ticket, share: *share }),
             other => Err(other),
         }
+    }
+
+    fn share(&mut self, tokens: u64) -> Result<Firm, Reply> {
+        self.share_as(None, tokens)
+    }
+
+    /// Lets the courtesy to new firms run out, with providers that give this answer about bonds.
+    fn linger(&mut self, bonds_exist: bool) {
+        let due = self.counter.bonds_to_check(&self.maker.wallet, self.elapsed + BOND_CHECK_AFTER);
+        for (ticket, _) in due.into_iter().filter(|_| bonds_exist) {
+            self.counter.hold(&self.maker.wallet, ticket);
+        }
+        self.elapsed += COURTESY_FOR;
+    }
+
+    /// Splits the maker's tokens, and gives some callers with a coin each.
+    fn spread(&mut self, parts: u32, callers: u8) -> Vec<Trader> {
+        let split = Action::Split { asset: Holding::Tokens, output: None, parts };
+        self.maker.place(&mut self.world, split);
+        let mut callers: Vec<_> =
+            (0..callers).map(|it| Trader::funded(&mut self.world, 10 + it)).collect();
+        let all = callers.iter_mut().chain([&mut self.maker, &mut self.taker]);
+        all.for_each(|trader| trader.sync(&mut self.world));
+        callers
     }
 
     fn propose(&mut self, firm: &Firm) -> Psbt {
@@ -78,7 +127,7 @@ impl Table {
 
     fn settle(&mut self, firm: &Firm, proposal: &Psbt, inputs_exist: bool) -> Reply {
         self.ask(
-            Request::Settle { firm: firm.clone().into(), proposal: proposal.serialize() },
+            Request::Settle { ticket: firm.ticket, proposal: proposal.serialize() },
             inputs_exist,
         )
     }
@@ -125,16 +174,22 @@ fn only_an_entrys_owner_can_list_quotes_on_it_and_the_newest_sheet_counts() {
 fn a_maker_signs_only_for_its_own_share_in_time_and_only_once() {
     for side in [Side::Buy, Side::Sell] {
         let mut table = Table::new(side);
-        let firm = table.share(false).unwrap();
-        let proposal = table.propose(&firm);
-        let mut altered = firm.clone();
-        altered.share.least_fee_rate = 0;
-        assert_eq!(table.settle(&altered, &proposal, true), Reply::Refused(Refusal::Gone));
+        let mut firm = table.share(100).unwrap();
+        let (proposal, lapsed) = (table.propose(&firm), Reply::Refused(Refusal::Lapsed));
+        let unknown = Firm { ticket: Ticket([0; 32]), share: firm.share.clone() };
+        assert_eq!(table.settle(&unknown, &proposal, true), lapsed);
         assert_eq!(table.settle(&firm, &proposal, false), Reply::Refused(Refusal::Unsound));
-        table.elapsed = FIRM_FOR * 2;
-        assert_eq!(table.settle(&firm, &proposal, true), Reply::Refused(Refusal::Gone));
+        assert_eq!(table.settle(&firm, &proposal, true), lapsed);
 
+        // The taker's own coin is in its proposal, so another asks for the same share.
+        let other = Trader::funded(&mut table.world, 3);
+        table.maker.sync(&mut table.world);
+        firm = table.share_as(Some(&other), 100).unwrap();
         table.elapsed = FIRM_FOR;
+        assert_eq!(table.settle(&firm, &proposal, true), lapsed);
+
+        firm = table.share_as(Some(&other), 100).unwrap();
+        table.elapsed += FIRM_FOR - Duration::from_millis(1);
         let signed = table.settle(&firm, &proposal, true);
         assert!(matches!(signed, Reply::Signed(_)), "{signed:?}");
         assert_eq!(table.settle(&firm, &proposal, false), signed);
@@ -143,13 +198,113 @@ fn a_maker_signs_only_for_its_own_share_in_time_and_only_once() {
 }
 
 #[test]
-fn a_taker_that_never_signs_delays_others_but_cannot_keep_them_out() {
+fn a_firm_outlives_a_change_and_a_withdrawal_but_no_new_one_is_given() {
+    for withdraws in [false, true] {
+        let mut table = Table::new(Side::Sell);
+        let firm = table.share(100).unwrap();
+        let change = Requote { price: Units(60_000), per: Some(Units(300)), ..Requote::default() };
+        table.maker.wallet.requote(&table.world.shown(), 0, table.quote, &change).unwrap();
+        let mut told = Reply::Changed(table.maker.wallet.open_quotes(0)[0]);
+        if withdraws {
+            table.maker.wallet.withdraw_all();
+            told = Reply::Refused(Refusal::Gone);
+        }
+        assert_eq!(table.share(100).err(), Some(told));
+        let bound = |table: &Table| table.counter.bound_until(&table.maker.wallet, table.elapsed);
+        assert_eq!(bound(&table), withdraws.then_some(FIRM_FOR));
+
+        let proposal = table.propose(&firm);
+        assert!(matches!(table.settle(&firm, &proposal, true), Reply::Signed(_)));
+        assert_eq!((bound(&table), table.trades()), (None, vec![(100, 10_000)]));
+    }
+}
+
+#[test]
+fn a_share_needs_a_bond_for_this_maker_and_this_ticket() {
     let mut table = Table::new(Side::Sell);
-    table.share(false).unwrap();
-    assert_eq!(table.share(false), Err(Reply::Refused(Refusal::Wait)));
-    table.share(true).unwrap();
-    table.elapsed = HOLD_FOR;
-    table.share(false).unwrap();
+    let (ticket, quote, terms) = (Ticket([1; 32]), table.quote, table.terms);
+    let bond = |text: Vec<u8>| table.taker.wallet.bond(&text, None).unwrap();
+    let mut stolen = bond(ticket.bond_text(&KEY));
+    stolen.output = table.maker.wallet.bond(b"", None).unwrap().output;
+    for bond in [bond(ticket.bond_text(&[2; 32])), bond(Ticket([2; 32]).bond_text(&KEY)), stolen] {
+        let request = Request::Share { ticket, quote, terms, bond: bond.into() };
+        assert_eq!(table.ask(request, true), Reply::Refused(Refusal::Unsound));
+    }
+}
+
+#[test]
+fn a_hold_keeps_its_output_and_its_part_of_the_quote_for_a_slow_taker() {
+    let mut table = Table::new(Side::Sell);
+    let mut others = table.spread(3, 1);
+    let slow = table.share(100).unwrap();
+    table.linger(true);
+    assert_eq!(table.share_as(others.first(), 201).err(), Some(Reply::Refused(Refusal::Wait)));
+    let quick = table.share_as(others.first(), 200).unwrap();
+    assert_ne!(quick.share.inputs, slow.share.inputs);
+    let (shown, terms) = (table.world.shown(), quick.share.terms.mirrored());
+    let (_, first) = others[0].wallet.propose(&shown, 0, terms, &quick.share, None).unwrap();
+    assert!(matches!(table.settle(&quick, &first, true), Reply::Signed(_)));
+    table.maker.flush(&mut table.world);
+    // The maker's own payment finds other tokens.
+    table.maker.place(&mut table.world, send(&others[0].wallet.receive(false).token_address, 5));
+
+    let second = table.propose(&slow);
+    assert!(matches!(table.settle(&slow, &second, true), Reply::Signed(_)));
+    assert_eq!(table.trades().len(), 2);
+}
+
+#[test]
+fn callers_who_never_finish_hold_at_most_half_the_stock_and_keep_nobody_out() {
+    // The callers' coins, whether they exist, the tokens in each share, and the holds that result.
+    for (coins, exist, tokens, holds) in
+        [(8, true, 10, 4), (1, true, 10, 1), (8, false, 10, 0), (8, true, 70, 2)]
+    {
+        let mut table = Table::new(Side::Sell);
+        let callers = table.spread(8, coins);
+        let flood = |table: &mut Table| {
+            callers.iter().cycle().take(20).for_each(|it| drop(table.share_as(Some(it), tokens)));
+        };
+        flood(&mut table);
+        assert_eq!(table.share(100).err(), Some(Reply::Refused(Refusal::Wait)));
+        table.linger(exist);
+        table.counter.expire(&mut table.maker.wallet, table.elapsed);
+        flood(&mut table);
+
+        // An honest taker gets all that is not held, however many have just asked for it.
+        let free = 300 - holds * tokens;
+        assert!(table.share(free + 1).is_err(), "{coins} {exist} {tokens}");
+        let firm = table.share(free).unwrap();
+        flood(&mut table);
+        let proposal = table.propose(&firm);
+        assert!(matches!(table.settle(&firm, &proposal, true), Reply::Signed(_)));
+    }
+}
+
+#[test]
+fn a_wallet_with_base_coin_alone_lists_a_bid_and_buys() {
+    let mut table = Table::new(Side::Buy);
+    table.maker = Trader::new(&mut table.world, 3);
+    table.world.pay(&table.maker.wallet.receive(false).coin_script, 90_000, 0);
+    table.world.mine(1);
+    [&mut table.maker, &mut table.taker].into_iter().for_each(|it| it.sync(&mut table.world));
+    table.maker.restart(&table.world);
+    let posting = Posting::new(table.terms, Tokens(10), 60);
+    table.quote = table.maker.wallet.quote(&table.world.shown(), 0, &posting).unwrap();
+
+    let sheet = table.sheet(1);
+    let (mut unproven, mut moved, mut older) = (sheet.clone(), sheet.clone(), sheet.clone());
+    unproven.voucher.proof = None;
+    moved.voucher.outpoint.vout += 1;
+    older.voucher.proof.as_mut().unwrap().height -= 1;
+    for forged in [unproven, moved, older] {
+        assert!(table.book(vec![listing(forged)]).book().is_empty());
+    }
+    let gossip = table.book(vec![listing(sheet)]);
+    assert_eq!(gossip.book().rows(Side::Buy, Duration::ZERO).len(), 1);
+    let firm = table.share(100).unwrap();
+    let proposal = table.propose(&firm);
+    table.settle(&firm, &proposal, true);
+    assert_eq!(table.trades(), [(100, 10_000)]);
 }
 
 #[test]
@@ -224,24 +379,25 @@ fn an_order_waits_only_for_rows_that_could_beat_its_choice() {
 }
 
 #[test]
-fn a_sale_spends_no_token_output_on_a_row_that_would_strand_the_rest() {
+fn a_sale_from_one_output_goes_into_every_bid_that_it_needs() {
     let mut table = Table::new(Side::Buy);
     let crumb = Terms { side: Side::Buy, tokens: Tokens(19), price: 19_000 };
-    table.maker.wallet.quote(&table.world.shown(), 0, crumb, Tokens(1), 60).unwrap();
+    table.maker.wallet.quote(&table.world.shown(), 0, &Posting::new(crumb, Tokens(1), 60)).unwrap();
     let plan = |table: &mut Table, tokens: u64| {
         let sheet = listing(table.sheet(0));
         let order = Order { tokens: tokens.into(), dry_run: true, ..Order::default() };
         let wish = Wish::new(&mut table.taker.wallet, &table.world.shown(), Side::Sell, &order);
         let (_, fills) = fills_of(wish.unwrap(), &table.book(vec![sheet]));
+        let (intents, shown): (Vec<_>, _) =
+            (fills.iter().map(|it| it.intent()).collect(), table.world.shown());
+        let (last, earlier) = intents.split_last().unwrap();
+        table.taker.wallet.rehearse(&shown, earlier, last, None).unwrap();
         fills.iter().map(|fill| fill.terms.tokens.0).collect::<Vec<_>>()
     };
-    // The taker has one token output, whose change can't be sold before the next block.
-    assert_eq!([19, 40, 400].map(|tokens| plan(&mut table, tokens)), [[19], [40], [300]]);
-
-    table.world.pay(&table.taker.wallet.receive(true).token_script, 546, 25);
-    table.world.mine(1);
-    [&mut table.maker, &mut table.taker].into_iter().for_each(|it| it.sync(&mut table.world));
-    assert_eq!(plan(&mut table, 40), [19, 21]);
+    assert_eq!(
+        [19, 40, 400].map(|tokens| plan(&mut table, tokens)),
+        [vec![19], vec![19, 21], vec![19, 300]]
+    );
 }
 
 /// Each way to change one byte of a message, for a few values of it.
@@ -260,7 +416,8 @@ fn damaged<T: serde::Serialize + serde::de::DeserializeOwned>(
 fn no_damaged_proposal_or_share_gets_a_signature_on_other_terms() {
     for side in [Side::Buy, Side::Sell] {
         let mut table = Table::new(side);
-        let (firm, shown) = (table.share(false).unwrap(), table.world.shown());
+        let (firm, shown) = (table.share(100).unwrap(), table.world.shown());
+        let asked = table.request(&table.taker, firm.ticket, 100);
         let terms = firm.share.terms.mirrored();
         table.taker.save();
         for share in damaged(&firm.share) {
@@ -279,14 +436,21 @@ fn no_damaged_proposal_or_share_gets_a_signature_on_other_terms() {
 
         let proposal = table.propose(&firm);
         table.maker.save();
-        let whole = Request::Settle { firm, proposal: proposal.serialize() };
+        let whole = Request::Settle { ticket: firm.ticket, proposal: proposal.serialize() };
+        // A proposal ends its firm, whether it is signed or refused, so each gets a new one.
+        let renew = |table: &mut Table| {
+            (table.counter, table.tickets) = (Maker::new(KEY), 0);
+            assert_eq!(table.ask(asked.clone(), true), Reply::Firm(firm.share.clone().into()));
+        };
         for request in damaged(&whole) {
+            renew(&mut table);
             if let Reply::Signed(raw) = table.ask(request, true) {
                 let signed: bitcoin::Transaction = bitcoin::consensus::deserialize(&raw).unwrap();
                 assert_eq!(signed.compute_txid(), proposal.unsigned_tx.compute_txid());
                 table.maker.restart(&table.world);
             }
         }
+        renew(&mut table);
         let reply = table.ask(whole, true);
         assert!(matches!(reply, Reply::Signed(_)), "damage was not why it refused: {reply:?}");
     }

@@ -1,19 +1,20 @@
 //! Orders, listings and cancellations as a node runs them, between real wallets and through hosts.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_ledger::Tokens;
 use kestrel_market::api::{Order, Traded};
+use kestrel_market::limits::{FIRM_FOR, STALLED_BLOCKS, STALLED_TIME};
 use kestrel_market::message::Note;
 use kestrel_market::{Book, Effect, Gossip, OrderError, Situation, Switchboard, Switched, Trading};
-use kestrel_protocol::{Callee, Now, Origin, PeerId, Target};
-use kestrel_wallet::api::State;
-use kestrel_wallet::query::{self, Answer};
-use kestrel_wallet::{Error, Side, Terms};
+use kestrel_protocol::{Callee, Now, Origin, PeerId, Service, Target};
+use kestrel_wallet::api::{Kind, Requote, State, Units};
+use kestrel_wallet::query::{self, Answer, Query};
+use kestrel_wallet::{Error, Posting, Side, Terms};
 
 use crate::swarm::give;
-use crate::trader::{Trader, market};
+use crate::trader::Trader;
 use crate::world::World;
 
 const MAKER: usize = 0;
@@ -27,6 +28,8 @@ struct Node {
     /// The next save of a turn that changes the wallet fails.
     is_disk_full: bool,
     provider_calls: usize,
+    /// What it sends arrives this much later.
+    delay: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -36,42 +39,66 @@ enum Habit {
     Garbling,
 }
 
-/// A maker, a taker, three hosts and one provider who calls every coin unspent. Calls take no time.
+/// A maker, its takers, three hosts and one honest provider.
 struct Floor {
     world: World,
-    nodes: [Node; 2],
+    nodes: Vec<Node>,
     hosts: Vec<(Switchboard, Habit)>,
+    /// Whether the maker's new sheets reach the takers.
+    is_gossiping: bool,
     now: Duration,
-    effects: VecDeque<(usize, Effect)>,
+    effects: BTreeMap<(Duration, usize), (usize, Effect)>,
+    emitted: usize,
+    drained: Vec<Duration>,
     /// The node and the call behind each caller's number, and the host that took it.
     callers: Vec<(usize, u64, usize)>,
     results: Vec<Result<Box<Traded>, OrderError>>,
 }
 
 impl Floor {
-    /// The maker offers 300 tokens for 30,000.
+    /// The maker offers 300 tokens for 30,000 to one taker, and calls take no time.
     fn new() -> Self {
-        let (world, maker, taker) = market();
-        let nodes = [(maker, 1), (taker, 2)].map(|(trader, seed)| Node {
-            trader,
-            trading: Trading::new([seed; 32]),
-            gossip: Gossip::new(Book::new(world.network, 100), true),
-            is_disk_full: false,
-            provider_calls: 0,
-        });
-        let hosts = (0..HOSTS).map(|_| (Switchboard::default(), Habit::Honest)).collect();
-        let (now, effects, callers, results) = Default::default();
-        let mut floor = Self { world, nodes, hosts, now, effects, callers, results };
         let terms = Terms { side: Side::Sell, tokens: Tokens(300), price: 30_000 };
-        let wallet = &mut floor.nodes[MAKER].trader.wallet;
-        wallet.quote(&floor.world.shown(), 0, terms, Tokens(10), 600).unwrap();
-        floor.turn(MAKER);
+        Self::with(
+            1,
+            Posting { fee_budget: Some(Units(0)), ..Posting::new(terms, Tokens(10), 600) },
+        )
+    }
+
+    fn with(takers: u8, posting: Posting) -> Self {
+        let mut world = World::new();
+        let traders: Vec<_> =
+            (1..=1 + takers).map(|it| (Trader::funded(&mut world, it), it)).collect();
+        let node = |(mut trader, seed): (Trader, u8)| {
+            trader.sync(&mut world);
+            let (trading, book) = (Trading::new([seed; 32]), Book::new(world.network, 100));
+            let (gossip, delay) = (Gossip::new(book, true), Duration::ZERO);
+            Node { trader, trading, gossip, is_disk_full: false, provider_calls: 0, delay }
+        };
+        let nodes = traders.into_iter().map(node).collect();
+        let hosts = (0..HOSTS).map(|_| (Switchboard::default(), Habit::Honest)).collect();
+        let (now, effects, emitted, drained, callers, results) = Default::default();
+        let is_gossiping = true;
+        let mut floor = Self {
+            world,
+            nodes,
+            hosts,
+            is_gossiping,
+            now,
+            effects,
+            emitted,
+            drained,
+            callers,
+            results,
+        };
+        floor.nodes[MAKER].trader.wallet.quote(&floor.world.shown(), 0, &posting).unwrap();
+        (0..floor.nodes.len()).for_each(|index| floor.turn(index));
         floor.run(Duration::ZERO);
         floor
     }
 
     fn turn(&mut self, index: usize) {
-        let Node { trader, trading, gossip, is_disk_full, .. } = &mut self.nodes[index];
+        let Node { trader, trading, gossip, is_disk_full, delay, .. } = &mut self.nodes[index];
         let host = |port| (PeerId(u64::from(port)), Target::Relay(([9, 9, 9, 9], port).into()));
         let now = Now { elapsed: self.now, unix: self.now };
         let situation =
@@ -89,22 +116,27 @@ impl Floor {
             trader.restart(&self.world);
         }
         trader.flush(&mut self.world);
-        self.effects.extend(trading.commit(saved).into_iter().map(|effect| (index, effect)));
+        for effect in trading.commit(saved) {
+            self.emitted += 1;
+            self.effects.insert((self.now + *delay, self.emitted), (index, effect));
+        }
     }
 
     /// Runs until nothing is due within `time`.
     fn run(&mut self, time: Duration) {
         let end = self.now + time;
         loop {
-            while let Some((index, effect)) = self.effects.pop_front() {
+            while let Some(next) = self.effects.first_entry().filter(|it| it.key().0 <= self.now) {
+                let (index, effect) = next.remove();
                 self.carry_out(index, effect);
             }
             (0..self.hosts.len()).for_each(|host| self.switch(host));
-            let due = |index: usize| Some((self.nodes[index].trading.deadline()?, index));
-            match [MAKER, TAKER].into_iter().filter_map(due).min() {
+            let due = |index: usize| Some((self.nodes[index].trading.deadline()?, Some(index)));
+            let arrival = self.effects.keys().next().map(|(at, _)| (*at, None));
+            match (0..self.nodes.len()).filter_map(due).chain(arrival).min() {
                 Some((at, index)) if at <= end => {
                     self.now = self.now.max(at);
-                    self.turn(index);
+                    index.into_iter().for_each(|index| self.turn(index));
                 }
                 _ => return self.now = end,
             }
@@ -113,11 +145,17 @@ impl Floor {
 
     fn carry_out(&mut self, index: usize, effect: Effect) {
         match effect {
-            Effect::Ask { call, to: Callee::Provider(_), .. } => {
+            Effect::Ask { call, to: Callee::Provider(_), service, body } => {
+                let Some(Query::Unspent(outputs)) =
+                    query::decode(&body).filter(|_| service == Service::Wallet)
+                else {
+                    return self.nodes[index].trading.answered(call, None);
+                };
+                let exist = outputs.iter().all(|(at, _)| self.world.base.utxo(at, true).is_some());
                 self.nodes[index].provider_calls += 1;
                 self.nodes[index]
                     .trading
-                    .answered(call, Some(query::encode(&Answer::Unspent(true))));
+                    .answered(call, Some(query::encode(&Answer::Unspent(exist))));
             }
             Effect::Ask { call, to, body, .. } => {
                 let host = match to {
@@ -139,9 +177,12 @@ impl Floor {
             Effect::Publish(listing) => {
                 let shown = self.world.shown();
                 self.nodes[index].gossip.publish(listing.clone(), &shown, self.now);
-                give(&mut self.nodes[1 - index].gossip, vec![listing], &shown, self.now);
+                for node in self.nodes.iter_mut().skip(1).filter(|_| self.is_gossiping) {
+                    give(&mut node.gossip, vec![listing.clone()], &shown, self.now);
+                }
             }
             Effect::Traded { result, .. } => self.results.push(result),
+            Effect::Drained { .. } => self.drained.push(self.now),
             Effect::Cancelled { .. } => {}
         }
     }
@@ -176,13 +217,45 @@ impl Floor {
         self.results.pop()
     }
 
-    /// The tokens that each side holds after the next block.
-    fn tokens(&mut self) -> [i128; 2] {
+    /// Has every taker order `tokens` at once, for up to `limit`.
+    fn rush(&mut self, side: Side, tokens: u64, limit: u64) {
+        let order = Order { tokens: tokens.into(), limit: Some(limit.into()), ..Order::default() };
+        self.nodes[TAKER..]
+            .iter_mut()
+            .for_each(|node| _ = node.trading.order(side, order.clone(), None));
+    }
+
+    /// Gives the maker's quote a new price for one token.
+    fn reprice(&mut self, each: i128) {
+        let (wallet, time) = (&mut self.nodes[MAKER].trader.wallet, self.now.as_secs());
+        let change = Requote { price: Units(each), per: Some(Units(1)), ..Requote::default() };
+        if let Some(quote) = wallet.open_quotes(time).first() {
+            wallet.requote(&self.world.shown(), time, quote.id, &change).unwrap();
+        }
+        self.turn(MAKER);
+    }
+
+    fn mine(&mut self) {
         self.world.mine(1);
-        self.nodes.each_mut().map(|Node { trader, .. }| {
-            trader.sync(&mut self.world);
-            trader.balance(&self.world).tokens.total.0
-        })
+        for index in 0..self.nodes.len() {
+            self.nodes[index].trader.sync(&mut self.world);
+            self.turn(index);
+        }
+        self.run(Duration::ZERO);
+    }
+
+    /// The tokens that the maker and the first taker hold after the next block.
+    fn tokens(&mut self) -> [i128; 2] {
+        self.mine();
+        [MAKER, TAKER].map(|index| self.nodes[index].trader.balance(&self.world).tokens.total.0)
+    }
+
+    /// How many of the takers' swaps are confirmed, and how many items have cost them a fee otherwise.
+    fn outcome(&self) -> (usize, usize) {
+        let items = self.nodes[TAKER..].iter().flat_map(|node| node.trader.items());
+        let paid = items.filter(|item| item.kind != Kind::Receive && item.fee > Some(Units(0)));
+        let (done, other): (Vec<_>, Vec<_>) = paid.partition(|item| item.state == State::Confirmed);
+        (done.len(), other.len())
     }
 }
 
@@ -223,4 +296,162 @@ fn no_signature_leaves_a_node_that_could_not_save_it() {
     let refused = floor.buy(Duration::from_secs(30));
     assert_eq!(refused, Some(Err(Error::Storage("full".into()).into())));
     assert_eq!(floor.tokens(), [1_000, 1_000]);
+}
+
+fn seconds(seconds: f64) -> Duration {
+    Duration::from_secs_f64(seconds)
+}
+
+#[test]
+fn fifty_takers_trade_in_one_block_with_a_maker_who_reprices_every_two_seconds() {
+    for (side, limit) in [(Side::Sell, 11_000), (Side::Buy, 9_000)] {
+        let terms = Terms { side, tokens: Tokens(600), price: 600_000 };
+        let mut floor = Floor::with(50, Posting::new(terms, Tokens(1), 600));
+        floor.mine();
+        // Every taker goes by the first price, and one in ten is on a slow line.
+        floor.is_gossiping = false;
+        for (index, node) in floor.nodes.iter_mut().enumerate() {
+            node.delay = seconds(if index % 10 == 9 { 0.4 } else { 0.08 });
+        }
+        floor.rush(side.opposite(), 10, limit);
+        for step in 0..10 {
+            floor.reprice([1_010, 990, 1_020][step % 3]);
+            floor.run(seconds(2.0));
+        }
+        assert!(floor.world.longest_chain() <= 25);
+        floor.mine();
+        assert_eq!(floor.outcome(), (50, 0), "{:?}", floor.results.iter().find(|it| it.is_err()));
+    }
+}
+
+#[test]
+fn takers_who_outnumber_a_quote_or_are_beaten_to_its_coins_pay_for_no_cancellation() {
+    // Those on slow lines outlast the maker's courtesy, and its one output can't be held. It
+    // serves them one after another, so the last two give up.
+    for (delay, tokens, fills) in [(0.05, 100, 3), (1.4, 100, 3), (1.4, 10, 4)] {
+        let terms = Terms { side: Side::Sell, tokens: Tokens(300), price: 30_000 };
+        let mut floor = Floor::with(
+            6,
+            Posting { fee_budget: Some(Units(0)), ..Posting::new(terms, Tokens(10), 600) },
+        );
+        floor.nodes[TAKER..].iter_mut().for_each(|node| node.delay = seconds(delay));
+        floor.rush(Side::Buy, tokens, 100 * tokens);
+        floor.run(seconds(90.0));
+        for _ in 0..=STALLED_BLOCKS {
+            floor.mine();
+            floor.run(STALLED_TIME);
+        }
+        assert_eq!(floor.outcome(), (fills, 0), "{delay} {tokens}: {:?}", floor.results);
+    }
+}
+
+#[test]
+fn a_price_that_has_moved_past_the_limit_costs_nothing_and_hides_the_maker_only_until_its_next_sheet()
+ {
+    let mut floor = Floor::new();
+    for _ in 0..5 {
+        floor.is_gossiping = false;
+        floor.reprice(101);
+        let refusal = floor.buy(Duration::ZERO).unwrap().unwrap_err().to_string();
+        assert!(refusal.contains("now quotes 300 KST for 0.000303 coin"), "{refusal}");
+        floor.is_gossiping = true;
+        floor.reprice(100);
+        floor.run(Duration::ZERO);
+    }
+    assert_eq!(floor.buy(Duration::ZERO).unwrap().unwrap().price, Units(10_000));
+}
+
+#[test]
+fn a_taker_follows_a_quote_that_was_withdrawn_and_posted_anew() {
+    let mut floor = Floor::new();
+    floor.is_gossiping = false;
+    let (wallet, terms) = (
+        &mut floor.nodes[MAKER].trader.wallet,
+        Terms { side: Side::Sell, tokens: Tokens(200), price: 18_000 },
+    );
+    wallet.withdraw_all();
+    wallet.quote(&floor.world.shown(), 0, &Posting::new(terms, Tokens(50), 600)).unwrap();
+    assert_eq!(floor.buy(Duration::ZERO).unwrap().unwrap().price, Units(9_000));
+}
+
+#[test]
+fn an_order_says_so_if_its_fee_rate_is_below_a_makers_least() {
+    let terms = Terms { side: Side::Sell, tokens: Tokens(300), price: 30_000 };
+    let mut floor = Floor::with(
+        1,
+        Posting { least_fee_rate: Some(7.5), ..Posting::new(terms, Tokens(100), 600) },
+    );
+    let refusal = floor.buy(Duration::ZERO).unwrap().unwrap_err().to_string();
+    assert!(refusal.contains("fee rate of at least 7.5"), "{refusal}");
+}
+
+#[test]
+fn a_withdrawal_is_over_once_the_swap_under_way_is_or_its_firm_has_lapsed() {
+    for finishes in [true, false] {
+        let mut floor = Floor::new();
+        floor.nodes[TAKER].delay = seconds(1.0);
+        assert_eq!(floor.buy(seconds(2.5)), None);
+        if !finishes {
+            floor.hosts.iter_mut().for_each(|host| host.1 = Habit::Silent);
+        }
+        floor.nodes[MAKER].trader.wallet.withdraw_all();
+        floor.nodes[MAKER].trading.drain(1);
+        floor.run(seconds(30.0));
+        let (end, tokens) =
+            if finishes { (seconds(4.0), 100) } else { (seconds(2.0) + FIRM_FOR, 0) };
+        assert_eq!(
+            (floor.drained.clone(), floor.tokens()),
+            (vec![end], [1_000 - tokens, 1_000 + tokens])
+        );
+    }
+}
+
+#[test]
+fn a_swap_that_a_restart_cut_short_is_cancelled_at_once() {
+    let mut floor = Floor::new();
+    floor.nodes[TAKER].delay = seconds(1.0);
+    assert_eq!(floor.buy(seconds(3.5)), None);
+    floor.effects.clear();
+    let taker = &mut floor.nodes[TAKER];
+    taker.trader.restart(&floor.world);
+    taker.trading = Trading::new([99; 32]);
+    assert_eq!(taker.trader.items()[0].state, State::Signed);
+    floor.turn(TAKER);
+    assert_eq!(floor.nodes[TAKER].trader.items()[0].state, State::Cancelling);
+}
+
+#[test]
+fn a_quote_that_is_only_made_to_last_longer_stays_listed() {
+    let mut floor = Floor::new();
+    let change = Requote {
+        price: Units(100),
+        per: Some(Units(1)),
+        seconds: Some(600),
+        ..Requote::default()
+    };
+    for _ in 0..3 {
+        let (wallet, time) = (&mut floor.nodes[MAKER].trader.wallet, floor.now.as_secs());
+        let id = wallet.open_quotes(time)[0].id;
+        wallet.requote(&floor.world.shown(), time, id, &change).unwrap();
+        floor.turn(MAKER);
+        floor.run(seconds(400.0));
+    }
+    assert!(floor.buy(Duration::ZERO).unwrap().is_ok());
+}
+
+#[test]
+fn takers_who_come_back_with_their_change_do_not_fill_each_others_chains() {
+    for (takers, rounds) in [(5, 15), (20, 4)] {
+        let terms = Terms { side: Side::Sell, tokens: Tokens(900), price: 900_000 };
+        let mut floor = Floor::with(takers, Posting::new(terms, Tokens(1), 600));
+        floor.mine();
+        floor.nodes.iter_mut().for_each(|node| node.delay = seconds(0.05));
+        for _ in 0..rounds {
+            floor.rush(Side::Buy, 2, 2_000);
+            floor.run(seconds(5.0));
+        }
+        assert!(floor.world.longest_chain() <= 25);
+        floor.mine();
+        assert_eq!(floor.outcome(), (usize::from(takers) * rounds, 0));
+    }
 }

@@ -4,6 +4,7 @@
 
 mod exchange;
 mod orders;
+mod quotes;
 mod routes;
 mod trades;
 mod trading;
@@ -63,7 +64,9 @@ pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Result<Market, crate::E
     }));
     let (notes, inbox) = crate::fair::channel(MARKET_NOTES);
     let mailbox = setup.mailbox(Service::Market);
-    setup.private_routes(routes::routes().merge(orders::routes()).with_state(market.clone()));
+    setup.private_routes(
+        routes::routes().merge(orders::routes()).merge(quotes::routes()).with_state(market.clone()),
+    );
     setup.spawn(exchange::run(market.clone(), mailbox, notes));
     setup.spawn(market.clone().spread(inbox));
     setup.spawn(trading::run(market.clone(), seed, inputs));

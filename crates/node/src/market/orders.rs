@@ -5,7 +5,7 @@ use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{FromRequestParts, Path};
 use axum::http::request::Parts;
-use kestrel_wallet::api::{Options, Outcome, Sell, Send, Take};
+use kestrel_wallet::api::{Merge, Options, Outcome, Sell, Send, Split, Take};
 use kestrel_wallet::{Action, Order};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -21,6 +21,8 @@ pub(super) fn routes() -> OpenApiRouter<Market> {
         .routes(routes!(take))
         .routes(routes!(reattach))
         .routes(routes!(migrate))
+        .routes(routes!(split))
+        .routes(routes!(merge))
         .routes(routes!(cancel))
         .routes(routes!(bump))
 }
@@ -101,13 +103,36 @@ async fn migrate(desk: Desk, Body(body): Body<Options>) -> Reply<Outcome> {
     desk.place(Action::Migrate, body).await
 }
 
-type Id = Result<Path<u64>, PathRejection>;
+/// Divides one output into several, with a payment to the wallet itself.
+#[utoipa::path(post, path = "/v1/wallet/outputs/split", tag = "wallet", request_body = Split, params(Keyed), security(("token" = [])),
+    responses((status = OK, body = Outcome), Refusal))]
+async fn split(desk: Desk, Body(body): Body<Split>) -> Reply<Outcome> {
+    let Split { asset, parts, output, fee_rate, dry_run, agreed } = body;
+    desk.place(Action::Split { asset, output, parts }, Options { fee_rate, dry_run, agreed }).await
+}
+
+/// Joins several outputs into one, with a payment to the wallet itself.
+#[utoipa::path(post, path = "/v1/wallet/outputs/merge", tag = "wallet", request_body = Merge, params(Keyed), security(("token" = [])),
+    responses((status = OK, body = Outcome), Refusal))]
+async fn merge(desk: Desk, Body(body): Body<Merge>) -> Reply<Outcome> {
+    let Merge { asset, outputs, fee_rate, dry_run, agreed } = body;
+    desk.place(Action::Merge { asset, outputs }, Options { fee_rate, dry_run, agreed }).await
+}
+
+pub(super) type Id = Result<Path<u64>, PathRejection>;
 
 /// Withdraws an offer, or races an unconfirmed payment or swap with a spend to oneself.
+///
+/// A live quote ends as by its `withdraw`.
 #[utoipa::path(post, path = "/v1/wallet/history/{id}/cancel", tag = "wallet", request_body = Options,
     params(("id" = u64, Path), Keyed), security(("token" = [])), responses((status = OK, body = Outcome), Refusal))]
 async fn cancel(desk: Desk, id: Id, Body(body): Body<Options>) -> Reply<Outcome> {
-    desk.place(Action::Cancel(id.map_err(bad_request)?.0), body).await
+    let market = desk.market.clone();
+    let outcome = desk.place(Action::Cancel(id.map_err(bad_request)?.0), body).await?;
+    if matches!(&outcome.0, Outcome::Placed(item) if item.expires.is_some()) {
+        market.drain().await;
+    }
+    Ok(outcome)
 }
 
 /// Replaces an item's unconfirmed transaction with one that pays more.

@@ -3,14 +3,12 @@
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::rejection::{PathRejection, QueryRejection};
-use axum::extract::{Path, Query, State};
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode};
-use kestrel_ledger::Tokens;
-use kestrel_market::api::{Book, Order, Quote, Traded, Trades};
+use kestrel_market::api::{Book, Order, Traded, Trades};
 use kestrel_market::{Coverage, OrderError};
-use kestrel_wallet::api::{Activity, Outcome};
-use kestrel_wallet::{Side, Terms};
+use kestrel_wallet::Side;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
@@ -20,7 +18,7 @@ use super::{Market, Standing};
 use crate::api::ApiError;
 use crate::blocking;
 use crate::limits::{
-    BOOK_PAGE, LONGEST_BOOK_PAGE, LONGEST_POLL, MAX_TRADES, TRADES_PAGE, USUAL_POLL, USUAL_QUOTE_S,
+    BOOK_PAGE, LONGEST_BOOK_PAGE, LONGEST_POLL, MAX_TRADES, TRADES_PAGE, USUAL_POLL,
 };
 use crate::wallet::{Body, Keyed, Refusal, Reply, bad_request, idempotency_key};
 
@@ -29,8 +27,6 @@ pub(super) fn routes() -> OpenApiRouter<Market> {
         .routes(routes!(book))
         .routes(routes!(buy))
         .routes(routes!(sell))
-        .routes(routes!(quote))
-        .routes(routes!(withdraw))
         .routes(routes!(trades))
 }
 
@@ -127,53 +123,6 @@ async fn trade(market: Market, side: Side, order: Order, headers: &HeaderMap) ->
         market.advise(side, &mut traded.advice).await;
     }
     Ok(Json(*traded))
-}
-
-/// Posts a live quote, as an item of the history that is `negotiating`.
-///
-/// Each partial fill is a new item, and the last fill takes over this one.
-#[utoipa::path(post, path = "/v1/market/quotes", tag = "market", request_body = Quote, params(Keyed),
-    security(("token" = [])), responses((status = OK, body = Outcome), Refusal))]
-async fn quote(
-    State(market): State<Market>,
-    headers: HeaderMap,
-    Body(quote): Body<Quote>,
-) -> Reply<Outcome> {
-    let (key, time) = (idempotency_key(&headers)?, market.0.purse.time());
-    let terms = Terms::new(quote.side, quote.tokens, quote.price)?;
-    let least = Tokens(quote.least.map_or(1, |least| least.0.try_into().unwrap_or(0)));
-    market.0.purse.let_search_catch_up().await;
-    let seconds = quote.seconds.unwrap_or(USUAL_QUOTE_S);
-    let post = market.0.purse.reply(move |wallet, ledger| {
-        if quote.dry_run {
-            return wallet.preview_quote(ledger, time, terms, least, seconds).map(Outcome::Preview);
-        }
-        let id = match wallet.recall(key.as_deref(), &quote.identity())? {
-            Some(id) => id,
-            None => {
-                let id = wallet.quote(ledger, time, terms, least, seconds)?;
-                wallet.remember(key.as_deref(), &quote.identity(), id);
-                id
-            }
-        };
-        wallet.activity(id).map(Outcome::Placed)
-    });
-    Ok(Json(market.advised(post.await?.0).await))
-}
-
-/// Ends a live quote, for free. If a taker has just filled the rest, the reply is that swap, untouched.
-#[utoipa::path(post, path = "/v1/market/quotes/{id}/withdraw", tag = "market", params(("id" = u64, Path)),
-    security(("token" = [])), responses((status = OK, body = Activity), Refusal))]
-async fn withdraw(
-    State(market): State<Market>,
-    id: Result<Path<u64>, PathRejection>,
-) -> Reply<Activity> {
-    let Path(id) = id.map_err(bad_request)?;
-    market
-        .0
-        .purse
-        .reply(move |wallet, _| wallet.withdraw(id).and_then(|()| wallet.activity(id)))
-        .await
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -19,6 +19,7 @@ type Outcome = Result<Box<Traded>, OrderError>;
 /// The API's connections and the peers' open calls bound how many of these can wait.
 pub(super) enum Input {
     Order { side: Side, order: Order, key: Option<String>, reply: oneshot::Sender<Outcome> },
+    Drain(oneshot::Sender<()>),
     Delivered(Call, Vec<u8>),
     Answered(u64, Option<Bytes>),
 }
@@ -35,6 +36,14 @@ impl Market {
         self.0.trading.send(Input::Order { side, order, key, reply }).ok()?;
         outcome.await.ok()
     }
+
+    /// Waits until no taker can complete a swap with a quote that has ended.
+    pub(super) async fn drain(&self) {
+        let (reply, over) = oneshot::channel();
+        // A node that is stopping completes no more swaps either.
+        let _ = self.0.trading.send(Input::Drain(reply));
+        let _ = over.await;
+    }
 }
 
 struct Driver {
@@ -43,6 +52,7 @@ struct Driver {
     trading: Arc<Mutex<Trading>>,
     orders: BTreeMap<u64, oneshot::Sender<Outcome>>,
     callers: BTreeMap<u64, Call>,
+    waiters: BTreeMap<u64, oneshot::Sender<()>>,
     last_caller: u64,
 }
 
@@ -55,8 +65,10 @@ pub(super) async fn run(
     let (mut progress, mut unlocked) = (purse.progress(), purse.unlocked());
     let (mut peers, mut standing, mut view) =
         (handle.peers(), market.0.standing.subscribe(), handle.view());
-    let (trading, (orders, callers)) = (Arc::new(Trading::new(seed).into()), Default::default());
-    let mut driver = Driver { market: market.clone(), trading, orders, callers, last_caller: 0 };
+    let (trading, (orders, callers, waiters)) =
+        (Arc::new(Trading::new(seed).into()), Default::default());
+    let mut driver =
+        Driver { market: market.clone(), trading, orders, callers, waiters, last_caller: 0 };
     progress.mark_changed();
     loop {
         let (deadline, awaits_book, awaits_peers) = {
@@ -102,6 +114,11 @@ impl Driver {
                 trading.delivered(self.last_caller, call.origin, sealed);
                 self.callers.insert(self.last_caller, call);
             }
+            Input::Drain(reply) => {
+                self.last_caller += 1;
+                trading.drain(self.last_caller);
+                self.waiters.insert(self.last_caller, reply);
+            }
             Input::Answered(call, body) => trading.answered(call, body.map(Into::into)),
         }
     }
@@ -129,6 +146,9 @@ impl Driver {
                     if let Some((call, body)) = self.callers.remove(&caller).zip(body) {
                         call.answer(body.into());
                     }
+                }
+                Effect::Drained { waiter } => {
+                    _ = self.waiters.remove(&waiter).map(|it| it.send(()))
                 }
                 Effect::Publish(listing) => listings.push(listing),
                 Effect::Traded { order, result } => {

@@ -5,7 +5,7 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use kestrel_wallet::api::{Activity, Addresses, Balance, History, Receive};
+use kestrel_wallet::api::{Activity, Addresses, Balance, History, Outputs, Receive};
 use kestrel_wallet::limits::SEARCH_GRACE;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -21,6 +21,7 @@ pub(super) fn routes() -> OpenApiRouter<Purse> {
     OpenApiRouter::new()
         .routes(routes!(receive))
         .routes(routes!(balance))
+        .routes(routes!(outputs))
         .routes(routes!(history))
         .routes(routes!(history_csv))
         .routes(routes!(item))
@@ -42,6 +43,14 @@ async fn receive(
 async fn balance(State(purse): State<Purse>) -> Reply<Balance> {
     purse.let_search_finish(BALANCE_PATIENCE).await;
     purse.reply(|wallet, ledger| wallet.balance(ledger)).await
+}
+
+/// The outputs that the wallet holds, or will once its unconfirmed transactions are mined.
+#[utoipa::path(get, path = "/v1/wallet/outputs", tag = "wallet", security(("token" = [])),
+    responses((status = OK, body = Outputs), Refusal))]
+async fn outputs(State(purse): State<Purse>) -> Reply<Outputs> {
+    purse.let_search_finish(BALANCE_PATIENCE).await;
+    purse.reply(|wallet, ledger| wallet.outputs(ledger)).await
 }
 
 type Id = Result<Path<u64>, PathRejection>;

@@ -16,7 +16,7 @@ use kestrel_chain::is_marked;
 use kestrel_ledger::{Payload, Tokens, find_nonce};
 
 use crate::trader::Trader;
-use crate::world::{MARK, World};
+use crate::world::{MARK, RING_KEYS, World};
 
 pub struct Cheat(BTreeMap<ScriptBuf, Keypair>);
 
@@ -60,7 +60,7 @@ impl Cheat {
         let master =
             Xpriv::new_master(NetworkKind::Test, trader.seed().bytes().as_slice()).unwrap();
         for branch in ["0'/0", "0'/1", "4936532'/0", "4936532'/1", "4936532'/2"] {
-            for index in 0..10 {
+            for index in 0..RING_KEYS {
                 let path: DerivationPath = format!("m/86'/1'/{branch}/{index}").parse().unwrap();
                 let key = master.derive_priv(&secp, &path).unwrap().to_keypair(&secp);
                 let script = ScriptBuf::new_p2tr(&secp, key.x_only_public_key().0, None);
@@ -71,9 +71,19 @@ impl Cheat {
     }
 
     /// Signs the inputs that it has keys for, and leaves the others as they are.
-    pub fn sign(&self, world: &World, mut tx: Transaction) -> Transaction {
-        let prevouts: Vec<_> =
-            tx.input.iter().map(|input| prevout(world, input.previous_output)).collect();
+    pub fn sign(&self, world: &World, tx: Transaction) -> Transaction {
+        let prevouts = tx.input.iter().map(|input| prevout(world, input.previous_output)).collect();
+        self.sign_for(tx, prevouts)
+    }
+
+    /// The same for a proposal, whose parents the chain may not have seen.
+    pub fn sign_with(&self, psbt: &Psbt) -> Transaction {
+        let prevouts =
+            psbt.inputs.iter().map(|input| input.witness_utxo.clone().unwrap()).collect();
+        self.sign_for(psbt.clone().extract_tx_unchecked_fee_rate(), prevouts)
+    }
+
+    fn sign_for(&self, mut tx: Transaction, prevouts: Vec<TxOut>) -> Transaction {
         for (index, key) in prevouts
             .iter()
             .enumerate()

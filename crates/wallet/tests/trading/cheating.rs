@@ -4,7 +4,7 @@
 use bitcoin::{OutPoint, Psbt, ScriptBuf, Sequence, Transaction, TxOut, WPubkeyHash, hashes::Hash};
 use kestrel_ledger::{Tokens, find_nonce};
 use kestrel_wallet::api::{State, Units};
-use kestrel_wallet::{Action, Error, Offer, Order, Share, Side, Terms};
+use kestrel_wallet::{Action, Error, Offer, Order, Posting, Share, Side, Stalled, Terms};
 
 use crate::cheat::{Cheat, build, input, output, payload, prevout};
 use crate::trader::{COIN, TOKENS, Trader, market, send};
@@ -47,6 +47,8 @@ impl Table {
             inputs: vec![(outpoint, spent)],
             outputs,
             least_fee_rate: 0,
+            parents: Vec::new(),
+            quota: Default::default(),
         }
     }
 
@@ -71,7 +73,7 @@ impl Table {
     fn quote(&mut self, side: Side) -> (Share, Transaction) {
         let terms = Terms { side, ..BUY };
         let (shown, maker) = (self.world.shown(), &mut self.honest.wallet);
-        let id = maker.quote(&shown, 0, terms, terms.tokens, 60).unwrap();
+        let id = maker.quote(&shown, 0, &Posting::new(terms, terms.tokens, 60)).unwrap();
         let share = maker.share(&shown, 0, (id, terms.tokens), &Default::default()).unwrap();
         let (_, psbt) = self
             .rogue
@@ -436,7 +438,7 @@ fn stalling_after_the_first_signature() {
             (table.honest.state(id), table.honest.balance(&table.world).coin.spendable),
             (State::Signed, Units(0))
         );
-        assert_eq!(table.honest.wallet.stalled_swaps(), [id]);
+        assert_eq!(table.honest.wallet.stalled_swaps(), [(id, Stalled::Unsigned)]);
         assert_eq!(
             table.honest.place(&mut table.world, Action::Cancel(id)).state,
             State::Cancelling

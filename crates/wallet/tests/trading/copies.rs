@@ -2,7 +2,7 @@
 
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Kind, State, Units};
-use kestrel_wallet::{Action, Error, Ledger, Origin, Side, Terms};
+use kestrel_wallet::{Action, Error, Ledger, Origin, Posting, Side, Terms};
 
 use crate::cheat::{Cheat, build, output, payload, prevout};
 use crate::quotes::fill;
@@ -46,7 +46,7 @@ fn a_file_from_before_the_first_sync_finds_later_deposits() {
 fn a_backup_does_not_bring_back_a_quote_that_may_have_ended() {
     let (mut world, mut lost, _) = market();
     let terms = Terms { side: Side::Sell, tokens: Tokens(300), price: 10_000 };
-    let id = lost.wallet.quote(&world.shown(), 0, terms, Tokens(1), 600).unwrap();
+    let id = lost.wallet.quote(&world.shown(), 0, &Posting::new(terms, Tokens(1), 600)).unwrap();
     lost.save();
     let mut found = lost.backed_up(&world);
     found.restart(&world);
@@ -227,7 +227,8 @@ fn old_folder() -> (World, Trader, Trader) {
     for _ in 0..60 {
         let terms = Terms { side: Side::Buy, tokens: Tokens(1), price: 1_000 };
         other.sync(&mut world);
-        let quote = other.wallet.quote(&world.shown(), 0, terms, Tokens(1), 60).unwrap();
+        let quote =
+            other.wallet.quote(&world.shown(), 0, &Posting::new(terms, Tokens(1), 60)).unwrap();
         fill(&mut world, &mut other, &mut trader, quote, 1);
         world.mine(3);
         trader.sync(&mut world);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kestrel_ledger::Tokens;
 use kestrel_store::{Journal, MemoryDisk};
 use kestrel_wallet::api::{Activity, Outcome, State, Units};
-use kestrel_wallet::{Action, Ledger, Order, Side, Terms, Wallet};
+use kestrel_wallet::{Action, Ledger, Order, Posting, Side, Terms, Wallet};
 
 use crate::trader::{COIN, Trader, market, sell, send};
 use crate::world::{Shown, World};
@@ -90,7 +90,8 @@ fn an_acknowledged_cancellation_survives_a_power_cut_and_is_sent_after_it() {
     world.pay(&trader.wallet.receive(true).coin_script, COIN, 0);
     world.mine_only(vec![world.sent.last().unwrap().clone()]);
     trader.sync(&mut world);
-    let quote = trader.wallet.quote(&world.shown(), 0, terms, Tokens(1), 600).unwrap();
+    let quote =
+        trader.wallet.quote(&world.shown(), 0, &Posting::new(terms, Tokens(1), 600)).unwrap();
     trader.save();
     let (start, ids) = (MemoryDisk::new(), [payment, offer, quote]);
     Journal::open(Arc::new(start.clone()), "wallet").unwrap().0.append_all(&trader.writes).unwrap();

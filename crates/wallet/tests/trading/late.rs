@@ -3,7 +3,7 @@
 
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, Kind, Units};
-use kestrel_wallet::{Action, Error, Side, Terms};
+use kestrel_wallet::{Action, Error, Posting, Side, Terms};
 
 use crate::cheat::Cheat;
 use crate::quotes::fill;
@@ -57,7 +57,7 @@ fn states_no_wrong_amount(trade: impl Fn(&mut World, &mut Trader, &mut Trader)) 
 
 fn live_swap(side: Side, world: &mut World, maker: &mut Trader, taker: &mut Trader, tokens: u64) {
     let terms = Terms { side, tokens: Tokens(tokens), price: 16_500 };
-    let quote = maker.wallet.quote(&world.shown(), 0, terms, Tokens(1), 60).unwrap();
+    let quote = maker.wallet.quote(&world.shown(), 0, &Posting::new(terms, Tokens(1), 60)).unwrap();
     fill(world, maker, taker, quote, tokens);
 }
 

@@ -5,7 +5,7 @@ use bitcoin::secp256k1::Secp256k1;
 use bitcoin::{NetworkKind, Psbt, Witness};
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, Agreed, Balance, Outcome, Preview, State, Units};
-use kestrel_wallet::{Action, Error, FeeLimit, Intent, Order, Seed, Side, Signer, Terms};
+use kestrel_wallet::{Action, Error, FeeLimit, Intent, Order, Posting, Seed, Side, Signer, Terms};
 
 use crate::cheat::Cheat;
 use crate::trader::{COIN, TOKENS, Trader, market, sell, send};
@@ -78,16 +78,16 @@ fn no_payment_rests_on_a_transaction_that_someone_else_can_replace() {
 
         let to = other.wallet.receive(false);
         let all = Action::Send { to: to.coin_address.clone(), amount: None };
-        for action in [send(&to.coin_address, 5_000), send(&to.token_address, 5), all, sell(5, 900)]
-        {
+        for action in [send(&to.coin_address, 5_000), send(&to.token_address, 5), all] {
             let refusal = trader.order(&mut world, action.clone()).unwrap_err();
             assert!(matches!(refusal, Error::InsufficientCoin { spendable: 0, .. }), "{refusal}");
             assert_eq!(preview(&mut trader, &world, action), Err(refusal));
         }
         let coin = trader.balance(&world).coin;
         assert_eq!((coin.spendable, coin.swappable), (Units(0), coin.waiting));
-        // A purchase that is lost with its parent costs nothing, and leaves nobody unpaid.
+        // A purchase or an offer that is lost with its parent costs nothing, and leaves nobody unpaid.
         trader.place(&mut world, second);
+        trader.place(&mut world, sell(950, 900));
         confirm(&mut world, [&mut trader, &mut other]);
         trader.place(&mut world, send(&to.coin_address, 5_000));
     }
@@ -99,11 +99,11 @@ fn the_balance_the_rehearsal_and_the_swap_agree_on_what_can_be_sold() {
     let (_, offer) = maker.list(&mut world, 50, 9_000);
     taker.sync(&mut world);
     taker.place(&mut world, Action::Take(offer));
-    let bid = Terms { side: Side::Buy, tokens: Tokens(1_050), price: 105_000 };
-    let quote = maker.wallet.quote(&world.shown(), 0, bid, Tokens(1), 60).unwrap();
+    let bid = Terms { side: Side::Buy, tokens: Tokens(1_100), price: 110_000 };
+    let quote = maker.wallet.quote(&world.shown(), 0, &Posting::new(bid, Tokens(1), 60)).unwrap();
     let swappable = taker.balance(&world).tokens.swappable;
-    assert_eq!((swappable, lines(&mut taker, &world)), (TOKENS.into(), [1_000, 50, 0]));
-    for (tokens, can) in [(1_001, false), (1_000, true)] {
+    assert_eq!((swappable, lines(&mut taker, &world)), (Units(1_050), [1_000, 50, 0]));
+    for (tokens, can) in [(1_051, false), (1_050, true)] {
         let shown = world.shown();
         let share = maker.wallet.share(&shown, 0, (quote, Tokens(tokens)), &Default::default());
         let (share, terms) = share.map(|share| (share.clone(), share.terms.mirrored())).unwrap();
@@ -124,7 +124,7 @@ fn a_maker_with_many_outputs_costs_no_more_than_was_agreed() {
     confirm(&mut world, [&mut maker, &mut taker]);
     let (ask, shown) =
         (Terms { side: Side::Sell, tokens: Tokens(230_000), price: 9_000 }, world.shown());
-    let quote = maker.wallet.quote(&shown, 0, ask, Tokens(1), 60).unwrap();
+    let quote = maker.wallet.quote(&shown, 0, &Posting::new(ask, Tokens(1), 60)).unwrap();
     let share = maker.wallet.share(&shown, 0, (quote, ask.tokens), &Default::default()).unwrap();
     assert_eq!((share.inputs.len(), share.outputs.len()), (12, 3));
     let cost = taker.wallet.rehearse(&shown, &[], &Intent::Live(ask.mirrored()), None).unwrap();
@@ -193,7 +193,7 @@ fn a_quote_says_when_it_is_paused_and_why() {
     confirm(&mut world, [&mut maker, &mut other]);
 
     let ask = Terms { side: Side::Sell, tokens: Tokens(300), price: 9_000 };
-    let id = maker.wallet.quote(&world.shown(), 0, ask, Tokens(1), 86_400).unwrap();
+    let id = maker.wallet.quote(&world.shown(), 0, &Posting::new(ask, Tokens(1), 86_400)).unwrap();
     let paused = |maker: &mut Trader| {
         let why = maker.wallet.activity(id).unwrap().paused;
         assert_eq!(maker.wallet.open_quotes(0)[0].most == Tokens::ZERO, why.is_some());
@@ -209,7 +209,9 @@ fn a_quote_says_when_it_is_paused_and_why() {
     maker.wallet.unlock(Signer::new(&seed, 1)).unwrap();
     assert_eq!(paused(&mut maker), "");
     maker.place(&mut world, send(&other.wallet.receive(false).token_address, 5));
-    assert!(paused(&mut maker).contains("confirmed and free"));
+    assert_eq!(paused(&mut maker), "", "takers can check the change");
+    maker.place(&mut world, Action::Bump(id + 1));
+    assert!(paused(&mut maker).contains("waits for a block"));
     confirm(&mut world, [&mut maker, &mut other]);
     assert_eq!((paused(&mut maker), maker.state(id)), (String::new(), State::Negotiating));
 }

@@ -2,8 +2,8 @@
 
 use bitcoin::Amount;
 use kestrel_chain::{RUN_BLOCKS, is_marked};
-use kestrel_wallet::api::{Change, Kind, Outcome, State, Units};
-use kestrel_wallet::{Action, Error, Ledger, Order, Side, Terms};
+use kestrel_wallet::api::{Change, Event, Kind, Outcome, State, Units};
+use kestrel_wallet::{Action, Error, Ledger, Order, Posting, Side, Terms};
 
 use crate::cheat::{Cheat, build, output, payload, prevout};
 use crate::trader::{COIN, HONEST, LIAR, TOKENS, Trader, market, offer_of, sell, send};
@@ -57,7 +57,10 @@ fn nothing_is_signed_or_confirmed_unless_synced() {
     }
     assert_eq!(buyer.wallet.place(&unsynced, 0, &Action::Take(offer).into()), Err(Error::Unsynced));
     let terms = Terms { side: Side::Buy, tokens: kestrel_ledger::Tokens(1), price: 1_000 };
-    assert_eq!(buyer.wallet.quote(&unsynced, 0, terms, terms.tokens, 60), Err(Error::Unsynced));
+    assert_eq!(
+        buyer.wallet.quote(&unsynced, 0, &Posting::new(terms, terms.tokens, 60)),
+        Err(Error::Unsynced)
+    );
     assert_eq!(buyer.wallet.balance(&unsynced), Err(Error::Unsynced));
 }
 
@@ -195,14 +198,20 @@ fn a_cancellation_that_is_lost_with_the_coin_for_its_fee_is_not_forgotten() {
     rival.save();
     trader.place(&mut world, Action::Take(offer));
     trader.place(&mut world, Action::Cancel(id));
+    let cancelled_at = trader.wallet.last_event();
     assert_eq!(trader.wallet.lost_cancellations(), Vec::<u64>::new());
     world.mine_only(rival.wallet.poll_send().unwrap().transactions);
     trader.restart(&world);
     trader.sync(&mut world);
-    assert_eq!((trader.state(id), trader.wallet.open_offers()), (State::Signed, vec![]));
+    assert_eq!((trader.state(id), trader.wallet.open_offers()), (State::Cancelling, vec![]));
+    let item = trader.wallet.activity(id).unwrap();
+    assert!(!item.offer.unwrap().open && item.paused.unwrap().contains("was lost"));
+    let is_reopened = |event: &Event| matches!(event.change, Change::Activity { id: its, state: State::Signed, .. } if its == id);
+    assert!(!trader.wallet.events(cancelled_at).unwrap().iter().any(is_reopened));
     assert_eq!(trader.wallet.lost_cancellations(), [id]);
 
-    trader.place(&mut world, Action::Cancel(id));
+    trader.wallet.cancel_unattended(&world.shown(), 0, id).unwrap();
+    trader.flush(&mut world);
     world.mine(1);
     trader.audit(&mut world);
     assert_eq!((trader.state(id), trader.wallet.lost_cancellations()), (State::Cancelled, vec![]));

@@ -1,10 +1,9 @@
 //! Live quotes between honest traders, and takers who want more than was quoted.
 
-use std::collections::BTreeSet;
-
+use bitcoin::Transaction;
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{State, Units};
-use kestrel_wallet::{Action, Error, Share, Side, Terms};
+use kestrel_wallet::{Action, Error, Posting, Share, Side, Stalled, Terms};
 
 use crate::trader::{COIN, TOKENS, Trader, market};
 use crate::world::World;
@@ -15,14 +14,36 @@ fn terms(side: Side) -> Terms {
     Terms { side, tokens: Tokens(300), price: 10_000 }
 }
 
-fn share(
+pub fn post(maker: &mut Trader, world: &World, terms: Terms) -> u64 {
+    maker.wallet.quote(&world.shown(), 0, &Posting::new(terms, Tokens(1), 60)).unwrap()
+}
+
+pub fn share(
     maker: &mut Trader,
     world: &World,
     time: u64,
     quote: u64,
     tokens: u64,
 ) -> Result<Share, Error> {
-    maker.wallet.share(&world.shown(), time, (quote, Tokens(tokens)), &BTreeSet::new())
+    maker.wallet.share(&world.shown(), time, (quote, Tokens(tokens)), &Default::default())
+}
+
+/// Trades part of a quote, and leaves the swap in the mempool.
+#[track_caller]
+pub fn swap(
+    world: &mut World,
+    maker: &mut Trader,
+    taker: &mut Trader,
+    quote: u64,
+    tokens: u64,
+) -> Transaction {
+    let (share, shown) = (share(maker, world, 0, quote, tokens).unwrap(), world.shown());
+    let (id, psbt) = taker.wallet.propose(&shown, 0, share.terms.mirrored(), &share, None).unwrap();
+    let signed = maker.wallet.accept(&shown, 0, &share, psbt).unwrap();
+    taker.wallet.complete(id, signed.clone()).unwrap();
+    [maker, taker].into_iter().for_each(|trader| trader.flush(world));
+    assert!(world.base.pending(&signed.compute_txid()).is_some());
+    signed
 }
 
 /// Trades part of a quote, mines it, and gives the taker's fee.
@@ -36,7 +57,10 @@ pub fn fill(
     let share = share(maker, world, 0, quote, tokens).unwrap();
     let (id, psbt) =
         taker.wallet.propose(&world.shown(), 0, share.terms.mirrored(), &share, None).unwrap();
-    assert_eq!((taker.state(id), taker.wallet.stalled_swaps()), (State::Signed, vec![id]));
+    assert_eq!(
+        (taker.state(id), taker.wallet.stalled_swaps()),
+        (State::Signed, vec![(id, Stalled::Unsigned)])
+    );
     let signed = maker.wallet.accept(&world.shown(), 0, &share, psbt.clone()).unwrap();
     maker.save();
     maker.restart(world);
@@ -58,7 +82,10 @@ pub fn fill(
 fn a_quote_is_filled_in_parts_and_never_beyond_its_amount() {
     for (side, sign, prices) in [(Side::Sell, -1, [3_334, 6_667]), (Side::Buy, 1, [3_333, 6_666])] {
         let (mut world, mut maker, mut taker) = market();
-        let quote = maker.wallet.quote(&world.shown(), 0, terms(side), Tokens(50), 60).unwrap();
+        let quote = maker
+            .wallet
+            .quote(&world.shown(), 0, &Posting::new(terms(side), Tokens(50), 60))
+            .unwrap();
         assert!(share(&mut maker, &world, 0, quote, 49).is_err());
 
         let mut fees = fill(&mut world, &mut maker, &mut taker, quote, 100);
@@ -78,7 +105,10 @@ fn a_quote_is_filled_in_parts_and_never_beyond_its_amount() {
 #[test]
 fn giving_a_share_writes_and_reserves_nothing() {
     let (mut world, mut maker, _) = market();
-    let quote = maker.wallet.quote(&world.shown(), 0, terms(Side::Sell), Tokens(1), 60).unwrap();
+    let quote = maker
+        .wallet
+        .quote(&world.shown(), 0, &Posting::new(terms(Side::Sell), Tokens(1), 60))
+        .unwrap();
     maker.flush(&mut world);
     let before = (maker.writes.len(), maker.balance(&world));
     (10..100).for_each(|tokens| drop(share(&mut maker, &world, 0, quote, tokens).unwrap()));
@@ -87,25 +117,18 @@ fn giving_a_share_writes_and_reserves_nothing() {
 }
 
 #[test]
-fn a_quote_that_is_cancelled_or_expired_signs_nothing_more() {
+fn a_quote_that_is_cancelled_or_expired_gives_no_more_shares() {
     for expires in [false, true] {
-        let (mut world, mut maker, mut taker) = market();
-        let quote =
-            maker.wallet.quote(&world.shown(), 0, terms(Side::Sell), Tokens(1), 60).unwrap();
-        let share = share(&mut maker, &world, 59, quote, 100).unwrap();
-        let (_, psbt) =
-            taker.wallet.propose(&world.shown(), 0, share.terms.mirrored(), &share, None).unwrap();
+        let (mut world, mut maker, _) = market();
+        let quote = post(&mut maker, &world, terms(Side::Sell));
         maker.save();
         maker.restart(&world);
-        assert_eq!(maker.wallet.open_quotes(59).len(), 1);
+        share(&mut maker, &world, 59, quote, 100).unwrap();
         if !expires {
             assert_eq!(maker.place(&mut world, Action::Cancel(quote)).fee, Some(Units(0)));
         }
         let time = if expires { 60 } else { 59 };
-        assert!(matches!(
-            maker.wallet.accept(&world.shown(), time, &share, psbt),
-            Err(Error::WrongState(_))
-        ));
+        assert!(matches!(share(&mut maker, &world, time, quote, 100), Err(Error::WrongState(_))));
         assert_eq!(
             (maker.wallet.open_quotes(time), maker.state(quote)),
             (vec![], State::Cancelled)
@@ -119,14 +142,17 @@ fn of_two_takers_with_the_same_share_one_trades() {
     let (mut world, mut maker, mut first) = market();
     let mut second = Trader::funded(&mut world, 3);
     [&mut maker, &mut first].into_iter().for_each(|trader| trader.sync(&mut world));
-    let quote = maker.wallet.quote(&world.shown(), 0, terms(Side::Sell), Tokens(1), 60).unwrap();
+    let quote = maker
+        .wallet
+        .quote(&world.shown(), 0, &Posting::new(terms(Side::Sell), Tokens(1), 60))
+        .unwrap();
     let share = share(&mut maker, &world, 0, quote, 100).unwrap();
     let [(_, won), (lost_id, lost)] = [&mut first, &mut second].map(|taker| {
         taker.wallet.propose(&world.shown(), 0, share.terms.mirrored(), &share, None).unwrap()
     });
     maker.wallet.accept(&world.shown(), 0, &share, won).unwrap();
     assert!(maker.wallet.accept(&world.shown(), 0, &share, lost).is_err());
-    assert_eq!(maker.wallet.open_quotes(0)[0].most, Tokens::ZERO, "its change is not confirmed");
+    assert_eq!(maker.wallet.open_quotes(0)[0].most, Tokens(200));
     maker.flush(&mut world);
     world.mine(1);
     assert_eq!((maker.audit(&mut world).0, first.audit(&mut world).0), (900, 1_100));

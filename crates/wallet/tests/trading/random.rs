@@ -3,7 +3,7 @@
 
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Kind, State, Units};
-use kestrel_wallet::{Action, Error, Ledger, ProviderKey, Side, Terms};
+use kestrel_wallet::{Action, Error, Ledger, Posting, ProviderKey, Side, Terms};
 use proptest::prelude::*;
 
 use crate::trader::{Folder, HONEST, LIAR, Trader, sell, send};
@@ -73,7 +73,7 @@ fn play(
             let terms = Terms { side, tokens: Tokens(size), price: 10 * size };
             me.sync(world);
             you.sync(world);
-            let id = you.wallet.quote(&world.shown(), 0, terms, terms.tokens, 60)?;
+            let id = you.wallet.quote(&world.shown(), 0, &Posting::new(terms, terms.tokens, 60))?;
             let swap = you
                 .wallet
                 .share(&world.shown(), 0, (id, terms.tokens), &Default::default())
@@ -319,6 +319,13 @@ fn trade(moves: &[(Move, usize, u64)]) {
 fn a_child_that_was_to_speed_up_a_lost_swap_costs_nothing() {
     use Move::*;
     trade(&[(SendTokens, 0, 1), (Swap(Side::Sell), 0, 63), (Cancel, 0, 22), (Bump, 2, 273)]);
+}
+
+#[test]
+fn speeding_up_what_rests_on_a_removed_deposit_that_was_never_replayed_is_not_called_unsafe() {
+    use Move::*;
+    let paid = [(Sell, 0, 1), (SendTokens, 0, 228), (Mine, 0, 1), (MissBlocks, 1, 1)];
+    trade(&[&paid[..], &[(Sell, 1, 1), (Take, 0, 1), (Reorganise, 0, 1), (Bump, 1, 12)]].concat());
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, RefusedPart, State, Units};
-use kestrel_wallet::{Action, Error, Order, Side, Terms};
+use kestrel_wallet::{Action, Error, Order, Posting, Side, Terms};
 
 use crate::cheat::{Cheat, build, output, prevout};
 use crate::orders::{agree, preview};
@@ -151,7 +151,7 @@ fn either_side_can_speed_up_a_live_swap() {
     let (mut world, mut maker, mut taker) = market();
     let (ask, shown) =
         (Terms { side: Side::Sell, tokens: Tokens(300), price: 90_000 }, world.shown());
-    let quote = maker.wallet.quote(&shown, 0, ask, Tokens(1), 60).unwrap();
+    let quote = maker.wallet.quote(&shown, 0, &Posting::new(ask, Tokens(1), 60)).unwrap();
     let share = maker.wallet.share(&shown, 0, (quote, ask.tokens), &Default::default()).unwrap();
     let (id, psbt) = taker.wallet.propose(&shown, 0, ask.mirrored(), &share, None).unwrap();
     let swap = maker.wallet.accept(&shown, 0, &share, psbt).unwrap();
@@ -193,12 +193,11 @@ fn the_preview_of_a_bump_says_that_an_offers_text_ends() {
 }
 
 #[test]
-fn an_item_that_rests_on_a_removed_deposit_says_so_and_can_be_amended_once_that_is_back() {
+fn an_item_that_rests_on_a_removed_deposit_can_be_cancelled_and_says_why_it_can_not_be_sped_up() {
     let (mut world, mut payer, _) = market();
     let mut payee = Trader::new(&mut world, 3);
     let to = payee.wallet.receive(false);
-    world.pay(&to.coin_script, COIN, 0);
-    world.pay(&to.coin_script, COIN, 0);
+    (0..4).for_each(|_| _ = world.pay(&to.coin_script, COIN, 0));
     world.mine(1);
     // The payee never sees the deposit's parent, so it can't replay the deposit while that is out.
     payer.sync(&mut world);
@@ -207,21 +206,21 @@ fn an_item_that_rests_on_a_removed_deposit_says_so_and_can_be_amended_once_that_
     world.mine(1);
     payee.sync(&mut world);
     let item = payee.place(&mut world, sell(1, 100));
+    let back = payee.place(&mut world, send(&payer.wallet.receive(false).token_address, 5));
     world.reorganise(1, Vec::new());
     payee.sync(&mut world);
 
-    for action in [Action::Bump(item.id), Action::Cancel(item.id)] {
-        let refusal = payee.order(&mut world, action).unwrap_err();
-        assert!(
-            matches!(&refusal, Error::WrongState(why) if why.contains("a reorganisation removed")),
-            "{refusal:?}"
-        );
-    }
+    let refusal = payee.order(&mut world, Action::Bump(back.id)).unwrap_err();
+    assert!(
+        matches!(&refusal, Error::WrongState(why) if why.contains("a reorganisation removed")),
+        "{refusal:?}"
+    );
+    // A cancellation pays only the wallet itself, so it can lose nothing.
+    payee.order(&mut world, Action::Cancel(back.id)).unwrap();
+    let agreed = preview(&mut payee, &world, Action::Cancel(item.id)).unwrap().agreed;
+    payee.order(&mut world, Order { agreed, ..Action::Cancel(item.id).into() }).unwrap();
 
     payer.sync(&mut world);
-    world.mine(1);
-    payee.sync(&mut world);
-    payee.place(&mut world, Action::Cancel(item.id));
     world.mine(7);
     assert_eq!(payee.audit(&mut world).0, 133);
     assert_eq!(payee.state(item.id), State::Cancelled);

@@ -419,6 +419,8 @@ impl Trader {
                 matches!(item.kind, Kind::Buy | Kind::Sell | Kind::Send)
                     && matches!(item.state, State::Signed | State::Pending | State::Reorged)
                     && item.offer.is_none()
+                    // What other software signed with its keys is not expected back after a fork.
+                    && item.fee.is_some()
             });
             assert_eq!(
                 Units(done().chain(unmined).map(|item| item.coin.unwrap().0).sum::<i128>() - fees),

@@ -61,6 +61,11 @@ impl Truth {
         Self(effects)
     }
 
+    /// What a mined transaction did to the wallet's tokens and base coin.
+    pub fn effect(&self, txid: Txid) -> Option<(i128, i128)> {
+        self.0.get(&txid).map(|effect| (effect.tokens, effect.coin))
+    }
+
     pub fn holdings(&self, height: u32) -> (Units, Units) {
         let effects = || self.0.values().filter(|effect| effect.height <= height);
         (Units(effects().map(|it| it.tokens).sum()), Units(effects().map(|it| it.coin).sum()))

@@ -1,6 +1,6 @@
 //! A base chain whose every block a test chooses, with the token ledger after each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use bitcoin::{Amount, BlockHash, OutPoint, Script, Transaction, TxMerkleNode, Txid};
@@ -12,6 +12,7 @@ use kestrel_wallet::filter::Indexed;
 use kestrel_wallet::{Ledger, Network};
 
 pub const MARK: u8 = 0x4b;
+pub const RING_KEYS: u32 = 50;
 
 /// A block, and all that nodes and providers make of it.
 pub struct Applied {
@@ -91,7 +92,7 @@ impl World {
             History { seed: 1, params, mark: MARK, live_outputs: 20, end_time, phases: vec![] };
         let mut network = Network::new([7; 32], "bcrt", MARK, 1).unwrap();
         // These tests restore thousands of times, and deriving keys would be most of their work.
-        (network.ring_keys, network.far_keys) = (50, 20);
+        (network.ring_keys, network.far_keys) = (RING_KEYS, 20);
         let mut world = Self {
             base: FullNode::new(&history),
             network,
@@ -157,6 +158,19 @@ impl World {
         let spent = self.transaction(txid).unwrap().input.iter().map(|input| input.previous_output);
         let spent: Amount = spent.map(|from| outputs(from.txid)[from.vout as usize].value).sum();
         (spent - outputs(txid).iter().map(|output| output.value).sum()).to_sat().into()
+    }
+
+    /// The most ancestors or descendants that a transaction has in the mempool, itself included.
+    pub fn longest_chain(&self) -> usize {
+        let (mut ancestors, mut descendants) =
+            (BTreeMap::<Txid, BTreeSet<Txid>>::new(), BTreeMap::new());
+        for tx in self.sent.iter().filter(|tx| self.base.pending(&tx.compute_txid()).is_some()) {
+            let parents = tx.input.iter().filter_map(|it| ancestors.get(&it.previous_output.txid));
+            let own: BTreeSet<_> = parents.flatten().copied().chain([tx.compute_txid()]).collect();
+            own.iter().for_each(|txid| *descendants.entry(*txid).or_insert(0) += 1);
+            ancestors.insert(tx.compute_txid(), own);
+        }
+        ancestors.values().map(BTreeSet::len).chain(descendants.into_values()).max().unwrap_or(0)
     }
 
     /// Has the faucet pay `script`, and gives the output.

@@ -10,7 +10,7 @@ use kestrel_market::find_own;
 use kestrel_scenario::{Cheat, Move, Placed, Receipt, Seen};
 use kestrel_traders::{Intent, Lot, Mover, all_receipts, cancel_receipts, item_receipt, terms};
 use kestrel_wallet::api::{Activity, Kind, Outcome, State};
-use kestrel_wallet::{Action, Error, Order, Side};
+use kestrel_wallet::{Action, Error, Order, Side, Wallet};
 
 use super::{Client, Desk};
 use crate::computer::{Context, Note};
@@ -170,22 +170,10 @@ impl Call {
                 let order = Order { key: Some(key), ..Action::Sell { tokens, price }.into() };
                 desk.wallet.place(desk.ledger, time, &order)
             }
-            Intent::Quote(quote) => (|| {
-                let (wallet, key) = (&mut *desk.wallet, Some(key.as_str()));
-                let terms = kestrel_wallet::Terms::new(quote.side, quote.tokens, quote.price)?;
-                let id = match wallet.recall(key, &quote.identity())? {
-                    Some(id) => id,
-                    None => wallet.quote(
-                        desk.ledger,
-                        time,
-                        terms,
-                        kestrel_ledger::Tokens(1),
-                        quote.seconds.unwrap_or(60),
-                    )?,
-                };
-                wallet.remember(key, &quote.identity(), id);
-                wallet.activity(id).map(Outcome::Placed)
-            })(),
+            Intent::Quote(quote) => quote.posting().and_then(|posting| {
+                let post = |wallet: &mut Wallet| wallet.quote(desk.ledger, time, &posting);
+                desk.wallet.once(Some(&key), &quote.identity(), post)
+            }),
             Intent::Cancel => {
                 let open = || desk.wallet.history(None, usize::MAX, true).items;
                 self.target = self.target.or_else(|| self.mover.to_cancel(open()));

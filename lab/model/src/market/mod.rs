@@ -385,7 +385,7 @@ impl Marketplace {
                 Effect::Reply { caller, body } => commands.push((delay, self.reply(caller, body))),
                 Effect::Publish(listing) => self.listings.push(listing),
                 Effect::Traded { order, result } => ended.push((order, result)),
-                Effect::Cancelled { .. } => {}
+                Effect::Cancelled { .. } | Effect::Drained { .. } => {}
             }
         }
         ended

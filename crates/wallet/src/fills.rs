@@ -1,0 +1,156 @@
+//! How much of a quote is left, given what has become of its fills.
+//!
+//! A fill that fails gives its amount back. But providers may lie about a refusal and a fork may
+//! undo a conflict, so until the failure is final, that amount is traded only by a swap that can't
+//! be on one chain with the failed one. No chain then holds more fills than the quote allowed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{OutPoint, Txid};
+use kestrel_ledger::Tokens;
+
+use crate::activity::{Negotiation, Role};
+use crate::api::State;
+use crate::graph::Known;
+use crate::limits::FINAL_DEPTH;
+use crate::order::Item;
+use crate::pending::ancestry;
+use crate::postings::{Part, Posted, Quota};
+use crate::record::Record;
+use crate::{Terms, Wallet};
+
+/// The state of one quota.
+pub(crate) struct Tally {
+    /// What the fills that have not failed leave. It is negative after a promise made under a
+    /// larger quota.
+    left: i128,
+    /// The failed fills that some chain may yet hold: each one's tokens, and what it spends.
+    doubtful: Vec<(Tokens, Spends)>,
+}
+
+/// The outputs that some transactions spend, each with its spender.
+type Spends = BTreeMap<OutPoint, Txid>;
+
+impl Tally {
+    pub fn left(&self) -> Tokens {
+        clamped(self.left)
+    }
+}
+
+fn clamped(tokens: i128) -> Tokens {
+    Tokens(tokens.try_into().unwrap_or(0))
+}
+
+impl Wallet {
+    pub(crate) fn tally(&self, posted: &Posted, quota: Quota) -> Tally {
+        let mut tally = Tally { left: quota.tokens.0.into(), doubtful: Vec::new() };
+        let fills = posted.fills.iter().skip(quota.first_fill);
+        for fill in fills.filter_map(|&id| self.activities.get(id).ok()) {
+            let tokens = fill.negotiation.as_ref().map_or(Tokens::ZERO, |it| it.terms.tokens);
+            let swap = fill.txs.iter().filter(|(_, role)| *role == Role::Deal).map(|it| it.0);
+            let is_refused = |txid| self.outbox.refusal(txid).is_some();
+            let has_failed = match fill.state {
+                Some(State::Conflicted | State::Cancelling | State::Cancelled) => true,
+                Some(State::Pending | State::Reorged) => {
+                    ancestry(&self.graph, swap.clone()).into_iter().any(is_refused)
+                }
+                _ => false,
+            };
+            if !has_failed {
+                tally.left -= i128::from(tokens.0);
+                continue;
+            }
+            let spends = self.spends_of(swap, |known| known.block.is_none());
+            let is_lost_for_good = |(from, by): (&OutPoint, &Txid)| {
+                let rival = self.graph.mined_spender(from).filter(|(txid, _)| txid != by);
+                rival.is_some_and(|(_, known)| self.is_final(known))
+            };
+            if !spends.iter().any(is_lost_for_good) {
+                tally.doubtful.push((tokens, spends));
+            }
+        }
+        tally
+    }
+
+    /// The most that a swap which spends `inputs` may trade.
+    pub(crate) fn room(&self, tally: &Tally, inputs: &[OutPoint]) -> Tokens {
+        if tally.doubtful.is_empty() {
+            return tally.left();
+        }
+        let behind = self.spends_of(inputs.iter().map(|from| from.txid), |it| !self.is_final(it));
+        let conflicts = |(from, by): (&OutPoint, &Txid)| {
+            inputs.contains(from) || behind.get(from).is_some_and(|other| other != by)
+        };
+        let possible = tally.doubtful.iter().filter(|(_, spends)| !spends.iter().any(conflicts));
+        clamped(tally.left - possible.map(|(tokens, _)| i128::from(tokens.0)).sum::<i128>())
+    }
+
+    fn is_final(&self, known: &Known) -> bool {
+        known.block.is_some_and(|block| self.depth(block) >= FINAL_DEPTH)
+    }
+
+    /// What `txids` and their ancestors spend, as far back as they are `wanted`.
+    fn spends_of(
+        &self,
+        txids: impl Iterator<Item = Txid>,
+        wanted: impl Fn(&Known) -> bool,
+    ) -> Spends {
+        let (mut spends, mut seen, mut next) =
+            (Spends::new(), BTreeSet::new(), Vec::from_iter(txids));
+        while let Some(txid) = next.pop() {
+            let known = self.graph.txs.get(&txid).filter(|it| wanted(it) && seen.insert(txid));
+            for (from, by) in known.into_iter().flat_map(|known| known.needs(txid)) {
+                spends.insert(from, by);
+                next.push(from.txid);
+            }
+        }
+        spends
+    }
+
+    /// The terms for `left` of a quote. None if that is too little to pay for.
+    fn rest(&self, posted: &Posted, left: Tokens) -> Option<Terms> {
+        Some(posted.settings.quoted.rate.part(left)).filter(|it| it.price >= self.network.dust)
+    }
+
+    /// Whether an item stands for a quote that takers can trade with.
+    pub(crate) fn is_negotiating(&self, id: u64) -> bool {
+        self.activities.get(id).is_ok_and(|item| item.txs.is_empty() && !item.abandoned)
+    }
+
+    /// The last fill takes over the quote's item.
+    pub(crate) fn item_for_fill(&self, posted: &Posted, fill: Terms) -> Item {
+        let left = self.tally(posted, posted.settings.quota).left();
+        let left = left.checked_sub(fill.tokens).unwrap_or_default();
+        match self.rest(posted, left) {
+            None if self.is_negotiating(posted.item) => Item::Old(posted.item),
+            _ => Item::New { kind: fill.kind(), to: None },
+        }
+    }
+
+    /// Makes each running quote's item show what is left of it. A quote that has some left again,
+    /// after its last fill took over its item, gets a new item.
+    pub(crate) fn review_quotes(&mut self) {
+        let rest = |posted| self.rest(posted, self.tally(posted, posted.settings.quota).left());
+        let quotes =
+            self.postings.running().map(|(quote, it)| (quote, it.item, it.settings, rest(it)));
+        for (quote, mut id, settings, rest) in quotes.collect::<Vec<_>>() {
+            let Some(terms) = rest else {
+                if self.is_negotiating(id) {
+                    self.record(Record::Abandoned { id });
+                }
+                continue;
+            };
+            if !self.is_negotiating(id) {
+                let newest = self.activities.get(self.activities.last_id());
+                id = self.open_activity(Some(terms.kind()), newest.map_or(0, |it| it.time), None);
+                self.record(Record::Attached { id, quote, part: Part::Successor });
+            }
+            let negotiation = Negotiation { terms, quoted: Some(settings.quoted) };
+            let shown = self.activities.get(id).ok().and_then(|it| it.negotiation.as_deref());
+            if shown != Some(&negotiation) {
+                self.record(Record::Agreed { id, negotiation });
+                self.announce_again(id);
+            }
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! Listing the wallet's outputs, and the payments to itself that split and merge them.
+
+use std::cmp::Reverse;
+
+use bitcoin::OutPoint;
+
+use crate::api::{Holding, Kind, Output, OutputState, Outputs};
+use crate::coins::{Coins, Line, Spendable};
+use crate::draft::{Draft, Fee, INPUT_VBYTES, output};
+use crate::keys::Branch;
+use crate::limits::{MAX_INPUTS, MAX_PARTS, MAX_PAYLOAD_BYTES};
+use crate::plan::Plan;
+use crate::{Error, Ledger, Wallet};
+
+impl Wallet {
+    /// What the wallet will hold once its unconfirmed transactions are mined: those with tokens
+    /// first, and the largest first.
+    pub fn outputs(&mut self, ledger: &dyn Ledger) -> Result<Outputs, Error> {
+        self.ready(ledger)?;
+        let coins = Coins::of(self);
+        let describe = |&(output, line): &(Spendable, Line)| Output {
+            outpoint: output.outpoint,
+            tokens: output.tokens.into(),
+            coin: output.value.into(),
+            confirmed: output.confirmed,
+            state: match line {
+                _ if output.tokens == 0 && !output.key.branch.is_coin() => OutputState::Stranded,
+                Line::Spendable => OutputState::Spendable,
+                Line::Contested => OutputState::Swappable,
+                Line::Offered => OutputState::Offered,
+                Line::Maturing => OutputState::Maturing,
+                Line::Waiting | Line::Detached | Line::WithTokens => OutputState::Waiting,
+            },
+        };
+        let mut outputs: Vec<_> = coins.outputs().iter().map(describe).collect();
+        outputs.sort_by_key(|output| Reverse((output.tokens, output.coin)));
+        Ok(Outputs { block: ledger.block(), outputs })
+    }
+
+    pub(crate) fn plan_split(
+        &self,
+        asset: Holding,
+        named: Option<OutPoint>,
+        parts: u32,
+        fee: Fee,
+    ) -> Result<Plan, Error> {
+        if !(2..=MAX_PARTS).contains(&parts) {
+            return Err(Error::BadAmount(format!(
+                "an output is split into 2 to {MAX_PARTS} parts"
+            )));
+        }
+        let outputs = self.spendable(asset, named.as_slice())?.into_iter();
+        let largest = outputs.max_by_key(|output| (output.tokens, output.value));
+        let largest = largest.ok_or_else(|| too_few("an output", asset))?;
+        self.split(largest, parts.into(), self.funds().coin, fee)
+    }
+
+    /// Divides an output's tokens, or its base coin if it has none, into nearly equal parts.
+    pub(crate) fn split(
+        &self,
+        whole: Spendable,
+        parts: u64,
+        coins: Vec<Spendable>,
+        fee: Fee,
+    ) -> Result<Plan, Error> {
+        let (mut draft, dust) = (Draft::default(), self.network.dust);
+        let script = |branch, nth| self.keys.script(self.keys.upcoming(branch, nth));
+        let too_small = || Error::BadAmount(format!("that output is too small for {parts} parts"));
+        self.spend(&mut draft, &[whole]);
+        if whole.tokens > 0 {
+            (whole.tokens >= parts).then_some(()).ok_or_else(too_small)?;
+            for nth in 0..parts {
+                let tokens = whole.tokens / parts + u64::from(nth < whole.tokens % parts);
+                draft.pay_tokens(output(dust, script(Branch::TokenChange, nth)), tokens);
+            }
+            if draft.payload_bytes() > MAX_PAYLOAD_BYTES {
+                return Err(Error::BadAmount(format!(
+                    "full nodes relay no transaction that names {parts} such amounts; split it into \
+                     fewer parts, and then split those"
+                )));
+            }
+        } else {
+            // The last part is the change, which takes the next key.
+            draft.outputs =
+                (1..parts).map(|nth| output(0, script(Branch::CoinChange, nth))).collect();
+            let (_, left) = self.fund_coin(&mut draft.clone(), Vec::new(), 0, fee)?;
+            (left / parts >= dust).then_some(()).ok_or_else(too_small)?;
+            draft
+                .outputs
+                .iter_mut()
+                .for_each(|it| it.value = bitcoin::Amount::from_sat(left / parts));
+        }
+        Ok(Plan::new(Kind::Send, None, self.fund(draft, coins, fee)?, 0, 0))
+    }
+
+    /// Joins the `named` outputs, or else as many of the smallest as fit in a transaction.
+    pub(crate) fn plan_merge(
+        &self,
+        asset: Holding,
+        named: &[OutPoint],
+        fee: Fee,
+    ) -> Result<Plan, Error> {
+        let mut outputs = self.spendable(asset, named)?;
+        if named.is_empty() {
+            outputs.retain(|output| output.tokens > 0 || output.value > fee.of(INPUT_VBYTES));
+            outputs.sort_by_key(|output| (!output.confirmed, output.tokens, output.value));
+            outputs.truncate(MAX_INPUTS);
+        }
+        match outputs.len() {
+            0 | 1 => Err(too_few("two outputs", asset)),
+            2..=MAX_INPUTS => self.merge(&outputs, self.funds().coin, fee),
+            _ => Err(Error::TooManyInputs),
+        }
+    }
+
+    /// Moves the tokens of `outputs` to one output, and their base coin to another.
+    pub(crate) fn merge(
+        &self,
+        outputs: &[Spendable],
+        coins: Vec<Spendable>,
+        fee: Fee,
+    ) -> Result<Plan, Error> {
+        let mut draft = Draft::default();
+        self.spend(&mut draft, outputs);
+        if let tokens @ 1.. = outputs.iter().map(|output| output.tokens).sum() {
+            draft.pay_tokens(self.carrier(Branch::TokenChange), tokens);
+        }
+        Ok(Plan::new(Kind::Send, None, self.fund(draft, coins, fee)?, 0, 0))
+    }
+
+    /// The `named` outputs, or all that a payment could spend.
+    fn spendable(&self, asset: Holding, named: &[OutPoint]) -> Result<Vec<Spendable>, Error> {
+        let funds = self.funds();
+        let mut outputs = if asset == Holding::Tokens { funds.tokens } else { funds.coin };
+        if !named.is_empty() {
+            let wanted = std::collections::BTreeSet::from_iter(named);
+            outputs.retain(|output| wanted.contains(&output.outpoint));
+        }
+        match named.iter().find(|&at| outputs.iter().all(|output| output.outpoint != *at)) {
+            Some(at) => Err(Error::WrongState(format!("{at} is no spendable output of {asset}"))),
+            None => Ok(outputs),
+        }
+    }
+}
+
+fn too_few(needed: &str, asset: Holding) -> Error {
+    Error::WrongState(format!("this needs {needed} of {asset} that can be spent now"))
+}

@@ -1,0 +1,108 @@
+//! The wallet's live quotes as they were posted, and the items that belong to each.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_ledger::Tokens;
+use serde::{Deserialize, Serialize};
+
+use crate::Terms;
+
+/// The part of a quote that its item shows. Release 5b2e521 saved nothing else.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Quoted {
+    pub rate: Terms,
+    /// The smallest part whose price full nodes relay, or the maker's own if that is larger.
+    pub least: Tokens,
+    /// Unix seconds.
+    pub expires: u64,
+}
+
+/// How much a quote may trade from one of its fills on. Naming a new amount starts a new count.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quota {
+    pub(crate) first_fill: usize,
+    pub(crate) tokens: Tokens,
+}
+
+/// What a maker has last said of a quote.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Settings {
+    pub quoted: Quoted,
+    pub quota: Quota,
+    /// The maker's own least part.
+    pub least: Tokens,
+    /// In base units for 1,000 virtual bytes.
+    pub least_fee_rate: Option<u64>,
+    /// The most that splitting the stock may cost, in base units.
+    pub fee_budget: u64,
+}
+
+/// What an item is to its quote.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Part {
+    Fill,
+    Split,
+    /// It stands for the quote, whose earlier item a fill has taken over.
+    Successor,
+}
+
+pub(crate) struct Posted {
+    pub settings: Settings,
+    /// The newest item that has stood for the quote.
+    pub item: u64,
+    pub fills: Vec<u64>,
+    pub splits: Vec<u64>,
+}
+
+/// A quote is known by the id of its first item.
+#[derive(Default)]
+pub(crate) struct Postings {
+    all: BTreeMap<u64, Posted>,
+    /// Those that are neither withdrawn nor expired. One that is filled stays, since a fill may fail.
+    running: BTreeSet<u64>,
+    /// The quote for which each item stands, or has stood.
+    by_item: BTreeMap<u64, u64>,
+}
+
+impl Postings {
+    pub fn post(&mut self, quote: u64, settings: Settings) {
+        let new = || Posted { settings, item: quote, fills: Vec::new(), splits: Vec::new() };
+        self.all.entry(quote).or_insert_with(new).settings = settings;
+        self.running.insert(quote);
+        self.by_item.insert(quote, quote);
+    }
+
+    /// None if there is no such quote.
+    pub fn attach(&mut self, quote: u64, id: u64, part: Part) -> Option<()> {
+        let posted = self.all.get_mut(&quote)?;
+        match part {
+            Part::Fill => posted.fills.push(id),
+            Part::Split => posted.splits.push(id),
+            Part::Successor => {
+                posted.item = id;
+                self.by_item.insert(id, quote);
+            }
+        }
+        Some(())
+    }
+
+    pub fn end(&mut self, quote: u64) {
+        self.running.remove(&quote);
+    }
+
+    pub fn get(&self, quote: u64) -> Option<&Posted> {
+        self.all.get(&quote)
+    }
+
+    pub fn is_running(&self, quote: u64) -> bool {
+        self.running.contains(&quote)
+    }
+
+    pub fn running(&self) -> impl Iterator<Item = (u64, &Posted)> {
+        self.running.iter().map(|quote| (*quote, &self.all[quote]))
+    }
+
+    pub fn of_item(&self, id: u64) -> Option<u64> {
+        self.by_item.get(&id).copied()
+    }
+}

@@ -1,0 +1,239 @@
+//! A maker's part in a live swap: the outputs that it brings, and those that it wants.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use bitcoin::{Amount, OutPoint, TxOut};
+use kestrel_ledger::Tokens;
+use serde::{Deserialize, Serialize};
+
+use crate::coins::{Funds, Spendable};
+use crate::draft::{Draft, Fee, output, value_of};
+use crate::keys::Branch;
+use crate::limits::{FEE_RATE_KVB, MAX_SHARE_INPUTS};
+use crate::lineage::Lineage;
+use crate::pending::cluster;
+use crate::postings::{Posted, Quota, Settings};
+use crate::{Error, Ledger, Side, Terms, Wallet};
+
+/// What the maker brings to a swap, and the outputs that it wants.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    /// The quote's number.
+    pub quote: u64,
+    /// As the maker sees them.
+    pub terms: Terms,
+    pub inputs: Vec<(OutPoint, TxOut)>,
+    /// Each with its tokens: what the maker trades for, and then its change.
+    pub outputs: Vec<(TxOut, Tokens)>,
+    /// In base units for 1,000 virtual bytes. A swap that lingers is a free option for the taker.
+    pub least_fee_rate: u64,
+    /// The inputs' unconfirmed ancestors, parents first, in the base chain's encoding.
+    pub parents: Vec<Vec<u8>>,
+    /// The quota that the share was given under. The maker keeps it to itself.
+    #[serde(skip)]
+    pub quota: Quota,
+}
+
+impl Share {
+    pub fn outpoints(&self) -> impl Iterator<Item = OutPoint> {
+        self.inputs.iter().map(|(outpoint, _)| *outpoint)
+    }
+
+    pub fn spends(&self, outpoint: &OutPoint) -> bool {
+        self.outpoints().any(|its| its == *outpoint)
+    }
+}
+
+/// What a maker has promised to other takers, and knows of this one.
+#[derive(Clone, Debug, Default)]
+pub struct Reserved {
+    pub outputs: BTreeSet<OutPoint>,
+    /// Of the same quote.
+    pub tokens: u64,
+    /// The coin that the taker asking now is likely to pay with.
+    pub taker: Option<OutPoint>,
+}
+
+impl Wallet {
+    /// As the maker: its part in a swap for `tokens` of an open quote. It records nothing.
+    pub fn share(
+        &mut self,
+        ledger: &dyn Ledger,
+        time: u64,
+        (quote, tokens): (u64, Tokens),
+        reserved: &Reserved,
+    ) -> Result<Share, Error> {
+        self.ready_to_sign(ledger)?;
+        self.check_unlocked()?;
+        let gone = || Error::WrongState(format!("item {quote} is no open quote for that amount"));
+        let open = self.quotes(time).find(|it| it.id == quote && it.least <= tokens);
+        let (terms, posted) = (open.ok_or_else(gone)?.rate.part(tokens), self.posted(quote)?);
+        let least_fee_rate = self.least_fee_rate(&posted.settings);
+        let mut stock = self.stock(ledger)?.of_side(terms.side);
+        let prompt_rate = least_fee_rate.min(self.usual_least_fee_rate());
+        // A taker that pays with the change of an earlier fill joins that one's chain to this swap's.
+        // Two long chains that are joined fill up together, so it stays on its own.
+        let own_chain = cluster(&self.graph, reserved.taker.map(|coin| coin.txid));
+        let is_on_chain = |output: &Spendable| own_chain.contains(&output.outpoint.txid);
+        if stock.iter().any(|it| is_on_chain(it) && it.worth(terms.side) >= self.cost_of(terms)) {
+            stock.retain(|output| output.confirmed || is_on_chain(output));
+        }
+        // The taker will ask providers about these outputs, and does not pay for their parents.
+        stock.retain(|it| {
+            let is_sound = || {
+                self.outbox.is_accepted(it.outpoint.txid)
+                    && self.owed_for_parents([it.outpoint].into_iter(), prompt_rate) == 0
+            };
+            !reserved.outputs.contains(&it.outpoint) && (it.confirmed || is_sound())
+        });
+        let needed = Tokens(tokens.0.saturating_add(reserved.tokens));
+        let tied = self.tied_outputs(posted, &stock, needed).ok_or_else(gone)?;
+        let draft = self.draft_share(terms, &self.pick(terms, tied, stock, is_on_chain)?)?;
+        let inputs = draft.inputs.iter().map(|(input, from)| (input.previous_output, from.clone()));
+        Ok(Share {
+            quote,
+            terms,
+            inputs: inputs.collect(),
+            outputs: draft.payments().collect(),
+            least_fee_rate,
+            parents: Lineage::of(&self.graph, draft.spends(), &[]).to_show()?,
+            quota: posted.settings.quota,
+        })
+    }
+
+    /// The outputs that a swap must spend to trade `needed`, because they shut out failed fills.
+    /// None if the quote does not have that much left.
+    fn tied_outputs(
+        &self,
+        posted: &Posted,
+        stock: &[Spendable],
+        needed: Tokens,
+    ) -> Option<Vec<Spendable>> {
+        let tally = self.tally(posted, posted.settings.quota);
+        let (mut tied, mut inputs, mut room) = (Vec::new(), Vec::new(), self.room(&tally, &[]));
+        for output in stock {
+            if room >= needed {
+                break;
+            }
+            inputs.push(output.outpoint);
+            match self.room(&tally, &inputs) {
+                more if more > room => {
+                    room = more;
+                    tied.push(*output);
+                }
+                _ => drop(inputs.pop()),
+            }
+        }
+        (room >= needed).then_some(tied)
+    }
+
+    /// Adds outputs to `chosen` until they cover the maker's side. The taker pays for each, so one is
+    /// best. Of those that are enough alone, the one with the shortest chain behind it is the least
+    /// likely to be lost with a parent.
+    fn pick(
+        &self,
+        terms: Terms,
+        mut chosen: Vec<Spendable>,
+        mut stock: Vec<Spendable>,
+        is_on_takers_chain: impl Fn(&Spendable) -> bool,
+    ) -> Result<Vec<Spendable>, Error> {
+        let (needed, stake) = (self.cost_of(terms), self.stake(None));
+        let worth = |output: &Spendable| output.worth(terms.side);
+        let short = |chosen: &[Spendable]| needed.saturating_sub(chosen.iter().map(worth).sum());
+        let spendable = stock.iter().map(worth).sum();
+        stock.retain(|output| chosen.iter().all(|tied| tied.outpoint != output.outpoint));
+        stock.sort_by_key(|output| Reverse(worth(output)));
+        let alone = stock.iter().filter(|output| worth(output) >= short(&chosen));
+        // Spending what a refused swap spends ends that swap at no cost. Spending the stake takes
+        // the quotes off the book for a moment after the next block.
+        let alone = alone.min_by_key(|it| {
+            let is_stake = Some(it.outpoint) == stake;
+            (!self.has_refused_spender(&it.outpoint), !is_on_takers_chain(it), is_stake, it.chain)
+        });
+        for output in alone.into_iter().chain(&stock) {
+            if short(&chosen) > 0 {
+                chosen.push(*output);
+            }
+        }
+        match terms.side {
+            _ if chosen.len() > MAX_SHARE_INPUTS => Err(Error::TooManyInputs),
+            _ if short(&chosen) == 0 => Ok(chosen),
+            Side::Buy => Err(Error::InsufficientCoin { needed, spendable }),
+            Side::Sell => Err(Error::InsufficientTokens { needed, spendable }),
+        }
+    }
+
+    /// What a maker must bring: tokens, or base coin for the price, a carrier and change.
+    pub(crate) fn cost_of(&self, terms: Terms) -> u64 {
+        match terms.side {
+            Side::Buy => terms.price.saturating_add(2 * self.network.dust),
+            Side::Sell => terms.tokens.0,
+        }
+    }
+
+    fn draft_share(&self, terms: Terms, inputs: &[Spendable]) -> Result<Draft, Error> {
+        let (mut draft, dust) = (self.leg(terms, inputs), self.network.dust);
+        let brought = inputs.iter().map(|input| input.value).sum::<u64>();
+        let change = match terms.side {
+            Side::Buy => self.fund_coin(&mut draft, Vec::new(), terms.price, Fee::at(0))?.1,
+            Side::Sell => {
+                let spare = brought.saturating_sub(dust);
+                let change = if spare < dust { 0 } else { spare };
+                if let Some(carrier) = draft.outputs.get_mut(1) {
+                    carrier.value += Amount::from_sat(spare - change);
+                }
+                let payout = terms.price + brought - change - value_of(&draft.outputs[1..]);
+                draft.outputs[0].value = Amount::from_sat(payout);
+                change
+            }
+        };
+        if change > 0 {
+            draft.outputs.push(output(change, self.next_script(Branch::CoinChange)));
+        }
+        Ok(draft)
+    }
+
+    /// The most that a share's inputs could trade now. A share outlives a change of its quote, so
+    /// the quota that it was given under counts too.
+    pub fn room_for(&self, share: &Share) -> Tokens {
+        let Some(posted) = self.postings.get(share.quote) else { return Tokens::ZERO };
+        let inputs: Vec<_> = share.outpoints().collect();
+        let room = |quota| self.room(&self.tally(posted, quota), &inputs);
+        room(share.quota).max(room(posted.settings.quota))
+    }
+
+    /// Whether some shares of one side take at most half of the outputs that it trades from, by
+    /// their number and by their worth.
+    pub fn is_half_of_stock(&self, side: Side, outputs: &BTreeSet<OutPoint>) -> bool {
+        let stock = self.likely_stock().of_side(side);
+        let (taken, free): (Vec<_>, Vec<_>) =
+            stock.iter().partition(|output| outputs.contains(&output.outpoint));
+        let worth = |part: &[&Spendable]| part.iter().map(|it| it.worth(side)).sum::<u64>();
+        taken.len() <= free.len() && worth(&taken) <= worth(&free)
+    }
+
+    /// The most tokens that one swap can trade at a rate.
+    pub(crate) fn capacity(&self, funds: &Funds, rate: Terms) -> Tokens {
+        let outputs = if rate.side == Side::Sell { &funds.tokens } else { &funds.coin };
+        let mut worths: Vec<_> = outputs.iter().map(|output| output.worth(rate.side)).collect();
+        worths.sort_unstable_by_key(|&worth| Reverse(worth));
+        let most = worths.iter().take(MAX_SHARE_INPUTS).sum::<u64>();
+        if rate.side == Side::Sell {
+            return Tokens(most);
+        }
+        let coin = most.saturating_sub(self.cost_of(Terms { price: 0, ..rate }));
+        let affordable = u128::from(coin) * u128::from(rate.tokens.0) / u128::from(rate.price);
+        Tokens(affordable.try_into().unwrap_or(u64::MAX))
+    }
+
+    pub(crate) fn least_fee_rate(&self, settings: &Settings) -> u64 {
+        settings.least_fee_rate.unwrap_or(self.usual_least_fee_rate())
+    }
+
+    /// The least rate at which a maker completes a swap, unless it names one. Other makers hear the
+    /// same providers' estimates, and so ask about the same.
+    pub(crate) fn usual_least_fee_rate(&self) -> u64 {
+        (self.fee_estimate() / 2).max(*FEE_RATE_KVB.start())
+    }
+}

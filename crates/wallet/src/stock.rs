@@ -1,0 +1,136 @@
+//! The outputs that swaps draw on, and keeping a maker's in enough pieces.
+//!
+//! Full nodes relay only 25 unconfirmed descendants of one transaction, and a swap is lost with any
+//! ancestor that its taker replaces. So a maker's stock is split into outputs that each start a short
+//! chain of their own. `journal/market-making.md` has the figures.
+
+use std::collections::BTreeSet;
+
+use bitcoin::OutPoint;
+use kestrel_ledger::View;
+
+use crate::coins::{Coins, Funds};
+use crate::draft::{Fee, INPUT_VBYTES, OUTPUT_VBYTES};
+use crate::limits::{BUDGET_SHARE, BUDGET_SPLITS, FILLS_PER_OUTPUT, STOCK_OUTPUTS};
+use crate::lineage::{Lineage, WithPending};
+use crate::plan::Plan;
+use crate::postings::{Part, Posted};
+use crate::record::Record;
+use crate::{Error, Ledger, Quote, Side, Terms, Wallet};
+
+impl Wallet {
+    /// What this wallet may bring to a swap: outputs that the other side can check against its own
+    /// ledger, if need be by replaying their unconfirmed ancestors.
+    pub(crate) fn swap_funds(&self, ledger: &dyn Ledger) -> Result<Funds, Error> {
+        let mut funds = Coins::of(self).for_swap();
+        let unconfirmed = funds.tokens.iter().filter(|it| !it.confirmed).map(|it| it.outpoint);
+        let view = WithPending::new(self, ledger, &Lineage::of(&self.graph, unconfirmed, &[]))?;
+        let is_sure = |at: &OutPoint| view.entry(at).is_some() && !view.rests_on_recovery(at);
+        funds.tokens.retain(|output| output.confirmed || is_sure(&output.outpoint));
+        funds.retain(|it| {
+            it.confirmed || Lineage::of(&self.graph, [it.outpoint], &[]).can_be_shown()
+        });
+        Ok(funds)
+    }
+
+    /// What a maker trades from.
+    pub(crate) fn stock(&self, ledger: &dyn Ledger) -> Result<Funds, Error> {
+        self.swap_funds(ledger).map(|funds| self.without_blocked(funds))
+    }
+
+    /// The same as far as it can be told without the ledger, which is near enough for a listing.
+    pub(crate) fn likely_stock(&self) -> Funds {
+        self.without_blocked(Coins::of(self).for_swap())
+    }
+
+    /// Providers may have refused a swap because other people's transactions have filled its
+    /// parent's chain. They would then refuse every further swap on that output until it is mined.
+    fn without_blocked(&self, mut funds: Funds) -> Funds {
+        funds.retain(|output| output.confirmed || !self.has_refused_spender(&output.outpoint));
+        funds
+    }
+
+    pub(crate) fn has_refused_spender(&self, outpoint: &OutPoint) -> bool {
+        self.graph.spenders(outpoint).any(|(_, known)| !known.dead && self.is_refused(known))
+    }
+
+    /// Names the outputs in shares that takers may still sign. The wallet's own orders use them last.
+    pub fn set_promised(&mut self, outputs: BTreeSet<OutPoint>) {
+        self.promised = outputs;
+    }
+
+    /// Splits the stock of the open quotes where it is in too few outputs, within their fee budgets.
+    /// Gives the items that it made.
+    pub fn restock(&mut self, ledger: &dyn Ledger, time: u64) -> Result<Vec<u64>, Error> {
+        let (quotes, mut items) = (self.quotes(time).collect::<Vec<_>>(), Vec::new());
+        if quotes.is_empty() || self.ready_to_sign(ledger).and(self.check_unlocked()).is_err() {
+            return Ok(items);
+        }
+        for side in [Side::Sell, Side::Buy] {
+            let quotes: Vec<_> = quotes.iter().filter(|quote| quote.rate.side == side).collect();
+            let Some((quote, plan)) = self.plan_restock(side, &quotes) else { continue };
+            let id = self.carry_out(ledger, time, plan)?;
+            self.record(Record::Attached { id, quote, part: Part::Split });
+            self.restate();
+            items.push(id);
+        }
+        Ok(items)
+    }
+
+    /// A split of the largest confirmed output, and the quote whose budget pays for it.
+    fn plan_restock(&self, side: Side, quotes: &[&Quote]) -> Option<(u64, Plan)> {
+        let postings = || quotes.iter().filter_map(|it| Some((it.id, self.postings.get(it.id)?)));
+        let (budget, payer) = postings().map(|(id, it)| (self.fee_budget_left(it), id)).max()?;
+        let recent = postings().flat_map(|(_, posted)| {
+            posted.fills.iter().rev().take(STOCK_OUTPUTS * FILLS_PER_OUTPUT)
+        });
+        let recent = recent.filter(|id| self.activities.unsettled.contains(id)).count() as u64;
+        let possible = quotes.iter().map(|quote| quote.most.0 / quote.least.0.max(1));
+        let fills = possible.fold(recent, u64::saturating_add);
+        let wanted = (fills / FILLS_PER_OUTPUT as u64).min(STOCK_OUTPUTS as u64);
+        if wanted < 2 || budget == 0 {
+            return None;
+        }
+
+        let coins = Coins::of(self);
+        let worths: Vec<_> =
+            coins.free_soon().of_side(side).iter().map(|it| it.worth(side)).collect();
+        let quoted = quotes.iter().map(|quote| self.cost_of(quote.rate.part(quote.most)));
+        let quoted = quoted.fold(0, u64::saturating_add).min(worths.iter().sum());
+        let least = quotes.iter().map(|quote| self.cost_of(quote.rate.part(quote.least))).min()?;
+        // A much smaller output than the rest serves too few takers to count.
+        let useful = (quoted / wanted / 2).max(least).max(1);
+        let held = worths.iter().filter(|&&worth| worth >= useful).count() as u64;
+        if 2 * held > wanted {
+            return None;
+        }
+
+        let mut funds = coins.for_payment();
+        funds.retain(|output| !output.is_promised);
+        let outputs = funds.clone().of_side(side).into_iter().filter(|output| output.confirmed);
+        let largest = outputs.max_by_key(|output| output.worth(side))?;
+        let (most, fee) =
+            ((wanted - held + 1).min(largest.worth(side) / useful), Fee::at(self.fee_estimate()));
+        let plans =
+            (2..=most).rev().map(|parts| self.split(largest, parts, funds.coin.clone(), fee));
+        plans.flatten().find(|plan| plan.funded.fee <= budget).map(|plan| (payer, plan))
+    }
+
+    pub(crate) fn spent_on_stock(&self, posted: &Posted) -> u64 {
+        let splits = posted.splits.iter().filter_map(|&id| self.activities.get(id).ok());
+        let first_versions =
+            splits.filter_map(|split| self.graph.txs[&split.txs.first()?.0].made.as_ref());
+        first_versions.map(|made| made.fee).sum()
+    }
+
+    pub(crate) fn fee_budget_left(&self, posted: &Posted) -> u64 {
+        posted.settings.fee_budget.saturating_sub(self.spent_on_stock(posted))
+    }
+
+    /// Enough for a few whole splits at today's rate, but only a small share of the quote's price.
+    pub(crate) fn usual_fee_budget(&self, terms: Terms) -> u64 {
+        // The change, the payload and the rest of a transaction come to about four more outputs.
+        let vbytes = 2 * INPUT_VBYTES + (STOCK_OUTPUTS as u64 + 4) * OUTPUT_VBYTES;
+        Fee::at(self.fee_estimate()).of(BUDGET_SPLITS * vbytes).min(terms.price / BUDGET_SHARE)
+    }
+}

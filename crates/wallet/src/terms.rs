@@ -1,0 +1,73 @@
+//! The side, the amount and the price of a swap.
+
+use kestrel_ledger::Tokens;
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+use crate::api::{Kind, Units};
+use crate::check::Net;
+use crate::limits::MAX_COIN;
+use crate::order::amount;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Side {
+    Buy,
+    Sell,
+}
+
+impl Side {
+    pub fn opposite(self) -> Self {
+        if self == Self::Buy { Self::Sell } else { Self::Buy }
+    }
+}
+
+/// A swap as one wallet sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    pub side: Side,
+    pub tokens: Tokens,
+    /// Base units for all of the tokens.
+    pub price: u64,
+}
+
+impl Terms {
+    /// Refuses amounts that no transaction could have.
+    pub fn new(side: Side, tokens: Units, price: Units) -> Result<Self, Error> {
+        Ok(Self {
+            side,
+            tokens: Tokens(amount(tokens, u64::MAX)?),
+            price: amount(price, MAX_COIN)?,
+        })
+    }
+
+    /// The same swap as the other wallet sees it.
+    pub fn mirrored(self) -> Self {
+        Self { side: self.side.opposite(), ..self }
+    }
+
+    /// The terms for `tokens` at the same rate, rounded in this side's favour.
+    pub fn part(self, tokens: Tokens) -> Self {
+        let (all, whole) =
+            (u128::from(self.price) * u128::from(tokens.0), self.tokens.0.max(1).into());
+        let price = if self.side == Side::Sell { all.div_ceil(whole) } else { all / whole };
+        Self { tokens, price: price.try_into().unwrap_or(u64::MAX), ..self }
+    }
+
+    /// The same check as [`Terms::new`] makes.
+    pub fn check(self) -> Result<Self, Error> {
+        Self::new(self.side, self.tokens.0.into(), self.price.into())
+    }
+
+    pub(crate) fn net(self) -> Result<Net, Error> {
+        let (tokens, price) = (i128::from(self.check()?.tokens.0), i128::from(self.price));
+        Ok(match self.side {
+            Side::Buy => Net { tokens, coin: -price },
+            Side::Sell => Net { tokens: -tokens, coin: price },
+        })
+    }
+
+    pub(crate) fn kind(self) -> Kind {
+        if self.side == Side::Buy { Kind::Buy } else { Kind::Sell }
+    }
+}

@@ -1,0 +1,73 @@
+//! Listing, splitting and merging outputs.
+
+use kestrel_wallet::api::{Holding, Output, OutputState, Units};
+use kestrel_wallet::{Action, Error};
+
+use crate::orders::agree;
+use crate::trader::{COIN, TOKENS, Trader, market, sell};
+use crate::world::World;
+
+fn held(trader: &mut Trader, world: &World, asset: Holding) -> Vec<Output> {
+    let mut outputs = trader.wallet.outputs(&world.shown()).unwrap().outputs;
+    outputs.retain(|output| (output.tokens.0 > 0) == (asset == Holding::Tokens));
+    outputs
+}
+
+#[test]
+fn outputs_are_split_evenly_and_merged_again_for_just_the_fee() {
+    for asset in [Holding::Tokens, Holding::Coin] {
+        let (mut world, mut trader, _) = market();
+        let (split, _) =
+            agree(&mut trader, &mut world, Action::Split { asset, output: None, parts: 21 });
+        let parts = held(&mut trader, &world, asset);
+        let worth = |it: &Output| if asset == Holding::Tokens { it.tokens.0 } else { it.coin.0 };
+        assert_eq!(parts.len(), 21);
+        assert!(
+            worth(&parts[0]) - worth(&parts[20]) <= if asset == Holding::Tokens { 1 } else { 21 }
+        );
+
+        let outputs = parts[..3].iter().map(|output| output.outpoint).collect();
+        let (some, _) = agree(&mut trader, &mut world, Action::Merge { asset, outputs });
+        assert_eq!(held(&mut trader, &world, asset).len(), 19);
+        let (all, _) = agree(&mut trader, &mut world, Action::Merge { asset, outputs: vec![] });
+        world.mine(1);
+        let holdings = (TOKENS.into(), i128::from(COIN) - split.fee.0 - some.fee.0 - all.fee.0);
+        assert_eq!(trader.audit(&mut world), holdings);
+        assert_eq!(held(&mut trader, &world, asset).len(), 1);
+        assert_eq!(trader.restored(&mut world, 0).audit(&mut world), holdings);
+    }
+}
+
+#[test]
+fn a_split_or_a_merge_that_can_not_be_made_says_why() {
+    let (mut world, mut trader, _) = market();
+    trader.place(&mut world, sell(990, 9_000));
+    let tokens = held(&mut trader, &world, Holding::Tokens);
+    let states: Vec<_> = tokens.iter().map(|it| (it.tokens, it.state, it.confirmed)).collect();
+    assert_eq!(
+        states,
+        [(Units(990), OutputState::Offered, false), (Units(10), OutputState::Spendable, false)]
+    );
+    let (asset, offered) = (Holding::Tokens, tokens[0].outpoint);
+    let refusals = [
+        (Action::Split { asset, output: None, parts: 1 }, "2 to 100 parts"),
+        (Action::Split { asset, output: None, parts: 11 }, "too small for 11"),
+        (Action::Split { asset, output: Some(offered), parts: 2 }, "no spendable output"),
+        (Action::Merge { asset, outputs: vec![] }, "two outputs of tokens"),
+        (Action::Merge { asset, outputs: vec![tokens[1].outpoint; 2] }, "two outputs"),
+        (
+            Action::Merge { asset: Holding::Coin, outputs: vec![tokens[1].outpoint] },
+            "no spendable output",
+        ),
+    ];
+    for (action, cause) in refusals {
+        let refusal = trader.order(&mut world, action).unwrap_err();
+        assert!(refusal.to_string().contains(cause), "{refusal}");
+    }
+    let (mut world, mut trader, _) = market();
+    let refusal = trader.order(&mut world, Action::Split { asset, output: None, parts: 40 });
+    assert!(
+        matches!(&refusal, Err(Error::BadAmount(why)) if why.contains("fewer parts")),
+        "{refusal:?}"
+    );
+}
