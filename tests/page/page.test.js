@@ -4,6 +4,7 @@ import { availableParallelism } from "node:os";
 import { after, before, describe } from "node:test";
 import { launch } from "./browser.js";
 import { journey } from "./journey.js";
+import { making } from "./making.js";
 import { oddReplies } from "./odd-replies.js";
 import { slips } from "./slips.js";
 import { World } from "./world.js";
@@ -20,5 +21,6 @@ describe("the page", { concurrency }, () => {
 
   describe("takes a new trader", inOrder, () => journey(world, browser));
   describe("as things change and hands slip", inOrder, () => slips(world, browser));
+  describe("serves a maker", inOrder, () => making(world, browser));
   describe("given replies that the demo can't produce", inOrder, () => oddReplies(world, browser));
 });

@@ -51,7 +51,8 @@ function route() {
   closeDialog();
   forgetSeed();
   // Only the view in sight is kept current, so what the others last showed is out of date.
-  for (const feed of [feeds.recent, feeds.history, feeds.book, feeds.providers]) feed.clear();
+  for (const feed of [feeds.recent, feeds.history, feeds.book, feeds.providers, feeds.outputs])
+    feed.clear();
   redraw();
   void refresh();
 }

@@ -8,6 +8,9 @@ import { blockTag } from "./widgets.js";
 
 /** @typedef {import("./review.js").Order} Order */
 
+const UNDER_WAY =
+  "A swap that is under way may still complete at the old price, within 15 seconds.";
+
 /**
  * One of the wallet's own orders. The node holds it to what the preview showed.
  * @param {string} title
@@ -80,7 +83,7 @@ function withdrawal(quote, subject) {
     path: `/v1/market/quotes/${quote.id}/withdraw`,
     body: {},
     terms: [["Network fee", "none"]],
-    warnings: [],
+    warnings: [UNDER_WAY],
     summary: "no fee",
     receipt: (item) => ({
       title: item.state === "cancelled" ? "Quote withdrawn" : "The quote was taken first",
@@ -170,19 +173,66 @@ export function liveQuote(quote) {
     return {
       title: `Quote to ${quote.side} ${amount(quote.tokens, "token")}`,
       path,
-      body: quote,
-      terms: [
-        ...legs(preview),
-        priceTerm(preview),
-        ["Network fee", "paid by the taker"],
-        ["Lasts", duration(quote.seconds)],
-      ],
+      body: { ...quote, fee_budget: preview.fee_budget },
+      terms: [...quoteTerms(preview), ["Lasts", duration(quote.seconds)]],
       warnings: preview.warnings,
       summary: summarise(preview),
       receipt: (item) => ({ title: "Quote posted", items: [item] }),
       unlockS: quote.seconds,
     };
   };
+}
+
+/**
+ * A new amount and price for a live quote. It takes effect in one step.
+ * @param {Activity} quote
+ * @param {{ tokens: Units, price: Units }} lot
+ * @returns {Order}
+ */
+export function quoteChange(quote, lot) {
+  return async () => {
+    const path = `/v1/market/quotes/${quote.id}/change`;
+    /** @type {Preview} */
+    const preview = await post(path, { ...lot, dry_run: true });
+    return {
+      title: `Change ${titleOf(quote)}`,
+      path,
+      body: lot,
+      terms: quoteTerms(preview),
+      warnings: [...preview.warnings, UNDER_WAY],
+      summary: summarise(preview),
+      receipt: (item) => ({ title: "Quote changed", items: [item] }),
+    };
+  };
+}
+
+/** @type {Order} */
+export const withdrawalOfAll = async () => ({
+  title: "Withdraw all live quotes",
+  path: "/v1/market/quotes/withdraw",
+  body: {},
+  terms: [["Network fee", "none"]],
+  warnings: [UNDER_WAY],
+  summary: "no fee",
+  receipt: ({ items }) => ({
+    title: items.length > 0 ? "Quotes withdrawn" : "No quote was open",
+    items,
+  }),
+  unsigned: "Withdraw them",
+});
+
+/**
+ * @param {Preview} preview
+ * @returns {[string, Child][]}
+ */
+function quoteTerms(preview) {
+  const budget = preview.fee_budget ?? "0";
+  return [
+    ...legs(preview),
+    priceTerm(preview),
+    ["Network fee", "paid by the taker"],
+    ["Fees for splitting, at most", budget !== "0" && amount(budget, "coin")],
+  ];
 }
 
 /**

@@ -85,6 +85,8 @@ export const feeds = {
   wallet: new Feed(() => "/v1/wallet"),
   /** @type {Feed<Balance>} */
   balance: new Feed(() => "/v1/wallet/balance"),
+  /** @type {Feed<Outputs>} */
+  outputs: new Feed(() => "/v1/wallet/outputs"),
   /** @type {Feed<Activities>} */
   recent: new Feed(() => `/v1/wallet/history?limit=${RECENT_ROWS}`),
   /** @type {Feed<Activities>} */

@@ -55,6 +55,7 @@ interface WalletInfo {
   scanned: number;
   rescanning_from: number | null;
   gaps: string[];
+  fee_rate: number;
   descriptors: string[];
 }
 
@@ -90,6 +91,7 @@ interface Preview extends Advice {
   fee_rate: number;
   to: string | null;
   agreed: object;
+  fee_budget: Units | null;
 }
 
 interface Activity {
@@ -117,6 +119,21 @@ interface Activity {
   expires: number | null;
   refusal: { of: "order" | "bump" | "cancellation"; reason: string } | null;
   paused: string | null;
+  quote: number | null;
+  live: { least: Units; least_fee_rate: number; fee_budget: Units } | null;
+}
+
+interface Output {
+  outpoint: string;
+  tokens: Units;
+  coin: Units;
+  confirmed: boolean;
+  state: "spendable" | "swappable" | "waiting" | "offered" | "maturing" | "stranded";
+}
+
+interface Outputs {
+  block: Block;
+  outputs: Output[];
 }
 
 interface Activities {
@@ -135,6 +152,7 @@ interface BookRow {
   price: Units;
   unit_price: number;
   own: boolean;
+  least_fee_rate: number | null;
 }
 
 interface Book {

@@ -77,7 +77,9 @@ function line(side, row) {
   const isWhole = row.least === row.tokens;
   const take = () =>
     isWhole
-      ? reviewFromButton(marketOrder(side, { tokens: row.tokens, row: row.id }))
+      ? reviewFromButton(
+          marketOrder(side, { tokens: row.tokens, row: row.id, fee_rate: feeRateFor(row) }),
+        )
       : askPart(side, verb, row.id);
   const cancel = () => reviewFromButton(async () => amendment("cancel", await itemOf(row))(false));
   const terms = `${isWhole ? "" : "up to "}${amount(row.tokens, "token")} for ${amount(row.price, "coin")}`;
@@ -99,13 +101,22 @@ function line(side, row) {
 }
 
 /**
+ * The rate that a row's maker wants, if that is above the usual. The preview shows what it comes to.
+ * @param {BookRow | undefined} row
+ */
+function feeRateFor(row) {
+  const wanted = row?.least_fee_rate ?? 0;
+  return wanted > (feeds.wallet.value?.fee_rate ?? 0) ? wanted : undefined;
+}
+
+/**
  * The item behind one of the wallet's own rows. A row's id is its output, and a quote's id after that.
  * @param {BookRow} row
  */
 async function itemOf(row) {
   const [outpoint, quote] = row.id.split("/");
-  const isIt = (/** @type {Activity} */ { id, offer }) =>
-    quote ? id === Number(quote) : offer?.outpoint === outpoint;
+  const isIt = (/** @type {Activity} */ { id, offer, live, quote: first }) =>
+    quote ? live !== null && (first ?? id) === Number(quote) : offer?.outpoint === outpoint;
   for (let before = ""; ;) {
     /** @type {Activities} */
     const { items, next } = await get(`/v1/wallet/history?open=true${before}`);
@@ -124,10 +135,18 @@ async function itemOf(row) {
  */
 function askPart(side, verb, id) {
   const task = new Task();
+  const find = () =>
+    feeds.book.value?.[side === "buy" ? "asks" : "bids"].find((it) => it.id === id);
   const preview = async (/** @type {Record<string, string>} */ { part }) =>
-    review(marketOrder(side, { tokens: await readAmount(part, "token"), row: id }));
+    review(
+      marketOrder(side, {
+        tokens: await readAmount(part, "token"),
+        row: id,
+        fee_rate: feeRateFor(find()),
+      }),
+    );
   openDialog(`${verb} part of a quote`, () => {
-    const row = feeds.book.value?.[side === "buy" ? "asks" : "bids"].find((it) => it.id === id);
+    const row = find();
     return form(
       "part",
       task,
@@ -136,6 +155,10 @@ function askPart(side, verb, id) {
         ? facts([
             ["Price", `${unitPrice(row.unit_price)} coin per KST`],
             ["Any part", `from ${decimal(row.least, "token")} to ${amount(row.tokens, "token")}`],
+            [
+              "Least fee rate",
+              row.least_fee_rate !== null && `${row.least_fee_rate} units a virtual byte`,
+            ],
           ])
         : note("This quote has left this page of the book. It may be taken or withdrawn."),
       field("Amount", "part", { inputmode: "numeric", autofocus: true }, "KST"),

@@ -8,6 +8,7 @@ import { review } from "../review.js";
 import { canTrade, itemFeed } from "../state.js";
 import { Task } from "../task.js";
 import { badge, blockTag, button, copyable, facts, unknown } from "../widgets.js";
+import { askChange } from "./quotes.js";
 import { describeState, FINAL_DEPTH, titleOf } from "./states.js";
 
 /** @param {Activity} item */
@@ -31,6 +32,10 @@ function details(item) {
       ["Network fee", item.fee === null ? unknownFee : amount(item.fee, "coin")],
       ["To", item.to && h("code", {}, item.to)],
       ["Ends", item.state === "negotiating" && item.expires !== null && dateTime(item.expires)],
+      ["Belongs to", item.quote !== null && item.quote !== item.id && `quote #${item.quote}`],
+      ["Smallest part", item.live && amount(item.live.least, "token")],
+      ["Takers pay at least", item.live && `${item.live.least_fee_rate} units a virtual byte`],
+      ["Left for splitting", item.live && amount(item.live.fee_budget, "coin")],
       ["In", item.block && blockTag(item.block)],
       ["Depth", item.depth !== null && depth(item.depth)],
       ["A provider says", item.refusal && h("bdi", {}, item.refusal.reason)],
@@ -46,9 +51,11 @@ function details(item) {
  */
 function actions(feed, task) {
   if (!feed.value || feed.value.kind === "receive") return null;
-  const { state, offer } = feed.value;
+  const item = feed.value;
+  const { state, offer } = item;
   const isOpening = state === "signed" && offer?.open === false;
-  const canBump = isOpening || ["pending", "reorged", "cancelling"].includes(state);
+  const canBump =
+    isOpening || (["pending", "reorged", "cancelling"].includes(state) && item.paused === null);
   const canCancel = ["negotiating", "signed", "pending", "reorged"].includes(state);
   const amend = (/** @type {string} */ label, /** @type {"cancel" | "bump"} */ verb) =>
     button(label, () => task.run(() => review(amendment(verb, feed))), {
@@ -59,6 +66,8 @@ function actions(feed, task) {
     "div.actions",
     { key: "amend" },
     canBump && amend("Raise the fee", "bump"),
+    state === "negotiating" &&
+      button("Change", () => askChange(item, feed), { key: "change", disabled: !canTrade() }),
     canCancel && amend("Cancel", "cancel"),
   );
 }

@@ -93,6 +93,9 @@ const REFUSALS = {
  */
 export function describeState({ state, offer, refusal, paused, expires }) {
   if (refusal) return REFUSALS[refusal.of];
+  if (paused !== null && state === "cancelling") {
+    return { ...STATES.cancelling, meaning: `It can still go through, because ${paused}.` };
+  }
   if (paused !== null) {
     const meaning = `Nobody can take it now, because ${paused}. It goes on by itself after that.`;
     return { tone: "warn", label: "Paused", meaning };

@@ -1,13 +1,15 @@
 // The forms for buying, selling and sending. Each ends in a preview.
 
-import { readAmount, readNumber } from "../api.js";
+import { readAmount } from "../api.js";
 import { h } from "../dom.js";
 import { ASSET_NAMES } from "../format.js";
 import { liveQuote, marketOrder, walletOrder } from "../orders.js";
 import { review } from "../review.js";
 import { canTrade, confirmedBalance, redraw } from "../state.js";
 import { Task } from "../task.js";
-import { button, choice, field, form, segments, select, submitButton } from "../widgets.js";
+import { button, choice, field, form, segments, submitButton } from "../widgets.js";
+import { feeField, priceField, readFeeRate, readLot, readPrice, tokensField } from "./fields.js";
+import { quoteSettings, readQuoteSettings } from "./quotes.js";
 import { receive } from "./receive.js";
 
 /** @typedef {Record<string, string>} Values */
@@ -114,9 +116,15 @@ function methodsOf(side) {
         tokensField(),
         priceField("Price", true),
         choice("Lasts", "seconds", LIFETIMES),
+        quoteSettings(),
       ],
       read: async (values) =>
-        liveQuote({ side, ...(await readLot(values)), seconds: Number(values.seconds) }),
+        liveQuote({
+          side,
+          ...(await readLot(values)),
+          seconds: Number(values.seconds),
+          ...(await readQuoteSettings(values)),
+        }),
     },
     ...(side === "sell" ? { standing: STANDING } : { pasted: PASTED }),
   };
@@ -190,58 +198,4 @@ function send() {
 function assetOf(address) {
   const letters = address.toLowerCase().replace(/[^a-z0-9]/g, "");
   return "kst1".startsWith(letters.slice(0, 4)) ? "token" : "coin";
-}
-
-function tokensField() {
-  return field("Amount", "tokens", { inputmode: "numeric" }, "KST");
-}
-
-/**
- * @param {string} label
- * @param {boolean} required
- */
-function priceField(label, required) {
-  const basis = select(
-    { name: "basis", "aria-label": "Basis" },
-    { each: "coin per KST", all: "coin in all" },
-  );
-  return field(label, "price", { inputmode: "decimal", required }, basis);
-}
-
-function feeField() {
-  const attributes = {
-    inputmode: "decimal",
-    required: false,
-    placeholder: "The providers’ estimate",
-  };
-  return h(
-    "details",
-    { key: "fee" },
-    h("summary", {}, "Network fee"),
-    field("Base units for a virtual byte", "fee", attributes),
-  );
-}
-
-/** @param {Values} values */
-async function readLot(values) {
-  const tokens = await readAmount(values.tokens, "token");
-  const price = await readPrice(values, tokens);
-  if (tokens === "0" || price === "0")
-    throw new Error("The amount and the price must be above zero.");
-  return { tokens, price };
-}
-
-/**
- * The price of all of `tokens`.
- * @param {Values} values
- * @param {Units} tokens
- */
-async function readPrice({ price, basis }, tokens) {
-  const units = await readAmount(price, "coin");
-  return basis === "each" ? String(BigInt(units) * BigInt(tokens)) : units;
-}
-
-/** @param {Values} values */
-function readFeeRate({ fee }) {
-  return readNumber(fee, "fee_rate");
 }

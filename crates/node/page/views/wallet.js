@@ -1,4 +1,4 @@
-// Locking, backing up and rescanning the wallet.
+// Locking, backing up and rescanning the wallet, beside its quotes and outputs.
 
 import { get, post, readNumber } from "../api.js";
 import { h, saveFile } from "../dom.js";
@@ -17,6 +17,8 @@ import {
   submitButton,
   unknown,
 } from "../widgets.js";
+import { outputsCard } from "./outputs.js";
+import { quotesCard } from "./quotes.js";
 import { extensionFields, readExtension, seedCard } from "./seed.js";
 
 const UNLOCK_TIMES = { 900: "15 minutes", 3600: "1 hour", always: "Until the node stops" };
@@ -33,6 +35,8 @@ export function walletView() {
     {},
     foundNothing() && retry(info),
     urgentFirst,
+    quotesCard(),
+    outputsCard(),
     backup(info),
     rescan(info),
   );

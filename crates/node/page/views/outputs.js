@@ -1,0 +1,85 @@
+// The wallet's outputs, and the orders that split and merge them.
+
+import { h } from "../dom.js";
+import { alignedCoin, count, decimal } from "../format.js";
+import { walletOrder } from "../orders.js";
+import { review, reviewFromButton } from "../review.js";
+import { canTrade, feeds, isSynced } from "../state.js";
+import { Task } from "../task.js";
+import { button, card, field, form, segments, submitButton, table, unknown } from "../widgets.js";
+
+const ROWS = 15;
+const ASSETS = { tokens: "KST", coin: "Coin" };
+/** @type {Record<Output["state"], string>} */
+const STATES = {
+  spendable: "Spendable",
+  swappable: "For trades only",
+  waiting: "Waiting",
+  offered: "On offer",
+  maturing: "Maturing",
+  stranded: "On a token address",
+};
+
+/** @type {keyof typeof ASSETS} */
+let asset = "tokens";
+const splitting = new Task();
+
+export function outputsCard() {
+  const all = isSynced() ? feeds.outputs.value?.outputs : undefined;
+  if (!all) return card("Outputs", null, unknown(feeds.outputs));
+  const outputs = all.filter(({ tokens }) => (tokens !== "0") === (asset === "tokens"));
+  const split = (/** @type {Record<string, string>} */ { parts }) => {
+    if (!/^\d{1,4}$/.test(parts.trim()))
+      throw new Error("the parts are a whole number, such as 12");
+    const body = { asset, parts: Number(parts) };
+    return review(
+      walletOrder(
+        `Split an output into ${body.parts}`,
+        "/v1/wallet/outputs/split",
+        body,
+        "Split sent",
+      ),
+    );
+  };
+  const merge = () =>
+    reviewFromButton(
+      walletOrder("Merge outputs", "/v1/wallet/outputs/merge", { asset }, "Merge sent"),
+    );
+  return card(
+    "Outputs",
+    segments("Asset", ASSETS, asset, (value) => (asset = value)),
+    outputs.length > 0 &&
+      table("Outputs", [">KST", ">Base coin", "State"], outputs.slice(0, ROWS).map(line)),
+    h(
+      "p.hint",
+      {},
+      count(outputs.length, "output"),
+      outputs.length > ROWS && `, of which these are the largest ${ROWS}`,
+      ".",
+    ),
+    form(
+      "split",
+      splitting,
+      split,
+      field("Parts to split the largest into", "parts", { inputmode: "numeric" }),
+      splitting.problem(),
+      h(
+        "div.actions",
+        {},
+        button("Merge all", merge, { disabled: !canTrade() }),
+        submitButton("Split", splitting, canTrade()),
+      ),
+    ),
+  );
+}
+
+/** @param {Output} output */
+function line({ outpoint, tokens, coin, confirmed, state }) {
+  return h(
+    "tr",
+    { key: outpoint, title: outpoint },
+    h("td.number", {}, decimal(tokens, "token")),
+    h("td.number", {}, alignedCoin(coin)),
+    h("td", {}, STATES[state], !confirmed && h("span.hint", {}, ", unconfirmed")),
+  );
+}

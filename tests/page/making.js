@@ -1,0 +1,95 @@
+// A maker's quotes and outputs. Its prices are too far from the demo's for anyone else to take.
+
+import assert from "node:assert/strict";
+import { afterEach, before, beforeEach, it } from "node:test";
+import { Tab } from "./browser.js";
+import { eventually } from "./world.js";
+
+/**
+ * @param {import("./world.js").World} world
+ * @param {Promise<import("playwright-core").Browser>} browser
+ */
+export function making(world, browser) {
+  /** @type {import("./world.js").LiteNode} */
+  let node;
+  /** @type {Tab} */
+  let tab;
+
+  before(async () => (node = await world.trader("", 1)));
+  beforeEach(async () => {
+    tab = await Tab.open(await browser, node.link);
+    await tab.sees("Confirmed", tab.region("Balance"));
+  });
+  afterEach(() => tab.close());
+
+  /** @returns {Promise<Activity[]>} */
+  const quotes = async () => {
+    /** @type {Activities} */
+    const { items } = await node.call("/v1/wallet/history?open=true");
+    return items.filter(({ state }) => state === "negotiating");
+  };
+  const settled = () =>
+    eventually(async () => {
+      /** @type {Outputs} */
+      const { outputs } = await node.call("/v1/wallet/outputs");
+      return outputs.every(({ confirmed }) => confirmed) && outputs.some((it) => it.tokens !== "0");
+    });
+
+  it("lists, splits and merges outputs", async () => {
+    await settled();
+    await tab.visit("Wallet");
+    const card = tab.region("Outputs");
+    await tab.sees("1 output.", card);
+    await tab.fill({ "Parts to split the largest into": "a few" });
+    await tab.press("Split");
+    await tab.sees("whole number", card);
+    await tab.fill({ "Parts to split the largest into": "4" });
+    await tab.press("Split");
+    await tab.confirm("Split sent");
+    await tab.sees("4 outputs.", card);
+    await tab.review("outputs");
+    await tab.press("Merge all");
+    await tab.confirm("Merge sent");
+    await tab.sees("1 output.", card);
+  });
+
+  it("shows a quote's fee budget, changes the quote in one step, and withdraws all", async () => {
+    await settled();
+    await tab.order("Sell");
+    await tab.page.getByLabel("How").selectOption("quote");
+    await tab.page.getByText("Takers and fees").click();
+    await tab.fill({
+      Amount: "50",
+      Price: "0.002",
+      "Least fee rate that takers pay": "3,5",
+      "Most to spend on splitting your outputs": "0.00004",
+    });
+    await tab.review("quote-form");
+    await tab.press("Preview");
+    await tab.sees("Fees for splitting, at most", tab.dialog);
+    await tab.sees(/^0.00004 coin$/, tab.dialog);
+    await tab.confirm("Quote posted");
+    const [{ id }] = await quotes();
+
+    await tab.press(`Send #${id + 1}`);
+    await tab.sees(`quote #${id}`, tab.dialog);
+    await tab.press("Close");
+    await tab.press(`Sell #${id}`);
+    await tab.sees("3.5 units a virtual byte", tab.dialog);
+    await tab.press("Change");
+    await tab.dialog.getByLabel("Amount").fill("40");
+    await tab.dialog.getByLabel("Price").fill("0.003");
+    await tab.review("quote-change");
+    await tab.dialog.getByRole("button", { name: "Preview" }).click();
+    await tab.sees("+0.12 coin", tab.dialog);
+    await tab.confirm("Quote changed");
+    const legs = (await quotes()).map((quote) => [quote.id, quote.tokens, quote.coin]);
+    assert.deepEqual(legs, [[id, "-40", "12000000"]]);
+
+    await node.call("/v1/market/quotes", { side: "buy", tokens: "20", price: "400" });
+    await tab.visit("Wallet");
+    await tab.press("Withdraw all");
+    await tab.confirm("Quotes withdrawn", "Withdraw them");
+    assert.deepEqual(await quotes(), []);
+  });
+}
