@@ -1,6 +1,7 @@
 //! True statements are proven, and each constraint stops a lie that all the others would let through.
 
 mod gates;
+mod opening;
 mod protocol;
 mod wires;
 

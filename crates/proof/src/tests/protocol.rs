@@ -14,7 +14,7 @@ use crate::statement::log_rows;
 use crate::sumcheck::Rounds;
 use crate::{Element, commitment};
 
-static HONEST: LazyLock<(Statement, Proof)> = LazyLock::new(|| {
+pub(super) static HONEST: LazyLock<(Statement, Proof)> = LazyLock::new(|| {
     let witness = Witness::honest(&[leaves(33), leaves(1), leaves(2), leaves(300)]);
     let proof = witness.proof(witness.trace());
     (witness.statement, proof)
