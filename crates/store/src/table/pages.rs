@@ -16,7 +16,11 @@ use crate::limits::{MAX_FOOTER_BYTES, PAGE_BYTES};
 use crate::sums_match;
 
 const MAGIC: [u8; 8] = *b"KSTTABLE";
-const VERSION: u32 = 1;
+/// Releases and undo steps have this version. So do the own tables that release 5b2e521 wrote.
+const PLAIN_VERSION: u32 = 1;
+/// A node's own tables say whether its ledger rests on run proofs. A reader of version 1 would pass
+/// over that, and take the ledger for a checked one.
+const TRAIL_VERSION: u32 = 2;
 const SUM_BYTES: usize = 16;
 
 type Sum = [u8; SUM_BYTES];
@@ -72,7 +76,7 @@ impl Footer {
         let trailer = Trailer {
             footer_hash: blake3::hash(&bytes).into(),
             footer_bytes: (bytes.len() as u32).into(),
-            version: VERSION.into(),
+            version: if kind == SumKind::Fast { TRAIL_VERSION } else { PLAIN_VERSION }.into(),
             magic: MAGIC,
         };
         bytes.extend(trailer.as_bytes());
@@ -93,7 +97,7 @@ impl Footer {
         if trailer.magic != MAGIC {
             return Err(damaged("it is cut short, or is not a Kestrel snapshot"));
         }
-        if trailer.version.get() != VERSION {
+        if ![PLAIN_VERSION, TRAIL_VERSION].contains(&trailer.version.get()) {
             return Err(Error::Version { file: file.to_owned(), version: trailer.version.get() });
         }
         let length = trailer.footer_bytes.get() as usize;
@@ -103,7 +107,9 @@ impl Footer {
         let start = start.ok_or_else(|| damaged("its footer fails its checksum"))?;
         let footer: Footer =
             postcard::from_bytes(&rest[start..]).map_err(|_| damaged("its footer is malformed"))?;
-        if footer.body_bytes > isize::MAX as u64 / 2
+        // A pin does not cover the version, and a release must have only one form.
+        if footer.kind == SumKind::Secure && trailer.version.get() != PLAIN_VERSION
+            || footer.body_bytes > isize::MAX as u64 / 2
             || footer.sums_of_sums.len() != footer.sums().len().div_ceil(PAGE_BYTES)
         {
             return Err(damaged("its footer is malformed"));

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use bitcoin::hashes::Hash;
 use kestrel_chain::{Header, OutPoint, Txid};
 use kestrel_ledger::{Delta, Entry, Owner, Tokens};
-use kestrel_store::{Disk, Limits, MemoryDisk, Store, replace_file};
+use kestrel_store::{Disk, Limits, MemoryDisk, Release, Store, replace_file};
 
 use crate::world::{SMALL, World, names, release_of};
 
-const TABLE_HASH: &str = "d1af07e3f2061e49afee28c7881d5fc8c3330e8bb4ef69de94a4dca18e812a22";
+const TABLE_HASH: &str = "466067b4bedfa03580301924fb5b044174b3ad9693a1dd68960488a28c1a061d";
 const PIN: &str = "ac92ab4255463c43b7bd7a96c216aa76ac249a5f732195293f7e6ce31f1d0031";
 
 /// Each block replaces every third entry with two, among 300 owners. Nothing here is random.
@@ -40,14 +40,25 @@ fn twenty_blocks(limits: Limits, disk: &MemoryDisk) -> Store {
 }
 
 #[test]
-fn tables_and_releases_keep_the_bytes_of_version_1() {
+fn tables_keep_the_bytes_of_version_2_and_releases_those_of_version_1() {
     for overlay_changes in [1, 500, usize::MAX / 2] {
         let disk = MemoryDisk::new();
         let store = twenty_blocks(Limits { overlay_changes, ..SMALL }, &disk);
         let newest = disk.map(&names(&disk).pop().unwrap()).unwrap();
+        assert!(newest.ends_with(b"\x02\0\0\0KSTTABLE"));
         let found =
             (Txid::hash(&newest).to_string(), release_of(store.view()).unwrap().0.to_string());
         assert_eq!(found, (TABLE_HASH.into(), PIN.into()), "runs of {overlay_changes}");
+    }
+}
+
+#[test]
+fn a_release_is_refused_with_any_version_but_1() {
+    let (pin, bytes) = release_of(twenty_blocks(SMALL, &MemoryDisk::new()).view()).unwrap();
+    for version in 0..4 {
+        let mut changed = bytes.to_vec();
+        changed[bytes.len() - 12] = version;
+        assert_eq!(Release::from_bytes("file", changed.into(), Some(pin)).is_ok(), version == 1);
     }
 }
 
