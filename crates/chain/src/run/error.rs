@@ -22,10 +22,3 @@ pub enum RunError {
     #[error("the proof agrees with the block's bundle")]
     NotFalse,
 }
-
-impl RunError {
-    /// Whether the error convicts the sender. One with another version may only be another release.
-    pub fn is_lie(&self) -> bool {
-        !matches!(self, Self::Version(_))
-    }
-}

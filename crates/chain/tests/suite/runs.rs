@@ -162,7 +162,9 @@ fn no_changed_or_cut_run_gives_other_transactions() {
         changed[at] ^= 1 << (at % 8);
         match verify(&bundles, changed) {
             Ok(run) => assert!(bundles.iter().all(|bundle| run.refute(bundle).is_none())),
-            Err(error) => assert_eq!(error.is_lie(), at > 0, "{error} at {at}"),
+            Err(error) => {
+                assert_eq!(matches!(error, RunError::Version(_)), at == 0, "{error} at {at}")
+            }
         }
     }
     assert_eq!(verify(&bundles, [&wire[..], &[0]].concat()).unwrap_err(), RunError::Malformed);
