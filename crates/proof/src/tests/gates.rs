@@ -52,6 +52,17 @@ fn a_false_gate_is_refused() {
 }
 
 #[test]
+fn two_false_gates_cannot_cancel_in_one_row_or_in_two() {
+    let witness = Witness::block();
+    // No gate reads a parent, and no wire reads these rows of padding.
+    for cells in [[(255, 0), (255, 1)], [(254, 0), (255, 0)]] {
+        let mut trace = witness.trace();
+        cells.into_iter().for_each(|(row, bit)| trace.flip(row, Slot::Parent.column(bit)));
+        assert_eq!(witness.verdict(trace), Err(ProofError::Rows));
+    }
+}
+
+#[test]
 fn children_that_differ_in_any_one_bit_are_not_equal() {
     let pair = |bit: usize| {
         let mut pair = [[0; 32]; 2];

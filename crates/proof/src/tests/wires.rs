@@ -1,4 +1,4 @@
-//! What holds between rows. Each lie keeps every gate, and breaks one wire.
+//! What holds between rows. Each lie keeps every gate, and all but the last break one wire.
 
 use super::*;
 
@@ -142,4 +142,15 @@ fn a_named_last_leaf_with_no_sibling_cannot_be_changed() {
     let mut witness = Witness::honest(&[leaves(LEFT + 1)]).second();
     witness.statement.trees[1].named[1].1[1] ^= 1;
     assert_eq!(witness.fails_only_at(witness.trace(), Slot::Left).len(), 1);
+}
+
+#[test]
+fn two_lies_cannot_cancel_in_two_wires_or_in_two_bits_of_one() {
+    for changes in [[(1, 1), (2, 1)], [(1, 1), (1, 2)]] {
+        let mut witness = Witness::block();
+        for (named, bit) in changes {
+            witness.statement.trees[0].named[named].1[31] ^= bit;
+        }
+        assert_eq!(witness.verdict(witness.trace()), Err(ProofError::Wires));
+    }
 }
