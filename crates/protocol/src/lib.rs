@@ -17,6 +17,7 @@ mod past;
 mod run;
 mod share;
 mod signer;
+mod signing;
 mod slice_set;
 mod statement;
 mod status;

@@ -31,6 +31,7 @@ use crate::net::stock::Stocker;
 use crate::net::upload::Uploader;
 use crate::outbox::Outbox;
 use crate::signer::Signer;
+use crate::sync::headers::HeaderSync;
 use crate::sync::progress::ProgressMeter;
 use crate::sync::replay::Replay;
 use crate::sync::tree::Tree;
@@ -40,33 +41,36 @@ use crate::{
     Role, Rules, Stats, Status, Verifier,
 };
 
-/// One alarm for each part. An input rings those that it concerns, so that a batch of inputs runs
-/// each part once.
+/// The alarms of the steps that span several parts. An input rings those that it concerns, so that a
+/// batch of inputs runs each step once.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Alarms {
     pub review: Alarm,
     pub replay: Alarm,
-    pub headers: Alarm,
-    pub gossip: Alarm,
-    pub feeds: Alarm,
-    pub calls: Alarm,
     pub disputes: Alarm,
     pub witnesses: Alarm,
 }
 
-/// A part of the machine: its alarm, and what runs when that rings.
-type Part = (fn(&mut Alarms) -> &mut Alarm, fn(&mut Machine));
+/// A part of the machine: when it is next due, and what runs then.
+type Part = (fn(&Machine) -> Duration, fn(&mut Machine));
 
 /// In order of precedence. The status comes first, so that nothing is done under a stale one.
-const PARTS: [Part; 8] = [
-    (|alarms| &mut alarms.review, Machine::review),
-    (|alarms| &mut alarms.replay, Machine::advance_ledger),
-    (|alarms| &mut alarms.headers, Machine::request_headers),
-    (|alarms| &mut alarms.gossip, Machine::pass_statements_on),
-    (|alarms| &mut alarms.feeds, Machine::choose_feeds),
-    (|alarms| &mut alarms.calls, Machine::expire_calls),
-    (|alarms| &mut alarms.disputes, Machine::put_questions),
-    (|alarms| &mut alarms.witnesses, Machine::ask_witness),
+const PARTS: &[Part] = &[
+    (
+        |it| it.alarms.review.at().min(it.check.deadline()),
+        |it| it.step(|at| &mut at.review, Machine::review),
+    ),
+    (|it| it.alarms.replay.at(), |it| it.step(|at| &mut at.replay, Machine::advance_ledger)),
+    (|it| it.headers.deadline(), |it| it.follow(HeaderSync::run)),
+    (|it| it.gossip.deadline(), |it| it.gossip.run(&mut it.out, &it.peers)),
+    // A provider hears each of the others at first hand.
+    (|it| it.signer.as_ref().map_or(it.feeds.deadline(), |_| Duration::MAX), Machine::choose_feeds),
+    (|it| it.calls.deadline(), |it| it.calls.run(&mut it.out)),
+    (|it| it.alarms.disputes.at(), |it| it.step(|at| &mut at.disputes, Machine::put_questions)),
+    (|it| it.alarms.witnesses.at(), |it| it.step(|at| &mut at.witnesses, Machine::ask_witness)),
+    (|it| it.downloads.deadline(), |it| it.fetch(Scheduler::run)),
+    (|it| it.uploads.deadline(), |it| it.serve(Uploader::run)),
+    (|it| it.stocker.deadline(), Machine::stock_runs),
 ];
 
 /// A lite node's or a provider's whole logic.
@@ -78,6 +82,7 @@ pub struct Machine {
     pub(crate) stats: Stats,
 
     pub(crate) tree: Tree,
+    pub(crate) headers: HeaderSync,
     /// The best undisputed header, which the ledger moves towards.
     pub(crate) target: Chain,
     pub(crate) replay: Replay,
@@ -133,6 +138,7 @@ impl Machine {
             alarms: Alarms::default(),
             stats: Stats::default(),
             tree: Tree::new(tip.clone()),
+            headers: HeaderSync::default(),
             target: tip.clone(),
             progress: ProgressMeter::default(),
             check: CrossCheck::new(now, &rules, records, resume),
@@ -192,22 +198,8 @@ impl Machine {
     pub fn poll(&mut self) -> Option<Output> {
         let now = self.out.now;
         while self.out.queue.is_empty() {
-            self.alarms.review.set(self.check.deadline());
-            let due = PARTS.iter().find(|(alarm, _)| alarm(&mut self.alarms).take(now));
-            if let Some((_, run)) = due {
+            if let Some((_, run)) = PARTS.iter().find(|(deadline, _)| deadline(self) <= now) {
                 run(self);
-                continue;
-            }
-            if self.downloads.deadline() <= now {
-                self.fetch(Scheduler::run);
-                continue;
-            }
-            if self.uploads.deadline() <= now {
-                self.serve(Uploader::run);
-                continue;
-            }
-            if self.stocker.deadline() <= now {
-                self.stock_runs();
                 continue;
             }
             self.tend_connections();
@@ -222,11 +214,14 @@ impl Machine {
     /// The elapsed time at which to give [`Input::Tick`]. Read it after polling.
     pub fn deadline(&self) -> Duration {
         // A long gap between inputs then always means a long sleep.
-        let (latest, mut alarms) =
-            (self.connections_deadline().min(self.out.now + LONG_SLEEP / 2), self.alarms);
-        let latest = latest.min(self.downloads.deadline()).min(self.uploads.deadline());
-        let latest = latest.min(self.stocker.deadline());
-        PARTS.iter().fold(latest, |soonest, (alarm, _)| soonest.min(alarm(&mut alarms).at()))
+        let latest = self.connections_deadline().min(self.out.now + LONG_SLEEP / 2);
+        PARTS.iter().fold(latest, |soonest, (deadline, _)| soonest.min(deadline(self)))
+    }
+
+    /// Runs a step whose alarm rings. It sets that alarm again if it has more to do.
+    fn step(&mut self, alarm: fn(&mut Alarms) -> &mut Alarm, run: fn(&mut Self)) {
+        *alarm(&mut self.alarms) = Alarm::silent();
+        run(self);
     }
 
     pub fn providers(&self) -> Vec<ProviderReport> {
@@ -297,11 +292,15 @@ impl Machine {
                 if let Some(signer) = self.signer.as_mut().filter(|_| from_source) {
                     signer.on_source_tip(self.out.now);
                 }
-                self.on_tip(id, tip, &headers);
+                self.follow(|it, cx| it.on_tip(cx, id, tip, &headers));
                 self.on_new_blocks(id, tip, headers.len());
             }
-            Message::GetHeaders { want, locator } => self.on_get_headers(id, want, locator),
-            Message::Headers { parent, headers } => self.on_headers(id, parent, &headers),
+            Message::GetHeaders { want, locator } => {
+                self.follow(|it, cx| it.on_get_headers(cx, id, want, locator))
+            }
+            Message::Headers { parent, headers } => {
+                self.follow(|it, cx| it.on_headers(cx, id, parent, &headers))
+            }
             Message::Statements(statements) => self.on_statements(id, statements),
             Message::Holds { from, to } => self.on_holds(id, from, to),
             Message::GetBundle { block, waited_ms } => {
@@ -374,8 +373,10 @@ impl Machine {
             Done::Read { block, piece, bytes } => {
                 self.serve(|it, cx| it.on_read(cx, block, piece, bytes))
             }
-            Done::ReadHeaders { to, found } => self.on_headers_read(to, found),
-            Done::Landmarks(landmarks) => self.on_landmarks(landmarks),
+            Done::ReadHeaders { to, found } => {
+                self.follow(|it, cx| it.on_headers_read(cx, to, found))
+            }
+            Done::Landmarks(landmarks) => self.follow(|it, cx| it.on_landmarks(cx, landmarks)),
             Done::Past { peer, heights, blocks } => self.on_past_read(peer, heights, &blocks),
             Done::Rechecked { provider, block, finding } => {
                 self.on_rechecked(provider, block, finding)
@@ -435,6 +436,7 @@ impl Machine {
         self.reconnect(slept >= LONG_SLEEP);
         self.check.on_wake(self.out.now);
         self.progress.on_wake(self.out.now);
+        self.feeds.on_peers_changed();
         self.alarms = Alarms::default();
     }
 }

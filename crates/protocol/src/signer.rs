@@ -11,16 +11,19 @@ use ed25519_dalek::SigningKey;
 use kestrel_chain::{BlockId, Chain};
 use kestrel_ledger::LedgerHash;
 
+use crate::check::CrossCheck;
 use crate::limits::{
     ASK_DIRECTLY, DISSENT_AFTER, DOUBT_AFTER, DOUBTED_BLOCKS, HEARTBEAT, MAX_DISSENTS, MAX_LAG,
     REPLAY_TAKES, SOURCE_SILENCE,
 };
 use crate::net::annexes::OwnAnnex;
 use crate::outbox::Outbox;
-use crate::sync::replay::Rewind;
-use crate::sync::tree::{blocks_after, distance};
+use crate::sync::headers::PeerHeaders;
+use crate::sync::replay::{Replay, Rewind};
+use crate::sync::tree::{Tree, blocks_after, distance};
+use crate::timing::Alarm;
 use crate::{
-    Claim, Event, Machine, NetworkId, Nonce, PastHashes, PeerId, ProviderId, Reason, RollbackCause,
+    Claim, Event, NetworkId, Nonce, PastHashes, PeerId, ProviderId, Reason, RollbackCause,
     SignedPast, Statement,
 };
 
@@ -35,6 +38,20 @@ struct Doubt {
 
 /// A block of the full node's, and the ledger hash after it if the replay has got there.
 type Word = (BlockId, Option<LedgerHash>);
+
+/// What the signer reads and changes of the rest of the machine.
+pub(crate) struct Context<'a> {
+    pub out: &'a mut Outbox,
+    pub network: NetworkId,
+    pub tree: &'a Tree,
+    pub target: &'a Chain,
+    pub replay: &'a mut Replay,
+    pub check: &'a mut CrossCheck,
+    /// What the full node has announced, while it is connected.
+    pub source: Option<&'a PeerHeaders>,
+    /// The signer runs with every review, so it shares the review's alarm.
+    pub alarm: &'a mut Alarm,
+}
 
 pub(crate) struct Signer {
     pub id: ProviderId,
@@ -51,6 +68,8 @@ pub(crate) struct Signer {
     last_time_ms: u64,
     /// What it would sign now.
     word: Option<Word>,
+    /// A statement for everyone that has yet to be sent.
+    unsent: Option<Arc<Statement>>,
     /// While the ledger trails the full node: when everyone is to be told so. An ordinary replay
     /// ends sooner, and costs the swarm no second statement.
     admit_at: Option<Duration>,
@@ -77,6 +96,7 @@ impl Signer {
             started: (out.now, out.unix),
             last_time_ms: 0,
             word: None,
+            unsent: None,
             admit_at: None,
             last: None,
             annex: OwnAnnex::default(),
@@ -113,152 +133,139 @@ impl Signer {
     pub fn sign_past(&self, network: &NetworkId, past: PastHashes) -> SignedPast {
         past.sign(network, &self.key)
     }
-}
 
-impl Machine {
-    fn announced_by_source(&self) -> Option<BlockId> {
-        self.peers.get(&self.signer.as_ref()?.source?)?.headers.announced
+    pub fn poll_statement(&mut self) -> Option<Arc<Statement>> {
+        self.unsent.take()
     }
 
     /// The full node's tip, or the best header on the way to it.
-    pub(crate) fn source_target(&mut self) -> Chain {
-        let known = self.announced_by_source().and_then(|tip| self.tree.find(tip));
-        let Some(signer) = &mut self.signer else { return self.target.clone() };
-        let on_the_way = signer.source.and_then(|id| self.peers.get(&id)?.headers.reached.as_ref());
-        let on_the_way = on_the_way.filter(|reached| reached.work() > self.replay.tip.work());
-        signer.source_tip = known.or(on_the_way).cloned().or(signer.source_tip.take());
-        signer.source_tip.clone().unwrap_or_else(|| self.replay.tip.clone())
+    pub fn target(&mut self, cx: &mut Context) -> Chain {
+        let known = cx.source.and_then(|it| cx.tree.find(it.announced?));
+        let on_the_way = cx.source.and_then(|it| it.reached.as_ref());
+        let on_the_way = on_the_way.filter(|reached| reached.work() > cx.replay.tip.work());
+        self.source_tip = known.or(on_the_way).cloned().or(self.source_tip.take());
+        self.source_tip.clone().unwrap_or_else(|| cx.replay.tip.clone())
     }
 
     /// A new statement of an old tip would keep nodes synced on it. So the link to a full node that
-    /// hangs is closed, along with whatever old news it still holds.
-    pub(crate) fn drop_silent_source(&mut self) {
-        let heard = self.signer.as_ref().and_then(|it| it.source.zip(it.source_heard_at));
-        if let Some((source, at)) = heard
-            && self.alarms.review.reached(self.out.now, at + SOURCE_SILENCE)
-        {
-            self.close(source);
-        }
+    /// hangs must be closed, along with whatever old news it still holds.
+    pub fn silent_source(&mut self, cx: &mut Context) -> Option<PeerId> {
+        let (source, at) = self.source.zip(self.source_heard_at)?;
+        cx.alarm.reached(cx.out.now, at + SOURCE_SILENCE).then_some(source)
     }
 
     /// Signs if there is news or a heartbeat is due, and gives a provider's reason.
-    pub(crate) fn review_source(&mut self) -> Reason {
-        self.drop_silent_source();
-        let Some(announced) = self.announced_by_source() else { return Reason::NoFullNode };
-        let (tip, target) = (self.replay.tip.clone(), &self.target);
+    pub fn review(&mut self, cx: &mut Context) -> Reason {
+        let Some(announced) = cx.source.and_then(|it| it.announced) else {
+            return Reason::NoFullNode;
+        };
+        let (tip, target) = (cx.replay.tip.clone(), cx.target);
         // Unlike a lite node, a provider follows its full node backwards too.
         if tip != *target && tip.contains(target.id()) {
             let why = Rewind::Rollback(RollbackCause::Reorganisation);
-            self.replay.rewind(&mut self.out, why, target);
+            cx.replay.rewind(cx.out, why, target);
         }
-        let arrived = tip.id() == announced && !self.replay.is_rewinding();
-        let near = distance(self.check.shown(), target) <= MAX_LAG
-            && announced.height <= self.check.shown().height() + MAX_LAG;
+        let arrived = tip.id() == announced && !cx.replay.is_rewinding();
+        let near = distance(cx.check.shown(), target) <= MAX_LAG
+            && announced.height <= cx.check.shown().height() + MAX_LAG;
         let has_header = target.id() == announced;
         if arrived {
-            self.check.show_own_tip(tip);
+            cx.check.show_own_tip(tip);
         }
         if has_header {
-            self.review_doubts();
+            self.review_doubts(cx);
         }
-        let heartbeat = self.heartbeat();
-        let Some(signer) = &mut self.signer else { return Reason::NoFullNode };
-        let (now, alarm) = (self.out.now, &mut self.alarms.review);
-        signer.admit_at = (!arrived).then(|| signer.admit_at.unwrap_or(now + REPLAY_TAKES));
-        let is_slow = signer.admit_at.is_some_and(|at| alarm.reached(now, at));
+        let heartbeat = self.heartbeat(cx);
+        let (now, alarm) = (cx.out.now, &mut *cx.alarm);
+        self.admit_at = (!arrived).then(|| self.admit_at.unwrap_or(now + REPLAY_TAKES));
+        let is_slow = self.admit_at.is_some_and(|at| alarm.reached(now, at));
         // A tip whose header is slow to come may be on a fork of any depth.
-        signer.ready = arrived || signer.ready && near && (has_header || !is_slow);
+        self.ready = arrived || self.ready && near && (has_header || !is_slow);
         if arrived {
-            signer.word = Some((announced, Some(self.check.ledger_hash())));
+            self.word = Some((announced, Some(cx.check.ledger_hash())));
         } else if !has_header {
-            signer.word.take_if(|_| !signer.ready);
-        } else if is_slow || !signer.ready || !signer.dissents.is_empty() {
+            self.word.take_if(|_| !self.ready);
+        } else if is_slow || !self.ready || !self.dissents.is_empty() {
             // A dissent is weighed against its signer's tip, so that must not be an old one.
-            signer.word = Some((announced, None));
+            self.word = Some((announced, None));
         }
 
-        let has_news = (arrived || is_slow) && !signer.annex.is_awaited(now, alarm, announced);
-        let due = match &signer.last {
+        let has_news = (arrived || is_slow) && !self.annex.is_awaited(now, alarm, announced);
+        let due = match &self.last {
             Some((last, at)) => {
                 let Claim { block, ledger, annex, .. } = last.claim;
-                has_news && (Some((block, ledger)), annex) != (signer.word, signer.annex.of(block))
-                    || last.claim.dissents != signer.dissents
+                has_news && (Some((block, ledger)), annex) != (self.word, self.annex.of(block))
+                    || last.claim.dissents != self.dissents
                     || alarm.reached(now, *at + heartbeat)
             }
             None => has_news,
         };
-        let (ready, woke) = (signer.ready, signer.woke);
-        if due && let Some(statement) = self.sign(None) {
+        if due && let Some(statement) = self.sign(cx, None) {
             let statement = Arc::new(statement);
-            self.signer.iter_mut().for_each(|signer| signer.last = Some((statement.clone(), now)));
-            self.alarms.review.set(now + heartbeat);
-            self.on_own_statement(statement);
+            self.last = Some((statement.clone(), now));
+            cx.alarm.set(now + heartbeat);
+            self.unsent = Some(statement);
         }
-        match ready {
-            true if woke => Reason::Starting,
+        match self.ready {
+            true if self.woke => Reason::Starting,
             true => Reason::Current,
-            false if self.replay.is_faulty() => Reason::LocalFault,
+            false if cx.replay.is_faulty() => Reason::LocalFault,
             false => Reason::CatchingUp,
         }
     }
 
     /// How long it may go without signing. While most of the roster is not with it, nodes hold
     /// rounds, and each needs a new statement to show that the node is not the one cut off.
-    fn heartbeat(&self) -> Duration {
-        let (now, roster) = (self.out.now, &self.check.roster);
+    fn heartbeat(&self, cx: &Context) -> Duration {
+        let (now, roster) = (cx.out.now, &cx.check.roster);
         let with_it = roster.iter().filter(|(provider, watch)| {
-            self.signer.as_ref().is_some_and(|signer| signer.id == *provider)
-                || watch.has_signed(self.target.id())
+            self.id == *provider
+                || watch.has_signed(cx.target.id())
                     && watch.heard.is_some_and(|heard| now < heard + ASK_DIRECTLY)
         });
         if roster.is_majority(with_it.count()) { HEARTBEAT } else { HEARTBEAT / 2 }
     }
 
     /// The answer to a node's nonce: its word, as of now.
-    pub(crate) fn sign_nonce(&mut self, nonce: Nonce) -> Option<Statement> {
-        let signer = self.signer.as_mut()?;
+    pub fn sign_nonce(&mut self, cx: &mut Context, nonce: Nonce) -> Option<Statement> {
         // Only a word that everyone was told is sure to be replaced when it changes.
-        if matches!(signer.word, Some((_, None))) && signer.admit_at > Some(self.out.now) {
-            signer.admit_at = Some(self.out.now);
-            self.alarms.review.ring();
+        if matches!(self.word, Some((_, None))) && self.admit_at > Some(cx.out.now) {
+            self.admit_at = Some(cx.out.now);
+            cx.alarm.ring();
         }
-        self.sign(Some(nonce))
+        self.sign(cx, Some(nonce))
     }
 
-    fn sign(&mut self, nonce: Option<Nonce>) -> Option<Statement> {
-        let signer = self.signer.as_mut()?;
-        let (block, ledger) = signer.word?;
-        let (started_at, wall_clock) = signer.started;
-        let clock = (wall_clock + (self.out.now - started_at)).as_millis() as u64;
+    fn sign(&mut self, cx: &Context, nonce: Option<Nonce>) -> Option<Statement> {
+        let (block, ledger) = self.word?;
+        let (started_at, wall_clock) = self.started;
+        let clock = (wall_clock + (cx.out.now - started_at)).as_millis() as u64;
         // Answers to nonces may share an instant, or a storm of them would push the clock ahead.
-        signer.last_time_ms = clock.max(signer.last_time_ms + u64::from(nonce.is_none()));
-        let (provider, time_ms, dissents) =
-            (signer.id, signer.last_time_ms, signer.dissents.clone());
-        let annex = signer.annex.of(block);
+        self.last_time_ms = clock.max(self.last_time_ms + u64::from(nonce.is_none()));
+        let (provider, time_ms, dissents) = (self.id, self.last_time_ms, self.dissents.clone());
+        let annex = self.annex.of(block);
         let claim = Claim { provider, block, ledger, time_ms, dissents, nonce, annex };
-        Some(claim.sign(&self.rules.network, &signer.key))
+        Some(claim.sign(&cx.network, &self.key))
     }
 
     /// Dissents from each heavier branch that the full node rejected, or has had time to follow.
-    fn review_doubts(&mut self) {
-        let Some(signer) = &mut self.signer else { return };
-        let (now, own, alarm) = (self.out.now, &self.target, &mut self.alarms.review);
-        let earlier = std::mem::take(&mut signer.doubts);
-        signer.dissents.clear();
+    fn review_doubts(&mut self, cx: &mut Context) {
+        let (now, own, alarm) = (cx.out.now, cx.target, &mut *cx.alarm);
+        let earlier = std::mem::take(&mut self.doubts);
+        self.dissents.clear();
         // A rejected block of equal work could still win a tie.
-        for branch in self.tree.tips().iter().filter(|branch| branch.work() >= own.work()) {
+        for branch in cx.tree.tips().iter().filter(|branch| branch.work() >= own.work()) {
             // Of a fork below the headers in memory, only the blocks beside those are surely foreign.
             let beside = own.root_height().min(branch.height().saturating_sub(1));
             let fork = branch.fork_point(own).map(Chain::height);
             let fork = fork.unwrap_or(beside.max(branch.root_height()));
             let Some(first) = branch.ancestor(fork + 1).map(Chain::id) else { continue };
-            let rejected = signer.rejected.iter().filter(|block| branch.contains(**block)).min();
+            let rejected = self.rejected.iter().filter(|block| branch.contains(**block)).min();
             if let Some(&rejected) = rejected.filter(|block| !own.contains(**block)) {
-                signer.dissents.push(rejected);
+                self.dissents.push(rejected);
                 continue;
             }
-            if branch.work() == own.work() || signer.doubts.iter().any(|doubt| doubt.first == first)
-            {
+            if branch.work() == own.work() || self.doubts.iter().any(|doubt| doubt.first == first) {
                 continue;
             }
             let known = earlier.iter().find(|doubt| doubt.first == first);
@@ -269,19 +276,19 @@ impl Machine {
                 alarm.set(report_at);
                 let on_branch = |tip: &Chain| tip.contains(first);
                 let signers =
-                    self.check.roster.iter().filter(|(_, watch)| watch.tip.iter().any(on_branch));
+                    cx.check.roster.iter().filter(|(_, watch)| watch.tip.iter().any(on_branch));
                 let blocks = blocks_after(branch, fork, DOUBTED_BLOCKS);
-                self.out.event(Event::Doubt {
+                cx.out.event(Event::Doubt {
                     blocks: blocks.into_iter().cloned().collect(),
                     signers: signers.map(|(provider, _)| provider).collect(),
                 });
             }
             if alarm.reached(now, since + DISSENT_AFTER) {
-                signer.dissents.push(first);
+                self.dissents.push(first);
             }
-            signer.doubts.push(Doubt { first, since, report_at });
+            self.doubts.push(Doubt { first, since, report_at });
         }
-        signer.dissents.dedup();
-        signer.dissents.truncate(MAX_DISSENTS);
+        self.dissents.dedup();
+        self.dissents.truncate(MAX_DISSENTS);
     }
 }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use super::peer::{Errand, Phase};
 use crate::limits::{CALL_TIMEOUT, MAX_MESSAGE_BYTES, OPEN_CALLS};
+use crate::outbox::Outbox;
 use crate::{Callee, Event, Machine, Message, PeerId, Service, Target};
 
 /// The longest body, leaving room for the fields round it.
@@ -26,6 +27,41 @@ impl Calls {
     pub fn is_calling(&self, peer: PeerId) -> bool {
         self.0.values().any(|call| call.peer == peer)
     }
+
+    fn open(&mut self, now: Duration, call: u64, peer: PeerId, question: Message) {
+        self.0.insert(call, Call { peer, deadline: now + CALL_TIMEOUT, unsent: Some(question) });
+    }
+
+    /// Questions follow the `Hello` without waiting for the `Welcome`, which saves a round trip.
+    pub fn send(&mut self, out: &mut Outbox, peer: PeerId) {
+        for call in self.0.values_mut().filter(|call| call.peer == peer) {
+            call.unsent.take().into_iter().for_each(|message| out.send(peer, message));
+        }
+    }
+
+    /// Ends the call, and returns whether this peer owed it.
+    fn end(&mut self, peer: PeerId, call: u64) -> bool {
+        self.0.extract_if(call..=call, |_, open| open.peer == peer).count() > 0
+    }
+
+    /// Its calls fail in this turn.
+    pub fn on_closed(&mut self, peer: PeerId) {
+        let lost = self.0.values_mut().filter(|call| call.peer == peer);
+        lost.for_each(|call| call.deadline = Duration::ZERO);
+    }
+
+    /// When to call [`Calls::run`].
+    pub fn deadline(&self) -> Duration {
+        self.0.values().map(|call| call.deadline).min().unwrap_or(Duration::MAX)
+    }
+
+    /// Fails the calls whose time is up.
+    pub fn run(&mut self, out: &mut Outbox) {
+        let now = out.now;
+        for (call, _) in self.0.extract_if(.., |_, open| open.deadline <= now) {
+            out.event(Event::Answered { call, body: None });
+        }
+    }
 }
 
 impl Machine {
@@ -37,12 +73,9 @@ impl Machine {
             Callee::Relay(address) => self.connection_to(Target::Relay(address)),
         };
         let Some(peer) = peer else { return self.out.event(Event::Answered { call, body: None }) };
-        let deadline = self.out.now + CALL_TIMEOUT;
-        let unsent = Some(Message::Ask { call, service, body });
-        self.calls.0.insert(call, Call { peer, deadline, unsent });
-        self.alarms.calls.set(deadline);
+        self.calls.open(self.out.now, call, peer, Message::Ask { call, service, body });
         if self.peers[&peer].phase != Phase::Dialling {
-            self.send_calls(peer);
+            self.calls.send(&mut self.out, peer);
         }
     }
 
@@ -58,32 +91,11 @@ impl Machine {
         allowed.then(|| open.unwrap_or_else(|| self.visit(target, Errand::Call)))
     }
 
-    /// Questions follow the `Hello` without waiting for the `Welcome`, which saves a round trip.
-    pub(crate) fn send_calls(&mut self, peer: PeerId) {
-        for call in self.calls.0.values_mut().filter(|call| call.peer == peer) {
-            call.unsent.take().into_iter().for_each(|message| self.out.send(peer, message));
-        }
-    }
-
     pub(crate) fn on_answer(&mut self, peer: PeerId, call: u64, body: Option<Bytes>) {
-        if self.calls.0.get(&call).is_some_and(|open| open.peer == peer) {
-            self.calls.0.remove(&call);
+        if self.calls.end(peer, call) {
             self.linger(peer);
             self.out.event(Event::Answered { call, body });
         }
-    }
-
-    /// Fails the calls that have timed out or lost their connection.
-    pub(crate) fn expire_calls(&mut self) {
-        let now = self.out.now;
-        self.calls.0.retain(|&call, open| {
-            let failed =
-                !self.peers.contains(&open.peer) || self.alarms.calls.reached(now, open.deadline);
-            if failed {
-                self.out.event(Event::Answered { call, body: None });
-            }
-            !failed
-        });
     }
 
     pub(crate) fn on_ask(&mut self, id: PeerId, call: u64, service: Service, body: Bytes) {

@@ -191,7 +191,7 @@ impl Machine {
                 self.out.send(id, Message::GetPeers);
             }
         }
-        self.send_calls(id);
+        self.calls.send(&mut self.out, id);
         if self.exchanges.is_using(id) {
             self.alarms.disputes.ring();
         }
@@ -305,16 +305,12 @@ impl Machine {
         if let Some(provider) = peer.provider().filter(|_| peer.nonce.is_some()) {
             self.check.on_visit_failed(provider);
         }
-        if peer.headers.is_busy() {
-            self.alarms.headers.ring();
-        }
+        self.headers.on_closed(&peer.headers);
         if peer.supplies() {
-            self.alarms.feeds.ring();
+            self.feeds.on_peers_changed();
         }
         self.downloads.on_closed(id);
-        if self.calls.is_calling(id) {
-            self.alarms.calls.ring();
-        }
+        self.calls.on_closed(id);
         if self.exchanges.is_using(id) {
             self.alarms.disputes.ring();
         }

@@ -8,8 +8,12 @@ use std::time::Duration;
 use kestrel_chain::BlockId;
 
 use super::peer::Kind;
+use super::peers::Peers;
+use crate::check::roster::Roster;
 use crate::limits::{FEEDS, FULL_FEEDS, HEARTBEAT_OVERDUE, STATEMENTS_OVERDUE, WIDE_FOR};
-use crate::{Feed, Machine, Message};
+use crate::outbox::Outbox;
+use crate::timing::Alarm;
+use crate::{Feed, Message};
 
 pub(crate) struct PeerFeed {
     subscribed: Feed,
@@ -37,58 +41,72 @@ pub(crate) struct Feeds {
     /// Heartbeats up to this time have been missed already.
     missed_until: Duration,
     /// Whether any peer pushes statements to this node.
-    pub is_fed: bool,
+    is_fed: bool,
+    alarm: Alarm,
 }
 
-impl Machine {
-    /// Widens the feeds if statements are overdue. It runs with the review, under that alarm.
-    pub(crate) fn watch_feeds(&mut self) {
-        if self.signer.is_some() {
-            return;
-        }
-        let (now, feeds, alarm) = (self.out.now, &mut self.feeds, &mut self.alarms.review);
-        let waits = self.replay.tip == self.target && *self.check.shown() != self.target;
-        let known = feeds.unconfirmed.filter(|(block, _)| *block == self.target.id());
-        let fresh = (self.target.id(), Some(now + STATEMENTS_OVERDUE));
-        feeds.unconfirmed = waits.then(|| known.unwrap_or(fresh));
-        let due = feeds
+/// Which statements are late.
+#[derive(PartialEq, Eq)]
+pub(crate) enum Overdue {
+    Block,
+    Heartbeat,
+}
+
+impl Feeds {
+    pub fn is_fed(&self) -> bool {
+        self.is_fed
+    }
+
+    /// When to call [`Feeds::run`], if no input comes first.
+    pub fn deadline(&self) -> Duration {
+        self.alarm.at()
+    }
+
+    /// The node has gained or lost a supplier, or has begun or ceased to relay.
+    pub fn on_peers_changed(&mut self) {
+        self.alarm.ring();
+    }
+
+    /// Widens the feeds if statements are overdue, and sets `alarm` for when they next could be.
+    /// `unconfirmed` is the target, if it is replayed and not yet shown.
+    pub fn watch(
+        &mut self,
+        now: Duration,
+        unconfirmed: Option<BlockId>,
+        roster: &Roster,
+        peers: &mut Peers,
+        alarm: &mut Alarm,
+    ) -> Option<Overdue> {
+        let known = self.unconfirmed.filter(|(block, _)| Some(*block) == unconfirmed);
+        self.unconfirmed =
+            known.or(unconfirmed.map(|block| (block, Some(now + STATEMENTS_OVERDUE))));
+        let due = self
             .unconfirmed
             .as_mut()
             .and_then(|(_, due)| due.take_if(|at| alarm.reached(now, *at)));
 
-        let credible = self.check.roster.iter().filter(|(_, watch)| watch.blamed.is_none());
+        let credible = roster.iter().filter(|(_, watch)| watch.blamed.is_none());
         let heard = credible.filter_map(|(_, watch)| watch.heard);
-        let oldest = heard.filter(|heard| *heard > feeds.missed_until).min();
+        let oldest = heard.filter(|heard| *heard > self.missed_until).min();
         let missed = oldest.is_some_and(|heard| alarm.reached(now, heard + HEARTBEAT_OVERDUE));
         if missed {
-            feeds.missed_until = now + WIDE_FOR - HEARTBEAT_OVERDUE;
+            self.missed_until = now + WIDE_FOR - HEARTBEAT_OVERDUE;
         }
-        if due.is_none() && !missed {
-            return;
-        }
-        feeds.wide_until = Some(now + WIDE_FOR);
-        self.peers.values_mut().for_each(|peer| peer.feed.news = 0);
-        self.alarms.feeds.ring();
-        // The block may be one that only this leaf was shown. Providers must hear of it to dissent.
-        if due.is_some() && self.host.is_none() {
-            self.tell_tip(&self.check.shown().clone());
-        }
+        let overdue = due.map(|_| Overdue::Block).or(missed.then_some(Overdue::Heartbeat))?;
+        self.wide_until = Some(now + WIDE_FOR);
+        peers.values_mut().for_each(|peer| peer.feed.news = 0);
+        self.alarm.ring();
+        Some(overdue)
     }
 
-    pub(crate) fn choose_feeds(&mut self) {
-        let now = self.out.now;
-        let narrowing =
-            self.feeds.wide_until.take_if(|until| self.alarms.feeds.reached(now, *until));
-        let wide = self.feeds.wide_until.is_some();
-        // A provider hears each of the others at first hand.
-        if self.signer.is_some() {
-            return;
-        }
-        let members = self.peers.iter_mut().filter(|(_, peer)| peer.is_member() && peer.supplies());
+    /// Tells each supplier whose feed should change.
+    pub fn run(&mut self, out: &mut Outbox, peers: &mut Peers, is_relay: bool) {
+        self.alarm = Alarm::silent();
+        let narrowing = self.wide_until.take_if(|until| self.alarm.reached(out.now, *until));
+        let wide = self.wide_until.is_some();
+        let members = peers.iter_mut().filter(|(_, peer)| peer.is_member() && peer.supplies());
         let mut ranked: Vec<_> = members.collect();
-        if std::mem::replace(&mut self.feeds.is_fed, !ranked.is_empty()) != self.feeds.is_fed {
-            self.alarms.review.ring();
-        }
+        self.is_fed = !ranked.is_empty();
         ranked.sort_by_key(|(_, peer)| {
             let news = if narrowing.is_some() { peer.feed.news } else { 0 };
             let at_source = peer.kind == Kind::Provider;
@@ -96,14 +114,12 @@ impl Machine {
         });
         for (rank, (&id, peer)) in ranked.into_iter().enumerate() {
             let feed = match rank {
-                _ if wide || rank < FULL_FEEDS[usize::from(self.host.is_none())] => {
-                    Feed::Everything
-                }
+                _ if wide || rank < FULL_FEEDS[usize::from(!is_relay)] => Feed::Everything,
                 _ if rank < FEEDS => Feed::Changes,
                 _ => Feed::Nothing,
             };
             if std::mem::replace(&mut peer.feed.subscribed, feed) != feed {
-                self.out.send(id, Message::Subscribe(feed));
+                out.send(id, Message::Subscribe(feed));
             }
         }
     }

@@ -80,7 +80,7 @@ impl Machine {
         let listens_at = hello.profile.port.map(|port| SocketAddr::new(seen.ip(), port));
         let admission =
             if hello.join { self.admit(id, seen, hello.needy) } else { Admission::Visitor };
-        let fresh = hello.nonce.and_then(|nonce| self.sign_nonce(nonce));
+        let fresh = hello.nonce.and_then(|nonce| self.sign(|it, cx| it.sign_nonce(cx, nonce))?);
         let wants_referrals = hello.join && kind != Kind::Provider;
         let referrals =
             match wants_referrals && (self.signer.is_some() || admission == Admission::Visitor) {
@@ -270,7 +270,7 @@ impl Machine {
         self.out.event(Event::PeerUp { peer: id, dialled: peer.dialled, relays });
         let is_rescue = peer.errand == Errand::Rescue;
         if peer.supplies() {
-            self.alarms.feeds.ring();
+            self.feeds.on_peers_changed();
             self.enlist(id);
         }
         if self.host.is_some() || is_rescue {

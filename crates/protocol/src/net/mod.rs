@@ -25,6 +25,7 @@ pub(crate) mod proving;
 pub(crate) mod reach;
 pub(crate) mod routers;
 pub(crate) mod serving;
+pub(crate) mod statements;
 pub(crate) mod stock;
 pub(crate) mod stocking;
 pub(crate) mod uplink;

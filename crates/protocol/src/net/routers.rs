@@ -48,7 +48,7 @@ impl Machine {
         let places = Members::relay_places(self.max_inbound, self.out.uplink.rate());
         self.host = relays.then(|| Members::of_relay(places));
         self.out.event(Event::Relaying(relays));
-        self.alarms.feeds.ring();
+        self.feeds.on_peers_changed();
         for provider in self.check.roster.ids() {
             if self.check.roster[provider].unresolved_since.is_none() {
                 self.on_statement_resolved(provider);
@@ -87,7 +87,7 @@ impl Machine {
         }
         // Relays and leaves are told at different times, and this peer may have missed both turns.
         self.serve(|it, cx| it.announce_soon(cx));
-        self.alarms.feeds.ring();
+        self.feeds.on_peers_changed();
         self.balancer.on_members_changed();
         let seat = self.seat_for(id, false);
         let displaced = self.host.as_mut().and_then(|members| members.reseat(id, origin, seat));

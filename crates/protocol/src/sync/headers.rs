@@ -1,17 +1,23 @@
 //! Fetches the headers of blocks that peers and statements name, and serves headers in turn.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain, Checkpoint, Header, MAX_FUTURE_S};
 use rand::Rng;
 
 use super::landmarks::{Landmarks, Progress, Search};
-use super::tree::blocks_after;
+use super::tree::{Tree, blocks_after};
+use crate::check::roster::Roster;
 use crate::limits::{
     HEADER_READ_EFFORT, HEADERS_AHEAD, HEADERS_BEHIND, HEADERS_TIMEOUT, HEDGE_AFTER, MAX_HEADERS,
     MAX_LOCATOR, MAX_TIP_HEADERS, PROOF_OF_WORK_EFFORT, WANTED_PER_PEER,
 };
-use crate::{Evidence, Job, Machine, Message, PeerId};
+use crate::net::effort::Effort;
+use crate::net::peers::Peers;
+use crate::outbox::Outbox;
+use crate::timing::Alarm;
+use crate::{Evidence, Job, Message, PeerId, ProviderId, Rules, Verifier};
 
 #[derive(Default)]
 pub(crate) struct PeerHeaders {
@@ -37,14 +43,81 @@ impl PeerHeaders {
     }
 }
 
-impl Machine {
+/// What the header sync reads and changes of the rest of the machine.
+pub(crate) struct Context<'a> {
+    pub out: &'a mut Outbox,
+    pub peers: &'a mut Peers,
+    pub tree: &'a mut Tree,
+    pub effort: &'a mut Effort,
+    pub rules: &'a Rules,
+    pub verifier: &'a dyn Verifier,
+    pub roster: &'a Roster,
+    pub target: &'a Chain,
+    /// The ledger's tip.
+    pub applied: &'a Chain,
+    /// On a provider, the tip of its full node.
+    pub source_tip: Option<&'a Chain>,
+    pub is_host: bool,
+}
+
+impl Context<'_> {
+    fn may_check_headers(&mut self, from: PeerId) -> bool {
+        let peer = self.peers.get(&from);
+        peer.is_some_and(|peer| self.effort.allows(self.out.now, peer, PROOF_OF_WORK_EFFORT))
+    }
+
+    /// Whether this block is the latest word of a provider that is not blamed.
+    fn is_vouched_for(&self, block: BlockId) -> bool {
+        let credible = self.roster.iter().filter(|(_, watch)| watch.blamed.is_none());
+        credible.filter_map(|(_, watch)| watch.latest.as_ref()).any(|it| it.claim.block == block)
+    }
+}
+
+pub(crate) enum HeaderEvent {
+    /// The tree has a new branch, or the full node has named its tip.
+    Changed,
+    /// More headers are on their way, so no provider owes one yet.
+    Coming,
+    /// A provider has failed to give the header of this block.
+    Withheld(ProviderId, BlockId),
+    Reply(PeerId, Message),
+    Lied(PeerId, Evidence),
+    /// The peer has gone over a limit that no honest one reaches.
+    Flooded(PeerId),
+    /// The peer has used up its share of the processor.
+    Dismissed(PeerId),
+}
+
+#[derive(Default)]
+pub(crate) struct HeaderSync {
+    events: VecDeque<HeaderEvent>,
+    alarm: Alarm,
+}
+
+impl HeaderSync {
+    pub fn poll_event(&mut self) -> Option<HeaderEvent> {
+        self.events.pop_front()
+    }
+
+    /// When to call [`HeaderSync::run`], if no input comes first.
+    pub fn deadline(&self) -> Duration {
+        self.alarm.at()
+    }
+
+    /// Another peer may now have to be asked for what this one owed.
+    pub fn on_closed(&mut self, headers: &PeerHeaders) {
+        if headers.is_busy() {
+            self.alarm.ring();
+        }
+    }
+
     /// Notes that `peer` should have the header of `block`.
-    pub(crate) fn want_header(&mut self, peer: PeerId, block: BlockId) {
-        let Some(peer) = self.peers.get_mut(&peer) else { return };
+    pub fn want_header(&mut self, cx: &mut Context, peer: PeerId, block: BlockId) {
+        let Some(peer) = cx.peers.get_mut(&peer) else { return };
         // A branch that ends under the headers in memory is some 2,000 blocks too short to lead.
         // Only a provider's own full node is followed there.
-        let is_too_old = block.height <= self.replay.tip.root_height() && !peer.is_source();
-        if is_too_old || self.tree.find(block).is_some() {
+        let is_too_old = block.height <= cx.applied.root_height() && !peer.is_source();
+        if is_too_old || cx.tree.find(block).is_some() {
             return;
         }
         let wanted = &mut peer.headers.wanted;
@@ -53,74 +126,80 @@ impl Machine {
             wanted.remove(0);
         }
         wanted.push(block);
-        self.alarms.headers.ring();
+        self.alarm.ring();
     }
 
-    pub(crate) fn on_tip(&mut self, id: PeerId, tip: BlockId, headers: &[Header]) {
+    pub fn on_tip(&mut self, cx: &mut Context, id: PeerId, tip: BlockId, headers: &[Header]) {
         if headers.len() > MAX_TIP_HEADERS {
-            return self.expel(id);
+            return self.events.push_back(HeaderEvent::Flooded(id));
         }
-        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let Some(peer) = cx.peers.get_mut(&id) else { return };
         if peer.headers.announced.replace(tip) != Some(tip) {
-            peer.headers.rank = match self.host {
-                Some(_) => self.out.now,
-                None => Duration::from_nanos(self.out.rng.random()),
+            peer.headers.rank = match cx.is_host {
+                true => cx.out.now,
+                false => Duration::from_nanos(cx.out.rng.random()),
             };
         }
         if peer.is_source() {
-            self.alarms.review.ring();
+            self.events.push_back(HeaderEvent::Changed);
         }
-        if self.tree.find(tip).is_some() {
+        if cx.tree.find(tip).is_some() {
             return;
         }
         let parent = headers.first().and_then(|first| {
             let height = tip.height.checked_sub(headers.len() as u32)?;
-            self.tree.find(BlockId { height, hash: first.prev_blockhash }).cloned()
+            cx.tree.find(BlockId { height, hash: first.prev_blockhash }).cloned()
         });
-        if let Some(parent) = parent.filter(|_| self.may_check_headers(id)) {
-            self.accept_headers(id, parent, headers);
+        if let Some(parent) = parent.filter(|_| cx.may_check_headers(id)) {
+            self.accept_headers(cx, id, parent, headers);
         }
-        self.want_header(id, tip);
+        self.want_header(cx, id, tip);
     }
 
-    pub(crate) fn on_headers(&mut self, id: PeerId, parent: BlockId, headers: &[Header]) {
-        let Some(peer) = self.peers.get_mut(&id) else { return };
+    pub fn on_headers(
+        &mut self,
+        cx: &mut Context,
+        id: PeerId,
+        parent: BlockId,
+        headers: &[Header],
+    ) {
+        let Some(peer) = cx.peers.get_mut(&id) else { return };
         // A reply after its time-out is no fault, and no use.
         let Some((want, _)) = peer.headers.request.take() else { return };
         if headers.len() > MAX_HEADERS {
-            return self.expel(id);
+            return self.events.push_back(HeaderEvent::Flooded(id));
         }
-        self.alarms.headers.ring();
+        self.alarm.ring();
         let (before, search) = (peer.headers.reached.take(), peer.headers.search.take());
         let is_source = peer.is_source();
         // A long branch is lighter at first, and one honest provider must be enough to prove it.
-        let may_check = peer.provider().is_some() || self.may_check_headers(id);
+        let may_check = peer.provider().is_some() || cx.may_check_headers(id);
         let progress = match search {
             _ if !may_check => Progress::Failed,
-            Some(search) => self.tree.landmarks.narrow(search, parent, headers),
+            Some(search) => cx.tree.landmarks.narrow(search, parent, headers),
             // The peer has no block of the locator. A signature makes that worth a search.
-            None if headers.is_empty() && (is_source || self.is_vouched_for(want)) => {
-                Progress::Narrowed(Search::below(&self.target))
+            None if headers.is_empty() && (is_source || cx.is_vouched_for(want)) => {
+                Progress::Narrowed(Search::below(cx.target))
             }
             None => {
                 let start = before.as_ref().filter(|reached| reached.id() == parent);
-                let start = start.or_else(|| self.tree.find(parent)).cloned();
+                let start = start.or_else(|| cx.tree.find(parent)).cloned();
                 start.map_or(Progress::Failed, Progress::Found)
             }
         };
         let start = match progress {
             Progress::Narrowed(search) => {
-                self.peers.update(id, |peer| peer.headers.search = Some(search));
+                cx.peers.update(id, |peer| peer.headers.search = Some(search));
                 return;
             }
             Progress::Found(start) => Some(start),
             Progress::Failed => None,
         };
-        let reached = start.and_then(|start| self.accept_headers(id, start, headers));
+        let reached = start.and_then(|start| self.accept_headers(cx, id, start, headers));
 
         // Each batch must go further than the last. A lighter branch may not outgrow the ledger's
         // by much, or cheap headers from an old fork could fill memory.
-        let applied = &self.replay.tip;
+        let applied = cx.applied;
         let goes_on = reached.filter(|reached| {
             headers.len() == MAX_HEADERS
                 && reached.height() < want.height
@@ -128,39 +207,34 @@ impl Machine {
                 && (is_source
                     || reached.work() > applied.work()
                     || reached.height() < applied.height() + HEADERS_BEHIND
-                        && self.tree.landmarks.is_rivalled_by(reached))
+                        && cx.tree.landmarks.is_rivalled_by(reached))
         });
-        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let Some(peer) = cx.peers.get_mut(&id) else { return };
         if goes_on.is_some() {
             peer.headers.reached = goes_on;
-            self.check.on_headers_coming(self.out.now);
+            self.events.push_back(HeaderEvent::Coming);
         } else {
-            self.give_up_header(id, want);
+            self.give_up_header(cx, id, want);
         }
     }
 
-    fn may_check_headers(&mut self, from: PeerId) -> bool {
-        let peer = self.peers.get(&from);
-        peer.is_some_and(|peer| self.effort.allows(self.out.now, peer, PROOF_OF_WORK_EFFORT))
-    }
-
-    /// Whether this block is the latest word of a provider that is not blamed.
-    fn is_vouched_for(&self, block: BlockId) -> bool {
-        let credible = self.check.roster.iter().filter(|(_, watch)| watch.blamed.is_none());
-        credible.filter_map(|(_, watch)| watch.latest.as_ref()).any(|it| it.claim.block == block)
-    }
-
-    pub(crate) fn on_landmarks(&mut self, landmarks: Vec<Checkpoint>) {
-        self.tree.landmarks = Landmarks::Read(landmarks);
-        self.alarms.headers.ring();
+    pub fn on_landmarks(&mut self, cx: &mut Context, landmarks: Vec<Checkpoint>) {
+        cx.tree.landmarks = Landmarks::Read(landmarks);
+        self.alarm.ring();
     }
 
     /// Checks headers and adds them to the tree. Returns the last one, if all were good.
-    fn accept_headers(&mut self, from: PeerId, parent: Chain, headers: &[Header]) -> Option<Chain> {
+    fn accept_headers(
+        &mut self,
+        cx: &mut Context,
+        from: PeerId,
+        parent: Chain,
+        headers: &[Header],
+    ) -> Option<Chain> {
         // A wrong local clock must not keep the node off the real chain.
-        let clock = self.out.unix.max(self.check.roster.median_clock(self.out.now));
+        let clock = cx.out.unix.max(cx.roster.median_clock(cx.out.now));
         // A provider's full node has judged the time already, by a clock that may be the better one.
-        let latest_time = match self.peers.get(&from).is_some_and(|peer| peer.is_source()) {
+        let latest_time = match cx.peers.get(&from).is_some_and(|peer| peer.is_source()) {
             true => u64::MAX,
             false => clock.as_secs() + u64::from(MAX_FUTURE_S),
         };
@@ -169,11 +243,11 @@ impl Machine {
         for header in headers.iter().take_while(|header| u64::from(header.time) <= latest_time) {
             let id = || BlockId { height: branch.height() + 1, hash: header.block_hash() };
             let may_be_known = checks == 0 && header.prev_blockhash == branch.hash();
-            let child = match may_be_known.then(|| self.tree.find(id())).flatten() {
+            let child = match may_be_known.then(|| cx.tree.find(id())).flatten() {
                 Some(known) => Ok(known.clone()),
                 None => {
                     checks += 1;
-                    self.verifier.extend(&self.rules, &branch, header)
+                    cx.verifier.extend(cx.rules, &branch, header)
                 }
             };
             match child {
@@ -185,44 +259,44 @@ impl Machine {
                 }
             }
         }
-        let is_news = branch.work() > self.tree.heaviest().work();
-        if let Some(peer) = self.peers.get(&from).filter(|_| !is_news) {
-            self.effort.charge(self.out.now, peer, PROOF_OF_WORK_EFFORT * checks);
+        let is_news = branch.work() > cx.tree.heaviest().work();
+        if let Some(peer) = cx.peers.get(&from).filter(|_| !is_news) {
+            cx.effort.charge(cx.out.now, peer, PROOF_OF_WORK_EFFORT * checks);
         }
-        bad.into_iter().for_each(|evidence| self.convict(from, evidence));
+        self.events.extend(bad.map(|evidence| HeaderEvent::Lied(from, evidence)));
         if count == 0 {
             return None;
         }
-        let (roster, applied, target) = (&self.check.roster, &self.replay.tip, &self.target);
-        let own = self.signer.as_ref().and_then(|signer| signer.source_tip.as_ref());
-        let pins = || roster.tips().chain([applied, target, &branch]).chain(own);
+        let (roster, applied, target) = (cx.roster, cx.applied, cx.target);
+        let pins = || roster.tips().chain([applied, target, &branch]).chain(cx.source_tip);
         // A block that several branches share pins none of them.
         let pinned = |tip: &Chain| pins().any(|pin| pin == tip);
-        self.tree.insert(branch.clone(), pinned);
-        self.alarms.review.ring();
-        self.alarms.headers.ring();
+        cx.tree.insert(branch.clone(), pinned);
+        self.events.push_back(HeaderEvent::Changed);
+        self.alarm.ring();
         (count == headers.len()).then_some(branch)
     }
 
-    fn give_up_header(&mut self, id: PeerId, block: BlockId) {
-        let Some(peer) = self.peers.get_mut(&id) else { return };
+    fn give_up_header(&mut self, cx: &mut Context, id: PeerId, block: BlockId) {
+        let Some(peer) = cx.peers.get_mut(&id) else { return };
         peer.headers.wanted.retain(|other| *other != block);
         (peer.headers.reached, peer.headers.search) = (None, None);
-        if let Some(provider) = peer.provider().filter(|_| self.tree.find(block).is_none()) {
-            self.check.on_header_withheld(provider, block);
+        if let Some(provider) = peer.provider().filter(|_| cx.tree.find(block).is_none()) {
+            self.events.push_back(HeaderEvent::Withheld(provider, block));
         }
     }
 
     /// Asks for wanted headers: of one peer for each block at first, and of more while it is silent.
-    pub(crate) fn request_headers(&mut self) {
-        let now = self.out.now;
+    pub fn run(&mut self, cx: &mut Context) {
+        self.alarm = Alarm::silent();
+        let now = cx.out.now;
         let mut open: Vec<(BlockId, Duration)> = Vec::new();
         let (mut idle, mut timed_out) = (Vec::new(), Vec::new());
-        for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.headers.is_busy()) {
+        for (&id, peer) in cx.peers.iter_mut().filter(|(_, peer)| peer.headers.is_busy()) {
             let (is_visiting, headers) = (peer.is_visiting(), &mut peer.headers);
-            headers.wanted.retain(|block| self.tree.find(*block).is_none());
+            headers.wanted.retain(|block| cx.tree.find(*block).is_none());
             match headers.request {
-                Some((block, at)) if self.alarms.headers.reached(now, at + HEADERS_TIMEOUT) => {
+                Some((block, at)) if self.alarm.reached(now, at + HEADERS_TIMEOUT) => {
                     headers.request = None;
                     timed_out.push((id, block));
                 }
@@ -234,47 +308,53 @@ impl Machine {
             }
         }
         for (id, block) in timed_out {
-            self.give_up_header(id, block);
-            self.alarms.headers.ring();
+            self.give_up_header(cx, id, block);
+            self.alarm.ring();
         }
-        if self.target.height() >= self.replay.tip.height() + HEADERS_AHEAD {
+        if cx.target.height() >= cx.applied.height() + HEADERS_AHEAD {
             // The ledger must catch up first. The providers owe nothing meanwhile.
-            self.check.on_headers_coming(now);
-            return self.alarms.headers.set(now + HEDGE_AFTER);
+            self.events.push_back(HeaderEvent::Coming);
+            return self.alarm.set(now + HEDGE_AFTER);
         }
 
         // Visitors go last, since one address can have thousands that name a block and stay silent.
         // Among the rest, a peer in the middle of a long branch goes first.
         idle.sort_unstable();
         for (.., id) in idle {
-            let Some(peer) = self.peers.get_mut(&id) else { continue };
+            let Some(peer) = cx.peers.get_mut(&id) else { continue };
             let Some(&want) = peer.headers.wanted.last() else { continue };
             let asked = || open.iter().filter(|(block, _)| *block == want).map(|(_, at)| *at);
             if let Some(first) = asked().min().filter(|_| !peer.is_source()) {
                 let next_hedge = first + HEDGE_AFTER * (asked().count() as u32).div_ceil(3);
-                if !self.alarms.headers.reached(now, next_hedge) {
+                if !self.alarm.reached(now, next_hedge) {
                     continue;
                 }
             }
             let mut locator = match &peer.headers.search {
-                None => self.tree.locator(&self.target),
-                Some(_) if !self.tree.landmarks.are_ready(&mut self.out) => continue,
-                Some(search) => self.tree.landmarks.locator(search),
+                None => cx.tree.locator(cx.target),
+                Some(_) if !cx.tree.landmarks.are_ready(cx.out) => continue,
+                Some(search) => cx.tree.landmarks.locator(search),
             };
             locator.splice(..0, peer.headers.reached.as_ref().map(Chain::id));
             peer.headers.request = Some((want, now));
             open.push((want, now));
-            self.alarms.headers.set(now + HEADERS_TIMEOUT);
-            self.out.send(id, Message::GetHeaders { want, locator });
+            self.alarm.set(now + HEADERS_TIMEOUT);
+            cx.out.send(id, Message::GetHeaders { want, locator });
         }
     }
 
-    pub(crate) fn on_get_headers(&mut self, id: PeerId, want: BlockId, locator: Vec<BlockId>) {
-        let Some(peer) = self.peers.get_mut(&id) else { return };
+    pub fn on_get_headers(
+        &mut self,
+        cx: &mut Context,
+        id: PeerId,
+        want: BlockId,
+        locator: Vec<BlockId>,
+    ) {
+        let Some(peer) = cx.peers.get_mut(&id) else { return };
         if locator.len() > MAX_LOCATOR {
-            return self.expel(id);
+            return self.events.push_back(HeaderEvent::Flooded(id));
         }
-        let branch = self.tree.find_to_serve(want);
+        let branch = cx.tree.find_to_serve(want);
         let in_memory: Option<(BlockId, Vec<Header>)> = branch.and_then(|branch| {
             let parent = locator.iter().find(|block| branch.contains(**block))?;
             let blocks = blocks_after(branch, parent.height, MAX_HEADERS);
@@ -282,37 +362,36 @@ impl Machine {
         });
         let length = in_memory.as_ref().map_or(MAX_HEADERS, |(_, found)| found.len());
         let cost = HEADER_READ_EFFORT * length as u32 / MAX_HEADERS as u32;
-        if length > MAX_TIP_HEADERS && !self.effort.take(self.out.now, peer, cost) {
+        if length > MAX_TIP_HEADERS && !cx.effort.take(cx.out.now, peer, cost) {
             // An empty answer would tell the peer that this node cannot prove its own block.
-            return self.close(id);
+            return self.events.push_back(HeaderEvent::Dismissed(id));
         }
         if in_memory.is_some() || peer.headers.reading {
-            self.send_headers(id, in_memory);
+            self.send_headers(cx, id, in_memory);
         } else {
             peer.headers.reading = true;
-            self.out.job(Job::ReadHeaders { to: id, locator, limit: MAX_HEADERS });
+            cx.out.job(Job::ReadHeaders { to: id, locator, limit: MAX_HEADERS });
         }
     }
 
-    pub(crate) fn on_headers_read(&mut self, id: PeerId, found: Option<(BlockId, Vec<Header>)>) {
-        let Some(peer) = self.peers.get_mut(&id) else { return };
+    pub fn on_headers_read(
+        &mut self,
+        cx: &mut Context,
+        id: PeerId,
+        found: Option<(BlockId, Vec<Header>)>,
+    ) {
+        let Some(peer) = cx.peers.get_mut(&id) else { return };
         peer.headers.reading = false;
-        self.send_headers(id, found);
+        self.send_headers(cx, id, found);
     }
 
-    fn send_headers(&mut self, id: PeerId, found: Option<(BlockId, Vec<Header>)>) {
-        let (parent, headers) = found.unwrap_or((self.replay.tip.id(), Vec::new()));
-        self.send_reply(id, Message::Headers { parent, headers });
-    }
-
-    /// The announcement of the target, for a peer that knows `known`.
-    pub(crate) fn tip_message(&self, known: &Chain) -> Message {
-        let fork = self.target.fork_point(known).map_or(0, Chain::height);
-        let headers = match self.target.height() - fork {
-            count if count as usize > MAX_TIP_HEADERS => Vec::new(),
-            _ => blocks_after(&self.target, fork, MAX_TIP_HEADERS),
-        };
-        let headers = headers.into_iter().map(|block| *block.header()).collect();
-        Message::Tip { tip: self.target.id(), headers }
+    fn send_headers(
+        &mut self,
+        cx: &mut Context,
+        id: PeerId,
+        found: Option<(BlockId, Vec<Header>)>,
+    ) {
+        let (parent, headers) = found.unwrap_or((cx.applied.id(), Vec::new()));
+        self.events.push_back(HeaderEvent::Reply(id, Message::Headers { parent, headers }));
     }
 }

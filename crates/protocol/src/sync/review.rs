@@ -8,12 +8,13 @@ use kestrel_ledger::{LedgerHash, Proven};
 use super::replay::Rewind;
 use crate::check::{CheckEvent, Verdict, View};
 use crate::limits::{AUDITED_BLOCKS, EXPIRY_STEP, SILENCE};
+use crate::signer::Signer;
 use crate::{Event, Job, Machine, Output, ProviderId, Reason, RollbackCause, Status};
 
 impl Machine {
     pub(crate) fn review(&mut self) {
-        let source_target = self.signer.is_some().then(|| self.source_target());
-        let (now, is_fed) = (self.out.time(), self.feeds.is_fed);
+        let source_target = self.sign(Signer::target);
+        let (now, is_fed) = (self.out.time(), self.feeds.is_fed());
         let view = View { now, tree: &self.tree, replay: &self.replay, is_fed };
         let (reason, valid_until) = match source_target {
             Some(target) => {

@@ -1,0 +1,109 @@
+//! Checks the statements that come in, and joins the gossip and the feeds to the rest of the machine.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::feeds::Overdue;
+use crate::limits::SIGNATURE_EFFORT;
+use crate::{Feed, Machine, Nonce, PeerId, ProviderId, Statement};
+
+impl Machine {
+    pub(crate) fn on_statements(&mut self, from: PeerId, statements: Vec<Arc<Statement>>) {
+        for statement in statements {
+            let claim = &statement.claim;
+            if !self.check.roster.ids().contains(&claim.provider) {
+                return self.refuse_statement(from);
+            }
+            let is_own = self.signer.as_ref().is_some_and(|signer| signer.id == claim.provider);
+            if is_own || !self.check.roster[claim.provider].is_news(self.out.now, claim.time_ms) {
+                continue;
+            }
+            let Some(peer) = self.peers.get(&from) else { return };
+            if !self.effort.allows(self.out.now, peer, SIGNATURE_EFFORT) {
+                return;
+            }
+            if !self.verifier.is_signed(&self.rules, &statement) {
+                self.effort.charge(self.out.now, peer, SIGNATURE_EFFORT);
+                return self.refuse_statement(from);
+            }
+            self.peers.update(from, |peer| peer.feed.brought_news());
+            self.want_header(from, statement.claim.block);
+            self.check.on_statement(self.out.now, statement);
+            self.act_on_check();
+        }
+    }
+
+    pub(crate) fn on_fresh_statement(
+        &mut self,
+        from: PeerId,
+        provider: ProviderId,
+        (nonce, asked_at): (Nonce, Duration),
+        statement: Statement,
+    ) {
+        let claim = &statement.claim;
+        if (claim.provider, claim.nonce) != (provider, Some(nonce))
+            || !self.verifier.is_signed(&self.rules, &statement)
+        {
+            return self.refuse_statement(from);
+        }
+        self.dialler.on_visit_served(provider);
+        self.check.on_answer(self.out.now, asked_at, statement);
+        if let Some(latest) = &self.check.roster[provider].latest {
+            self.want_header(from, latest.claim.block);
+        }
+        self.act_on_check();
+    }
+
+    fn refuse_statement(&mut self, from: PeerId) {
+        if self.peers.get(&from).is_some_and(|peer| !peer.other_roster) {
+            self.expel(from);
+        }
+    }
+
+    /// Only a statement whose header is known is passed on, so a peer can always ask for it.
+    pub(crate) fn on_statement_resolved(&mut self, provider: ProviderId) {
+        if let Some(latest) =
+            self.check.roster[provider].latest.clone().filter(|_| self.host.is_some())
+        {
+            self.gossip.on_statement(self.out.now, latest, self.check.awaits_statements());
+        }
+    }
+
+    /// A wider subscription starts with what is held. A visitor gets just that, and what it needs
+    /// to fetch blocks.
+    pub(crate) fn on_subscribe(&mut self, id: PeerId, feed: Feed) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        if !peer.is_member() {
+            if self.uploads.has_had_offer(id) {
+                return;
+            }
+            self.introduce(id);
+        } else if feed <= std::mem::replace(&mut peer.subscription, feed) {
+            return;
+        }
+        self.gossip.held().into_iter().for_each(|batch| self.send_reply(id, batch));
+    }
+
+    /// Runs with the review, under that alarm. A provider hears each of the others at first hand.
+    pub(crate) fn watch_feeds(&mut self) {
+        if self.signer.is_some() {
+            return;
+        }
+        let waits = self.replay.tip == self.target && *self.check.shown() != self.target;
+        let (now, unconfirmed) = (self.out.now, waits.then(|| self.target.id()));
+        let (roster, alarm) = (&self.check.roster, &mut self.alarms.review);
+        let overdue = self.feeds.watch(now, unconfirmed, roster, &mut self.peers, alarm);
+        // The block may be one that only this leaf was shown. Providers must hear of it to dissent.
+        if overdue == Some(Overdue::Block) && self.host.is_none() {
+            self.tell_tip(&self.check.shown().clone());
+        }
+    }
+
+    pub(crate) fn choose_feeds(&mut self) {
+        let was_fed = self.feeds.is_fed();
+        self.feeds.run(&mut self.out, &mut self.peers, self.host.is_some());
+        if self.feeds.is_fed() != was_fed {
+            self.alarms.review.ring();
+        }
+    }
+}
