@@ -85,8 +85,8 @@ impl Machine {
     /// A peer has just taken up the `count` blocks that end in `tip`.
     pub(crate) fn on_new_blocks(&mut self, id: PeerId, tip: BlockId, count: usize) {
         let wanted = match self.host {
-            // A provider's members have the block first, and nobody to wait for.
-            _ if self.peers.outbound(Kind::Provider) > 0 => return,
+            // A provider and its members have the block first, and nobody to wait for.
+            _ if self.signer.is_some() || self.peers.outbound(Kind::Provider) > 0 => return,
             None => Portion::Stripe,
             // This relay has not passed the header on yet, so that peer can't be waiting for it.
             Some(_) if !self.target.contains(tip) => Portion::HeadStart,
