@@ -31,6 +31,7 @@ pub const TARGETS: &[Target] = &[
     blocks::BUNDLE,
     blocks::TRANSACTIONS,
     runs::RUN,
+    runs::RUN_PARTS,
     runs::FALSE_PROOF,
     runs::RUN_PROOF,
     machine::MESSAGE,

@@ -4,9 +4,13 @@ use std::sync::LazyLock;
 
 use bitcoin::hex::FromHex;
 use bytes::Bytes;
-use kestrel_chain::{Bundle, FalseProof, Leaf, Prover, RUN_BLOCKS, Run, Statement, Txid, Verifier};
+use kestrel_chain::{
+    BlockId, Bundle, FalseProof, Leaf, Prover, RUN_BLOCKS, Run, Statement, Txid, Verifier,
+};
 use kestrel_proof::verify;
+use kestrel_protocol::{Edition, RunId, RunVerdict};
 use kestrel_traffic::{History, Load, World};
+use kestrel_worker::{CheckedRun, Cut};
 
 use crate::Target;
 use crate::fixture::{END_TIME, MARK};
@@ -90,6 +94,32 @@ pub const RUN: Target = Target {
         provers.map(|prover| Run::encode(MARK, &SPAN, prover).unwrap().into()).into()
     },
 };
+
+/// The input is a part's index, and bytes that take its place. The check must name that part alone.
+pub const RUN_PARTS: Target = Target {
+    name: "run_parts",
+    run: |data| {
+        let Some((&index, bytes)) = data.split_first() else { return };
+        let (edition, true_parts) = &*PARTS;
+        let index = index % true_parts.len() as u8;
+        let mut parts = Vec::from_iter((0..).zip(true_parts.iter().map(|part| vec![part.clone()])));
+        parts[usize::from(index)].1 = bytes.chunks(100).map(Bytes::copy_from_slice).collect();
+        let last = BlockId { height: RUN_BLOCKS - 1, hash: SPAN[SPAN.len() - 1].block_hash() };
+        let id = (RunId { last, proven: true }, *edition);
+        let found = CheckedRun::from_parts(id, &parts, MARK, || None, &Oracle::Sound).err();
+        // The machine has sorted the part by its first bytes, so the check does not read those.
+        let is_true =
+            bytes.get(edition.len()..) == true_parts[usize::from(index)].get(edition.len()..);
+        assert_eq!(found, (!is_true).then(|| RunVerdict::BadParts([index].into_iter().collect())));
+    },
+    seeds: || [0, 6, 31].map(|index| [&[index], &PARTS.1[usize::from(index)][..]].concat()).into(),
+};
+
+static PARTS: LazyLock<(Edition, Vec<Bytes>)> = LazyLock::new(|| {
+    let wire = Run::encode(MARK, &SPAN, Some(&Oracle::Sound)).unwrap();
+    let cut = Cut::new(&wire, true).unwrap();
+    (cut.edition(), cut.parts(&wire))
+});
 
 pub const FALSE_PROOF: Target = Target {
     name: "false_proof",
