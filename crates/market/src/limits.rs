@@ -102,6 +102,8 @@ pub(crate) const CALLS_AT_MAKER: usize = 12;
 pub const MAKER_TIMEOUT: Duration = ms(6_000);
 /// Further calls that may wait at the host, and calls that may wait to be read at the maker.
 pub(crate) const WAITING_CALLS: usize = 128;
+/// A maker opens its connections to the providers at most this often.
+pub(crate) const CONNECT_GAP: Duration = ms(1_000);
 /// Replies that a maker keeps for the copies of a request that its other hosts bring.
 pub(crate) const REMEMBERED_REPLIES: usize = 256;
 

@@ -10,11 +10,11 @@ use std::time::Duration;
 use kestrel_protocol::{Origin, Shares};
 use rand::Rng;
 
-use super::unspent::UnspentCheck;
+use super::unspent::{UnspentCheck, connect};
 use super::{Effect, Turn};
 use crate::channel::{Exchange, Key};
 use crate::host::enqueue;
-use crate::limits::{REMEMBERED_REPLIES, REQUEST_INTERVAL};
+use crate::limits::{CONNECT_GAP, REMEMBERED_REPLIES, REQUEST_INTERVAL};
 use crate::message::{Reply, Ticket};
 use crate::{Maker, Settlement, Step};
 
@@ -30,6 +30,7 @@ pub(super) struct Counter {
     bonds: Vec<(Ticket, UnspentCheck)>,
     /// The callers who wait for the firms of ended quotes, and since when.
     draining: Vec<(u64, Option<Duration>)>,
+    next_connect: Duration,
     /// The hashes of the latest requests with their sealed replies, oldest first.
     replies: VecDeque<(blake3::Hash, Option<Vec<u8>>)>,
 }
@@ -54,6 +55,7 @@ impl Counter {
             bonds,
             replies,
             draining,
+            next_connect: Duration::ZERO,
         }
     }
 
@@ -129,7 +131,14 @@ impl Counter {
         };
         let inquiry = Inquiry { hash, exchange, callers: vec![caller] };
         match self.maker.answer(turn.wallet, turn.ledger, turn.situation.now, request) {
-            Step::Reply(reply) => self.reply(turn, inquiry, &reply),
+            Step::Reply(reply) => {
+                self.reply(turn, inquiry, &reply);
+                // The taker's coins will have to be checked when it settles.
+                if matches!(reply, Reply::Firm(_)) && self.next_connect <= turn.now() {
+                    self.next_connect = turn.now() + CONNECT_GAP;
+                    connect(turn);
+                }
+            }
             Step::Settle(settlement) => {
                 let check = UnspentCheck::begin(turn, settlement.inputs.clone());
                 self.checking.push((inquiry, settlement, check));

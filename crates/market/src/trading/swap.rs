@@ -10,7 +10,7 @@ use super::Turn;
 use super::canceller::cancel;
 use super::line::MakerCall;
 use super::order::Failure;
-use super::unspent::UnspentCheck;
+use super::unspent::{UnspentCheck, connect};
 use crate::Stall;
 use crate::limits::{FIRM_FOR, MAKER_WAITS, MAX_VERSIONS, SETTLE_TRIES, SHARE_TIME, SIGN_WITHIN};
 use crate::message::{Refusal, Reply, Request, Ticket};
@@ -118,6 +118,7 @@ impl Swap {
             .bond(&ticket.bond_text(&self.stall.key), self.signed.as_ref().map(|it| it.id))?;
         let (quote, terms) = (self.quote, self.terms.mirrored());
         let request = Request::Share { ticket, quote, terms, bond: bond.into() };
+        connect(turn);
         self.stage = Stage::Sharing(Asking::new(request, 1, turn.now() + SHARE_TIME));
         Ok(())
     }

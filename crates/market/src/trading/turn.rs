@@ -92,11 +92,15 @@ impl Turn<'_> {
     }
 
     pub fn ask(&mut self, to: Callee, service: Service, body: Vec<u8>) -> u64 {
+        self.tell(to, service, body);
+        self.agenda.awaited.insert(self.agenda.last_call);
+        self.agenda.last_call
+    }
+
+    /// Makes a call whose answer causes no turn.
+    pub fn tell(&mut self, to: Callee, service: Service, body: Vec<u8>) {
         self.agenda.last_call += 1;
-        let call = self.agenda.last_call;
-        self.agenda.awaited.insert(call);
-        self.emit(Effect::Ask { call, to, service, body });
-        call
+        self.emit(Effect::Ask { call: self.agenda.last_call, to, service, body });
     }
 
     /// The outcome of a call. A part that does not ask for it in every turn gives the call up.

@@ -47,3 +47,11 @@ impl UnspentCheck {
         if is_over { Poll::Ready(!is_denied) } else { Poll::Pending }
     }
 }
+
+/// Opens the connections to the providers ahead of a check, which then takes one round trip instead
+/// of two or three. They refuse the empty call, and the node keeps each connection for a moment.
+pub(super) fn connect(turn: &mut Turn) {
+    for provider in 0..turn.situation.providers {
+        turn.tell(Callee::Provider(provider), Service::Market, Vec::new());
+    }
+}
