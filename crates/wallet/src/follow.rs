@@ -43,8 +43,18 @@ pub(crate) struct Seen {
 impl Wallet {
     /// Reads a block that the node has applied, on any branch. Blocks may be missed or repeated.
     /// Says whether it holds a transaction of the wallet's.
+    ///
+    /// A block that rests on a run's proof only tells what its transactions do, and otherwise counts
+    /// as missed. The wallet never forgets that a transaction was mined, and the providers' ledger
+    /// hashes say nothing of base coin, so for that it waits until the search has a Merkle branch.
     pub fn observe(&mut self, block: BlockId, data: impl Into<TokenBlock>, delta: &Delta) -> bool {
         let data = data.into();
+        // A ledger that is replayed again may come out otherwise, if a run's proof was false.
+        if self.entries_at.is_some_and(|at| block.height <= at.height)
+            && !self.seen.keys().any(|seen| seen.height == block.height)
+        {
+            self.entries_at = None;
+        }
         let (mut relevant, watched) = (Vec::new(), self.keys.watched_extent());
         for tx in data.marked() {
             if self.concerns(tx) {
@@ -55,7 +65,7 @@ impl Wallet {
         }
         let own = |entries: &[_]| self.keys.amounts(entries.iter().chain(&delta.transient));
         let (spent, created) = (own(&delta.spent), own(&delta.created));
-        let (has_news, mut thorough) = (!relevant.is_empty(), true);
+        let has_news = !relevant.is_empty();
         for (txid, transaction) in relevant {
             let moved = Moved::of(&transaction, txid, &spent, &created);
             let detaches = transaction
@@ -67,22 +77,24 @@ impl Wallet {
                 self.record(Record::Moved { txid, moved });
             }
             if !self.graph.holds(block, txid) {
-                // A block that rests on a run's proof has no branches, so the search asks for this one.
-                let bundle = data.bundle().filter(|_| detaches);
-                thorough &= !detaches || bundle.is_some();
-                let proof = bundle.and_then(|it| SpendProof::new(block.height, it, &transaction));
-                let time = data.header().time;
                 // A search that passed this transaction has also passed whatever spent its outputs.
                 self.search.repeat_from(block.height);
-                self.record(Record::Mined { block, time, txid, proof });
+                let Some(bundle) = data.bundle() else { continue };
+                let proof = detaches.then(|| SpendProof::new(block.height, bundle, &transaction));
+                let time = data.header().time;
+                self.record(Record::Mined { block, time, txid, proof: proof.flatten() });
             }
             self.keep_proof(block, txid, || {
                 SpendProof::new(block.height, data.bundle()?, &transaction)
             });
         }
+        if data.rests_on_proof() {
+            self.widen(watched);
+            return has_news;
+        }
         let touched = spent.into_keys().chain(created.into_keys()).collect();
         let parent = data.header().prev_blockhash;
-        self.seen.insert(block, Seen { parent, touched, thorough });
+        self.seen.insert(block, Seen { parent, touched, thorough: true });
         if self.seen.len() > MAX_SEEN_BLOCKS {
             self.seen.pop_first();
         }
