@@ -146,6 +146,10 @@ pub struct Stats {
     pub blocks_from_runs: u64,
     pub reorganisations: u64,
     pub revalidations: u64,
+    /// Times that the ledger went back below its run proofs.
+    pub proof_rollbacks: u64,
+    /// Plain bundles that disputes over run proofs have cost.
+    pub disputed_bundles: u64,
     /// The upload cap in bytes a second, as given or as measured.
     pub upload_rate: u64,
     pub outbound_peers: usize,

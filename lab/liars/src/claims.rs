@@ -7,11 +7,12 @@ use std::sync::Arc;
 use ed25519_dalek::SigningKey;
 use kestrel_chain::BlockId;
 use kestrel_ledger::LedgerHash;
-use kestrel_protocol::{Claim, Message, NetworkId, ProviderId, Statement};
+use kestrel_protocol::{Claim, Message, NetworkId, PastHashes, ProviderId, SignedPast, Statement};
 use kestrel_scenario::Lie;
 
 use crate::babble::Babbler;
 use crate::cover_up::Books;
+use crate::forgery::Forger;
 use crate::plot::Plot;
 use crate::wallets;
 
@@ -28,12 +29,13 @@ pub struct Claims {
     /// The last forgery, because one statement goes to many peers.
     forged: Option<Arc<Statement>>,
     pub books: Books,
+    pub forger: Option<Forger>,
 }
 
 impl Claims {
     pub fn new(network: NetworkId, signer: Option<(ProviderId, SigningKey)>) -> Self {
-        let (trail, first_seen, forged, books) = Default::default();
-        Self { network, signer, trail, first_seen, forged, books }
+        let (trail, first_seen, forged, books, forger) = Default::default();
+        Self { network, signer, trail, first_seen, forged, books, forger }
     }
 
     /// A babbler that signs in this host's name, and knows where its ledger stands.
@@ -104,8 +106,26 @@ impl Claims {
             },
             Message::Holds { from, to } => Message::Holds { from, to: hides(to).unwrap_or(to) },
             Message::Have { block, .. } if hides(block).is_some() => return None,
+            Message::PastHashes { asked, signed: Some(signed) } => {
+                Message::PastHashes { asked, signed: self.retell_past(plot, signed.past) }
+            }
             other => other,
         })
+    }
+
+    /// Past hashes that fit its false ledger if it keeps one, and that part from the truth anywhere if
+    /// it only wants a dispute. Each answer then leads on to some block.
+    fn retell_past(&mut self, plot: &Plot, mut past: PastHashes) -> Option<Box<SignedPast>> {
+        let books = self.forger.as_mut().map_or(&self.books, |forger| forger.books(plot, past.to));
+        let heights = past.heights().samples();
+        for (hash, height) in past.hashes.iter_mut().zip(heights) {
+            *hash = books.hash_at_height(height).unwrap_or(*hash);
+        }
+        if plot.tells(Lie::FalseDispute) && past.hashes.len() > 1 {
+            let first = 1 + plot.pick(&past.from.to_le_bytes(), past.hashes.len() - 1);
+            past.hashes[first..].iter_mut().for_each(|hash| hash.0 = plot.hash(&hash.0));
+        }
+        Some(Box::new(past.sign(&self.network, &self.signer.as_ref()?.1)))
     }
 
     fn is_own(&self, statement: &Statement) -> bool {
@@ -149,7 +169,8 @@ impl Claims {
                 claim.dissents = vec![honest.block];
             }
         }
-        claim.ledger = self.books.hash_at(claim.block).or(claim.ledger);
+        let forged = self.forger.as_mut().and_then(|forger| forger.hash_at(plot, claim.block));
+        claim.ledger = forged.or(self.books.hash_at(claim.block)).or(claim.ledger);
         claim.block = false_tip.unwrap_or(claim.block);
         if plot.tells(Lie::WrongLedgerHash) {
             claim.ledger = claim.ledger.map(|ledger| LedgerHash(plot.hash(&ledger.0)));

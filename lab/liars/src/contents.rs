@@ -150,7 +150,7 @@ impl Contents {
 }
 
 /// The share of `wire` that takes the place of one of so many chunks.
-fn chunk_of(wire: &Bytes, chunk: u8, chunks: u8) -> Bytes {
+pub fn chunk_of(wire: &Bytes, chunk: u8, chunks: u8) -> Bytes {
     let edge = |chunk: usize| wire.len() * chunk / usize::from(chunks);
     wire.slice(edge(usize::from(chunk))..edge(usize::from(chunk) + 1))
 }

@@ -1,6 +1,7 @@
 //! A second set of books, as they would be if the hidden transactions had never been mined.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bitcoin::hashes::Hash;
 use bitcoin::merkle_tree::calculate_root;
@@ -19,10 +20,13 @@ pub fn hides(plot: &Plot, leaf: &Leaf<'_>) -> bool {
         && plot.pick(leaf.txid().as_ref(), HIDDEN_ONE_IN) == 0
 }
 
+/// Looks up a block that has been applied.
+pub type Records = Arc<dyn Fn(BlockId) -> Option<Arc<Replayed>> + Send + Sync>;
+
 /// A block, and what an honest replay made of it.
 pub struct Replayed {
-    chain: Chain,
-    bundle: Bundle,
+    pub(crate) chain: Chain,
+    pub(crate) bundle: Bundle,
     parent_hash: LedgerHash,
     delta: Delta,
 }
@@ -59,9 +63,13 @@ impl Books {
         self.pages.iter().rfind(|page| page.block == block).map(|page| page.hash)
     }
 
+    pub fn hash_at_height(&self, height: u32) -> Option<LedgerHash> {
+        self.pages.iter().rfind(|page| page.block.height == height).map(|page| page.hash)
+    }
+
     /// Enters the child of the last block. Without it, the books start afresh from the truth.
-    pub fn enter(&mut self, plot: &Plot, mark: u8, block: Option<&Replayed>) {
-        match block.and_then(|block| self.replay(plot, mark, block)) {
+    pub fn enter(&mut self, mark: u8, block: Option<&Replayed>, is_hidden: impl Fn(&Leaf) -> bool) {
+        match block.and_then(|block| self.replay(mark, block, is_hidden)) {
             Some(page) => self.pages.push(page),
             None => *self = Self::default(),
         }
@@ -78,7 +86,12 @@ impl Books {
         }
     }
 
-    fn replay(&mut self, plot: &Plot, mark: u8, truth: &Replayed) -> Option<Page> {
+    fn replay(
+        &mut self,
+        mark: u8,
+        truth: &Replayed,
+        is_hidden: impl Fn(&Leaf) -> bool,
+    ) -> Option<Page> {
         let (block, mut undo) = (truth.chain.id(), Vec::new());
         let mut set = |entries: &mut BTreeMap<_, _>, outpoint, entry| {
             undo.push((outpoint, entries.insert(outpoint, entry)));
@@ -91,7 +104,8 @@ impl Books {
             }
         }
         let view = Opened { entries: &self.entries, chain: &truth.chain };
-        let delta = apply(&view, block.height, &without_hidden(plot, mark, &truth.bundle)?).ok()?;
+        let delta =
+            apply(&view, block.height, &without_hidden(mark, &truth.bundle, is_hidden)?).ok()?;
         let spent = delta.spent.iter().map(|&(outpoint, _)| (outpoint, None));
         let created = delta.created.iter().map(|&(outpoint, entry)| (outpoint, Some(entry)));
         spent.chain(created).for_each(|(outpoint, entry)| set(&mut self.entries, outpoint, entry));
@@ -101,8 +115,8 @@ impl Books {
 }
 
 /// No true header admits such a bundle, so it gets a header of its own.
-fn without_hidden(plot: &Plot, mark: u8, bundle: &Bundle) -> Option<Bundle> {
-    let leaves: Vec<_> = bundle.leaves().filter(|leaf| !hides(plot, leaf)).collect();
+fn without_hidden(mark: u8, bundle: &Bundle, is_hidden: impl Fn(&Leaf) -> bool) -> Option<Bundle> {
+    let leaves: Vec<_> = bundle.leaves().filter(|leaf| !is_hidden(leaf)).collect();
     let root: Txid = calculate_root(leaves.iter().map(Leaf::txid))?;
     let merkle_root = TxMerkleNode::from_byte_array(root.to_byte_array());
     Bundle::from_leaves(&Header { merkle_root, ..*bundle.header() }, mark, &leaves).ok()
@@ -158,13 +172,14 @@ mod tests {
         let blocks: Vec<_> = world.blocks().skip(2).collect();
         let (before, during) = blocks.split_at(blocks.len() - BLOCKS);
         before.iter().for_each(|it| drop(step(&mut truth, it.id(), it.bundle(MARK).unwrap())));
+        let is_hidden = |leaf: &Leaf| hides(&plot, leaf);
         let (mut fooled, mut books, mut told) = (truth.clone(), Books::default(), Vec::new());
         for block in during {
             let (bundle, parent_hash) = (block.bundle(MARK).unwrap(), truth.1);
-            step(&mut fooled, block.id(), without_hidden(&plot, MARK, &bundle).unwrap());
+            step(&mut fooled, block.id(), without_hidden(MARK, &bundle, is_hidden).unwrap());
             let delta = step(&mut truth, block.id(), bundle.clone());
             let replayed = Replayed { chain: block.chain.clone(), bundle, parent_hash, delta };
-            books.enter(&plot, MARK, Some(&replayed));
+            books.enter(MARK, Some(&replayed), is_hidden);
             assert_eq!(books.hash_at(block.id()), Some(fooled.1));
             assert_ne!(fooled.1, truth.1);
             told.push(replayed);
@@ -172,7 +187,7 @@ mod tests {
 
         books.rewind(&during[3].chain);
         assert_eq!(books.hash_at(during[4].id()), None);
-        told[4..].iter().for_each(|replayed| books.enter(&plot, MARK, Some(replayed)));
+        told[4..].iter().for_each(|replayed| books.enter(MARK, Some(replayed), is_hidden));
         assert_eq!(books.hash_at(during[BLOCKS - 1].id()), Some(fooled.1));
     }
 }

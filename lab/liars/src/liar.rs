@@ -15,9 +15,10 @@ use kestrel_scenario::{Lie, Lying};
 
 use crate::babble::Babbler;
 use crate::claims::Claims;
-use crate::contents::Contents;
-use crate::cover_up::Replayed;
+use crate::contents::{Contents, chunk_of};
+use crate::cover_up::{Records, Replayed, hides};
 use crate::flood;
+use crate::forgery::{Break, Forger};
 use crate::headers::FalseBranch;
 use crate::plot::Plot;
 use crate::post::{Post, Waiter};
@@ -44,8 +45,6 @@ impl Switch {
     }
 }
 
-type Records = Box<dyn Fn(BlockId) -> Option<Arc<Replayed>> + Send>;
-
 /// Honest until its [`Switch`] says otherwise.
 pub struct Liar {
     switch: Switch,
@@ -54,6 +53,7 @@ pub struct Liar {
     source: Option<PeerId>,
     mark: u8,
     records: Option<Records>,
+    broken: Option<Break>,
     post: Post,
     claims: Claims,
     contents: Contents,
@@ -72,6 +72,7 @@ impl Liar {
             source: None,
             mark,
             records: None,
+            broken: None,
             post: Post::default(),
             claims: Claims::new(network, signer),
             contents: Contents::new(mark),
@@ -83,8 +84,16 @@ impl Liar {
     }
 
     /// Lets it look up each block that its machine applies. A cover-up needs that for its hashes.
-    pub fn consult(&mut self, records: impl Fn(BlockId) -> Option<Arc<Replayed>> + Send + 'static) {
-        self.records = Some(Box::new(records));
+    pub fn consult(
+        &mut self,
+        records: impl Fn(BlockId) -> Option<Arc<Replayed>> + Send + Sync + 'static,
+    ) {
+        self.records = Some(Arc::new(records));
+    }
+
+    /// Lets it forge a proof. It must be able to look up every block from the span's first on.
+    pub fn exploit(&mut self, broken: Break) {
+        self.broken = Some(broken);
     }
 
     pub fn switch(&self) -> Switch {
@@ -106,6 +115,10 @@ impl Liar {
             self.claims.start_over();
             self.contents.start_over();
             self.false_branch = None;
+            let means = self.broken.clone().zip(self.records.clone());
+            let means = means.filter(|_| self.tells(Lie::ForgeProof));
+            self.claims.forger =
+                means.map(|(broken, records)| Forger::new(broken, self.mark, records));
             let babbles = self.plot.as_ref().filter(|plot| plot.tells(Lie::Babble));
             self.babbler = babbles.map(|plot| Box::new(self.claims.babbler(plot)));
         }
@@ -138,7 +151,9 @@ impl Liar {
                 if let (Some(plot), Some(records)) = (&self.plot, &self.records)
                     && plot.tells(Lie::CoverUp)
                 {
-                    self.claims.books.enter(plot, self.mark, records(*block).as_deref());
+                    self.claims
+                        .books
+                        .enter(self.mark, records(*block).as_deref(), |leaf| hides(plot, leaf));
                 }
             }
             Done::Rewound { tip, ledger, .. } => {
@@ -187,6 +202,12 @@ impl Liar {
             return true;
         };
         routers::rewrite(plot, &mut message);
+        if let Message::RunPart { run, index, chunk, chunks, bytes } = &mut message
+            && let Some(part) =
+                self.claims.forger.as_mut().and_then(|it| it.part(plot, *run, *index))
+        {
+            *bytes = chunk_of(&part, *chunk, *chunks);
+        }
         let is_data = matches!(
             message,
             Message::Bundle { .. }
@@ -230,6 +251,12 @@ impl Tap for Liar {
             babbler.hear(now, *peer, message);
         }
         match &input {
+            // A forger's own machine would otherwise stop serving the run.
+            Input::Received { message: Message::HasFalseProof { .. }, .. }
+                if self.tells(Lie::ForgeProof) =>
+            {
+                return;
+            }
             Input::Connected { peer } | Input::Accepted { peer, .. }
                 if self.source != Some(*peer) =>
             {

@@ -11,6 +11,7 @@ mod claims;
 mod contents;
 mod cover_up;
 mod flood;
+mod forgery;
 mod headers;
 mod liar;
 mod plot;
@@ -19,4 +20,5 @@ mod routers;
 mod wallets;
 
 pub use cover_up::Replayed;
+pub use forgery::Break;
 pub use liar::{Liar, Switch};

@@ -243,7 +243,9 @@ impl Computer {
             }
         };
         if let Host::Node(node) = host.who {
-            let (block, ledger_hash) = (hash_of(resume.tip.hash()), Some(resume.ledger.0));
+            // A node shows no ledger that rests on proofs which it has yet to confirm.
+            let ledger_hash = (resume.verified == resume.tip).then_some(resume.ledger.0);
+            let block = hash_of(resume.tip.hash());
             context.note(Note::Seen(Seen::Resumed { node, block, ledger_hash }));
         }
         let place = world.place(context.id);
@@ -273,6 +275,7 @@ impl Computer {
             let mut liar = Liar::new(world.rules.network, world.commons.mark, signer);
             let catalogue = world.commons.catalogue.clone();
             liar.consult(move |block| catalogue.get(block)?.replayed.clone());
+            liar.exploit(world.broken_proofs.clone());
             liar.switch().set(lying.as_deref().cloned());
             Box::new(liar)
         });

@@ -79,8 +79,8 @@ impl Settings {
         let needs_disks = timeline.steps.iter().any(|step| {
             matches!(step.action, Action::Host(_, PowerLoss {} | FillDisk {} | Damage { .. }))
         });
-        let own =
-            (needs_disks || timeline.handles_wallets()) && timeline.nodes.len() <= OWN_STORE_NODES;
+        let own = (needs_disks || timeline.handles_wallets() || timeline.forges_proofs())
+            && timeline.nodes.len() <= OWN_STORE_NODES;
         Self {
             stores: if own { Stores::Own } else { Stores::Shared },
             limits: Limits::default(),
@@ -115,6 +115,9 @@ pub struct Outcome {
     pub provider_loads: Vec<Load>,
     /// How many blocks came in runs, to the processes that still ran at the end.
     pub blocks_from_runs: u64,
+    /// How often those went back below their proofs, and the most bundles that disputes cost any one.
+    pub proof_rollbacks: u64,
+    pub most_disputed_bundles: u64,
 }
 
 /// Plays the timeline on the current rayon pool. A broken promise is in the report, not an error.
@@ -122,6 +125,10 @@ pub fn play(timeline: &Timeline, settings: &Settings) -> anyhow::Result<Outcome>
     anyhow::ensure!(
         settings.stores == Stores::Own || !timeline.handles_wallets(),
         "steps on wallets and folders need `--stores own`"
+    );
+    anyhow::ensure!(
+        settings.stores == Stores::Own && settings.proofs.are_on() || !timeline.forges_proofs(),
+        "the lie `forge-proof` needs run proofs to be on, and `--stores own`"
     );
     if let Some(host) = settings.trace {
         let (index, count) = match host {

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, Result, bail};
 use bitcoin::hashes::Hash as _;
 use bytes::Bytes;
-use kestrel_chain::{BlockHash, Bundle, Chain};
+use kestrel_chain::{BlockHash, Bundle, Chain, Span};
 use kestrel_ledger::Owner;
 use kestrel_liars::Replayed;
 use kestrel_protocol::{Done, Job, PeerId};
@@ -64,6 +64,8 @@ pub struct Oracle {
     pub watched: Watched,
     /// Whether the catalogue gets the ledger at each further block.
     pub keeps_views: bool,
+    /// The last span that is settled when the history ends. Liars can look up its blocks and all later ones.
+    pub forged_span: Span,
 }
 
 impl Oracle {
@@ -86,8 +88,9 @@ impl Oracle {
             invalid_from: parent.and_then(|it| it.invalid_from).or(forged.then(|| chain.id())),
             ledger: view.ledger_hash(),
             figures: self.watched.figures(view)?,
-            replayed: published
-                .and_then(|_| Replayed::read(&self.worker.reader(), chain.id()))
+            replayed: (published.is_some() || chain.height() >= self.forged_span.first())
+                .then_some(())
+                .and_then(|()| Replayed::read(&self.worker.reader(), chain.id()))
                 .map(Arc::new),
             view: self.keeps_views.then(|| view.clone()),
             raw: bytes,

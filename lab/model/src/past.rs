@@ -209,8 +209,15 @@ fn replay_product(
     let cap = (settings.stores == Stores::Shared).then_some(LOG_BYTES);
     let options = Options { limits, ..options.clone() };
     let (worker, _) = open_worker(&archive, &options, cap, mark, settings.proofs)?;
-    let mut oracle =
-        Oracle { worker, catalogue: Arc::new(Catalogue::new()), watched, keeps_views: false };
+    let tip = blocks.last().map_or(0, |block| block.chain.height());
+    let forged_span = Span(settled_spans(0, tip).end.saturating_sub(1));
+    let mut oracle = Oracle {
+        worker,
+        catalogue: Arc::new(Catalogue::new()),
+        watched,
+        keeps_views: false,
+        forged_span,
+    };
     let mut release = None;
     for (index, block) in blocks.iter().cloned().enumerate() {
         let is_release = release_at == Some(&block.chain);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
+use kestrel_liars::Break;
 use kestrel_protocol::{NodeKey, Rules, Transport, Verifier};
 use kestrel_scenario::flow::{Control, Path};
 use kestrel_scenario::{Host, Line, Router, Tcp, Timeline};
@@ -51,6 +52,8 @@ pub struct World {
     pub keys: Vec<SigningKey>,
     pub verifier: Arc<dyn Verifier>,
     pub commons: Commons,
+    /// What lets a liar forge a run proof.
+    pub broken_proofs: Break,
     pub store: kestrel_store::Options,
     pub watched: Watched,
     /// The network as wallets see it.
@@ -113,6 +116,10 @@ impl World {
                 log_bytes: settings.log_bytes,
                 proofs: settings.proofs,
                 pools: Default::default(),
+            },
+            broken_proofs: Break {
+                prover: Arc::new(settings.proofs),
+                span: past.oracle.forged_span,
             },
             store: past.options.clone(),
             watched: past.oracle.watched.clone(),

@@ -159,6 +159,24 @@ fn every_promise_holds_with_liars_kills_and_reorganisations_in_the_middle_of_run
 }
 
 #[test]
+fn one_honest_provider_keeps_a_broken_proof_system_from_giving_a_wrong_balance() {
+    let outcomes = family("forgers", 0..40);
+    let deceived = outcomes.iter().filter(|it| it.proof_rollbacks > 0).count();
+    assert!(deceived >= 10, "nodes took a false run in only {deceived} seeds");
+}
+
+#[test]
+fn liars_who_dispute_true_proofs_cause_no_rollback_and_cost_a_block_each_at_most() {
+    let outcomes = family("disputers", 0..40);
+    for (outcome, seed) in outcomes.iter().zip(0..) {
+        let liars = Trial::new("disputers".parse().unwrap(), seed).timeline.providers.len() - 1;
+        assert_eq!(outcome.proof_rollbacks, 0, "seed {seed}");
+        assert!(outcome.most_disputed_bundles <= liars as u64, "seed {seed}");
+    }
+    assert!(outcomes.iter().any(|it| it.most_disputed_bundles > 6));
+}
+
+#[test]
 fn every_promise_holds_under_random_faults_on_lossy_lines_behind_routers() {
     outcomes_of("homes".parse().unwrap(), (0..60).into_par_iter());
 }

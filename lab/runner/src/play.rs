@@ -104,6 +104,7 @@ pub(crate) fn load(
         timeline.awaits_wallets() || timeline.purchases().next().is_none(),
         "`lab run` plays `purchase` steps only with `[homes]`, where every node has a wallet"
     );
+    ensure!(!timeline.forges_proofs(), "only `lab model` has proofs that `forge-proof` can break");
     let changes_line = |step: &Step| matches!(step.action, Action::Host(_, HostEvent::Line(_)));
     ensure!(
         timeline.homes.is_none() || !timeline.steps.iter().any(changes_line),

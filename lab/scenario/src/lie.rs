@@ -22,6 +22,11 @@ pub enum Lie {
     WrongLedgerHash,
     /// Signs its true tip, and never a ledger hash, as if it were always replaying.
     NoLedgerHash,
+    /// Serves one run with token transactions left out, under a proof that verifies, and signs the
+    /// hashes of the ledger that results. Only the model's stand-in for the proof system allows that.
+    ForgeProof,
+    /// Signs past ledger hashes that go wrong at some block, when a node asks for them in a dispute.
+    FalseDispute,
     /// Stays this many blocks behind its full node.
     Stale { blocks: u32 },
     /// Keeps signing fresh heartbeats for the tip that it had when the lie began.

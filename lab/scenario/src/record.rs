@@ -93,6 +93,10 @@ pub enum Seen {
         node: u32,
         block: Hash,
     },
+    /// A node went back below its run proofs, and removed the snapshots that rested on them.
+    DroppedProofs {
+        node: u32,
+    },
     /// A node that has just started said which block its disk gave it.
     Resumed {
         node: u32,

@@ -119,6 +119,13 @@ impl Timeline {
             .any(|step| matches!(step.action, Action::Host(_, HostEvent::SlowCpu { .. })))
     }
 
+    /// Whether some host forges a run proof.
+    pub fn forges_proofs(&self) -> bool {
+        self.steps.iter().any(|step| {
+            matches!(&step.action, Action::Host(_, HostEvent::Lie(it)) if it.lies.contains(&crate::Lie::ForgeProof))
+        })
+    }
+
     /// The moment at which nodes that are still not ready count as never ready.
     pub fn give_up(&self) -> Millis {
         self.end() + millis(self.run.give_up_s)

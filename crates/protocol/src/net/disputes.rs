@@ -111,6 +111,7 @@ impl Machine {
         let is_too_long = held.iter().map(Bytes::len).sum::<usize>() > MAX_BUNDLE_BYTES;
         if is_too_long || part + 1 == parts {
             self.out.job(Job::Recheck { provider, block, parts: std::mem::take(held) });
+            self.stats.disputed_bundles += 1;
             self.exchanges.0.remove(&provider);
             self.check.on_disputed_bundle(provider);
         }

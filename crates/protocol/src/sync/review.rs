@@ -157,7 +157,10 @@ impl Machine {
             Some(RollbackCause::Reorganisation) => self.stats.reorganisations += 1,
             Some(RollbackCause::Revalidation) => self.stats.revalidations += 1,
             Some(RollbackCause::Damage) => self.check.on_damage(),
-            Some(RollbackCause::Proofs) => self.check.on_proofs_dropped(&tip),
+            Some(RollbackCause::Proofs) => {
+                self.stats.proof_rollbacks += 1;
+                self.check.on_proofs_dropped(&tip);
+            }
             None => {}
         }
         self.check.on_rewound(tip.id(), ledger, proven);

@@ -175,6 +175,17 @@ fn a_visitor_gets_one_offer_and_no_recent_block_beyond_it() {
 }
 
 #[test]
+fn a_visitor_that_disputes_a_run_gets_any_settled_block_however_new() {
+    let mut provider = Provider::rationing();
+    provider.fill();
+    provider.full_node_reaches("a9");
+    for (block, is_served) in [("a3", true), ("a4", false)] {
+        let disputer = provider.visit(Hello::default());
+        assert_eq!(provider.serves(disputer, provider.whole(block)), is_served);
+    }
+}
+
+#[test]
 fn no_piece_goes_to_one_peer_twice_but_the_bundle_may_follow_slices() {
     let (pull, whole): (fn(&Provider, &str) -> Message, _) = (Provider::pull, Provider::whole);
     for (requests, is_served) in [

@@ -132,8 +132,11 @@ impl<'a> Director<'a> {
         });
         let running =
             (0..self.world.places.len()).filter_map(|id| self.engine.host(id as HostId).process());
+        let stats: Vec<_> = running.map(Process::stats).collect();
         Ok(Outcome {
-            blocks_from_runs: running.map(Process::blocks_from_runs).sum(),
+            blocks_from_runs: stats.iter().map(|it| it.blocks_from_runs).sum(),
+            proof_rollbacks: stats.iter().map(|it| it.proof_rollbacks).sum(),
+            most_disputed_bundles: stats.iter().map(|it| it.disputed_bundles).max().unwrap_or(0),
             hosts: hosts.collect(),
             report: Report::new(timeline, &self.checker.finish(ended)),
             breakdown: self.stopwatch.finish(timeline),

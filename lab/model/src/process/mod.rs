@@ -12,7 +12,7 @@ use kestrel_chain::{BlockId, Chain};
 use kestrel_liars::Liar;
 use kestrel_protocol::{
     Command, Done, Input, Job, Machine, Now, PeerId, ProviderReport, Records, Standing, State,
-    Status, Tap,
+    Stats, Status, Tap,
 };
 use kestrel_scenario::{Counters, Host, RpcFault, Seen};
 use kestrel_wallet::query;
@@ -154,8 +154,8 @@ impl Process {
         self.liar.as_deref()
     }
 
-    pub fn blocks_from_runs(&self) -> u64 {
-        self.machine.stats().blocks_from_runs
+    pub fn stats(&self) -> Stats {
+        self.machine.stats()
     }
 
     pub fn is_synced(&self) -> bool {

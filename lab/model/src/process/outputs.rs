@@ -2,8 +2,10 @@
 
 use kestrel_chain::BlockId;
 use kestrel_protocol::limits::SOURCE_POLL;
-use kestrel_protocol::{Annex, Command, Event, Input, Job, Message, Output, Service, Target};
-use kestrel_scenario::{RpcCall, RpcFailure, Seen};
+use kestrel_protocol::{
+    Annex, Command, Event, Input, Job, Message, Output, RollbackCause, Service, Target,
+};
+use kestrel_scenario::{Host, RpcCall, RpcFailure, Seen};
 use kestrel_wallet::query::{self, Answer, Query};
 use rand::Rng;
 
@@ -117,7 +119,12 @@ impl Process {
                 host.records.conflicts.retain(|old| old.provider != record.provider);
                 return host.records.conflicts.push(*record);
             }
-            Event::RolledBack { .. } => return self.counters.rollbacks += 1,
+            Event::RolledBack { cause, .. } => {
+                if let (Host::Node(node), RollbackCause::Proofs) = (host.who, cause) {
+                    context.note(Note::Seen(Seen::DroppedProofs { node }));
+                }
+                return self.counters.rollbacks += 1;
+            }
             Event::Asked { peer, call, service: Service::Wallet, body, .. }
                 if host.full_node.is_some()
                     && self.market.is_some()

@@ -7,7 +7,7 @@ use kestrel_scenario::Timeline;
 use rand_chacha::ChaCha8Rng;
 
 use super::storm::Storm;
-use super::{crowds, general, markets, providers, releases, runs, wallets};
+use super::{crowds, forgers, general, markets, providers, releases, runs, wallets};
 use crate::{Proofs, Stores};
 
 /// Which faults a seed is spent on.
@@ -64,6 +64,8 @@ impl Mix {
         general::INTRODUCERS,
         markets::MARKET,
         runs::RUNS,
+        forgers::FORGERS,
+        forgers::DISPUTERS,
     ];
 
     /// The command that plays one seed.

@@ -19,9 +19,9 @@ use crate::Proofs;
 pub const RUNS: Mix = Mix { name: "runs", shape, plan };
 
 /// A catch-up of these tiny blocks is over within this time.
-const CATCH_UP_MS: Millis = 2_500;
+pub const CATCH_UP_MS: Millis = 2_500;
 
-fn shape(timeline: &mut Timeline, rng: &mut ChaCha8Rng) -> Tuning {
+pub fn shape(timeline: &mut Timeline, rng: &mut ChaCha8Rng) -> Tuning {
     let history = rng.random_range(2 * RUN_BLOCKS..5 * RUN_BLOCKS);
     timeline.world.snapshot_age_blocks = history;
     timeline.world.other_transactions = rng.random_range(2..12);

@@ -97,6 +97,7 @@ impl<'a> Checker<'a> {
                     .into_iter()
                     .for_each(|b| node.snapshots.completed(b, &judge.tree));
             }),
+            Seen::DroppedProofs { node } => self.on(*node, |_, _, node| node.snapshots.forget()),
             Seen::Resumed { node, block, ledger_hash } => self.on(*node, |judge, who, node| {
                 let verdict =
                     node.snapshots.check_resumed(*block, *ledger_hash, &judge.tree, truth);

@@ -28,7 +28,7 @@ impl Snapshots {
         self.0.retain(|&block| on_one_chain(block, shown, tree));
     }
 
-    /// After damage, or a conflict that makes the node distrust its disk.
+    /// After damage, a false run proof, or a conflict that makes the node distrust its disk.
     pub fn forget(&mut self) {
         self.0.clear();
     }

@@ -246,6 +246,8 @@ pub(super) fn is_provable(lie: &Lie) -> bool {
     matches!(
         lie,
         Omit | CoverUp
+            | ForgeProof
+            | FalseDispute
             | Invent
             | Reorder
             | Truncate
@@ -261,7 +263,15 @@ fn tells_the_tip(provider: &Condition) -> bool {
     let about_contents = |lie: &Lie| {
         matches!(
             lie,
-            Omit | CoverUp | Invent | Reorder | Truncate | Corrupt | WrongLedgerHash | DropSwaps
+            Omit | CoverUp
+                | ForgeProof
+                | FalseDispute
+                | Invent
+                | Reorder
+                | Truncate
+                | Corrupt
+                | WrongLedgerHash
+                | DropSwaps
         )
     };
     !provider.disk_full && provider.lies().iter().all(about_contents)

@@ -12,7 +12,7 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain};
 
 use super::{Context, UploadEvent, Uploader};
-use crate::limits::{GUESTS_PER_BLOCK, LONGEST_NEW, NEW_FOR};
+use crate::limits::{GUESTS_PER_BLOCK, LONGEST_NEW, NEW_FOR, SETTLED_BLOCKS};
 use crate::{PeerId, Piece};
 
 pub(super) struct BlockRation {
@@ -91,7 +91,10 @@ impl Uploader {
             stocked.ration.on_member_request(cx.out.now);
         }
         let ClientRation { offered, taken } = &mut self.clients.entry(id).ration;
-        let may_take = peer.is_member() || *offered >= Some(block.height);
+        // A visitor that disputes a run's proof has had no offer, and may need any block of the run.
+        let is_settled = block.height + SETTLED_BLOCKS <= cx.replay.tip.height();
+        let may_take =
+            peer.is_member() || *offered >= Some(block.height) || offered.is_none() && is_settled;
         taken.retain(|other, _| self.stock.contains_key(other));
         let taken = taken.entry(block).or_default();
         // The whole bundle may follow slices, because a block that the log lacks has none to give.
