@@ -6,6 +6,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use kestrel_chain::Reader;
+use kestrel_ledger::{LedgerHash, Proven};
 use kestrel_network::SigningKey;
 use kestrel_protocol::{Target as Who, *};
 use kestrel_worker::Worker;
@@ -20,6 +21,8 @@ const MAX_OUTPUTS: usize = 20_000;
 /// Deadlines that one wait runs through.
 const MAX_TICKS: usize = 20;
 const MAX_STEPS: usize = 200;
+/// A role from this number on is told that the blocks which it started with came by true run proofs.
+const PROVEN_ROLES: u8 = 0x81;
 
 pub const MESSAGE: Target = Target {
     name: "message",
@@ -37,7 +40,8 @@ pub const MACHINE: Target = Target {
     name: "machine",
     run: |data| drop(play(data, Records::default())),
     seeds: || {
-        (0..3).flat_map(|role| (0..=4).map(move |noisy_at| scenario(role, noisy_at))).collect()
+        let roles = (0..3).flat_map(|role| (0..=4).map(move |noisy_at| scenario(role, noisy_at)));
+        roles.chain([dispute(PROVEN_ROLES), dispute(PROVEN_ROLES + 1)]).collect()
     },
 };
 
@@ -108,6 +112,7 @@ struct Node {
     elapsed: Duration,
     mined: usize,
     accepted: u64,
+    proven: Option<Proven>,
     /// Open connections in order, with whom the node dialled.
     peers: Vec<(PeerId, Option<Who>)>,
     on_the_way: VecDeque<(PeerId, Message)>,
@@ -123,6 +128,7 @@ impl Node {
             roster_number: 0,
             private_addresses: true,
         };
+        let rests_on_proofs = role >= PROVEN_ROLES && role % 3 != 2;
         let role = match role % 3 {
             0 => Role::Leaf,
             1 => Role::Listener { port: 1 },
@@ -139,9 +145,13 @@ impl Node {
             records,
         };
         let (worker, resume) = FIXTURE.open(FIXTURE.folder()).unwrap();
+        let (first, last) = (FIXTURE.genesis.block.height + 1, resume.tip.height());
+        let proven = rests_on_proofs.then_some(Proven { first, last, ledger: resume.ledger });
+        let resume = Resume { proven, ..resume };
         let machine = Machine::new(config, resume, Arc::new(Gullible), now(Duration::ZERO));
         let (elapsed, peers, on_the_way) = Default::default();
-        let mut node = Self { machine, worker, elapsed, mined: 0, accepted: 0, peers, on_the_way };
+        let mut node =
+            Self { machine, worker, elapsed, mined: 0, accepted: 0, proven, peers, on_the_way };
         node.give(Input::Tick);
         node
     }
@@ -155,7 +165,12 @@ impl Node {
         let peer = self.peers.iter().rev().cycle().nth(low.into()).map(|&(peer, _)| peer);
         match (step, peer) {
             (..step::WAIT, Some(peer)) => {
-                if let Ok(message) = Message::decode(bytes) {
+                if let Ok(mut message) = Message::decode(bytes) {
+                    if let Message::PastHashes { signed: Some(signed), .. } = &mut message
+                        && let Some(key) = KEYS.get(usize::from(signed.past.provider))
+                    {
+                        **signed = signed.past.clone().sign(&[0; 32], key);
+                    }
                     self.give(Input::Received { peer, message });
                 }
             }
@@ -240,7 +255,18 @@ impl Node {
                 None
             }
             Output::Job(job) => {
-                let done = self.worker.run(job, &mut ());
+                self.proven.take_if(|_| matches!(job, Job::DropProofs));
+                let mut done = self.worker.run(job, &mut ());
+                self.proven.take_if(|it| self.worker.store().chain().height() < it.last);
+                match &mut done {
+                    Some(Done::Applied { proven, .. } | Done::Rewound { proven, .. }) => {
+                        *proven = self.proven
+                    }
+                    Some(Done::Past { blocks, .. }) => {
+                        blocks.iter_mut().for_each(|it| it.is_proven = true)
+                    }
+                    _ => {}
+                }
                 let view = self.worker.reader().view();
                 assert!(
                     FIXTURE.find(view.block()).is_none_or(|known| known.hash == view.ledger_hash())
@@ -283,6 +309,38 @@ fn scenario(role: u8, noisy_at: usize) -> Vec<u8> {
         steps.push(quiet(step::MINE));
     }
     steps.extend([step::CLOSE, step::WAKE + 7, step::WAIT, step::MUTE, step::WAIT + 12].map(quiet));
+    script(role, steps)
+}
+
+/// Each provider signs a wrong hash for the node's block, and then past hashes that lead to that block.
+fn dispute(role: u8) -> Vec<u8> {
+    let (honest, to) = (Honest { tip: tips()[0], now: now(Duration::ZERO) }, tips()[0].chain.id());
+    let (wrong, asked) =
+        (LedgerHash([1; 32]), Heights { from: FIXTURE.genesis.block.height, to: to.height });
+    let true_hash = |height| Some(FIXTURE.find(honest.tip.chain.ancestor(height)?.id())?.hash);
+    let hashes = asked.samples().map(|height| true_hash(height).filter(|_| height < to.height));
+    let hashes = hashes.map(|hash| hash.unwrap_or(wrong)).collect();
+    let signed = SignedPast {
+        past: PastHashes { provider: 0, from: asked.from, to, hashes },
+        signature: Default::default(),
+    };
+    let mut statement = honest.statement(0, None);
+    (statement.claim.ledger, statement.claim.time_ms) =
+        (Some(wrong), statement.claim.time_ms + 1_000);
+    let lies = [
+        Message::Statements(vec![Arc::new(statement)]),
+        Message::PastHashes { asked, signed: Some(Box::new(signed)) },
+    ];
+    let mut steps = Vec::new();
+    for lie in lies {
+        steps.extend(vec![(step::WAIT + 3, Vec::new()); 3]);
+        steps.extend((0..=PROVIDERS).map(|peer| (step::SAY + peer, encode(&lie))));
+    }
+    steps.extend([step::WAIT, step::WAIT + 11].map(|step| (step, Vec::new())));
+    script(role, steps)
+}
+
+fn script(role: u8, steps: Vec<(u8, Vec<u8>)>) -> Vec<u8> {
     let steps = steps
         .into_iter()
         .map(|(step, bytes)| [vec![step], bitcoin::consensus::serialize(&bytes)].concat());
@@ -301,5 +359,11 @@ mod tests {
                 == &FIXTURE.fork[1].chain
         };
         assert_eq!([0, 1, 2].map(reached), [true; 3]);
+    }
+
+    #[test]
+    fn a_seed_takes_a_dispute_as_far_as_its_bundle() {
+        let node = play(&dispute(PROVEN_ROLES), Records::default());
+        assert_eq!(node.machine.stats().disputed_bundles, 1);
     }
 }
