@@ -23,7 +23,8 @@ None of the options in the last column was built, so they have no measurements.
 | Latecomers | A dispute holds the node only if it opens in the hearing's first 10 s | Every dispute holds, and 13 liars take turns for 130 s. Or all share one end, and an honest provider that is heard just before it has no time to answer |
 
 A provider that agreed once may dispute later, because it may have been repaired. Only a conviction by a bundle takes that right away. Without that exception, a liar would
-cost a block each time its blame lapsed.
+cost a block each time its blame lapsed. At first a reorganisation into the proven blocks wiped the convictions too, and in `disputers` seed 5 two liars cost five blocks. Keeping them only until
+the next proof failed in seed 17, where a deep rollback replayed a run that had been proven meanwhile. A conviction now lasts until the node has been away.
 
 ## What else a false run reaches
 

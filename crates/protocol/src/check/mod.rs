@@ -295,7 +295,7 @@ impl CrossCheck {
     /// Nothing said before a sleep is current after it.
     pub fn on_wake(&mut self, now: Duration) {
         self.roster.on_wake();
-        self.proofs.adjourn();
+        self.proofs.on_absence();
         self.rounds = Rounds::starting(now, &self.roster);
         self.alarm.ring();
     }
@@ -371,7 +371,7 @@ impl CrossCheck {
     /// Returns whether the ledger rests on proofs that are false, or may yet be shown to be.
     fn review_proofs(&mut self, view: &View, choice: &Choice, wanted: Option<&Chain>) -> bool {
         if !self.rounds.knows_tip() {
-            self.proofs.adjourn();
+            self.proofs.on_absence();
         }
         // A dispute is about all the proofs at once, so it waits until no more can come.
         let applied = &view.replay.tip;

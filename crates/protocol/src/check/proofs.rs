@@ -24,7 +24,8 @@ use crate::{Evidence, Heights, PastBlock, PastHashes, ProviderId};
 struct Party {
     /// It has agreed with the replay up to this height, or has had its chance to contest it.
     heard_through: u32,
-    /// A bundle has refuted it, so it has no more say on the blocks up to this height.
+    /// A bundle has refuted it, so it has no more say on the blocks up to this height. That is all
+    /// of them, until the node has been away.
     convicted_through: u32,
     /// The newest block for which it has signed another hash than the replay's.
     objection: Option<BlockId>,
@@ -36,8 +37,12 @@ struct Party {
 }
 
 impl Party {
+    fn has_say(&self, proven: Proven) -> bool {
+        self.convicted_through < proven.last
+    }
+
     fn objects(&self, proven: Proven) -> bool {
-        self.objection != self.disputed && self.convicted_through < proven.last
+        self.objection != self.disputed && self.has_say(proven)
     }
 
     fn is_contesting(&self, proven: Proven) -> bool {
@@ -48,7 +53,8 @@ impl Party {
     /// may have no hash, or be of blocks that the node has not replayed.
     fn owes_word(&self, now: Duration, watch: &Watch, proven: Proven) -> bool {
         let signed = watch.latest.as_ref().map_or(0, |latest| latest.claim.block.height);
-        watch.is_heard(now)
+        self.has_say(proven)
+            && watch.is_heard(now)
             && signed >= proven.first
             && self.heard_through < signed.min(proven.last)
     }
@@ -57,14 +63,14 @@ impl Party {
         let Some(Dispute { through, .. }) = self.dispute.take() else { return };
         (self.heard_through, self.disputed) = (self.heard_through.max(through), self.objection);
         if outcome == Outcome::Convicted {
-            self.convicted_through = through;
+            self.convicted_through = u32::MAX;
         }
     }
 }
 
 pub(crate) struct ProofGuard {
     proven: Option<Proven>,
-    /// Only providers that the node has compared itself with, and none unless it rests on proofs.
+    /// It stays empty in a node that has never rested on proofs.
     parties: BTreeMap<ProviderId, Party>,
     /// Since when only disputes have stood between the proven blocks and their being shown.
     hearing_since: Option<Duration>,
@@ -111,16 +117,29 @@ impl ProofGuard {
             return;
         }
         self.adjourn();
-        self.parties.values_mut().for_each(|party| party.disputed = None);
-        // Blocks that are replayed again may come by other proofs.
-        if proven.is_none() || before.is_some_and(|before| height <= before.last) {
-            self.parties.clear();
+        let has_gone_back = before.is_some_and(|before| height <= before.last);
+        for party in self.parties.values_mut() {
+            party.disputed = None;
+            // Blocks that are replayed again may come by other proofs, but a liar stays caught.
+            if has_gone_back {
+                *party = Party { convicted_through: party.convicted_through, ..Party::default() };
+            }
         }
         self.is_condemned &= proven.is_some();
     }
 
-    /// Closes the open disputes with no outcome, as when the node has slept or been cut off.
-    pub(super) fn adjourn(&mut self) {
+    /// The node has slept or been cut off. No provider's silence meanwhile counts against it, and a
+    /// convicted one may have been repaired, so it has a say on the proofs that come next.
+    pub(super) fn on_absence(&mut self) {
+        self.adjourn();
+        let last = self.proven.map_or(0, |proven| proven.last);
+        for party in self.parties.values_mut() {
+            party.convicted_through = party.convicted_through.min(last);
+        }
+    }
+
+    /// Closes the open disputes with no outcome.
+    fn adjourn(&mut self) {
         self.hearing_since = None;
         self.parties.values_mut().for_each(|party| party.dispute = None);
     }

@@ -184,6 +184,21 @@ fn thirteen_liars_who_dispute_true_proofs_cost_one_block_each_for_good() {
 }
 
 #[test]
+fn a_convicted_provider_has_a_say_on_the_proofs_of_a_later_absence() {
+    let mut bench = slandered(|_| ());
+    bench.wait(1);
+    bench.fork("a", "a660", 60);
+    (bench.ledger.heights, bench.ledger.forged) = (Some(Heights { to: 700, ..PROVEN }), Some(690));
+    for (script, provider) in bench.providers.iter_mut().zip(0..) {
+        (script.tip, script.wrong_from) = ("a720".into(), Some(690).filter(|_| provider != 5));
+    }
+    bench.now += Duration::from_secs(80);
+    bench.give(Input::Woke);
+    bench.wait(1);
+    assert_eq!((bench.shows(), bench.false_statuses), (Ok("a720"), 0));
+}
+
+#[test]
 fn a_lie_about_a_plain_block_costs_no_bundle() {
     for height in [5, PROVEN.to + 1] {
         let mut bench = slandered(|script| script.wrong_from = Some(height));
