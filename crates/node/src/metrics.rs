@@ -125,6 +125,7 @@ fn register_progress(registry: &mut Registry, view: &View, Report { stats, .. }:
     for (name, help, value) in [
         ("applied_blocks", "Blocks applied to the ledger", stats.blocks_applied),
         ("run_blocks", "Blocks that came in runs", stats.blocks_from_runs),
+        ("disputed_bundles", "Bundles fetched in disputes over run proofs", stats.disputed_bundles),
         (
             "shed_callers",
             "Callers closed before their handshake, for lack of uplink",

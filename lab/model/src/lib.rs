@@ -85,7 +85,7 @@ impl Settings {
             stores: if own { Stores::Own } else { Stores::Shared },
             limits: Limits::default(),
             log_bytes: LOG_BYTES,
-            proofs: Proofs::default(),
+            proofs: if timeline.forges_proofs() { Proofs::AsMeasured } else { Proofs::default() },
             stocked: true,
             erratic: false,
             provider_places: None,

@@ -166,6 +166,17 @@ fn one_honest_provider_keeps_a_broken_proof_system_from_giving_a_wrong_balance()
 }
 
 #[test]
+fn the_first_nodes_to_catch_a_false_proof_spare_the_later_ones() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/forged-proof.toml");
+    let options = Options { mode: Mode::Model, nodes: Some(20), seed: 1, size: None };
+    let timeline = Timeline::load(path.as_ref(), options).unwrap();
+    let Outcome { report, proof_rollbacks, .. } =
+        play(&timeline, &Settings::new(&timeline)).unwrap();
+    assert!(report.passed(), "{report}");
+    assert!((1..10).contains(&proof_rollbacks), "{proof_rollbacks} of 20 nodes went back");
+}
+
+#[test]
 fn liars_who_dispute_true_proofs_cause_no_rollback_and_cost_a_block_each_at_most() {
     let outcomes = family("disputers", 0..40);
     for (outcome, seed) in outcomes.iter().zip(0..) {

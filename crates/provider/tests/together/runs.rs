@@ -3,11 +3,14 @@
 use bytes::Bytes;
 use kestrel_basechain::Order;
 use kestrel_chain::{Bundle, Prover, Run, Span, Statement, Txid};
-use kestrel_node::{Config, Node, ProverCommand};
+use kestrel_liars::Liar;
+use kestrel_node::api::ProvidersReply;
+use kestrel_node::{Config, Hooks, Node, ProverCommand};
 use kestrel_proof::RunProver;
+use kestrel_scenario::{Lie, Lying};
 use kestrel_traffic::Load;
 
-use crate::bench::{Bench, call, eventually, rpc};
+use crate::bench::{Bench, call, eventually, get, key, rpc};
 
 /// The real prover leaves blocks this small unproven, and takes a minute over larger ones.
 struct Eager;
@@ -42,27 +45,35 @@ fn has_proven(node: &Node, span: Span) {
     eventually(|| run().ok_or(format!("there is no proven run of {span}")));
 }
 
-#[test]
-fn a_proof_goes_from_the_prover_to_a_new_node_unless_that_takes_none() {
-    let bench = Bench::new(1);
+fn with_proofs(bench: &Bench, name: &str) -> Config {
+    Config { run_proofs: true, ..bench.config(name) }
+}
+
+/// Mines a span, and starts provider 0 with a proof of it.
+fn proving_provider(bench: &Bench) -> (Node, Span) {
     let span = Span::of(bench.tip().height).next();
     bench.mine(Order::extend(span.last() + 20 - bench.tip().height, Load::new(2, 4)));
-    let with_proofs = |name| Config { run_proofs: true, ..bench.config(name) };
 
     // This program answers every order with the front of the newest span, which the provider must refuse for the others.
     let front = bench.folder.path().join("front");
-    std::fs::write(&front, front_of(&bench, span)).unwrap();
+    std::fs::write(&front, front_of(bench, span)).unwrap();
     let script = format!("exec 3<&0; cat <&3 >/dev/null & exec cat '{}'", front.display());
     let prover = ProverCommand {
         program: "sh".into(),
         arguments: vec!["-c".into(), script],
         memory_bytes: 0,
     };
-    let config = Config { prover: Some(prover), ..with_proofs("p0") };
+    let config = Config { prover: Some(prover), ..with_proofs(bench, "p0") };
     let provider = bench.provider_with(0, config, rpc(&bench.base), bench.hooks());
     has_proven(&provider, span);
+    (provider, span)
+}
 
-    let node = Node::start(with_proofs("trader"), bench.hooks()).unwrap();
+#[test]
+fn a_proof_goes_from_the_prover_to_a_new_node_unless_that_takes_none() {
+    let bench = Bench::new(1);
+    let (_provider, span) = proving_provider(&bench);
+    let node = Node::start(with_proofs(&bench, "trader"), bench.hooks()).unwrap();
     bench.expect_current(&node);
     let proven = node.handle().reader().unwrap().view().proven().expect("it took the run");
     assert!(span.heights().contains(&proven.first), "{proven:?}");
@@ -73,4 +84,35 @@ fn a_proof_goes_from_the_prover_to_a_new_node_unless_that_takes_none() {
         Node::start(Config { run_proofs: false, ..bench.config("plain") }, bench.hooks()).unwrap();
     bench.expect_current(&plain);
     assert_eq!(plain.handle().reader().unwrap().view().proven(), None);
+}
+
+#[test]
+fn a_provider_that_disputes_a_true_proof_is_convicted_by_one_bundle() {
+    let bench = Bench::new(2);
+    let _honest = proving_provider(&bench);
+    let liar = Liar::new(bench.network.id(), bench.network.mark, Some((1, key(1))));
+    let lies = vec![Lie::WrongLedgerHash, Lie::FalseDispute];
+    liar.switch().set(Some(Lying { lies, toward: 1.0, together: false, plot: 1 }));
+    let hooks = Hooks { tap: Box::new(liar), ..bench.hooks() };
+    let liar = bench.provider_with(1, with_proofs(&bench, "p1"), rpc(&bench.base), hooks);
+    bench.expect_current(&liar);
+
+    // A node may find plain bundles quicker, and on a stalled machine the liar may forfeit. Neither
+    // shows anything, so another node then tries.
+    let mut names = (0..).map(|number| format!("trader-{number}"));
+    eventually(|| {
+        let config = with_proofs(&bench, &names.next().unwrap());
+        let node = Node::start(config, bench.hooks()).unwrap();
+        bench.expect_current(&node);
+        eventually(|| {
+            let reply: ProvidersReply = get(&node, "/v1/providers");
+            assert!(reply.providers[0].blame.is_none(), "{reply:?}");
+            reply.providers[1].blame.as_ref().map(drop).ok_or(format!("{reply:?}"))
+        });
+        let metrics: String = get(&node, "/metrics");
+        assert!(!metrics.contains("run_proofs"), "it went back: {metrics}");
+        let is_untried = metrics.contains("disputed_bundles_total 0\n");
+        assert!(is_untried || metrics.contains("disputed_bundles_total 1\n"), "{metrics}");
+        if is_untried { Err("no dispute came to a bundle".into()) } else { Ok(()) }
+    });
 }
