@@ -392,10 +392,12 @@ pub(crate) const UPLINK_USED_PERCENT: u64 = 95;
 pub const MAX_PING_PADDING: usize = 10_000;
 /// A train of pings should fill the line for this long.
 pub(crate) const TRAIN_TIME: Duration = ms(25);
+/// Clocks and schedulers are too coarse to time a train that takes less than this.
+pub(crate) const LEAST_TRAIN_TIME: Duration = ms(3);
 pub(crate) const PING_ROUND_TIMEOUT: Duration = ms(500);
 /// The rate is the second best of the last so many trains.
 pub(crate) const SURVEY_TRAINS: usize = 5;
-/// After this many, a train that is this close to the rate ends the survey for a while.
+/// After this many, a train that is this close to the best, as the rate is, ends the survey for a while.
 pub(crate) const SETTLED_TRAINS: usize = 3;
 pub(crate) const TRAINS_AGREE_PERCENT: u64 = 15;
 pub(crate) const RESURVEY_AFTER: Duration = secs(600);
@@ -408,14 +410,17 @@ pub(crate) const LEAST_PART_BYTES: usize = 4_000;
 pub(crate) const HISTORY_PING_GAP: Duration = ms(20);
 /// History slows down when this many pings in a row have waited in a queue for this long...
 pub(crate) const QUEUE_SAMPLES: usize = 3;
-pub(crate) const HISTORY_QUEUE: Duration = ms(15);
+pub(crate) const HISTORY_QUEUE: Duration = ms(12);
 /// ...by enough to empty the queue in this time, but keeps at least this part of its pace...
-pub(crate) const QUEUE_DRAIN_TIME: Duration = ms(150);
+pub(crate) const QUEUE_DRAIN_TIME: Duration = ms(75);
 pub(crate) const HISTORY_BACKOFF: f64 = 0.5;
 /// ...and at least so many bytes a second.
 pub(crate) const LEAST_HISTORY_RATE: u64 = 32_000;
-/// Otherwise its pace grows by this much in each second of use.
-pub(crate) const HISTORY_GROWTH_PERCENT: u64 = 25;
+/// A queue that is seen this soon after history has slowed down is still the same one.
+pub(crate) const QUEUE_LASTS: Duration = ms(600);
+/// With no queue its pace grows by this much in each second of use: far from the pace that last made a
+/// queue, and near it.
+pub(crate) const HISTORY_GROWTH_PERCENT: [u64; 2] = [40, 8];
 
 // Runs
 

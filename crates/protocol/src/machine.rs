@@ -69,7 +69,13 @@ const PARTS: &[Part] = &[
     (|it| it.alarms.disputes.at(), |it| it.step(|at| &mut at.disputes, Machine::put_questions)),
     (|it| it.alarms.witnesses.at(), |it| it.step(|at| &mut at.witnesses, Machine::ask_witness)),
     (|it| it.downloads.deadline(), |it| it.fetch(Scheduler::run)),
-    (|it| it.uploads.deadline(), |it| it.serve(Uploader::run)),
+    (
+        |it| it.uploads.deadline(),
+        |it| {
+            it.tend_uplink();
+            it.serve(Uploader::run)
+        },
+    ),
     (|it| it.stocker.deadline(), Machine::stock_runs),
 ];
 
@@ -189,7 +195,7 @@ impl Machine {
             Input::Done(done) => self.on_done(done),
             Input::Command(command) => self.on_command(command),
             Input::Woke => self.on_wake(gap),
-            Input::Moved => self.reconnect(true),
+            Input::Moved => self.on_moved(),
             Input::Mapped { port } => self.reach.on_mapped(self.out.now, port),
             Input::Tick => {}
         }

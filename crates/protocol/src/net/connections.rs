@@ -127,6 +127,14 @@ impl Machine {
         self.dialler.on_wake(all_dead);
     }
 
+    /// The relays are still where they were, so the node calls them without waiting for referrals.
+    pub(crate) fn on_moved(&mut self) {
+        let relays = self.peers.chosen().filter(|(_, it)| it.is_member() && it.kind == Kind::Relay);
+        let relays: Vec<_> = relays.filter_map(|(_, peer)| peer.dialable_at()).collect();
+        self.reconnect(true);
+        self.dialler.book.learn(&relays);
+    }
+
     /// Dials, and says `hello` once connected.
     fn dial(&mut self, target: Target, errand: Errand, hello: Option<Hello>) -> PeerId {
         let id = self.peers.next_dial();

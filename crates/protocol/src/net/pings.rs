@@ -6,7 +6,7 @@ use crate::limits::MAX_PING_PADDING;
 use crate::{Machine, Message, PeerId};
 
 impl Machine {
-    /// Runs at the end of every turn.
+    /// Runs before the uploader, and at the end of every turn.
     pub(crate) fn tend_uplink(&mut self) {
         let Some(meter) = self.out.uplink.meter() else { return };
         // Only hosts that the node chose are pinged, since a liar could send it any number of callers.

@@ -246,6 +246,15 @@ impl Leaf {
 }
 
 #[test]
+fn a_node_that_has_moved_calls_its_old_relays_without_waiting_for_a_provider() {
+    let mut leaf = Leaf::new(Role::Leaf);
+    leaf.machine.handle(at(START), Input::Moved);
+    let outputs = std::iter::from_fn(|| leaf.machine.poll());
+    let calls = outputs.filter(|it| matches!(it, Output::Dial { target: Target::Relay(_), .. }));
+    assert_eq!(calls.count(), 2);
+}
+
+#[test]
 fn a_leaf_gives_a_relay_that_is_far_behind_as_much_history_as_it_fetched_and_no_more() {
     let mut leaf = Leaf::new(Role::Listener { port: 7413 });
     leaf.catch_up();

@@ -12,8 +12,8 @@ use rand::Rng;
 use super::delays::{Purpose, Sample};
 use super::with_framing;
 use crate::limits::{
-    MAX_PING_PADDING, MEASURED_UPLOAD_RATE, PING_ROUND_TIMEOUT, RESURVEY_AFTER, SETTLED_TRAINS,
-    SURVEY_TRAINS, TRAIN_TIME, TRAINS_AGREE_PERCENT, UPLINK_USED_PERCENT,
+    LEAST_TRAIN_TIME, MAX_PING_PADDING, MEASURED_UPLOAD_RATE, PING_ROUND_TIMEOUT, RESURVEY_AFTER,
+    SETTLED_TRAINS, SURVEY_TRAINS, TRAIN_TIME, TRAINS_AGREE_PERCENT, UPLINK_USED_PERCENT,
 };
 use crate::timing::{Backoff, jitter};
 
@@ -35,11 +35,17 @@ impl Round {
     fn rate(mut self) -> Option<u64> {
         self.queues.sort_unstable();
         let bytes = with_framing(self.padding) - with_framing(0);
-        let proven = (1..)
-            .zip(&self.queues)
-            .skip(self.pings / 2)
-            .map(|(count, time)| count * bytes * 1_000_000 / (time.as_micros() as u64).max(1));
-        proven.max()
+        let over = |pings: usize, time: Duration| {
+            pings as u64 * bytes * 1_000_000 / (time.as_micros() as u64).max(1)
+        };
+        let counts = self.pings * 2 / 3 + 1..=self.queues.len();
+        let (proven, count) = counts
+            .map(|count| (over(count, self.queues[count - 1].max(LEAST_TRAIN_TIME)), count))
+            .max()?;
+        // Many lines let a first burst through faster, so the later pings must keep that pace too.
+        let (middle, last) = ((count - 1) / 2, count - 1);
+        let kept = over(last - middle, self.queues[last] - self.queues[middle]);
+        Some(if middle < last { proven.min(kept) } else { proven })
     }
 }
 
@@ -96,12 +102,14 @@ impl Survey {
         let mut sorted = Vec::from(self.trains.clone());
         sorted.sort_unstable();
         let has_enough = sorted.len() >= SETTLED_TRAINS;
+        let best = sorted[sorted.len() - 1];
         let rate = *self.rate.insert(sorted[sorted.len() - 1 - usize::from(has_enough)]);
-        has_enough && rate.abs_diff(train) <= rate / 100 * TRAINS_AGREE_PERCENT
+        has_enough && best - rate.min(train) <= best / 100 * TRAINS_AGREE_PERCENT
     }
 
     /// Returns the padding of each ping. With no host to ping, the survey waits for one.
     pub fn begin_round(&mut self, now: Duration, pings: usize, rate: u64) -> (Purpose, usize) {
+        let rate = self.trains.back().copied().unwrap_or(rate);
         let bytes = (rate as f64 * TRAIN_TIME.as_secs_f64()) as usize / pings.max(1);
         let padding = self.round.take().map_or(0, |_| bytes.clamp(1, MAX_PING_PADDING));
         self.is_wanted = pings > 0;

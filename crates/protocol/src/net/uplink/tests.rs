@@ -16,6 +16,8 @@ struct Home {
     uplink: Uplink,
     now: Duration,
     mbit: f64,
+    /// After a rest the line lets this much of its time through at once.
+    burst: Duration,
     free_at: Duration,
     /// What the owner's own programs send.
     owner_mbit: f64,
@@ -41,6 +43,7 @@ impl Home {
             uplink: Uplink::new(None),
             now: Duration::from_secs(1_000),
             mbit,
+            burst: Duration::ZERO,
             free_at: Duration::ZERO,
             owner_mbit: 0.0,
             loss: 0.0,
@@ -53,14 +56,14 @@ impl Home {
 
     fn send(&mut self, bytes: u64) {
         let time = Duration::from_secs_f64(bytes as f64 * 8e-6 / self.mbit);
-        self.free_at = self.free_at.max(self.now) + time;
+        self.free_at = self.free_at.max(self.now - self.burst) + time;
     }
 
     fn ping(&mut self, Ping { to, padding }: Ping) {
         self.send(with_framing(padding));
         self.ping_bytes += with_framing(padding);
         let is_lost = (0..=padding / 1_200).any(|_| self.rng.random_bool(self.loss));
-        let arrives = self.free_at + ONE_WAY * if is_lost { 3 } else { 1 };
+        let arrives = self.free_at.max(self.now) + ONE_WAY * if is_lost { 3 } else { 1 };
         self.pongs.insert((arrives + ONE_WAY, to), (self.claim)(to, arrives));
     }
 
@@ -69,12 +72,6 @@ impl Home {
         while self.now < end {
             self.now += MS;
             self.send((self.owner_mbit * 125.0) as u64);
-            while serves_history && self.uplink.history_busy_until(self.now).is_none() {
-                let part = self.uplink.part_bytes();
-                self.uplink.on_history_sent(self.now, part);
-                self.send(with_framing(part));
-                bytes += with_framing(part);
-            }
             let (time, meter) = ((self.now, Lateness::default()), self.uplink.meter().unwrap());
             while let Some(pong) = self.pongs.first_entry().filter(|it| it.key().0 <= time.0) {
                 let ((_, from), claim) = pong.remove_entry();
@@ -82,6 +79,12 @@ impl Home {
             }
             let pings = meter.poll(time, true, (0..HOSTS).map(PeerId), &mut self.rng);
             pings.into_iter().for_each(|ping| self.ping(ping));
+            while serves_history && self.uplink.history_busy_until(self.now).is_none() {
+                let part = self.uplink.part_bytes();
+                self.uplink.on_history_sent(self.now, part);
+                self.send(with_framing(part));
+                bytes += with_framing(part);
+            }
             queue = queue.max(self.free_at.saturating_sub(self.now));
         }
         Served { mbit: bytes as f64 * 8e-6 / time.as_secs_f64(), queue }
@@ -108,6 +111,12 @@ fn a_relay_finds_its_uplink_within_seconds_and_then_leaves_it_alone() {
         home.survey(RESURVEY_AFTER);
         assert!(home.ping_bytes < 250_000, "{mbit}: {}", home.ping_bytes);
     }
+}
+
+#[test]
+fn a_line_that_lets_a_burst_through_is_not_taken_for_a_faster_one() {
+    let found = Home { burst: 10 * MS, ..Home::new(6.0) }.survey(secs(10));
+    assert!((0.8..1.0).contains(&found), "{found}");
 }
 
 #[test]
