@@ -246,6 +246,14 @@ pub(crate) const RESCUE_RELAYS: usize = 2;
 /// Hosts that a node visits for history, beside its own peers, and how often it looks for more.
 pub(crate) const EXTRA_SUPPLIERS: usize = 5;
 pub(crate) const REINFORCE_EVERY: Duration = secs(4);
+/// A node that has only TCP visits this many in their place...
+pub(crate) const EXTRA_TCP_SUPPLIERS: usize = 48;
+/// ...but uses the further ones only once more of its own suppliers have begun promptly than not: this
+/// many for each of that lead, beyond what chance gives even in a storm.
+pub(crate) const FLOWS_PER_PROMPT_SUPPLIER: usize = 24;
+pub(crate) const CHANCE_LEAD: usize = 2;
+/// It leaves a host that it has had no use for in this time.
+pub(crate) const STANDBY_TIME: Duration = ms(700);
 /// Addresses in one `Peers` or `Welcome`.
 pub const MAX_REFERRALS: usize = 8;
 pub(crate) const PROVIDER_REFERRALS: usize = 4;

@@ -1,7 +1,7 @@
 //! The model as a whole, and through it the product under faults.
 
 use kestrel_model::{Mix, Outcome, Settings, Stores, Trial, play};
-use kestrel_scenario::{Host, Mode, Options, Promise, Report, Timeline};
+use kestrel_scenario::{Host, Mode, Options, Promise, Report, Router, Timeline};
 use rayon::prelude::*;
 
 const SEEDS: u64 = 300;
@@ -359,4 +359,47 @@ fn at_home_a_wait_and_its_bytes_include_the_wallets_search() {
     };
     let (with, without) = (run(true), run(false));
     assert!(with.0 > without.0 && with.1 > without.1, "{with:?} against {without:?}");
+}
+
+/// The median wait of six nodes without UDP that each fetch 17 MB, and the bytes of a block.
+fn catch_up_over_tcp(line: &str) -> (f64, f64) {
+    let scenario = format!(
+        "[homes]
+        wallets = false
+        lines.all = {{ share = 1, line = {{ {line} }} }}
+        routers = {{ open = 0.7, no-udp = 0.3 }}
+        [world]
+        live_outputs = 2_000
+        snapshot_age_blocks = 190
+        [[fleet]]
+        name = 'laptops'
+        [[fleet]]
+        name = 'absent'
+        share = 0.1
+        start = {{ away = {{ blocks = 190 }} }}
+        [[step]]
+        at_s = 1
+        do = 'start'
+        nodes = 'absent'
+        over_s = 60
+        event = 'main'"
+    );
+    let options = Options { mode: Mode::Model, nodes: Some(200), seed: 3, size: None };
+    let timeline = Timeline::parse("test", &scenario, options).unwrap();
+    let report = play(&timeline, &Settings::new(&timeline)).unwrap().report;
+    assert!(report.passed(), "{report}");
+    let waits = &report.waits["main"].by_router[&Router::NoUdp];
+    (waits.p50_s, report.catch_up_bytes_per_block.unwrap())
+}
+
+#[test]
+fn loss_costs_a_catch_up_over_tcp_little() {
+    let [(clean, _), (lossy, _)] = ["loss = 0", "loss = 0.005"].map(catch_up_over_tcp);
+    assert!(lossy < 1.3 * clean, "{lossy} against {clean}");
+}
+
+#[test]
+fn a_slow_line_is_not_flooded_with_tcp_flows() {
+    let (wait, bytes) = catch_up_over_tcp("down_mbit = 1");
+    assert!(wait < 1.15 * 190.0 * 90_000.0 * 8e-6 && bytes < 95_000.0, "{wait} s, {bytes} bytes");
 }

@@ -50,6 +50,7 @@ impl Machine {
                 None => Needs::Lite(Progress {
                     relays: self.host.is_some(),
                     is_far_behind: self.is_far_behind(),
+                    flows_earned: self.downloads.flows_earned(),
                     stuck_since: self.stuck_since(),
                     is_starved: self.is_starved(),
                     is_checking: self.downloads.is_checking(),

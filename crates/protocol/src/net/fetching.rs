@@ -33,6 +33,7 @@ impl Machine {
                 DownloadEvent::Fetched { bytes } => self.uploads.on_fetched(bytes),
                 DownloadEvent::Lied(id, block) => self.convict(id, Evidence::BadContents { block }),
                 DownloadEvent::Useless(id) => self.expel(id),
+                DownloadEvent::Spare(id) => self.close(id),
             }
         }
     }

@@ -201,6 +201,7 @@ impl Machine {
                 .fetch_from(&welcome.referrals[..welcome.referrals.len().min(RESCUE_RELAYS)]);
         } else if errand == Errand::Fetch {
             self.enlist_visited(id);
+            self.downloads.put_on_standby(self.out.now, id);
         }
         // A relay that has no place for this node can still introduce it to another.
         let may_introduce = !admitted

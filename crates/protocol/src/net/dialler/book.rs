@@ -94,6 +94,11 @@ impl AddressBook {
         places.into_iter().min_by_key(crowding).map(|place| self.untried.remove(place))
     }
 
+    /// The addresses that have not been tried for a lasting relay, newest first.
+    pub(super) fn spares(&self) -> impl Iterator<Item = SocketAddr> {
+        self.untried.iter().rev().copied()
+    }
+
     pub(super) fn take_newest(&mut self, count: usize) -> Vec<SocketAddr> {
         self.untried.split_off(self.untried.len().saturating_sub(count))
     }

@@ -10,8 +10,8 @@ use super::providers::ProviderVisits;
 use super::{Action, AddressBook, Plan, Progress, View};
 use crate::Target;
 use crate::limits::{
-    EXTRA_SUPPLIERS, LONGEST_NEW, LONGEST_RETRY, MAX_REFERRALS, REINFORCE_EVERY, RESCUE_AFTER,
-    SLOW_DIAL, TURNS_PER_DIAL,
+    EXTRA_SUPPLIERS, EXTRA_TCP_SUPPLIERS, LONGEST_NEW, LONGEST_RETRY, MAX_REFERRALS,
+    REINFORCE_EVERY, RESCUE_AFTER, SLOW_DIAL, TURNS_PER_DIAL,
 };
 use crate::net::peer::{Errand, Peer};
 use crate::timing::{Backoff, jitter};
@@ -26,8 +26,14 @@ pub(super) struct Rescue {
     delay: Duration,
 }
 
-fn has_room_for_supplier(view: &View) -> bool {
-    view.peers.chosen().filter(|(_, peer)| peer.errand == Errand::Fetch).count() < EXTRA_SUPPLIERS
+/// QUIC tolerates loss, so a node that has it needs few flows.
+fn has_only_tcp(view: &View) -> bool {
+    let hosts = || view.peers.chosen().filter(|(_, peer)| peer.is_greeted());
+    hosts().next().is_some() && hosts().all(|(_, peer)| !peer.is_quic())
+}
+
+fn has_room_for_supplier(view: &View, most: usize) -> bool {
+    view.peers.chosen().filter(|(_, peer)| peer.errand == Errand::Fetch).count() < most
 }
 
 impl Rescue {
@@ -58,12 +64,15 @@ impl Rescue {
     ) {
         // In a storm the older relays are all busy, while those that came since stand idle. A node
         // that is far behind tries its spare addresses, and then keeps asking a provider for more.
+        let most = if has_only_tcp(view) { EXTRA_TCP_SUPPLIERS } else { EXTRA_SUPPLIERS };
+        let earned = progress.flows_earned.min(most);
         if !progress.is_far_behind {
             self.reinforcements.succeeded();
         } else if plan.alarm.reached(view.now, self.reinforcements.next) {
             if self.reinforcements.attempts == 0 {
                 self.candidates.extend(book.take_newest(EXTRA_SUPPLIERS));
-            } else if has_room_for_supplier(view) {
+                self.candidates.extend(book.spares().take(most - EXTRA_SUPPLIERS));
+            } else if has_room_for_supplier(view, earned) {
                 providers.visit_some(view, plan, 1, Errand::Fetch);
             }
             self.reinforcements.attempt(view.now, plan.rng, REINFORCE_EVERY);
@@ -75,7 +84,7 @@ impl Rescue {
             if book.may_dial(address)
                 && !view.peers.values().any(|peer| peer.address == Some(address))
                 && !book.avoids(view.peers, address)
-                && has_room_for_supplier(view)
+                && has_room_for_supplier(view, most)
             {
                 plan.dial(Target::Relay(address), Errand::Fetch);
             }

@@ -6,6 +6,7 @@
 mod assign;
 mod editions;
 mod estimate;
+mod flows;
 mod forms;
 mod pieces;
 mod receive;
@@ -64,6 +65,8 @@ pub(crate) enum DownloadEvent {
     Lied(PeerId, BlockId),
     /// The peer keeps failing or refusing, or sends what nobody asked for.
     Useless(PeerId),
+    /// The host was visited for more speed, and would add none.
+    Spare(PeerId),
 }
 
 type Suppliers = BTreeMap<PeerId, Supplier>;
@@ -245,10 +248,12 @@ impl Scheduler {
             self.stocking.iter_mut().for_each(|row| row.cancel(&mut self.suppliers, out));
             self.choose_forms(view, out, fork);
             self.forecast(now);
+            self.open_flows(now);
             self.choose_run_forms(view, now);
             self.assign(out, fork);
         } else {
             self.downlink = Downlink::default();
+            self.suppliers.values_mut().for_each(|supplier| supplier.was_prompt = None);
             let Some(height) = self.stocking.as_ref().map(|row| row.last.height) else { return };
             self.forecast(now);
             let peers = self.peers_with_room(out);

@@ -61,9 +61,11 @@ impl Scheduler {
         bytes: usize,
         is_history: bool,
     ) {
-        let Some(Supplier { estimate, strikes, .. }) = self.suppliers.get_mut(&from) else {
-            return;
-        };
+        let Some(supplier) = self.suppliers.get_mut(&from) else { return };
+        if let Some(due) = due.filter(|_| is_history) {
+            supplier.on_history(now.saturating_sub(due));
+        }
+        let Supplier { estimate, strikes, .. } = supplier;
         if let Some(at) = pulled_at {
             estimate.round_trip = estimate.round_trip.min(now - at);
         }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use kestrel_chain::{BlockId, Chain};
 
 use super::estimate::Estimate;
+use super::flows::Flow;
 use super::pieces::Pieces;
 use super::wanted_run::WantedRun;
 use super::{News, View};
@@ -34,6 +35,9 @@ pub(crate) struct Supplier {
     /// The kilobytes a second that it says it can send to each of its leaves.
     pub offered_rate: Option<u16>,
 
+    pub(super) flow: Flow,
+    /// Whether its first history in this catch-up came with no queue before it.
+    pub(super) was_prompt: Option<bool>,
     pub(super) estimate: Estimate,
     pub(super) backlog: Backlog,
     /// The chunks so far of the one item of history that it is sending.
@@ -63,7 +67,7 @@ impl Supplier {
     /// How many more bytes may be asked of it. A full node is on this machine, and floods no line.
     pub(super) fn room(&self) -> usize {
         match self.kind {
-            _ if self.backlog.pieces >= OPEN_PIECES => 0,
+            _ if self.backlog.pieces >= OPEN_PIECES || self.is_on_standby() => 0,
             Kind::Source => usize::MAX,
             _ => self.estimate.window().saturating_sub(self.backlog.bytes),
         }
@@ -89,12 +93,14 @@ impl Supplier {
 
     /// Whether it holds the target's block at this height.
     pub(super) fn covers(&self, height: u32) -> bool {
-        let is_held = self.holds.is_some_and(|(from, _)| (from..=self.reach).contains(&height));
+        let is_held = !self.is_on_standby()
+            && self.holds.is_some_and(|(from, _)| (from..=self.reach).contains(&height));
         self.kind == Kind::Source || is_held && self.ceiling.is_none_or(|ceiling| height <= ceiling)
     }
 
     pub(super) fn offers(&self, row: &WantedRun, proven: bool) -> bool {
-        self.runs.has(row.span(), proven)
+        !self.is_on_standby()
+            && self.runs.has(row.span(), proven)
             && self.ceiling.is_none_or(|it| row.last.height <= it.saturating_add(FRESH_BLOCKS))
     }
 
