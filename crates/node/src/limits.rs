@@ -47,7 +47,9 @@ pub const UNPROVEN_CALLERS: usize = 16;
 pub const QUIC_PAUSE: Duration = Duration::from_secs(10);
 /// A QUIC connection sends something after this much silence. Routers forget a UDP flow after 30 s.
 pub const KEEP_ALIVE: Duration = Duration::from_secs(10);
-/// It ends when a packet has drawn no answer for this long. This must be longer than `KEEP_ALIVE`.
+/// A callee waits a little longer, so that the two ends do not both send one.
+pub const CALLEES_KEEP_ALIVE: Duration = Duration::from_secs(12);
+/// It ends when a packet has drawn no answer for this long. This must be longer than those.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// After a sign that its peer is gone, it ends unless a ping is answered in this time and three round trips.
 pub const DOUBT_TIMEOUT: Duration = Duration::from_secs(1);

@@ -137,13 +137,14 @@ impl Session {
             }
             self.finish_turn();
 
-            // An alarm that rings early costs one idle turn, which is less than moving it at every turn.
             let now = Instant::now();
             let due = engine.deadline().min(self.ports.location.borrow().deadline());
             let due = now + due.saturating_sub(engine.elapsed()).min(PULSE);
             let due = self.links.deadline().map_or(due, |links| links.min(due));
-            if alarm_rang || due < alarm.deadline() {
-                alarm.as_mut().reset(due);
+            // QUIC sets a timer for every packet that it sends, and few of those come due. Tokio's
+            // `reset` would still wake the thread at the old time, so the alarm is made anew.
+            if alarm_rang || due != alarm.deadline() {
+                alarm.set(sleep_until(due));
                 if alarm.as_mut().poll(&mut Context::from_waker(&alarm_bell)).is_ready() {
                     alarm_bell.wake_by_ref();
                 }

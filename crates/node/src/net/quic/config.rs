@@ -1,6 +1,7 @@
 //! What this node asks of the QUIC library.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::crypto::{CryptoError, HmacKey};
@@ -11,8 +12,8 @@ use quinn_proto::{
 
 use super::congestion::LossTolerant;
 use crate::limits::{
-    DATAGRAM_BYTES, DIALLED_WINDOW, IDLE_SOCKETS, IDLE_TIMEOUT, INITIAL_RTT, KEEP_ALIVE,
-    RESET_INTERVAL, VISITOR_WINDOW,
+    CALLEES_KEEP_ALIVE, DATAGRAM_BYTES, DIALLED_WINDOW, IDLE_SOCKETS, IDLE_TIMEOUT, INITIAL_RTT,
+    KEEP_ALIVE, RESET_INTERVAL, VISITOR_WINDOW,
 };
 use crate::net::tls::{self, Identity, Keys};
 
@@ -32,7 +33,7 @@ pub fn callee(identity: &Identity) -> ServerConfig {
     let tls = QuicServerConfig::try_from(identity.asking_for_keys()).expect(SUITES);
     let mut config = ServerConfig::with_crypto(Arc::new(tls));
     // Shares and introductions go by a caller's address, so that must not change under them.
-    config.migration(false).transport_config(transport(1, VISITOR_WINDOW));
+    config.migration(false).transport_config(transport(1, VISITOR_WINDOW, CALLEES_KEEP_ALIVE));
     config.max_incoming(IDLE_SOCKETS).incoming_buffer_size(2 * u64::from(DATAGRAM_BYTES));
     config
 }
@@ -40,12 +41,18 @@ pub fn callee(identity: &Identity) -> ServerConfig {
 pub fn caller(keys: &Keys) -> ClientConfig {
     let tls = QuicClientConfig::try_from(tls::quic_caller(keys)).expect(SUITES);
     let mut config = ClientConfig::new(Arc::new(tls));
-    config.transport_config(transport(0, DIALLED_WINDOW)).token_store(Arc::new(NoneTokenStore));
+    config
+        .transport_config(transport(0, DIALLED_WINDOW, KEEP_ALIVE))
+        .token_store(Arc::new(NoneTokenStore));
     config
 }
 
 /// The caller opens the one stream, and a peer can make this node hold nothing else.
-fn transport(peers_streams: u32, receive_window: u32) -> Arc<TransportConfig> {
+fn transport(
+    peers_streams: u32,
+    receive_window: u32,
+    keep_alive: Duration,
+) -> Arc<TransportConfig> {
     let mut config = TransportConfig::default();
     config
         .max_concurrent_bidi_streams(peers_streams.into())
@@ -53,7 +60,7 @@ fn transport(peers_streams: u32, receive_window: u32) -> Arc<TransportConfig> {
         .datagram_receive_buffer_size(None)
         .receive_window(receive_window.into())
         .stream_receive_window(DIALLED_WINDOW.into())
-        .keep_alive_interval(Some(KEEP_ALIVE))
+        .keep_alive_interval(Some(keep_alive))
         .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
         .initial_rtt(INITIAL_RTT)
         .initial_mtu(DATAGRAM_BYTES)
