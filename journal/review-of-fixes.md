@@ -104,3 +104,33 @@ It only read them. It ran no test, so it has not seen any of them fail.
 | Audit: the merchant is paid as it goes, and a sleeping laptop loses its datagrams | Harder. The first now leaves the ring, and the second keeps a wake stale over QUIC |
 | The planted endless patience lifts both limits on silence | Needed, or the new limit would hide the planted fault |
 | Wallet: `Trader::audit` expects no half-signed swap that spends from a refused one (c2119e2, read after the rest) | Narrow. Such a swap can't be mined without its parent. The equality is still exact, it leaves out only direct children, and the failing case is pinned |
+
+## A third review of changed checks
+
+A third model judged the changes from 033c291 to 81d34b2, none of which it wrote. It read every changed or removed assertion, limit and checker rule, and ran tests only where a row says so.
+
+### Weaker, or not true
+
+| Change | Verdict |
+|---|---|
+| Store: a new `TABLE_HASH` in `tables_and_releases_keep_the_bytes_of_version_1` (78e6a21) | **The test was right to fail**: the bytes had changed and the version had not. Release 5b2e521 would have read such a table, passed over the note that it rests on run proofs, and dropped that at its next merge. **Mended**: a node's own tables have version 2. Releases keep their pin, and a test, which was run, opens two tables of the old format and merges them with new ones. The reviewer wrote this change, and nobody else has judged it |
+| Wallet: a refusal moved from `Unsafe` to `WrongState` (3bc7e90) | Nothing more is signed, but the random test's ban on `Unsafe` lost cases. The new error was given for any unconfirmed ancestor with a stranger's input, and not only for one that a reorganisation removed, as its message says. Testing `was_mined` instead passed the three pinned cases and 256 random histories, so no fault was found behind it. That narrower test is not yet in the wallet |
+| Lab: a right coin total ends a wait while a provider is unheard (fa22190) | It meets the definition of *ready*: the node is synced, and the reply has both figures at that block. No promise is judged less strictly. But waits are **shorter than under the old rule**, so figures from before it can't be compared. And a wrong total with an unheard provider is still excused, even when an honest one was heard, so "every answer is checked" does not cover it |
+| Provider: the tests of filters give providers one place, and pay until the cheating relay is asked (29403ec) | Every payment must still be found exactly, and a block must now cost one question and not two. **The setting is easier**, since leaves can ask only the relay. No socket test now shows that a leaf with a provider's place spares that provider. The new `annexes.rs` checks forging and silence with no clock |
+
+### As strict, or narrowly derived
+
+| Change | Verdict |
+|---|---|
+| Wallet: `Trader::audit` leaves out the fee of a child of a refused swap (3bc7e90) | Narrow. That child can't be mined, only direct children are left out, and the equality is still exact |
+| Page: the double click buys an offer of its own (4159316) | As strict. No assertion changed |
+| Provider: the flood of silent callers begins once the host is current (db31430) | The flood and the limits are unchanged. A flood during a host's start was tested only by chance, and now is not |
+| Proof: `a_false_gate_is_refused` expects `Rows` (9600f7f) | As strict. The first round now shows the false sum, and a new test covers the prover that denies it. The reviewer removed each of the two checks, and its test failed |
+| Proof: the sumcheck cases of `a_changed_proof_is_refused` became two tests | Stricter. Every value of every round is changed, and each sumcheck gets a round more and a round fewer. The claimed sum is no longer sent |
+| Runs: `a_few_bytes_cannot_grow_past_a_block` allows 60,000 bytes, and not 20,000 (08e319d) | As strict. That bound only shows that the input is small, and padding now lengthens it. The three verdicts are unchanged |
+| Liars: 1,200 plots of babble, and not 300 (46c944b) | Sound. It asks that each kind can be said, and every message is still checked. It is a fixed sample, so a change of draws could miss a rare kind again |
+| Market: a leaf receives `BEST_LISTINGS` fewer in bulk, and its interest lapses by time | As strict. Those rows come in another note, and the whole book is still required |
+| Market and wallet: a share outlives its quote's withdrawal, swaps build on unconfirmed change, and an offer may rest on a purchase (b2dc782) | The behaviour changed. Each replaced test has a successor with exact figures. Tests over sockets set `--fee-budget 0` to keep theirs, so only the example maker's covers the default split |
+| Protocol: a relay asks for no stripe only once it has the header (1672640) | The behaviour changed, and the other two cases are as they were |
+| Lab: `Wallets::LeftOut` is gone; greetings may take 10 s, and not 8 | Stricter, and the seed that needed the longer greeting is pinned |
+| Page, operator and router tests | Stricter. Each only gained assertions |

@@ -110,4 +110,4 @@ Replay is furthest from its floor, and was not changed. Most of its lookups' tim
 
 ## What is not built
 
-No cryptographer has seen the construction. [The review](run-proofs-review.md) was a model's reading.
+No cryptographer has seen the construction. [The review](run-proofs-review.md) was done by models.
