@@ -5,6 +5,7 @@
 #[path = "../../crates/provider/tests/together/bench.rs"]
 mod bench;
 mod floor;
+mod making;
 mod migrating;
 mod previews;
 #[path = "../programs/mod.rs"]
