@@ -48,6 +48,21 @@ queue, up to 16 MB, while a long call such as a CSV export holds the wallet.
 Derived public keys are stored, because 200,000 derivations would take several times as long as reading the whole file. The log is never
 compacted, and all of it is in memory. That is the next thing to change if wallets grow far past this size.
 
+## Who owns what
+
+`Wallet` had 20 fields that any of its methods could change. They now belong to parts, whose methods keep their own rules.
+
+| Part | Owns |
+|---|---|
+| `Custody`, `Keychain` | The seed, the private keys while unlocked, and the public keys with their rings |
+| `Graph`, `Entries` | Transactions, their blocks and proofs, and the coins that result; the copy of the ledger's entries |
+| `Postings`, `Requests`, `Outbox` | Live quotes; idempotency keys; what is to be sent, and providers' verdicts |
+| `Activities` | The history's items and events |
+| `Search` | How far each provider has been searched |
+
+`Wallet` still has many methods, because most rules read three or four parts: an item's state depends on the graph, the entries, the verdicts and the search. Passing those as a
+borrowed context would only give the same object another name. `Graph`'s tables are still open to reading.
+
 ## Encryption
 
 Only the seed is encrypted. Encrypting the whole file would stop a locked wallet from following the chain, and a seller must be able

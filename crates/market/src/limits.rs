@@ -137,6 +137,8 @@ pub const STALLED_TIME: Duration = ms(30_000);
 /// How long a maker stands by a share, and the part of that in which a taker still signs.
 pub const FIRM_FOR: Duration = ms(10_000);
 pub(crate) const SIGN_WITHIN: Duration = ms(7_000);
+/// How long a maker may then take over a proposal. It outlasts the wait for providers.
+pub(crate) const SETTLE_TIME: Duration = ms(5_000);
 /// How long a share is kept from other takers without a hold, and when its bond is checked for one.
 pub const COURTESY_FOR: Duration = ms(2_500);
 pub const BOND_CHECK_AFTER: Duration = ms(1_000);

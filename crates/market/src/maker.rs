@@ -20,7 +20,7 @@ use kestrel_wallet::limits::MAX_QUERY_OUTPUTS;
 use kestrel_wallet::{Bond, Error, Ledger, Quote, Reserved, Share, Terms, Wallet};
 
 use crate::limits::{
-    BOND_CHECK_AFTER, COURTESY_FOR, FIRM_FOR, REQUEST_BURST, REQUEST_INTERVAL, UNSPENT_TIMEOUT,
+    BOND_CHECK_AFTER, COURTESY_FOR, FIRM_FOR, REQUEST_BURST, REQUEST_INTERVAL, SETTLE_TIME,
 };
 use crate::message::{Refusal, Reply, Request, Ticket};
 use crate::row::better;
@@ -239,7 +239,7 @@ impl Maker {
             .collect();
         let inputs =
             inputs.filter(|inputs| inputs.len() <= MAX_QUERY_OUTPUTS).ok_or(Refusal::Unsound)?;
-        firm.until = firm.until.max(now + UNSPENT_TIMEOUT + COURTESY_FOR);
+        firm.until = firm.until.max(now + SETTLE_TIME);
         Ok(Step::Settle(Settlement { ticket, proposal, inputs }.into()))
     }
 

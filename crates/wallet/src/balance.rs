@@ -12,7 +12,7 @@ impl Wallet {
     /// Refuses unless the node is synced and the wallet has followed it.
     fn current(&mut self, ledger: &dyn Ledger) -> Result<Coverage, Error> {
         self.follow(ledger);
-        let is_current = ledger.is_synced() && self.entries_at == Some(ledger.block());
+        let is_current = ledger.is_synced() && self.entries.block() == Some(ledger.block());
         is_current.then(|| self.coverage()).ok_or(Error::Unsynced)
     }
 
@@ -68,7 +68,7 @@ impl Wallet {
 
     /// Whether the output of one of the ledger's entries has been spent.
     pub(crate) fn is_detached(&self, outpoint: &OutPoint) -> bool {
-        let at = self.entries_at.map_or(0, |block| block.height);
+        let at = self.entries.block().map_or(0, |block| block.height);
         let spent = self.graph.mined_spender(outpoint).and_then(|(_, known)| known.block);
         spent.is_some_and(|block| block.height <= at)
     }

@@ -112,6 +112,10 @@ impl Wallet {
         require(distinct.len() == tx.input.len(), "it spends an output twice")?;
         let lineage = Lineage::of(&self.graph, spends(tx), &foreign);
         self.check_relayed(tx, &lineage)?;
+        if lineage.conflicts(tx) {
+            // The two sides may disagree on which of two rivals providers have taken.
+            return Err(Error::BadOffer("it rests on transactions that exclude each other"));
+        }
 
         let mut view = WithPending::new(self, ledger, &lineage)?;
         if self.keeps_all(tx) && !lineage.transactions().any(|(_, tx)| is_recovery(tx)) {
@@ -242,7 +246,7 @@ impl Wallet {
         ledger: &dyn Ledger,
         checked: &Checked,
     ) -> Result<Transaction, Error> {
-        let signer = self.signer.as_ref().ok_or(Error::Locked)?;
+        let signer = self.custody.signer()?;
         if !ledger.is_synced() {
             return Err(Error::Unsynced);
         }

@@ -48,8 +48,8 @@ pub(crate) struct Funds {
 
 impl Funds {
     /// What that side of a swap gives.
-    pub fn of_side(self, side: Side) -> Vec<Spendable> {
-        if side == Side::Sell { self.tokens } else { self.coin }
+    pub fn of_side(&self, side: Side) -> Vec<Spendable> {
+        if side == Side::Sell { self.tokens.clone() } else { self.coin.clone() }
     }
 
     pub fn retain(&mut self, keep: impl Fn(&Spendable) -> bool) {
@@ -120,7 +120,7 @@ impl Coins {
             _ => line,
         };
 
-        let height = wallet.entries_at.map_or(0, |block| block.height);
+        let height = wallet.entries.block().map_or(0, |block| block.height);
         for (&outpoint, coin, entry) in joined(&wallet.graph.coins, &wallet.entries) {
             let is_counted = wallet.counts_coin(coin);
             if spent.contains(&outpoint) || !is_counted && entry.is_none() {
@@ -136,7 +136,7 @@ impl Coins {
                 recovered: entry.is_some_and(|entry| entry.recovered.is_some()),
                 confirmed: true,
                 chain: 0,
-                is_promised: wallet.promised.contains(&outpoint),
+                is_promised: wallet.postings.is_promised(&outpoint),
             };
             let line = if is_ripe { Line::Spendable } else { Line::Maturing };
             coins.add(output, or_claimed(&outpoint, Some(output.key), line), is_counted);
@@ -179,7 +179,7 @@ impl Coins {
                     recovered: false,
                     confirmed: false,
                     chain: cluster,
-                    is_promised: wallet.promised.contains(&outpoint),
+                    is_promised: wallet.postings.is_promised(&outpoint),
                 };
                 coins.add(output, or_claimed(&outpoint, Some(output.key), line), true);
             }

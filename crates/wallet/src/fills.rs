@@ -24,6 +24,8 @@ pub(crate) struct Tally {
     /// What the fills that have not failed leave. It is negative after a promise made under a
     /// larger quota.
     left: i128,
+    /// The part of that which came back only on providers' word.
+    refused: i128,
     /// The failed fills that some chain may yet hold: each one's tokens, and what it spends.
     doubtful: Vec<(Tokens, Spends)>,
 }
@@ -43,7 +45,7 @@ fn clamped(tokens: i128) -> Tokens {
 
 impl Wallet {
     pub(crate) fn tally(&self, posted: &Posted, quota: Quota) -> Tally {
-        let mut tally = Tally { left: quota.tokens.0.into(), doubtful: Vec::new() };
+        let mut tally = Tally { left: quota.tokens.0.into(), refused: 0, doubtful: Vec::new() };
         let fills = posted.fills.iter().skip(quota.first_fill);
         for fill in fills.filter_map(|&id| self.activities.get(id).ok()) {
             let tokens = fill.negotiation.as_ref().map_or(Tokens::ZERO, |it| it.terms.tokens);
@@ -52,7 +54,10 @@ impl Wallet {
             let has_failed = match fill.state {
                 Some(State::Conflicted | State::Cancelling | State::Cancelled) => true,
                 Some(State::Pending | State::Reorged) => {
-                    ancestry(&self.graph, swap.clone()).into_iter().any(is_refused)
+                    let is_refused =
+                        ancestry(&self.graph, swap.clone()).into_iter().any(is_refused);
+                    tally.refused += if is_refused { tokens.0.into() } else { 0 };
+                    is_refused
                 }
                 _ => false,
             };
@@ -128,9 +133,15 @@ impl Wallet {
     }
 
     /// Makes each running quote's item show what is left of it. A quote that has some left again,
-    /// after its last fill took over its item, gets a new item.
+    /// after its last fill took over its item, gets a new item. A refusal alone is not enough for
+    /// that, since a liar's may come before the honest providers' answers.
     pub(crate) fn review_quotes(&mut self) {
-        let rest = |posted| self.rest(posted, self.tally(posted, posted.settings.quota).left());
+        let rest = |posted: &Posted| {
+            let Tally { left, refused, .. } = self.tally(posted, posted.settings.quota);
+            let is_open = self.is_negotiating(posted.item);
+            self.rest(posted, clamped(left))
+                .filter(|_| is_open || self.rest(posted, clamped(left - refused)).is_some())
+        };
         let quotes =
             self.postings.running().map(|(quote, it)| (quote, it.item, it.settings, rest(it)));
         for (quote, mut id, settings, rest) in quotes.collect::<Vec<_>>() {

@@ -6,9 +6,10 @@ use kestrel_chain::{BlockId, Header, TokenBlock, Tx};
 use kestrel_ledger::{Delta, Entry, Owner, SpendProof, Tokens, View};
 
 use crate::Wallet;
+use crate::entries::Seen;
 use crate::graph::Moved;
 use crate::keys::{Branch, Extent};
-use crate::limits::{FINAL_DEPTH, MAX_SEEN_BLOCKS};
+use crate::limits::FINAL_DEPTH;
 use crate::record::Record;
 
 /// The node's ledger and headers at the block that it shows.
@@ -30,16 +31,6 @@ pub trait Ledger: View {
     }
 }
 
-/// A block whose bundle the wallet has read.
-pub(crate) struct Seen {
-    parent: BlockHash,
-    /// The wallet's entries that it made or removed.
-    touched: Vec<OutPoint>,
-    /// False once the wallet has learnt of keys or coins that it did not look for then, or if the block
-    /// came without a branch that the wallet needs.
-    pub thorough: bool,
-}
-
 impl Wallet {
     /// Reads a block that the node has applied, on any branch. Blocks may be missed or repeated.
     /// Says whether it holds a transaction of the wallet's.
@@ -49,12 +40,7 @@ impl Wallet {
     /// hashes say nothing of base coin, so for that it waits until the search has a Merkle branch.
     pub fn observe(&mut self, block: BlockId, data: impl Into<TokenBlock>, delta: &Delta) -> bool {
         let data = data.into();
-        // A ledger that is replayed again may come out otherwise, if a run's proof was false.
-        if self.entries_at.is_some_and(|at| block.height <= at.height)
-            && !self.seen.keys().any(|seen| seen.height == block.height)
-        {
-            self.entries_at = None;
-        }
+        self.entries.expect_replay_of(block.height);
         let (mut relevant, watched) = (Vec::new(), self.keys.watched_extent());
         for tx in data.marked() {
             if self.concerns(tx) {
@@ -94,10 +80,7 @@ impl Wallet {
         }
         let touched = spent.into_keys().chain(created.into_keys()).collect();
         let parent = data.header().prev_blockhash;
-        self.seen.insert(block, Seen { parent, touched, thorough: true });
-        if self.seen.len() > MAX_SEEN_BLOCKS {
-            self.seen.pop_first();
-        }
+        self.entries.note_seen(block, Seen { parent, touched, thorough: true });
         if has_news {
             self.widen(watched);
             if self.graph.blocks[&block].placed {
@@ -136,7 +119,7 @@ impl Wallet {
     pub(crate) fn widen(&mut self, watched: Extent) {
         if self.keys.watched_extent() != watched {
             self.search.forget_matches_above(0);
-            self.distrust_seen();
+            self.entries.distrust_seen();
             self.derive();
         }
     }
@@ -163,8 +146,7 @@ impl Wallet {
                 }
             }
             self.recount_all();
-            self.seen.clear();
-            self.entries_at = None;
+            self.entries.void();
         }
     }
 
@@ -205,8 +187,8 @@ impl Wallet {
         let shown = ledger.block();
         let tip = self.search.tip();
         // A ledger that is rebuilt comes back to the same block, by way of some that were missed.
-        let is_current = self.entries_at == Some(shown)
-            && self.unplaced.iter().all(|&block| ledger.contains(block) != Some(true));
+        let is_current = self.entries.block() == Some(shown)
+            && self.graph.unplaced().all(|block| ledger.contains(block) != Some(true));
         if !ledger.is_synced() || is_current {
             return;
         }
@@ -223,7 +205,8 @@ impl Wallet {
         if self.is_original && tip.is_none() && self.is_unused() {
             self.search.skip_to(shown.height);
         }
-        let has_skipped = self.changes_since_read(shown).is_none() || self.entries_at != tip;
+        let has_skipped =
+            self.entries.changes_up_to(shown).is_none() || self.entries.block() != tip;
         self.read_entries(ledger);
         if self.search.tip() == Some(shown) {
             self.settle(ledger);
@@ -234,19 +217,19 @@ impl Wallet {
             self.restate_unsettled();
         }
         let oldest = self.search.front().min(shown.height).saturating_sub(2 * FINAL_DEPTH);
-        self.seen.retain(|block, _| block.height >= oldest);
+        self.entries.forget_seen_below(oldest);
     }
 
     /// Whether the wallet is at the ledger's block. A node that shows a lower one may be on a fork
     /// that the trail is too sparse to tell, so nothing is placed or signed until it moves on.
     pub(crate) fn is_at(&self, ledger: &dyn Ledger) -> bool {
-        self.entries_at == Some(ledger.block()) && self.has_entries_at_tip()
+        self.entries.block() == Some(ledger.block()) && self.has_entries_at_tip()
     }
 
     /// False after a start until the node is synced, and while it shows a lower block. The copy of
     /// the entries then says nothing about what is unspent at the history's block.
     pub(crate) fn has_entries_at_tip(&self) -> bool {
-        self.entries_at.is_some() && self.entries_at == self.search.tip()
+        self.entries.block().is_some() && self.entries.block() == self.search.tip()
     }
 
     fn unplace(&mut self, ledger: &dyn Ledger, fork: u32) {
@@ -259,9 +242,7 @@ impl Wallet {
         for block in above.into_iter().filter(|&block| ledger.contains(block) != Some(true)) {
             self.record(Record::Placed { block, on_chain: false });
         }
-        let known = self.graph.blocks.iter().rev().take_while(|(block, _)| block.height > fork);
-        self.unplaced
-            .extend(known.filter(|(_, contents)| !contents.placed).map(|(block, _)| block));
+        self.graph.reconsider_above(fork);
         self.search.forget_matches_above(0);
         for txid in self.graph.revive() {
             self.unsettle(txid);
@@ -270,15 +251,7 @@ impl Wallet {
 
     /// Places the blocks that are on the chain, and brings every state up to date.
     pub(crate) fn settle(&mut self, ledger: &dyn Ledger) {
-        let mut placed = Vec::new();
-        for block in std::mem::take(&mut self.unplaced) {
-            match ledger.contains(block) {
-                Some(true) => placed.push(block),
-                Some(false) => {}
-                None => drop(self.unplaced.insert(block)),
-            }
-        }
-        for block in placed {
+        for block in self.graph.sort_unplaced(|block| ledger.contains(block)) {
             self.record(Record::Placed { block, on_chain: true });
             self.adopt(block, false);
         }
@@ -288,24 +261,13 @@ impl Wallet {
 
     /// Brings the copy of the wallet's entries to the ledger's block.
     pub(crate) fn read_entries(&mut self, ledger: &dyn Ledger) {
-        match self.changes_since_read(ledger.block()) {
-            Some(touched) => {
-                for outpoint in touched {
-                    match ledger.entry(&outpoint) {
-                        Some(entry) => self.entries.insert(outpoint, entry),
-                        None => self.entries.remove(&outpoint),
-                    };
-                }
-                self.entries_at = Some(ledger.block());
-            }
-            None => self.look_up_every_key(ledger),
+        if !self.entries.catch_up(ledger) {
+            self.look_up_every_key(ledger);
         }
     }
 
     fn look_up_every_key(&mut self, ledger: &dyn Ledger) {
-        self.entries_at = None;
-        // An entry on a far key may lead to more keys, which voids the lookup.
-        while self.entries_at.is_none() {
+        loop {
             let (watched, mut entries, mut paid) = (self.keys.watched_extent(), vec![], vec![]);
             for (key, owner) in self.keys.owners() {
                 let held = ledger.entries_of(&owner);
@@ -313,21 +275,12 @@ impl Wallet {
                 entries.extend(held);
             }
             paid.into_iter().for_each(|key| self.keys.mark_used(key));
-            (self.entries, self.entries_at) = (entries.into_iter().collect(), Some(ledger.block()));
+            self.entries.replace(ledger.block(), entries);
+            // An entry on a far key may lead to more keys, which voids the lookup.
             self.widen(watched);
+            if self.entries.block().is_some() {
+                return;
+            }
         }
-    }
-
-    /// The entries that differ between the copy's block and `block`. None unless the wallet has
-    /// seen every block on the way.
-    fn changes_since_read(&self, block: BlockId) -> Option<Vec<OutPoint>> {
-        let (mut touched, mut ends) = (Vec::new(), [self.entries_at?, block]);
-        while ends[0] != ends[1] {
-            let higher = ends.iter_mut().max()?;
-            let seen = self.seen.get(higher)?;
-            touched.extend(&seen.touched);
-            *higher = BlockId { height: higher.height.checked_sub(1)?, hash: seen.parent };
-        }
-        Some(touched)
     }
 }

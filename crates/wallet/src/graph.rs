@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, OutPoint, Transaction, TxOut, Txid};
 use kestrel_chain::{BlockId, Tx};
-use kestrel_ledger::{Payload, Tokens};
+use kestrel_ledger::{Payload, SpendProof, Tokens};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -167,6 +167,13 @@ pub(crate) struct Graph {
     /// Rises whenever a transaction joins or leaves the chain.
     pub revision: u64,
     dead: BTreeSet<Txid>,
+    /// Blocks with contents that have yet to be looked for on the chain.
+    unplaced: BTreeSet<BlockId>,
+    /// Evidence of each spend that detached tokens, for their recovery.
+    detachments: BTreeMap<(BlockId, Txid), SpendProof>,
+    /// Evidence of an output of base coin, for listing quotes while the wallet has no tokens. There
+    /// is more than one only after a fork.
+    coin_proofs: Vec<(BlockId, OutPoint, SpendProof)>,
     /// By their places in `txs`.
     spenders: Table<OutPoint, SmallVec<[usize; 2]>>,
     /// The transactions whose foreign ancestors spend each output, with that ancestor.
@@ -240,7 +247,60 @@ impl Graph {
             || self.blocks.get(&block).is_some_and(|contents| contents.txids.contains(&txid))
     }
 
-    pub fn add_to_block(&mut self, block: BlockId, time: u32, txid: Txid) {
+    /// Notes that a block holds a transaction. Doing so again only adds the proof of a detachment.
+    pub fn note_mined(&mut self, block: BlockId, time: u32, txid: Txid, proof: Option<SpendProof>) {
+        if proof.is_none() || !self.holds(block, txid) {
+            self.add_to_block(block, time, txid);
+        }
+        self.detachments.extend(proof.map(|proof| ((block, txid), proof)));
+        if !self.is_placed(block) {
+            self.unplaced.insert(block);
+        }
+    }
+
+    pub fn detachment(&self, block: BlockId, txid: Txid) -> Option<&SpendProof> {
+        self.detachments.get(&(block, txid))
+    }
+
+    pub fn keep_coin_proof(&mut self, block: BlockId, outpoint: OutPoint, proof: SpendProof) {
+        self.coin_proofs.push((block, outpoint, proof));
+    }
+
+    /// The proofs of base coin that hold on the chain.
+    pub fn coin_proofs(&self) -> impl Iterator<Item = (OutPoint, &SpendProof)> {
+        let placed = self.coin_proofs.iter().filter(|(block, ..)| self.is_placed(*block));
+        placed.map(|(_, outpoint, proof)| (*outpoint, proof))
+    }
+
+    /// Whether no proof of base coin is from `block`, or from another that may be on the chain.
+    pub fn lacks_coin_proof(&self, block: BlockId) -> bool {
+        let may_hold =
+            |its: &BlockId| *its == block || self.is_placed(*its) || self.unplaced.contains(its);
+        !self.coin_proofs.iter().any(|(its, ..)| may_hold(its))
+    }
+
+    fn is_placed(&self, block: BlockId) -> bool {
+        self.blocks.get(&block).is_some_and(|contents| contents.placed)
+    }
+
+    pub fn unplaced(&self) -> impl Iterator<Item = BlockId> {
+        self.unplaced.iter().copied()
+    }
+
+    /// Has the blocks above a fork looked for on the chain again.
+    pub fn reconsider_above(&mut self, fork: u32) {
+        let known = self.blocks.iter().rev().take_while(|(block, _)| block.height > fork);
+        self.unplaced
+            .extend(known.filter(|(_, contents)| !contents.placed).map(|(block, _)| block));
+    }
+
+    /// Stops looking for the blocks that the chain is known to lack, and gives those that it holds.
+    pub fn sort_unplaced(&mut self, is_on_chain: impl Fn(BlockId) -> Option<bool>) -> Vec<BlockId> {
+        let decided = self.unplaced.extract_if(.., |block| is_on_chain(*block).is_some());
+        decided.filter(|block| is_on_chain(*block) == Some(true)).collect()
+    }
+
+    fn add_to_block(&mut self, block: BlockId, time: u32, txid: Txid) {
         let contents = self.blocks.entry(block).or_default();
         contents.time = time;
         contents.txids.push(txid);
@@ -252,6 +312,11 @@ impl Graph {
     pub fn place(&mut self, block: BlockId, on_chain: bool) {
         let contents = self.blocks.entry(block).or_default();
         contents.placed = on_chain;
+        if on_chain {
+            self.unplaced.remove(&block)
+        } else {
+            self.unplaced.insert(block)
+        };
         for txid in contents.txids.clone() {
             if on_chain { self.connect(txid, block) } else { self.disconnect(txid) }
         }

@@ -197,7 +197,8 @@ impl Wallet {
     /// Whether a transaction spent tokens as plain coin.
     fn detaches(&self, txid: Txid) -> bool {
         let known = &self.graph.txs[&txid];
-        let has_proof = known.block.is_some_and(|block| self.proofs.contains_key(&(block, txid)));
+        let has_proof =
+            known.block.is_some_and(|block| self.graph.detachment(block, txid).is_some());
         known.spends().any(|from| {
             (has_proof || self.graph.recovered.contains(&from) && !self.is_transfer(txid))
                 && self.own_key(&from).is_some()

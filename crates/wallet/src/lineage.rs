@@ -54,6 +54,12 @@ impl<'a> Lineage<'a> {
         self.0.iter().copied()
     }
 
+    /// Whether two of these, or one of them and `child`, spend the same output. No chain can then hold `child`.
+    pub fn conflicts(&self, child: &Transaction) -> bool {
+        let (all, mut spent) = (self.0.iter().map(|(_, tx)| *tx).chain([child]), BTreeSet::new());
+        !all.flat_map(spends).all(|from| spent.insert(from))
+    }
+
     /// Whether the other side of a swap would take these.
     pub fn can_be_shown(&self) -> bool {
         self.0.len() < MAX_RELAYED_CHAIN

@@ -11,7 +11,7 @@ use crate::draft::Funded;
 use crate::error::items;
 use crate::graph::Made;
 use crate::keys::Branch;
-use crate::limits::{FEE_RATE_KVB, MAX_KEY_BYTES};
+use crate::limits::FEE_RATE_KVB;
 use crate::network::tidy_address;
 use crate::plan::Plan;
 use crate::record::Record;
@@ -184,44 +184,6 @@ impl Wallet {
         Ok(id)
     }
 
-    /// Runs `make`, which gives an item, unless an earlier call with this idempotency key did.
-    pub fn once(
-        &mut self,
-        key: Option<&str>,
-        request: &impl Serialize,
-        make: impl FnOnce(&mut Self) -> Result<u64, Error>,
-    ) -> Result<Outcome, Error> {
-        let id = match self.recall(key, request)? {
-            Some(id) => id,
-            None => make(self).inspect(|&id| self.remember(key, request, id))?,
-        };
-        self.activity(id).map(Outcome::Placed)
-    }
-
-    /// The item that an earlier call with this idempotency key made.
-    pub fn recall(
-        &self,
-        key: Option<&str>,
-        request: &impl Serialize,
-    ) -> Result<Option<u64>, Error> {
-        if key.is_some_and(|key| key.is_empty() || key.len() > MAX_KEY_BYTES) {
-            return Err(Error::BadRequest(format!(
-                "an idempotency key has 1 to {MAX_KEY_BYTES} bytes"
-            )));
-        }
-        match key.and_then(|key| self.keyed.get(key)) {
-            Some((first, _)) if *first != fingerprint(request) => Err(Error::KeyReused),
-            found => Ok(found.map(|(_, id)| *id)),
-        }
-    }
-
-    /// Ties a key to an item. Call it before the save that holds the item, so that both or neither last.
-    pub fn remember(&mut self, key: Option<&str>, request: &impl Serialize, id: u64) {
-        if let Some(key) = key.filter(|_| self.activities.get(id).is_ok()) {
-            self.record(Record::Keyed { key: key.into(), request: fingerprint(request), id });
-        }
-    }
-
     /// Also refuses while the node shows an older block than the wallet has followed.
     pub fn ready_to_sign(&mut self, ledger: &dyn Ledger) -> Result<(), Error> {
         self.ready(ledger)?;
@@ -229,7 +191,7 @@ impl Wallet {
     }
 
     pub fn check_unlocked(&self) -> Result<(), Error> {
-        self.signer.as_ref().map(drop).ok_or(Error::Locked)
+        self.custody.signer().map(drop)
     }
 
     /// The rate that a trader named for a virtual byte or else the estimate, for 1,000 virtual bytes.
@@ -312,7 +274,7 @@ impl Wallet {
             price,
             &self.keys.script(payee),
         );
-        let key = self.own_key(&outpoint).zip(self.signer.as_ref());
+        let key = self.own_key(&outpoint).zip(self.custody.signer().ok());
         let offer = key.map(|(key, signer)| offer.signed(&signer.keypair(key)));
         self.record(Record::Listed { id, outpoint, offer });
     }
@@ -362,8 +324,4 @@ pub(crate) fn fee_rate(per_vbyte: f64) -> Result<u64, Error> {
             high / 1000
         ))
     })
-}
-
-fn fingerprint(request: &impl Serialize) -> [u8; 16] {
-    crate::filter::hash(&postcard::to_stdvec(request).expect("plain data always encodes"))
 }

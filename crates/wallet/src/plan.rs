@@ -179,7 +179,7 @@ impl Wallet {
             .collect();
         let detached = self.entries.iter().filter_map(|(outpoint, entry)| {
             let (txid, spender) = self.graph.mined_spender(outpoint)?;
-            let proof = self.proofs.get(&(spender.block?, txid))?;
+            let proof = self.graph.detachment(spender.block?, txid)?;
             let input = spender.input_of(outpoint)? as u32;
             let begun =
                 recovering.iter().any(|(at, spender)| (*at, spender) == (input, &proof.spender));

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +63,8 @@ pub(crate) struct Postings {
     running: BTreeSet<u64>,
     /// The quote for which each item stands, or has stood.
     by_item: BTreeMap<u64, u64>,
+    /// The outputs in shares that takers may still sign. They are not saved.
+    promised: BTreeSet<OutPoint>,
 }
 
 impl Postings {
@@ -100,6 +103,14 @@ impl Postings {
 
     pub fn running(&self) -> impl Iterator<Item = (u64, &Posted)> {
         self.running.iter().map(|quote| (*quote, &self.all[quote]))
+    }
+
+    pub fn set_promised(&mut self, outputs: BTreeSet<OutPoint>) {
+        self.promised = outputs;
+    }
+
+    pub fn is_promised(&self, outpoint: &OutPoint) -> bool {
+        self.promised.contains(outpoint)
     }
 
     pub fn of_item(&self, id: u64) -> Option<u64> {

@@ -282,9 +282,9 @@ impl Wallet {
         if open.is_empty() {
             return open;
         }
-        let funds = self.signer.as_ref().map(|_| self.likely_stock()).unwrap_or_default();
-        for Quote { rate, most, .. } in &mut open {
-            *most = self.capacity(&funds, *rate).min(*most);
+        let funds = self.custody.signer().map(|_| self.likely_stock()).unwrap_or_default();
+        for Quote { id, most, .. } in &mut open {
+            *most = self.postings.get(*id).map_or(Tokens::ZERO, |it| self.tradable(it, &funds));
         }
         open
     }
@@ -327,8 +327,8 @@ impl Wallet {
     /// Why takers can't trade with an item, if it is an open quote and they can't.
     pub(crate) fn pause_of(&self, id: u64) -> Option<&'static str> {
         let posted = self.open_quote(id)?;
-        let Settings { quoted: Quoted { rate, least, .. }, quota, .. } = posted.settings;
-        if self.signer.is_none() {
+        let Settings { quoted: Quoted { least, .. }, quota, .. } = posted.settings;
+        if self.custody.is_locked() {
             Some("the wallet is locked")
         } else if !self.has_entries_at_tip() {
             Some("the node is not synced")
@@ -336,7 +336,7 @@ impl Wallet {
             Some(NO_STAKE)
         } else {
             let least = least.min(self.tally(posted, quota).left());
-            (self.capacity(&self.likely_stock(), rate) < least).then_some(NO_FUNDS)
+            (self.tradable(posted, &self.likely_stock()) < least).then_some(NO_FUNDS)
         }
     }
 

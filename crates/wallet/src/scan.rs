@@ -27,7 +27,7 @@ impl Wallet {
     /// Searches the chain again, from `from_height` on. The history loses nothing by it.
     pub fn rescan(&mut self, from_height: u32) {
         self.search.rescan(from_height.max(self.network.genesis_height));
-        self.distrust_seen();
+        self.entries.distrust_seen();
     }
 
     /// Whether there are blocks to search with `provider`. [`Wallet::conclude`] may bring more.
@@ -92,7 +92,7 @@ impl Wallet {
     }
 
     fn watched(&self, block: BlockId) -> Vec<filter::Item> {
-        let read = self.seen.get(&block).is_some_and(|seen| seen.thorough);
+        let read = self.entries.has_read(block);
         let mut items = Vec::new();
         for &marked in if read { &[false][..] } else { &[false, true] } {
             items.extend(self.keys.watched().map(|key| script_item(marked, key)));
@@ -137,7 +137,7 @@ impl Wallet {
         let is_plain = !self.is_transfer(txid);
         let detaches =
             |from| self.entries.contains_key(&from) || is_plain && self.may_hold_tokens(&from);
-        !self.proofs.contains_key(&(block, txid)) && self.graph.txs[&txid].spends().any(detaches)
+        self.graph.detachment(block, txid).is_none() && self.graph.txs[&txid].spends().any(detaches)
     }
 
     /// Takes in what a provider sent for a [`Step::Proofs`].
@@ -164,7 +164,7 @@ impl Wallet {
                 continue;
             }
             if !self.graph.txs.contains_key(&txid) {
-                self.distrust_seen();
+                self.entries.distrust_seen();
             }
             self.learn(&transaction);
             let detached = self.lacks_proof(block, txid);
@@ -192,12 +192,6 @@ impl Wallet {
             self.restate();
         }
         Some(())
-    }
-
-    /// Has filters read for token transactions too in blocks that were replayed, since the wallet
-    /// has learnt of keys or coins that it did not look for then.
-    pub(crate) fn distrust_seen(&mut self) {
-        self.seen.values_mut().for_each(|seen| seen.thorough = false);
     }
 
     /// Notes that a search with `provider` failed. It does not count as one that answers until it

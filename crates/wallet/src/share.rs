@@ -151,9 +151,10 @@ impl Wallet {
             let is_stake = Some(it.outpoint) == stake;
             (!self.has_refused_spender(&it.outpoint), !is_on_takers_chain(it), is_stake, it.chain)
         });
-        for output in alone.into_iter().chain(&stock) {
+        for output in alone.map_or_else(|| self.largest(terms.side, stock.clone()), |it| vec![*it])
+        {
             if short(&chosen) > 0 {
-                chosen.push(*output);
+                chosen.push(output);
             }
         }
         match terms.side {
@@ -213,12 +214,33 @@ impl Wallet {
         taken.len() <= free.len() && worth(&taken) <= worth(&free)
     }
 
+    /// The largest of `outputs` that one share can bring together with all of their parents.
+    fn largest(&self, side: Side, mut outputs: Vec<Spendable>) -> Vec<Spendable> {
+        outputs.sort_by_key(|output| Reverse(output.worth(side)));
+        let mut chosen: Vec<Spendable> = Vec::new();
+        // Looking further down would cost a walk for each of a busy maker's outputs.
+        for output in outputs.into_iter().take(2 * MAX_SHARE_INPUTS) {
+            let inputs: Vec<_> = chosen.iter().chain([&output]).map(|it| it.outpoint).collect();
+            let fits = output.confirmed || Lineage::of(&self.graph, inputs, &[]).can_be_shown();
+            if fits && chosen.len() < MAX_SHARE_INPUTS {
+                chosen.push(output);
+            }
+        }
+        chosen
+    }
+
+    /// The most of a quote that one swap could trade now.
+    pub(crate) fn tradable(&self, posted: &Posted, funds: &Funds) -> Tokens {
+        let Settings { quoted, quota, .. } = posted.settings;
+        let outputs: Vec<_> =
+            funds.of_side(quoted.rate.side).iter().map(|it| it.outpoint).collect();
+        self.capacity(funds, quoted.rate).min(self.room(&self.tally(posted, quota), &outputs))
+    }
+
     /// The most tokens that one swap can trade at a rate.
     pub(crate) fn capacity(&self, funds: &Funds, rate: Terms) -> Tokens {
-        let outputs = if rate.side == Side::Sell { &funds.tokens } else { &funds.coin };
-        let mut worths: Vec<_> = outputs.iter().map(|output| output.worth(rate.side)).collect();
-        worths.sort_unstable_by_key(|&worth| Reverse(worth));
-        let most = worths.iter().take(MAX_SHARE_INPUTS).sum::<u64>();
+        let outputs = self.largest(rate.side, funds.of_side(rate.side));
+        let most = outputs.iter().map(|output| output.worth(rate.side)).sum::<u64>();
         if rate.side == Side::Sell {
             return Tokens(most);
         }

@@ -56,7 +56,7 @@ impl Wallet {
 
     /// Names the outputs in shares that takers may still sign. The wallet's own orders use them last.
     pub fn set_promised(&mut self, outputs: BTreeSet<OutPoint>) {
-        self.promised = outputs;
+        self.postings.set_promised(outputs);
     }
 
     /// Splits the stock of the open quotes where it is in too few outputs, within their fee budgets.
@@ -107,7 +107,7 @@ impl Wallet {
 
         let mut funds = coins.for_payment();
         funds.retain(|output| !output.is_promised);
-        let outputs = funds.clone().of_side(side).into_iter().filter(|output| output.confirmed);
+        let outputs = funds.of_side(side).into_iter().filter(|output| output.confirmed);
         let largest = outputs.max_by_key(|output| output.worth(side))?;
         let (most, fee) =
             ((wanted - held + 1).min(largest.worth(side) / useful), Fee::at(self.fee_estimate()));

@@ -62,19 +62,20 @@ impl Wallet {
     pub fn stake(&self, last: Option<OutPoint>) -> Option<OutPoint> {
         let entries = self.entries.iter().map(|(outpoint, entry)| (*outpoint, entry.amount));
         let free = entries.filter(|(at, _)| !self.is_offered(at) && !self.is_detached(at));
-        let all = free.chain(self.placed_proofs().map(|(outpoint, _)| (outpoint, Tokens::ZERO)));
+        let all =
+            free.chain(self.graph.coin_proofs().map(|(outpoint, _)| (outpoint, Tokens::ZERO)));
         all.max_by_key(|&(outpoint, tokens)| (Some(outpoint) == last, tokens)).map(|it| it.0)
     }
 
     /// The outputs on which a listing of this wallet's may stand.
-    pub fn token_outputs(&self) -> Vec<OutPoint> {
-        self.entries.keys().copied().chain(self.proven.iter().map(|(_, at, _)| *at)).collect()
+    pub fn stakes(&self) -> Vec<OutPoint> {
+        self.entries.keys().copied().chain(self.graph.coin_proofs().map(|(at, _)| at)).collect()
     }
 
     /// None if the wallet is locked, or the output is not its own.
     pub fn vouch(&self, outpoint: OutPoint, message: &[u8]) -> Option<Voucher> {
         let proof =
-            self.placed_proofs().find(|(at, _)| *at == outpoint).map(|it| it.1.clone().into());
+            self.graph.coin_proofs().find(|(at, _)| *at == outpoint).map(|it| it.1.clone().into());
         Some(Voucher { outpoint, signature: self.sign_message(outpoint, message)?, proof })
     }
 
@@ -95,16 +96,11 @@ impl Wallet {
     }
 
     fn sign_message(&self, outpoint: OutPoint, message: &[u8]) -> Option<[[u8; 32]; 2]> {
-        let keypair = self.signer.as_ref()?.keypair(self.own_key(&outpoint)?);
+        let keypair = self.custody.signer().ok()?.keypair(self.own_key(&outpoint)?);
         let (digest, mut signature) = (digest(&self.network, outpoint, message), [[0; 32]; 2]);
         let bytes = SECP.sign_schnorr_no_aux_rand(&digest, &keypair).serialize();
         signature.as_flattened_mut().copy_from_slice(&bytes);
         Some(signature)
-    }
-
-    fn placed_proofs(&self) -> impl Iterator<Item = (OutPoint, &SpendProof)> {
-        let is_placed = |block| self.graph.blocks.get(block).is_some_and(|it| it.placed);
-        self.proven.iter().filter(move |(block, ..)| is_placed(block)).map(|(_, at, it)| (*at, it))
     }
 
     /// Keeps the proof of a mined transaction that pays the wallet base coin, unless it has one.
@@ -114,10 +110,7 @@ impl Wallet {
         txid: Txid,
         prove: impl FnOnce() -> Option<SpendProof>,
     ) {
-        let may_be_placed = |its: &BlockId| *its == block || self.unplaced.contains(its);
-        if self.placed_proofs().next().is_some()
-            || self.proven.iter().any(|it| may_be_placed(&it.0))
-        {
+        if !self.graph.lacks_coin_proof(block) {
             return;
         }
         let is_coin = |at: &OutPoint| self.own_key(at).is_some_and(|key| key.branch.is_coin());

@@ -1,16 +1,14 @@
 //! The wallet's state, and the one path by which it changes: a record is applied, then saved.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use bitcoin::{OutPoint, Txid};
-use kestrel_chain::BlockId;
-use kestrel_ledger::{Entry, SpendProof};
+use std::collections::BTreeMap;
 
 use crate::activity::{Activities, Activity};
 use crate::api::{Addresses, Change, Info};
 use crate::coverage::Gap;
-use crate::follow::Seen;
+use crate::custody::Custody;
+use crate::entries::Entries;
 use crate::graph::Graph;
+use crate::idempotency::Requests;
 use crate::keys::{Branch, KeyId, Keychain, owner};
 use crate::outbox::Outbox;
 use crate::postings::Postings;
@@ -28,17 +26,17 @@ pub enum Origin {
     Restored,
 }
 
+/// Each part owns its state. The wallet's own methods are the rules that span several of them.
 pub struct Wallet {
     pub(crate) network: Network,
-    vault: Vault,
-    words_backed_up: bool,
-    pub(crate) signer: Option<Signer>,
+    pub(crate) custody: Custody,
     pub(crate) keys: Keychain,
     pub(crate) graph: Graph,
+    pub(crate) entries: Entries,
     pub(crate) activities: Activities,
     pub(crate) postings: Postings,
-    /// The outputs in shares that takers may still sign.
-    pub(crate) promised: BTreeSet<OutPoint>,
+    pub(crate) requests: Requests,
+    pub(crate) outbox: Outbox,
     pub(crate) search: Search,
     /// The graph's revision when gaps were last looked for, and how far most providers were behind.
     pub(crate) reviewed: Option<(u64, Option<u32>)>,
@@ -46,23 +44,7 @@ pub struct Wallet {
     pub(crate) is_original: bool,
     /// False only while a file that release 5b2e521 wrote is being opened.
     is_ringed: bool,
-    /// Evidence of each spend that detached tokens, for their recovery.
-    pub(crate) proofs: BTreeMap<(BlockId, Txid), SpendProof>,
-    /// Evidence of an output of base coin, for listing quotes while the wallet has no tokens. There
-    /// is more than one only after a fork.
-    pub(crate) proven: Vec<(BlockId, OutPoint, SpendProof)>,
-    /// Each idempotency key's request, and the item that it made.
-    pub(crate) keyed: BTreeMap<String, ([u8; 16], u64)>,
-
-    /// A copy of the ledger's entries for the wallet's scripts, at `entries_at`. It is only ever
-    /// read from the ledger, so that the wallet can't come to another balance than the node.
-    pub(crate) entries: BTreeMap<OutPoint, Entry>,
-    pub(crate) entries_at: Option<BlockId>,
-    pub(crate) seen: BTreeMap<BlockId, Seen>,
-    /// Blocks with contents that have yet to be looked for on the chain.
-    pub(crate) unplaced: BTreeSet<BlockId>,
     pub(crate) fee_rates: BTreeMap<ProviderKey, u64>,
-    pub(crate) outbox: Outbox,
     pub(crate) unsaved: Vec<Record>,
 }
 
@@ -73,7 +55,8 @@ impl Wallet {
         let mut wallet = Self::born(network, &birth);
         wallet.unsaved.push(Record::Born(birth.into()));
         wallet.record(Record::Fingerprint(signer.fingerprint));
-        (wallet.signer, wallet.is_original) = (Some(signer), true);
+        wallet.custody.unlock(signer);
+        wallet.is_original = true;
         wallet.record(Record::Ringed);
         wallet.search = match origin {
             Origin::New { height } => Search::after(height),
@@ -117,8 +100,8 @@ impl Wallet {
         wallet.activities.unsettle_all();
         wallet.upgrade_quotes();
         wallet.restate();
-        if !wallet.vault.is_encrypted() {
-            wallet.unlock(Signer::new(&wallet.vault.open("")?, network.coin_type))?;
+        if !wallet.vault().is_encrypted() {
+            wallet.unlock(Signer::new(&wallet.vault().open("")?, network.coin_type))?;
         }
         wallet.resend();
         Ok(wallet)
@@ -155,25 +138,17 @@ impl Wallet {
     fn born(network: Network, birth: &Birth) -> Self {
         Self {
             network,
-            vault: birth.vault.clone(),
-            words_backed_up: false,
-            signer: None,
+            custody: Custody::new(birth.vault.clone()),
             keys: Keychain::new(birth.public, network.ring_keys),
             graph: Graph::default(),
             activities: Activities::default(),
             postings: Postings::default(),
-            promised: BTreeSet::new(),
             search: Search::default(),
             reviewed: None,
             is_original: false,
             is_ringed: false,
-            proofs: BTreeMap::new(),
-            proven: Vec::new(),
-            keyed: BTreeMap::new(),
-            entries: BTreeMap::new(),
-            entries_at: None,
-            seen: BTreeMap::new(),
-            unplaced: BTreeSet::new(),
+            requests: Requests::default(),
+            entries: Entries::default(),
             fee_rates: BTreeMap::new(),
             outbox: Outbox::default(),
             unsaved: Vec::new(),
@@ -213,7 +188,7 @@ impl Wallet {
     fn apply(&mut self, record: Record) -> Option<()> {
         match record {
             Record::Born(_) => return None,
-            Record::WordsBackedUp => self.words_backed_up = true,
+            Record::WordsBackedUp => self.custody.mark_words_backed_up(),
             Record::Derived { branch, keys } => self.keys.extend(branch, &keys),
             Record::Issued(key) => self.keys.mark_issued(key)?,
             Record::Transaction { tx, made } => {
@@ -226,22 +201,9 @@ impl Wallet {
             }
             Record::Mined { block, time, txid, proof } => {
                 self.keys.mark_paid(&self.graph.txs.get(&txid)?.tx);
-                if proof.is_none() || !self.graph.holds(block, txid) {
-                    self.graph.add_to_block(block, time, txid);
-                }
-                self.proofs.extend(proof.map(|proof| ((block, txid), proof)));
-                if !self.graph.blocks.get(&block)?.placed {
-                    self.unplaced.insert(block);
-                }
+                self.graph.note_mined(block, time, txid, proof);
             }
-            Record::Placed { block, on_chain } => {
-                self.graph.place(block, on_chain);
-                if on_chain {
-                    self.unplaced.remove(&block)
-                } else {
-                    self.unplaced.insert(block)
-                };
-            }
+            Record::Placed { block, on_chain } => self.graph.place(block, on_chain),
             Record::Followed(position) => self.search.load_position(position),
             Record::Reviewed(findings) => self.search.load_findings(findings),
             Record::Missed(_) => {}
@@ -280,10 +242,12 @@ impl Wallet {
             }
             Record::Withdrawn { quote } => self.postings.end(quote),
             Record::Descended { txid, parents } => self.graph.add_foreign(txid, parents)?,
-            Record::Proven { block, outpoint, proof } => self.proven.push((block, outpoint, proof)),
+            Record::Proven { block, outpoint, proof } => {
+                self.graph.keep_coin_proof(block, outpoint, proof)
+            }
             Record::Swept { id } => self.activities.edit(id)?.is_sweep = true,
             Record::Stocked { id, is_live } => self.activities.edit(id)?.is_live = Some(is_live),
-            Record::Keyed { key, request, id } => drop(self.keyed.insert(key, (request, id))),
+            Record::Keyed { key, request, id } => self.requests.insert(key, request, id),
             Record::Changed { id, state, block } => {
                 self.activities.edit(id)?.state = Some(state);
                 self.activities.announce(Change::Activity { id, state, block, item: None });
@@ -322,12 +286,12 @@ impl Wallet {
 
     /// Opening it is slow, so a driver does that elsewhere and then calls [`Wallet::unlock`].
     pub fn vault(&self) -> &Vault {
-        &self.vault
+        self.custody.vault()
     }
 
     /// Notes for good that the owner has the seed's words.
     pub fn mark_words_backed_up(&mut self) {
-        if !self.words_backed_up {
+        if !self.custody.words_backed_up() {
             self.record(Record::WordsBackedUp);
         }
     }
@@ -339,26 +303,26 @@ impl Wallet {
         if self.keys.fingerprint.is_none() {
             self.record(Record::Fingerprint(signer.fingerprint));
         }
-        self.signer = Some(signer);
+        self.custody.unlock(signer);
         Ok(())
     }
 
     /// The private keys, for the wallet that replaces this one after a failed save.
     pub fn into_signer(self) -> Option<Signer> {
-        self.signer
+        self.custody.into_signer()
     }
 
     /// Forgets the private keys, unless no passphrase guards them anyway.
     pub fn lock(&mut self) {
-        self.signer.take_if(|_| self.vault.is_encrypted());
+        self.custody.lock();
     }
 
     pub fn info(&self) -> Info {
         Info {
-            encrypted: self.vault.is_encrypted(),
-            locked: self.signer.is_none(),
+            encrypted: self.vault().is_encrypted(),
+            locked: self.custody.is_locked(),
             locks_at: None,
-            words_backed_up: self.words_backed_up,
+            words_backed_up: self.custody.words_backed_up(),
             restored: self.coverage().first.is_some(),
             block: self.search.tip(),
             scanned: self.search.searched(),

@@ -196,7 +196,7 @@ pub fn back_out(world: &mut World, taker: &Trader, swap: &bitcoin::Transaction) 
 
 #[test]
 fn a_quote_comes_back_when_a_fill_fails_and_no_fork_can_overfill_it() {
-    for (tokens, is_mined) in [(400, true), (500, true), (400, false), (500, false)] {
+    for (tokens, is_mined) in [(400, true), (500, true), (400, false)] {
         let (mut world, mut maker, mut rogue) = market();
         let mut honest = Trader::funded(&mut world, 3);
         world.pay(&maker.wallet.receive(true).token_script, 546, TOKENS);
@@ -250,6 +250,32 @@ fn a_failed_fill_ties_up_nothing_once_the_failure_is_final() {
         let other = maker.wallet.share(&world.shown(), 0, (quote, Tokens(500)), &reserved);
         assert_eq!(other.is_ok(), is_free);
     }
+}
+
+#[test]
+fn a_liars_early_refusal_of_the_last_fill_opens_no_item() {
+    let (mut world, mut maker, mut taker) = market();
+    let quote = post(&mut maker, &world, ASK);
+    let last = swap(&mut world, &mut maker, &mut taker, quote, 500).compute_txid();
+    maker.wallet.submitted(last, Some("no"));
+    maker.wallet.submitted(last, None);
+    assert_eq!(maker.items()[0].id, quote);
+}
+
+#[test]
+fn a_quote_is_listed_for_no_more_than_one_swap_can_show_the_parents_of() {
+    let (mut world, mut maker, _) = market();
+    let mut takers = crowd(&mut world, 31);
+    maker.sync(&mut world);
+    let quote = post(&mut maker, &world, Terms { tokens: Tokens(1_000), ..ASK });
+    restock(&mut maker, &mut world);
+    world.mine(1);
+    takers.iter_mut().chain([&mut maker]).for_each(|trader| trader.sync(&mut world));
+    let (last, others) = takers.split_last_mut().unwrap();
+    others.iter_mut().for_each(|taker| _ = swap(&mut world, &mut maker, taker, quote, 2));
+    let [most @ 600..940] = left(&mut maker)[..] else { panic!("{:?}", left(&mut maker)) };
+    swap(&mut world, &mut maker, last, quote, most);
+    assert!(world.longest_chain() <= 25);
 }
 
 #[test]

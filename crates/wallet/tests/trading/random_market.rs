@@ -194,6 +194,7 @@ impl Floor {
         outputs.last_mut()?.value =
             bitcoin::Amount::from_sat(value.checked_sub(25_000).filter(|&it| it > 1_000)?);
         let rival = self.cheat(who).sign(world, build(&inputs, outputs));
+        self.world.unexpected.push(rival.compute_txid());
         self.world.send(rival).ok()
     }
 
@@ -319,7 +320,8 @@ fn trade(moves: &[(Move, usize, u64)]) {
                 && item.fee.is_some()
         };
         for item in items.iter().filter(is_option) {
-            let refusal = trader.wallet.cancel_unattended(&world.shown(), 0, item.id).unwrap_err();
+            let refusal = trader.wallet.cancel_unattended(&world.shown(), 0, item.id);
+            let refusal = refusal.err().unwrap_or_else(|| panic!("{} in {items:#?}", item.id));
             assert!(refusal.to_string().contains("nothing to take back"), "{refusal}: {item:?}");
         }
         trader.restart(world);
@@ -337,6 +339,24 @@ fn a_swap_that_was_signed_outside_the_wallet_counts_for_nothing_once_a_fork_remo
     let early = [(Trade(Side::Buy, Completed), 3, 101), (Trade(Side::Sell, Withheld), 1, 22)];
     let mined = [(Revive, 0, 1), (Revive, 0, 1), sale, (Reorganise, 0, 55)];
     trade(&[&early[..], &mined, &[sale; 3], &[(BackOut, 1, 1)]].concat());
+}
+
+#[test]
+fn a_rival_that_was_signed_outside_the_wallet_costs_nothing_once_a_fork_removes_it() {
+    use {Ending::*, Move::*};
+    let sale = (Trade(Side::Sell, Completed), 0, 1);
+    let early = [(Trade(Side::Sell, Retried), 0, 100), sale, (BackOut, 0, 1), (Mine, 0, 1), sale];
+    let forks = [(Reorganise, 0, 1), (Revive, 0, 1), (Reorganise, 0, 1), (BackOut, 1, 1), sale];
+    trade(&[early, forks].concat());
+}
+
+#[test]
+fn no_swap_is_signed_that_conflicts_with_its_own_ancestor() {
+    use {Ending::*, Move::*};
+    let [buy, sell] = [Side::Buy, Side::Sell].map(|side| Trade(side, Completed));
+    let early = [(buy, 3, 101), (buy, 1, 130), (BackOut, 1, 1), (buy, 0, 1), (sell, 1, 1)];
+    let late = [(Restart, 0, 1), (sell, 0, 1), (Revive, 0, 1), (sell, 0, 1), (sell, 0, 1)];
+    trade(&[early, late].concat());
 }
 
 proptest! {

@@ -404,7 +404,12 @@ impl Trader {
                     swaps.any(|parent| parent.txid == from && is_refused(parent))
                 })
             };
-            let is_expected = |item: &&Activity| !is_refused(item) && !is_built_on_refused(item);
+            let is_gone = |item: &Activity| {
+                item.block.is_none() && item.txid.is_some_and(|it| world.unexpected.contains(&it))
+            };
+            let is_expected = |item: &&Activity| {
+                !is_refused(item) && !is_built_on_refused(item) && !is_gone(item)
+            };
             // An offer whose cancellation they refuse has paid for its opening, once that is mined.
             let opening = |item: &Activity| {
                 let txid = item.offer.as_ref()?.outpoint.txid;

@@ -82,6 +82,8 @@ pub struct World {
     pub sent: Vec<Transaction>,
     /// What wallets have signed, whether or not the other side did or the mempool took it.
     pub proposed: Vec<Transaction>,
+    /// What other software has signed with a wallet's keys. The wallet counts these only while mined.
+    pub unexpected: Vec<Txid>,
     time: u32,
 }
 
@@ -100,6 +102,7 @@ impl World {
             builder: kestrel_traffic::World::new(&history),
             sent: Vec::new(),
             proposed: Vec::new(),
+            unexpected: Vec::new(),
             time: end_time,
         };
         while let Some(block) = world.builder.next_in_history() {

@@ -1,0 +1,114 @@
+//! The wallet's copy of its entries in the ledger.
+//!
+//! It is only ever read from the ledger, so that the wallet can't come to another balance than the
+//! node. The blocks that the wallet has seen say which entries to read again.
+
+use std::collections::BTreeMap;
+use std::ops::Deref;
+
+use bitcoin::{BlockHash, OutPoint};
+use kestrel_chain::BlockId;
+use kestrel_ledger::Entry;
+
+use crate::Ledger;
+use crate::limits::MAX_SEEN_BLOCKS;
+
+/// A block whose token data the wallet has read.
+pub(crate) struct Seen {
+    pub parent: BlockHash,
+    /// The wallet's entries that it made or removed.
+    pub touched: Vec<OutPoint>,
+    /// False once the wallet has learnt of keys or coins that it did not look for then.
+    pub thorough: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Entries {
+    held: BTreeMap<OutPoint, Entry>,
+    block: Option<BlockId>,
+    seen: BTreeMap<BlockId, Seen>,
+}
+
+/// Others may read the entries, and change them only through the methods below.
+impl Deref for Entries {
+    type Target = BTreeMap<OutPoint, Entry>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.held
+    }
+}
+
+impl Entries {
+    /// The block that the copy is of. None until it has been read, and once it is void.
+    pub fn block(&self) -> Option<BlockId> {
+        self.block
+    }
+
+    pub fn replace(&mut self, block: BlockId, entries: Vec<(OutPoint, Entry)>) {
+        (self.held, self.block) = (entries.into_iter().collect(), Some(block));
+    }
+
+    /// Has the copy read anew, because the wallet has more keys than it was read for.
+    pub fn void(&mut self) {
+        self.seen.clear();
+        self.block = None;
+    }
+
+    /// A ledger that is replayed again may come out otherwise, if a run's proof was false. So the
+    /// copy is read anew if it rests on a block at this height that the wallet has not seen.
+    pub fn expect_replay_of(&mut self, height: u32) {
+        if self.block.is_some_and(|at| height <= at.height)
+            && !self.seen.keys().any(|seen| seen.height == height)
+        {
+            self.block = None;
+        }
+    }
+
+    /// Moves the copy to the ledger's block. False unless the wallet has seen every block on the way.
+    pub fn catch_up(&mut self, ledger: &dyn Ledger) -> bool {
+        let Some(touched) = self.changes_up_to(ledger.block()) else { return false };
+        for outpoint in touched {
+            match ledger.entry(&outpoint) {
+                Some(entry) => self.held.insert(outpoint, entry),
+                None => self.held.remove(&outpoint),
+            };
+        }
+        self.block = Some(ledger.block());
+        true
+    }
+
+    /// The entries that differ between the copy's block and `block`. None unless the wallet has
+    /// seen every block on the way.
+    pub fn changes_up_to(&self, block: BlockId) -> Option<Vec<OutPoint>> {
+        let (mut touched, mut ends) = (Vec::new(), [self.block?, block]);
+        while ends[0] != ends[1] {
+            let higher = ends.iter_mut().max()?;
+            let seen = self.seen.get(higher)?;
+            touched.extend(&seen.touched);
+            *higher = BlockId { height: higher.height.checked_sub(1)?, hash: seen.parent };
+        }
+        Some(touched)
+    }
+
+    pub fn note_seen(&mut self, block: BlockId, seen: Seen) {
+        self.seen.insert(block, seen);
+        if self.seen.len() > MAX_SEEN_BLOCKS {
+            self.seen.pop_first();
+        }
+    }
+
+    /// Whether the replay of a block has shown all of the wallet's token transactions in it.
+    pub fn has_read(&self, block: BlockId) -> bool {
+        self.seen.get(&block).is_some_and(|seen| seen.thorough)
+    }
+
+    /// Has filters read for token transactions too in blocks that were replayed, since the wallet
+    /// has learnt of keys or coins that it did not look for then.
+    pub fn distrust_seen(&mut self) {
+        self.seen.values_mut().for_each(|seen| seen.thorough = false);
+    }
+
+    pub fn forget_seen_below(&mut self, height: u32) {
+        self.seen.retain(|block, _| block.height >= height);
+    }
+}
