@@ -36,6 +36,12 @@ for 2,000,000 outputs, and later reads compare that.
 Not built: a sum in each bucket, which needs a new format and new release pins; and checking only before a snapshot or a reply, which
 would have to track the pages that every thread has used.
 
+## Damage under a new snapshot
+
+A random fault flipped bytes in pages that the next start never read. The node went on, called a new snapshot complete, and was killed. The start after that did read
+those pages, and went back to the genesis, which broke promise 4. So a snapshot's task now first checks the pages under it that this process has not yet checked. That is one
+pass over the ledger for each start, in the background, and a night's replay has touched most pages anyway. Its time has not been measured by itself.
+
 ## What is still trusted
 
 Memory itself, and the microseconds between a check and its use. A row that is found is checked by its outpoint, its weight and its

@@ -48,18 +48,25 @@ pub struct Work {
     files: Arc<Files>,
     pub inputs: Vec<Arc<Layer>>,
     pub target: Target,
+    /// The tables under a snapshot, without which it is none.
+    below: Vec<Arc<Layer>>,
     /// `None` inside if the merge failed.
     output: OnceLock<Option<Arc<Layer>>>,
 }
 
 impl Work {
     pub fn new(files: &Arc<Files>, inputs: &[Arc<Layer>], target: Target) -> Arc<Work> {
-        Arc::new(Work {
-            files: files.clone(),
-            inputs: inputs.to_vec(),
-            target,
-            output: OnceLock::new(),
-        })
+        Work::on_top_of(&[], files, inputs, target)
+    }
+
+    pub fn on_top_of(
+        below: &[Arc<Layer>],
+        files: &Arc<Files>,
+        inputs: &[Arc<Layer>],
+        target: Target,
+    ) -> Arc<Work> {
+        let (below, inputs) = (below.to_vec(), inputs.to_vec());
+        Arc::new(Work { files: files.clone(), inputs, target, below, output: OnceLock::new() })
     }
 
     /// Does the work, unless another thread has. If one is at it, this waits.
@@ -84,6 +91,10 @@ impl Work {
     }
 
     fn merge(&self) -> Result<Arc<Layer>> {
+        // A start checks pages only as it reads them. Damage in the others would void this snapshot.
+        for pages in self.below.iter().filter_map(|layer| Some(layer.on_disk()?.pages())) {
+            pages.check_once(0..pages.body_bytes())?;
+        }
         let table = match self.target {
             Target::Snapshot => self.files.write_snapshot(&self.inputs),
             Target::Scratch | Target::ScratchOrMemory => self.files.write_scratch(&self.inputs),

@@ -54,6 +54,21 @@ fn a_flipped_bit_anywhere_is_never_served() {
 }
 
 #[test]
+fn no_snapshot_is_made_on_top_of_damage_that_nothing_has_read() {
+    let (mut world, disk, main) = node();
+    world.load = 0;
+    let longer = world.grow(&main, 2 * SMALL.snapshot_blocks);
+    for file in disk.list().unwrap() {
+        for at in (0..file.bytes as usize).step_by(2_999) {
+            let disk = disk.fork();
+            disk.damage(&file.name, |bytes| bytes[at] ^= 1).unwrap();
+            let store = world.synced(&disk, &longer);
+            assert!(store.view().scrub().is_ok(), "{} at {at}", file.name);
+        }
+    }
+}
+
+#[test]
 fn a_missing_cut_or_overwritten_file_costs_only_the_snapshots_that_need_it() {
     let (world, disk, main) = node();
     let kept = heights(&world.open(&disk));
