@@ -89,9 +89,32 @@ Wallets are not the cause, since a shorter run with none took up to 28 s. The lo
 
 In the model's home world, at 2,000 nodes whose wallets are empty, the wallet adds nothing visible to a wake. It adds 0.2 s to the median wait for a mean block, and 0.5 s for a full one.
 
+## A restore of two years
+
+A restore asks for 16 pages of 65,536 blocks, one after the other. No provider can keep 40 GB of index in memory, so the time is its disk's.
+
+| One page of a 3 GB index, three wallets each | Time |
+|---|---|
+| In the page cache | 6 ms |
+| From a cold virtual disk | 2.4 to 3.3 s |
+| The same, with the system told that reads are random | 0.64 to 0.68 s |
+
+The system was reading 8 MB around each page that a lookup touched, and so the whole file. Only the largest segments get the advice, since the others are merged by reading them through.
+
+`two_years.rs` plays the product's search over a million blocks with 475 transactions, half of them spends with no change, and 14 providers that take those times. It is in simulated
+time, and leaves out the wallet's own processor time and the far keys.
+
+It takes 18 s on cable and 28 s on a mobile line. With 1.5 s for a page it took 31 and 41 s, so without the advice a restore would take about a minute.
+
+The wallet's searched height moves with each page, so the bar of `wallet restore` and the page's have 16 steps.
+
+## A dead provider
+
+After a wake, a provider that the node had not heard held base coin back until 5 s after the first lookups, which is later than a night's ledger on cable. A shorter wait for every silent
+provider would have let quick liars beat a far honest one. But relays pass on every provider's newest statement, even one that the node can't yet date. So the wait is 1.5 s only if most providers
+are heard, and nobody has a statement from this one for the last three blocks. A provider that died in the last three minutes still costs the 5 s.
+
 ## What comes next
 
-1. Repeat the runs above on a quiet machine, with deposits during the night, and time a restore of a million blocks from a cold disk. Only its parts have been measured.
-2. An absence of 16 blocks or fewer, and every new block, is searched only after the ledger. A digest could be asked for as soon as the header is known.
-3. A dead provider holds base coin back until 5 s after the first lookups, which is later than a night's ledger on a fast line.
-4. Sorted entries would fit in about 4.5 bytes each, where they take 8.
+1. Repeat the runs with real processes on a quiet machine, with deposits during the night.
+2. Sorted entries would fit in about 4.5 bytes each, where they take 8.

@@ -86,6 +86,8 @@ pub(crate) const IDLE_LAG_BLOCKS: u32 = 12;
 /// the blocks of the quickest one's lead that add a second to that.
 pub const SEARCH_GRACE: Duration = Duration::from_secs(5);
 pub(crate) const GRACE_BLOCKS_PER_SECOND: u32 = 4_096;
+/// How long a catch-up waits for a provider that the rest of the network has not heard either.
+pub(crate) const DEAD_PROVIDER_GRACE: Duration = Duration::from_millis(1_500);
 /// The first and the longest pause before a provider whose search failed is tried again.
 pub(crate) const SEARCH_BACKOFF: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(60);
 /// How often a provider that lacks the block is asked, and the pause between.

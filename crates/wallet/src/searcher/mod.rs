@@ -21,8 +21,8 @@ use self::filters::{FilterSearch, Filters};
 use self::pages::Pages;
 use self::pool::Pool;
 use crate::limits::{
-    EARLY_TRIES, GRACE_BLOCKS_PER_SECOND, IDLE_LAG_BLOCKS, IDLE_SEARCH, LAGGARD_PAUSE,
-    LAGGARD_TRIES, SEARCH_BACKOFF, SEARCH_GRACE, UNHEARD_AFTER,
+    DEAD_PROVIDER_GRACE, EARLY_TRIES, GRACE_BLOCKS_PER_SECOND, IDLE_LAG_BLOCKS, IDLE_SEARCH,
+    LAGGARD_PAUSE, LAGGARD_TRIES, SEARCH_BACKOFF, SEARCH_GRACE, UNHEARD_AFTER,
 };
 use crate::lookup::Lookup;
 use crate::query::{Answer, Query};
@@ -48,6 +48,8 @@ pub struct Provider {
     pub is_blamed: bool,
     /// When the node last had a statement from it.
     pub heard_at: Option<Duration>,
+    /// Not even relays have a statement of its for the last few blocks, though most providers are heard.
+    pub seems_dead: bool,
     /// The newest that it has signed, and the fee rate that came with it.
     pub annex: Option<Annex>,
     pub fee_rate: Option<u64>,
@@ -194,8 +196,9 @@ impl Searcher {
         let keys = |pick: &dyn Fn(&Provider) -> bool| -> Vec<_> {
             situation.providers.iter().filter(|it| pick(it)).map(|it| it.key).collect()
         };
-        let awaited =
-            keys(&|it| self.lanes[&it.key].is_awaited(situation.now) && !it.is_exhausted(wallet));
+        let awaited = keys(&|it| {
+            self.lanes[&it.key].is_awaited(situation.now, it) && !it.is_exhausted(wallet)
+        });
         let overdue = self.lead.filter(|(_, due)| *due <= situation.now).map_or(0, |lead| lead.0);
         let lead = wallet.conclude(&keys(&|_| true), &keys(&|it| it.is_blamed), &awaited, overdue);
         let front = wallet.search.front();
@@ -216,8 +219,13 @@ impl Provider {
 
 impl Lane {
     /// The wait for a provider that may be dead runs beside the catch-up, and so seldom adds to it.
-    fn is_awaited(&self, now: Duration) -> bool {
-        self.failure.is_none() && self.silent_since.is_none_or(|since| now < since + SEARCH_GRACE)
+    fn is_awaited(&self, now: Duration, provider: &Provider) -> bool {
+        self.failure.is_none() && self.silence_ends(provider).is_none_or(|end| now < end)
+    }
+
+    fn silence_ends(&self, provider: &Provider) -> Option<Duration> {
+        let grace = if provider.seems_dead { DEAD_PROVIDER_GRACE } else { SEARCH_GRACE };
+        self.silent_since.map(|since| since + grace)
     }
 
     /// `is_misled` says that the provider has given proofs for a block that is not on the chain.
@@ -230,7 +238,7 @@ impl Lane {
         if let Err(setback) = outcome {
             self.set_back(setback, context);
         }
-        let silence_ends = self.silent_since.map(|since| since + SEARCH_GRACE);
+        let silence_ends = self.silence_ends(context.listed());
         let times = silence_ends.into_iter().chain([self.paused_until]);
         for time in times.filter(|&time| time > context.situation.now) {
             context.shared.calls.wake_at(time);

@@ -290,6 +290,18 @@ fn the_wait_for_a_dead_provider_runs_beside_the_catch_up_and_one_that_was_heard_
 }
 
 #[test]
+fn a_provider_that_relays_have_not_heard_either_does_not_hold_back_a_short_catch_up() {
+    for seems_dead in [true, false] {
+        let (world, mut away, stale) = night();
+        let mute = Provider { delay: 20 * SECOND, seems_dead, ..Provider::new(|_, _| None) };
+        let mut line = Line::to(honest(3).chain([mute]));
+        line.run((&world, &stale), &mut away.wallet, SECOND, |_| {});
+        search(&mut line, &world, &mut away, SECOND / 2);
+        assert_eq!(away.wallet.scanned() == world.height(), seems_dead);
+    }
+}
+
+#[test]
 fn calls_that_fail_during_the_catch_up_do_not_leave_the_last_word_to_liars() {
     let (mut world, mut away, _) = market();
     let stale = Shown { synced: false, ..world.shown() };

@@ -23,5 +23,6 @@ mod restoring;
 mod searching;
 mod trader;
 mod truth;
+mod two_years;
 mod upgrading;
 mod world;

@@ -36,6 +36,7 @@ pub struct Provider {
     pub asked: Vec<Query>,
     /// When the node last had a statement from it.
     pub heard_at: Option<Duration>,
+    pub seems_dead: bool,
     pub annex: Option<Annex>,
     pub stuck_at: Option<u32>,
 }
@@ -47,6 +48,7 @@ impl Provider {
             delay: ROUND_TRIP,
             asked: Vec::new(),
             heard_at: None,
+            seems_dead: false,
             annex: None,
             stuck_at: None,
         }
@@ -137,6 +139,7 @@ impl Line {
             heard_at: it.heard_at,
             annex: it.annex,
             fee_rate: None,
+            seems_dead: it.seems_dead,
             stuck_at: it.stuck_at,
         };
         let situation = Situation {
