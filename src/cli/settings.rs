@@ -216,10 +216,10 @@ impl Settings {
             config.upload_rate = Some((mbit * 1e6 / 8.0) as u64);
         }
         config.max_inbound = self.max_peers;
-        config.bundle_bytes = match (self.archive, self.history_mb) {
+        config.history.bytes = match (self.archive, self.history_mb) {
             (Some(true), _) => None,
             (_, Some(mb)) => Some(mb.saturating_mul(1_000_000)),
-            _ => config.bundle_bytes,
+            _ => config.history.bytes,
         };
         config.run_proofs = self.run_proofs.unwrap_or(config.run_proofs);
         config.threads = self.threads.map_or(config.threads, |threads| threads.min(MOST_THREADS));

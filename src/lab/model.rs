@@ -88,12 +88,15 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     outcome.report.write(&out).with_context(unwritable)?;
     eprintln!(
         "{:.1} million events in {:.1} s, with {:?} stores. Time zero was at {} s.\n\
-         A provider sent at most {:.1} copies of a block in its first 30 s.\n\n{}",
+         A provider sent at most {:.1} copies of a block in its first 30 s.\n\
+         Providers sent {:.1} MB of history, and lite nodes {:.1} MB.\n\n{}",
         outcome.events as f64 / 1e6,
         began.elapsed().as_secs_f64(),
         settings.stores,
         outcome.zero_s,
         outcome.early_copies,
+        outcome.history_sent.0 as f64 / 1e6,
+        outcome.history_sent.1 as f64 / 1e6,
         outcome.breakdown,
     );
     eprint!("{}", market_figures(&outcome));

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use kestrel_network::{Endpoint, Network, SigningKey};
+use kestrel_protocol::HistoryPolicy;
 
 /// A provider's usual port.
 pub const DEFAULT_PORT: u16 = 7411;
@@ -37,8 +38,8 @@ pub struct Config {
     pub upload_rate: Option<u64>,
     /// Cap on admitted inbound peers. `None` derives it from the upload rate.
     pub max_inbound: Option<usize>,
-    /// Disk space for recent bundles. `None` keeps them all, as an archive.
-    pub bundle_bytes: Option<u64>,
+    /// How much history to keep. The node fills in the key and the genesis.
+    pub history: HistoryPolicy,
     /// Whether to take runs that rest on proofs. An archive never does, since it must have every bundle.
     pub run_proofs: bool,
     /// How a provider makes such proofs. With `None` it makes none.
@@ -62,7 +63,7 @@ pub struct ProverCommand {
 impl Config {
     /// An archive replays from the genesis, and takes up the release snapshot only once it has passed it.
     pub fn is_archive(&self) -> bool {
-        self.bundle_bytes.is_none()
+        self.history.bytes.is_none()
     }
 
     pub(crate) fn takes_proofs(&self) -> bool {
@@ -112,7 +113,7 @@ impl Config {
             public_port: None,
             upload_rate: None,
             max_inbound: None,
-            bundle_bytes: Some(kestrel_store::LOG_BYTES),
+            history: HistoryPolicy::default(),
             run_proofs: kestrel_protocol::PROOFS_BY_DEFAULT,
             prover: None,
             threads: std::thread::available_parallelism()

@@ -7,7 +7,7 @@ use ed25519_dalek::{Signature, SigningKey, VerifyingKey};
 use kestrel_chain::{Chain, Header, HeaderError, Params};
 use kestrel_ledger::{LedgerHash, Proven};
 
-use crate::{Blame, ConflictRecord, Statement};
+use crate::{Blame, ConflictRecord, HistoryPolicy, Statement};
 
 /// Whether nodes take run proofs, and providers make them, unless told otherwise.
 ///
@@ -75,6 +75,7 @@ pub struct Config {
     pub takes_proofs: bool,
     /// Whether a provider's driver answers [`Event::Prove`](crate::Event::Prove).
     pub proves: bool,
+    pub history: HistoryPolicy,
 }
 
 /// What earlier runs held against the providers.

@@ -52,6 +52,8 @@ pub enum Job {
     ReadSpan { span: Span },
     /// Says what the log of runs holds.
     ListRuns,
+    /// Drops the runs of these spans, in this order, until the log takes at most `to_bytes`. It is answered like `ListRuns`.
+    TrimRuns { spans: Vec<std::ops::Range<u32>>, to_bytes: u64 },
 
     /// Ledger job: applies and logs a child of the ledger's tip, from a held bundle, a full set of
     /// held slices, or the log. Several may be queued; one that does not extend the tip is `Stalled`.

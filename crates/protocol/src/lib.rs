@@ -6,6 +6,7 @@
 
 mod check;
 mod config;
+mod history;
 mod io;
 mod job;
 pub mod limits;
@@ -26,6 +27,7 @@ mod timing;
 
 pub use check::ConflictRecord;
 pub use config::*;
+pub use history::HistoryPolicy;
 pub use io::*;
 pub use job::*;
 pub use machine::Machine;

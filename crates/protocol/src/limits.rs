@@ -460,6 +460,40 @@ pub(crate) const STOCKING_GAP: Duration = secs(2);
 /// Parts of such a run that are under way at once.
 pub(crate) const STOCKING_PARTS: usize = 4;
 
+// Old history
+
+/// The usual disk space for bundles and runs together, and the most of it that runs may take.
+pub const HISTORY_BYTES: u64 = 2_000_000_000;
+pub(crate) const RUN_SHARE_PERCENT: u64 = 75;
+/// Runs are fetched until they take this much of their room.
+pub(crate) const FILL_PERCENT: u64 = 90;
+/// The room that runs gave up on a full disk is theirs again after this many blocks.
+pub(crate) const ROOM_REGAINED_IN_BLOCKS: u64 = 1_024;
+/// An era has a day and a half of blocks, which keeps a holder busy for longer than it takes to find.
+pub(crate) const ERA_SPANS: u32 = 64;
+/// Nearly every relay has the blocks of this many eras, so nobody looks for their holders.
+pub(crate) const RECENT_ERAS: u32 = 2;
+/// A laptop that is opened for less than this fetches nothing for its share.
+pub(crate) const SHARE_DELAY: Duration = secs(600);
+/// How long a relay looks for the holders of an era of its share, and its longest pause when it finds none.
+pub(crate) const SHARE_SEARCH: Duration = secs(8);
+pub(crate) const LONGEST_SHARE_RETRY: Duration = secs(600);
+/// Addresses in one `Holders`.
+pub const MAX_HOLDERS: usize = 16;
+/// A node that catches up takes an old era from this many peers. With fewer than a few, providers help.
+pub(crate) const WANTED_HOLDERS: usize = 12;
+pub(crate) const FEW_HOLDERS: usize = 4;
+/// How often it replaces the slowest of them.
+pub(crate) const HOLDER_REVIEW: Duration = secs(20);
+/// It dials this many holders at once, and then one in each interval.
+pub const HOLDER_DIAL_BURST: u32 = 256;
+pub const HOLDER_DIAL_INTERVAL: Duration = ms(50);
+/// The relays that a provider looks at for one lookup, and what each counts for.
+pub(crate) const HOLDER_DRAWS: usize = 4_096;
+pub(crate) const HOLDER_DRAW_EFFORT: Duration = Duration::from_nanos(250);
+/// Ranges of spans, of each form, that a provider keeps for each relay.
+pub const MAX_LISTED_RANGES: usize = 32;
+
 // Uploads
 
 /// How far sending may run ahead of the upload cap.

@@ -38,7 +38,7 @@ use crate::sync::tree::Tree;
 use crate::timing::Alarm;
 use crate::{
     Command, Config, Done, Event, Input, Message, Now, Output, PeerId, ProviderReport, Resume,
-    Role, Rules, Stats, Status, Verifier,
+    Role, Rules, Stall, Stats, Status, Verifier,
 };
 
 /// The alarms of the steps that span several parts. An input rings those that it concerns, so that a
@@ -131,7 +131,8 @@ impl Machine {
         let mut out = Outbox::new(now, config.seed, config.upload_rate);
         let (host, visitors) = (Members::of_provider(&config), Visitors::new(&config));
         let reach = Reachability::new(&config.role, now.elapsed);
-        let Config { rules, role, records, max_inbound, takes_proofs, proves, .. } = config;
+        let Config { rules, role, records, max_inbound, takes_proofs, proves, history, .. } =
+            config;
         let turns = match role {
             Role::Provider { id, .. } if proves => Some(Turns::new(id)),
             _ => None,
@@ -169,7 +170,7 @@ impl Machine {
             annexes: Annexes::new(rules.roster.len()),
             downloads: Scheduler::new(),
             uploads: Uploader::default(),
-            stocker: Stocker::new(turns, &mut out),
+            stocker: Stocker::new(turns, history, &mut out),
             takes_proofs,
 
             calls: Calls::default(),
@@ -350,6 +351,10 @@ impl Machine {
             }
             Message::GetPeers => self.on_get_peers(id),
             Message::Peers(addresses) => self.on_peers(id, &addresses),
+            Message::GetHolders { span, takes_proofs } => {
+                self.on_get_holders(id, span, takes_proofs)
+            }
+            Message::Holders(addresses) => self.on_holders(id, &addresses),
             Message::Profile(profile) => self.on_profile(id, profile),
             Message::GetIntroduction => self.on_get_introduction(id),
             Message::Introduction(contact) => self.dialler.on_introduction(id, contact),
@@ -412,6 +417,9 @@ impl Machine {
             Done::Runs(inventory) => self.on_runs_listed(inventory),
             Done::Stalled { block, cause } => {
                 self.replay.on_stalled(self.out.now, block, &cause);
+                if matches!(cause, Stall::Fault(_)) {
+                    self.stocker.on_disk_full(&mut self.out);
+                }
                 self.alarms.review.ring();
                 self.on_chain_changed();
             }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Header};
+use kestrel_chain::{BlockId, Header, Span};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_MESSAGE_BYTES;
@@ -193,6 +193,13 @@ pub enum Message {
     },
     /// From a relay to its leaves: the kilobytes a second that it can send to each.
     Rate(u16),
+
+    /// Asks a provider for dialable relays that have this span's run, in a form that the sender takes.
+    GetHolders {
+        span: Span,
+        takes_proofs: bool,
+    },
+    Holders(Vec<SocketAddr>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -280,6 +287,8 @@ pub struct Welcome {
     pub referrals: Vec<SocketAddr>,
     /// The address from which the host sees the dialler come.
     pub seen: SocketAddr,
+    /// The runs that a relay has, if the dialler is a provider.
+    pub runs: Option<Arc<HeldRuns>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

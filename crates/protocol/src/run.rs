@@ -112,8 +112,26 @@ impl HeldRuns {
         self.proven.contains(span) || self.bare.contains(span)
     }
 
+    /// Whether it has this span's run in a form that the asker takes.
+    pub(crate) fn serves(&self, span: Span, takes_proofs: bool) -> bool {
+        self.bare.contains(span) || takes_proofs && self.proven.contains(span)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.proven.is_empty() && self.bare.is_empty()
+    }
+
+    /// How many runs there are.
+    pub fn len(&self) -> u64 {
+        self.ranges().map(|range| range.len() as u64).sum()
+    }
+
+    pub(crate) fn overlaps(&self, spans: &Range<u32>) -> bool {
+        self.ranges().any(|range| range.start.max(spans.start) < range.end.min(spans.end))
+    }
+
+    fn ranges(&self) -> impl Iterator<Item = &Range<u32>> {
+        self.proven.0.iter().chain(&self.bare.0)
     }
 
     pub(crate) fn has_more_ranges_than(&self, count: usize) -> bool {
@@ -137,6 +155,8 @@ pub struct RunInventory {
     pub held: Arc<HeldRuns>,
     /// The disk space that they take.
     pub bytes: u64,
+    /// The disk has refused a run since the last listing.
+    pub was_full: bool,
 }
 
 #[cfg(test)]

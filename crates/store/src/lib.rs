@@ -28,13 +28,13 @@ mod view;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use disk::{
-    Appender, Disk, FileInfo, Folder, MemoryDisk, make_public, map_file, replace_file,
-    restart_on_unreadable_page,
+    Appender, Disk, FileInfo, Folder, MemoryDisk, expect_random_reads, make_public, map_file,
+    replace_file, restart_on_unreadable_page,
 };
 pub use error::{Error, Result};
 pub use files::is_ledger_file;
 pub use journal::Journal;
-pub use limits::{LOG_BYTES, Limits, PIECE_BYTES, RELEASE_DEPTH_BLOCKS};
+pub use limits::{Limits, PIECE_BYTES, RELEASE_DEPTH_BLOCKS};
 pub use log::BundleLog;
 pub use lookahead::Lookahead;
 pub use proof_notes::ProofNotes;

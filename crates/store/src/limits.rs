@@ -49,9 +49,6 @@ pub(crate) const LOG_SEGMENT_BLOCKS: usize = 256;
 pub(crate) const LOG_INDEXED_SEGMENTS: usize = 32;
 /// The unit of a logged run's checksums.
 pub(crate) const RUN_PAGE_BYTES: usize = 32 << 10;
-/// The usual cap on the bundle log: over two weeks of mean blocks. Whoever has been away for longer
-/// than relays remember has only the providers to ask.
-pub const LOG_BYTES: u64 = 2_000_000_000;
 
 /// The sizes that a simulation shrinks, so that short runs cross them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

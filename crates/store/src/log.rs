@@ -22,6 +22,8 @@ use crate::lock;
 const MAGIC: [u8; 4] = *b"KSB\x02";
 /// A capped log has at least this many segments, so that dropping one keeps most of it.
 const MIN_SEGMENTS: u64 = 8;
+/// Bundles may always take one part in this many of the cap.
+const LEAST_SHARE: u64 = 4;
 
 /// Precedes each bundle.
 #[derive(FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
@@ -69,6 +71,8 @@ pub struct BundleLog(Arc<Mutex<State>>);
 struct State {
     disk: Arc<dyn Disk>,
     cap_bytes: Option<u64>,
+    /// The part of the cap that is left to runs.
+    lent_bytes: u64,
     /// Oldest first.
     segments: VecDeque<Segment>,
     /// The last segment, if this process is still writing it.
@@ -109,6 +113,7 @@ impl BundleLog {
         let state = State {
             disk,
             cap_bytes,
+            lent_bytes: 0,
             segments: segments.into(),
             open: None,
             next_number,
@@ -218,6 +223,19 @@ impl BundleLog {
         height
     }
 
+    /// What bundles may take of a cap that they share with runs. Runs that wait to be applied may exceed
+    /// their own room for a while, so bundles always keep a part.
+    pub fn room(cap_bytes: u64, run_bytes: u64) -> u64 {
+        cap_bytes.saturating_sub(run_bytes).max(cap_bytes / LEAST_SHARE)
+    }
+
+    /// The log of runs shares the cap, and now takes this much of it. The oldest bundles make way.
+    pub fn leave_room(&self, bytes: u64) {
+        let mut state = lock(&self.0);
+        state.lent_bytes = bytes;
+        while state.is_over_cap(0) && state.segments.len() > 1 && state.drop_oldest() {}
+    }
+
     pub fn bytes(&self) -> u64 {
         lock(&self.0).bytes()
     }
@@ -291,6 +309,11 @@ impl State {
         Ok(())
     }
 
+    fn is_over_cap(&self, more: u64) -> bool {
+        self.cap_bytes
+            .is_some_and(|cap| self.bytes() + more > BundleLog::room(cap, self.lent_bytes))
+    }
+
     fn segment_bytes(&self) -> u64 {
         self.cap_bytes.map_or(LOG_SEGMENT_BYTES, |cap| LOG_SEGMENT_BYTES.min(cap / MIN_SEGMENTS))
     }
@@ -306,9 +329,7 @@ impl State {
     }
 
     fn start_segment(&mut self, height: u32) -> io::Result<()> {
-        while self.cap_bytes.is_some_and(|cap| self.bytes() + self.segment_bytes() > cap)
-            && self.drop_oldest()
-        {}
+        while self.is_over_cap(self.segment_bytes()) && self.drop_oldest() {}
         let number = self.next_number;
         self.next_number = number.wrapping_add(1);
         let name = format!("bundles-{number:08}.log");

@@ -50,8 +50,8 @@ impl LoggedRun {
         (run.name() == name).then_some(run)
     }
 
-    /// The sums of the pages follow the last page.
-    fn file_bytes(&self) -> u64 {
+    /// The disk space that it takes, with the sums that follow its last page.
+    pub fn file_bytes(&self) -> u64 {
         self.bytes as u64 + (self.bytes.div_ceil(RUN_PAGE_BYTES) * SUM_BYTES) as u64
     }
 

@@ -200,6 +200,11 @@ impl Pieces {
         self.runs.iter().for_each(Runs::rest);
     }
 
+    /// Gives bundles the disk space that runs leave. Call it when the log of runs has grown or shrunk.
+    pub(crate) fn share_cap(&self) {
+        self.runs.iter().for_each(|runs| self.log.leave_room(runs.bytes()));
+    }
+
     fn pool(&self) -> Arc<Pool> {
         lock(&self.pool).clone()
     }

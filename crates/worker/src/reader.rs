@@ -102,6 +102,12 @@ impl Reader {
                 Done::RunRead(pieces.runs.as_ref().and_then(|runs| runs.read_part(run, index)))
             }
             Job::ReadSpan { span } => Done::SpanRead(self.last_of(span)),
+            Job::TrimRuns { spans, to_bytes } => {
+                let spans = || spans.iter().cloned().flatten().map(kestrel_chain::Span);
+                pieces.runs.iter().for_each(|runs| runs.trim(spans(), to_bytes));
+                pieces.share_cap();
+                return self.run(Job::ListRuns);
+            }
             Job::ListRuns => {
                 Done::Runs(pieces.runs.as_ref().map(Runs::inventory).unwrap_or_default())
             }

@@ -58,6 +58,7 @@ impl Reader {
             true => self.log_applied(id.last, &checked),
             false => runs.put(id.last, &checked),
         }
+        self.pieces.share_cap();
         self.hold(&checked.run, hold)
     }
 
@@ -85,6 +86,7 @@ impl Reader {
         let (mark, bundles) = (self.pieces.mark, self.bundles_of(span)?);
         let built = CheckedRun::build(last, mark, front, &bundles, &*self.verifier)?;
         self.log_applied(last, &built);
+        self.pieces.share_cap();
         Some(())
     }
 

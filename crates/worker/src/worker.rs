@@ -51,6 +51,7 @@ impl Worker {
         }
         let mut worker = Self { store, log, reader, unlogged: Vec::new(), lingered: 0 };
         worker.replay_log(observer);
+        worker.reader.pieces.share_cap();
         let resume = worker.resume();
         Ok((worker, resume))
     }

@@ -6,8 +6,9 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use kestrel_chain::Chain;
 use kestrel_ledger::LedgerHash;
+use kestrel_protocol::limits::HISTORY_BYTES;
 use kestrel_protocol::{Done, Job, PeerId, Verdict};
-use kestrel_store::{BundleLog, Folder, LOG_BYTES, Options, Store};
+use kestrel_store::{BundleLog, Folder, Options, Store};
 use kestrel_traffic::MARK;
 use kestrel_worker::{Reader, Worker};
 
@@ -15,7 +16,7 @@ use kestrel_worker::{Reader, Worker};
 pub fn open(folder: Folder, options: Options) -> Result<Worker> {
     let disk = Arc::new(folder);
     let store = Store::open(disk.clone(), options)?;
-    Ok(Worker::open(store, BundleLog::open(disk, Some(LOG_BYTES))?, MARK, &mut ())?.0)
+    Ok(Worker::open(store, BundleLog::open(disk, Some(HISTORY_BYTES))?, MARK, &mut ())?.0)
 }
 
 pub fn check(reader: &Reader, block: &Chain, wire: Bytes) -> Result<()> {

@@ -140,6 +140,7 @@ impl Node {
             upload_rate: None,
             max_inbound: None,
             takes_proofs: true,
+            history: Default::default(),
             proves: true,
             seed: [0; 32],
             records,

@@ -50,6 +50,7 @@ impl Honest {
                 let admission = if hello.join { Admission::Admitted } else { Admission::Visitor };
                 let referrals = vec![SocketAddr::from(([10, 0, 1, 1], 1))];
                 let welcome = Message::Welcome(Box::new(Welcome {
+                    runs: None,
                     roster_number: 0,
                     admission,
                     fresh,

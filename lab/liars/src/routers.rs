@@ -1,7 +1,8 @@
-//! Lies about where nodes are, and about introductions between them.
+//! Lies about where nodes and old history are, and about introductions between them.
 
 use std::net::{Ipv4Addr, SocketAddr};
 
+use kestrel_protocol::limits::MAX_HOLDERS;
 use kestrel_protocol::{Message, NodeKey};
 use kestrel_scenario::Lie;
 
@@ -23,6 +24,11 @@ pub fn rewrite(plot: &Plot, message: &mut Message) {
         }
         Message::Expecting(has_punched) if plot.tells(Lie::FalseIntroductions) => {
             *has_punched = true
+        }
+        // Port 0 takes no connections.
+        Message::Holders(addresses) if plot.tells(Lie::Withhold) => {
+            let nowhere = |host| SocketAddr::from((Ipv4Addr::new(127, 0, 0, host as u8), 0));
+            *addresses = (1..=MAX_HOLDERS).map(nowhere).collect();
         }
         _ => {}
     }

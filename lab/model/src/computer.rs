@@ -3,7 +3,7 @@
 use kestrel_chain::{BlockId, Chain};
 use kestrel_liars::Liar;
 use kestrel_market::Listing;
-use kestrel_protocol::{Config, Input, Machine, Role};
+use kestrel_protocol::{Config, HistoryPolicy, Input, Machine, Role};
 use kestrel_scenario::{Host, HostEvent, Lie, Lying, Move, Seen};
 use kestrel_traders::Statement;
 use kestrel_wallet::Offer;
@@ -261,6 +261,13 @@ impl Computer {
             seed: world.draw("machine", context.id, host.sockets.run()),
             records: host.records.clone(),
             takes_proofs: world.commons.proofs.are_on(),
+            history: HistoryPolicy {
+                key: u64::from_le_bytes(
+                    *world.draw("share", context.id, 0).first_chunk().expect("32 bytes"),
+                ),
+                bytes: world.commons.history.bytes.filter(|_| signer.is_none()),
+                ..world.commons.history
+            },
             // Not every provider has the memory.
             proves: signer.as_ref().is_some_and(|(id, _)| id % 2 == 0),
         };

@@ -31,8 +31,10 @@ mod world;
 
 use std::time::Duration;
 
+use kestrel_protocol::HistoryPolicy;
+use kestrel_protocol::limits::HISTORY_BYTES;
 use kestrel_scenario::{Action, Host, HostEvent, Report, Timeline};
-use kestrel_store::{LOG_BYTES, Limits};
+use kestrel_store::Limits;
 
 pub use load::Load;
 pub use phases::Breakdown;
@@ -57,8 +59,8 @@ pub enum Stores {
 pub struct Settings {
     pub stores: Stores,
     pub limits: Limits,
-    /// The cap on a lite node's bundle log.
-    pub log_bytes: u64,
+    /// How much history a lite node keeps. Each has a key of its own, and providers are archives.
+    pub history: HistoryPolicy,
     pub proofs: Proofs,
     /// Whether hosts start with the runs of the blocks that they have followed.
     pub stocked: bool,
@@ -81,10 +83,12 @@ impl Settings {
         });
         let own = (needs_disks || timeline.handles_wallets() || timeline.forges_proofs())
             && timeline.nodes.len() <= OWN_STORE_NODES;
+        let history_bytes =
+            timeline.run.history_mb.map_or(HISTORY_BYTES, |mb| mb.saturating_mul(1_000_000));
         Self {
             stores: if own { Stores::Own } else { Stores::Shared },
             limits: Limits::default(),
-            log_bytes: LOG_BYTES,
+            history: HistoryPolicy { bytes: Some(history_bytes), ..HistoryPolicy::default() },
             proofs: if timeline.forges_proofs() { Proofs::AsMeasured } else { Proofs::default() },
             stocked: true,
             erratic: false,
@@ -118,6 +122,8 @@ pub struct Outcome {
     /// How often those went back below their proofs, and the most bundles that disputes cost any one.
     pub proof_rollbacks: u64,
     pub most_disputed_bundles: u64,
+    /// The bytes of history that those of them sent that are providers, and that are lite nodes.
+    pub history_sent: (u64, u64),
 }
 
 /// Plays the timeline on the current rayon pool. A broken promise is in the report, not an error.

@@ -7,10 +7,11 @@ use anyhow::{Context, Result};
 use bitcoin::hashes::Hash;
 use kestrel_basechain::{FullNode, script};
 use kestrel_chain::{Bundle, Chain, Span};
+use kestrel_protocol::limits::HISTORY_BYTES;
 use kestrel_protocol::{Job, Resume, settled_spans};
 use kestrel_reference::Validator;
 use kestrel_scenario::{Start, Timeline};
-use kestrel_store::{Disk, LOG_BYTES, Limits, MemoryDisk, Options, Pin, Release};
+use kestrel_store::{Disk, Limits, MemoryDisk, Options, Pin, Release};
 use kestrel_traffic::{History, Load, Origin, Phase};
 use kestrel_worker::Worker;
 use rayon::prelude::*;
@@ -106,7 +107,7 @@ impl Past {
                 None => shared(&anchor, last),
                 Some(_) if start == Start::Empty => own_storage(&MemoryDisk::new()),
                 Some((_, disk)) => {
-                    let (disk, log_bytes) = (disk.fork(), Some(settings.log_bytes));
+                    let (disk, log_bytes) = (disk.fork(), settings.history.bytes);
                     let (mut worker, _) =
                         open_worker(&disk, &options, log_bytes, history.mark, settings.proofs)?;
                     for height in anchor.height() + 1..=last.height() {
@@ -206,7 +207,7 @@ fn replay_product(
 ) -> Result<Replayed> {
     let limits = Limits { overlay_changes: BULK_OVERLAY_CHANGES, ..options.limits };
     let archive = MemoryDisk::new();
-    let cap = (settings.stores == Stores::Shared).then_some(LOG_BYTES);
+    let cap = (settings.stores == Stores::Shared).then_some(HISTORY_BYTES);
     let options = Options { limits, ..options.clone() };
     let (worker, _) = open_worker(&archive, &options, cap, mark, settings.proofs)?;
     let tip = blocks.last().map_or(0, |block| block.chain.height());

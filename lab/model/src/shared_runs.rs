@@ -21,7 +21,8 @@ impl SharedRunLog {
         let spans = settled_spans(from, tip.height()).into_par_iter();
         let found: Vec<_> = spans.filter_map(|span| runs.best(tip, Span(span))).collect();
         let held = Arc::new(HeldRuns::new(found.iter().map(|(id, _)| *id)));
-        Self(RunInventory { held, bytes: found.iter().map(|(_, run)| run.bytes as u64).sum() })
+        let bytes = found.iter().map(|(_, run)| run.bytes as u64).sum();
+        Self(RunInventory { held, bytes, was_full: false })
     }
 
     pub fn inventory(&self) -> RunInventory {

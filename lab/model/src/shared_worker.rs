@@ -11,10 +11,10 @@ use bytes::Bytes;
 use kestrel_chain::{BlockId, Bundle, BundleError, Chain, Outline, Pool, Slice, Span};
 use kestrel_ledger::Proven;
 use kestrel_protocol::{
-    Done, Finding, Form, Heights, Job, PastBlock, Piece, Resume, RunId, RunVerdict, SliceSet,
-    Stall, Verdict,
+    Done, Finding, Form, Heights, HistoryPolicy, Job, PastBlock, Piece, Resume, RunId, RunVerdict,
+    SliceSet, Stall, Verdict,
 };
-use kestrel_store::{Limits, Stage};
+use kestrel_store::{BundleLog, Limits, Stage};
 use kestrel_worker::limits::POOL_BYTES;
 
 use crate::catalogue::{Catalogue, Mined, headers_after};
@@ -29,7 +29,7 @@ pub struct Commons {
     pub anchor: Chain,
     pub genesis_height: u32,
     pub snapshot_blocks: u32,
-    pub log_bytes: u64,
+    pub history: HistoryPolicy,
     pub proofs: Proofs,
     pub pools: Mutex<BTreeMap<Vec<BlockId>, Arc<SharedPool>>>,
 }
@@ -148,6 +148,23 @@ impl Saved {
             .collect()
     }
 
+    /// Drops the oldest bundles, until the rest fit in the space that the runs leave.
+    fn cap_log(&mut self, commons: &Commons) {
+        let Some(cap) = commons.history.bytes else { return };
+        let room = BundleLog::room(cap, self.runs.inventory().bytes);
+        let total = commons.mined(self.tip.id()).wire_total;
+        let is_too_old = |height: u32| {
+            let block = self.tip.ancestor(height);
+            block.is_some_and(|it| total - commons.mined(it.id()).wire_total > room)
+        };
+        // Every node starts with a whole history, so the search takes long strides.
+        let mut from = self.logged_from;
+        while total > room && is_too_old(from) {
+            from += [4_096, 256, 16].into_iter().find(|it| is_too_old(from + it)).unwrap_or(1);
+        }
+        self.logged_from = from;
+    }
+
     fn has_logged(&self, block: BlockId, commons: &Commons) -> bool {
         let mut tips = std::iter::once(&self.tip).chain(&self.abandoned);
         block.height >= self.logged_from && tips.any(|tip| commons.catalogue.is_on(block, tip))
@@ -185,7 +202,10 @@ pub struct SharedWorker {
 }
 
 impl SharedWorker {
-    pub fn open(saved: Saved, is_archive: bool, commons: &Commons) -> (Self, Resume) {
+    pub fn open(mut saved: Saved, is_archive: bool, commons: &Commons) -> (Self, Resume) {
+        if !is_archive {
+            saved.cap_log(commons);
+        }
         let ledger = commons.mined(saved.tip.id()).ledger;
         let plain = Resume::plain(saved.tip.clone(), ledger, saved.logged_from);
         let resume = Resume { proven: saved.proven, ..plain };
@@ -262,6 +282,15 @@ impl SharedWorker {
                 ));
             }
             Job::ReadSpan { span } => return Some(Done::SpanRead(self.last_of(span))),
+            Job::TrimRuns { spans, to_bytes } => {
+                for span in spans.into_iter().flatten().map(Span) {
+                    let is_over = self.saved.runs.inventory().bytes > to_bytes;
+                    if let Some(last) = is_over.then(|| self.last_of(span)).flatten() {
+                        self.saved.runs.remove(last, commons.runs());
+                    }
+                }
+                return Some(Done::Runs(self.saved.runs.inventory()));
+            }
             Job::ListRuns => return Some(Done::Runs(self.saved.runs.inventory())),
             Job::Apply { block } => return Some(self.apply(block.id(), commons)),
             Job::Rewind { toward } => return Some(self.rewind(&toward, false, commons)),
@@ -391,12 +420,8 @@ impl SharedWorker {
         }
         saved.logged_from =
             if is_proven { block.height + 1 } else { saved.logged_from.min(block.height) };
-        while !self.is_archive
-            && mined.wire_total > commons.log_bytes
-            && let Some(oldest) = saved.tip.ancestor(saved.logged_from)
-            && mined.wire_total - commons.mined(oldest.id()).wire_total > commons.log_bytes
-        {
-            saved.logged_from += 1;
+        if !self.is_archive {
+            saved.cap_log(commons);
         }
         Done::Applied {
             block,

@@ -95,7 +95,7 @@ impl Storage {
     pub fn open(&self, is_provider: bool, world: &World) -> anyhow::Result<(Jobs, Resume)> {
         Ok(match self {
             Storage::Own(own) => {
-                let cap = (!is_provider).then_some(world.commons.log_bytes);
+                let cap = world.commons.history.bytes.filter(|_| !is_provider);
                 let (mark, proofs) = (world.commons.mark, world.commons.proofs);
                 let (worker, resume) = open_worker(&own.disk, &world.store, cap, mark, proofs)?;
                 let wallet = WalletFile::new(Arc::new(own.disk.clone()), world.coin);

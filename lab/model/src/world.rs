@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use kestrel_liars::Break;
+use kestrel_protocol::HistoryPolicy;
 use kestrel_protocol::{NodeKey, Rules, Transport, Verifier};
 use kestrel_scenario::flow::{Control, Path};
 use kestrel_scenario::{Host, Line, Router, Tcp, Timeline};
@@ -113,7 +114,10 @@ impl World {
                 anchor: past.anchor.clone(),
                 genesis_height: past.options.genesis.block.height,
                 snapshot_blocks: settings.limits.snapshot_blocks,
-                log_bytes: settings.log_bytes,
+                history: HistoryPolicy {
+                    genesis_height: past.options.genesis.block.height,
+                    ..settings.history
+                },
                 proofs: settings.proofs,
                 pools: Default::default(),
             },

@@ -188,6 +188,11 @@ fn liars_who_dispute_true_proofs_cause_no_rollback_and_cost_a_block_each_at_most
 }
 
 #[test]
+fn every_promise_holds_while_relays_drop_and_fetch_their_shares_of_history() {
+    family("shares", 0..20);
+}
+
+#[test]
 fn every_promise_holds_under_random_faults_on_lossy_lines_behind_routers() {
     outcomes_of("homes".parse().unwrap(), (0..60).into_par_iter());
 }

@@ -25,6 +25,9 @@ pub struct Launch {
     /// The upload cap for its line at the start.
     /// `None` leaves the node to measure its uplink.
     pub upload_bytes_per_s: Option<u64>,
+    /// A lite node's disk space for history, if not the default.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history_mb: Option<u64>,
     /// Threads for checking large blocks, if not the product's default.
     pub threads: Option<usize>,
     pub provider: Option<ProviderLaunch>,

@@ -88,6 +88,7 @@ impl Role {
             listen: Layout::listen_address(stage.layout.peer_address(host)),
             is_reachable,
             upload_bytes_per_s: line.upload_cap(host, timeline.homes.is_some()),
+            history_mb: timeline.run.history_mb,
             // Where nodes outnumber the cores, more threads would only add switches. The few that have
             // proofs to check get a laptop's.
             threads: (provider.is_none() && stage.layout.my_nodes().len() > cores()).then_some(

@@ -193,11 +193,13 @@ pub struct Run {
     pub linger_s: f64,
     /// How long an undisturbed node with an honest provider may take to get ready.
     pub give_up_s: f64,
+    /// The lite nodes' `--history-mb`. With less than the default, a short history is shared out like a long one.
+    pub history_mb: Option<u64>,
 }
 
 impl Default for Run {
     fn default() -> Self {
-        Run { nodes: 200_000, real_nodes: 1_000, linger_s: 2.0, give_up_s: 300.0 }
+        Run { nodes: 200_000, real_nodes: 1_000, linger_s: 2.0, give_up_s: 300.0, history_mb: None }
     }
 }
 

@@ -9,6 +9,7 @@ mod location;
 mod ports;
 mod readiness;
 mod session;
+mod share_key;
 mod socket;
 
 use std::collections::BTreeMap;

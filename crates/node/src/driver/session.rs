@@ -71,6 +71,11 @@ impl Session {
             seed: random()?,
             takes_proofs: config.takes_proofs(),
             proves: config.prover.is_some(),
+            history: kestrel_protocol::HistoryPolicy {
+                key: super::share_key::load(&*driver.disk)?,
+                genesis_height: config.network.genesis.block.height,
+                ..config.history
+            },
             records: blame::load(&*driver.disk, &roster),
         };
         let (jobs, resume) = Jobs::start(handle.clone(), ledger)?;

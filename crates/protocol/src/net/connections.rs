@@ -44,6 +44,8 @@ impl Machine {
     }
 
     fn serve_dialler(&mut self) {
+        let history = if self.signer.is_none() { self.needs_of_history() } else { [None; 2] };
+        self.spare_providers(history);
         loop {
             let needs = match &self.signer {
                 Some(it) => Needs::Provider { id: it.id, has_source: it.source.is_some() },
@@ -53,13 +55,25 @@ impl Machine {
                     flows_earned: self.downloads.flows_earned(),
                     stuck_since: self.stuck_since(),
                     is_starved: self.is_starved(),
+                    history,
                     is_checking: self.downloads.is_checking(),
                 }),
             };
             let (peers, roster, target) = (&self.peers, &self.check.roster, &self.target);
             let (now, lateness) = (self.out.now, self.out.lateness);
             let reach = self.reach.profile().reach;
-            let view = View { now, lateness, peers, roster, target, reach, needs };
+            let (downloads, takes_proofs) = (&self.downloads, self.takes_proofs());
+            let view = View {
+                now,
+                lateness,
+                peers,
+                roster,
+                target,
+                downloads,
+                takes_proofs,
+                reach,
+                needs,
+            };
             match self.dialler.poll(&view, &mut self.out.rng) {
                 None => return,
                 Some(dialler::Action::Dial(Target::Source, errand)) => {
@@ -193,10 +207,15 @@ impl Machine {
         }
         peer.nonce = hello.nonce.map(|nonce| (nonce, self.out.now));
         self.out.send(id, Message::Hello(hello));
-        if peer.errand == Errand::Fetch {
-            self.out.send(id, Message::Subscribe(Feed::Nothing));
-            if peer.kind == Kind::Provider {
-                peer.asked_for_peers = true;
+        if let Errand::Lookup(need) = peer.errand {
+            self.look_up_holders(id, need.span);
+        } else if peer.errand == Errand::Fetch {
+            let is_provider = peer.kind == Kind::Provider;
+            peer.asked_for_peers = is_provider;
+            if !is_provider || self.needs_providers_for_recent_history() {
+                self.out.send(id, Message::Subscribe(Feed::Nothing));
+            }
+            if is_provider {
                 self.out.send(id, Message::GetPeers);
             }
         }
@@ -232,7 +251,8 @@ impl Machine {
         let now = self.out.now;
         while let Some(id) = self.peers.poll_expired(now) {
             let peer = &self.peers[&id];
-            let owes = self.downloads.is_owed_by(id) || self.uploads.owes(id);
+            let fills = peer.errand == Errand::Fetch && self.stocker.filling.is_fetching();
+            let owes = fills || self.downloads.is_owed_by(id) || self.uploads.owes(id);
             let is_asked = self.calls.is_calling(id) || self.exchanges.is_using(id);
             if peer.is_greeted() && (peer.is_busy() || owes || is_asked) {
                 self.peers.review_at(id, now + SLOW_DIAL);

@@ -11,8 +11,8 @@ use super::admission::{Applicant, Members, Seat};
 use super::peer::{Errand, Kind, Phase};
 use super::reach::{Report, Reporter};
 use crate::limits::{
-    FRESH_BLOCKS, KEPT_PROVIDERS, MAX_REFERRALS, OUTBOUND_RELAYS, PUNCHED_RELAYS, RESCUE_RELAYS,
-    VISIT_LINGER,
+    FRESH_BLOCKS, KEPT_PROVIDERS, MAX_LISTED_RANGES, MAX_REFERRALS, OUTBOUND_RELAYS,
+    PUNCHED_RELAYS, RESCUE_RELAYS, VISIT_LINGER,
 };
 use crate::{
     Admission, Event, Feed, Hello, Machine, Message, Origin, PeerId, Reach, Shares, Target,
@@ -88,7 +88,9 @@ impl Machine {
                 false => Vec::new(),
             };
         let roster_number = self.rules.roster_number;
-        let welcome = Welcome { roster_number, admission, fresh, referrals, seen };
+        let is_probed = self.signer.is_none() && hello.provider.is_some();
+        let runs = is_probed.then(|| self.stocker.held().limited(MAX_LISTED_RANGES));
+        let welcome = Welcome { roster_number, admission, fresh, referrals, seen, runs };
         self.out.send(id, Message::Welcome(Box::new(welcome)));
 
         if admission == Admission::Visitor {
@@ -180,7 +182,11 @@ impl Machine {
         peer.phase = Phase::Visitor;
         peer.last_message_at = self.out.now;
         if errand == Errand::Probe {
-            return self.close(id);
+            let holdings = peer.address.zip(welcome.runs);
+            self.close(id);
+            return holdings
+                .into_iter()
+                .for_each(|(at, runs)| self.directory.on_holdings(at, &runs));
         }
         self.dialler.book.learn(&welcome.referrals);
         self.take_report(id, welcome.seen);
@@ -201,16 +207,24 @@ impl Machine {
                 .fetch_from(&welcome.referrals[..welcome.referrals.len().min(RESCUE_RELAYS)]);
         } else if errand == Errand::Fetch {
             self.enlist_visited(id);
-            self.downloads.put_on_standby(self.out.now, id);
+            // The node's own relays may have none of the old history that this host is visited for.
+            if self.needs_of_history()[0].is_none() {
+                self.downloads.put_on_standby(self.out.now, id);
+            }
         }
         // A relay that has no place for this node can still introduce it to another.
         let may_introduce = !admitted
             && provider.is_none()
             && self.peers.get(&id).is_some_and(|peer| peer.said.reach == Reach::Punched);
-        let linger =
-            if errand == Errand::Call || may_introduce { VISIT_LINGER } else { Duration::ZERO };
+        let linger = if matches!(errand, Errand::Call | Errand::Lookup(_)) || may_introduce {
+            VISIT_LINGER
+        } else {
+            Duration::ZERO
+        };
         self.peers.keep_until(id, self.out.now + linger);
-        if let Some(provider) = provider.filter(|_| errand == Errand::Fetch) {
+        if let Some(provider) =
+            provider.filter(|_| matches!(errand, Errand::Fetch | Errand::Lookup(_)))
+        {
             self.dialler.on_visit_served(provider);
         }
         if let (Some(provider), Some(nonce), Some(fresh)) = (provider, nonce, welcome.fresh) {
@@ -235,7 +249,7 @@ impl Machine {
     /// A host that is only visited supplies blocks too. A node that is far behind leaves the newest
     /// blocks to the swarm, which has them by then.
     fn enlist_visited(&mut self, id: PeerId) {
-        let ceiling = self.is_far_behind().then(|| self.target.height() - FRESH_BLOCKS);
+        let ceiling = self.is_far_behind().then(|| self.expected_height() - FRESH_BLOCKS);
         self.enlist(id);
         self.downloads.supplier_mut(id).into_iter().for_each(|supplier| supplier.ceiling = ceiling);
     }
@@ -252,7 +266,7 @@ impl Machine {
                 self.balancer.replaced_by(id).is_some_and(|old| self.peers.contains(&old));
             return peer.errand == Errand::Join && (relays < OUTBOUND_RELAYS || replaces);
         };
-        if matches!(peer.errand, Errand::Call | Errand::Fetch)
+        if matches!(peer.errand, Errand::Call | Errand::Fetch | Errand::Lookup(_))
             || self.peers.member_provider(provider).is_some()
         {
             return false;

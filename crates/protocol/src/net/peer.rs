@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use super::dialler::Lineage;
+use super::dialler::{Lineage, Need};
 use super::feeds::PeerFeed;
 use crate::limits::{GREETING_TIMEOUT, VISIT_LINGER, VISITOR_IDLE};
 use crate::sync::headers::PeerHeaders;
@@ -47,6 +47,8 @@ pub(crate) enum Errand {
     Rescue,
     /// For history alone, as a visitor, when the node's own peers are not enough.
     Fetch,
+    /// To ask a provider who holds old history. The visit becomes a `Fetch` if too few do.
+    Lookup(Need),
     /// A provider finds out whether a node can be reached.
     Probe,
 }

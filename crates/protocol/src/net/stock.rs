@@ -13,10 +13,11 @@ use kestrel_chain::{BlockId, Span};
 
 use super::download::Scheduler;
 use super::proving::Turns;
+use crate::history::{Filling, Retention};
 use crate::limits::STOCKING_GAP;
 use crate::outbox::Outbox;
 use crate::timing::{Alarm, jitter};
-use crate::{HeldRuns, Job, RunId, RunInventory, SliceSet};
+use crate::{HeldRuns, HistoryPolicy, Job, RunId, RunInventory, SliceSet};
 
 /// What the stocker reads of the rest of the machine.
 pub(crate) struct View<'a> {
@@ -25,6 +26,8 @@ pub(crate) struct View<'a> {
     pub buildable: Range<u32>,
     pub tip: u32,
     pub takes_proofs: bool,
+    /// Whether others can find this host when they look for old runs, so that it should fetch its share.
+    pub is_listed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,6 +50,8 @@ enum Listing {
 }
 
 pub(crate) struct Stocker {
+    pub retention: Retention,
+    pub filling: Filling,
     inventory: RunInventory,
     listing: Listing,
     task: Option<(Span, Step)>,
@@ -58,10 +63,21 @@ pub(crate) struct Stocker {
 }
 
 impl Stocker {
-    pub fn new(turns: Option<Turns>, out: &mut Outbox) -> Self {
+    pub fn new(turns: Option<Turns>, policy: HistoryPolicy, out: &mut Outbox) -> Self {
         out.job(Job::ListRuns);
         let (inventory, task, tried) = Default::default();
-        Self { inventory, listing: Listing::Running, task, tried, turns, alarm: Alarm::silent() }
+        let (retention, filling) =
+            (Retention::new(policy), Filling::new(out.now + policy.share_delay));
+        Self {
+            retention,
+            filling,
+            inventory,
+            listing: Listing::Running,
+            task,
+            tried,
+            turns,
+            alarm: Alarm::silent(),
+        }
     }
 
     pub fn held(&self) -> &Arc<HeldRuns> {
@@ -80,15 +96,29 @@ impl Stocker {
     }
 
     /// Returns whether the runs that the node can offer have changed.
-    pub fn on_listed(&mut self, out: &mut Outbox, inventory: RunInventory) -> bool {
-        if std::mem::replace(&mut self.listing, Listing::Current) == Listing::Overtaken {
+    pub fn on_listed(&mut self, out: &mut Outbox, inventory: RunInventory, tip: u32) -> bool {
+        if inventory.was_full {
+            self.retention.on_disk_full(&inventory);
+        }
+        let was = std::mem::replace(&mut self.listing, Listing::Current);
+        if let Some(trim) = self.retention.trim(&inventory, tip) {
+            out.job(trim);
+            self.listing = Listing::Running;
+        } else if was == Listing::Overtaken {
             self.on_log_changed(out);
         }
         self.look_soon(out);
         std::mem::replace(&mut self.inventory, inventory).held != self.inventory.held
     }
 
+    /// The ledger cannot be written, perhaps for want of the space that runs take.
+    pub fn on_disk_full(&mut self, out: &mut Outbox) {
+        self.retention.on_disk_full(&self.inventory);
+        self.on_log_changed(out);
+    }
+
     pub fn on_ledger_moved(&mut self, out: &mut Outbox, tip: u32) {
+        self.retention.on_block();
         self.tried.clear();
         // The worker drops a span's run when it applies another branch's block in place of the last.
         if Span::of(tip).last() == tip && self.held().has_any(Span::of(tip)) {
@@ -99,7 +129,7 @@ impl Stocker {
 
     /// The wait keeps this work away from a new block, and a fleet from acting in step.
     pub fn look_soon(&mut self, out: &mut Outbox) {
-        if self.alarm.at() == Duration::MAX {
+        if self.alarm.at() > out.now + STOCKING_GAP {
             self.alarm.set(out.now + jitter(&mut out.rng, STOCKING_GAP));
         }
     }
@@ -166,28 +196,57 @@ impl Stocker {
         if self.task.is_some() {
             return;
         }
-        let step = |(span, proven): (Span, bool)| {
-            let is_whole = !view.buildable.contains(&span.0);
-            match proven {
-                true if held.proven.contains(span) || !view.takes_proofs => None,
-                false if held.has_any(span) => None,
-                false if !is_whole => Some(Step::Building),
-                _ => view
-                    .downloads
-                    .is_offered(span, proven)
-                    .then_some(Step::Reading { proven, is_whole }),
-            }
+        let Some(((span, proven), step)) = self.next_task(&view) else {
+            return self.seek(&view, out);
         };
-        let wanted = view.buildable.clone().rev().map(Span);
-        let next = (wanted.flat_map(|span| [(span, true), (span, false)]))
-            .filter(|form| !self.tried.contains(form))
-            .find_map(|form| Some((form, step(form)?)));
-        let Some(((span, proven), step)) = next else { return };
+        if matches!(step, Step::Reading { is_whole: true, .. }) {
+            self.filling.on_fetch();
+        }
         self.tried.insert((span, proven));
         self.task = Some((span, step));
         out.job(match step {
             Step::Building => Job::BuildRun { span, front: None },
             _ => Job::ReadSpan { span },
         });
+    }
+
+    /// A run that can't be built from bundles is fetched only in the era that is being filled.
+    fn next_task(&self, view: &View) -> Option<((Span, bool), Step)> {
+        let (held, policy) = (&self.inventory.held, &self.retention.policy);
+        let sought = self.filling.sought().filter(|_| self.retention.has_room(&self.inventory));
+        let filled = sought.map(|span| policy.era_of(span));
+        let step = |(span, proven): (Span, bool)| {
+            let is_whole = !view.buildable.contains(&span.0);
+            let is_offered = || view.downloads.is_offered(span, proven);
+            match proven {
+                _ if is_whole && Some(policy.era_of(span)) != filled => None,
+                true if held.proven.contains(span) || !view.takes_proofs => None,
+                false if held.has_any(span) => None,
+                false if !is_whole => Some(Step::Building),
+                _ => is_offered().then_some(Step::Reading { proven, is_whole }),
+            }
+        };
+        let wanted = self.retention.wanted(&self.inventory, view.tip);
+        (wanted.flat_map(|span| [(span, true), (span, false)]))
+            .filter(|form| !self.tried.contains(form))
+            .find_map(|form| Some((form, step(form)?)))
+    }
+
+    /// Turns to an era of the host's share that it lacks.
+    fn seek(&mut self, view: &View, out: &mut Outbox) {
+        let is_offered = |span, proven| {
+            view.downloads.is_offered(span, proven) && !self.tried.contains(&(span, proven))
+        };
+        let missing = (self.retention.wanted(&self.inventory, view.tip))
+            .filter(|span| !self.inventory.held.has_any(*span) && !view.buildable.contains(&span.0))
+            .map(|span| {
+                (span, is_offered(span, false) || view.takes_proofs && is_offered(span, true))
+            });
+        let may_seek = view.is_listed && self.retention.has_room(&self.inventory);
+        if (may_seek || self.filling.sought().is_some())
+            && self.filling.on_idle((out.now, &mut self.alarm), &mut out.rng, missing)
+        {
+            self.look_soon(out);
+        }
     }
 }

@@ -25,6 +25,7 @@ impl Machine {
             buildable: settled_spans(self.replay.held_from, tip),
             tip,
             takes_proofs,
+            is_listed: self.signer.is_some() || self.reach.profile().reach.is_dialable(),
         });
         self.stocker.run(view, &mut self.out);
     }
@@ -32,6 +33,9 @@ impl Machine {
     pub(crate) fn on_holds_runs(&mut self, id: PeerId, runs: Arc<HeldRuns>) {
         if runs.has_more_ranges_than(MAX_OFFERED_RANGES) {
             return self.expel(id);
+        }
+        if let Some(address) = self.peers.get(&id).and_then(|peer| peer.dialable_at()) {
+            self.directory.on_holdings(address, &runs);
         }
         // A leaf becomes a supplier by offering history. To a provider, a member supplies only runs.
         if self.peers.get(&id).is_some_and(|peer| peer.is_member()) {
@@ -42,7 +46,7 @@ impl Machine {
     }
 
     pub(crate) fn on_runs_listed(&mut self, inventory: RunInventory) {
-        if self.stocker.on_listed(&mut self.out, inventory) {
+        if self.stocker.on_listed(&mut self.out, inventory, self.replay.tip.height()) {
             self.fetch(Scheduler::on_chain_changed);
             self.serve(Uploader::on_runs_changed);
         }

@@ -338,6 +338,7 @@ impl Bench {
             Message::Hello(hello) => {
                 let fresh = hello.nonce.map(|nonce| self.sign(provider, Some(nonce)));
                 let welcome = Welcome {
+                    runs: None,
                     seen: seen(),
                     roster_number: 0,
                     admission: if script.full { Admission::Visitor } else { Admission::Needed },

@@ -192,8 +192,14 @@ impl Fleet {
             Message::Hello(hello) => {
                 let fresh = hello.nonce.map(|nonce| self.sign(provider, Some(nonce)));
                 let (admission, referrals) = (Admission::Needed, Vec::new());
-                let welcome =
-                    Welcome { roster_number: 0, admission, fresh, referrals, seen: seen() };
+                let welcome = Welcome {
+                    runs: None,
+                    roster_number: 0,
+                    admission,
+                    fresh,
+                    referrals,
+                    seen: seen(),
+                };
                 vec![Message::Welcome(Box::new(welcome)), Message::Holds { from: 0, to: tip.id() }]
             }
             Message::GetHeaders { .. } if self.headers_withheld => vec![],

@@ -223,7 +223,8 @@ impl Provider {
                 }
             }
             Output::Job(Job::ListRuns) => {
-                let inventory = RunInventory { held: self.logged.clone(), bytes: 0 };
+                let inventory =
+                    RunInventory { held: self.logged.clone(), bytes: 0, was_full: false };
                 self.inputs.push_back(Input::Done(Done::Runs(inventory)));
             }
             Output::Job(job) => self.jobs.push(job),

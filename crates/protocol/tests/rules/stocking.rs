@@ -36,7 +36,7 @@ impl Provider {
 
     fn lists(&mut self, held: Arc<HeldRuns>) {
         self.logged = held.clone();
-        self.give(Input::Done(Done::Runs(RunInventory { held, bytes: 0 })));
+        self.give(Input::Done(Done::Runs(RunInventory { held, bytes: 0, was_full: false })));
     }
 
     fn pause(&mut self) {

@@ -223,8 +223,14 @@ impl Leaf {
                 let claim =
                     Claim { provider: 0, block, ledger, time_ms, dissents, nonce, annex: None };
                 let fresh = nonce.map(|_| claim.sign(&NETWORK, &key(0)));
-                let welcome =
-                    Welcome { roster_number: 0, admission, fresh, referrals, seen: seen() };
+                let welcome = Welcome {
+                    runs: None,
+                    roster_number: 0,
+                    admission,
+                    fresh,
+                    referrals,
+                    seen: seen(),
+                };
                 Message::Welcome(Box::new(welcome))
             }
             Message::GetHeaders { want, locator } => self.blocks.headers(want, &locator),

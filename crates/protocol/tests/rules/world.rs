@@ -37,7 +37,8 @@ pub fn at(elapsed: Duration) -> Now {
 
 /// A host's answer to a `Hello` that had no nonce, or that it declines to sign.
 pub fn welcome(admission: Admission, referrals: Vec<SocketAddr>) -> Message {
-    let welcome = Welcome { roster_number: 0, admission, fresh: None, referrals, seen: seen() };
+    let welcome =
+        Welcome { runs: None, roster_number: 0, admission, fresh: None, referrals, seen: seen() };
     Message::Welcome(Box::new(welcome))
 }
 
@@ -183,6 +184,7 @@ impl Blocks {
             seed: [1; 32],
             records,
             takes_proofs: true,
+            history: HistoryPolicy::default(),
             proves: true,
         };
         Machine::new(config, resume, verifier, at(start))

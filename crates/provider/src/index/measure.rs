@@ -109,4 +109,20 @@ fn what_a_lookup_costs() {
         let (time, up, down, hits) = runs.sorted().nth(4).unwrap();
         println!("{blocks} blocks: {up} bytes up, {down} down, {hits} hits, {time:?}");
     }
+
+    let disk = index.disk.clone();
+    drop(index);
+    for wallet in 0..3 {
+        for file in disk.list().unwrap() {
+            let input = format!("if={}", folder.path().join(file.name).display());
+            let evict = ["iflag=nocache", "count=0", "status=none", &input];
+            assert!(std::process::Command::new("dd").args(evict).status().unwrap().success());
+        }
+        let index = Index::new(disk.clone(), 0);
+        index.load().unwrap();
+        let lookup = Lookup::new(0..=LOOKUP_BLOCKS - 1, LOOKUP_BLOCKS, &random(wallet, WATCHED));
+        let started = Instant::now();
+        index.look_up(&lookup, &chain).unwrap();
+        println!("{LOOKUP_BLOCKS} blocks from a cold disk: {:?}", started.elapsed());
+    }
 }

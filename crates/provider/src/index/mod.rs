@@ -83,8 +83,12 @@ impl Index {
     }
 
     fn map(&self, span: Span) -> io::Result<Segment> {
-        Segment::new(span, self.disk.map(&span.file_name())?)
-            .ok_or(io::ErrorKind::InvalidData.into())
+        let bytes = self.disk.map(&span.file_name())?;
+        // The largest segments are never merged, and are too many to stay in memory.
+        if span.last.height - span.first >= SEGMENT_BLOCKS[SEGMENT_BLOCKS.len() - 2] {
+            kestrel_store::expect_random_reads(&bytes);
+        }
+        Segment::new(span, bytes).ok_or(io::ErrorKind::InvalidData.into())
     }
 
     fn segments(&self) -> MutexGuard<'_, BTreeMap<u32, Arc<Segment>>> {

@@ -62,6 +62,10 @@ pub fn rpc(base: &Process) -> Rpc {
 
 impl Bench {
     pub fn new(providers: u8) -> Self {
+        Self::with_history(providers, 120, LOAD)
+    }
+
+    pub fn with_history(providers: u8, blocks: u32, load: Load) -> Self {
         let _ = tracing_subscriber::fmt().with_test_writer().try_init();
         let history = History {
             seed: 1,
@@ -69,7 +73,7 @@ impl Bench {
             mark: 0x4b,
             live_outputs: 2_000,
             end_time: SystemClock.wall().as_secs() as u32,
-            phases: vec![Phase { blocks: 120, load: LOAD }],
+            phases: vec![Phase { blocks, load }],
         };
         let mut world = World::new(&history);
         let roster = Roster { number: 1, providers: (0..providers).map(listed).collect() };
@@ -110,10 +114,13 @@ impl Bench {
     }
 
     pub fn relay_with(&self, name: &str, hooks: Hooks) -> Node {
+        self.relay_from(self.config(name), hooks)
+    }
+
+    pub fn relay_from(&self, config: Config, hooks: Hooks) -> Node {
         // Locked first, since a provider may call back before `start` has returned.
         let mut ports = self.ports.0.lock().unwrap();
-        let node =
-            Node::start(Config { listen: Some(ANY_PORT), ..self.config(name) }, hooks).unwrap();
+        let node = Node::start(Config { listen: Some(ANY_PORT), ..config }, hooks).unwrap();
         let address = node.listen_address().unwrap();
         ports.insert(address, address);
         node

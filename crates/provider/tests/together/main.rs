@@ -5,6 +5,7 @@ mod bench;
 mod callers;
 mod filters;
 mod following;
+mod history;
 mod release;
 mod roster;
 #[cfg(unix)]

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use kestrel_basechain::Order;
 use kestrel_ledger::Tokens;
 use kestrel_node::{Audit, Config, Error, Hooks, Node, store_options};
+use kestrel_protocol::HistoryPolicy;
 use kestrel_protocol::{Command, Input, Machine, Message, Now, Tap};
 use kestrel_store::{Folder, MemoryDisk, Pin, Release, Stage, Store};
 use kestrel_traffic::{Payment, World};
@@ -59,8 +60,12 @@ fn provider_from(bench: &Bench, snapshot: PathBuf) -> Node {
     bench.provider_with(0, config, rpc(&bench.base), bench.hooks())
 }
 
+fn everything() -> HistoryPolicy {
+    HistoryPolicy { bytes: None, ..HistoryPolicy::default() }
+}
+
 fn archive(bench: &Bench) -> Node {
-    let config = Config { bundle_bytes: None, ..bench.config("p0") };
+    let config = Config { history: everything(), ..bench.config("p0") };
     bench.provider_with(0, config, rpc(&bench.base), bench.hooks())
 }
 
@@ -139,7 +144,7 @@ fn an_archive_keeps_the_blocks_under_the_snapshot_that_it_was_given() {
     let mut bench = Bench::new(1);
     let shipped = pin_release(&mut bench, false);
     let config =
-        Config { bundle_bytes: None, snapshot: Some(shipped.clone()), ..bench.config("p0") };
+        Config { history: everything(), snapshot: Some(shipped.clone()), ..bench.config("p0") };
     let archive = bench.provider_with(0, config, rpc(&bench.base), bench.hooks());
     expect_whole(&bench, "p0", &std::fs::read(shipped).unwrap());
     bench.expect_current(&archive);

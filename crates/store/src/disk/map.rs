@@ -33,6 +33,16 @@ pub fn map_file(path: &Path) -> io::Result<Bytes> {
     Ok(Bytes::from_owner(map))
 }
 
+/// Says that a mapped file will be read a page here and a page there. The system would otherwise read
+/// 128 KiB or more around each. It does nothing to bytes that do not start a page.
+pub fn expect_random_reads(bytes: &Bytes) {
+    // SAFETY: this advice changes no memory, and the range lies within one live allocation.
+    #[cfg(unix)]
+    unsafe {
+        libc::madvise(bytes.as_ptr().cast_mut().cast(), bytes.len(), libc::MADV_RANDOM);
+    }
+}
+
 /// Makes the program start again in place, with the same process id and arguments, when it touches
 /// a mapped page that the device can't read or that was cut off its file. To the store that is a
 /// crash like any other. The new program reads each file through before mapping it, and so meets

@@ -26,6 +26,8 @@ pub struct Runs {
     have_proofs_ended: AtomicBool,
     /// The run that was last read for one of its blocks, since its neighbours usually follow.
     decoded: Mutex<Option<(BlockId, Run)>>,
+    /// A write has failed since the last listing.
+    was_full: AtomicBool,
 }
 
 /// Only runs whose proofs have passed are logged, and the log checks its own pages.
@@ -49,6 +51,7 @@ impl Runs {
             replays_proofs,
             have_proofs_ended: false.into(),
             decoded: Mutex::default(),
+            was_full: false.into(),
         }
     }
 
@@ -63,7 +66,23 @@ impl Runs {
 
     pub fn inventory(&self) -> RunInventory {
         let held = Arc::new(HeldRuns::new(self.log.runs().iter().map(id_of)));
-        RunInventory { held, bytes: self.log.bytes() }
+        RunInventory { held, bytes: self.bytes(), was_full: self.was_full.swap(false, SeqCst) }
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.log.bytes()
+    }
+
+    /// Drops the runs of these spans, in this order, until the rest take at most `to_bytes`.
+    pub(crate) fn trim(&self, spans: impl Iterator<Item = Span>, to_bytes: u64) {
+        let mut bytes = self.bytes();
+        for run in spans.filter_map(|span| self.log.get(span.last())) {
+            if bytes <= to_bytes {
+                break;
+            }
+            bytes = bytes.saturating_sub(run.file_bytes());
+            self.log.retain(|other| *other != run);
+        }
     }
 
     /// A failure costs only a later fetch, since the ledger needs no log to go on.
@@ -71,6 +90,7 @@ impl Runs {
         let record = [&cut.to_bytes(), &run.wire()[..]].concat();
         if let Err(error) = self.log.put(last, run.rests_on_proof(), &record) {
             tracing::warn!(block = %last, %error, "can't log a run");
+            self.was_full.store(true, SeqCst);
         }
         // The check of this run may have begun before proofs were ended.
         if self.have_proofs_ended.load(SeqCst) {

@@ -120,9 +120,12 @@ impl Composer<'_> {
             }
             Kind::GetFalseProof => Message::GetFalseProof,
             Kind::FalseProof => Message::FalseProof(self.piece()),
-            Kind::HoldsRuns => {
-                Message::HoldsRuns(Arc::new(HeldRuns { proven: self.spans(), bare: self.spans() }))
-            }
+            Kind::HoldsRuns => Message::HoldsRuns(self.runs()),
+            Kind::GetHolders => Message::GetHolders {
+                span: Span::of(block.height),
+                takes_proofs: self.style.random(),
+            },
+            Kind::Holders => Message::Holders(self.several(0, 17, Self::address)),
             Kind::GetRun => Message::GetRun {
                 run: self.run(block),
                 parts: slices,
@@ -145,6 +148,10 @@ impl Composer<'_> {
             Some(Message::GetRun { run, .. } | Message::RunPart { run, .. }) => *run,
             _ => RunId { last, proven: self.style.random() },
         }
+    }
+
+    fn runs(&mut self) -> Arc<HeldRuns> {
+        Arc::new(HeldRuns { proven: self.spans(), bare: self.spans() })
     }
 
     fn spans(&mut self) -> SpanSet {
@@ -259,6 +266,7 @@ impl Composer<'_> {
             fresh: self.style.random_bool(0.8).then(|| Arc::unwrap_or_clone(fresh)),
             referrals: self.several(0, 5, Self::address),
             seen: self.address(),
+            runs: self.maybe(Self::runs),
         }
     }
 

@@ -75,4 +75,6 @@ kinds! {
     NoRun: 1,
     CancelRun: 1,
     Rate: 1,
+    GetHolders: 1,
+    Holders: 1,
 }

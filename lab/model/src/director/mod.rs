@@ -133,7 +133,13 @@ impl<'a> Director<'a> {
         let running =
             (0..self.world.places.len()).filter_map(|id| self.engine.host(id as HostId).process());
         let stats: Vec<_> = running.map(Process::stats).collect();
+        let sent = |ids: std::ops::Range<usize>| -> u64 {
+            let processes = ids.filter_map(|id| self.engine.host(id as HostId).process());
+            processes.map(|it| it.stats().history_bytes_sent).sum()
+        };
+        let providers = self.world.keys.len();
         Ok(Outcome {
+            history_sent: (sent(0..providers), sent(providers..self.world.places.len())),
             blocks_from_runs: stats.iter().map(|it| it.blocks_from_runs).sum(),
             proof_rollbacks: stats.iter().map(|it| it.proof_rollbacks).sum(),
             most_disputed_bundles: stats.iter().map(|it| it.disputed_bundles).max().unwrap_or(0),

@@ -7,7 +7,7 @@ use kestrel_scenario::Timeline;
 use rand_chacha::ChaCha8Rng;
 
 use super::storm::Storm;
-use super::{crowds, forgers, general, markets, providers, releases, runs, wallets};
+use super::{crowds, forgers, general, markets, providers, releases, runs, shares, wallets};
 use crate::{Proofs, Stores};
 
 /// Which faults a seed is spent on.
@@ -28,6 +28,8 @@ pub(super) struct Tuning {
     pub may_be_erratic: bool,
     pub proofs: Proofs,
     pub stocked: bool,
+    /// A lite node's disk space for history, if it is not to be drawn.
+    pub history_bytes: Option<u64>,
 }
 
 impl Tuning {
@@ -37,6 +39,7 @@ impl Tuning {
         may_be_erratic: true,
         proofs: if PROOFS_BY_DEFAULT { Proofs::Tiny } else { Proofs::Off },
         stocked: true,
+        history_bytes: None,
     };
     pub const STEADY: Self = Self { may_be_erratic: false, ..Self::USUAL };
 }
@@ -66,6 +69,7 @@ impl Mix {
         runs::RUNS,
         forgers::FORGERS,
         forgers::DISPUTERS,
+        shares::SHARES,
     ];
 
     /// The command that plays one seed.

@@ -11,12 +11,15 @@ mod mix;
 mod providers;
 mod releases;
 mod runs;
+mod shares;
 mod storm;
 mod wallets;
 
 use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
 
+use kestrel_protocol::HistoryPolicy;
 use kestrel_scenario::{Event, Limits, Line, Mode, NodeSpec, Run, Size, Start, Timeline, World};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -58,7 +61,12 @@ impl Trial {
                 mapped_changes: (seed % 5) as usize * 10,
                 ..Default::default()
             },
-            log_bytes: 1 << rng.random_range(13..22),
+            history: HistoryPolicy {
+                bytes: tuning.history_bytes.or(Some(1 << rng.random_range(13..22))),
+                era_spans: 1 + (seed % 2) as u32,
+                share_delay: Duration::from_secs(seed % 7),
+                ..HistoryPolicy::default()
+            },
             erratic: rng.random_bool(0.5) && tuning.may_be_erratic,
             ..Settings::new(&timeline)
         };

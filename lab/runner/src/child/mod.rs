@@ -17,6 +17,7 @@ use kestrel_liars::{Liar, Replayed, Switch};
 use kestrel_market::Listing;
 use kestrel_network::Network;
 use kestrel_node::{Config, Handle, Hooks, Market, Node};
+use kestrel_protocol::HistoryPolicy;
 use kestrel_provider::{Login, Rpc};
 use kestrel_scenario::{Lie, Router};
 use serde::Serialize;
@@ -106,6 +107,10 @@ pub fn run() -> Result<()> {
         tap: Box::new(MeteredTap::new(liar, controls.meter.clone())),
     };
     let defaults = Config::new(&launch.folder, network);
+    let history_bytes = launch
+        .history_mb
+        .filter(|_| launch.provider.is_none())
+        .map(|mb| mb.saturating_mul(1_000_000));
     let config = Config {
         snapshot: launch.release_snapshot,
         api: Some(launch.api),
@@ -116,6 +121,10 @@ pub fn run() -> Result<()> {
         }),
         public_port: Some(launch.listen.port()),
         upload_rate: launch.upload_bytes_per_s,
+        history: HistoryPolicy {
+            bytes: history_bytes.or(defaults.history.bytes),
+            ..defaults.history
+        },
         threads: launch.threads.unwrap_or(defaults.threads),
         run_proofs: launch.run_proofs,
         ..defaults

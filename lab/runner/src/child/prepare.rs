@@ -11,9 +11,9 @@ use kestrel_chain::{BlockId, Bundle, RUN_BLOCKS, Run, Span};
 use kestrel_ledger::{Owner, apply};
 use kestrel_network::{Network, Release as Pinned};
 use kestrel_proof::RunVerifier;
-use kestrel_protocol::limits::SETTLED_BLOCKS;
+use kestrel_protocol::limits::{HISTORY_BYTES, SETTLED_BLOCKS};
 use kestrel_protocol::settled_spans;
-use kestrel_store::{BundleLog, Folder, LOG_BYTES, Options, Release, RunLog, Stage, Store};
+use kestrel_store::{BundleLog, Folder, Options, Release, RunLog, Stage, Store};
 use kestrel_traffic::{Block, World};
 use kestrel_worker::{CheckedRun, Runs};
 
@@ -58,7 +58,7 @@ impl Replica {
         if logged {
             let log = match self.log.take() {
                 Some(log) => log,
-                None => BundleLog::open(Arc::new(Folder::open(&self.path)?), Some(LOG_BYTES))?,
+                None => BundleLog::open(Arc::new(Folder::open(&self.path)?), Some(HISTORY_BYTES))?,
             };
             self.log.insert(log).append(&block.chain, &bundle.wire())?;
         }

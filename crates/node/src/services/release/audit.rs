@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use kestrel_chain::{BlockId, TokenBlock};
 use kestrel_ledger::Delta;
 use kestrel_network::Network;
+use kestrel_protocol::HistoryPolicy;
 use kestrel_store::{
     Disk, LedgerView, Limits, MemoryDisk, Pin, Release, Stage, Store, replace_file,
 };
@@ -45,7 +46,8 @@ impl Audit {
         hooks: Hooks,
     ) -> Result<Audit, Error> {
         let config = Config::new(folder, Network { release: None, ..network.clone() });
-        let config = Config { bundle_bytes: Some(AUDIT_BUNDLE_BYTES), run_proofs: false, ..config };
+        let history = HistoryPolicy { bytes: Some(AUDIT_BUNDLE_BYTES), ..config.history };
+        let config = Config { history, run_proofs: false, ..config };
         let genesis = Store::open(Arc::new(MemoryDisk::new()), store_options(&config.network))?;
         let stage_heights =
             Stage::heights(&Limits::default(), genesis.chain().height(), block.height);

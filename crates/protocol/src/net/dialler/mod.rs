@@ -5,6 +5,7 @@
 //! turn. So nothing has to tell it that a connection has ended or that a block is overdue.
 
 mod book;
+mod holders;
 mod introductions;
 mod providers;
 mod relays;
@@ -18,11 +19,14 @@ use kestrel_chain::Chain;
 use rand_chacha::ChaCha8Rng;
 
 pub(crate) use self::book::AddressBook;
+use self::holders::HolderSearch;
+pub(crate) use self::holders::{Need, Urgency};
 use self::introductions::Introductions;
 pub(crate) use self::introductions::Lineage;
 use self::providers::ProviderVisits;
 use self::relays::{RelaySearch, release_dialable};
 use self::rescue::Rescue;
+use super::download::Scheduler;
 use super::peer::{Errand, Kind, Peer};
 use super::peers::Peers;
 use crate::check::roster::Roster;
@@ -37,6 +41,8 @@ pub(crate) struct View<'a> {
     pub peers: &'a Peers,
     pub roster: &'a Roster,
     pub target: &'a Chain,
+    pub downloads: &'a Scheduler,
+    pub takes_proofs: bool,
     pub reach: Reach,
     pub needs: Needs,
 }
@@ -59,6 +65,8 @@ pub(crate) struct Progress {
     pub stuck_since: Option<Duration>,
     /// That has lasted so long that blamed providers are asked too.
     pub is_starved: bool,
+    /// The old spans for which it wants suppliers.
+    pub history: [Option<Need>; 2],
     /// Bytes are waiting for its own processor, which is no fault of its peers.
     pub is_checking: bool,
 }
@@ -95,6 +103,7 @@ pub(crate) struct Dialler {
     providers: ProviderVisits,
     introductions: Introductions,
     relays: RelaySearch,
+    holders: HolderSearch,
     rescue: Rescue,
     source: Backoff,
     actions: VecDeque<Action>,
@@ -108,6 +117,7 @@ impl Dialler {
             providers: ProviderVisits::new(rng, providers),
             introductions: Introductions::default(),
             relays: RelaySearch::default(),
+            holders: HolderSearch::default(),
             rescue: Rescue::new(rng),
             source: Backoff::default(),
             actions: VecDeque::new(),
@@ -126,7 +136,17 @@ impl Dialler {
     }
 
     fn plan(&mut self, view: &View, rng: &mut ChaCha8Rng) {
-        let Self { book, providers, introductions, relays, rescue, source, actions, alarm } = self;
+        let Self {
+            book,
+            providers,
+            introductions,
+            relays,
+            holders,
+            rescue,
+            source,
+            actions,
+            alarm,
+        } = self;
         let plan = &mut Plan { actions, alarm, rng };
         providers.plan(view, plan);
         match view.needs {
@@ -143,6 +163,9 @@ impl Dialler {
                 let expected = plan.is_empty().then(|| introductions.plan(view, plan, book));
                 if let Some(expected) = expected.filter(|_| plan.is_empty()) {
                     relays.plan(view, expected, plan, book, providers);
+                }
+                if plan.is_empty() {
+                    holders.plan(view, progress.history, plan, book, providers);
                 }
                 if plan.is_empty() {
                     rescue.plan(view, progress, plan, book, providers);
@@ -199,6 +222,11 @@ impl Dialler {
     /// These relays may have blocks that the node's own peers do not give it.
     pub fn fetch_from(&mut self, addresses: &[SocketAddr]) {
         self.rescue.fetch_from(addresses);
+    }
+
+    /// A provider has named these relays as holders of a span that the node needs.
+    pub fn on_holders(&mut self, need: Need, addresses: &[SocketAddr]) {
+        self.holders.on_holders(need, addresses);
     }
 
     /// A piece of a block has come.

@@ -155,13 +155,17 @@ impl ProviderVisits {
     pub fn visit_some(&mut self, view: &View, plan: &mut Plan, count: usize, errand: Errand) {
         // The others may all be withholding, and a blamed one repaired. Its blocks prove themselves.
         let is_starved = matches!(view.needs, Needs::Lite(progress) if progress.is_starved);
+        // A lookup needs a visit of its own, and far behind, only a stale provider's tip has a header.
+        let is_lookup = matches!(errand, Errand::Lookup(_));
+        let is_in_use = |peer: &Peer| !is_lookup && (peer.supplies() || peer.nonce.is_some());
         let usable = view.roster.iter().filter(|&(id, watch)| {
             (is_starved || watch.blamed.is_none())
                 && watch.is_heard(view.now)
                 && !self.providers[usize::from(id)].backoff.is_backing_off(view.now)
-                && !connections(view, id).any(|peer| peer.supplies() || peer.nonce.is_some())
+                && !connections(view, id).any(is_in_use)
         });
-        let reach = |tip: &Chain| view.target.fork_point(tip).map(Chain::height);
+        let reach =
+            |tip: &Chain| view.target.fork_point(tip).filter(|_| !is_lookup).map(Chain::height);
         let rank = |watch: &Watch| (watch.blamed.is_none(), watch.tip.as_ref().and_then(reach));
         let mut ranked: Vec<_> = usable.map(|(id, watch)| (rank(watch), id)).collect();
         ranked.shuffle(plan.rng);

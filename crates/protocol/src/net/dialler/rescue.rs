@@ -27,7 +27,7 @@ pub(super) struct Rescue {
 }
 
 /// QUIC tolerates loss, so a node that has it needs few flows.
-fn has_only_tcp(view: &View) -> bool {
+pub(super) fn has_only_tcp(view: &View) -> bool {
     let hosts = || view.peers.chosen().filter(|(_, peer)| peer.is_greeted());
     hosts().next().is_some() && hosts().all(|(_, peer)| !peer.is_quic())
 }
@@ -66,7 +66,8 @@ impl Rescue {
         // that is far behind tries its spare addresses, and then keeps asking a provider for more.
         let most = if has_only_tcp(view) { EXTRA_TCP_SUPPLIERS } else { EXTRA_SUPPLIERS };
         let earned = progress.flows_earned.min(most);
-        if !progress.is_far_behind {
+        // Few of those would have old history, whose holders have a search of their own.
+        if !progress.is_far_behind || progress.history[0].is_some() {
             self.reinforcements.succeeded();
         } else if plan.alarm.reached(view.now, self.reinforcements.next) {
             if self.reinforcements.attempts == 0 {

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Bound;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::HeldRuns;
 use crate::limits::DIRECTORY_SIZE;
 use crate::share::{Origin, Shares};
 
@@ -16,6 +18,8 @@ pub(super) struct Listing {
     pub referred: u32,
     pub checked_at: Duration,
     pub invited_at: Option<Duration>,
+    /// The runs that it last said it had.
+    pub runs: Option<Arc<HeldRuns>>,
     /// Its key in `shares`, and its index among its origin's addresses.
     key: u64,
     index: usize,
@@ -72,7 +76,8 @@ impl Listings {
         });
         let (key, index) = (self.shares.push(origin, 1, address), self.by_origin[place].len());
         self.by_origin[place].push(address);
-        let listing = Listing { referred: 0, checked_at: now, invited_at: None, key, index };
+        let listing =
+            Listing { referred: 0, checked_at: now, invited_at: None, runs: None, key, index };
         self.all.insert(address, listing);
     }
 

@@ -5,6 +5,7 @@ mod listings;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
@@ -12,12 +13,12 @@ use rand::Rng;
 use self::listings::Listings;
 use super::address::is_public;
 use super::peer::Kind;
-use crate::PeerId;
 use crate::limits::{
-    CALL_BACKS, CALL_BACKS_PER_ADDRESS, DIRECTORY_CHECKS, PROVIDER_REFERRALS, RECHECK_AFTER,
-    REINVITE_AFTER, ROTATE_AFTER,
+    CALL_BACKS, CALL_BACKS_PER_ADDRESS, DIRECTORY_CHECKS, MAX_HOLDERS, MAX_LISTED_RANGES,
+    PROVIDER_REFERRALS, RECHECK_AFTER, REINVITE_AFTER, ROTATE_AFTER,
 };
 use crate::share::{Origin, Shares};
+use crate::{HeldRuns, PeerId};
 
 const TICK: Duration = Duration::from_secs(1);
 
@@ -104,6 +105,35 @@ impl Directory {
             }
         }
         referrals
+    }
+
+    /// Up to [`MAX_HOLDERS`] relays for which `holds` is true, among so many drawn at random. Every
+    /// address is as likely as any other, however many relays it runs and whatever they claim.
+    pub fn holders(
+        &mut self,
+        rng: &mut impl Rng,
+        draws: usize,
+        holds: impl Fn(SocketAddr, &HeldRuns) -> bool,
+    ) -> Vec<SocketAddr> {
+        let mut holders = Vec::new();
+        for _ in 0..draws {
+            let Some(address) = self.listings.draw(rng).filter(|_| holders.len() < MAX_HOLDERS)
+            else {
+                break;
+            };
+            let runs = self.listings.listing(address).runs.as_deref();
+            if runs.is_some_and(|runs| holds(address, runs)) && !holders.contains(&address) {
+                holders.push(address);
+            }
+        }
+        holders
+    }
+
+    /// A relay says that it has these runs.
+    pub fn on_holdings(&mut self, address: SocketAddr, runs: &Arc<HeldRuns>) {
+        if self.listings.contains(address) {
+            self.listings.listing(address).runs = Some(runs.limited(MAX_LISTED_RANGES));
+        }
     }
 
     /// A leaf asks to be called at this address.

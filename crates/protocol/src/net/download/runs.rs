@@ -38,6 +38,22 @@ impl Scheduler {
         self.match_runs(view, out);
     }
 
+    /// Whether this peer offers a span, as a run that the node takes or as bundles.
+    pub fn offers(&self, id: PeerId, span: Span, takes_proofs: bool) -> bool {
+        let has_bundles = |it: &Supplier| {
+            it.holds.is_some_and(|(from, to)| from <= span.first() && span.last() <= to.height)
+        };
+        let is_allowed = |it: &&Supplier| it.may_be_asked_for(span.first());
+        self.supplier(id)
+            .filter(is_allowed)
+            .is_some_and(|it| it.runs.serves(span, takes_proofs) || has_bundles(it))
+    }
+
+    /// How long this peer should take to deliver a part.
+    pub fn slowness(&self, id: PeerId, now: Duration) -> Option<Duration> {
+        self.supplier(id).map(|supplier| supplier.time_to_deliver(now, PART_BYTES))
+    }
+
     /// Whether any peer offers this span's run.
     pub fn is_offered(&self, span: Span, proven: bool) -> bool {
         self.suppliers.values().any(|supplier| supplier.runs.has(span, proven))
@@ -87,7 +103,7 @@ impl Scheduler {
     }
 
     /// How many runs the download may run ahead of the ledger.
-    pub(super) fn runs_ahead(&self) -> u32 {
+    pub fn runs_ahead(&self) -> u32 {
         (AHEAD_BYTES / (self.part_bytes * RUN_PARTS)).clamp(2, AHEAD_RUNS) as u32
     }
 

@@ -28,6 +28,8 @@ pub(crate) struct Supplier {
     reach: u32,
     /// It is asked for nothing above this height.
     pub ceiling: Option<u32>,
+    /// It is a provider, and is asked for nothing while enough relays have the old history in hand.
+    pub is_spared: bool,
     /// It has refused slices of a block at this height, so it serves older ones only whole.
     whole_to: u32,
     haves: Vec<(BlockId, SliceSet)>,
@@ -91,17 +93,21 @@ impl Supplier {
         };
     }
 
+    pub(super) fn may_be_asked_for(&self, height: u32) -> bool {
+        !self.is_spared && self.ceiling.is_none_or(|ceiling| height <= ceiling)
+    }
+
     /// Whether it holds the target's block at this height.
     pub(super) fn covers(&self, height: u32) -> bool {
         let is_held = !self.is_on_standby()
             && self.holds.is_some_and(|(from, _)| (from..=self.reach).contains(&height));
-        self.kind == Kind::Source || is_held && self.ceiling.is_none_or(|ceiling| height <= ceiling)
+        self.kind == Kind::Source || is_held && self.may_be_asked_for(height)
     }
 
     pub(super) fn offers(&self, row: &WantedRun, proven: bool) -> bool {
         !self.is_on_standby()
             && self.runs.has(row.span(), proven)
-            && self.ceiling.is_none_or(|it| row.last.height <= it.saturating_add(FRESH_BLOCKS))
+            && self.may_be_asked_for(row.last.height.saturating_sub(FRESH_BLOCKS))
     }
 
     pub(super) fn serves_only_whole(&self, height: u32) -> bool {

@@ -255,7 +255,7 @@ fn a_processor_that_falls_behind_the_proofs_is_given_bundles() {
 #[test]
 fn a_run_in_the_log_is_fetched_again_only_if_it_turns_out_to_be_lost() {
     let mut node = CatchUp::behind(2, 50);
-    node.done(Done::Runs(RunInventory { held: proven([0]), bytes: 1 }));
+    node.done(Done::Runs(RunInventory { held: proven([0]), bytes: 1, was_full: false }));
     node.hear(0, Message::HoldsRuns(proven([0])));
     node.hear_holds(1, "a29");
     assert_eq!((node.parts.len(), node.bundles.len()), (0, 0));

@@ -1,0 +1,90 @@
+//! Old history lives in the fleet, in shares that relays fetch for themselves.
+
+use std::time::Duration;
+
+use kestrel_model::{Outcome, Settings, play};
+use kestrel_protocol::HistoryPolicy;
+use kestrel_scenario::{Mode, Options, Timeline};
+
+const RELAYS: u32 = 60;
+const SPANS: u32 = 48;
+
+/// Relays start from a young release, and have room for a third of the history under it. Once providers
+/// have checked on them again, nodes with only the genesis replay all of it.
+fn replay(newcomers: u32, steps: &str) -> Outcome {
+    let nodes = RELAYS + newcomers;
+    let scenario = format!(
+        r#"
+        [providers]
+        count = 5
+
+        [world]
+        live_outputs = 100
+        other_transactions = 10
+        mean_transfers = 2
+        snapshot_age_blocks = 10
+        blocks_before_snapshot = {blocks}
+
+        [[fleet]]
+        name = "relays"
+        reachable = 1.0
+
+        [[fleet]]
+        name = "new"
+        share = {share}
+        reachable = 0.0
+        start = "empty"
+
+        [[step]]
+        at_s = 10
+        do = "mine"
+        every_s = 63
+        repeat = 32
+
+        [[step]]
+        at_s = 2_000
+        do = "start"
+        nodes = "new"
+        event = "main"
+        {steps}
+        "#,
+        blocks = 30 * SPANS,
+        share = f64::from(newcomers) / f64::from(nodes),
+    );
+    let options = Options { mode: Mode::Model, nodes: Some(nodes), seed: 1, size: None };
+    let timeline = Timeline::parse("test", &scenario, options).unwrap();
+    let history = HistoryPolicy {
+        bytes: Some(600_000),
+        era_spans: 4,
+        share_delay: Duration::ZERO,
+        ..HistoryPolicy::default()
+    };
+    let settings = Settings { history, provider_places: Some(2), ..Settings::new(&timeline) };
+    let outcome = play(&timeline, &settings).unwrap();
+    let report = &outcome.report;
+    assert!(report.passed() && report.waits["main"].count == u64::from(newcomers), "{report}");
+    outcome
+}
+
+#[test]
+fn relays_and_not_providers_supply_the_nodes_that_replay_all_of_history() {
+    let [(providers, relays), (more_providers, more_relays)] =
+        [2, 40].map(|newcomers| replay(newcomers, "").history_sent);
+    let (by_providers, by_relays) =
+        (more_providers.saturating_sub(providers), more_relays - relays);
+    assert!(by_providers * 10 < by_relays, "{by_providers} bytes beside the relays' {by_relays}");
+}
+
+#[test]
+fn one_honest_provider_leads_to_the_holders_though_a_third_of_those_withhold_or_trickle() {
+    let lie = |hosts: &str, lie: &str| {
+        format!("[[step]]\nat_s = 1_990\ndo = 'lie'\n{hosts}\nlies = ['{lie}']\n")
+    };
+    let steps = [
+        lie("providers = 'all'\ncount = 4", "withhold"),
+        lie("nodes = 'relays'\ncount = 10", "withhold"),
+        lie("nodes = 'relays'\ncount = 10", "trickle"),
+    ];
+    let report = replay(10, &steps.concat()).report;
+    assert!(report.waits["main"].max_s < 60.0, "{report}");
+}
