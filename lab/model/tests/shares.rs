@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_model::{Outcome, Settings, play};
+use kestrel_model::{Outcome, Proofs, Settings, Stores, play};
 use kestrel_protocol::HistoryPolicy;
 use kestrel_scenario::{Mode, Options, Timeline};
 
@@ -87,4 +87,51 @@ fn one_honest_provider_leads_to_the_holders_though_a_third_of_those_withhold_or_
     ];
     let report = replay(10, &steps.concat()).report;
     assert!(report.waits["main"].max_s < 60.0, "{report}");
+}
+
+/// The bytes of history that are sent to a node whose catch-up takes over 14 s, if it is killed at these times.
+fn fetched(proofs: Proofs, kills: &[u32]) -> u64 {
+    let step = |at: f64, verb| format!("[[step]]\nat_s = {at}\ndo = '{verb}'\nnodes = 'away'\n");
+    let restart = |&at: &u32| step(at.into(), "kill") + &step(f64::from(at) + 0.1, "start");
+    let scenario = format!(
+        r#"
+        [providers]
+        count = 1
+
+        [world]
+        live_outputs = 500
+        other_transactions = 150
+        mean_transfers = 20
+        snapshot_age_blocks = 900
+
+        [[fleet]]
+        reachable = 1.0
+
+        [[fleet]]
+        name = "away"
+        share = 0.5
+        start = "release"
+        line = {{ down_mbit = {mbit}, up_mbit = 2, round_trip_ms = 40 }}
+
+        {start}event = "main"
+        {restarts}
+        "#,
+        mbit = if proofs.are_on() { 1 } else { 4 },
+        start = step(1.0, "start"),
+        restarts = kills.iter().map(restart).collect::<String>(),
+    );
+    let options = Options { mode: Mode::Model, nodes: Some(2), seed: 1, size: None };
+    let timeline = Timeline::parse("test", &scenario, options).unwrap();
+    let settings = Settings { stores: Stores::Own, proofs, ..Settings::new(&timeline) };
+    let Outcome { report, history_sent, .. } = play(&timeline, &settings).unwrap();
+    assert!(report.passed() && report.duration_s > 14.0, "{report}");
+    history_sent.0 + history_sent.1
+}
+
+#[test]
+fn a_catch_up_that_is_killed_fetches_again_only_what_was_on_its_way() {
+    for proofs in [Proofs::Off, Proofs::Tiny] {
+        let [whole, interrupted] = [&[][..], &[5, 9, 13]].map(|kills| fetched(proofs, kills));
+        assert!(interrupted < whole + whole / 6, "{proofs:?}: {interrupted} bytes for {whole}");
+    }
 }
