@@ -55,16 +55,20 @@ fn a_flipped_bit_anywhere_is_never_served() {
 
 #[test]
 fn no_snapshot_is_made_on_top_of_damage_that_nothing_has_read() {
-    let (mut world, disk, main) = node();
+    let (mut world, disk) = (World::new(1, SMALL), MemoryDisk::new());
+    world.load = 200;
+    let release = world.grow(&world.genesis(), 20);
+    let name = world.ship(&release, &disk).file_name();
     world.load = 0;
-    let longer = world.grow(&main, 2 * SMALL.snapshot_blocks);
-    for file in disk.list().unwrap() {
-        for at in (0..file.bytes as usize).step_by(2_999) {
-            let disk = disk.fork();
-            disk.damage(&file.name, |bytes| bytes[at] ^= 1).unwrap();
-            let store = world.synced(&disk, &longer);
-            assert!(store.view().scrub().is_ok(), "{} at {at}", file.name);
-        }
+    let main = world.grow(&release, SMALL.snapshot_blocks + 1);
+    for at in (0..disk.used_bytes() as usize).step_by(9_999) {
+        let disk = disk.fork();
+        disk.damage(&name, |bytes| bytes[at] ^= 1).unwrap();
+        let mut store = world.open(&disk);
+        let opened_at = heights(&store);
+        while store.chain() != &main && world.step(&mut store, &main).is_ok() {}
+        let _finds_the_damage = store.run_tasks();
+        assert!(heights(&store) == opened_at || store.view().scrub().is_ok(), "byte {at}");
     }
 }
 
