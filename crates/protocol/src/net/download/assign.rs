@@ -158,10 +158,12 @@ impl Scheduler {
         let (now, asked) = (out.now, wanted.requests.len());
         let bytes = if missing.bundle { self.bundle_bytes } else { wanted.slice_bytes() };
         // To beat a bundle, a peer must deliver the whole block, through this node's own line.
-        let races_bundle = wanted.requests.iter().any(|request| request.pieces.bundle);
-        let (to_beat, own_queue) = if races_bundle {
+        // Copies of this same block are not in its way, since any one of them would end the race.
+        let copies = wanted.requests.iter().filter(|request| request.pieces.bundle).count();
+        let (to_beat, own_queue) = if copies > 0 {
             let owed: usize = self.suppliers.values().map(|it| it.backlog.bytes).sum();
-            (self.bundle_bytes, self.downlink.time_for(owed.saturating_sub(self.bundle_bytes)))
+            let others = owed.saturating_sub(copies * self.bundle_bytes);
+            (self.bundle_bytes, self.downlink.time_for(others))
         } else {
             (bytes, Duration::ZERO)
         };

@@ -164,3 +164,15 @@ fn one_late_reply_does_not_stop_a_peer_from_taking_over() {
     leaf.hear_holds(0, "a2");
     assert_eq!(bundles(leaf.run_for(Duration::from_secs(4), PROMPT)), [2]);
 }
+
+#[test]
+fn each_relay_that_withholds_a_bundle_costs_no_more_time_than_the_first() {
+    let mut leaf = Leaf::with_relays(4, Duration::ZERO);
+    leaf.hear(0, Message::Tip { tip: leaf.blocks["a1"].id(), headers: Vec::new() });
+    for relay in 0..4 {
+        let mut sent = leaf.hear_holds(relay, "a1");
+        sent.extend(leaf.run_for(SILENCE * 3 / 2, PROMPT));
+        sent.retain(|(_, message)| *message != Message::GetPeers);
+        assert_eq!(bundles(sent), [1], "relay {relay}");
+    }
+}
