@@ -231,3 +231,15 @@ fn a_few_answers_to_a_members_wallet_go_before_the_slices_and_no_others_do() {
     assert_eq!(places_of_answers(Service::Wallet, 3, 50_000), [0, 1, LAST]);
     assert_eq!(places_of_answers(Service::Market, 1, 50_000), [LAST]);
 }
+
+#[test]
+fn a_member_that_joins_after_a_block_does_not_keep_it_new() {
+    let mut provider = Provider::rationing();
+    let members = provider.fill();
+    provider.wait(4);
+    provider.give(Input::Closed { peer: members[0] });
+    let late = provider.visit(Hello { join: true, ..Hello::default() });
+    assert!(provider.serves(late, provider.pull("a2")));
+    provider.wait(2);
+    assert_eq!(provider.offer(false).1, "a2");
+}

@@ -87,7 +87,8 @@ impl Uploader {
             return true;
         };
         let Some(peer) = cx.peers.get(&id) else { return false };
-        if peer.is_member() {
+        // A member that has joined since came because it lacked the block, and is no sample of the swarm.
+        if peer.is_member() && peer.since <= stocked.ration.since {
             stocked.ration.on_member_request(cx.out.now);
         }
         let ClientRation { offered, taken } = &mut self.clients.entry(id).ration;
