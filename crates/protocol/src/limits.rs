@@ -364,6 +364,8 @@ pub(crate) const STRIPE_RATIO: u64 = 4;
 pub(crate) const OUTLINE_COPIES: usize = 2;
 /// A peer that sends other pieces while it sits on one counts as late by this part of that time.
 pub(crate) const TRICKLE_FACTOR: u32 = 4;
+/// In a race for a slice, a peer that has yet to deliver any of the block counts as this many times as slow.
+pub(crate) const UNPROVEN_FACTOR: u32 = 3;
 /// Replies to cancelled requests that may still be on their way from one peer.
 pub(crate) const MAX_STRAYS: usize = 512;
 /// How far the download may run ahead of the ledger.

@@ -21,6 +21,7 @@ use super::supplier::{Backlog, Supplier};
 use super::wanted::{Request, Wanted, coming};
 use crate::limits::{
     LEAST_GAIN, OPEN_PIECES, PART_BYTES, READ_BYTES_PER_TURN, TRICKLE_FACTOR, TURNS_PER_REPLY,
+    UNPROVEN_FACTOR,
 };
 use crate::outbox::Outbox;
 use crate::{Form, Message, PeerId};
@@ -168,6 +169,7 @@ impl Scheduler {
             (bytes, Duration::ZERO)
         };
         let margin = race_margin(out, to_beat);
+        let is_straggler = wanted.all_slices().is_some() && (missing - wanted.asked()).is_empty();
 
         let mut offers: Vec<_> = (peers.iter().map(|id| (*id, &self.suppliers[id])))
             .map(|(id, it)| (id, it, wanted.offered_by(it) & missing))
@@ -178,7 +180,13 @@ impl Scheduler {
                 }
                 _ => true,
             })
-            .map(|(id, it, offered)| (it.time_to_deliver(now, to_beat), id, offered))
+            .map(|(id, it, offered)| {
+                // A slice that one peer has sat on goes to a peer that is delivering, if there is
+                // one. Otherwise it could pass from one that withholds to the next.
+                let is_unproven = Some(it.estimate.delivered_at) < self.behind_since;
+                let doubt = if is_straggler && is_unproven { UNPROVEN_FACTOR } else { 1 };
+                (it.time_to_deliver(now, to_beat) * doubt, id, offered)
+            })
             .collect();
         offers.sort_by_key(|(time, ..)| *time);
         for (time, id, offered) in offers {

@@ -67,3 +67,20 @@ fn a_relay_tells_its_leaves_a_lower_rate_as_more_of_them_join() {
     }
     assert!(matches!(rates[..], [alone, shared] if shared == alone / 2), "{rates:?}");
 }
+
+#[test]
+fn a_slice_that_one_relay_sits_on_goes_to_one_that_has_delivered_before_one_that_has_not() {
+    let mut leaf = Leaf::with_relays(3, Duration::from_millis(150));
+    (0..2).for_each(|relay| drop(leaf.hear_holds(relay, "a0")));
+    (0..2).for_each(|relay| _ = stripe(&mut leaf, relay));
+    leaf.hear_outline(0);
+    leaf.hear_slices(1, &[1, 3, 5, 7, 9]);
+    leaf.hear_holds(0, "a1");
+    for index in (0..12).step_by(2) {
+        leaf.wait(Duration::from_millis(20));
+        leaf.hear_slices(0, &[index]);
+    }
+    let mut sent = leaf.hear_holds(2, "a1");
+    sent.extend(leaf.run_for(Duration::from_millis(400), Duration::ZERO));
+    assert!(matches!(sent[0], (to, Message::GetSlices { .. }) if to == leaf.relays[0]), "{sent:?}");
+}
