@@ -11,7 +11,7 @@ use kestrel_wallet::filter;
 use kestrel_wallet::lookup::{FINGERPRINT_BITS, Listing as Hits, Lookup};
 use kestrel_wallet::query::{self, Answer, Query};
 use kestrel_wallet::searcher::{Provider, Searcher, Situation};
-use kestrel_wallet::{Action, Ledger, Share, Wallet};
+use kestrel_wallet::{Action, Annex, Digest, Excerpt, Ledger, Share, Wallet};
 
 use crate::Target;
 use crate::traders::{Shown, TERMS, TIME, TRADERS, network};
@@ -58,11 +58,18 @@ pub const WALLET_QUERY: Target = Target {
         let Some((from, answers)) = query::decode::<(u32, Vec<Answer>)>(data) else { return };
         let (mut wallet, mut searcher) = (TRADERS.taker(), Searcher::default());
         wallet.rescan(from);
+        // The provider has signed whatever digest comes first, as a liar may.
+        let annex = answers.iter().find_map(|answer| match answer {
+            Answer::Excerpt(it) => {
+                Some(Annex { block: TRADERS.shown.block(), digest: it.digest.hash() })
+            }
+            _ => None,
+        });
         let mut answers = answers.into_iter();
         for seconds in 0..8 {
             let now = Duration::from_secs(seconds);
             let providers =
-                vec![Provider { key: [0; 32], heard_at: Some(now), ..Provider::default() }];
+                vec![Provider { key: [0; 32], heard_at: Some(now), annex, ..Provider::default() }];
             // The chain is too short for a lookup, unless the node seems to be catching up.
             let ledger = Shown { is_synced: from > 0 || seconds > 2, ..TRADERS.shown.clone() };
             let situation = Situation { now, attended_at: now, target: 17, providers, next: None };
@@ -82,12 +89,16 @@ pub const WALLET_QUERY: Target = Target {
             Answer::Filters(vec![indexed.filter().to_vec()]),
             proofs.clone(),
         ];
+        let (digest, filter) =
+            (Digest(vec![filter::hash(indexed.filter())]), indexed.filter().to_vec().into());
+        let by_annex = vec![Answer::Excerpt(Excerpt { digest, filter }), proofs.clone()];
         let by_lookup =
             vec![Answer::Listing { listing: Hits { last: block, hits }, fee_rate }, proofs];
         vec![
             query::encode(&Query::Lookup(Lookup::new(1..=99, 99, &fingerprints))),
             query::encode(&Query::Proofs { height: 1, hash: None, fingerprints, from: 0 }),
             query::encode(&(block.height, by_filter)),
+            query::encode(&(block.height, by_annex)),
             query::encode(&(0u32, by_lookup)),
         ]
     },
