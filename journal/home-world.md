@@ -89,7 +89,7 @@ A scenario should be able to mine for as long as some node is waiting.
 Deriving a ring takes 160 ms, so all nodes open copies of one wallet, and providers work out each distinct answer once. The copies share their false matches in filters: about one block in 150 should send the whole
 fleet to the providers for a proof, where in truth a few nodes go at every block. With 16 wallets, a sixteenth of the fleet would go at every tenth block, which would move the p99 more often.
 
-Each copy takes about 0.45 MB, so fleets of over 20,000 leave wallets out and say so. Sharing the derived keys between copies would lift that.
+Each copy took about 0.45 MB until the copies [shared their keys](home-blocks.md#the-model), so the first fleets of over 20,000 left wallets out.
 
 Modelled at 2,000 nodes, just before the download scheduler replaced the old modes:
 
@@ -100,7 +100,7 @@ Modelled at 2,000 nodes, just before the download scheduler replaced the old mod
 | Twice the mobile lines and twice the routers without UDP | 0.65 s, 1.34 s | 1.58 s, 2.38 s |
 | Half the open, mapping and punchable routers | 0.86 s, 1.50 s | 3.07 s, 4.08 s |
 
-So the ledger alone meets both targets, and the wallet's search, which begins when the block is applied, adds the half second that misses them.
+So the ledger alone meets both targets, and the wallet's search, which began when the block was applied, added the half second that missed them. [It no longer does](home-blocks.md).
 
 ## What it costs
 
@@ -109,6 +109,6 @@ By extrapolation, 200,000 nodes without wallets need about 45 CPU minutes. A fir
 
 ## Next
 
-1. Run the six scenarios at 200,000 nodes on an idle machine, and the three long ones at all on today's code. Preparing three weeks of history took 16 minutes on one crowded core.
+1. Run the catch-up scenarios at 200,000 nodes on an idle machine, and the three long ones at all on today's code. Preparing three weeks of history took 16 minutes on one crowded core.
 2. Let full lines drop packets, which should close the miss on mobile lines. The receiver can tell the sender within one round trip, in time for its acknowledgement.
-3. Share the wallets' keys, pay some wallets, and play IPv6 and `Input::Moved`.
+3. Pay some wallets, and play IPv6 and `Input::Moved`.

@@ -36,6 +36,24 @@ A run would sit in the row of its first block, and count as coming for the rows 
 | Alarms, and the places that ring or set them | 2 and 20 | 1 and 9, all inside it |
 | Ways to ask a second peer | 5 | 1 |
 
+### The whole protocol
+
+These count `crates/protocol/src` without its tests. The middle column has the new parts, and also hole punching, QUIC's links, fair shares and the round. The last adds runs, disputes, the measured uplink and annexes.
+
+| | Released (5b2e521) | 033c291 | d57aea7 |
+|---|---|---|---|
+| Lines | 8,139 | 11,687 | 15,612 |
+| Constants, and the durations among them | 150 and 69 | 182 and 77 | 231 and 91 |
+| `Machine`'s fields | 27 | 26 | 33 |
+| Its methods, their lines, and their files | 210, 3,611 and 28 | 114, 1,940 and 12 | 125, 1,901 and 15 |
+| Alarms that `Machine` rings by hand, and the places that use them | 11 and 115 | 6 and 39 | 4 and 21 |
+
+So fetching came out smaller and `Machine` half as large, but **the protocol as a whole has more lines, timers and constants**, because it does more. The header sync, the signer, gossip, feeds and calls were the last
+parts to leave `Machine`. It now routes inputs and carries out events, with three exceptions that still decide things in its methods: the greeting, disputes and the evidence of false proofs.
+
+The scheduler has two clocks for a block that does not come. One restarts at any good piece, and starts a rescue within seconds. The other restarts only at a piece of the next block, and bounds how long a liar
+can keep the first from running. Either alone would be wrong: the first never ends under such a liar, and the second would send nodes in a storm to the providers. [The specification](../docs/wire.md#standing) has the rule.
+
 ## Results
 
 | p99, copies and bytes ratio | Released (5b2e521) | Scheduler |

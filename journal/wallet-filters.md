@@ -6,7 +6,7 @@ Bundles prove that no *marked* transaction is hidden. Base-coin deposits, plain 
 are outside that proof. The wallet must find them with one honest provider among 14, without fetching whole blocks.
 
 This entry describes the first design. Filters now serve only the newest blocks, and [lookups](wallet-lookups.md) have replaced the tags, the limit of 128 blocks
-and the restore by filters.
+and the restore by filters. [Annexes](home-blocks.md#the-wallets-search) have replaced the signed digests.
 
 ## Sizes
 
