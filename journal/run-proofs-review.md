@@ -92,4 +92,4 @@ These were read: the disputes, the spread of evidence, the store's trail and not
 
 - The first two findings above.
 - A provider has past hashes only from the snapshot that it started with, or from its upgrade. It loses a dispute about any earlier block, though its hash was heard. Just after an upgrade that is true of every provider.
-- Any peer can offer a valid run whose proof covers one block. Providers then count the span as proven, and most of the gain is lost. This was found by reading, and needs no broken proof.
+- *Since mended: such a run is [refused](run-transfer.md#a-run-that-proves-little).* Any peer could offer a valid run whose proof covers one block, and providers then counted the span as proven.

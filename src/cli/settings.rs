@@ -117,7 +117,7 @@ settings! {
         /// Where nodes reach this provider, if not at the roster's address. Repeat it for up to 4
         #[arg(long, env = "KESTREL_ADDRESS", value_name = "HOST:PORT", value_delimiter = ',')]
         address: Vec<Endpoint>,
-        /// Memory for making run proofs, in MB; 0 makes none [default: what the shortest runs need, if the machine has three times that]
+        /// The most memory for making run proofs, in MB; 0 makes none [default: what a proof needs, if the machine has three times that]
         #[arg(long, env = "KESTREL_PROVER_MB", value_name = "N")]
         prover_mb: u64,
     }
@@ -162,8 +162,8 @@ impl Settings {
             "the cap on peers can be {MOST_PEERS} at most"
         );
         if let Some(mb @ 1..) = self.provider.prover_mb {
-            let is_enough = kestrel_provider::is_enough_to_prove(mb.saturating_mul(1_000_000));
-            ensure!(is_enough, "no run proof can be made in {mb} MB; give --prover-mb more, or 0");
+            let least = kestrel_provider::least_prover_memory().div_ceil(1_000_000);
+            ensure!(mb >= least, "a run proof needs {least} MB; give --prover-mb that much, or 0");
         }
         Ok(self.provider.address.as_deref().map_or(Ok(()), check_addresses)?)
     }

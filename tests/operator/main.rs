@@ -283,14 +283,11 @@ fn a_maintainer_builds_a_release_that_anyone_can_reproduce_and_a_trader_without_
 #[test]
 fn a_provider_proves_in_a_process_of_its_own_within_the_memory_that_it_is_given() {
     let site = Site::new();
-    refuses(
-        &mut site.command("provider run --data-dir p --prover-mb 20"),
-        "no run proof can be made",
-    );
+    refuses(&mut site.command("provider run --data-dir p --prover-mb 4000"), "a run proof needs");
     // Blocks this small need no proof, so the prover ends at once even at the lowest priority.
     site.base.client().mine(&Order::extend(60, Load::new(5, 20))).unwrap();
     let _provider =
-        site.start("provider run --data-dir p --run-proofs --prover-mb 400", "provider.log");
+        site.start("provider run --data-dir p --run-proofs --prover-mb 8000", "provider.log");
     let log = || fs::read_to_string(site.path("provider.log")).unwrap();
     eventually(|| log().contains("proved a run").then_some(()).ok_or_else(log));
     assert!(!log().contains("cannot prove"), "{}", log());

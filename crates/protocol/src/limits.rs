@@ -187,6 +187,8 @@ pub(crate) const GREETING_TIMEOUT: Duration = ROUND_DEADLINE;
 pub(crate) const VISITOR_IDLE: Duration = secs(10);
 /// How long a visitor keeps a connection after its last request, in case another follows.
 pub(crate) const VISIT_LINGER: Duration = secs(2);
+/// The same during a catch-up, at whose end a wallet that has been paid asks the providers once more.
+pub(crate) const CATCH_UP_LINGER: Duration = secs(8);
 pub(crate) const FIRST_RETRY: Duration = secs(1);
 /// The longest wait before a provider is dialled again.
 pub(crate) const LONGEST_RETRY: Duration = secs(30);

@@ -14,8 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Command;
 
-/// By default a provider proves only if the largest prover takes at most one part in this many of
-/// its machine's memory. Smaller provers make longer runs, so they are left to the operator's choice.
+/// By default a provider proves only if that takes at most one part in this many of its machine's memory.
 const MEMORY_SHARE: u64 = 3;
 
 /// What the prover reads from its standard input, after its length as 8 little-endian bytes.
@@ -28,12 +27,12 @@ struct Order {
 
 /// The memory to give the prover on a machine that has so much, if the operator says nothing.
 pub fn usual_prover_memory(machine_bytes: u64) -> Option<u64> {
-    Some(RunProver::LARGEST.memory_bytes()).filter(|needed| needed * MEMORY_SHARE <= machine_bytes)
+    Some(least_prover_memory()).filter(|needed| needed * MEMORY_SHARE <= machine_bytes)
 }
 
-/// Whether any prover fits in so much memory.
-pub fn is_enough_to_prove(memory_bytes: u64) -> bool {
-    RunProver::within(memory_bytes).is_some()
+/// A smaller prover would make more proofs, and nodes refuse a run that is not [lean](Run::is_lean).
+pub fn least_prover_memory() -> u64 {
+    RunProver::LARGEST.memory_bytes()
 }
 
 pub fn attach(setup: &mut Setup) {
@@ -107,10 +106,9 @@ pub fn run_prover() -> io::Result<()> {
     });
     become_background_process(memory_bytes)?;
 
-    let prover = RunProver::within(memory_bytes).ok_or(io::ErrorKind::OutOfMemory)?;
     let bundles = bundles.into_iter().map(|(header, wire)| Bundle::verify(&header, mark, wire));
     let bundles: Vec<_> = bundles.collect::<Result<_, _>>().map_err(io::Error::other)?;
-    let wire = Run::encode(mark, &bundles, Some(&prover)).map_err(io::Error::other)?;
+    let wire = Run::encode(mark, &bundles, Some(&RunProver::LARGEST)).map_err(io::Error::other)?;
     io::stdout().write_all(Run::front(&wire).map_err(io::Error::other)?)?;
     io::stdout().flush()
 }

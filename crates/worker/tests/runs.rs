@@ -1,6 +1,7 @@
 //! The jobs on runs, against a real store on a disk in memory.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use kestrel_chain::{Bundle, Leaf, MAX_PROOF_NODES, Prover, Run, Span, Statement, Txid, Verifier};
@@ -62,7 +63,11 @@ fn parts_of(wire: &[u8], proven: bool) -> Vec<Bytes> {
 impl Rig {
     /// It has applied plain bundles up to this height.
     fn at(height: u32) -> Self {
-        let history = History::new(1, 100, END_TIME).then(60, LOAD);
+        Self::with(LOAD, height)
+    }
+
+    fn with(load: Load, height: u32) -> Self {
+        let history = History::new(1, 100, END_TIME).then(60, load);
         let mut world = World::new(&history);
         let blocks: Vec<_> = world.blocks().collect();
         let options =
@@ -200,6 +205,29 @@ fn an_edition_is_bad_unless_it_is_the_run_that_was_asked_for_cut_in_the_one_way(
         assert_eq!(rig.check(true, &parts), RunVerdict::Bad);
     }
     assert!(!rig.is_logged());
+}
+
+#[test]
+fn a_run_that_proves_too_little_is_refused_so_that_it_cannot_take_the_place_of_a_short_one() {
+    /// Its proofs hold one block each, and it finds only the first one worth making.
+    struct Lazy(AtomicBool);
+    impl Prover for Lazy {
+        fn max_nodes(&self) -> usize {
+            600
+        }
+        fn proof_bytes(&self, _: usize) -> usize {
+            if self.0.swap(true, Relaxed) { usize::MAX } else { 0 }
+        }
+        fn prove(&self, statement: &Statement, leaves: &[Vec<Txid>]) -> Vec<u8> {
+            Forgeable.prove(statement, leaves)
+        }
+    }
+    let mut rig = Rig::with(Load::new(1, 320), SPAN.last());
+    let fat =
+        parts_of(&Run::encode(MARK, &rig.bundles(), Some(&Lazy(false.into()))).unwrap(), true);
+    assert_eq!(rig.check(true, &fat[..PROOF_PARTS]), RunVerdict::NeedsBody);
+    assert_eq!(rig.check(true, &fat), RunVerdict::Bad);
+    assert!(matches!(rig.check(true, &rig.parts(true)), RunVerdict::Good { .. }));
 }
 
 #[test]

@@ -22,7 +22,10 @@ pub use evidence::FalseProof;
 pub use span::Span;
 pub use statement::{Prover, Statement, StatementError, Tree, Verifier};
 
-use crate::{Bundle, Leaf, MAX_RUN_BYTES, RUN_BLOCKS, Reader, TokenBlock};
+use crate::{
+    Bundle, Leaf, MAX_PROOF_BYTES, MAX_PROOF_NODES, MAX_RUN_BYTES, RUN_BLOCKS, Reader, TokenBlock,
+    Txid,
+};
 use layout::{Bare, Block, Proof};
 use statement::named;
 
@@ -118,6 +121,19 @@ impl Run {
     /// Whether any block does.
     pub fn rests_on_proof(&self) -> bool {
         !self.0.proofs.is_empty()
+    }
+
+    /// Whether its proofs and its bare txids together are no longer than the fewest proofs that could
+    /// cover it may be. A run of mean blocks is lean only if one proof covers nearly all of them.
+    pub fn is_lean(&self) -> bool {
+        let Inner { blocks, proofs, .. } = &*self.0;
+        let bundles = || blocks.iter().filter_map(TokenBlock::bundle);
+        let bare = bundles().map(|it| it.transactions() - it.marked().len() - 1).sum::<usize>();
+        let nodes = bundles().map(|it| Tree::nodes_above(it.transactions())).sum::<usize>()
+            + proofs.iter().map(|(statement, _)| statement.nodes()).sum::<usize>();
+        let bytes =
+            proofs.iter().map(|(_, proof)| proof.len()).sum::<usize>() + bare * size_of::<Txid>();
+        bytes <= nodes.div_ceil(MAX_PROOF_NODES).max(1) * MAX_PROOF_BYTES
     }
 
     /// What [`Run::verify`] takes.

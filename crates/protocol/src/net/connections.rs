@@ -11,7 +11,8 @@ use super::directory::{Action, Probe};
 use super::peer::{Errand, Kind, Peer, Phase};
 use super::uplink::Meter;
 use crate::limits::{
-    DIAL_TIMEOUT, GREETING_TIMEOUT, QUIC_PADDING_BYTES, SLOW_DIAL, VISIT_BYTES, VISIT_LINGER,
+    CATCH_UP_LINGER, DIAL_TIMEOUT, GREETING_TIMEOUT, QUIC_PADDING_BYTES, SLOW_DIAL, VISIT_BYTES,
+    VISIT_LINGER,
 };
 use crate::{
     Event, Evidence, Feed, Hello, Link, Machine, Message, Origin, Output, PeerId, ProviderId,
@@ -242,7 +243,8 @@ impl Machine {
     /// Keeps a visit open a little, in case another request follows.
     pub(crate) fn linger(&mut self, id: PeerId) {
         if self.peers.get(&id).is_some_and(|peer| peer.phase == Phase::Visitor) {
-            self.peers.keep_until(id, self.out.now + VISIT_LINGER);
+            let linger = if self.is_far_behind() { CATCH_UP_LINGER } else { VISIT_LINGER };
+            self.peers.keep_until(id, self.out.now + linger);
         }
     }
 

@@ -14,9 +14,13 @@ pub struct CheckedRun {
 }
 
 impl CheckedRun {
-    /// `None` unless `wire` is the run that ends in `last`.
+    /// `None` unless `wire` is the run that ends in `last`. The first proven run of a span is the one
+    /// that the whole network keeps, so one that wastes bytes is refused too.
     pub fn verify(last: BlockId, mark: u8, wire: Bytes, verifier: &dyn Verifier) -> Option<Self> {
         let run = Run::verify(last.hash, mark, wire.clone(), verifier).ok()?;
+        if run.rests_on_proof() && !run.is_lean() {
+            return None;
+        }
         Some(Self { cut: Cut::new(&wire, run.rests_on_proof())?, run })
     }
 

@@ -111,7 +111,9 @@ impl Scheduler {
         let (mut heights, mut whole): (Vec<u32>, Vec<u32>) =
             self.wanted.keys().partition(|height| self.wanted[height].assembly.is_some());
         heights.shuffle(&mut out.rng);
-        whole.retain(|height| *height <= fork + self.lookahead());
+        // Runs go further ahead of the ledger than bundles do, and the line must not fall idle after the last.
+        let is_in_tail = |height: u32| self.tail_after.is_some_and(|last| height > last);
+        whole.retain(|height| *height <= fork + self.lookahead() || is_in_tail(*height));
         whole.extend(self.runs.keys());
         whole.sort_unstable();
         whole.dedup();

@@ -77,6 +77,8 @@ pub(crate) struct Scheduler {
     wanted: BTreeMap<u32, Wanted>,
     /// The runs that could stand for those blocks and the next, by their last heights.
     runs: BTreeMap<u32, WantedRun>,
+    /// The last height of the newest of those runs, if only bundles follow it.
+    tail_after: Option<u32>,
     /// The run that is wanted for the log alone.
     stocking: Option<Box<WantedRun>>,
     suppliers: Suppliers,
@@ -205,7 +207,10 @@ impl Scheduler {
         });
         self.match_runs(view, out);
         let Some(fork) = replay.fork_height(target) else { return self.wanted.clear() };
-        for block in blocks_after(target, fork, self.lookahead().max(FRESH_BLOCKS) as usize) {
+        let ahead = self.lookahead().max(FRESH_BLOCKS) as usize;
+        self.tail_after = self.last_run(target);
+        let tail = self.tail_after.map_or(Vec::new(), |last| blocks_after(target, last, ahead));
+        for block in blocks_after(target, fork, ahead).into_iter().chain(tail) {
             if !self.wanted.contains_key(&block.height()) && !replay.has(block.id()) {
                 self.wanted.insert(block.height(), Wanted::new(block.clone()));
             }

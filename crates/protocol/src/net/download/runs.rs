@@ -35,7 +35,7 @@ impl Scheduler {
         runs: Arc<HeldRuns>,
     ) {
         self.supplier_mut(id).into_iter().for_each(|supplier| supplier.runs = runs.clone());
-        self.match_runs(view, out);
+        self.on_chain_changed(view, out);
     }
 
     /// Whether this peer offers a span, as a run that the node takes or as bundles.
@@ -191,6 +191,15 @@ impl Scheduler {
             }
             row.favoured = favoured;
         }
+    }
+
+    /// The last height of the newest row, if the few blocks after it will have no row.
+    pub(super) fn last_run(&self, target: &Chain) -> Option<u32> {
+        self.runs.keys().next_back().copied().filter(|last| {
+            let next = Span::of(*last).next();
+            let is_offered = self.is_offered(next, true) || self.is_offered(next, false);
+            target.height() < if is_offered { next.last() } else { next.next().last() }
+        })
     }
 
     /// Whether a run is coming in place of the bundle at this height.

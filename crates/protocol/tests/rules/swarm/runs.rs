@@ -147,6 +147,15 @@ fn the_next_run_is_fetched_while_the_last_is_checked() {
 }
 
 #[test]
+fn the_bundles_after_the_last_run_are_asked_for_before_the_ledger_is_near_them() {
+    let mut node = CatchUp::behind(2, 200);
+    node.hear(0, Message::HoldsRuns(proven(0..6)));
+    node.hear_holds(0, "a200");
+    node.serve();
+    assert_eq!((node.bundles.first(), node.height()), (Some(&180), 0));
+}
+
+#[test]
 fn a_bad_part_convicts_only_its_sender_and_only_that_part_is_fetched_again() {
     let mut node = CatchUp::offered(3);
     node.serve();
