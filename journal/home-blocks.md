@@ -13,14 +13,19 @@ The model's breakdown put the ledger at 0.8, 1.5 and 1.5 s, so the wallet's sear
 | 2,000, before (033c291) | 1.20 s | 1.90 s | 2.32 s | 15.6 |
 | 2,000 | 0.77 s | 1.37 s | 1.52 s | 16.6 |
 | 20,000 | 0.81 s | 1.52 s | 1.68 s | 16.6 |
+| 60,000 | | | 1.72 s | 16.6 |
 | 200,000 | 0.84 s | 1.62 s | Not run to its end | 16.6 |
-| 200,000, mobile lines alone | 1.05 s | 1.84 s |  | |
-| 200,000, the nodes that block UDP alone | 0.76 s | 1.61 s |  | |
+| The largest of those, mobile lines alone | 1.05 s | 1.84 s | 1.90 s | |
+| The same, the nodes that block UDP alone | 0.76 s | 1.61 s | 1.75 s | |
 | **Measured**: 80 real nodes on 8 cores, seed 5201, before (2925737) | 1.58 s | 2.08 s | 3.02 s | |
-| **Measured**: the same now | 0.64 s | 1.75 s | **2.12 s, a miss** | 12.1 |
+| **Measured**: the same at d57aea7 | 0.64 s | 1.75 s | **2.12 s, a miss** | 12.1 |
+| **Measured**: with the three changes under [the standard world](#the-standard-world); seed 5202, and 5201 to 5203 | 0.57 s | 1.40 s | 1.42, 1.65 and 1.94 s | 10.8 |
 
-The rows at 200,000 are from the code of be2e28e and 899f75a before their last rebase, and the others from d57aea7. A real run of the reorganisation has 80 waits, so its p99 is
-its slowest node, which was on a mobile line. [The model leaves out](home-world.md#against-measurements) the overflow of such lines.
+The run at 200,000 is of be2e28e before its last rebase, and the other modelled ones are of d57aea7. A real run of the reorganisation has 80 waits, so its p99 is
+its slowest node, which in the miss was on a mobile line. [The model leaves out](home-world.md#against-measurements) the overflow of such lines.
+
+`home-reorg` at 200,000 nodes had not reached its reorganisation after 42 minutes. Until the nodes give up on its frozen provider, every wallet visits that one at each block, and each modelled second of that
+crowd took 30 to 100 s. We did not find out whether the time goes in the model or in the provider. By the full block's growth, the wait there should be about 1.8 s.
 
 ## The wallet's search
 
