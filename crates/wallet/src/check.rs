@@ -61,7 +61,8 @@ impl Wallet {
     /// Says why an unconfirmed output's tokens can't be replayed from the ledger.
     fn why_tokens_are_missing(&self, outpoint: &OutPoint) -> Error {
         let ancestors = ancestry(&self.graph, [outpoint.txid]);
-        if ancestors.iter().any(|txid| !self.is_all_own(&self.graph.txs[txid])) {
+        let known = || ancestors.iter().map(|txid| &self.graph.txs[txid]);
+        if known().any(|it| it.was_mined) && known().any(|it| !self.is_all_own(it)) {
             let why = "these tokens come from a transaction that a reorganisation removed; try \
                 again once that is mined again";
             return Error::WrongState(why.into());
