@@ -11,6 +11,10 @@ real processes on loopback, beside `litecoind` with its default limits on chains
 | Build, and how the maker re-priced | Swaps in the block | Cancellations paid for | Last swap after |
 |---|---|---|---|
 | 5b2e521, withdrawing and posting | 1 | 1 | |
+| Now, withdrawing and posting | 50 | 0 | 1.1 s |
+| Now, changing the quote | 50 | 0 | 0.8 s |
+
+The new build first split its deposit, for 1,510 units, in the block before the buyers came.
 
 `cargo test --test launch crowd -- --nocapture` repeats the last row, after 20 swaps in the block that splits the deposit.
 
@@ -68,7 +72,7 @@ the reply waits for the firms instead.
 ## Giving a quote back
 
 A failed fill can come back: providers may have lied about refusing it, or a fork may remove its rival. Waiting until the failure is final would keep most of a ten-minute quote
-off the book. Giving the amount back with no condition lets a taker overfill the quote, which the random test shows within a few cases. So the amount is traded only by a swap that conflicts with the failed one.
+off the book. Giving the amount back with no condition lets a taker overfill the quote, which the random test showed after 60 histories. So the amount is traded only by a swap that conflicts with the failed one.
 By induction on the last fill signed, no chain then holds more than the quote allowed. That swap also ends the failed one, so the maker seldom pays to cancel.
 
 ## Cancelling a stalled swap

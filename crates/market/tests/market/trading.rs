@@ -346,6 +346,30 @@ fn takers_who_outnumber_a_quote_or_are_beaten_to_its_coins_pay_for_no_cancellati
 }
 
 #[test]
+fn a_taker_that_is_overtaken_after_signing_signs_again_and_pays_one_fee() {
+    let terms = Terms { side: Side::Sell, tokens: Tokens(300), price: 30_000 };
+    let posting = Posting { fee_budget: Some(Units(0)), ..Posting::new(terms, Tokens(10), 600) };
+    let mut floor = Floor::with(2, posting);
+    floor.nodes[TAKER].delay = seconds(2.0);
+    assert!(floor.buy(Duration::ZERO).is_none());
+    while floor.nodes[TAKER].trader.items().iter().all(|item| item.kind != Kind::Buy) {
+        assert!(floor.results.is_empty(), "{:?}", floor.results);
+        floor.run(seconds(0.1));
+    }
+    // The maker's courtesy runs out while the signed swap is on its way.
+    floor.run(seconds(1.0));
+
+    let order = Order { tokens: Units(100), limit: Some(Units(10_000)), ..Order::default() };
+    floor.nodes[TAKER + 1].trading.order(Side::Buy, order, None);
+    floor.run(seconds(0.5));
+    assert_eq!(floor.results.pop().unwrap().unwrap().tokens, Units(100));
+    floor.run(seconds(15.0));
+    assert_eq!(floor.results.pop().unwrap().unwrap().tokens, Units(100));
+    floor.mine();
+    assert_eq!(floor.outcome(), (2, 0));
+}
+
+#[test]
 fn a_price_that_has_moved_past_the_limit_costs_nothing_and_hides_the_maker_only_until_its_next_sheet()
  {
     let mut floor = Floor::new();
