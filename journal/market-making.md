@@ -27,6 +27,8 @@ The new build first split its deposit, for 1,510 units, in the block before the 
 | Let each taker pay for splitting the change | 21 in the first block | The pieces share one unconfirmed ancestor, so it helps only later, and takers pay for the maker's convenience |
 | **Both: 12 outputs, each with a chain** | 20 at once, and 252 from the next block on | Chosen. Twelve is the most inputs that a share may have, so one swap can still take everything |
 
+In the market's simulated floor, 48 takers who each come back five times make 240 swaps in one block.
+
 No scheme gets 50 from an output in the block that first spends it, because every swap descends from one transaction.
 
 **A wrong guess:** that the shortest chain is always the best one to extend. A taker who comes back pays with the change of its last swap, which joins that chain to the next.

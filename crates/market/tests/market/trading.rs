@@ -465,7 +465,7 @@ fn a_quote_that_is_only_made_to_last_longer_stays_listed() {
 
 #[test]
 fn takers_who_come_back_with_their_change_do_not_fill_each_others_chains() {
-    for (takers, rounds) in [(5, 15), (20, 4)] {
+    for (takers, rounds) in [(5, 15), (20, 4), (48, 5)] {
         let terms = Terms { side: Side::Sell, tokens: Tokens(900), price: 900_000 };
         let mut floor = Floor::with(takers, Posting::new(terms, Tokens(1), 600));
         floor.mine();
