@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::process::{Command, Stdio};
+use std::sync::Mutex;
 use std::time::SystemTime;
 
 use bitcoin::bech32::{Hrp, segwit};
@@ -129,6 +130,9 @@ impl Base {
     }
 
     pub fn tip(&self) -> BlockHash {
+        // A test's threads would overflow litecoind's queue of 16 calls.
+        static TURN: Mutex<()> = Mutex::new(());
+        let _turn = TURN.lock();
         self.call("getbestblockhash", json!([]))
     }
 
