@@ -83,6 +83,9 @@ The old cancellation outbid the swap, so it could pass the order's `max_fee`. If
 swap's descendants with it. A cancellation now costs at most what the swap would have, and so can't replace it. In return, a maker that withholds its signature keeps its option
 until the next block, by replacing the cancellation. That is the option that every taker has anyway.
 
+The random test found a maker that put its only coin into cancelling the later of two chained swaps. That could not be mined without the earlier one, which then had no coin
+for its own cancellation. A cancellation may now take the coin of what it evicts.
+
 Since it can do no harm, a node makes it at once after a restart, where it used to wait 2 blocks and 30 s.
 
 ## Bidding with base coin alone
@@ -93,4 +96,5 @@ Such a sheet counts as one token, so it can push no real listing out of a full b
 ## What comes next
 
 - A maker's node never merges outputs by itself. One that has bought from many sellers can sell only its 12 largest outputs in one swap.
+- A swap that spends only a deposit which a fork removed for good can't be cancelled. The coin that paid to cancel a later swap on its change then stays tied up.
 - Locking the wallet does not wait for firms, so a taker who has just signed pays to cancel.

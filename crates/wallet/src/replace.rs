@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::{OutPoint, Txid};
+use bitcoin::{OutPoint, TxIn, TxOut, Txid};
 use kestrel_ledger::Payload;
 
 use crate::activity::Role;
@@ -167,7 +167,7 @@ impl Wallet {
             // Every version spends the inputs of the first, so this excludes them all.
             for (old, prevout) in known.tx.input.iter().zip(&made.prevouts) {
                 if self.can_take_back(&old.previous_output) {
-                    let unsigned = bitcoin::TxIn { witness: Default::default(), ..old.clone() };
+                    let unsigned = TxIn { witness: Default::default(), ..old.clone() };
                     draft.inputs.push((unsigned, prevout.clone()));
                 }
             }
@@ -194,7 +194,12 @@ impl Wallet {
         // A cancellation can't wait for a block, and one that is lost with its coin is made again.
         let funded = self
             .fund(draft.clone(), self.funds().coin, fee)
-            .or_else(|_| self.fund(draft, Coins::of(self).for_trade().coin, fee))?;
+            .or_else(|_| self.fund(draft.clone(), Coins::of(self).for_trade().coin, fee))
+            .or_else(|refusal| {
+                draft.inputs.push(self.coin_freed_by(&draft).ok_or(refusal)?);
+                let fee = fee_for(&draft)?;
+                self.fund(draft, self.funds().coin, fee)
+            })?;
         let warning = format!(
             "This also stops {}, which can't be mined without item {id}. Order again what you \
              still want, once the cancellation is mined.",
@@ -202,6 +207,22 @@ impl Wallet {
         );
         let warnings = Vec::from_iter((!stops.is_empty()).then_some(warning));
         Ok(Plan { stops, warnings, ..Plan::of(Item::Old(id), Role::Cancel, funded) })
+    }
+
+    /// The largest confirmed coin that is tied up only in what a draft evicts. The wallet's one coin
+    /// may be in the cancellation of a later swap, which can't be mined without this one.
+    fn coin_freed_by(&self, draft: &Draft) -> Option<(TxIn, TxOut)> {
+        let evicted = self.evicted_by(draft);
+        let spent = evicted.iter().flat_map(|txid| self.graph.txs[txid].spends());
+        let freed = spent.filter(|from| {
+            self.own_key(from).is_some()
+                && !self.may_hold_tokens(from)
+                && self.graph.txs.get(&from.txid).is_some_and(|parent| parent.block.is_some())
+                && draft.spends().all(|drafted| drafted != *from)
+                && self.graph.spenders(from).all(|(txid, it)| it.dead || evicted.contains(&txid))
+        });
+        let coins = freed.filter_map(|from| Some((input(from), self.graph.output(&from)?.clone())));
+        coins.max_by_key(|(_, prevout)| prevout.value)
     }
 
     /// A deposit that a reorganisation removed may never come back, and would sink a cancellation

@@ -359,6 +359,16 @@ fn no_swap_is_signed_that_conflicts_with_its_own_ancestor() {
     trade(&[early, late].concat());
 }
 
+#[test]
+fn swaps_that_lost_their_parent_are_cancelled_though_they_tie_up_all_the_coin() {
+    use {Ending::*, Move::*};
+    let [buy, sell] = [Side::Buy, Side::Sell].map(|side| Trade(side, Completed));
+    let early = [(Trade(Side::Sell, Withheld), 0, 91), (sell, 2, 204), (Split, 1, 14)];
+    let mined = [(buy, 2, 198), (Mine, 0, 1), (sell, 2, 75), (Revive, 0, 1)];
+    let late = [(sell, 1, 1), (sell, 2, 238), (Reorganise, 0, 2), (Revive, 0, 2)];
+    trade(&[&early[..], &mined, &late].concat());
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 4, ..ProptestConfig::default() })]
 
