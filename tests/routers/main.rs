@@ -18,11 +18,8 @@ use programs::{eventually, text};
 use responder::Speaks;
 
 const TESTS: &[(&str, fn())] = &[
-    ("a_block_passes_between_two_nodes_that_nobody_can_dial", || {
-        punch(Family::V4, Router::KeepsPort)
-    }),
-    ("a_block_passes_by_simultaneous_open", || punch(Family::V4, Router::BlocksUdp)),
-    ("a_block_passes_between_two_ipv6_firewalls", || punch(Family::V6, Router::KeepsPort)),
+    ("a_block_passes_between_two_nodes_that_nobody_can_dial", || punch(Family::V4)),
+    ("a_block_passes_between_two_ipv6_firewalls", || punch(Family::V6)),
     ("a_port_is_mapped_renewed_and_given_back_unless_relaying_is_off", mapping),
     ("an_ipv6_pinhole_is_opened_renewed_and_closed", pinhole),
     ("a_private_network_never_calls_the_router", private_network),
@@ -65,22 +62,14 @@ fn run_inside(test: &str) -> Result<(), String> {
         .args(["--net", "--mount", "--pid", "--mount-proc", "--kill-child"])
         .arg(std::env::current_exe().unwrap())
         .args(["inside", test])
-        .envs(test.ends_with("simultaneous_open").then_some(("TCP_PUNCHING", "1")))
         .output();
     text(output.map_err(|error| error.to_string())?).map(drop)
 }
 
-fn punch(family: Family, router: Router) {
+fn punch(family: Family) {
     let internet = Internet::new(family, false);
     let _introducer = internet.start_open_relay();
-    let homes = [1, 2].map(|number| internet.home(number, router));
-    if router == Router::BlocksUdp {
-        // The listener answers with another sequence number than the punch had, which Linux's own NAT drops.
-        let liberal = "echo 1 >/proc/sys/net/netfilter/nf_conntrack_tcp_be_liberal";
-        for number in [1, 2] {
-            internet::sh(&format!("ip netns exec router{number} sh -c '{liberal}'"));
-        }
-    }
+    let homes = [1, 2].map(|number| internet.home(number, Router::KeepsPort));
     let _nodes = homes.each_ref().map(|home| home.start_node(""));
     for home in &homes {
         home.await_reach("punched");
@@ -90,7 +79,7 @@ fn punch(family: Family, router: Router) {
     let has_a_caller = |home: &internet::Home| home.metric("inbound_peers") > 0;
     eventually(|| homes.iter().any(has_a_caller).then_some(()).ok_or("they have not met"));
     // Two firewalls with no NAT would also let the nodes meet by dialling each other.
-    assert!(router == Router::BlocksUdp || homes.iter().any(|home| home.punches() > 0));
+    assert!(homes.iter().any(|home| home.punches() > 0));
 
     homes[1].cut_off_from_open_hosts();
     for _ in 0..2 {

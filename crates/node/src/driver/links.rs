@@ -179,8 +179,7 @@ impl Links {
     }
 
     pub fn punch(&self, to: SocketAddr) {
-        let over_tcp = self.ports.dialler.shared_port.map(|port| port.punch(to));
-        if let Some(Err(error)) = over_tcp.or(self.ports.quic.as_ref().map(|quic| quic.punch(to))) {
+        if let Some(Err(error)) = self.ports.quic.as_ref().map(|quic| quic.punch(to)) {
             tracing::debug!(%to, %error, "cannot open the router for a caller");
         }
     }
@@ -369,15 +368,7 @@ impl Links {
             *link = Link::Opening(task.clone());
         }
         self.await_admission(peer, from).await?;
-        let stream = self.driver.transport.accepted(socket)?;
-        let mut secured = self.ports.identity.accept(stream, from).await?;
-        // Only a provider's call, which comes from another port, proves that anyone can dial this node.
-        let keys = || self.roster.providers.iter().map(|provider| provider.key.0.to_bytes());
-        let is_lite = secured.link.key.is_some_and(|key| keys().all(|other| other != key.0));
-        if is_lite && self.ports.dialler.shared_port.is_some() {
-            secured.link.transport = kestrel_protocol::Transport::Quic;
-        }
-        Ok(secured)
+        self.ports.identity.accept(self.driver.transport.accepted(socket)?, from).await
     }
 
     /// Tells the machine of a caller, and waits for the turn's end. If the machine sheds the caller,

@@ -13,7 +13,6 @@ use crate::net::Bound;
 use crate::net::dial::Dialler;
 use crate::net::mapping::Mapping;
 use crate::net::quic::Quic;
-use crate::net::shared_port::{self, SharedPort};
 use crate::net::tls::Identity;
 use crate::net::udp::Udp;
 use crate::platform::random;
@@ -45,13 +44,9 @@ impl Ports {
             tracing::warn!(%error, "cannot use UDP, so this node uses TCP alone");
             None
         });
-        let shared = listener.as_ref().filter(|_| shared_port::is_on());
-        let shared = shared.and_then(|listener| listener.local_addr().ok()).map(SharedPort);
-        let socket =
-            udp.filter(|_| shared.is_none()).and_then(|udp| driver.transport.datagrams(udp));
+        let socket = udp.and_then(|udp| driver.transport.datagrams(udp));
         let quic = socket.map(|socket| Quic::new(socket, &identity, listener.is_some()));
-        let mut dialler = Dialler::new(driver.transport.clone(), quic.clone());
-        dialler.shared_port = shared;
+        let dialler = Dialler::new(driver.transport.clone(), quic.clone());
         let roster = driver.handle.roster();
         let endpoints = roster.providers.iter().flat_map(|provider| &provider.addresses);
         let addresses = endpoints.filter_map(|endpoint| match endpoint {

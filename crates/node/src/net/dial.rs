@@ -14,7 +14,6 @@ use tokio::time::timeout;
 
 use super::Secured;
 use super::quic::Quic;
-use super::shared_port::SharedPort;
 use super::tls::{self, Keys};
 use crate::Transport;
 use crate::limits::{DIAL_TIMEOUT, QUIC_HEAD_START, TCP_ONLY_ADDRESSES};
@@ -38,7 +37,6 @@ pub enum Over {
 pub struct Dialler {
     transport: Arc<dyn Transport>,
     quic: Option<Quic>,
-    pub shared_port: Option<SharedPort>,
     fallbacks: RefCell<Fallbacks>,
 }
 
@@ -75,7 +73,7 @@ impl Fallbacks {
 
 impl Dialler {
     pub fn new(transport: Arc<dyn Transport>, quic: Option<Quic>) -> Self {
-        Self { transport, quic, shared_port: None, fallbacks: RefCell::default() }
+        Self { transport, quic, fallbacks: RefCell::default() }
     }
 
     /// Tries the endpoints in turn.
@@ -106,15 +104,6 @@ impl Dialler {
     async fn call(&self, address: SocketAddr, route: &Route) -> io::Result<Secured> {
         let keys = &route.keys;
         let tcp = async { tls::connect(self.transport.dial(address).await?, address, keys).await };
-        if let Some(port) = self.shared_port.filter(|_| !matches!(route.over, Over::Tcp)) {
-            let socket = match port.connect(address).await {
-                Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => return tcp.await,
-                socket => socket?,
-            };
-            let mut secured = tls::connect(self.transport.accepted(socket)?, address, keys).await?;
-            secured.link.transport = kestrel_protocol::Transport::Quic;
-            return Ok(secured);
-        }
         match (route.over, &self.quic) {
             (Over::Tcp, _) | (Over::Either, None) => tcp.await,
             (Over::Quic, None) => Err(io::Error::other("this node has no UDP socket")),

@@ -4,7 +4,6 @@ pub mod dial;
 pub mod link;
 pub mod mapping;
 pub mod quic;
-pub mod shared_port;
 pub mod tls;
 pub mod udp;
 pub mod visit;
@@ -48,9 +47,6 @@ pub fn bind(whom: &'static str, address: SocketAddr) -> Result<Bound, Error> {
         let socket = unbound(address, Type::STREAM)?;
         // It lets a restarted node have its port back. On Windows it would let anyone take the port.
         socket.set_reuse_address(cfg!(unix))?;
-        if shared_port::is_on() {
-            shared_port::share(&socket)?;
-        }
         socket.bind(&address.into())?;
         socket.listen(LISTEN_BACKLOG)?;
         let socket = std::net::TcpListener::from(socket);
