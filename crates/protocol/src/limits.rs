@@ -254,6 +254,8 @@ pub(crate) const EXTRA_TCP_SUPPLIERS: usize = 48;
 /// many for each of that lead, beyond what chance gives even in a storm.
 pub(crate) const FLOWS_PER_PROMPT_SUPPLIER: usize = 24;
 pub(crate) const CHANCE_LEAD: usize = 2;
+/// What TCP sends in its first round trip (RFC 6928).
+pub(crate) const TCP_INITIAL_WINDOW: usize = 14_480;
 /// It leaves a host that it has had no use for in this time.
 pub(crate) const STANDBY_TIME: Duration = ms(700);
 /// Addresses in one `Peers` or `Welcome`.

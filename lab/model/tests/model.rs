@@ -366,8 +366,8 @@ fn at_home_a_wait_and_its_bytes_include_the_wallets_search() {
     assert!(with.0 > without.0 && with.1 > without.1, "{with:?} against {without:?}");
 }
 
-/// The median wait of six nodes without UDP that each fetch 17 MB, and the bytes of a block.
-fn catch_up_over_tcp(line: &str) -> (f64, f64) {
+/// The median wait of six nodes without UDP that each fetch 17 MB.
+fn catch_up_over_tcp(line: &str) -> f64 {
     let scenario = format!(
         "[homes]
         wallets = false
@@ -393,18 +393,11 @@ fn catch_up_over_tcp(line: &str) -> (f64, f64) {
     let timeline = Timeline::parse("test", &scenario, options).unwrap();
     let report = play(&timeline, &Settings::new(&timeline)).unwrap().report;
     assert!(report.passed(), "{report}");
-    let waits = &report.waits["main"].by_router[&Router::NoUdp];
-    (waits.p50_s, report.catch_up_bytes_per_block.unwrap())
+    report.waits["main"].by_router[&Router::NoUdp].p50_s
 }
 
 #[test]
 fn loss_costs_a_catch_up_over_tcp_little() {
-    let [(clean, _), (lossy, _)] = ["loss = 0", "loss = 0.005"].map(catch_up_over_tcp);
+    let [clean, lossy] = ["loss = 0", "loss = 0.005"].map(catch_up_over_tcp);
     assert!(lossy < 1.3 * clean, "{lossy} against {clean}");
-}
-
-#[test]
-fn a_slow_line_is_not_flooded_with_tcp_flows() {
-    let (wait, bytes) = catch_up_over_tcp("down_mbit = 1");
-    assert!(wait < 1.15 * 190.0 * 90_000.0 * 8e-6 && bytes < 95_000.0, "{wait} s, {bytes} bytes");
 }

@@ -11,7 +11,9 @@ use std::time::Duration;
 use super::supplier::Supplier;
 use super::{DownloadEvent, Scheduler};
 use crate::PeerId;
-use crate::limits::{CHANCE_LEAD, EXTRA_SUPPLIERS, FLOWS_PER_PROMPT_SUPPLIER, STANDBY_TIME};
+use crate::limits::{
+    CHANCE_LEAD, EXTRA_SUPPLIERS, FLOWS_PER_PROMPT_SUPPLIER, STANDBY_TIME, TCP_INITIAL_WINDOW,
+};
 
 /// The part that a host has in a catch-up.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -30,9 +32,10 @@ impl Supplier {
     }
 
     /// Bytes of history have come, so long after they first could have.
-    pub(super) fn on_history(&mut self, delay: Duration) {
-        // Slow start takes up to two more round trips for a first piece.
-        self.was_prompt.get_or_insert(delay <= 2 * self.estimate.round_trip);
+    pub(super) fn on_history(&mut self, bytes: usize, delay: Duration) {
+        // Slow start doubles the window in each round trip, and losses may take as long again.
+        let trips = 2 * (1 + bytes / TCP_INITIAL_WINDOW).ilog2().max(1);
+        self.was_prompt.get_or_insert(delay <= trips * self.estimate.round_trip);
     }
 }
 
@@ -62,6 +65,32 @@ impl Scheduler {
             } else if self.alarm.reached(now, until) {
                 self.events.push_back(DownloadEvent::Spare(*id));
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::net::peer::Kind;
+
+    const ROUND_TRIP: Duration = Duration::from_millis(80);
+
+    #[test]
+    fn further_hosts_are_used_only_if_most_relays_began_promptly_and_are_otherwise_let_go() {
+        for (prompt, used) in [(8, 40), (7, 40), (5, EXTRA_SUPPLIERS), (0, EXTRA_SUPPLIERS)] {
+            let mut scheduler = Scheduler::default();
+            for id in 0..48 {
+                let mut supplier = Supplier::new(Kind::Relay, id < 8, ROUND_TRIP);
+                if id < 8 {
+                    supplier.on_history(85_000, ROUND_TRIP * if id < prompt { 3 } else { 10 });
+                }
+                scheduler.suppliers.insert(PeerId(id), supplier);
+            }
+            (8..48).for_each(|id| scheduler.put_on_standby(Duration::ZERO, PeerId(id)));
+            scheduler.open_flows(STANDBY_TIME);
+            let with_room = scheduler.suppliers.values().filter(|it| it.room() > 0).count();
+            assert_eq!((with_room - 8, scheduler.events.len()), (used, 40 - used), "{prompt}");
         }
     }
 }

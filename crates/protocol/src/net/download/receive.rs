@@ -63,7 +63,7 @@ impl Scheduler {
     ) {
         let Some(supplier) = self.suppliers.get_mut(&from) else { return };
         if let Some(due) = due.filter(|_| is_history) {
-            supplier.on_history(now.saturating_sub(due));
+            supplier.on_history(bytes, now.saturating_sub(due));
         }
         let Supplier { estimate, strikes, .. } = supplier;
         if let Some(at) = pulled_at {
