@@ -78,7 +78,10 @@ Cable's modelled tail in those rows is the nodes without UDP, before they had [m
 
 The second change spares DSL and mobile a new handshake before the wallet's last lookup. Its gain was within the noise.
 
-**Cable's 2.5 s is met by the median and missed at p99, by 0.1 to 0.2 s.** The ledger is ready in time. A wallet that was paid tokens then needs 0.1 s to follow it, and one more answer from
+With a tenth returning, as the scenario has it, three more real runs gave 2.41 to 2.49 s on cable, 5.2 to 5.5 s on DSL and 14.8 to 15.8 s on mobile, with 30.8 KB a block.
+But those are the slowest of four, two and one nodes. With a fifth returning, the slowest of eight cable nodes took 2.53 to 2.63 s, and the modelled p99 is 2.64 s.
+
+**So cable's 2.5 s is met by the median, and p99 probably misses it by 0.1 to 0.2 s.** The ledger is ready in time. A wallet that was paid tokens then needs 0.1 s to follow it, and one more answer from
 each of 14 providers, which takes 0.12 s, or 0.3 s more if a packet is lost. Repeating that lookup as soon as the payment is replayed would hide it for all but the newest blocks.
 
 In the standard world at 1,000 modelled nodes, bare runs took `wake` from 4.8 s to 4.5 s at p99, and proven ones to 2.1 s. `release-storm` went from 11.9 s to 11.1 s and 7.7 s.
