@@ -11,7 +11,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use kestrel_chain::RUN_BLOCKS;
+use kestrel_chain::{RUN_BLOCKS, Span};
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::Scheduler;
@@ -111,9 +111,12 @@ impl Scheduler {
         let (mut heights, mut whole): (Vec<u32>, Vec<u32>) =
             self.wanted.keys().partition(|height| self.wanted[height].assembly.is_some());
         heights.shuffle(&mut out.rng);
+        // A span that has no row yet may be about to come as a run, which its bundles would waste.
+        let last_span = Span(Span::of(fork + 1).0 + self.runs_ahead() - 1);
+        let last = if self.runs.is_empty() { u32::MAX } else { last_span.last() };
         // Runs go further ahead of the ledger than bundles do, and the line must not fall idle after the last.
         let is_in_tail = |height: u32| self.tail_after.is_some_and(|last| height > last);
-        whole.retain(|height| *height <= fork + self.lookahead() || is_in_tail(*height));
+        whole.retain(|height| *height <= last.min(fork + self.lookahead()) || is_in_tail(*height));
         whole.extend(self.runs.keys());
         whole.sort_unstable();
         whole.dedup();
