@@ -113,6 +113,7 @@ These runs are of the ledger alone, without wallets. The target for plain bundle
 
 DSL and mobile meet the target. The tail on cable is the nodes that block UDP, whose 13 TCP flows can't fill a line that loses packets. The last column raises `EXTRA_SUPPLIERS` for a node with no QUIC
 connection. With 20 or 24 the slowest took 8.4 or 7.1 s. It was not kept, because every node of the standard world lacks QUIC too, and `release-storm` then took 12.4 s, which is 11% over the release.
+[transport.md](transport.md#more-flows) has the rule that was kept.
 Fibre's 1.2 s of download leaves 0.4 s for connections and headers, and we have not traced where its time goes.
 
 `home-block` and `home-reorg` moved by under 3% at p99, but their bytes ratios rose from 0.86 to 0.95 and from 1.10 to 1.17. Slices are probably raced when a lost packet delays them.
@@ -120,6 +121,4 @@ A cold start with 400 nodes, 400 blocks and providers of 7.2 Mbit/s took 58 s at
 
 ## What comes next
 
-1. Let a node add suppliers only while each addition raises the rate that `Downlink` measures. That should give lossy TCP its flows, and add none in a storm.
-2. A node does not yet find its own uplink. `Outbox` paces at the configured cap, and history does not yield to the owner's other traffic.
-3. The scheduler has not been timed with real processes, nor modelled above 1,000 nodes. Each run of it visits every open request, so measure its processor time in `reorg-storm-full`.
+The scheduler has not been timed with real processes, nor modelled above 1,000 nodes. Each run of it visits every open request, so measure its processor time in `reorg-storm-full`.

@@ -32,12 +32,11 @@ The other design is TCP with more flows. The same program gave these medians of 
 | 50 | 5.0 s | 9.5 s | 1.9 |
 
 Arithmetic had said that 35 to 50 flows would fill the line. They did not, probably because that program's last pieces of 250 KB each wait on one slow flow.
-More flows would still be worth a factor of three to nodes without UDP. **That design is not built**, so there is no commit to name.
+[Both designs were then built](#the-two-designs-in-the-real-node).
 
 ## The real node
 
-[The manual](../docs/performance.md#loss) has the current figures and their method. With loss the node takes 1.02 times as long over QUIC, and
-about 6 times as long over TCP with Reno.
+With 13 flows and 50 MB, loss made the node take 1.02 times as long over QUIC, and about 6 times as long over TCP with Reno.
 
 The machine's kernel lets a network namespace choose only Reno or BBR as its default, so the whole node was not measured with CUBIC. The first runs asked
 for CUBIC, missed the refusal and got BBR, which showed as a TCP that loss did not slow. The throwaway program picks its controller for each socket, as root.
@@ -52,6 +51,61 @@ For fairness, one provider on a 20 Mbit/s line served a catch-up for 20 s beside
 
 Without loss QUIC yields to the upload. With loss it takes what the upload cannot use: a Reno flow alone moved about 4 MB in that time. The controller
 does not keep the line's queue short. Its median was 32 to 78 ms in a catch-up, against 33 to 52 for Reno and 80 to 103 for BBR with no or some loss.
+
+## More flows
+
+These are modelled, with 1,000 nodes on cable lines and CUBIC. The waits are medians for nodes without UDP that fetch 190 blocks as bare runs, 16 MB, over two seeds.
+Every node of the model's standard world has TCP alone, so its `release-storm` shows what a rule costs when the swarm's uplinks are full. The release took 9.9 and 10.4 s there.
+
+| Further hosts are used | No loss | 1% loss | Storm p99, seeds 2 and 3 |
+|---|---|---|---|
+| Never | 2.3 s | 4.0 s | 9.0 and 9.3 s |
+| All 48 at once | 2.4 s | 2.8 s | 11.5 s with seed 2 |
+| One for each 100 KB/s that the catch-up has had | 2.4 s | 3.1 s | 12.0 and 12.3 s |
+| If most suppliers began promptly | 2.4 s | 3.2 s | 10.4 and 10.9 s |
+| **If the node's own relays began promptly, by a lead of three** | 2.4 s | 3.0 s | 9.2 and 9.5 s |
+
+A rule that follows the measured rate fails twice. A catch-up of 2.5 s is over before two steps have been measured, and in a storm more flows do raise the node's own rate, at others' cost.
+The second and third rows also had a fault: hosts that were connected and unused kept the node from asking providers for fresh ones. They are now let go after 0.7 s.
+The rule first took the standard `weeks-away` from 22 to 34 s. Its many suppliers reached bundles beyond the runs in hand, and spans then came in both forms. Ending that gave 24 s.
+
+## The two designs in the real node
+
+The ordinary binary fetched 190 blocks, 15 MB, from 14 providers and 60 relays at 20 Mbit/s each, over the emulated line of 100 Mbit/s and 80 ms. TCP was Reno, and its link dropped UDP.
+The figures are medians of five runs for QUIC and seven for TCP, from the start of the process.
+
+| | QUIC | TCP with more flows |
+|---|---|---|
+| Wait, with no loss and with 1% each way | 1.90 and 2.01 s | 2.49 and 3.55 s |
+| Ratio (target 1.2) | 1.06 | **1.43, missed** |
+| CPU with no loss: the node, and all its hosts | 0.83 and 1.22 s | 0.89 and 0.51 s |
+| Private memory at the end | 31 MB | 44 MB |
+| Its owner's Reno download of 19 Mbit/s meanwhile, with no loss | 14.6 Mbit/s | 15.1 Mbit/s |
+| Punches a hole in Linux's NAT | Yes | Only with its check of sequence numbers turned off |
+
+So QUIC is used wherever UDP passes, and more flows where it does not. A quarter of a second of TCP's wait is QUIC's head start. In one of its seven lossy runs the node used no further hosts, and took 6.2 s.
+In the others the providers' referrals named only about 35 relays, and the slowest flows delivered two pieces in all.
+
+**Simultaneous open** is commit `ab63442`, and the next commit removes it. Its node dials from the listener's port, and punches with a SYN that dies on the way. The listener then answers the caller with another
+sequence number than that SYN had, so Linux's NAT does not pass the answer. With `nf_conntrack_tcp_be_liberal` set on both routers, a block passed in ten runs of ten. Beyond that, two SYNs would have to cross in flight,
+which we did not build. The shared port also lets any process of the same user take the node's callers.
+
+## Dead peers, and the cost of an idle connection
+
+An ICMP error can be forged, and the library does not say which connection it concerns. So the node reads the destination itself, and takes the error only as a reason to ping. The same doubt
+covers a peer that has restarted with a new key, and a router whose address has changed. A deadline for every acknowledgement would need no ICMP, but would drop peers that are only paused or short of processor time.
+
+`crab_nat` cannot ask for an IPv6 pinhole from a router with a link-local address, because the request must come from the address that it opens. So the node writes those 60 bytes itself.
+
+These are 60 real nodes in the standard world, with the three builds side by side on one 8-core machine, and one run each. The figures are for one node, and include the lab's shaped line.
+
+| | Release 5b2e521 | With QUIC | With fewer wake-ups |
+|---|---|---|---|
+| CPU while idle, ms a second | 0.41 | 1.38 | 1.03 |
+| CPU for a mean block and a full one, ms | 6.8 and 30 | 7.2 and 48 | 7.0 and 46 |
+| Private memory after mean blocks, and the most after full ones, MB | 5.0 and 8.3 | 6.0 and 10.4 | 6.0 and 10.5 |
+
+The last column moves the driver's alarm when an acknowledgement cancels a timer, and leaves keep-alives to the caller. In the home world, with wallets, a node rested at 7 to 10.5 MB.
 
 ## How it is built
 
@@ -93,9 +147,8 @@ providers introduce nodes, which they cannot, since they see no keys.
 
 ## What comes next
 
-1. More flows for nodes without UDP, who are 5% of the fleet and set its p99 on a lossy line. `net/dial.rs` and `Input::Secured` already tell the machine which nodes those are.
-2. A killed peer sends no reset, and is noticed after 15 to 25 s. ICMP errors (`UdpSocketState::enable_transport_errors`) would tell at once on Linux, but need a
-   check against forgery. A lite node could also keep its reset key across starts, as a provider does.
-3. History does not yet yield to the owner's traffic. `congestion.rs` has the delivery rate and the queue's delay that this needs.
-4. The controller has met only random loss on an emulated link, and no Wi-Fi, bursts or policers. Its least round trip never expires, so after a change of route only CUBIC's floor is left.
-5. The node asks for no IPv6 pinhole, and `provider check` tries only TCP. Port mapping has met only our own responder, and nothing here has run on macOS or Windows.
+1. Over real TCP, loss still costs more than the target. More referrals for a node without UDP and smaller parts at the end of a catch-up are the next things to try.
+2. With real processes, the standard world is slower than in the release. In single runs of 80 nodes, p99 was 0.44 s against 0.31 for `mean-block`, 1.43 against 1.09 for `full-block`,
+   1.45 against 1.15 for `reorg-storm`, and 4.6 against 4.35 for `wake`. The lab's standard TCP has no congestion window, and QUIC has one. Over TCP alone the first two took 0.36 and 0.82 s.
+3. A peer that vanishes, or is killed where no ICMP error comes back or can be read, is still noticed only after 15 to 27 s.
+4. The controller has met only random loss on an emulated link, and no Wi-Fi, bursts or policers. Port mapping and pinholes have met only our own responder, and nothing here has run on macOS or Windows.
