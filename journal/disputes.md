@@ -37,9 +37,14 @@ The dispute itself was the smaller part. Reading what else consumes a replayed b
 | A wallet that had been shown the false ledger kept its copy of the entries when the true one reached the same block: 1,000 KST for 1,500 | A block that is replayed again voids that copy |
 | A provider that rations its newest 16 blocks hung up on a visitor that asked for one, and a run may end 6 blocks under the tip. The honest provider would have forfeited | Settled blocks are given to such a visitor |
 
+A second model that read the code then found two more. A provider's agreement still counted after the blocks that it had agreed with were undone, so a false proof
+that replaced them was shown during its dispute. And a false run could repeat a wallet's old receipt. That changes no ledger hash, and set the receipt's amount to 0. An effect of
+nothing in a proven block now only makes the wallet work the amount out as it does for a block that it missed.
+
 ## What remains
 
 One silent liar makes each catch-up by proofs 10 s longer, as one dead provider in a split roster does to a round. A shorter deadline would cut that, and would also cut off honest
 providers on bad lines. Liars that answer cost two or three round trips, side by side.
 
 A provider has past hashes only from the snapshot that it started with. It cannot point at a false block below that, though it sees that the ledger is wrong.
+The node then recovers only if no other provider agrees with it.

@@ -230,8 +230,6 @@ pub enum Event {
     LedgerMismatch {
         block: BlockId,
     },
-    /// A run proof has been shown to be false, so the node takes no more of its version.
-    ProofsEnded,
     /// A provider heard of a heavier branch that its full node has not followed. It should get
     /// `blocks` (oldest first) from the signers, submit them, and dissent from one that is rejected.
     /// The machine dissents by itself if the full node still has not followed after 10 s.

@@ -34,8 +34,13 @@ impl ProofNotes {
         if let Err(error) = self.0.create(&name) {
             return tracing::warn!(%error, "cannot note that the providers agree with the run proofs");
         }
-        let older = self.names().filter(|it| it.starts_with(CONFIRMED_PREFIX) && *it != name);
-        older.for_each(|older| discard(&*self.0, &older));
+        self.withdraw_confirmations(Some(&name));
+    }
+
+    fn withdraw_confirmations(&self, except: Option<&str>) {
+        let notes =
+            self.names().filter(|it| it.starts_with(CONFIRMED_PREFIX) && Some(&**it) != except);
+        notes.for_each(|note| discard(&*self.0, &note));
     }
 
     pub(crate) fn is_confirmed(&self, proven: Proven) -> bool {
@@ -46,6 +51,8 @@ impl ProofNotes {
     /// Records for good that a proof of this version was false. `evidence` is empty if the node
     /// cannot show that to others.
     pub fn end_version(&self, version: u8, evidence: &[u8]) {
+        // The node may die before its ledger has gone back.
+        self.withdraw_confirmations(None);
         let file = [&XxHash3_128::oneshot(evidence).to_le_bytes(), evidence].concat();
         if let Err(error) = replace_file(&*self.0, &evidence_name(version), &file) {
             tracing::warn!(%error, "cannot save the evidence of a false run proof");

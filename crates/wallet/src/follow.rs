@@ -59,7 +59,13 @@ impl Wallet {
                 .iter()
                 .map(|input| input.previous_output)
                 .any(|from| !spent.contains_key(&from) && self.may_hold_tokens(&from));
-            if self.graph.txs[&txid].moved.as_ref() != Some(&moved) {
+            let known = self.graph.txs[&txid].moved.as_ref();
+            if data.rests_on_proof() && moved.spent.is_empty() && moved.created.is_empty() {
+                // No ledger hash covers a transaction with no effect, so a false proof can repeat an old one.
+                if known.is_some_and(|known| *known != moved) {
+                    self.record(Record::Doubted { txid });
+                }
+            } else if known != Some(&moved) {
                 self.record(Record::Moved { txid, moved });
             }
             if !self.graph.holds(block, txid) {

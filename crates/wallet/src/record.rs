@@ -141,6 +141,10 @@ pub(crate) enum Record {
         outpoint: OutPoint,
         proof: SpendProof,
     },
+    /// What was recorded of a transaction's effect may be wrong.
+    Doubted {
+        txid: Txid,
+    },
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

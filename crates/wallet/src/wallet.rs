@@ -199,6 +199,7 @@ impl Wallet {
                 let known = self.graph.txs.get_mut(&txid)?;
                 (known.moved, known.moved_with) = (Some(moved), self.keys.extent());
             }
+            Record::Doubted { txid } => self.graph.txs.get_mut(&txid)?.moved = None,
             Record::Mined { block, time, txid, proof } => {
                 self.keys.mark_paid(&self.graph.txs.get(&txid)?.tx);
                 self.graph.note_mined(block, time, txid, proof);

@@ -7,7 +7,6 @@
 use std::time::Duration;
 
 use kestrel_chain::BlockId;
-use kestrel_ledger::LedgerHash;
 
 use super::provider_set::ProviderSet;
 use super::round::{Decision, Round, Tally};
@@ -23,8 +22,8 @@ pub(crate) enum Question {
 
 enum Stage {
     Asking(Question),
-    /// The node is reading its own hashes at these heights, to compare them with the provider's.
-    Comparing(Heights, Vec<LedgerHash>),
+    /// The node is reading its own hashes at the same heights, to compare them with these.
+    Comparing(PastHashes),
     /// The node is comparing this block's bundle with what it replayed.
     Rechecking(BlockId),
 }
@@ -76,18 +75,22 @@ impl Dispute {
         let past = past.filter(|past| past.heights().within(asked) == past.heights());
         let past = past.ok_or(Outcome::Dropped)?;
         let heights = past.heights();
-        self.stage = Stage::Comparing(heights, past.hashes);
+        self.stage = Stage::Comparing(past);
         Ok(heights)
     }
 
     pub fn is_comparing(&self, heights: Heights) -> bool {
-        matches!(self.stage, Stage::Comparing(awaited, _) if awaited == heights)
+        matches!(&self.stage, Stage::Comparing(theirs) if theirs.heights() == heights)
     }
 
     /// Takes the node's own blocks at the heights of the provider's hashes, and narrows the search.
     pub fn compare(&mut self, own: &[PastBlock]) -> Option<Outcome> {
-        let Stage::Comparing(_, theirs) = &self.stage else { return None };
-        let first = own.iter().zip(theirs).position(|(own, theirs)| own.ledger != *theirs);
+        let Stage::Comparing(theirs) = &self.stage else { return None };
+        // Hashes of another branch differ with no lie, so no bundle may convict their signer.
+        if own.last().is_none_or(|last| last.block != theirs.to) {
+            return Some(Outcome::Dropped);
+        }
+        let first = own.iter().zip(&theirs.hashes).position(|(own, theirs)| own.ledger != *theirs);
         // A provider that differs at its lowest hash cannot say where that began.
         let Some(&[agreed, differs]) = first.and_then(|at| own.get(at.checked_sub(1)?..=at)) else {
             return Some(Outcome::Dropped);

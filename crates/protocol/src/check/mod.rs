@@ -109,13 +109,14 @@ impl CrossCheck {
     /// The node is taken to be sending every provider a nonce, as it does after each wake too.
     pub fn new(now: Now, rules: &Rules, records: Records, resume: Resume) -> Self {
         let Resume { tip, ledger, proven, verified, false_proof, .. } = resume;
+        let is_confirmed = verified == tip;
         let quiet = Duration::from_secs(rules.params.spacing_s.into()) * QUIET_INTERVALS;
         let roster = Roster::new(now, rules.roster.len(), records, tip.clone());
         Self {
             audit: Audit::new(tip.id(), ledger),
             rounds: Rounds::starting(now.elapsed, &roster),
             mismatch: Mismatch::default(),
-            proofs: ProofGuard::new(proven, false_proof),
+            proofs: ProofGuard::new(proven, is_confirmed, false_proof),
             showing: Showing::new(verified, quiet),
             met_newer_version: false,
             events: VecDeque::new(),
@@ -341,11 +342,15 @@ impl CrossCheck {
             self.showing.fall_behind();
         }
         let is_held = self.review_proofs(view, &choice, wanted);
-        if is_held {
-            // The providers' hashes say nothing yet, for or against the replay.
-        } else if self.review_mismatch(view) && view.replay.may_revalidate() {
+        // While the ledger is held, the providers' hashes say nothing for or against it.
+        let is_refuted = !is_held && self.review_mismatch(view);
+        if is_refuted && self.proofs.is_unconfirmed() {
+            // Their hashes may not reach back to the false block, and a replay would take it again.
+            self.proofs.condemn();
+            self.alarm.ring();
+        } else if is_refuted && view.replay.may_revalidate() {
             self.events.push_back(CheckEvent::Revalidate);
-        } else if let Some(wanted) = wanted {
+        } else if let Some(wanted) = wanted.filter(|_| !is_held) {
             self.events.extend(self.showing.advance(
                 view,
                 &self.roster,

@@ -74,7 +74,8 @@ pub(crate) struct ProofGuard {
     parties: BTreeMap<ProviderId, Party>,
     /// Since when only disputes have stood between the proven blocks and their being shown.
     hearing_since: Option<Duration>,
-    /// The ledger must go back below its proofs.
+    /// The node could not defend its proofs, though none is known to be false. It takes no more until
+    /// it restarts, or it might come to the same ledger again and again.
     is_condemned: bool,
     /// Evidence that a proof of this version was false. It is empty if the node cannot show that to others.
     false_proof: Option<Bytes>,
@@ -83,8 +84,13 @@ pub(crate) struct ProofGuard {
 }
 
 impl ProofGuard {
-    pub(super) fn new(proven: Option<Proven>, false_proof: Option<Bytes>) -> Self {
-        let (parties, hearing_since, is_condemned, confirmed) = Default::default();
+    pub(super) fn new(
+        proven: Option<Proven>,
+        is_confirmed: bool,
+        false_proof: Option<Bytes>,
+    ) -> Self {
+        let (parties, hearing_since, is_condemned) = Default::default();
+        let confirmed = proven.filter(|_| is_confirmed);
         Self { proven, parties, hearing_since, is_condemned, false_proof, confirmed }
     }
 
@@ -92,8 +98,9 @@ impl ProofGuard {
         self.proven
     }
 
+    /// Whether the node takes no more proofs.
     pub fn has_ended(&self) -> bool {
-        self.false_proof.is_some()
+        self.is_condemned || self.false_proof.is_some()
     }
 
     /// What the node can show others of a false proof.
@@ -107,12 +114,14 @@ impl ProofGuard {
     }
 
     pub(super) fn must_go_back(&self) -> bool {
-        self.proven.is_some() && (self.is_condemned || self.has_ended())
+        self.proven.is_some() && self.has_ended()
     }
 
     /// The ledger now stands at `height`, and rests on these proofs.
     pub(super) fn on_ledger_moved(&mut self, height: u32, proven: Option<Proven>) {
         let before = std::mem::replace(&mut self.proven, proven);
+        // A provider has not been heard on the blocks that replace undone ones.
+        self.parties.values_mut().for_each(|it| it.heard_through = it.heard_through.min(height));
         if before == proven {
             return;
         }
@@ -125,7 +134,6 @@ impl ProofGuard {
                 *party = Party { convicted_through: party.convicted_through, ..Party::default() };
             }
         }
-        self.is_condemned &= proven.is_some();
     }
 
     /// The node has slept or been cut off. No provider's silence meanwhile counts against it, and a
@@ -262,9 +270,14 @@ impl ProofGuard {
         }
     }
 
-    /// The node could not read what it replayed at a disputed block.
+    /// Whether the ledger rests on proofs that no provider has confirmed.
+    pub(super) fn is_unconfirmed(&self) -> bool {
+        self.proven.is_some() && self.proven != self.confirmed
+    }
+
+    /// The node cannot read what it replayed, or no provider agrees with it.
     pub(super) fn condemn(&mut self) {
-        self.is_condemned = self.proven.is_some();
+        self.is_condemned |= self.proven.is_some();
     }
 
     /// Ends this version of the proofs, and with it every dispute.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use kestrel_chain::Run;
 
 use crate::limits::EVIDENCE_GAP;
-use crate::{Event, Job, Machine, Message, PeerId};
+use crate::{Job, Machine, Message, PeerId};
 
 /// The peers that say that they have evidence. They are asked one at a time, because an announcement
 /// costs a liar nothing and evidence costs the node a proof's check.
@@ -86,7 +86,6 @@ impl Machine {
         let (had_ended, had_evidence) = (proofs.has_ended(), proofs.evidence().is_some());
         self.check.on_false_proof(evidence);
         if !had_ended {
-            self.out.event(Event::ProofsEnded);
             self.on_proofs_ended();
         }
         if !had_evidence && self.check.proofs().evidence().is_some() {

@@ -72,7 +72,10 @@ impl Machine {
                         (Rewind::Rollback(RollbackCause::Revalidation), self.replay.tip.clone());
                     self.replay.rewind(&mut self.out, why, &tip);
                 }
-                CheckEvent::DropProofs => self.replay.drop_proofs(&mut self.out),
+                CheckEvent::DropProofs => {
+                    self.replay.drop_proofs(&mut self.out);
+                    self.on_proofs_ended();
+                }
                 CheckEvent::Confirmed(proven) => self.out.job(Job::ConfirmProofs(proven)),
                 CheckEvent::NeedsView(block) => {
                     self.replay.rewind(&mut self.out, Rewind::ForView, &block);

@@ -22,6 +22,8 @@ pub struct Script {
     pub wrong_ledger: bool,
     /// Its ledger goes wrong at this height, as that of a node does which takes a false proof there.
     pub wrong_from: Option<u32>,
+    /// It has past hashes only from this height on.
+    pub started_at: u32,
     /// It signs no past hashes.
     pub shuns_disputes: bool,
     /// What it gives when it is asked for evidence of a false proof.
@@ -212,10 +214,18 @@ impl Bench {
         }
     }
 
+    pub fn block(&self, name: &str) -> Chain {
+        self.blocks[name].clone()
+    }
+
     pub fn fall_back_to(&mut self, name: &str) {
+        self.fall_back_with(name, None);
+    }
+
+    pub fn fall_back_with(&mut self, name: &str, proven: Option<kestrel_ledger::Proven>) {
         self.applied = self.blocks[name].clone();
         let (tip, ledger) = (self.applied.clone(), true_ledger(self.applied.id()));
-        self.give(Input::Done(Done::Rewound { held_to: tip.height(), tip, ledger, proven: None }));
+        self.give(Input::Done(Done::Rewound { held_to: tip.height(), tip, ledger, proven }));
     }
 
     pub fn give(&mut self, input: Input) {
@@ -358,7 +368,14 @@ impl Bench {
             Message::GetPastHashes(_) if script.shuns_disputes => vec![],
             Message::GetPastHashes(asked) => {
                 self.past_hashes_asked += 1;
-                let past = PastHashes::new(provider, &past(&tip, asked, script.wrong_from));
+                let past = PastHashes::new(
+                    provider,
+                    &past(
+                        &tip,
+                        asked.within(Heights { from: script.started_at, to: u32::MAX }),
+                        script.wrong_from,
+                    ),
+                );
                 let signed = past.map(|past| Box::new(past.sign(&NETWORK, &key(provider))));
                 vec![Message::PastHashes { asked, signed }]
             }

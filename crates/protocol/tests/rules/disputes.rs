@@ -79,6 +79,27 @@ fn a_false_proof_is_exposed_when_no_provider_backs_it() {
 }
 
 #[test]
+fn a_node_gives_up_proofs_that_nobody_agrees_with_though_no_provider_can_name_the_false_block() {
+    let mut bench = returning();
+    bench.ledger.forged = Some(300);
+    bench.providers.iter_mut().for_each(|script| script.started_at = 400);
+    bench.wait(1);
+    assert_eq!((bench.shows(), bench.false_statuses, blamed(&bench)), (Ok(TIP), 0, vec![]));
+    assert_eq!(bench.rollbacks, [RollbackCause::Proofs]);
+}
+
+#[test]
+fn a_provider_on_a_fork_below_the_last_proof_is_asked_for_no_bundle() {
+    let mut bench = returning();
+    bench.fork("b", "a590", 30);
+    bench.providers[3].tip = "b620".into();
+    bench.wait(1);
+    let asks_for_the_fork =
+        |it: &&Message| matches!(it, Message::GetBundle { block, .. } if block.height == 591);
+    assert_eq!((bench.shows(), bench.sent.iter().filter(asks_for_the_fork).count()), (Ok(TIP), 1));
+}
+
+#[test]
 fn an_honest_provider_is_heard_wherever_its_tip_is() {
     let changes: [fn(&mut Script); 5] = [
         |script| script.tip = "a400".into(),
@@ -277,6 +298,24 @@ fn evidence_ends_proofs_for_a_node_that_was_not_deceived_and_survives_a_restart(
         bench.sent.clear();
         bench.resume();
     }
+}
+
+#[test]
+fn agreeing_with_blocks_that_are_undone_does_not_count_for_the_proofs_that_replace_them() {
+    let mut bench = returning();
+    bench.ledger.heights = Some(Heights { from: 10, to: 500 });
+    bench.wait(1);
+    assert_eq!(bench.shows(), Ok(TIP));
+    bench.providers[0].shuns_disputes = true;
+    bench
+        .change(1..14, |it| (it.tip, it.wrong_from, it.rations) = ("a641".into(), Some(550), true));
+    // The store falls back to a snapshot above the proofs, and the blocks come again by a false one.
+    let proven = bench.ledger.proven(&bench.block("a510"));
+    (bench.ledger.heights, bench.ledger.forged) = (Some(PROVEN), Some(550));
+    bench.fall_back_with("a510", proven);
+    bench.change(1..14, |script| script.rations = false);
+    bench.wait(3);
+    assert_eq!(bench.shows(), Err(Reason::AwaitingProviders));
 }
 
 proptest! {

@@ -101,6 +101,8 @@ fn a_ledger_that_rests_on_proofs_is_verified_only_once_they_are_confirmed() {
 
         store.proof_notes().confirm(store.view().proven().unwrap());
         assert_eq!(world.open(&disk).verified_view().block(), store.view().block());
+        store.proof_notes().end_version(1, &[]);
+        assert_eq!(world.open(&disk).verified_view().block(), verified.block());
         assert!(matches!(release_of(store.view()), Err(Error::RestsOnProofs { height: 13 })));
     }
 }

@@ -145,3 +145,20 @@ fn a_wallet_that_was_shown_a_false_ledger_is_right_once_that_is_replayed() {
     replay_plain(&world, &mut trader);
     assert_eq!(trader.balance(&world).tokens.total.0, 1_500);
 }
+
+#[test]
+fn a_false_proof_that_repeats_an_old_receipt_does_not_change_its_amount() {
+    let (mut world, mut trader, _) = market();
+    let receipt = receipt(&mut world, &mut trader);
+    world.mine(HEIGHT - 1 - world.shown().block().height);
+    trader.sync(&mut world);
+    let facts = trader.facts();
+    assert_eq!(trader.items()[0].tokens.map(|it| it.0), Some(500));
+    mine_past_the_span(&mut world, Vec::new());
+    // Its inputs are spent, so the ledger and its hash are true, and no provider objects.
+    let shown = catch_up(&world, &mut trader, proven(&world, &[receipt]));
+    assert!(shown.at.ledger.entries == world.shown().at.ledger.entries);
+    trader.sync(&mut world);
+    assert_eq!(trader.items()[0].tokens.map(|it| it.0), Some(500));
+    assert_eq!(trader.facts(), facts);
+}
