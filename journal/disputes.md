@@ -47,4 +47,5 @@ One silent liar makes each catch-up by proofs 10 s longer, as one dead provider 
 providers on bad lines. Liars that answer cost two or three round trips, side by side.
 
 A provider has past hashes only from the snapshot that it started with. It cannot point at a false block below that, though it sees that the ledger is wrong.
-The node then recovers only if no other provider agrees with it.
+Just after an upgrade that is every provider. At first such a provider simply lost, so one backer beat thirteen honest ones. Letting any one of them send the node back would let one liar
+switch proofs off. They now win if they are as many as the backers. The price is that a lying half of the roster can cost a node its proofs, and not just a block each.

@@ -31,6 +31,12 @@ enum Stage {
 /// How a dispute ends without showing a proof to be false.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Outcome {
+    /// The provider's hashes are the node's, as far as it has replayed.
+    Agreed { through: u32 },
+    /// It has replayed none of the proven blocks.
+    NoHashes,
+    /// Its hashes differ, and do not reach back to a block that the two sides agree on.
+    CannotTell,
     /// The provider named no block that came by a proof, or did not answer in time.
     Dropped,
     /// The bundle of the block that it named refutes it.
@@ -51,6 +57,8 @@ pub(super) struct Dispute {
     pub through: u32,
     /// Whether the node confirms nothing until it ends.
     pub holds_ledger: bool,
+    /// The height up to which the two sides must agree.
+    asked_from: u32,
     stage: Stage,
     round: Round,
 }
@@ -59,7 +67,7 @@ impl Dispute {
     pub fn open(now: Duration, provider: ProviderId, heights: Heights, holds_ledger: bool) -> Self {
         let round = Round::listening(now, ProviderSet::from_iter([provider]));
         let stage = Stage::Asking(Question::PastHashes(heights));
-        Self { through: heights.to, holds_ledger, stage, round }
+        Self { through: heights.to, holds_ledger, asked_from: heights.from, stage, round }
     }
 
     pub fn question(&self) -> Option<Question> {
@@ -71,10 +79,12 @@ impl Dispute {
         let Some(Question::PastHashes(asked)) = self.question() else {
             return Err(Outcome::Dropped);
         };
-        // Heights outside those asked for would keep the search from narrowing.
-        let past = past.filter(|past| past.heights().within(asked) == past.heights());
-        let past = past.ok_or(Outcome::Dropped)?;
+        let past = past.ok_or(Outcome::NoHashes)?;
         let heights = past.heights();
+        // Heights outside those asked for would keep the search from narrowing.
+        if heights.within(asked) != heights {
+            return Err(Outcome::Dropped);
+        }
         self.stage = Stage::Comparing(past);
         Ok(heights)
     }
@@ -86,21 +96,22 @@ impl Dispute {
     /// Takes the node's own blocks at the heights of the provider's hashes, and narrows the search.
     pub fn compare(&mut self, own: &[PastBlock]) -> Option<Outcome> {
         let Stage::Comparing(theirs) = &self.stage else { return None };
-        // Hashes of another branch differ with no lie, so no bundle may convict their signer.
-        if own.last().is_none_or(|last| last.block != theirs.to) {
-            return Some(Outcome::Dropped);
-        }
         let first = own.iter().zip(&theirs.hashes).position(|(own, theirs)| own.ledger != *theirs);
-        // A provider that differs at its lowest hash cannot say where that began.
-        let Some(&[agreed, differs]) = first.and_then(|at| own.get(at.checked_sub(1)?..=at)) else {
-            return Some(Outcome::Dropped);
+        let (agreed, differs) = match first {
+            None => return Some(Outcome::Agreed { through: theirs.to.height }),
+            Some(0) if theirs.from > self.asked_from => return Some(Outcome::CannotTell),
+            Some(0) => return Some(Outcome::Dropped),
+            Some(at) => (own[at - 1], own[at]),
         };
         let (from, to) = (agreed.block.height, differs.block.height);
+        // The first block of another branch differs with no lie, but a false block may lie under it.
+        let is_on_chain = own.last().is_some_and(|last| last.block == theirs.to);
         self.stage = Stage::Asking(match to - from {
-            1 if differs.is_proven => Question::Bundle(differs.block),
-            1 => return Some(Outcome::Dropped),
+            1 if is_on_chain && differs.is_proven => Question::Bundle(differs.block),
+            1 if is_on_chain || to == theirs.to.height => return Some(Outcome::Dropped),
             _ => Question::PastHashes(Heights { from, to }),
         });
+        self.asked_from = from;
         None
     }
 

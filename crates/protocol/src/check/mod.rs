@@ -343,12 +343,7 @@ impl CrossCheck {
         }
         let is_held = self.review_proofs(view, &choice, wanted);
         // While the ledger is held, the providers' hashes say nothing for or against it.
-        let is_refuted = !is_held && self.review_mismatch(view);
-        if is_refuted && self.proofs.is_unconfirmed() {
-            // Their hashes may not reach back to the false block, and a replay would take it again.
-            self.proofs.condemn();
-            self.alarm.ring();
-        } else if is_refuted && view.replay.may_revalidate() {
+        if !is_held && self.review_mismatch(view) && view.replay.may_revalidate() {
             self.events.push_back(CheckEvent::Revalidate);
         } else if let Some(wanted) = wanted.filter(|_| !is_held) {
             self.events.extend(self.showing.advance(

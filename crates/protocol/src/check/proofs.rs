@@ -22,8 +22,12 @@ use crate::{Evidence, Heights, PastBlock, PastHashes, ProviderId};
 /// One provider's position on the proven blocks.
 #[derive(Default)]
 struct Party {
-    /// It has agreed with the replay up to this height, or has had its chance to contest it.
+    /// It has agreed with the replay up to this height, or has had its chance to contest that.
     heard_through: u32,
+    /// It has agreed with the replay up to this height.
+    agreed_through: u32,
+    /// It contradicts the replay, and has no hashes from far enough back to say where that began.
+    cannot_tell: bool,
     /// A bundle has refuted it, so it has no more say on the blocks up to this height. That is all
     /// of them, until the node has been away.
     convicted_through: u32,
@@ -62,8 +66,12 @@ impl Party {
     fn end_dispute(&mut self, outcome: Outcome) {
         let Some(Dispute { through, .. }) = self.dispute.take() else { return };
         (self.heard_through, self.disputed) = (self.heard_through.max(through), self.objection);
-        if outcome == Outcome::Convicted {
-            self.convicted_through = u32::MAX;
+        self.cannot_tell = outcome == Outcome::CannotTell
+            || outcome == Outcome::NoHashes && self.objection.is_some();
+        match outcome {
+            Outcome::Agreed { through } => self.agreed_through = self.agreed_through.max(through),
+            Outcome::Convicted => self.convicted_through = u32::MAX,
+            Outcome::NoHashes | Outcome::CannotTell | Outcome::Dropped => {}
         }
     }
 }
@@ -121,14 +129,17 @@ impl ProofGuard {
     pub(super) fn on_ledger_moved(&mut self, height: u32, proven: Option<Proven>) {
         let before = std::mem::replace(&mut self.proven, proven);
         // A provider has not been heard on the blocks that replace undone ones.
-        self.parties.values_mut().for_each(|it| it.heard_through = it.heard_through.min(height));
+        for party in self.parties.values_mut() {
+            party.heard_through = party.heard_through.min(height);
+            party.agreed_through = party.agreed_through.min(height);
+        }
         if before == proven {
             return;
         }
         self.adjourn();
         let has_gone_back = before.is_some_and(|before| height <= before.last);
         for party in self.parties.values_mut() {
-            party.disputed = None;
+            (party.disputed, party.cannot_tell) = (None, false);
             // Blocks that are replayed again may come by other proofs, but a liar stays caught.
             if has_gone_back {
                 *party = Party { convicted_through: party.convicted_through, ..Party::default() };
@@ -156,7 +167,10 @@ impl ProofGuard {
         if self.proven.is_some_and(|proven| block.height >= proven.first) {
             let party = self.parties.entry(provider).or_default();
             match agrees {
-                true => party.heard_through = party.heard_through.max(block.height),
+                true => {
+                    party.heard_through = party.heard_through.max(block.height);
+                    party.agreed_through = party.agreed_through.max(block.height);
+                }
                 false => party.objection = Some(block),
             }
         }
@@ -169,14 +183,32 @@ impl ProofGuard {
         lies: Vec<(ProviderId, Evidence)>,
     ) -> Vec<(ProviderId, Evidence)> {
         let Some(proven) = self.proven else { return lies };
+        self.weigh_objections(proven);
         if self.must_go_back() {
             return Vec::new();
         }
         for (provider, evidence) in lies {
             self.parties.entry(provider).or_default().suspended_blame = Some(evidence);
         }
-        let lost = self.parties.iter_mut().filter(|(_, party)| !party.is_contesting(proven));
+        let is_undecided = self.has_holding_dispute();
+        let may_be_right =
+            |party: &Party| party.is_contesting(proven) || party.cannot_tell && is_undecided;
+        let lost = self.parties.iter_mut().filter(|(_, party)| !may_be_right(party));
         lost.filter_map(|(&id, party)| Some((id, party.suspended_blame.take()?))).collect()
+    }
+
+    /// No bundle can decide between the providers that cannot tell and those that agree. If the first
+    /// are as many, the node takes the blocks again without proofs, which costs only time.
+    fn weigh_objections(&mut self, proven: Proven) {
+        let count =
+            |test: &dyn Fn(&Party) -> bool| self.parties.values().filter(|it| test(it)).count();
+        let (against, backing) =
+            (count(&|it| it.cannot_tell), count(&|it| it.agreed_through >= proven.last));
+        self.is_condemned |= against >= backing.max(1) && !self.has_holding_dispute();
+    }
+
+    fn has_holding_dispute(&self) -> bool {
+        self.parties.values().filter_map(|party| party.dispute.as_ref()).any(|it| it.holds_ledger)
     }
 
     /// Opens the disputes that are due, and ends those that have run out of time. `has_caught_up` says that
@@ -211,6 +243,7 @@ impl ProofGuard {
                 None => {}
             }
         }
+        self.weigh_objections(proven);
         let is_bystander = |id: &ProviderId| self.parties[id].dispute.is_none();
         let newest = roster.iter().max_by_key(|(id, watch)| (is_bystander(id), watch.heard));
         newest.map(|(provider, _)| provider).filter(|_| needs_nonce)
@@ -218,10 +251,8 @@ impl ProofGuard {
 
     /// Whether the node must neither confirm its ledger nor judge it by the providers' hashes.
     pub(super) fn holds_ledger(&self) -> bool {
-        let mut disputes = self.parties.values().filter_map(|party| party.dispute.as_ref());
         self.must_go_back()
-            || self.proven.is_some()
-                && (self.hearing_since.is_none() || disputes.any(|dispute| dispute.holds_ledger))
+            || self.proven.is_some() && (self.hearing_since.is_none() || self.has_holding_dispute())
     }
 
     /// The node has confirmed the block at this height. Returns the proofs under it, the first time.
@@ -270,12 +301,7 @@ impl ProofGuard {
         }
     }
 
-    /// Whether the ledger rests on proofs that no provider has confirmed.
-    pub(super) fn is_unconfirmed(&self) -> bool {
-        self.proven.is_some() && self.proven != self.confirmed
-    }
-
-    /// The node cannot read what it replayed, or no provider agrees with it.
+    /// The node cannot read what it replayed at a disputed block.
     pub(super) fn condemn(&mut self) {
         self.is_condemned |= self.proven.is_some();
     }

@@ -89,6 +89,35 @@ fn a_node_gives_up_proofs_that_nobody_agrees_with_though_no_provider_can_name_th
 }
 
 #[test]
+fn providers_that_cannot_name_the_false_block_win_unless_more_back_it() {
+    for started_at in [400, PROVEN.to + 20] {
+        for backers in [1, 7] {
+            let mut bench = deceived(300);
+            for script in &mut bench.providers[..14 - backers] {
+                (script.wrong_from, script.started_at) = (None, started_at);
+            }
+            bench.wait(1);
+            assert_eq!((bench.shows(), bench.false_statuses), (Ok(TIP), 0));
+            assert_eq!(blamed(&bench), Vec::from_iter(14 - backers..14));
+        }
+    }
+}
+
+#[test]
+fn a_minority_that_says_it_cannot_name_a_block_causes_no_rollback() {
+    let mut bench = returning();
+    for script in &mut bench.providers[..6] {
+        (script.wrong_from, script.started_at) = (Some(300), 400);
+    }
+    // Those that agree need not be the first to say so.
+    for script in &mut bench.providers[7..] {
+        (script.replaying, script.answer_takes) = (true, Duration::from_millis(300));
+    }
+    bench.wait(5);
+    assert_eq!((bench.shows(), bench.rollbacks.len(), blamed(&bench).len()), (Ok(TIP), 0, 6));
+}
+
+#[test]
 fn a_provider_on_a_fork_below_the_last_proof_is_asked_for_no_bundle() {
     let mut bench = returning();
     bench.fork("b", "a590", 30);
@@ -101,16 +130,18 @@ fn a_provider_on_a_fork_below_the_last_proof_is_asked_for_no_bundle() {
 
 #[test]
 fn an_honest_provider_is_heard_wherever_its_tip_is() {
-    let changes: [fn(&mut Script); 5] = [
+    let changes: [fn(&mut Script); 6] = [
         |script| script.tip = "a400".into(),
         |script| script.tip = "a610".into(),
         |script| script.tip = "a641".into(),
         |script| script.tip = "b640".into(),
+        |script| script.tip = "c620".into(),
         |script| script.replaying = true,
     ];
     for change in changes {
         let mut bench = deceived(300);
         bench.fork("b", "a639", 1);
+        bench.fork("c", "a595", 25);
         change(&mut bench.providers[0]);
         // It offers no blocks, so the node cannot wait until it has replayed that tip.
         bench.providers[0].rations = true;
