@@ -107,16 +107,18 @@ It only read them. It ran no test, so it has not seen any of them fail.
 
 ## A third review of changed checks
 
-A third model judged the changes from 033c291 to 81d34b2, none of which it wrote. It read every changed or removed assertion, limit and checker rule, and ran tests only where a row says so.
+A third model judged the changes from 033c291 to d4439f2, none of which it wrote. It read every changed or removed assertion, limit and checker rule, and ran tests only where a row says so.
 
 ### Weaker, or not true
 
 | Change | Verdict |
 |---|---|
 | Store: a new `TABLE_HASH` in `tables_and_releases_keep_the_bytes_of_version_1` (78e6a21) | **The test was right to fail**: the bytes had changed and the version had not. Release 5b2e521 would have read such a table, passed over the note that it rests on run proofs, and dropped that at its next merge. **Mended**: a node's own tables have version 2. Releases keep their pin, and a test, which was run, opens two tables of the old format and merges them with new ones. The reviewer wrote this change, and nobody else has judged it |
-| Wallet: a refusal moved from `Unsafe` to `WrongState` (3bc7e90) | Nothing more is signed, but the random test's ban on `Unsafe` lost cases. The new error was given for any unconfirmed ancestor with a stranger's input, and not only for one that a reorganisation removed, as its message says. Testing `was_mined` instead passed the three pinned cases and 256 random histories, so no fault was found behind it. That narrower test is not yet in the wallet |
+| Wallet: a refusal moved from `Unsafe` to `WrongState` (3bc7e90) | Nothing more is signed, but the random test's ban on `Unsafe` lost cases. The new error was given for any unconfirmed ancestor with a stranger's input, and not only for one that a reorganisation removed, as its message says. A narrower test passed the pinned cases and 256 random histories, so no fault was found behind it. **Tightened** in 3e0c04b |
 | Lab: a right coin total ends a wait while a provider is unheard (fa22190) | It meets the definition of *ready*: the node is synced, and the reply has both figures at that block. No promise is judged less strictly. But waits are **shorter than under the old rule**, so figures from before it can't be compared. And a wrong total with an unheard provider is still excused, even when an honest one was heard, so "every answer is checked" does not cover it |
 | Provider: the tests of filters give providers one place, and pay until the cheating relay is asked (29403ec) | Every payment must still be found exactly, and a block must now cost one question and not two. **The setting is easier**, since leaves can ask only the relay. No socket test now shows that a leaf with a provider's place spares that provider. The new `annexes.rs` checks forging and silence with no clock |
+| Wallet: `a_quote_comes_back_…` lost the case of a last fill that is only refused (5321c8f) | The reviewer ran that case, and it fails. The behaviour changed on purpose, and the manual says so: such a quote returns once the fill is conflicted or being cancelled. **That case has no direct successor** |
+| Store: the test of unread damage flips bytes only in a release, and accepts that no snapshot is made (63b67ce) | **Narrower**, since it no longer damages the node's own files. Its author says that the old form passed without the fix |
 
 ### As strict, or narrowly derived
 
@@ -134,3 +136,7 @@ A third model judged the changes from 033c291 to 81d34b2, none of which it wrote
 | Protocol: a relay asks for no stripe only once it has the header (1672640) | The behaviour changed, and the other two cases are as they were |
 | Lab: `Wallets::LeftOut` is gone; greetings may take 10 s, and not 8 | Stricter, and the seed that needed the longer greeting is pinned |
 | Page, operator and router tests | Stricter. Each only gained assertions |
+| Wallet: `Trader::audit` leaves out an unmined rival that other software signed (5321c8f) | Narrow. The test names each such txid, and the equality is still exact |
+| `home-weeks-away` gives up after 2,800 s, and not 750 (7f54837) | Sound. Every limit on waits is unchanged, and the old time was below the mobile one |
+| Promise 4 forgets a node's snapshots once it has gone back below its proofs | It follows from removing them. The checker takes the node's word that it had cause |
+| Wallet: the search does not await a provider that is silent, late or far behind | Such a provider is still searched up to the last block that it signed, and the total counts it as unheard. Liars can't give it that standing by their word. It must miss a round, or trail for 15 s or more. Promise 1's limit gives the waits of 5 s and 1.5 s, and not that there is then no further wait |

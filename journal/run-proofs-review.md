@@ -6,7 +6,7 @@ A first model only read `crates/proof` at `97a777f`. It left seven points about 
 A second model read and ran the code at `69bcc90`: the proof, the run's format, the parts of Plonky3 that the verifier calls, and the guards. The rest of this page is the second review, except where it says otherwise.
 
 **In the construction it found nothing open.** It found no way to prove a false statement, to pass a true proof off as false, or to panic or exhaust a node. That rests on a library and on
-theorems that it [could not verify](#not-verified). **In the guards it found faults**, each of which matters only once the proof system is broken. [Some are open](#open).
+theorems that it [could not verify](#not-verified). **In the guards it found faults**, which are now mended. [Two limits remain](#what-remains), in which the guards promise less than they were meant to.
 
 ## The construction
 
@@ -73,7 +73,7 @@ These were read: the disputes, the spread of evidence, the store's trail and not
 | Requirement | Finding |
 |---|---|
 | A proven ledger is shown only after a round, with a provider agreeing | It holds, also after a restart, which shows only a ledger whose proofs were confirmed |
-| Whoever disagrees gets a dispute, under one deadline, and a liar costs one block | It holds, but for the first finding below and the first open point |
+| Whoever disagrees gets a dispute, under one deadline, and a liar costs one block | It holds, within the two limits below |
 | Anyone can check the evidence, it spreads, and it ends the version | It holds. A relay then drops its proven runs, also those whose check was under way |
 | A node that has a block's bundle checks each run against it | It holds |
 | Plain bundles always work | It holds. A provider's ledger never takes a proven block, no release can be built from a proven ledger, and a release's audit takes no proofs |
@@ -81,15 +81,24 @@ These were read: the disputes, the spread of evidence, the store's trail and not
 
 ### Findings
 
-| Finding | State |
+The first four matter only once the proof system is broken. The reviewer showed the first two by failing tests, and found the others by reading. It read each fix, and ran the tests of the first three and the fifth.
+
+| Finding | Fix |
 |---|---|
-| After a rollback that stayed above the last proven block, a provider still counted as heard on the undone blocks. If they came again by a false proof, the node showed the false ledger during the honest provider's dispute | Open. A test shows it |
-| A false run could repeat a wallet's old receipt. Its inputs are spent, so no ledger hash differs, but the history then gave 0 tokens for 500, for good | Open. A test shows it |
-| A node's tables said that its ledger rests on proofs in bytes that release 5b2e521 passes over, under the same version | Mended. They have version 2 |
-| The specification excused a run of another version, and the code did not | Mended in the specification |
+| After a rollback that stayed above the last proven block, a provider still counted as heard on the undone blocks. If they came again by a false proof, the node showed the false ledger during the honest provider's dispute | A rollback takes that standing away |
+| A false run could repeat a wallet's old receipt. Its inputs are spent, so no ledger hash differs, but the history then gave 0 tokens for 500, for good | A proven transaction with no effect overwrites nothing |
+| A provider has past hashes only from its first snapshot or its upgrade, and lost every dispute about an earlier block. Just after an upgrade, one backer of a false run would have beaten thirteen honest providers | The node takes those blocks plain, if such providers are as many as the backers |
+| A node that was killed between learning of a false proof and going back gave the false ledger as its last verified one | Learning that withdraws the confirmations |
+| Any peer could offer a valid run that proves one block. Providers then counted the span as proven, and most of the gain was lost | A proven run must be [lean](../docs/wire.md#runs) |
+| A node's tables said that its ledger rests on proofs in bytes that release 5b2e521 passes over, under the same version | They have version 2 |
+| The specification excused a run of another version, and the code did not | The specification now follows the code |
 
-### Open
+### What remains
 
-- The first two findings above.
-- A provider has past hashes only from the snapshot that it started with, or from its upgrade. It loses a dispute about any earlier block, though its hash was heard. Just after an upgrade that is true of every provider.
-- *Since mended: such a run is [refused](run-transfer.md#a-run-that-proves-little).* Any peer could offer a valid run whose proof covers one block, and providers then counted the span as proven.
+The first two are the limits. The reviewer saw each on the scripted bench, with a verifier that accepts anything.
+
+- One honest provider is enough only if its past hashes reach back to the false block. With 8 backers and 6 honest providers whose hashes did not, the node showed the false ledger.
+- Liars who are half of the roster can say that they cannot name a block. The node then takes no proofs until it restarts, so they cost it more than a block each. Its balances stay right.
+- Evidence may have 4.77 MB, and a message holds 4.2. A forger could fill its statement and coinbase so that the evidence against a block of nearly 1 MB cannot spread. Each node's own dispute still works.
+- A wallet keeps a transaction that a false proof invented for it, as one that was never mined. It is in no figure, but it stays in the file.
+- A lean run may still pack its transactions badly, and the network keeps the first run that it meets. That costs bytes only.
