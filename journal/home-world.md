@@ -109,6 +109,6 @@ By extrapolation, 200,000 nodes without wallets need about 45 CPU minutes. A fir
 
 ## Next
 
-1. Run the catch-up scenarios at 200,000 nodes on an idle machine, and the three long ones at all on today's code. Preparing three weeks of history took 16 minutes on one crowded core.
+1. Run the catch-up scenarios at 200,000 nodes on an idle machine. [The three long ones](history-shares.md#results) have been played at 2,000.
 2. Let full lines drop packets, which should close the miss on mobile lines. The receiver can tell the sender within one round trip, in time for its acknowledgement.
 3. Pay some wallets, and play IPv6 and `Input::Moved`.

@@ -114,6 +114,18 @@ After a wake, a provider that the node had not heard held base coin back until 5
 provider would have let quick liars beat a far honest one. But relays pass on every provider's newest statement, even one that the node can't yet date. So the wait is 1.5 s only if most providers
 are heard, and nobody has a statement from this one for the last three blocks. A provider that died in the last three minutes still costs the 5 s.
 
+## A provider's load with 200,000 active wallets
+
+This is arithmetic, from the sizes above. New blocks cost a provider nothing for each wallet, since filters and their hashes pass through relays.
+
+| Cause | Calls a second, at each provider | Mbit/s, the busier way | Its own time |
+|---|---|---|---|
+| False matches in filters: 2,500 keys at one in 784,931, which is 640 wallets for each block | 10 | 0.2 | The block is cached |
+| 20,000 wallets wake in ten minutes | 33 | 2.0 | A quarter of a core |
+| One restore every 10 s | 3 | 0.1 | One of its four turns at the disk |
+
+So a provider's line stays under 3% full. Its disk sets the limit, at about 30,000 restores a day.
+
 ## What comes next
 
 1. Repeat the runs with real processes on a quiet machine, with deposits during the night.

@@ -135,3 +135,50 @@ fn a_catch_up_that_is_killed_fetches_again_only_what_was_on_its_way() {
         assert!(interrupted < whole + whole / 6, "{proofs:?}: {interrupted} bytes for {whole}");
     }
 }
+
+/// Its target is then only as far as the headers so far, which no provider has signed.
+#[test]
+fn a_node_that_is_weeks_behind_on_a_slow_line_does_not_take_itself_for_stuck() {
+    catches_up_from_relays(1.5, 40);
+}
+
+#[test]
+fn a_node_catches_up_on_a_line_too_slow_for_a_batch_of_headers_to_come_in_time() {
+    catches_up_from_relays(0.3, 4);
+}
+
+fn catches_up_from_relays(down_mbit: f64, others: u32) {
+    let scenario = format!(
+        r#"
+        [providers]
+        count = 2
+
+        [world]
+        live_outputs = 20
+        other_transactions = {others}
+        mean_transfers = 0
+        snapshot_age_blocks = 10_000
+
+        [[fleet]]
+        reachable = 1.0
+
+        [[fleet]]
+        name = "away"
+        share = 0.05
+        start = "release"
+        line = {{ down_mbit = {down_mbit}, up_mbit = 1, round_trip_ms = 40 }}
+
+        [[step]]
+        at_s = 1
+        do = "start"
+        nodes = "away"
+        event = "main"
+        "#
+    );
+    let options = Options { mode: Mode::Model, nodes: Some(20), seed: 1, size: None };
+    let timeline = Timeline::parse("test", &scenario, options).unwrap();
+    let settings = Settings { provider_places: Some(1), ..Settings::new(&timeline) };
+    let Outcome { report, history_sent: (providers, relays), .. } =
+        play(&timeline, &settings).unwrap();
+    assert!(report.passed() && providers * 50 < relays, "{providers} and {relays} bytes\n{report}");
+}

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use kestrel_chain::Span;
 
 use crate::limits::{
-    FAR_BEHIND_BLOCKS, FEW_HOLDERS, HOLDER_DRAW_EFFORT, HOLDER_DRAWS, MAX_HOLDERS,
+    FAR_BEHIND_BLOCKS, FEW_HOLDERS, HOLDER_DRAW_EFFORT, HOLDER_DRAWS, HOLDER_REVIEW, MAX_HOLDERS,
     MAX_LISTED_RANGES,
 };
 use crate::net::dialler::{Need, Urgency};
@@ -35,7 +35,9 @@ impl Machine {
         let are_spared = needs[0].is_some_and(|need| need.urgency == Urgency::CatchUp)
             && needs.iter().flatten().all(is_met);
         for (id, peer) in self.peers.chosen().filter(|(_, peer)| peer.kind == Kind::Provider) {
-            let is_spared = are_spared && peer.errand != Errand::Rescue;
+            // A visitor is let go in time, and is visited again if the relays still fail.
+            let is_recent = peer.is_member() || self.out.now < peer.since + HOLDER_REVIEW;
+            let is_spared = are_spared && !(peer.errand == Errand::Rescue && is_recent);
             if self.downloads.supplier(id).is_some_and(|it| it.is_spared != is_spared) {
                 self.downloads.supplier_mut(id).into_iter().for_each(|it| it.is_spared = is_spared);
             }

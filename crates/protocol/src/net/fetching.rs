@@ -105,7 +105,11 @@ impl Machine {
     pub(crate) fn stuck_since(&self) -> Option<Duration> {
         let signed =
             self.check.roster.credible_tips(self.out.now).any(|tip| tip.contains(self.target.id()));
-        self.downloads.starved_since().or((!signed).then_some(self.check.target_grew_at()))
+        // Far behind, the target is only the last header so far, and the ledger needs no word to go on.
+        let is_on_its_way = self.is_far_behind() && self.target.contains(self.replay.tip.id());
+        self.downloads
+            .starved_since()
+            .or((!signed && !is_on_its_way).then_some(self.check.target_grew_at()))
     }
 
     /// Whether nothing of the next block has come for long, from any peer.

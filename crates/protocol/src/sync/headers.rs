@@ -29,6 +29,8 @@ pub(crate) struct PeerHeaders {
     /// Blocks that it named and that this node has no header for, newest naming last.
     wanted: Vec<BlockId>,
     request: Option<(BlockId, Duration)>,
+    /// The block of a request that has timed out, and may still be answered once.
+    overdue: Option<BlockId>,
     /// The end of its last full batch, where the next one starts.
     pub reached: Option<Chain>,
     /// Its branch forks below the headers in memory, and it is being asked where.
@@ -164,8 +166,9 @@ impl HeaderSync {
         headers: &[Header],
     ) {
         let Some(peer) = cx.peers.get_mut(&id) else { return };
-        // A reply after its time-out is no fault, and no use.
-        let Some((want, _)) = peer.headers.request.take() else { return };
+        let Some((want, _)) = peer.headers.request.take() else {
+            return self.on_late_headers(cx, id, parent, headers);
+        };
         if headers.len() > MAX_HEADERS {
             return self.events.push_back(HeaderEvent::Flooded(id));
         }
@@ -215,6 +218,26 @@ impl HeaderSync {
             self.events.push_back(HeaderEvent::Coming);
         } else {
             self.give_up_header(cx, id, want);
+        }
+    }
+
+    /// A reply after its time-out is no fault. On a slow line every full batch is late, so one that
+    /// extends the target is kept. The peer's debts stand, and it is asked again only if it led.
+    fn on_late_headers(
+        &mut self,
+        cx: &mut Context,
+        id: PeerId,
+        parent: BlockId,
+        headers: &[Header],
+    ) {
+        let want = cx.peers.get_mut(&id).and_then(|peer| peer.headers.overdue.take());
+        let Some(want) = want.filter(|_| headers.len() == MAX_HEADERS) else { return };
+        if parent != cx.target.id() || !cx.may_check_headers(id) {
+            return;
+        }
+        let (start, most) = (cx.target.clone(), cx.tree.heaviest().work());
+        if self.accept_headers(cx, id, start, headers).is_some_and(|end| end.work() > most) {
+            self.want_header(cx, id, want);
         }
     }
 
@@ -297,7 +320,7 @@ impl HeaderSync {
             headers.wanted.retain(|block| cx.tree.find(*block).is_none());
             match headers.request {
                 Some((block, at)) if self.alarm.reached(now, at + HEADERS_TIMEOUT) => {
-                    headers.request = None;
+                    (headers.request, headers.overdue) = (None, Some(block));
                     timed_out.push((id, block));
                 }
                 Some(request) => open.push(request),
@@ -320,12 +343,15 @@ impl HeaderSync {
         // Visitors go last, since one address can have thousands that name a block and stay silent.
         // Among the rest, a peer in the middle of a long branch goes first.
         idle.sort_unstable();
+        // With a batch in hand the ledger is not waiting, and each copy of the next is 160 KB.
+        let has_batch = cx.target.height() >= cx.applied.height() + MAX_HEADERS as u32;
+        let patience = if has_batch { HEADERS_TIMEOUT } else { HEDGE_AFTER };
         for (.., id) in idle {
             let Some(peer) = cx.peers.get_mut(&id) else { continue };
             let Some(&want) = peer.headers.wanted.last() else { continue };
             let asked = || open.iter().filter(|(block, _)| *block == want).map(|(_, at)| *at);
             if let Some(first) = asked().min().filter(|_| !peer.is_source()) {
-                let next_hedge = first + HEDGE_AFTER * (asked().count() as u32).div_ceil(3);
+                let next_hedge = first + patience * (asked().count() as u32).div_ceil(3);
                 if !self.alarm.reached(now, next_hedge) {
                     continue;
                 }
