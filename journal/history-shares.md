@@ -44,3 +44,33 @@ Each of these was found by counting the bytes of history that providers sent in 
 | A provider that helped with one scarce era was asked for the following ones too | It is asked for nothing above that era |
 | A node that happened to be a provider's member took much of its history from it | Providers are left out while four relays have the era, unless those have failed the node |
 | Every node that was far behind asked a provider for recent blocks as well as for addresses | It does so only while fewer than four of its relays have caught up |
+| A node that was over 6,000 blocks behind had a target that no provider had signed. It took itself for stuck, and called on providers | An unsigned target is no alarm while the ledger is far below it on the same branch |
+
+## A line of 0.3 Mbit/s
+
+The test for that last row first used such a line, and the node never caught up. It hedged each 160 KB batch of headers with three more peers every 0.4 s, asking 18 for one of them, and threw away
+every reply that took over 5 s. Now it asks one more peer only after a time-out while it has a batch in hand, and keeps a late batch that extends its target. At that speed it still gets two or three copies.
+
+## Results
+
+All are modelled, one run each with seed 1, by `kestrel lab model scenarios/NAME.toml --nodes 2000 --proofs true|false`. Waits are p99, in seconds.
+They predate the fixes for the false alarm and the headers. None of these scenarios was timed with real processes.
+
+| Scenario | Proofs | Fibre | Cable | DSL | Mobile | KB a block | Notes |
+|---|---|---|---|---|---|---|---|
+| `home-weekend` | yes | 5.7 | 11.1 | 30.5 | 86.8 | 28.5 | Met. Providers sent 82 MB of 20.2 GB |
+| | no | 22.6 | 132 | 147 | 273 | 96.8 | An earlier build. Cable's p50 is 31, and its tail is nodes without UDP |
+| `home-weeks-away` | yes | 36 | 82 | 232 | 708 | 28.7 | Met, with `history_mb = 750` so that relays must share. The false alarm made providers send 12.6 of 32.6 GB |
+| | no | 92 | 594 | 776 | gave up | 90.6 | Plain bundles, before runs and shares. Not played since |
+| `home-release-storm` | yes | 26.6 | 35.3 | 34.6 | 55.6 | 29.2 | Met |
+| | no | 83 | 108 | 108 | 155 | | An earlier build. Missed on all but fibre, for want of uplinks |
+
+- **The fleet's size.** With 2% away for 9,600 small blocks, p50 was 11.5 s among both 1,000 and 6,000 nodes, and p99 was 87 and 92 s.
+- **Providers' traffic.** In those runs it was 194 and 969 MB. Without the false alarm it is 19 MB of 1.9 GB, and 55 MB of 11.5 GB. That grows more slowly than the fleet, but is not yet flat.
+- **New blocks,** while 500 relays fill their shares: p99 went from 0.64 to 0.70 s for a mean block, and from 1.24 to 1.30 s for a full one. The medians did not move.
+- **A catch-up that is killed three times** fetches 6% more without proofs, and 12% more with them. That is what was on its way.
+
+## What comes next
+
+- Play the three scenarios again without proofs, with real processes, and in fleets above 6,000.
+- A network needs one provider with an archive to seed its old history.
