@@ -63,7 +63,6 @@ Our reading is that leaves which wait this long turn to a provider, whose ration
 ## Next
 
 - A provider's ration should outlast the queue at a full relay, so that the copies stay under 20 with 0.5% dialable.
-- `home-release-storm` has not been run to its end with introductions, and the final build has been run at 20,000 nodes only with 0.5% dialable.
 - Leaves behind random-port routers could reach punched relays by trying many ports at once. That is the only way to lift the floor above, and the only way in which
   their uplinks could carry new blocks. Today they give only history back.
 - A maker lodges only with dialable relays and providers. Where those are scarce, a punched maker may have none, and should keep one place in need.

@@ -110,6 +110,7 @@ These make it slower:
 
 ## What comes next
 
-- Time the home scenarios, and the standard ones against release 5b2e521, with release builds on idle machines.
+- Time the home scenarios, and the standard ones against release 5b2e521, in large fleets. [Blocks](home-blocks.md#results), [a wake](run-transfer.md#what-each-change-gains) and
+  [the standard world](transport.md#what-comes-next) have been timed at 80 nodes.
 - Release 5b2e521 can't play the home world, because the shaping is part of the build under test. Its figures there need this line ported to it.
 - A `line` step in the home world must reach the windows of the host's peers, on every machine, and `Flow` has no way to change its path.

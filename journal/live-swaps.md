@@ -48,13 +48,15 @@ swaps were instead given the layout of a taken offer, so that any node reads pri
 - Runs at 200 and 600 nodes broke promise 5, and the fault was the record's. A cancelled item names its cancellation, which is
   unmarked if it moves only coin, and the record lists only marked transactions. Just those entries are now left out.
 
-## Left open
+## Takers who crowd one quote
 
 At 500 traders (seed 7), 33 of 359 swaps with a random quote ended in a cancellation that the taker paid for, and 39 of 80 with
 the best bid. The record does not say why. The likely cause is that takers who insist are given the same coins, and all but one are
 refused after signing. A maker could instead name the winning swap in its refusal, which already ends the option once it is mined.
 
 The p99 of a take at that size was 8.1 s against a median of 0.3 s, on a saturated machine. How much of it is the product's is not known.
+
+[Later work](market-making.md) ended those cancellations, and let takers spend unconfirmed change.
 
 ## A sale that stopped short
 

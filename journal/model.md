@@ -84,7 +84,7 @@ nodes gave 67 copies, and 116 at 600 times. The pool was charged at 8 ns a byte 
 | e524664, `--swarm` | 3,200,000 to 3,200,999 | 0 |
 | 0f7e480, every family | 104,000 runs | 18 |
 | 2925737, every family | 60,000 runs | 1 |
-| ff8a91a, every family | 100,800 runs, from 41,000,000 | 2 |
+| ff8a91a, every family | 100,800 runs, from 41,000,000: 6,720 in each of 15 families, with 16.5 million replies checked | 2 |
 
 No failure was a wrong balance, a lost swap or a panic.
 

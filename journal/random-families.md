@@ -79,6 +79,25 @@ owner, and fails the run if one has none. That is exact, and costs only as many 
 The payer's cancellation is a real double spend of the faucet's coin in the new branch. Merely leaving the displaced payments out would not
 do, because wallets send them again.
 
+## Speed
+
+These are seeds over the CPU time of a release build, on a crowded machine.
+
+| Seeds a core-second | Families |
+|---|---|
+| 19 | `failing-rpc` |
+| 15 | `broad` |
+| 14 | `releases` |
+| 11 | `contested`, `frozen` |
+| 9 | `laggards` |
+| 8 | `lone-babbler` |
+| 7 | `babble`, `long-lead` |
+| 5 | `market` |
+| 4 | `copies`, `old-folders` |
+| 3 | `swarm`, `homes`, `introducers`, `forgers`, `disputers` |
+| 2 | `runs`, `shares` |
+| 1.3 | `crowd` |
+
 ## What the lab still does not make
 
 - The model's wallets search the chain through one honest provider. Lying providers meet a wallet's search only in `lab run`.

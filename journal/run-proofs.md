@@ -108,6 +108,6 @@ line is the bottleneck on cable and below, with a processor twice as slow too. O
 
 Replay is furthest from its floor, and was not changed. Most of its lookups' time goes on checking index pages again for each block, which `late-damage.md` found to be necessary. Checking them once for each run would be the next step.
 
-## What is not built
+## Who has checked it
 
 No cryptographer has seen the construction. [The review](run-proofs-review.md) was done by models.

@@ -121,4 +121,5 @@ A cold start with 400 nodes, 400 blocks and providers of 7.2 Mbit/s took 58 s at
 
 ## What comes next
 
-The scheduler has not been timed with real processes, nor modelled above 1,000 nodes. Each run of it visits every open request, so measure its processor time in `reorg-storm-full`.
+Each pass of the scheduler visits every open request, so measure its processor time in `reorg-storm-full`. Its waits with real processes and in larger fleets are in
+[home-blocks.md](home-blocks.md#results) and [run-transfer.md](run-transfer.md).

@@ -79,7 +79,7 @@ its peers were gone and nothing had told it. Dropping a peer that has not announ
 ## Left as it is
 
 - A node whose relays all vanish at once hears of it only through the next heartbeat or the rescue timer. The slowest
-  node over the block during which a third vanished took 9.2 s.
+  node over the block during which a third vanished took 9.2 s. [Later runs](home-blocks.md#nodes-and-providers-that-vanish) were far quicker.
 - History gets only the uplink that new blocks leave. With 600 nodes and a full block every 2.2 s, nodes that started 6
   blocks behind were ready in 3.3 s at p99; every 1.6 s, in 10.5 s; and every 1.25 s, not until the blocks stopped. A run on
   saturated machines broke the bound on progress in the same way ([scale.md](scale.md)). Fetching overdue recent blocks
@@ -105,7 +105,7 @@ took 1,397 s at p99, because only the providers had the older blocks. A weekend 
 would have been like that. With a log of 2 GB the same run takes 166 s, against a floor of 154 s.
 
 The price is disk, on leaves too. A larger cap for relays alone would spare them, but a node learns that it is a relay only after
-it has opened its log, and forgets it at every sleep. That was not built.
+it has opened its log, and forgets it at every sleep. That was not built. Relays have since come to keep [shares of all history](history-shares.md) within the same 2 GB.
 
 ## Can the tests fail?
 

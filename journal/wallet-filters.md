@@ -72,11 +72,11 @@ connections that the 14 providers accepted, for filters too.
 
 The machine was shared and heavily loaded. The table leaves out the block that funded the wallets, when each also made its first direct visits.
 
-## What does not scale yet
+## What did not scale
 
-These figures are arithmetic. The ratio above, if it holds at 200,000 active wallets, leaves about 330 visits a second at each provider.
-Filters themselves are held only by relays that have a wallet, and have fetched them already. If every wallet missed, each provider
-would send 29 Mbit/s. Fetching filters as digests are is the next step.
+These figures are arithmetic. The ratio above, at 200,000 active wallets, left about 330 visits a second at each provider.
+Filters themselves were held only by relays that had a wallet, and had fetched them already. If every wallet had missed, each provider
+would have sent 29 Mbit/s. [Statements now name the filters](home-blocks.md#the-wallets-search), and relays pass those on.
 
-A wallet that is more than 16 blocks behind still asks providers directly. Restores are slow too: providers keep 4,096 filters in memory and make
-older ones from their full node on demand.
+Restores were slow too, because providers kept 4,096 filters in memory and made older ones from their full node on demand. A wallet that is more than
+16 blocks behind now uses [an index](wallet-lookups.md).

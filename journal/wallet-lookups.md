@@ -128,5 +128,4 @@ So a provider's line stays under 3% full. Its disk sets the limit, at about 30,0
 
 ## What comes next
 
-1. Repeat the runs with real processes on a quiet machine, with deposits during the night.
-2. Sorted entries would fit in about 4.5 bytes each, where they take 8.
+Sorted entries would fit in about 4.5 bytes each, where they take 8.
