@@ -489,6 +489,8 @@ pub const MAX_HOLDERS: usize = 16;
 /// A node that catches up takes an old era from this many peers. With fewer than a few, providers help.
 pub(crate) const WANTED_HOLDERS: usize = 12;
 pub(crate) const FEW_HOLDERS: usize = 4;
+/// For recent history, only a relay that has delivered within this time counts among those.
+pub(crate) const LATELY_DELIVERED: Duration = ms(500);
 /// How often it replaces the slowest of them.
 pub(crate) const HOLDER_REVIEW: Duration = secs(20);
 /// It dials this many holders at once, and then one in each interval.

@@ -401,3 +401,14 @@ fn loss_costs_a_catch_up_over_tcp_little() {
     let [clean, lossy] = ["loss = 0", "loss = 0.005"].map(catch_up_over_tcp);
     assert!(lossy < 1.3 * clean, "{lossy} against {clean}");
 }
+
+/// The first 400 nodes of `scenarios/release-storm.toml`, whose relays have little uplink to spare.
+#[test]
+fn providers_carry_half_of_a_release_storm_while_its_relays_are_busy() {
+    let scenario =
+        include_str!("../../../scenarios/release-storm.toml").replace("200_000", "2_000");
+    let options = Options { mode: Mode::Model, nodes: Some(400), seed: 2, size: None };
+    let timeline = Timeline::parse("test", &scenario, options).unwrap();
+    let Outcome { report, history_sent, .. } = play(&timeline, &Settings::new(&timeline)).unwrap();
+    assert!(report.passed() && history_sent.0 > history_sent.1, "{history_sent:?}\n{report}");
+}

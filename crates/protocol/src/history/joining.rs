@@ -5,10 +5,11 @@ use std::net::SocketAddr;
 use kestrel_chain::Span;
 
 use crate::limits::{
-    FAR_BEHIND_BLOCKS, FEW_HOLDERS, HOLDER_DRAW_EFFORT, HOLDER_DRAWS, HOLDER_REVIEW, MAX_HOLDERS,
-    MAX_LISTED_RANGES,
+    FAR_BEHIND_BLOCKS, FEW_HOLDERS, HOLDER_DRAW_EFFORT, HOLDER_DRAWS, HOLDER_REVIEW,
+    LATELY_DELIVERED, MAX_HOLDERS, MAX_LISTED_RANGES,
 };
 use crate::net::dialler::{Need, Urgency};
+use crate::net::download::Supplier;
 use crate::net::peer::{Errand, Kind};
 use crate::{Feed, Machine, Message, PeerId};
 
@@ -31,7 +32,7 @@ impl Machine {
     /// Keeps the providers among the node's suppliers out of a catch-up that relays can serve. A provider
     /// that the node turned to because those relays failed it goes on helping.
     pub(crate) fn spare_providers(&mut self, needs: [Option<Need>; 2]) {
-        let is_met = |need: &Need| self.relays_offering(need.span) >= FEW_HOLDERS;
+        let is_met = |need: &Need| self.relays_offering(need.span).count() >= FEW_HOLDERS;
         let are_spared = needs[0].is_some_and(|need| need.urgency == Urgency::CatchUp)
             && needs.iter().flatten().all(is_met);
         for (id, peer) in self.peers.chosen().filter(|(_, peer)| peer.kind == Kind::Provider) {
@@ -44,15 +45,18 @@ impl Machine {
         }
     }
 
-    /// Whether too few of the node's relays have caught up themselves, as early in a release storm.
+    /// Whether too few of the node's relays have caught up themselves and have uplink to spare for it,
+    /// as in a release storm.
     pub(crate) fn needs_providers_for_recent_history(&self) -> bool {
         let newest = Span::of(self.expected_height().saturating_sub(2 * FAR_BEHIND_BLOCKS));
-        self.relays_offering(newest) < FEW_HOLDERS
+        let since = self.out.now.saturating_sub(LATELY_DELIVERED);
+        let is_delivering = |(_, it): &(PeerId, &Supplier)| it.has_delivered_since(since);
+        self.relays_offering(newest).filter(is_delivering).count() < FEW_HOLDERS
     }
 
-    fn relays_offering(&self, span: Span) -> usize {
+    fn relays_offering(&self, span: Span) -> impl Iterator<Item = (PeerId, &Supplier)> {
         let relays = self.downloads.suppliers().filter(|(_, it)| it.kind == Kind::Relay);
-        relays.filter(|(id, _)| self.downloads.offers(*id, span, self.takes_proofs())).count()
+        relays.filter(move |(id, _)| self.downloads.offers(*id, span, self.takes_proofs()))
     }
 
     /// A relay also says what it has by now. Providers would otherwise learn that only every half
@@ -85,7 +89,7 @@ impl Machine {
             return self.expel(id);
         };
         let enough = if need.urgency == Urgency::CatchUp { FEW_HOLDERS } else { 1 };
-        let is_scarce = addresses.len().max(self.relays_offering(need.span)) < enough;
+        let is_scarce = addresses.len().max(self.relays_offering(need.span).count()) < enough;
         let helps = self.peers.chosen().any(|(other, it)| {
             it.dialled == peer.dialled
                 && self.downloads.offers(other, need.span, self.takes_proofs())

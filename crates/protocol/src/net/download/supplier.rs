@@ -75,6 +75,10 @@ impl Supplier {
         }
     }
 
+    pub fn has_delivered_since(&self, since: Duration) -> bool {
+        self.estimate.delivered_at > since
+    }
+
     /// How long it should take to deliver a further piece of this size.
     pub(super) fn time_to_deliver(&self, now: Duration, bytes: usize) -> Duration {
         let Self { estimate, backlog, .. } = self;
