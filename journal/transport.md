@@ -68,6 +68,7 @@ Every node of the model's standard world has TCP alone, so its `release-storm` s
 A rule that follows the measured rate fails twice. A catch-up of 2.5 s is over before two steps have been measured, and in a storm more flows do raise the node's own rate, at others' cost.
 The second and third rows also had a fault: hosts that were connected and unused kept the node from asking providers for fresh ones. They are now let go after 0.7 s.
 The rule first took the standard `weeks-away` from 22 to 34 s. Its many suppliers reached bundles beyond the runs in hand, and spans then came in both forms. Ending that gave 24 s.
+Sparing the providers once four relays offered the blocks took the storm to 11.3 s, and to 12.9 s with the unused hosts counted. Only relays that have just delivered count now, which gives 9.2 and 9.6 s.
 
 ## The two designs in the real node
 
@@ -150,5 +151,7 @@ providers introduce nodes, which they cannot, since they see no keys.
 1. Over real TCP, loss still costs more than the target. More referrals for a node without UDP and smaller parts at the end of a catch-up are the next things to try.
 2. With real processes, the standard world is slower than in the release. In single runs of 80 nodes, p99 was 0.44 s against 0.31 for `mean-block`, 1.43 against 1.09 for `full-block`,
    1.45 against 1.15 for `reorg-storm`, and 4.6 against 4.35 for `wake`. The lab's standard TCP has no congestion window, and QUIC has one. Over TCP alone the first two took 0.36 and 0.82 s.
+   With 300 nodes on 8 cores the first two took 0.69 s against 0.39, and 1.90 against 1.46. The host was then saturated and the release's was not, and one node reached 27 MB, perhaps as relays built a run.
+   A first window of 240,000 bytes gave 0.92 s for `full-block` with 80 nodes, in one run, and was not kept. A wider window in the scheduler changed nothing. The model, at 1,000 nodes, is within 2% of the release in all four.
 3. A peer that vanishes, or is killed where no ICMP error comes back or can be read, is still noticed only after 15 to 27 s.
 4. The controller has met only random loss on an emulated link, and no Wi-Fi, bursts or policers. Port mapping and pinholes have met only our own responder, and nothing here has run on macOS or Windows.
