@@ -54,13 +54,13 @@ every reply that took over 5 s. Now it asks one more peer only after a time-out 
 ## Results
 
 All are modelled, one run each with seed 1, by `kestrel lab model scenarios/NAME.toml --nodes 2000 --proofs true|false`. Waits are p99, in seconds.
-They predate the fixes for the false alarm and the headers. None of these scenarios was timed with real processes.
+All but `home-weeks-away` with proofs predate the fixes for the false alarm and the headers. None of these scenarios was timed with real processes.
 
 | Scenario | Proofs | Fibre | Cable | DSL | Mobile | KB a block | Notes |
 |---|---|---|---|---|---|---|---|
 | `home-weekend` | yes | 5.7 | 11.1 | 30.5 | 86.8 | 28.5 | Met. Providers sent 82 MB of 20.2 GB |
 | | no | 22.6 | 132 | 147 | 273 | 96.8 | An earlier build. Cable's p50 is 31, and its tail is nodes without UDP |
-| `home-weeks-away` | yes | 36 | 82 | 232 | 708 | 28.7 | Met, with `history_mb = 750` so that relays must share. The false alarm made providers send 12.6 of 32.6 GB |
+| `home-weeks-away` | yes | 32.5 | 77.4 | 250 | 677 | 28.6 | Met, with `history_mb = 750` so that relays must share. Providers sent 116 MB of 32.8 GB, and 12.6 GB before the fixes |
 | | no | 92 | 594 | 776 | gave up | 90.6 | Plain bundles, before runs and shares. Not played since |
 | `home-release-storm` | yes | 26.6 | 35.3 | 34.6 | 55.6 | 29.2 | Met |
 | | no | 83 | 108 | 108 | 155 | | An earlier build. Missed on all but fibre, for want of uplinks |
