@@ -56,7 +56,7 @@ What = Literal[
     "damage", "wipe", "copy_folder", "new_folder", "old_folder", "damage_wallet",
     "fill_disk", "free_disk", "clock",
     "cut", "heal", "lie", "honest", "lose_full_node", "hang_full_node", "regain_full_node",
-    "fail_rpc", "mend_rpc", "prune", "unprune", "memory",
+    "fail_rpc", "mend_rpc", "prune", "unprune", "memory", "proofs",
 ]  # fmt: skip
 
 
@@ -82,6 +82,8 @@ class Upgraded:
     """Until this moment the hosts ran an older build, which is not the one on trial."""
 
     at: float
+    # A host that was upgraded later than the rest.
+    host: str | None = None
 
 
 @dataclass

@@ -158,7 +158,7 @@ class Story:
             "buy": (
                 "/v1/market/buy",
                 {"tokens": "100", "limit": "4000"},
-                {"tokens": "50", "price": "2000", "fills": [{"item": buy}]},
+                {"tokens": "50", "price": "2000", "fills": [{"kind": "live", "item": buy}]},
             ),
             "quote": (
                 "/v1/market/quotes",
@@ -168,7 +168,11 @@ class Story:
             "withdraw": ("/v1/market/quotes/6/withdraw", {}, withdrawn),
         }
         for name, (path, body, reply) in orders.items():
-            self.call(name, 20, path, reply, body=body, key=name)
+            self.call(name, 80 if name == "buy" else 20, path, reply, body=body, key=name)
+        preview = {"tokens": "50", "price": "2000", "fills": [{"tokens": "50", "price": "2000"}]}
+        self.call(
+            "preview", 19, "/v1/market/buy", preview, body=orders["buy"][1] | {"dry_run": True}
+        )
         self.calls["buy"].preview = {"fee": "170"}
         self.lines += [record.Mempool(at, [send["txid"]], []) for at in (90, 110)]
         self.call("send again", 170, "/v1/wallet/send", send, body=payment, key="send")
@@ -225,7 +229,12 @@ class Story:
             for line in self.lines
             if isinstance(line, Event)
         ]
-        for name, at in (("history", 220), ("last history", 501), ("wallet", 501)):
+        for name, at in (
+            ("earlier wallet", 219),
+            ("history", 220),
+            ("last history", 501),
+            ("wallet", 501),
+        ):
             original = self.calls[name]
             self.call(f"copy's {name}", at, original.path, original.reply).host = "copy"
 
@@ -248,6 +257,7 @@ class Story:
     def _linger(self) -> None:
         self.lines.append(record.Played("everything", 0, 500, None))
         self.change(510, "node", "memory", detail=("50000",))
+        self.change(510, "node", "proofs")
         for host in PROVIDERS:
             self.change(600, host, "prune", detail=("5",))
             self.change(1100, host, "kill", "down")
@@ -284,11 +294,13 @@ class Story:
         tokens = {"total": "990", "pending": "-10", "spendable": "880", "offered": "100"}
         balance = {"block": tip, "tokens": tokens | {"detached": "0"}, "coin": coin}
         self.call("wallet", 501, "/v1/wallet/balance", balance)
+        self.call("earlier wallet", 99, "/v1/wallet/balance", balance)
         addresses = {"token_address": address(OURS[0]), "coin_address": address(OURS[1])}
         self.call("receive", 100, "/v1/wallet/receive", addresses)
         ask = {"offer": "kstoffer1", "tokens": "100", "price": "5000", "own": True}
         asks = [ask, {"offer": None, "tokens": "10", "price": "600"}]
-        book = {"block": tip, "synced": True, "asks": asks, "bids": []}
+        book = {"block": tip, "synced": True, "complete": True, "asks": asks, "bids": []}
+        book["ask_count"] = len(asks)
         self.call("book", 100, "/v1/market/book", book)
         trade = {
             "block": self.ids[5],

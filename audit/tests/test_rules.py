@@ -9,7 +9,13 @@ from kestrel_audit.bitcoin import sha256d, shown
 from kestrel_audit.judge.case import Case
 from kestrel_audit.judge.rules import RULES
 from kestrel_audit.judge.rules.amounts import unsold_offers_have_their_amounts
+from kestrel_audit.judge.rules.completeness import (
+    complete_histories_are_whole,
+    only_spent_remainders_stay_unknown,
+)
 from kestrel_audit.judge.rules.history import failed_items_moved_nothing, final_transfers_are_listed
+from kestrel_audit.judge.rules.orders import restores_sign_nothing_early
+from kestrel_audit.judge.rules.quotes import fills_have_a_recent_price
 from kestrel_audit.judge.rules.service import rosters_only_rise
 from kestrel_audit.judge.verdict import examine, report
 from kestrel_audit.record import Event, Mempool, Played, Upgraded
@@ -126,6 +132,61 @@ def show_a_late_coin_total(story: Story) -> None:
     reply("late balance", "coin", total="0")(story)
 
 
+def hide_the_offer(*, is_complete: bool) -> Forgery:
+    def forge(story: Story) -> None:
+        asks = story.calls["book"].reply["asks"][1:]
+        reply("book", asks=asks, ask_count=len(asks), complete=is_complete)(story)
+
+    return forge
+
+
+def raise_the_price(at: float) -> Forgery:
+    """The quote's fill first shows at 100, and a history at 60 does not have it."""
+
+    def forge(story: Story) -> None:
+        story.call("unfilled", 60, "/v1/wallet/history", story.calls["history"].reply)
+        story.drop("unfilled", 5)
+        change = {"price": "51", "per": "1"}
+        story.call(
+            "change", at, "/v1/market/quotes/5/change", story.items[4], 200, change, "change"
+        )
+
+    return forge
+
+
+def add_to_quote(number: int, **fields: object) -> Forgery:
+    def forge(story: Story) -> None:
+        added = story.items[4] | {"id": 8, "quote": number} | fields
+        story.calls["last history"].reply["items"].append(added)
+
+    return forge
+
+
+def fill_after_withdrawing_all(story: Story) -> None:
+    story.call("all", 30, "/v1/market/quotes/withdraw", {"items": []}, 200, {}, "all")
+    add_to_quote(5)(story)
+
+
+def search_anew(gaps: list[str], since: float) -> Forgery:
+    """The copy signs at 205, and is searching at 210."""
+
+    def forge(story: Story) -> None:
+        info = story.calls["copy's search"].reply
+        story.call("done", 202, "/v1/wallet", info | {"gaps": gaps}).host = "copy"
+        info["rescanning_from"] = 1
+        story.call("anew", since, "/v1/wallet", info).host = "copy"
+
+    return forge
+
+
+def copied_item(number: int, **fields: object) -> Forgery:
+    def forge(story: Story) -> None:
+        story.item("copy's history", number).update(fields)
+        reply("copy's history", unknown="it was restored")(story)
+
+    return forge
+
+
 FORGERIES: dict[str, list[Forgery]] = {
     "blocks_are_real": [
         reply("served", "block", hash="00" * 32),
@@ -172,8 +233,32 @@ FORGERIES: dict[str, list[Forgery]] = {
     "unknown_figures_have_reasons": [
         reply("late balance", "coin", unknown=None),
         reply("late history", incomplete=None),
+        late_item(4, tokens=None),
         lambda story: story.item("copy's history", 2).update(tokens=None),
         lambda story: story.item("copy's history", 2).update(kind="unknown"),
+    ],
+    "own_items_are_exact": [item(2, tokens=None), item(4, fee=None), item(5, kind="unknown")],
+    "only_spent_remainders_stay_unknown": [
+        lambda story: story.item("history", 2).update(tokens=None),
+        copied_item(1, tokens=None),
+        copied_item(5, tokens=None),
+        copied_item(2, coin=None),
+        copied_item(2, kind="unknown"),
+    ],
+    "books_hide_no_offer": [hide_the_offer(is_complete=True), hide_the_offer(is_complete=False)],
+    "fills_have_a_recent_price": [raise_the_price(44)],
+    "quotes_are_not_overfilled": [
+        add_to_quote(5, tokens="-1"),
+        add_to_quote(5, kind="send", tokens="0", fee="51"),
+    ],
+    "withdrawn_quotes_sign_nothing": [
+        add_to_quote(6),
+        item(6, state="negotiating"),
+        fill_after_withdrawing_all,
+    ],
+    "no_fee_is_paid_for_nothing": [item(4, state="cancelled"), item(4, state="conflicted")],
+    "true_proofs_are_never_called_false": [
+        lambda story: story.change(520, "node", "proofs", detail=("false-proof-1.evidence",))
     ],
     "token_balances_need_no_search": [answer("wallet", 503, {"code": "rescanning"})],
     "pruning_is_named": [reply("check", 0, message="fine"), reply("held-up search", gaps=[])],
@@ -188,12 +273,17 @@ FORGERIES: dict[str, list[Forgery]] = {
         answer("export", 200, EXPORT + "0,0,0.00000001\n"),
         answer("last export", 503, {"code": "rescanning"}),
     ],
-    "fees_keep_to_the_preview": [reply("buy", "fills", 0, "item", fee="171")],
+    "fees_keep_to_the_preview": [
+        reply("buy", "fills", 0, "item", fee="171"),
+        reply("buy", "fills", 0, "item", fee="171", state="cancelling"),
+        item(4, fee="171", state="cancelled"),
+    ],
     "live_payments_are_shown": [lambda story: story.item("history", 2).update(txid="33" * 32)],
     "payments_rest_on_nothing_replaceable": [
         pay_from_an_unconfirmed_purchase,
         pay_from_the_cancellation_of_an_offer,
     ],
+    "lost_races_cost_nothing": [item(7, fee="1")],
     "own_offers_are_known": [reply("book", "asks", 0, own=False)],
     "acts_reach_their_ends": [lambda story: story.lines.append(Played("act", 0, 1, "no node"))],
     "repaired_providers_count_again": [reply("repaired", "providers", 2, standing="blamed")],
@@ -258,7 +348,11 @@ FORGERIES: dict[str, list[Forgery]] = {
     "backups_revive_no_quotes": [
         lambda story: story.item("copy's history", 6).update(state="negotiating")
     ],
-    "restores_sign_nothing_early": [reply("copy's search", rescanning_from=1)],
+    "restores_sign_nothing_early": [
+        reply("copy's search", rescanning_from=1),
+        search_anew([], 207),
+        search_anew(["all are pruned"], 203),
+    ],
     "keys_give_the_same_items": [
         reply("send again", id=8),
         answer("send again", 409, {"code": "key_reused"}),
@@ -269,9 +363,11 @@ FORGERIES: dict[str, list[Forgery]] = {
     "fills_keep_to_the_limit": [
         reply("buy", "fills", 0, "item", coin="-2001"),
         reply("buy", tokens="101"),
+        reply("preview", "fills", 0, price="2001"),
     ],
     "fills_add_up": [
         reply("buy", price="1999"),
+        reply("preview", price="1999"),
         reply("buy", "fills", 0, "item", state="cancelled"),
     ],
     "quotes_are_few": [post_nine_quotes],
@@ -297,7 +393,11 @@ FORGERIES: dict[str, list[Forgery]] = {
             story
         ),
     ],
-    "events_tell_the_history": [item(7, state="pending"), reply("last history", event=8)],
+    "events_tell_the_history": [
+        item(7, state="pending"),
+        reply("last history", event=8),
+        reply("last history", event=0),
+    ],
     "stated_outcomes_hold": [answer("guard", 200, {}), reply("guard", code="bad_host")],
     "refusals_have_codes": [answer("guard", 401, "no"), answer("guard", 500, {"code": "oops"})],
     "codes_are_those_of_the_manual": [
@@ -352,11 +452,16 @@ class Rules(unittest.TestCase):
             self.assertTrue(*passes(story, is_partial=True))
 
     def test_only_the_build_after_an_upgrade_is_on_trial(self) -> None:
-        for upgraded, holds in ((1, False), (3, True)):
+        for upgraded, host, holds in (
+            (1, None, False),
+            (3, None, True),
+            (3, "node", True),
+            (3, "p0", False),
+        ):
             story = Story()
             story.balances("forged", 2)
             story.calls["forged"].reply["ledger_hash"] = "00"
-            story.lines.append(Upgraded(upgraded))
+            story.lines.append(Upgraded(upgraded, host))
             self.assertEqual(passes(story)[0], holds)
 
     def test_a_roster_is_owed_after_a_restart_unless_the_disk_was_full(self) -> None:
@@ -381,6 +486,32 @@ class Rules(unittest.TestCase):
             story.drop("copy's history", lost)
             checks = final_transfers_are_listed(Case(story.lines))
             self.assertEqual(all(check.holds for check in checks), holds)
+
+    def test_a_restore_may_lack_items_only_after_liars_alone_have_hidden_some(self) -> None:
+        for lie, since, until, holds in (
+            ("omit", 371, 375, True),
+            ("wrong-ledger-hash", 371, 375, False),
+            ("omit", 210, 215, False),
+        ):
+            story = Story()
+            story.lines.remove(story.calls["copy's history"])
+            story.change(since, "liar", "lie", detail=(lie,))
+            story.change(until, "liar", "honest")
+            history = story.calls["history"].reply | {"incomplete_from": 9}
+            story.call("misled", 380, "/v1/wallet/history", history).host = "copy"
+            story.drop("misled", 2)
+            checks = complete_histories_are_whole(Case(story.lines))
+            self.assertEqual(all(check.holds for check in checks), holds)
+
+    def test_what_the_manual_allows_passes(self) -> None:
+        for rule, change in (
+            (only_spent_remainders_stay_unknown, copied_item(2, tokens=None)),
+            (fills_have_a_recent_price, raise_the_price(46)),
+            (restores_sign_nothing_early, search_anew(["all are pruned"], 207)),
+        ):
+            story = Story()
+            change(story)
+            self.assertTrue(all(check.holds for check in rule(Case(story.lines))))
 
     def test_the_fee_of_what_ended_an_offer_counts_once(self) -> None:
         offer, payment = Story().items[2:4]

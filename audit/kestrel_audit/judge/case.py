@@ -95,6 +95,11 @@ class Purse:
             if first := next((call for call in attempts if call.ok), None):
                 yield first
 
+    def amendments(self, number: int) -> list[Call]:
+        """Every attempt to bump or cancel an item."""
+        route = f"/v1/wallet/history/{number}/"
+        return [c for attempts in self.orders.values() for c in attempts if route in c.route]
+
     def views_after(self, call: Call) -> Iterator[View]:
         return (view for view in self.views if view.call.sent > call.got)
 
@@ -108,7 +113,7 @@ class Case:
 
         [self.world] = of(World)
         self.settled = min((mark.at for mark in of(Settled)), default=inf)
-        self.upgraded = max((mark.at for mark in of(Upgraded)), default=-inf)
+        self._upgrades = of(Upgraded)
         self.acts, self.stalls, self._mempools = of(Played), of(Stall), of(Mempool)
         pooled = (bytes.fromhex(raw) for mempool in self._mempools for raw in mempool.raw)
         self.pooled_txs = {tx.txid: tx for tx in (Reader(raw).tx(witnesses=True) for raw in pooled)}
@@ -129,6 +134,9 @@ class Case:
 
     def answers(self, route: str) -> Iterator[Call]:
         return (call for call in self.calls if call.ok and call.route == route)
+
+    def upgraded(self, host: str | None) -> float:
+        return max((mark.at for mark in self._upgrades if mark.host in (None, host)), default=-inf)
 
     def held(self, purse: Purse, link: Link) -> Holdings:
         return self.truth.states[link].wallets[purse.wallet.words]
@@ -196,4 +204,7 @@ def is_whole_history(call: Call) -> bool:
 
 def placed_items(call: Call) -> list[Json]:
     """The history's items that an order's reply names."""
-    return [fill["item"] for fill in call.reply["fills"]] if "fills" in call.reply else [call.reply]
+    if "fills" in call.reply:
+        return [fill["item"] for fill in call.reply["fills"]]
+    items: list[Json] = call.reply.get("items", [call.reply])
+    return items

@@ -103,6 +103,20 @@ class Timeline:
         """Whether it has an honest provider in the sense of promise 2."""
         return self.steady_providers(node, since - SILENCE_S, until) > 0
 
+    def is_at_work(self, node: str, since: float, until: float) -> bool:
+        """Whether it ran all through a span, with a whole line and an honest provider."""
+        life = self.lives[node]
+        is_well = not touched(life.troubles + life.cuts, since, until)
+        return is_well and self.is_served(node, since, until)
+
+    def has_most_providers(self, node: str, since: float, until: float) -> bool:
+        """Whether the node ran, and most of the roster was honest and there to answer it."""
+        return (
+            not touched(self.lives[node].troubles, since, until)
+            and self.is_served(node, since, until)
+            and 2 * self.steady_providers(node, since, until) > len(self.providers)
+        )
+
     def is_alone(self, node: str, since: float, until: float) -> bool:
         """Whether no provider's word can have reached it for 55 s."""
         since -= SILENCE_S

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
+from functools import cache
 from math import inf
 
 from ..record import Call, Change, Event, Line
@@ -30,11 +31,12 @@ class Findings:
 
 def examine(run: str, record: Iterable[Line], examples: int) -> Findings:
     case = Case(record)
+    upgraded = cache(case.upgraded)
     findings = Findings(f"{run}: {_extent(case)}")
     for rule in RULES:
         name, broken = rule.__name__, []
         for check in rule(case):
-            if _moment(check) < case.upgraded:
+            if not isinstance(check.where, str) and _moment(check) < upgraded(check.where.host):
                 findings.broken_before_upgrade[name] += not check.holds
                 continue
             findings.checks[name] += 1

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from .host import Host
 
-_LEDGER = ("*.table", "release-*", "bundles-*", "undo-*", "abandoned-*")
+_LEDGER = ("*.table", "release-*", "bundles-*", "undo-*", "abandoned-*", "run1-*", "confirmed-*")
 _FLIPS = 8
 
 

@@ -19,7 +19,7 @@ class Fleet:
 
         # Random faults spare this one, so that promise 2 applies while they last.
         self.anchor = provider(Post(0, chain.main), hooked=False)
-        self.anchor.is_archive = True
+        self.anchor.is_archive = self.anchor.proves = True
         self.on_spare = provider(Post(2, chain.spare), hooked=False)
         self.honest = [
             self.anchor,

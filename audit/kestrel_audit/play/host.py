@@ -16,6 +16,8 @@ from .process import end, is_frozen, spawn, until
 from .world import World, write_key
 
 _PATIENCE_S = 60
+# What the largest proof needs. Those of a run's small blocks take a tenth of that.
+_PROVER_MB = 7200
 
 
 def _line(down_mbit: float, up_mbit: float, delay_ms: int) -> Json:
@@ -53,9 +55,11 @@ class Host:
         self.awake_since = 0.0
         # Whether it was last told to start, and not to stop.
         self.is_wanted = False
-        # These four take effect at its next start. A release is a folder with its files.
+        # These six take effect at its next start. A release is a folder with its files.
         self.release = world.work
         self.is_archive = False
+        self.proves = False
+        self.older_binary: Path | None = None
         self.upload_cap_mbit: float = 95 if post else 19
         self.proxy_address: str | None = None
         self._process: Process | None = None
@@ -84,9 +88,17 @@ class Host:
 
     async def _begin(self) -> None:
         self.folder.mkdir(exist_ok=True)
+        self.note_proofs()
         self.note("start")
         self.awake_since = time.time()
-        self._process = process = await spawn(self.world.binary, self._arguments(), self.log)
+        settings = {
+            "KESTREL_RUN_PROOFS": "true",
+            "KESTREL_PROVER_MB": str(_PROVER_MB * self.proves),
+        }
+        binary = self.older_binary or self.world.binary
+        self._process = process = await spawn(
+            binary, self._arguments(), self.log, settings=settings
+        )
         if self.hooked:
             self._tell(self._launch())
 
@@ -155,6 +167,16 @@ class Host:
         if self._process and self._process.returncode is None:
             status = Path(f"/proc/{self._process.pid}/status").read_text()
             self.note("memory", status.partition("VmHWM:")[2].split()[:1])
+
+    def rests_on_proofs(self) -> bool:
+        """Whether it has replayed a proven run, and providers have agreed with the result."""
+        return any(self.folder.glob("confirmed-*"))
+
+    def note_proofs(self) -> None:
+        """Records what its folder says of the run proofs that it has met, if anything."""
+        evidence = [path.name for path in self.folder.glob("false-proof-*")]
+        if evidence or self.rests_on_proofs():
+            self.note("proofs", evidence)
 
     def set_line(self, down_mbit: float, up_mbit: float, *, delay_ms: int) -> None:
         self._set(speed=_line(down_mbit, up_mbit, delay_ms))
@@ -240,5 +262,6 @@ class Host:
             "threads": None,
             "provider": provider,
             "fragile_disk": True,
+            "run_proofs": True,
             "conditions": self._conditions,
         }

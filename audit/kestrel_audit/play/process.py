@@ -3,7 +3,7 @@
 import asyncio
 import os
 from asyncio.subprocess import PIPE, Process
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -14,10 +14,20 @@ class StuckError(Exception):
     """The product did not do something that an act needs in order to go on."""
 
 
-async def spawn(binary: Path, args: list[str], log: Path, *, capture: bool = False) -> Process:
-    """Its standard error is appended to `log`, and its output too unless that is captured."""
+async def spawn(
+    binary: Path,
+    args: list[str],
+    log: Path,
+    *,
+    capture: bool = False,
+    settings: Mapping[str, str] = {},
+) -> Process:
+    """Its standard error is appended to `log`, and its output too unless that is captured.
+
+    Settings go by the environment, where an older build ignores those that it does not know.
+    """
     env = {name: value for name, value in os.environ.items() if not name.startswith("KESTREL_")}
-    env |= {"KESTREL_LOG": "info", "KESTREL_PASSPHRASE": PASSPHRASE}
+    env |= {"KESTREL_LOG": "info", "KESTREL_PASSPHRASE": PASSPHRASE, **settings}
     with log.open("ab") as file:
         return await asyncio.create_subprocess_exec(
             *("setpriv", "--pdeathsig", "KILL", str(binary), *args),

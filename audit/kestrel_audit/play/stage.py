@@ -128,6 +128,8 @@ class Stage:
             routes = [balances_route(host), "/v1/providers", *WALLET_ROUTES * (host in wallets)]
             for route in routes:
                 await Client(host).call(route)
+        for host in fleet.hosts:
+            host.note_proofs()
         await asyncio.sleep(1)
         for owner in self._owners:
             owner.stop_following()
@@ -147,9 +149,9 @@ class Stage:
         self.keep(watch_node(host, gap_s))
         return host
 
-    def guest_owner(self, name: str) -> Owner:
+    def guest_owner(self, name: str, *, hooked: bool = False) -> Owner:
         """The owner of a guest that has no wallet yet."""
-        owner = Owner(self.guest(name), self.tasks)
+        owner = Owner(self.guest(name, hooked=hooked), self.tasks)
         self._owners.append(owner)
 
         async def watch() -> None:
@@ -159,9 +161,11 @@ class Stage:
         self.keep(watch())
         return owner
 
-    async def guest_wallet(self, name: str, *, tokens: Iterable[int] = (), coins: int = 4) -> Owner:
+    async def guest_wallet(
+        self, name: str, *, tokens: Iterable[int] = (), coins: int = 4, hooked: bool = False
+    ) -> Owner:
         """A guest with a new, unlocked wallet, and an output for each amount and each half coin."""
-        owner = self.guest_owner(name)
+        owner = self.guest_owner(name, hooked=hooked)
         await owner.host.start()
         await self.await_synced(owner.host)
         await owner.create()

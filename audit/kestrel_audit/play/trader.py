@@ -78,7 +78,7 @@ class Trader:
         for order in self._placed:
             await self._attempt(order)
 
-    async def _place(self, order: Order) -> Call:
+    async def place(self, order: Order) -> Call:
         order = replace(order, key=self.owner.next_key())
         if order.path in _PREVIEWED and self._dice.random() < 0.3:
             body, preview = await self.owner.agree(order.path, order.body)
@@ -142,7 +142,7 @@ class Trader:
         side = self._dice.choice(["buy", "sell"])
         tokens, price = self._terms(*((800, 1000) if side == "buy" else (950, 1200)))
         body = {"side": side, "tokens": str(tokens), "price": str(price), "seconds": 60}
-        await self._place(Order("/v1/market/quotes", body))
+        await self.place(Order("/v1/market/quotes", body))
 
     async def _hit(self) -> None:
         side = self._dice.choice(["buy", "sell"])
@@ -155,12 +155,12 @@ class Trader:
             *(["--now"] if side == "sell" else []),
         ]
         body = {"tokens": str(tokens), "limit": str(limit)}
-        await self._place(Order(f"/v1/market/{side}", body, command))
+        await self.place(Order(f"/v1/market/{side}", body, command))
         await self._client.call("/v1/market/trades?limit=20")
 
     async def _place_rashly(self, order: Order) -> None:
         """Sometimes thinks better of the order at once, while it can still be changed."""
-        call = await self._place(order)
+        call = await self.place(order)
         if call.ok and self._dice.random() < 0.25:
             await self._amend_item(call.reply)
 
@@ -173,10 +173,10 @@ class Trader:
     async def _amend_item(self, item: Json) -> None:
         number = item["id"]
         if item["state"] == "negotiating" and self._dice.random() < 0.5:
-            await self._place(Order(f"/v1/market/quotes/{number}/withdraw", {}))
+            await self.place(Order(f"/v1/market/quotes/{number}/withdraw", {}))
         else:
             verb = self._dice.choice(["cancel", "cancel", "bump"])
-            await self._place(Order(f"/v1/wallet/history/{number}/{verb}", {}, [verb, str(number)]))
+            await self.place(Order(f"/v1/wallet/history/{number}/{verb}", {}, [verb, str(number)]))
 
     async def _repeat(self) -> None:
         if self._placed:
@@ -198,7 +198,7 @@ class Trader:
                 await self._chain.main.call("sendrawtransaction", spend)
 
     async def _reattach(self) -> None:
-        await self._place(Order("/v1/wallet/reattach", {}, ["reattach"]))
+        await self.place(Order("/v1/wallet/reattach", {}, ["reattach"]))
 
     async def _lose_wallet(self) -> None:
         origins: list[Origin] = ["words", "backup", "old_folder"]

@@ -15,6 +15,7 @@ from . import (
     market,
     money,
     orders,
+    quotes,
     service,
 )
 
@@ -29,6 +30,7 @@ _MODULES = (
     orders,
     money,
     market,
+    quotes,
     events,
     service,
 )

@@ -1,19 +1,26 @@
 """A wallet's figure is right, or it is unknown and says why."""
 
+from bisect import bisect_left
 from collections.abc import Iterator
 
-from ..case import Case
+from ...bitcoin import Tx, unshown
+from ...record import Json
+from ..case import SIGNING, Case, Purse, View, placed_items
+from ..payload import Transfer, payload
 from ..rule import Check
-from ..timeline import touched
+from ..timeline import LAG_S, touched
 
 # A wallet has this long to ask every provider for the first blocks of its search.
 _ASKING_S = 45
+# By docs/lab.md, these give a wallet false answers in its search.
+_HIDING_LIES = {"omit", "truncate", "babble"}
 
 
 def complete_histories_are_whole(case: Case) -> Iterator[Check]:
     """A history lists all that was mined below its `incomplete_from`, and without one, all.
 
-    With no honest provider, liars may lead a restored wallet's search past what it never listed.
+    Liars that hide transactions while no honest provider is there may lead a restored wallet's
+    search past what it never listed, until an honest one has been back for 55 s.
     """
     for purse in case.purses:
         once_listed: set[str] = set()
@@ -24,7 +31,7 @@ def complete_histories_are_whole(case: Case) -> Iterator[Check]:
                 admitted is not None
                 and not purse.is_original
                 and not case.timeline.is_served(call.host, call.sent, call.got)
-                and any(touched(p.lies, purse.wallet.at, call.got) for p in case.timeline.providers)
+                and _was_among_liars(case, purse, call.got)
             )
             below = view.tip.height + 1 if admitted is None else admitted
             listed = view.by_txid().keys()
@@ -55,12 +62,62 @@ def unknown_figures_have_reasons(case: Case) -> Iterator[Check]:
             reply = view.call.reply
             if reply["incomplete_from"] is not None:
                 yield Check(bool(reply.get("incomplete")), view.call, reply["incomplete_from"])
-            elif unknown := [
+            for item in view.mined():
+                facts = (purse.wallet.origin, item)
+                if item["tokens"] is None:
+                    yield Check(bool(reply.get("unknown")), view.call, facts)
+                if item["coin"] is None or item["kind"] == "unknown":
+                    yield Check(
+                        bool(reply.get("incomplete") or reply.get("unknown")), view.call, facts
+                    )
+
+
+def own_items_are_exact(case: Case) -> Iterator[Check]:
+    """An item that was signed on this node always has its kind, its legs and its fee."""
+    for purse in case.purses:
+        signed = {
+            item["id"]: call.got
+            for call in purse.acknowledged()
+            if call.route in (*SIGNING, "/v1/market/quotes")
+            for item in placed_items(call)
+        }
+        for view in purse.views if signed else ():
+            vague = [
                 item
-                for item in view.mined()
-                if None in (item["tokens"], item["coin"]) or item["kind"] == "unknown"
-            ]:
-                yield Check(bool(reply.get("unknown")), view.call, (purse.wallet.origin, unknown))
+                for number, at in signed.items()
+                if at < view.call.sent and (item := view.items.get(number)) and _is_vague(item)
+            ]
+            yield Check(not vague, view.call, (purse.wallet.origin, vague))
+
+
+def only_spent_remainders_stay_unknown(case: Case) -> Iterator[Check]:
+    """A synced wallet with a whole history knows each mined item, but for one kind of token leg.
+
+    That is a restored wallet's leg which depends on a remainder that has been spent, since no
+    transaction spells that amount out.
+    """
+    for purse in case.purses:
+        balances = [call for call in purse.calls if call.route == "/v1/wallet/balance"]
+        for view in purse.views:
+            call = view.call
+            place = bisect_left(balances, call.sent, key=lambda balance: balance.got)
+            around = balances[max(0, place - 1) : place + 1]
+            if (
+                call.reply["incomplete_from"] is None
+                and around
+                and all(balance.ok for balance in around)
+                and case.timeline.has_most_providers(call.host, around[0].sent, call.got)
+            ):
+                unexplained = [
+                    item
+                    for item in view.mined()
+                    if item["coin"] is None
+                    or item["kind"] == "unknown"
+                    or (
+                        item["tokens"] is None and not _has_spent_remainder(case, purse, view, item)
+                    )
+                ]
+                yield Check(not unexplained, call, (purse.wallet.origin, unexplained))
 
 
 def token_balances_need_no_search(case: Case) -> Iterator[Check]:
@@ -95,3 +152,39 @@ def pruning_is_named(case: Case) -> Iterator[Check]:
                 )
             ):
                 yield Check("prun" in str(call.reply), call, call.reply["gaps"])
+
+
+def _is_vague(item: Json) -> bool:
+    return None in (item["tokens"], item["coin"], item["fee"]) or item["kind"] == "unknown"
+
+
+def _was_among_liars(case: Case, purse: Purse, until: float) -> bool:
+    """Whether a provider has hidden transactions from it while no honest one was at work."""
+    spans = [
+        (max(lie.start, purse.wallet.at), min(lie.end + LAG_S, until))
+        for provider in case.timeline.providers
+        for lie in provider.lies
+        if _HIDING_LIES & set(lie.detail) and lie.touches(purse.wallet.at, until)
+    ]
+    return any(not case.timeline.steady_providers(purse.wallet.host, *span) for span in spans)
+
+
+def _has_spent_remainder(case: Case, purse: Purse, view: View, item: Json) -> bool:
+    """Whether the item's transaction makes or spends such an output of a restored wallet."""
+    tx = case.truth.txs[unshown(item["txid"])]
+    made = [(tx.txid, vout) for vout in range(len(tx.outputs))]
+    return not purse.is_original and any(
+        (txid, vout) not in view.held.entries
+        and (parent := case.truth.txs.get(txid)) is not None
+        and case.truth.words_of.get(parent.outputs[vout].script) == purse.wallet.words
+        and _may_be_remainder(parent, vout)
+        for txid, vout in made + [spend.outpoint for spend in tx.inputs]
+    )
+
+
+def _may_be_remainder(tx: Tx, vout: int) -> bool:
+    """A recovery does not spell out its amount either."""
+    found = payload(tx)
+    return found is not None and vout == (
+        found.remainder if isinstance(found, Transfer) else found.vout
+    )

@@ -33,7 +33,9 @@ def events_tell_the_history(case: Case) -> Iterator[Check]:
         events = [event.data for event in purse.events]
         for view in purse.views:
             number = view.call.reply["event"]
-            if events and events[0]["number"] == 1 and number <= events[-1]["number"]:
+            if not number or (
+                events and events[0]["number"] == 1 and number <= events[-1]["number"]
+            ):
                 told = {
                     e["id"]: e["state"]
                     for e in events

@@ -4,38 +4,34 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from ...bitcoin import shown, unshown
-from ...record import Json
+from ...record import Call, Json
 from ..case import MINED, Case, placed_items
 from ..rule import Check
+from ..terms import is_fair, legs, lot, quote_terms
 
 _MOST_FILLS = 8
 _MOST_QUOTES = 8
 _DUST = 330
+_LISTING_S = 30
 _ORDERS = ("/v1/market/buy", "/v1/market/sell")
 
 
 def fills_keep_to_the_limit(case: Case) -> Iterator[Check]:
-    """An order trades no more than it asked for, and each part keeps to its limit pro rata."""
-    for call in case.calls:
-        if call.ok and call.key and call.route in _ORDERS:
-            side, tokens = call.route.rpartition("/")[2], int(call.body["tokens"])
-            fair = all(
-                _is_fair(item, side, tokens, int(call.body["limit"])) for item in placed_items(call)
-            )
-            yield Check(fair and int(call.reply["tokens"]) <= tokens, call, (call.body, call.reply))
+    """An order or its preview trades no more than was asked, each part within the limit."""
+    for call in _market_orders(case):
+        side, tokens = call.route.rpartition("/")[2], int(call.body["tokens"])
+        fair = all(is_fair(item, side, tokens, int(call.body["limit"])) for item in _fills(call))
+        yield Check(fair and int(call.reply["tokens"]) <= tokens, call, (call.body, call.reply))
 
 
 def fills_add_up(case: Case) -> Iterator[Check]:
-    """An order makes at most 8 swaps. Its sums are those of the fills that have not failed."""
-    for call in case.calls:
-        if call.ok and call.key and call.route in _ORDERS:
-            items = placed_items(call)
-            legs = [
-                _legs(item) for item in items if item["state"] in (*MINED, "pending", "reorged")
-            ]
-            sums = [sum(abs(leg[side]) for leg in legs) for side in (0, 1)]
-            stated = [int(call.reply["tokens"]), int(call.reply["price"])]
-            yield Check(len(items) <= _MOST_FILLS and stated == sums, call, call.reply)
+    """An order or its preview has at most 8 swaps, and the sums of those that have not failed."""
+    for call in _market_orders(case):
+        items = _fills(call)
+        moved = [legs(item) for item in items if item["state"] in (*MINED, "pending", "reorged")]
+        sums = [sum(abs(leg[side]) for leg in moved) for side in (0, 1)]
+        stated = [int(call.reply["tokens"]), int(call.reply["price"])]
+        yield Check(len(items) <= _MOST_FILLS and stated == sums, call, call.reply)
 
 
 def quotes_are_few(case: Case) -> Iterator[Check]:
@@ -56,32 +52,32 @@ def swaps_are_mined_as_agreed(case: Case) -> Iterator[Check]:
             elif call.route == "/v1/wallet/take" and (offer := offers.get(call.body["offer"])):
                 agreed = {call.reply["id"]: (-int(offer["tokens"]), -int(offer["coin"]))}
             elif "fills" in call.reply:
-                agreed = {item["id"]: _legs(item) for item in placed_items(call)}
+                agreed = {item["id"]: legs(item) for item in placed_items(call)}
             else:
                 continue
             for view in list(purse.views_after(call))[-1:]:
-                for number, legs in agreed.items():
+                for number, due in agreed.items():
                     if (item := view.items.get(number)) and item["state"] in MINED:
-                        yield Check(_legs(item) == legs, view.call, (legs, item))
+                        yield Check(legs(item) == due, view.call, (due, item))
 
 
 def other_swaps_fill_quotes(case: Case) -> Iterator[Check]:
     """An unrestored wallet's other swaps keep to its quotes' rates, and to their sum."""
     for purse in case.purses:
         orders = list(purse.acknowledged())
-        quotes = [call.body for call in orders if call.route == "/v1/market/quotes"]
+        quotes = [term for terms in quote_terms(purse).values() for term in terms]
         taking = ("/v1/wallet/sell", "/v1/wallet/take", "/v1/market/buy", "/v1/market/sell")
         ordered = {item["id"] for c in orders if c.route in taking for item in placed_items(c)}
         for view in purse.views[-1:] if purse.is_original else ():
             for side in ("buy", "sell"):
-                terms = [(int(q["tokens"]), int(q["price"])) for q in quotes if q["side"] == side]
+                terms = [term for term in quotes if term.side == side]
                 fills = [i for i in view.mined() if i["kind"] == side and i["id"] not in ordered]
                 for item in fills:
-                    yield Check(any(_is_fair(item, side, *term) for term in terms), view.call, item)
+                    yield Check(any(term.allows(item) for term in terms), view.call, item)
                 if fills:
-                    filled = sum(abs(_legs(item)[0]) for item in fills)
+                    filled = sum(abs(legs(item)[0]) for item in fills)
                     yield Check(
-                        filled <= sum(tokens for tokens, _ in terms), view.call, (side, filled)
+                        filled <= sum(term.amount for term in terms), view.call, (side, filled)
                     )
 
 
@@ -97,7 +93,7 @@ def listed_offers_are_backed(case: Case) -> Iterator[Check]:
                 entries = [wallet.entries.get((unshown(txid), int(vout))) for wallet in wallets]
                 backed = any(entry and entry.amount == int(row["tokens"]) for entry in entries)
                 yield Check(
-                    backed and _legs(item) == (-int(row["tokens"]), int(row["price"])), call, row
+                    backed and legs(item) == (-int(row["tokens"]), int(row["price"])), call, row
                 )
 
 
@@ -126,6 +122,44 @@ def books_list_the_best_first(case: Case) -> Iterator[Check]:
                 yield Check((price - 1) * next_tokens <= (next_price + 1) * tokens, call, terms)
 
 
+def books_hide_no_offer(case: Case) -> Iterator[Check]:
+    """A book has every open offer if it is complete, and else all that beat its last row.
+
+    An offer is owed if nobody ever spent it, and both its seller and its block have been there for
+    30 s.
+    """
+    txs = (case.truth.txs | case.pooled_txs).values()
+    spent = {spend.outpoint for tx in txs for spend in tx.inputs}
+    sales = [
+        (purse, call.reply)
+        for purse in case.purses
+        for call in purse.acknowledged()
+        if call.route == "/v1/wallet/sell" and purse.is_original and purse in case.last_purses()
+        if lot(call.reply) not in spent and not purse.amendments(call.reply["id"])
+    ]
+    timeline = case.timeline
+    for call in case.answers("/v1/market/book"):
+        book, since = call.reply, call.sent - _LISTING_S
+        link = case.tree.find(book["block"])
+        if not (link and book["synced"] and timeline.is_at_work(call.host, call.sent, call.got)):
+            continue
+        tips, texts = [link, *case.tree.best(since, call.got)], {r["offer"] for r in book["asks"]}
+        is_whole = book["complete"] and len(book["asks"]) == book["ask_count"]
+        for purse, item in sales:
+            tokens, price = map(abs, legs(item))
+            if (
+                is_whole
+                or any(
+                    price * int(r["tokens"]) < (int(r["price"]) - 1) * tokens for r in book["asks"]
+                )
+            ) and (
+                all(lot(item) in case.held(purse, tip).entries for tip in tips)
+                and timeline.is_at_work(purse.wallet.host, since, call.got)
+            ):
+                facts = (book["complete"], book["ask_count"], item)
+                yield Check(item["offer"]["text"] in texts, call, facts)
+
+
 def listed_trades_have_their_terms(case: Case) -> Iterator[Check]:
     """A trader's purchase is listed with its tokens, at the price that output 0 gives."""
     for call in case.answers("/v1/market/trades"):
@@ -151,13 +185,21 @@ def listed_trades_are_on_the_chain(case: Case) -> Iterator[Check]:
             )
 
 
-def _legs(item: Json) -> tuple[int, int]:
-    return int(item["tokens"]), int(item["coin"])
+def _market_orders(case: Case) -> Iterator[Call]:
+    return (call for call in case.calls if call.ok and call.route in _ORDERS)
 
 
-def _is_fair(item: Json, side: str, tokens: int, price: int) -> bool:
-    got, paid = _legs(item)
-    return item["kind"] == side and got * price + paid * tokens >= 0
+def _fills(call: Call) -> list[Json]:
+    """An order's items, or those that a dry run would make."""
+    if not call.body.get("dry_run"):
+        return placed_items(call)
+    side = call.route.rpartition("/")[2]
+    sign = 1 if side == "buy" else -1
+    return [
+        {"kind": side, "state": "pending"}
+        | {"tokens": sign * int(fill["tokens"]), "coin": -sign * int(fill["price"])}
+        for fill in call.reply["fills"]
+    ]
 
 
 def _offers(case: Case) -> dict[str, Json]:

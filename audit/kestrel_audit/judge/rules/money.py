@@ -7,17 +7,15 @@ from decimal import Decimal
 from itertools import pairwise
 
 from ...bitcoin import Outpoint, Tx, shown, unshown
-from ...record import Call, Json
+from ...record import Json
 from ..case import Case, Purse, placed_items
 from ..rule import Check
-from ..timeline import touched
+from ..terms import lot
 
 _CSV = "/v1/wallet/history.csv"
 _COIN = 100_000_000
 _NOT_LINES = ("block", "total", "pending", "swappable", "unheard_providers", "unknown")
 _PLAIN_ORDERS = ("/v1/wallet/send", "/v1/wallet/sell", "/v1/wallet/reattach")
-# Such a swap may have cost the fee of its cancellation, which the manual allows.
-_FAILED = ("cancelling", "cancelled", "conflicted")
 # A wallet has this long to hear what providers make of its transactions.
 _VERDICT_S = 5
 
@@ -53,7 +51,8 @@ def exports_add_up(case: Case) -> Iterator[Check]:
 def fees_keep_to_the_preview(case: Case) -> Iterator[Check]:
     """An order that agrees to a preview pays no more in fees than the most that it showed.
 
-    Taking an offer again gives the earlier item, which is no new order.
+    That holds to the end for a market order, with the cancellations of its failed swaps, unless
+    the trader amends it. Taking an offer again gives the earlier item, which is no new order.
     """
     for purse in case.purses:
         earlier: set[int] = set()
@@ -62,8 +61,11 @@ def fees_keep_to_the_preview(case: Case) -> Iterator[Check]:
             earlier |= {item["id"] for item in items}
             if call.preview and items:
                 most = int(call.preview.get("max_fee") or call.preview["fee"])
-                paid = sum(int(item["fee"]) for item in items if item["state"] not in _FAILED)
-                yield Check(paid <= most, call, (most, paid))
+                yield Check(_fees(items) <= most, call, (most, items))
+                if "fills" in call.reply and not any(purse.amendments(i["id"]) for i in items):
+                    for view in list(purse.views_after(call))[-1:]:
+                        later = [view.items[i["id"]] for i in items if i["id"] in view.items]
+                        yield Check(_fees(later) <= most, view.call, (most, later))
 
 
 def live_payments_are_shown(case: Case) -> Iterator[Check]:
@@ -73,7 +75,7 @@ def live_payments_are_shown(case: Case) -> Iterator[Check]:
         for view in purse.views if sends else ():
             since, until = view.call.sent - _VERDICT_S, view.call.got
             pooled = case.pooled_throughout(since, until)
-            if pooled and _is_well_connected(case, view.call.host, since, until):
+            if pooled and case.timeline.has_most_providers(view.call.host, since, until):
                 for number, order in sends.items():
                     item, txid = view.items.get(number), order.reply["txid"]
                     if item and txid in pooled and not _is_amended(purse, number, since, until):
@@ -81,7 +83,7 @@ def live_payments_are_shown(case: Case) -> Iterator[Check]:
 
 
 def payments_rest_on_nothing_replaceable(case: Case) -> Iterator[Check]:
-    """A payment, offer or reattachment has no unconfirmed ancestor that someone else can replace.
+    """A payment or reattachment has no unconfirmed ancestor that someone else can replace.
 
     That is a transaction with an input of someone else's, or one that spends an offer's lot.
     """
@@ -91,11 +93,10 @@ def payments_rest_on_nothing_replaceable(case: Case) -> Iterator[Check]:
     txs = case.truth.txs | case.pooled_txs
     for purse in case.purses:
         orders = [call for call in purse.acknowledged() if call.route in _PLAIN_ORDERS]
-        lots = {_lot(call.reply) for call in orders if call.reply["offer"]}
+        lots = {lot(call.reply) for call in orders if call.reply["offer"]}
         for call in orders:
             item = call.reply
-            txid = _lot(item)[0] if item["offer"] else unshown(item["txid"])
-            if txid not in txs:
+            if item["offer"] or (txid := unshown(item["txid"])) not in txs:
                 continue
             waiting, ancestors = [txid], set[bytes]()
             while waiting:
@@ -107,6 +108,23 @@ def payments_rest_on_nothing_replaceable(case: Case) -> Iterator[Check]:
             yield Check(not risky, call, (risky, item))
 
 
+def lost_races_cost_nothing(case: Case) -> Iterator[Check]:
+    """A swap or an offer may rest on a transaction that is replaced, and then it has no fee.
+
+    An offer whose own first transaction was mined has paid for that.
+    """
+    for purse in case.purses:
+        for view in purse.views:
+            for item in view.items.values():
+                if item["state"] == "conflicted" and item["kind"] in ("buy", "sell"):
+                    listing = item["offer"] and view.held.moves.get(shown(lot(item)[0]))
+                    yield Check(bool(listing) or item["fee"] == "0", view.call, item)
+
+
+def _fees(items: list[Json]) -> int:
+    return sum(int(item["fee"]) for item in items)
+
+
 def _sums(text: str) -> tuple[int, int]:
     rows = list(csv.DictReader(io.StringIO(text)))
 
@@ -116,27 +134,8 @@ def _sums(text: str) -> tuple[int, int]:
     return int(column("tokens")), int((column("coin") - column("fee")) * _COIN)
 
 
-def _is_well_connected(case: Case, host: str, since: float, until: float) -> bool:
-    """Whether the node was at work, and most of the roster was honest and there to answer it."""
-    timeline = case.timeline
-    return (
-        not touched(timeline.lives[host].troubles, since, until)
-        and timeline.is_served(host, since, until)
-        and 2 * timeline.steady_providers(host, since, until) > len(timeline.providers)
-    )
-
-
 def _is_amended(purse: Purse, number: int, since: float, until: float) -> bool:
-    def amends(call: Call) -> bool:
-        is_in_span = call.sent <= until and call.got >= since
-        return is_in_span and call.route.startswith(f"/v1/wallet/history/{number}/")
-
-    return any(amends(call) for attempts in purse.orders.values() for call in attempts)
-
-
-def _lot(item: Json) -> Outpoint:
-    txid, vout = item["offer"]["outpoint"].split(":")
-    return unshown(txid), int(vout)
+    return any(call.sent <= until and call.got >= since for call in purse.amendments(number))
 
 
 def _is_replaceable(

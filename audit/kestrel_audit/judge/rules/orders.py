@@ -1,6 +1,7 @@
 """Acknowledged orders, cancellations and idempotency keys."""
 
 from collections.abc import Iterator
+from math import inf
 
 from ...address import script_of
 from ...record import PASSING_CODES, UNSURE_CODES, Call
@@ -41,8 +42,9 @@ def cancellations_survive(case: Case) -> Iterator[Check]:
             verb = call.route.rpartition("/")[2]
             barred = {"cancel": _BEFORE_A_CANCELLATION, "withdraw": ("negotiating",)}.get(verb)
             for view in purse.views_after(call) if barred else ():
-                if barred and (now := view.items.get(call.reply["id"])):
-                    yield Check(now["state"] not in barred, view.call, (call.reply, now))
+                for item in placed_items(call):
+                    if barred and (now := view.items.get(item["id"])):
+                        yield Check(now["state"] not in barred, view.call, (item, now))
 
 
 def backups_revive_no_quotes(case: Case) -> Iterator[Check]:
@@ -55,13 +57,24 @@ def backups_revive_no_quotes(case: Case) -> Iterator[Check]:
 
 
 def restores_sign_nothing_early(case: Case) -> Iterator[Check]:
-    """Once a restored wallet has signed, it never says that its search is still under way."""
+    """Once a restored wallet has signed, it never says that its search is still under way.
+
+    It may search anew to close a gap that pruning has left, and then signs nothing meanwhile.
+    """
     for purse in case.purses:
-        signed = [call.got for call in purse.acknowledged() if call.route in SIGNING]
-        if signed and purse.wallet.origin in ("words", "backup"):
-            for call in purse.answers("/v1/wallet"):
-                if call.sent > min(signed):
-                    yield Check(call.reply["rescanning_from"] is None, call, call.reply)
+        signed = [call for call in purse.acknowledged() if call.route in SIGNING]
+        if not signed or purse.wallet.origin not in ("words", "backup"):
+            continue
+        is_pruned, searching_since = False, inf
+        for call in purse.answers("/v1/wallet"):
+            if call.reply["rescanning_from"] is None:
+                is_pruned, searching_since = "pruned" in str(call.reply["gaps"]), inf
+            else:
+                searching_since = min(searching_since, call.got)
+            if earlier := [order for order in signed if order.got < call.sent]:
+                is_idle = all(purse.orders[o.key or ""][0].sent < searching_since for o in earlier)
+                holds = call.reply["rescanning_from"] is None or (is_pruned and is_idle)
+                yield Check(holds, call, call.reply)
 
 
 def keys_give_the_same_items(case: Case) -> Iterator[Check]:

@@ -108,6 +108,14 @@ def honest_providers_are_never_blamed(case: Case) -> Iterator[Check]:
                 yield Check(entry["blame"] is None, call, entry)
 
 
+def true_proofs_are_never_called_false(case: Case) -> Iterator[Check]:
+    """Every run proof here is true, so no folder that has met one holds evidence against it."""
+    for life in case.timeline.lives.values():
+        for change in life.changes:
+            if change.what == "proofs":
+                yield Check(not change.detail, change, change.detail)
+
+
 def repaired_providers_count_again(case: Case) -> Iterator[Check]:
     """A provider that has been right for ten minutes is no longer blamed by a node that saw it."""
     for call in case.answers("/v1/providers"):

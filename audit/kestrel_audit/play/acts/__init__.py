@@ -1,12 +1,25 @@
 """The runs, longest first."""
 
-from . import crowds, dissent, full_nodes, money, releases, stale_tips, storm, wallets
+from . import (
+    crowds,
+    dissent,
+    full_nodes,
+    makers,
+    money,
+    proofs,
+    releases,
+    stale_tips,
+    storm,
+    wallets,
+)
 
 RUNS = [
     dissent.REPAIR,
     storm.STORM,
     full_nodes.FULL_NODES,
     releases.RELEASES,
+    proofs.PROOFS,
+    makers.MAKER,
     wallets.OLD_FOLDERS,
     dissent.LIARS,
     dissent.DISSENT,
@@ -16,4 +29,5 @@ RUNS = [
     wallets.TWINS,
     wallets.RING,
     money.MONEY,
+    makers.BOOK,
 ]

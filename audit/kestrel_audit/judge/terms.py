@@ -1,0 +1,62 @@
+"""The terms of items, and those that a wallet has given its live quotes."""
+
+from collections import defaultdict
+from math import inf
+from typing import NamedTuple
+
+from ..bitcoin import Outpoint, unshown
+from ..record import UNSURE_CODES, Json
+from .case import Purse
+
+QUOTES = "/v1/market/quotes"
+
+
+class Term(NamedTuple):
+    """A quote as it was posted or changed."""
+
+    side: str
+    per: int
+    price: int
+    # What it adds to all that the quote may trade, and may spend on splits.
+    amount: int
+    budget: int
+    # It held from no earlier than `asked`, and replaced older terms no later than `acknowledged`.
+    asked: float
+    acknowledged: float
+
+    def allows(self, item: Json) -> bool:
+        return is_fair(item, self.side, self.per, self.price)
+
+
+def quote_terms(purse: Purse) -> dict[int, list[Term]]:
+    """By each quote's first item, in order. A change whose outcome is unknown is among them."""
+    found: dict[int, list[Term]] = defaultdict(list)
+    for attempts in sorted(purse.orders.values(), key=lambda attempts: attempts[0].sent):
+        first, done = attempts[0], next((call for call in attempts if call.ok), None)
+        body, times = first.body, (first.sent, done.got if done else inf)
+        if first.route == QUOTES and done:
+            tokens, price = int(body["tokens"]), int(body["price"])
+            budget = int(body.get("fee_budget", price // 20))
+            found[done.reply["id"]].append(
+                Term(body["side"], tokens, price, tokens, budget, *times)
+            )
+        elif first.route.endswith("/change") and (done or attempts[-1].code in UNSURE_CODES):
+            terms = found[int(first.route.split("/")[-2])]
+            rate = (int(body.get("per") or body["tokens"]), int(body["price"]))
+            more = (int(body.get("tokens", 0)), int(body.get("fee_budget", 0)))
+            terms.append(Term(terms[0].side, *rate, *more, *times))
+    return found
+
+
+def legs(item: Json) -> tuple[int, int]:
+    return int(item["tokens"]), int(item["coin"])
+
+
+def is_fair(item: Json, side: str, tokens: int, price: int) -> bool:
+    got, paid = legs(item)
+    return item["kind"] == side and got * price + paid * tokens >= 0
+
+
+def lot(item: Json) -> Outpoint:
+    txid, vout = item["offer"]["outpoint"].split(":")
+    return unshown(txid), int(vout)
