@@ -91,10 +91,9 @@ class Host:
         self.note_proofs()
         self.note("start")
         self.awake_since = time.time()
-        settings = {
-            "KESTREL_RUN_PROOFS": "true",
-            "KESTREL_PROVER_MB": str(_PROVER_MB * self.proves),
-        }
+        settings = {"KESTREL_PROVER_MB": str(_PROVER_MB * self.proves)}
+        if self.world.setting.needs_proofs:
+            settings["KESTREL_RUN_PROOFS"] = "true"
         binary = self.older_binary or self.world.binary
         self._process = process = await spawn(
             binary, self._arguments(), self.log, settings=settings

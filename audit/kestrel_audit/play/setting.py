@@ -21,6 +21,8 @@ class Setting:
     providers_fail: bool = False
     # Whether every provider is the lab's process, so that acts can turn its line and its honesty.
     providers_hooked: bool = False
+    # Whether the plain commands are told to use run proofs, and not left to their default.
+    needs_proofs: bool = False
     # Without rough mining, an empty block comes every few seconds.
     rough_mining: bool = True
     # The block interval that the network file states, and the age of the history's last block.

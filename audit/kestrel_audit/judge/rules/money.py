@@ -65,7 +65,7 @@ def fees_keep_to_the_preview(case: Case) -> Iterator[Check]:
                 if "fills" in call.reply and not any(purse.amendments(i["id"]) for i in items):
                     for view in list(purse.views_after(call))[-1:]:
                         later = [view.items[i["id"]] for i in items if i["id"] in view.items]
-                        yield Check(_fees(later) <= most, view.call, (most, later))
+                        yield Check(_fees(later) <= most, call, (most, later))
 
 
 def live_payments_are_shown(case: Case) -> Iterator[Check]:

@@ -110,5 +110,8 @@ async def _replace_a_proven_run(stage: Stage) -> None:
 
 
 PROOFS = Run(
-    "proofs", Setting(copyists=2, providers_fail=True), [laptops_return_over_proofs], tail_s=30
+    "proofs",
+    Setting(copyists=2, providers_fail=True, needs_proofs=True),
+    [laptops_return_over_proofs],
+    tail_s=30,
 )
