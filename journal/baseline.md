@@ -38,7 +38,7 @@ proportion to the number of nodes. No tuning of the node helps with that. Other 
 The first covered `reorg-storm` alone, at 1,000 nodes with seeds 7301 to 7303. The baseline's p99 was 52.2, 49.4 and 48.4 s, and
 that of 4f1aac0 was 2.14, 2.28 and 3.06 s, at 94 to 98% CPU: 16 to 24 times faster.
 
-The second is in [performance.md](../docs/performance.md#against-the-baseline), and did not go as planned.
+The second is in [earlier-figures.md](earlier-figures.md#against-the-baseline), and did not go as planned.
 
 - Twelve runs never started. They were launched in pairs at the same instant, and both of each pair failed to claim ports, which
   3b1a98a has since fixed. They were the baseline's two storms, and `wake` and `mean-block` on bae53ae. The baseline's were

@@ -77,7 +77,7 @@ real mobile nodes to wait longer for a new block than the model says.
 
 ## The starting point
 
-[Performance](../docs/performance.md#the-home-world) has the figures of release 5b2e521 by line. They come from that commit with two later ones applied to its lab: "Describe the home world in the scenario format"
+[Earlier figures](earlier-figures.md#the-home-world) has the figures of release 5b2e521 by line. They come from that commit with two later ones applied to its lab: "Describe the home world in the scenario format"
 and "Model loss, windows and fair shares in the home world". Only its 3% of open routers relay. A full block took 18 s at p99, against 1.8 s with a fifth relaying, and a night's catch-up 81 s on cable.
 With that model, `rough-chain` gave the released program's report to the byte, apart from the new field, so the standard world is as it was.
 

@@ -165,7 +165,7 @@ all five, first at seeds 0, 113, 106, 3 and 10. `scripts/planted-faults.sh` repe
 
 ## Against real runs, and at full size
 
-The current figures are in `docs/performance.md`. Before 6797338, at 200 nodes, the model's bytes ratio was within 0.04 of the real one everywhere.
+Later figures are in [earlier-figures.md](earlier-figures.md#the-model). Before 6797338, at 200 nodes, the model's bytes ratio was within 0.04 of the real one everywhere.
 Its waits were within 8% for `wake` and `liars`, and too short by a factor of 1.3 to 2.5 elsewhere. The real runs had a
 saturated machine, and the gap is widest where nodes do the most work, so I take most of it for the processor. That is still a
 guess: at 2,000 nodes the fleet itself saturates an idle machine, and no run has given each node a core.

@@ -26,7 +26,7 @@ any node a moment behind. As a third kind of listing that outranks the others, i
 
 Relays that subscribe only on behalf of a trader were rejected on paper. With 8 links each, one trader's interest reaches
 nearly every relay, and the cycles keep it alive. So relays and providers always carry the book, and leaves ask. The cost
-to a relay that does not trade is in `docs/performance.md`.
+to a relay that does not trade is in [earlier-figures.md](earlier-figures.md).
 
 Listings are announced by id and fetched once. Pushing them whole was not built: at 16 relay peers it is 16 copies of
 about 190 bytes (arithmetic), against 275 bytes measured for each offer.

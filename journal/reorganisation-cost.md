@@ -26,7 +26,7 @@ The machine was shared, at a load of 35 to 110 on 32 cores, and the same build v
 | The rows of a burst in a mapped file | dfe6d2d | 101 | 1,800 | 11 |
 | No trimming of a small heap, and the driver's and protocol's own savings | c3d69d4 | 89 to 95 | 730 | 11 to 12 |
 
-`docs/performance.md` has the waits at 2,000 nodes.
+[earlier-figures.md](earlier-figures.md) has the waits at 2,000 nodes.
 
 **Sheets.** A displaced block's leaves are laid out while the node is idle, in a mapped file, so the pool is only an index of 5 bytes a leaf.
 A thin slice needs just the txids to be checked. Its transactions are copied once, to be applied, into memory that the next block reuses.

@@ -1,6 +1,6 @@
 # What changed with scale
 
-The current figures are in [docs/performance.md](../docs/performance.md#on-many-machines).
+The last runs are in [earlier-figures.md](earlier-figures.md#on-many-machines).
 
 ## One record for each machine
 

@@ -1,0 +1,498 @@
+# Earlier figures
+
+This is the manual's performance page as it stood at commit `ee1cdeb`, without its plot. Most of its runs predate QUIC and run proofs, and each names its commit.
+[Performance](../docs/performance.md) has the current figures.
+
+## The home world
+
+Modelled, in [the home world](../docs/lab.md#homes), with one run each. Every promise held in the runs that ended. All other figures on this page are from the standard world.
+
+```sh
+kestrel lab model scenarios/NAME.toml --out out --nodes 2000    # seed 1
+```
+
+Release `5b2e521` ran with today's lines, TCP and routers added to its model. It has no wallets there, so its waits end with the ledger. Those of `0b5d108` include the wallet.
+
+| p99, seconds | Commit | All | Fibre | Cable | DSL | Mobile | No UDP | Target |
+|---|---|---|---|---|---|---|---|---|
+| `home-block`, mean blocks | `5b2e521` | 17 | 1.5 | 15 | 14 | 19 | 7.2 | |
+| | `0b5d108` | 1.26 | 0.93 | 0.96 | 0.98 | 1.50 | 1.01 | 1.2, **missed** |
+| `home-block`, full blocks | `5b2e521` | 18 | 7.8 | 15 | 15 | 25 | 9.4 | |
+| | `0b5d108` | 2.21 | 1.78 | 1.90 | 1.90 | 2.45 | 2.16 | 2, **missed** |
+| `home-reorg` | `5b2e521` | 20 | 11 | 16 | 17 | 23 | 13 | |
+| | `0b5d108` | 2.69 | 2.51 | 2.54 | 2.66 | 2.83 | 2.62 | 2, **missed** |
+| `home-wake` | `5b2e521` | 162 | 90 | 81 | 80 | 177 | 75 | |
+| | `0b5d108` | 40 | 9.8 | 15 | 21 | 40 | 21 | Cable 2.5, DSL 6.5, mobile 18, **missed** |
+
+A catch-up in `home-wake` received 94.7 KB a block at `5b2e521` and 90.9 KB at `0b5d108`, and **misses** the target of 33 KB. A line has only 20 to 100 of its waits, so its p99 is about its worst.
+
+The three long scenarios have only been run on `5b2e521`, with more blocks and a longer `give_up_s`, and were stopped before their reports. So these ranges come from the count of ready nodes, over all lines.
+
+| Scenario | Median | p99 |
+|---|---|---|
+| `home-weekend` | 250 to 380 s | 880 to 1,060 s |
+| `home-release-storm` | 640 to 680 s | 920 to 960 s |
+| `home-weeks-away` | Over 600 s: 6 of 40 nodes were ready at 905 s | Not known |
+
+Measured with `kestrel lab run scenarios/NAME.toml --out out --nodes 80 --seed 5201` on commit `2925737`: real processes with wallets, on shaped lines,
+and one run each on an 8-core machine of its own. Every promise held. With so few nodes, a p99 is about the worst wait.
+
+| p99 | Measured | Target |
+|---|---|---|
+| `home-block`, mean blocks | 1.58 s | 1.2 s, **missed** |
+| `home-block`, full blocks | 2.08 s | 2 s, **missed** |
+| `home-reorg` | 3.02 s | 2 s, **missed** |
+| `home-wake` on fibre, cable, DSL and mobile | 2.4, 6.0, 14.3 and 42.2 s | As above, **missed** |
+
+**The home world has not been run with 200,000 nodes.** [The model](../docs/model.md#the-home-world) is somewhat faster than real lines, most of all for mobile nodes.
+
+## Wait until ready
+
+Measured with 2,000 real nodes on commit `7fef983`, on one 32-core AMD EPYC virtual machine with 125 GB. Light work took about one of its cores.
+
+```sh
+kestrel lab run scenarios/NAME.toml --out out --nodes 2000 --seed S    # release build; S = 1201, 1202, 1203
+```
+
+The scenarios have their [small size](../docs/lab.md#scenarios), and the lines are shaped inside each process. Other runs
+came first, because a fresh virtual machine is slow the first time that it touches its memory. Every promise held
+in all 21 runs, every node became ready, and none of the 389,717 replies had a wrong balance. Best and worst are over the three seeds.
+
+| Scenario | Target p99 | Floor | p99, best | p99, worst | p50 | Slowest node | Peak host CPU | Seconds at 90% CPU or more |
+|---|---|---|---|---|---|---|---|---|
+| `mean-block` | 1.5 s | 0.2 s and the hops | 0.62 s | 0.68 s | 0.53 to 0.54 s | 0.72 s | 64% | 0 |
+| `liars` | 2 s | the same | 0.88 s | 1.04 s | 0.80 to 0.84 s | 1.08 s | 71% | 0 |
+| `wake` | 8 s | 4.1 s | 4.77 s | 4.80 s | 4.38 to 4.42 s | 4.99 s | 66% | 0 |
+| `full-block` | 3 s | 1.6 s | **3.04 s, missed** | **3.22 s, missed** | 1.90 to 2.02 s | 3.28 s | **100%** | 1 |
+| `reorg-storm` | 3 s | 1.4 s | 1.91 s | 1.94 s | 1.87 to 1.91 s | 1.97 s | 85% | 0 |
+| `reorg-storm-full` | 6 s | 4 s, reusing transactions | **6.05 s, missed** | **6.66 s, missed** | 5.63 to 6.21 s | 6.66 s | **100%** | 5 to 7 |
+| `release-storm` | 18 s, p50 15 s | 1.1 s for one node | 10.6 s | 12.1 s | 7.78 to 7.94 s | 12.3 s | **100%** | 1 to 15 |
+
+**The three rows at 100% saturated the host, with 62 nodes to a core, so their timings partly measure the host.** On a second machine of that kind, which
+ran nothing else, the same commit's p99 was 2.15 to 2.36 s in `full-block` and **6.04 to 6.21 s** in `reorg-storm-full`, with three more seeds.
+On the first machine, later and idle, `full-block` took 2.11 to 2.21 s at `9a6e0f0`, with seeds 1501 to 1503. Why the table's runs were slower is not known.
+The floors are bandwidth arithmetic for uncompressed bundles. That of `release-storm` is one node's download of 137 blocks, with no queue.
+
+| Worst of three | Copies (limit 20) | Bytes ratio (limit 1.25) | Private memory (limit 15 MB) | Rollbacks | Time synced (target 99.9%) |
+|---|---|---|---|---|---|
+| `mean-block` | 15.5 | 1.03 | 5.9 MB | 0 | 100% |
+| `liars` | 16.0 | 1.07 | 6.3 MB | 0 | 100% |
+| `wake` | 14.4 | 1.08 | 6.2 MB | 0 | 100% |
+| `full-block` | 8.7 | 0.85 | 10.1 MB | 0 | 100% |
+| `reorg-storm` | 14.9 | 1.05 | 5.8 MB | one for each node | **94.6%, missed** |
+| `reorg-storm-full` | 10.1 | 0.55 | 12.9 MB | one for each node | **90.2%, missed** |
+| `release-storm` | 10.2 | not measured | not measured | 0 | 100% |
+
+A node is not synced while it changes branch, and those two runs last only about 30 and 50 s.
+
+### The whole fleet's scenario on one machine
+
+`whole-fleet --size full --nodes 3500 --seed 1401` at `9a6e0f0`, one run on the same machine: 109 nodes to a core, 2,000,000 ledger entries, and six providers
+lying throughout. The arrivals take 240 s instead of an hour, and the snapshot is 20 blocks old instead of 1,371. Every promise held, in 97,344 replies,
+and a provider sent at most 14.4 copies of a block. **The host was saturated for 12 s in all, so the slow rows measure the host.**
+
+| Event | p50 | p99 | Worst | Target p99 |
+|---|---|---|---|---|
+| Start from the release snapshot | 0.77 s | 1.4 s | 2.2 s | 180 s |
+| 7 mean blocks | 1.0 s | 1.2 s | 1.2 s | 2 s |
+| 2 full blocks | 3.8 s | 5.5 s | 5.5 s | 3 s, **missed** |
+| 6 blocks replaced by 7 | 3.5 s | 3.6 s | 3.6 s | 3 s, **missed** |
+
+### From a day-old snapshot
+
+`release-storm --size full --nodes 300` at `ae7e177`, with seeds 9301 to 9303: 2,000,000 ledger entries, 1,371 blocks to fetch, and the
+real arrival rate. Each node takes 185 MB of storage, which limits the size, and the folders were in memory. The machine is of the same kind,
+and light work shared it; it was at most 87% busy. Every promise held, in 8,810 replies.
+
+| | p50 (target 15 s) | p99 (target 180 s) | Copies |
+|---|---|---|---|
+| Measured | **68 to 71 s, missed** | 112 to 114 s | 8.7 to 8.8 |
+| Modelled, with the same size and seeds | 63 to 74 s | 114 to 116 s | 8.4 to 10.0 |
+
+These are the storm's first five seconds of arrivals, on a cold network. In [the whole hour](#the-model) such nodes are the slowest 1%.
+
+### Catching up on a slow machine
+
+At `617f881`. [The journal](catch-up.md) has the methods and the earlier figures.
+
+| | Floor | Synced after |
+|---|---|---|
+| 70 nodes on 18% of one core, cut off for 65 s while a full block comes every 10 s; three seeds | | Median 23 to 32 s, slowest 42 to 66 s (bound 120 s) |
+| Seven leaves on 5 Mbit/s lines, 330 blocks behind; two runs | 14 s | 19 to 27 s |
+
+### Loss
+
+A new node fetches 514 mean blocks, about 50 MB, from eight providers at 20 Mbit/s over a line of 100 Mbit/s and 80 ms. The link is emulated between two network
+namespaces, with buffers of 100 ms. The figures are medians of three runs of a release build from just before `5a61ba6`.
+
+| Transport | Synced after, with no loss | With 1% each way | Ratio (target 1.2) | Network threads' CPU with no loss: the node, all providers |
+|---|---|---|---|---|
+| QUIC | 4.67 s | 4.76 s; 4.92 s with 3% | 1.02 | 0.61 s, 1.34 s |
+| TCP with Reno | 5.33 s | 31.1 s | **5.8, missed** | 0.35 s, 0.25 s |
+| TCP with BBR | 5.24 s | 5.74 s | 1.10 | 0.31 s, 0.32 s |
+
+Only a node whose network blocks UDP uses TCP, and CUBIC suffers from loss [as Reno does](transport.md). The node's private memory peaked at 21 to 37 MB
+with either transport, and was under 6 MB at rest. The machine had 32 cores and a load of 130 to 250, which made the link up to 31 ms late. That matters
+little to waits that the line sets, but the CPU times are rough.
+
+### Against the baseline
+
+The baseline, `481b82b`, has no relaying. It ran its own scenario files with 1,000 nodes, the same command and kind of machine, and
+seeds 8101 to 8103. Every run that ended kept every promise and had no wrong balance.
+
+| Scenario (target p99) | Commit | p99 for each seed | p50 | Copies | Bytes ratio | Private memory | Peak host CPU | Gain in p99 |
+|---|---|---|---|---|---|---|---|---|
+| `release-storm` (18 s) | Baseline | **all three cut off at 360 s** | | | | | | |
+| | `bae53ae` | 9.73, 10.0, 10.2 s | 9.0 to 9.3 s | 8.2 to 10.1 | | | 81 to 88% | see below |
+| `reorg-storm` (3 s) | Baseline | 50.9, 49.9, 48.6 s | 37.9 to 42.2 s | 435 to 571 | 3.03 to 3.06 | 17.7 to 18.1 MB | 41 to 51% | |
+| | `bae53ae` | 1.75, 1.76, 1.76 s | 1.68 to 1.69 s | 13.5 to 15.0 | 1.04 to 1.05 | 5.2 to 5.3 MB | 57 to 58% | 28 to 29 times |
+| `full-block` (3 s) | Baseline | 24.7, 23.9, 20.5 s | 5.7 to 7.3 s | 332 to 490 | 2.80 to 2.84 | 22.5 to 24.1 MB | 24 to 32% | |
+| | `bae53ae` | 1.72, 1.70, 1.73 s | 1.56 to 1.58 s | 7.2 to 7.4 | 0.84 | 8.9 to 10.2 MB | 44 to 45% | 12 to 14 times |
+| `wake` (8 s) | Baseline | 72.6, 72.8, 71.6 s | 68.6 to 70.1 s | 446 to 645 | 3.09 | 6.9 MB | 21 to 23% | 15 times, against 2,000 nodes above |
+| `mean-block` (1.5 s) | Baseline | 2.66, 1.83, 2.40 s | 0.63 to 0.74 s | 609 to 626 | 3.00 to 3.05 | 9.4 to 9.5 MB | 27 to 34% | 2.7 to 3.9 times, against 2,000 nodes above |
+
+The cut-off runs left no report. Three more baseline runs did end, with seed 8101, side by side on a like machine that other work
+saturated at times. They are single runs, and every promise held.
+
+| Scenario | Baseline p50 | Baseline p99 | Copies | Gain in p99 |
+|---|---|---|---|---|
+| `release-storm` | 340 s | 346 s | 336 | 34 times |
+| `reorg-storm-full` | 326 s | 331 s | 607 | 50 times, against 2,000 nodes above |
+| `liars` | 20.9 s | 39.7 s | 1,000 | 38 times, against 2,000 nodes above |
+
+Only for `full-block` did the two commits take turns on one machine. The baseline's two storms ran on a second one, two runs at a time:
+each `reorg-storm` beside a `release-storm`, and its CPU figure counts both.
+[The journal](baseline.md) has the details, and one earlier baseline run of each.
+
+## Lies and crashes
+
+`kestrel lab run scenarios/NAME.toml --nodes 1000 --seed 8301` at `8b125cc`, one run each. Every promise held, no balance was
+wrong, and no honest provider was blamed. The runs shared 14 cores with other heavy work, so the waits measure the host.
+
+| Scenario | Replies checked | p99 wait | Rollbacks | Copies |
+|---|---|---|---|---|
+| `liars` | 15,549 | **2.10 s, missed** (2 s) | 0 | 15.8 |
+| `all-lie` | 27,717 | 44.7 s from a provider's repair | 1,000 | 972 |
+| `cover-up` | 12,012 | 14.1 s from a provider's repair | 998 | 444 |
+| `crashes` | 31,466 | 121 s from a restart | 740 | 17.0 |
+
+While every provider lies no relay has the blocks, so nodes fall back on the first that is repaired, far beyond the usual
+20 copies. `crashes` mines 200 blocks in 50 s. With 32 cores to itself, at `7fef983` and seed 1201, its p99 at 1,000 nodes
+was 1.1 s, in 103,993 replies. So a node catches up slowly while new blocks take all of its processor.
+
+## The simulated chain
+
+Measured with `RAYON_NUM_THREADS=8 cargo run --release -p kestrel-basechain --example pace 2000000 650 SEED`,
+for seeds 1 to 3, on a 32-core AMD EPYC with AVX-512 that other builds were sharing.
+
+| Step, at 2,000,000 outputs | Best | Worst |
+|---|---|---|
+| The fan-out | 1.1 s | 1.6 s |
+| 650 whole mean blocks | 2.7 s | 3.7 s |
+| 650 mean blocks whose other transactions are bare ids | 0.8 s | 1.0 s |
+| A full node's start, with the fan-out and 650 mean blocks | 5.9 s | 7.7 s |
+| A full node's check of 7 mean blocks that replace 6 | 0.16 s | 0.19 s |
+| The same with full blocks | 0.65 s | 0.82 s |
+
+## The wallet's search
+
+A [lookup](../docs/trading.md#what-the-wallet-has-seen) for a night of 514 blocks sends 5.2 KB to each provider and gets 4.3 KB back, which is 260 bytes a block for all 14. One for
+65,536 blocks sends 7.4 KB and gets 8.2 KB, so a restore of two years takes 3.5 MB, by arithmetic. Each of the wallet's transactions adds a proof of 1 to 3 KB.
+The time of such a restore has not been measured. In one run of 120 real nodes on a saturated machine, twelve that woke after 510 blocks had their base coin
+at most 0.12 s after their tokens. [The journal](wallet-lookups.md) has the method, the providers' load, and runs with real processes.
+
+## A large wallet
+
+Measured with `kestrel lab bench wallet`: 100,000 swaps, token outputs and coins, in a 48 MB file. The range covers
+the rounds of one run, on a 32-core AMD EPYC that was shared and had a load of about 75. It leaves out HTTP and the disk, so an order
+takes one synced write more.
+
+| Step | Best | Worst |
+|---|---|---|
+| `balance` | 38 ms | 46 ms |
+| `send`, `sell` | 35 ms | 52 ms |
+| `history`, 100 items | 0.7 ms | 0.9 ms |
+| `history --csv` | 0.6 s | 0.9 s |
+| Following a block with 10 of its swaps | 0.6 ms | 1.4 ms |
+| Matching a filter, in the background | 11 ms | 35 ms |
+| Following the replacement of a block with none | 0.1 ms | 0.1 ms |
+| Reading the file, while the node syncs | 0.63 s | 0.82 s |
+| Reading its entries from the ledger, once after a start | 0.26 s | 0.38 s |
+
+With this wallet a node on loopback was synced 0.10 to 0.23 s after a restart, in four runs. Wallet calls wait for the last two rows,
+and so **miss the 0.5 s** of a restart.
+
+A new wallet derives its [rings of keys](../docs/trading.md#keys) in 0.16 s, and looks them up in a ledger of 2,000,000 entries in 0.04 s at each start. A restore or
+an upgrade also derives the far keys, which takes 3.4 s once, and such a wallet's lookup takes 0.6 s. [The journal](key-ring.md#the-size) has the method.
+
+## The market
+
+Measured with `cargo bench -p kestrel-market`, three runs on a shared 32-core AMD EPYC. Its network is simulated, and its ledger is in memory.
+
+| With 10,000 offers | |
+|---|---|
+| Bytes that a relay with 16 relay peers receives for each new offer | 275 |
+| The same while nothing changes | 194 a second |
+| A leaf's first look: bytes, and the wait on 80 ms round trips (modelled) | 2.1 MB, 1.6 s |
+| The CPU for that, its peers' share included | 0.7 to 1.4 s |
+| Checking the book against a block | 5 to 10 ms |
+| Sorting it for a reply | 3 to 11 ms |
+
+A leaf that does not trade receives nothing, and while the book is empty neither does a relay.
+
+Measured with `kestrel lab run scenarios/market.toml --nodes 600 --seed S` at `7fef983`: the wait from a trader's call until its swap is in a
+miner's mempool, with 500 traders, crashes, and 10 of 14 providers lying. The 32-core machine was at most 85% busy, and builds shared it during the last
+two runs. Every promise held.
+
+| Seed | Confirmed swaps | Taking an offer, p50 and p99 (target 1 s) | Part of a live quote, p50 and p99 | Copies | Private memory |
+|---|---|---|---|---|---|
+| 1201 | 1,492 | 0.29 s, 0.31 s | 0.95 s, 3.1 s | 85 | 17.8 MB |
+| 1202 | 1,501 | 0.29 s, 0.43 s | 0.81 s, 2.6 s | 73 | 16.7 MB |
+| 1203 | 1,500 | 0.30 s, 0.46 s | 0.88 s, 3.3 s | 102 | 18.4 MB |
+
+Copies and memory are **over a following node's limits** of 20 and 15 MB. On a saturated machine, an older commit's p99 for taking an offer was 1.5 to 108 s.
+
+## The web page
+
+Measured with `cargo build && npm ci && node tests/page/bench.js`, which puts 10,000 real offers in the demo's book and drives
+Chromium against a node that joins afterwards. Three runs of ten rounds, with a debug build, on a 32-core machine that other
+builds overloaded. The times include the browser driver's round trips.
+
+| With 10,000 offers | Median of a run | Worst round |
+|---|---|---|
+| Load, until the book and the balance show | 0.39 to 0.53 s | 1.5 s |
+| Turn a page of the book | 0.11 to 0.13 s | 0.43 s |
+| Open and close a preview | 0.17 to 0.20 s | 0.63 s |
+
+The history is fetched and drawn 25 items at a time. The page has not been timed against a wallet with 100,000 items.
+
+## Replay
+
+Measured with `kestrel lab bench replay --seed N`: 300 full blocks on 2,000,000 outputs, through the node's own worker and
+store, checked against the reference validator. Seeds 1101 to 1103 of three rounds each, at `0c638b8`, on an idle 32-core AMD EPYC with AVX-512.
+Each figure is the median of one seed's rounds.
+
+| | Best | Worst | Target |
+|---|---|---|---|
+| One core over plain `sha2` hashing: check, rules, ledger hash, undo, bundle log and address index | 4.16 | 4.38 | 1.5, **missed** |
+| The same with snapshots and compaction | 5.37 | 5.93 | |
+| Token transactions a second, one core, all included | 478,000 | 429,000 | |
+| Eight threads over one, until the last block's balances are right | 4.43 | 4.02 | 4 |
+| Token transactions a second on eight threads | 1,940,000 | 1,790,000 | |
+
+A merge may still be running when eight threads finish. With `--load mean` the first ratio is 1.9, and with `--chained 3000`
+it is 1.8 (one seed each, on a shared machine, before replay [checked its pages again](late-damage.md)).
+
+## Bytes for a block
+
+Measured with `kestrel lab bench bytes --load mean|full --blocks 20`. They depend on no machine.
+
+| | Mean block | Full block |
+|---|---|---|
+| Bundle, uncompressed | 98,763 | 790,572 |
+| Bundle on the wire | 90,131 | 595,916 |
+| Outline and slices | 93,451 | 603,844 |
+| The same, thin, with four in five transactions held | 28,713 | 145,452 |
+
+## Run proofs
+
+Nodes don't use [run proofs](../docs/run-proofs.md) yet. These are the costs of one proof for 30 mean blocks, which is the most that it holds. They were measured once for each build, as CPU
+time on one thread of a busy AMD EPYC. `kestrel lab bench run --load mean --blocks 30` does the same work, and gives wall time.
+
+| | Ordinary x86-64 build | With `RUSTFLAGS="-C target-feature=+pclmulqdq,+sse4.2"` |
+|---|---|---|
+| The proof, in place of 1.9 MB of txids | 168,061 bytes, or 5.6 KB a block | The same bytes |
+| Checking it | 86 ms | 30 ms |
+| Making it | 356 s, or 19% of a core | 109 s, or 6% |
+| The prover's memory | 9.7 GB | 9.7 GB |
+
+## Storage and long histories
+
+`kestrel lab history --out DIR [--blocks N] [--load full] [--outputs N] [--seed S]` makes a history from a seed and pipes it to a second
+process, which runs the node's worker and store on real files, without the protocol or sockets. Every block's ledger hash, every balance call, and
+at the end every entry and every balance are compared with the reference validator's. The transactions that carry no tokens are bare ids.
+
+### A million blocks
+
+One run with the defaults and seed 1301 at `b09afa5`, on a 32-core AMD EPYC that other work shared, most heavily in the last fifth.
+
+| | |
+|---|---|
+| Replayed | 1,000,499 blocks, 140 million token transactions |
+| Matched at the end | 2,000,040 entries, 817,901 balances |
+| Time | 35 minutes |
+| Check and apply, for each block | 1.3 ms in the first tenth, 1.6 ms in the eighth and 2.6 ms in the last |
+| Peak private memory | 17 MB in the first tenth, and 16 MB from there |
+| Peak disk, with the bundle log of 2 GB | 2.8 GB in the first tenth and 3.0 GB in the last: the headers, twice over during a rewrite |
+| Restart, with 99 blocks to replay | 0.31 s |
+| Private memory while following | 5.1 MB |
+
+### Other loads
+
+Each column is one run at commit `c4a1b46`, on such a machine under a load near 200. Following includes snapshots and undoing 6 blocks.
+`journal/storage.md` has three runs of each from an earlier commit, with 3,000 full blocks.
+
+| | Target | 30,000 mean blocks | 600 full blocks | 3,000 mean blocks, 20,000,000 outputs |
+|---|---|---|---|---|
+| Catch-up: check and apply, for each block | | 0.9 to 1.0 ms | 11 to 20 ms | 0.8 to 1.1 ms |
+| Catch-up: peak private memory, while the ledger grows and after | | 20 and 12 MB | 23 and 16 MB | 32 and 25 MB |
+| Peak disk, with a bundle log of 268 MB | | 1.04 GB | 1.15 GB | 4.6 GB |
+| Restart to the first balance | 0.5 s | 0.09 s, replaying 99 blocks | 0.06 s, replaying about 3; it can be 12 | 0.13 s, replaying 99 blocks |
+| Following: peak private memory | 15 MB | 5.3 MB | 11.4 MB | 4.6 MB |
+| Following: balance p99, every other call for the busiest key | 2 ms | 0.10 ms | 0.25 ms | 0.07 ms |
+
+These are the store's shares. A whole node adds its connections to the memory, HTTP to a balance call, and a round trip to the providers to a restart.
+
+## One node and one provider
+
+`kestrel lab bench node --seed N` runs the real commands on loopback at 2,000,000 outputs. It sends 100 blocks back to back,
+with a snapshot and three 6-block reorganisations among them, while it asks for the busiest key's balance about every
+millisecond. A slow call also counts for each call that it delayed, and every balance is checked against the reference.
+This is one run at commit `557e1e6`, on an idle 32-core AMD EPYC virtual machine.
+
+| | Target | Mean blocks | Full blocks |
+|---|---|---|---|
+| Balance call, median | | 0.14 ms | 0.11 ms |
+| Balance call, p99 | 2 ms | 0.38 ms | 0.36 ms |
+| Balance call, slowest | | 1.4 ms | 4.1 ms |
+| From SIGKILL to a confirmed balance, 99 blocks past a round height; the slowest of five | 0.5 s | 0.08 s | 0.01 s |
+| Private memory, 4 s after the last reorganisation | 15 MB | 4.4 MB | 10.1 MB |
+| Private memory, most during the 100 blocks | | 12.7 MB | 42.6 MB |
+
+On a machine with no idle core, the p99 with full blocks was 0.6 to **4.5 ms**, and missed in two runs of three. Before Linux 6.12 the API
+thread can't ask for short turns on the CPU; without them it was 3.3 to 3.7 ms when idle. The node here has one peer.
+
+The restart with full blocks is the best case: the node had [rested](../docs/storage.md#work-that-waits) and taken a snapshot at its tip.
+It may have up to 12 full blocks to replay, at about 13 ms each. Killed during a catch-up, it can have 99, which took 1.3 to 1.4 s.
+
+The provider took 3,900 visits a second on its one network thread, at 244 µs of CPU each. A visit is a
+TCP connection, a TLS handshake and a freshly signed statement.
+
+## The model
+
+Modelled on commit `557e1e6`, with `kestrel lab model scenarios/NAME.toml --out DIR`: one whole run each, at full size, with seed 1.
+A seed gives the same figures on any machine. All 13,689,064 replies matched the reference, and every promise held.
+[model.md](../docs/model.md) says what is left out.
+
+| Scenario | Nodes | p50 | p99 | Slowest | Target | Copies in 30 s, and in all (limit 20) | Bytes ratio | Time synced (99.9%) |
+|---|---|---|---|---|---|---|---|---|
+| `mean-block` | 200,000 | 0.95 s | 1.10 s | 1.20 s | p99 1.5 s | 15.9, 15.9 | 1.14 | 100% |
+| `full-block` | 200,000 | 2.16 s | 2.32 s | 2.66 s | p99 3 s | 10.7, 10.7 | 0.84 | 100% |
+| `liars` | 200,000 | 1.07 s | 1.27 s | 1.39 s | p99 2 s | 16.6, 16.6 | 1.17 | 100% |
+| `reorg-storm` | 50,000 | 2.22 s | 2.48 s | 2.71 s | p99 3 s | 15.8, 15.8 | 1.10 | **99.5%, missed** |
+| `reorg-storm-full` | 50,000 | 4.06 s | 4.32 s | 4.84 s | p99 6 s | 10.6, 10.6 | 0.55 | **99.1%, missed** |
+| `wake` | 200,000 | 4.51 s | 4.64 s | 5.17 s | p99 8 s | 16.6, 17.0 | 1.14 | 100% |
+| `release-storm` | 200,000 | 11.3 s | 130 s | 138 s | p50 15 s, p99 180 s | 17.6, **24.9, missed** | | 100% |
+
+The first figure for copies covers a block's first 30 s. The second, which real runs report, goes on until 16 more blocks
+have come, and so includes nodes that catch up. No node rolled back in `liars`. The two reorganisation runs last six minutes,
+and a node does not trade while it changes branch. The slowest nodes of `release-storm` are early arrivals, on a cold network.
+
+With seed 2 on commit `1854d8a`, the p99 of `mean-block`, `full-block` and both reorganisations was within 0.02 s of these.
+
+`release-storm` is 2.8 billion events. It took 17 minutes on 16 threads of a shared 32-core AMD EPYC, and needs about 15 GB. The others took 1 to 5 minutes.
+
+### Outages
+
+Modelled with 200,000 nodes on commit `0f7e480`, with one run each.
+
+| Scenario | Wait | p99 | Target |
+|---|---|---|---|
+| `outage` | The fleet's return | 1.00 s | 5 s |
+| `providers-gone` | The first block after 11 providers have vanished | 10.4 s | 12 s |
+| | The block after that | 1.17 s | |
+
+### Worse fleets
+
+The same commit and seed, with `--nodes 20000 --size full`. Every promise held. The waits are for full blocks unless said.
+
+| Scenario | What is worse | p99 | Slowest | Limit on p99 | Copies in 30 s, and in all | Bytes ratio |
+|---|---|---|---|---|---|---|
+| `few-relays` | Half as many relays | 3.8 s | 4.0 s | 6 s | 9.1, 9.1 | 0.84 |
+| `mixed-lines` | Fibre, DSL and mobile lines | 1.6 s | 2.3 s | 6 s | 13.6, 13.6 | 0.87 |
+| `bad-relays` | A fifth of the relays withhold, trickle, corrupt or flood | 2.8 s | 3.5 s | 4.5 s | 16.0, **66** | **2.22** |
+| `relays-vanish` | A third of the relays vanish during the block | 3.0 s | 9.9 s | 6 s | 8.7, 8.7 | 0.85 |
+| `providers-vanish` | 11 providers vanish during the block | 2.3 s | 2.6 s | 6 s | 11.6, 11.6 | 0.84 |
+| | The block after that | 2.2 s | 2.4 s | 3 s | | |
+| `full-hour` | 57 full blocks, while laptops sleep and wake | 2.0 s | 2.7 s | 3 s | 13.2, 19.0 | 0.85 |
+| `weeks-away` | 200 nodes return after two weeks. The wait is theirs, and its floor 154 s | 175 s | 179 s | 308 s | 16.6, 16.7 | 1.14 |
+
+In `bad-relays` the bytes include the floods. In a trace at 5,000 nodes, the late copies went to the flooders themselves.
+
+When every relay withholds (`no-good-relay --nodes 2000`, three seeds), p99 is 9.4 to 10.6 s, with **212 to 333 copies**.
+
+A relay's bundle log of 2 GB holds about 16 days of mean blocks. **Anything older comes from the providers alone**, who
+together send about 1,800 blocks a second.
+
+With processors 200 times as slow (`slow-laptops --nodes 2000`), a full reorganisation takes 11 s at p99, and 16.2 copies.
+
+### Against real runs
+
+Commit `8b125cc` with `--nodes 2000`, which is the size of the [real runs](#wait-until-ready).
+
+| Modelled | `mean-block` | `liars` | `wake` | `release-storm` | `full-block` | `reorg-storm` | `reorg-storm-full` |
+|---|---|---|---|---|---|---|---|
+| p50 | 0.52 s | 0.76 s | 4.51 s | 7.52 s | 1.59 s | 1.79 s | 3.57 s |
+| p99 | 0.64 s | 0.84 s | 4.83 s | 10.6 s | 1.78 s | 1.95 s | 3.84 s |
+| Worst measured p99, over that | 1.06 | 1.24 | 0.99 | 1.14 | 1.81 | 0.99 | 1.73 |
+| Copies | 15.2 | 16.6 | 14.3 | 5.2 | 7.6 | 15.0 | 8.0 |
+| Bytes ratio | 1.03 | 1.06 | 1.09 | | 0.84 | 1.05 | 0.54 |
+
+The model gives each node a processor of its own. It agrees where lines set the wait, and is too short where 2,000 nodes on
+32 cores all work at one instant.
+
+## On many machines
+
+Measured with `kestrel lab run --real-delay --hosts ...` and `kestrel lab merge` ([lab.md](../docs/lab.md#on-many-machines)), on AMD EPYC
+virtual machines with a real 80 ms round trip between them and shaped line speeds. Their traffic goes through tunnels that use the same
+cores, and their processors differ in speed by up to a factor of two. **Each figure is from one run**, with seed 1, so there is no
+spread. No reply had a wrong balance.
+
+**Not run:** 200,000 real nodes, and `release-storm` with a day-old snapshot at more than [300 nodes](#from-a-day-old-snapshot).
+
+### 20,000 nodes
+
+Commit `8b125cc`, on 278 machines of one core (72 nodes to a core), with the providers on 9 more of two cores. The scenarios have their
+small size: 200,000 ledger entries, and blocks seconds apart. Every promise held. A provider's bytes include the start of all 20,000 nodes.
+
+| Scenario | p50 | p99 | Worst | Target p99 | Copies | Bytes ratio | Sent by a provider | Median host's CPU |
+|---|---|---|---|---|---|---|---|---|
+| `full-block` | 4.3 s | 6.2 s | 7.2 s | 3 s, **missed** | 13 | 0.85 | 37-52 MB | over 90% for 4 s at each block |
+| `reorg-storm` | 6.6 s | 7.7 s | 8.4 s | 3 s, **missed** | 16 | 1.14 | 27-44 MB | 90 to 100% for 6 s |
+
+**The hosts were saturated during these waits, so the timings measure the hosts.** The providers' machines were at most 61% busy then.
+The other five speed scenarios have been run at this size only on an older commit, where all but the small `release-storm` missed
+their targets on saturated hosts. [The journal](scale.md#the-first-runs-at-20000-nodes) has those figures.
+
+### 50,000 nodes
+
+The largest run so far. `whole-fleet --size full` on the older commit `8a00aae`, which needed more CPU for each block:
+79 machines of 4 cores (158 nodes to a core) and 5 for the providers, 2,000,000 ledger entries, and six providers lying throughout. The
+arrivals took 150 s instead of an hour (333 a second, six times the standard rate; the scenario's own window is 240 s), and the snapshot was 20 blocks old instead of 1,371.
+Every node gave a right answer after every event, in 1,649,292 replies, and every promise held.
+
+| Event | p50 | p99 | Worst | Median host's CPU |
+|---|---|---|---|---|
+| Start from the release snapshot | 1.0 s | 4.9 s | 6.2 s | 40% |
+| 7 mean blocks | 4.4 s | 6.9 s | 8.7 s | 95% |
+| 2 full blocks | 23 s | 33 s | 35 s | 99% |
+| 6 blocks replaced by 7 | 40 s | 49 s | 53 s | 97% |
+
+All but the first measure the hosts. Over the 473 s, each honest provider sent 330-372 MB, and the five that served bad contents
+1.1-1.4 GB each. The most copies of one block from a provider were 444, **over the limit of 20**.
+
+### Machines that fail
+
+| Run | Faults | Result |
+|---|---|---|
+| `crashes`, 180 nodes on 8 machines | Its own, and 8 real power cuts that dropped unsynced writes, one of them under half the providers | Every promise held, in 18,849 replies and 552 resumptions. Nodes were ready again within 2 s of their machine's return |
+| `market-outage`, 120 traders on 3 machines of one core, commit `d029886` | 43 real power cuts in 270 s of trading, 19 of them before the machine's nodes were all ready again | Every promise held. All keys and all 2,552 acknowledged items survived, through 1,617 resumptions, and every trader's books added up, with 1,273 sides of swaps. With the wallet's `fsync` taken out, one cut gave 45 violations |
+| `steady-peak`, 20,000 nodes at 70 to a core, 2,000,000 ledger entries, commit `8b125cc` | 33 machines cut off for 65 s; power cuts under 10 machines of nodes and 3 providers; 8 machines of nodes and one with 2 providers destroyed | Every promise held, in 592,939 replies, **but narrowly**: see below |
+
+In `steady-peak` a full block comes every 10 s, which alone kept the median host about 70% busy. The wait for a block had a p50 of 5.3 s,
+a p99 of 121 s and a worst of 176 s, counting the time that nodes were cut off. Nodes that lost power were ready after 16 s at the median
+and 102 s at worst. The 2,308 that were cut off were synced 66 s after the partition healed at the median, and **106 s at worst, against a
+bound of 120 s**. Most of their hosts were saturated throughout, and a third of these nodes caught up only once the blocks had stopped. Each
+provider that ran throughout sent 143-194 MB. The most copies of one block were 35, **over the limit of 20**.
+
+That commit lacks the [cure for slow catch-up](#catching-up-on-a-slow-machine), which has not been run on many machines.
