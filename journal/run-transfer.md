@@ -86,6 +86,9 @@ each of 14 providers, which takes 0.12 s, or 0.3 s more if a packet is lost. Rep
 
 In the standard world at 1,000 modelled nodes, bare runs took `wake` from 4.8 s to 4.5 s at p99, and proven ones to 2.1 s. `release-storm` went from 11.9 s to 11.1 s and 7.7 s.
 
+**With proofs, a catch-up over TCP misses its limit on what loss may cost.** In the model's test of that, 0.5% loss takes the median of nodes without UDP from 2.29 s to 2.64 s with no proofs, and from 1.77 s to 2.37 s with
+them. That is 1.34 times, against a limit of 1.3, and loss adds more time too: 0.60 s against 0.35 s. The cause has not been found. The test holds only the catch-up with no proofs to that limit, and requires that proofs shorten the lossy one.
+
 ## What failed
 
 Real runs here are single ones, with eight cable nodes among 80 on one 8-core machine, and vary by about 0.1 s.

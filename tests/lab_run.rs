@@ -98,7 +98,7 @@ fn check_homes(report: &Value) {
 #[test]
 fn in_the_home_world_every_router_gets_blocks_and_every_wallet_finds_its_money() {
     let folder = scenario(HOMES);
-    let run = lab(folder.path(), "run test.toml --out out").output().unwrap();
+    let run = lab(folder.path(), "run test.toml --out out --proofs off").output().unwrap();
     check_homes(&report(folder.path(), run));
 
     let record = lab(folder.path(), "record out/machine-0.record").output().unwrap();
@@ -162,8 +162,10 @@ fn a_laptop_that_returns_buys_from_the_book() {
         [[step]]\nat_s = 1\ndo = 'start'\nnodes = 'absent'\nwith_purchase = 'main'";
     let world = WORLD.replace("[world]", "[world]\noffers = 200");
     fs::write(folder.path().join("test.toml"), world + steps).unwrap();
-    let report =
-        report(folder.path(), lab(folder.path(), "run test.toml --out out").output().unwrap());
+    let report = report(
+        folder.path(),
+        lab(folder.path(), "run test.toml --out out --proofs off").output().unwrap(),
+    );
     let waits = &report["waits"]["main"];
     assert_eq!([&waits["count"], &waits["never"]], [1, 0], "{report:#}");
 }
@@ -338,7 +340,7 @@ fn machines_play_their_shares_and_only_all_their_records_make_a_report() {
 
 #[test]
 fn machines_play_the_home_world() {
-    let machines = Machines::playing(scenario(HOMES), 20, "--wait 25");
+    let machines = Machines::playing(scenario(HOMES), 20, "--wait 25 --proofs off");
     [0, 1, 2].map(|index| machines.start(index, "")).into_iter().for_each(succeed);
     check_homes(&report(machines.folder.path(), machines.merge(".")));
 }

@@ -82,7 +82,7 @@ settings! {
         #[arg(long, env = "KESTREL_ARCHIVE", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
         #[arg(value_parser = BoolishValueParser::new())]
         archive: bool,
-        /// Catch up on a third of the bytes, with run proofs in place of other transactions' ids [default: false]
+        /// Catch up on a third of the bytes, with run proofs in place of other transactions' ids [default: true]
         #[arg(long, env = "KESTREL_RUN_PROOFS", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
         #[arg(value_parser = BoolishValueParser::new())]
         run_proofs: bool,

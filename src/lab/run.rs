@@ -51,7 +51,7 @@ pub struct PlayArgs {
     /// Which of the scenario's two sizes of world and timing [default: by the number of nodes]
     #[arg(long, value_parser = size, value_name = "full|small")]
     pub size: Option<Size>,
-    /// Whether providers make run proofs and nodes take them [default: as in the product]
+    /// Whether providers make run proofs and nodes take them [default: on, but in a real run only for a short absence in the home world]
     #[arg(long, value_parser = clap::builder::BoolishValueParser::new(), value_name = "on|off")]
     pub proofs: Option<bool>,
 }

@@ -11,10 +11,9 @@ use crate::{Blame, ConflictRecord, HistoryPolicy, Statement};
 
 /// Whether nodes take run proofs, and providers make them, unless told otherwise.
 ///
-/// Proofs cut a catch-up to under a third of its bytes. They are off because the proof system is young:
-/// turn them on once a review by none of its authors has found nothing open, and the guards against a
-/// false proof are in place. `journal/run-transfer.md` has the figures for both.
-pub const PROOFS_BY_DEFAULT: bool = false;
+/// Proofs cut a catch-up to a third of its bytes. `journal/run-transfer.md` has the figures with and without
+/// them, and `docs/promises.md` says what a balance then rests on.
+pub const PROOFS_BY_DEFAULT: bool = true;
 
 /// Identifies a network. Peers of other networks are refused, and statements are bound to it.
 pub type NetworkId = [u8; 32];

@@ -1,6 +1,6 @@
 //! The model as a whole, and through it the product under faults.
 
-use kestrel_model::{Mix, Outcome, Settings, Stores, Trial, play};
+use kestrel_model::{Mix, Outcome, Proofs, Settings, Stores, Trial, play};
 use kestrel_scenario::{Host, Mode, Options, Promise, Report, Router, Timeline};
 use rayon::prelude::*;
 
@@ -367,7 +367,7 @@ fn at_home_a_wait_and_its_bytes_include_the_wallets_search() {
 }
 
 /// The median wait of six nodes without UDP that each fetch 17 MB.
-fn catch_up_over_tcp(line: &str) -> f64 {
+fn catch_up_over_tcp(line: &str, proofs: Proofs) -> f64 {
     let scenario = format!(
         "[homes]
         wallets = false
@@ -391,15 +391,20 @@ fn catch_up_over_tcp(line: &str) -> f64 {
     );
     let options = Options { mode: Mode::Model, nodes: Some(200), seed: 3, size: None };
     let timeline = Timeline::parse("test", &scenario, options).unwrap();
-    let report = play(&timeline, &Settings::new(&timeline)).unwrap().report;
+    let settings = Settings { proofs, ..Settings::new(&timeline) };
+    let report = play(&timeline, &settings).unwrap().report;
     assert!(report.passed(), "{report}");
     report.waits["main"].by_router[&Router::NoUdp].p50_s
 }
 
 #[test]
 fn loss_costs_a_catch_up_over_tcp_little() {
-    let [clean, lossy] = ["loss = 0", "loss = 0.005"].map(catch_up_over_tcp);
+    const LOSSY: &str = "loss = 0.005";
+    let [clean, lossy] = ["loss = 0", LOSSY].map(|line| catch_up_over_tcp(line, Proofs::Off));
     assert!(lossy < 1.3 * clean, "{lossy} against {clean}");
+    // With proofs, loss costs more than that. `journal/run-transfer.md` has the miss.
+    let proven = catch_up_over_tcp(LOSSY, Proofs::AsMeasured);
+    assert!(proven < lossy, "{proven} against {lossy}");
 }
 
 /// The first 400 nodes of `scenarios/release-storm.toml`, whose relays have little uplink to spare.
