@@ -168,7 +168,12 @@ fn a_node_that_is_cut_off_in_a_dispute_does_not_take_that_for_a_forfeit() {
     bench.providers[0].shuns_disputes = true;
     bench.wait(1);
     bench.change(0..14, |script| script.mute = true);
-    bench.wait(14);
+    // Only a review could start the deadline, so a job that nothing awaits causes one each second.
+    for _ in 0..14 {
+        bench.wait(1);
+        let (peer, heights) = (PeerId(0), Heights { from: 0, to: 0 });
+        bench.give(Input::Done(Done::Past { peer, heights, blocks: Vec::new() }));
+    }
     bench.change(0..14, |script| (script.mute, script.shuns_disputes) = (false, false));
     bench.wait(2);
     assert_eq!((bench.shows(), bench.false_statuses), (Err(Reason::AwaitingProviders), 0));
