@@ -140,3 +140,7 @@ A third model judged the changes from 033c291 to d4439f2, none of which it wrote
 | `home-weeks-away` gives up after 2,800 s, and not 750 (7f54837) | Sound. Every limit on waits is unchanged, and the old time was below the mobile one |
 | Promise 4 forgets a node's snapshots once it has gone back below its proofs | It follows from removing them. The checker takes the node's word that it had cause |
 | Wallet: the search does not await a provider that is silent, late or far behind | Such a provider is still searched up to the last block that it signed, and the total counts it as unheard. Liars can't give it that standing by their word. It must miss a round, or trail for 15 s or more. Promise 1's limit gives the waits of 5 s and 1.5 s, and not that there is then no further wait |
+| Promise 4: the model compares no ledger hash at a restart while proofs are unconfirmed | Narrow. The block is still checked, the node shows no such ledger, and promise 1 judges every later balance |
+| Real runs: three tests of the home world give `--proofs off` | The workload is as before, since a real proof takes minutes. So they don't cover the default |
+| Model: `loss_costs_a_catch_up_over_tcp_little` is held to proofs off | Its workload and limit are as before, but **the default misses that limit**, as [the journal](run-transfer.md#what-each-change-gains) says. The reviewer added that proofs must shorten the lossy wait |
+| Protocol: the test of a node that is cut off in a dispute | It passed without its rule. **Tightened** by the reviewer, and seen to fail |
