@@ -144,3 +144,6 @@ A third model judged the changes from 033c291 to d4439f2, none of which it wrote
 | Real runs: three tests of the home world give `--proofs off` | The workload is as before, since a real proof takes minutes. So they don't cover the default |
 | Model: `loss_costs_a_catch_up_over_tcp_little` is held to proofs off | Its workload and limit are as before, but **the default misses that limit**, as [the journal](run-transfer.md#what-each-change-gains) says. The reviewer added that proofs must shorten the lossy wait |
 | Protocol: the test of a node that is cut off in a dispute | It passed without its rule. **Tightened** by the reviewer, and seen to fail |
+| Audit: an offer may rest on a replaceable transaction (707bbac) | It follows from the manual. Payments and reattachments are held as before, and a new rule requires that a lost offer costs nothing |
+| Audit: a restored wallet may search anew after it has signed (707bbac) | Narrow. The reading before must name a pruning gap, and no order may begin once the search is seen. An order between those two readings is not judged |
+| Audit: `events_tell_the_history` reads a reply at event 0 (707bbac) | Stricter. Such a reply is now compared with an empty list of events |
