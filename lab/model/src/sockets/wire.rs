@@ -96,7 +96,7 @@ impl Wire {
     pub(super) fn close(&mut self, peer: PeerId, to: End, delay: Nanos, now: Nanos) -> bool {
         let Some(shares) = &mut self.shares else { return false };
         shares.up.close(now, peer, Outgoing { to, delay, packet: Packet::Reset { to } });
-        shares.down.retain(|it| !matches!(it, Packet::Data { to, .. } if to.peer == peer));
+        shares.down.retain_of(peer, |packet| !matches!(packet, Packet::Data { .. }));
         true
     }
 
