@@ -24,8 +24,8 @@ The model's breakdown put the ledger at 0.8, 1.5 and 1.5 s, so the wallet's sear
 The run at 200,000 is of be2e28e before its last rebase, and the other modelled ones are of d57aea7. A real run of the reorganisation has 80 waits, so its p99 is
 its slowest node, which in the miss was on a mobile line. [The model leaves out](home-world.md#against-measurements) the overflow of such lines.
 
-`home-reorg` at 200,000 nodes had not reached its reorganisation after 42 minutes. Until the nodes give up on its frozen provider, every wallet visits that one at each block, and each modelled second of that
-crowd took 30 to 100 s. We did not find out whether the time goes in the model or in the provider. By the full block's growth, the wait there should be about 1.8 s.
+`home-reorg` at 200,000 nodes had not reached its reorganisation after 42 minutes. Every wallet then [visited its frozen provider](#a-provider-that-is-late) at each block, and each modelled second of that
+crowd took 30 to 100 s. That run has not been repeated since the mend. By the full block's growth, the wait there should be about 1.8 s.
 
 ## The wallet's search
 
@@ -53,6 +53,39 @@ in a shorter scenario were 0.80, 1.45 and 1.53 s, which were the ledger's own.
 - The frozen provider of `home-reorg` made every wallet wait 1.5 s for its annex, which gave 3.5 s. A wallet now awaits no provider that the node has given up on. Its standing could not
   say that, because a reorganisation gives every provider a new grace.
 - The lab took a base-coin total for unknown while any provider was unheard, so with one provider gone no wait ever ended. A right total now ends the wait. A wrong one is excused as before.
+
+## A provider that is late
+
+A wallet that had no annex from a provider 1.5 s after the block visited it, because relays might be withholding the annex. So a provider that was frozen, a block behind or without an annex met the whole fleet at each block.
+
+| Option | Verdict |
+|---|---|
+| Visits with jitter | To stay within a provider's line, 200,000 visits need a minute, and the wallet waits 5 s. Not built |
+| Relays ask, and pass on the answer | The answer is unsigned, and a signed one is the annex. Not built |
+| Waiting for the next heartbeat | One provider could hold every wallet for 10 s or more. Not built |
+| A late provider signs more often by itself | It covers only a provider that knows that it is late. Not built |
+| **Its members prompt it, and wallets visit only when its statements stop** | Chosen. A relay that withholds them only brings the visit forward |
+
+These are for the frozen provider of `home-reorg`, counted from `--trace provider-6`. The bytes are arithmetic, at 1.2 KB for a visit's greeting and 0.2 KB for a statement.
+
+| For each block | 2,000 nodes, before | After | 8,000 nodes, before | After |
+|---|---|---|---|---|
+| Visits | 1,984 | 0 | 7,984 | 0 |
+| Bytes sent for them, or in prompted statements | 2.4 MB | Under 0.1 MB | 9.6 MB | Under 0.1 MB |
+| A node's bytes over the bundles', in the whole run | 1.19 | 1.21 | 1.20 | 1.23 |
+| The reorganisation's wait | 1.53 s | 1.52 s | 1.65 s | 1.63 s |
+
+**What it costs.** The lab's stale provider signs an old block, but answers a visitor about the new one. With one that is a block behind, the wait for base coin at 500 nodes rose from 2.5 to 5.7 s, since the wallet now
+believes the statement and waits out its 5 s. A provider that really lacks the block was always awaited like that. Not awaiting one that was late for the last block too would let liars hide a payment just as it recovers.
+
+**What went wrong.**
+
+- A visit that was put off could end after the 5 s. Liars could then hide a payment by passing on the honest provider's lag and withholding its annex, so such a visit adds 1.5 s to the wait.
+- The test of that passed without the addition. The faucet's payments are marked, so the wallet had read the deposit in the bundle. The older test of forged annexes had the same flaw.
+- Two of 80 `crowd` seeds broke promise 2. Their providers were late because their tiny lines were full, and prompted statements queued ahead of the next block's. A provider with under 2 Mbit/s now ignores prompts.
+
+**The model's slowness.** A profile at 20,000 nodes was flat, but for one step that grows with the square of a crowd. Each closed connection searched the host's whole downlink queue, which a crowd also fills. Such searches took
+at most 0.24% of the time there, or half a second for each block. A hundred times that fits what was seen at 200,000. The queue now has an index by connection.
 
 ## The block
 
@@ -171,6 +204,6 @@ All six are 2 to 15% too short.
 
 ## What comes next
 
-1. A provider that is one or two blocks behind, or that signs no annex, costs each wallet 1.5 s and a visit. The whole fleet then visits it at once.
+1. A provider that signs nothing at all, or that is on a rival branch as high as the tip, is still visited by each wallet until the nodes give up on it. Its limit on greetings sheds most of that crowd.
 2. Leaves behind random-port routers could reach punched relays by trying many ports. That is the way to the worlds that miss above.
 3. A wallet that has read a block's bundle needs no filter of its token transactions, which are most of a full block's.

@@ -65,7 +65,9 @@ impl Machine {
         if let Some(latest) =
             self.check.roster[provider].latest.clone().filter(|_| self.host.is_some())
         {
-            self.gossip.on_statement(self.out.now, latest, self.check.awaits_statements());
+            let is_awaited =
+                self.check.awaits_statements() || self.annexes.is_late(provider, &self.target);
+            self.gossip.on_statement(self.out.now, latest, is_awaited);
         }
     }
 

@@ -35,6 +35,7 @@ impl Machine {
         }
         self.publish(reason, valid_until);
         self.watch_feeds();
+        self.prompt_late_providers();
         self.report_progress();
     }
 

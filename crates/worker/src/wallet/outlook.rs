@@ -36,6 +36,7 @@ impl Outlook<'_> {
                 key,
                 is_blamed: report.standing == Standing::Blamed,
                 heard_at: heard_ago.map(|ago| self.now.saturating_sub(ago)),
+                signed: report.tip,
                 seems_dead: 2 * heard > reports.len() && !report.tip.is_some_and(is_recent),
                 annex,
                 fee_rate: fee_rate.flatten(),
