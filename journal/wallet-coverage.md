@@ -63,6 +63,20 @@ A token payment to a receiving address is called a receipt as soon as it is repl
 would be of unknown kind for a moment. It could be a purchase only if other software spent coin that the wallet has not seen yet, and took no change.
 Its coin leg stays unknown until the search has passed.
 
+## While the node shows a lower block
+
+A restored wallet works out its older token amounts from its entries at the history's block. It had one copy of the entries, which followed the shown block.
+The audit saw a dissent move that block from 450 to 449 for 0.4 s, and 74 amounts were unknown meanwhile. The wallet now keeps the copy at the history's block
+until the node is back there. Not following the node down was the other option, but the balance must be at the shown block. The kept copy is dropped
+whenever the other would be, and is not saved. So after a restart the reason names the block that the node must reach.
+
+## A sale in a proven block
+
+The audit saw an offer read `signed` for 0.16 s at block 349, with `incomplete_from` at 242, though it was sold in proven block 300. Nothing that was listed had been lost.
+A synced node already holds a history back for up to 1.5 s if the search is within 128 blocks. A longer wait would still need a limit, since providers can stall the search,
+and the history is also served while the node is unsynced. Giving the history at the searched block would make swaps that were final look shallow again whenever a search starts over.
+So the reply stays as it is, and promise 5 names proven blocks among its limits.
+
 ## The test
 
 A copy of a wallet runs beside the original. It is restored from words, from late heights and from backups, has old folders put back, skips blocks, is

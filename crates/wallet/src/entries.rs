@@ -22,16 +22,20 @@ pub(crate) struct Seen {
     pub thorough: bool,
 }
 
+pub(crate) type Held = BTreeMap<OutPoint, Entry>;
+
 #[derive(Default)]
 pub(crate) struct Entries {
-    held: BTreeMap<OutPoint, Entry>,
+    held: Held,
     block: Option<BlockId>,
+    /// The copy as it was at the history's block, while the node shows a lower one.
+    kept: Option<(BlockId, Held)>,
     seen: BTreeMap<BlockId, Seen>,
 }
 
 /// Others may read the entries, and change them only through the methods below.
 impl Deref for Entries {
-    type Target = BTreeMap<OutPoint, Entry>;
+    type Target = Held;
 
     fn deref(&self) -> &Self::Target {
         &self.held
@@ -44,6 +48,23 @@ impl Entries {
         self.block
     }
 
+    /// The entries at `block`, if the copy is of that block or was [kept](Self::keep_for) for it.
+    pub fn at(&self, block: BlockId) -> Option<&Held> {
+        if self.block == Some(block) {
+            return Some(&self.held);
+        }
+        self.kept.as_ref().filter(|(at, _)| *at == block).map(|(_, held)| held)
+    }
+
+    /// Keeps the entries at the history's `tip`, before the copy moves to a `shown` block below it.
+    pub fn keep_for(&mut self, tip: BlockId, shown: BlockId) {
+        if tip == shown {
+            self.kept = None;
+        } else if self.block == Some(tip) {
+            self.kept = Some((tip, self.held.clone()));
+        }
+    }
+
     pub fn replace(&mut self, block: BlockId, entries: Vec<(OutPoint, Entry)>) {
         (self.held, self.block) = (entries.into_iter().collect(), Some(block));
     }
@@ -51,17 +72,16 @@ impl Entries {
     /// Has the copy read anew, because the wallet has more keys than it was read for.
     pub fn void(&mut self) {
         self.seen.clear();
-        self.block = None;
+        (self.block, self.kept) = (None, None);
     }
 
     /// A ledger that is replayed again may come out otherwise, if a run's proof was false. So the
     /// copy is read anew if it rests on a block at this height that the wallet has not seen.
     pub fn expect_replay_of(&mut self, height: u32) {
-        if self.block.is_some_and(|at| height <= at.height)
-            && !self.seen.keys().any(|seen| seen.height == height)
-        {
-            self.block = None;
-        }
+        let is_in_doubt =
+            |at: BlockId| height <= at.height && !self.seen.keys().any(|it| it.height == height);
+        self.block.take_if(|at| is_in_doubt(*at));
+        self.kept.take_if(|(at, _)| is_in_doubt(*at));
     }
 
     /// Moves the copy to the ledger's block. False unless the wallet has seen every block on the way.

@@ -51,10 +51,8 @@ impl Wallet {
         }
         if has_unknown {
             // A restored wallet reads some amounts from the ledger.
-            if !self.has_entries_at_tip() {
-                return Err(Error::Unsynced);
-            }
-            let total: i128 = self.entries.values().map(|entry| i128::from(entry.amount.0)).sum();
+            let entries = self.history_entries().ok_or(Error::Unsynced)?;
+            let total: i128 = entries.values().map(|entry| i128::from(entry.amount.0)).sum();
             let rest = Units(total - known_tokens).decimal(Asset::TOKEN);
             row(&["", "", "unknown", &rest, "0", "0", "", "", "", "", "", ""].map(String::from));
         }

@@ -6,7 +6,7 @@ use kestrel_chain::{BlockId, Header, TokenBlock, Tx};
 use kestrel_ledger::{Delta, Entry, Owner, SpendProof, Tokens, View};
 
 use crate::Wallet;
-use crate::entries::Seen;
+use crate::entries::{Held, Seen};
 use crate::graph::Moved;
 use crate::keys::{Branch, Extent};
 use crate::limits::FINAL_DEPTH;
@@ -213,6 +213,7 @@ impl Wallet {
         }
         let has_skipped =
             self.entries.changes_up_to(shown).is_none() || self.entries.block() != tip;
+        self.entries.keep_for(self.search.tip().unwrap_or(shown), shown);
         self.read_entries(ledger);
         if self.search.tip() == Some(shown) {
             self.settle(ledger);
@@ -236,6 +237,12 @@ impl Wallet {
     /// the entries then says nothing about what is unspent at the history's block.
     pub(crate) fn has_entries_at_tip(&self) -> bool {
         self.entries.block().is_some() && self.entries.block() == self.search.tip()
+    }
+
+    /// The entries at the history's block. They outlast a spell in which the node shows a lower one,
+    /// which a single dissenter can cause, but not a restart.
+    pub(crate) fn history_entries(&self) -> Option<&Held> {
+        self.entries.at(self.search.tip()?)
     }
 
     fn unplace(&mut self, ledger: &dyn Ledger, fork: u32) {

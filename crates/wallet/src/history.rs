@@ -22,19 +22,30 @@ impl Wallet {
             ids.by_ref().take(limit).filter_map(|id| self.activity(id).ok()).collect();
         let next = ids.next().map(|id| id + 1);
         let (incomplete_from, incomplete) = self.incomplete().unzip();
-        let why_unknown = match &incomplete {
-            Some(why) => why,
-            None if self.has_entries_at_tip() => "Some token amounts can't be told from the chain.",
-            None => "Some token amounts are unknown until the node is synced.",
+        let why_unknown = || {
+            incomplete
+                .clone()
+                .unwrap_or_else(|| format!("Some token amounts {}.", self.why_unknown()))
         };
         History {
-            unknown: items.iter().any(|item| item.tokens.is_none()).then(|| why_unknown.into()),
+            unknown: items.iter().any(|item| item.tokens.is_none()).then(why_unknown),
             block: self.search.tip(),
             incomplete_from,
             incomplete,
             event: self.last_event(),
             items,
             next,
+        }
+    }
+
+    /// Why a history that is otherwise whole lacks some token amounts, as the end of a sentence.
+    fn why_unknown(&self) -> String {
+        match self.search.tip() {
+            _ if self.history_entries().is_some() => "can't be told from the base chain".into(),
+            Some(tip) => {
+                format!("are unknown until the node is synced at block {} or later", tip.height)
+            }
+            None => "are unknown until the node is synced".into(),
         }
     }
 
@@ -110,8 +121,8 @@ impl Wallet {
 
     /// Whether an offer's tokens are on its output at the history's block.
     fn is_live(&self, activity: &Activity, lot: &OutPoint) -> bool {
-        if self.has_entries_at_tip() {
-            return self.entries.contains_key(lot);
+        if let Some(entries) = self.history_entries() {
+            return entries.contains_key(lot);
         }
         if let Some(is_live) = activity.is_live {
             return is_live;
@@ -222,8 +233,9 @@ impl Wallet {
             unknown +=
                 unseen.filter(|(txid, _)| self.legs(*txid, |_| true).tokens.is_none()).count();
         }
-        let unfound =
-            self.entries.keys().filter(|outpoint| self.graph.output(outpoint).is_none()).count();
+        let entries = self.history_entries().unwrap_or(&self.entries).keys();
+        let unfound = entries.filter(|outpoint| self.graph.output(outpoint).is_none()).count();
+        let unread = format!("Past transactions whose token amounts {}", self.why_unknown());
         let counted = [
             (
                 unfound,
@@ -233,14 +245,7 @@ impl Wallet {
                 unpriced,
                 "Offers that anyone who holds their text can still take, at a price that the chain does not record",
             ),
-            (
-                unknown,
-                if self.has_entries_at_tip() {
-                    "Past transactions whose token amounts can't be told from the base chain"
-                } else {
-                    "Past transactions whose token amounts are unknown until the node is synced"
-                },
-            ),
+            (unknown, &unread),
         ];
         gaps.extend(
             counted

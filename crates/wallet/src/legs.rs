@@ -125,7 +125,9 @@ impl Wallet {
     pub(crate) fn amount_on(&self, outpoint: &OutPoint) -> Option<Tokens> {
         let parent = self.graph.txs.get(&outpoint.txid);
         let exact = parent.and_then(|parent| parent.created(outpoint.vout));
-        if let Some(amount) = exact.or(self.entries.get(outpoint).map(|entry| entry.amount)) {
+        let entries = self.history_entries();
+        let entry = || entries.and_then(|it| it.get(outpoint)).or(self.entries.get(outpoint));
+        if let Some(amount) = exact.or_else(|| Some(entry()?.amount)) {
             return Some(amount);
         }
         let spender = self.graph.mined_spender(outpoint);
@@ -133,7 +135,7 @@ impl Wallet {
         if let Some((_, amount)) = spent.find(|(from, _)| from == outpoint) {
             return Some(*amount);
         }
-        if !self.has_entries_at_tip() {
+        if entries.is_none() {
             return matches!(self.claim_on(outpoint)?, Claim::Nothing).then_some(Tokens::ZERO);
         }
         let claimed = match (self.claim_on(outpoint)?, self.own_key(outpoint)?.branch) {
@@ -185,14 +187,14 @@ impl Wallet {
             let spent = moved.spent.iter().find(|(from, _)| from == outpoint);
             return Some(spent.map_or(Tokens::ZERO, |(_, amount)| *amount));
         }
-        let transfer = self.is_transfer(txid);
-        if transfer && !self.has_entries_at_tip() {
+        if !self.is_transfer(txid) {
+            return Some(Tokens::ZERO);
+        }
+        match self.history_entries() {
             // Only the ledger can tell whether the transfer was valid.
-            self.amount_on(outpoint).filter(|amount| *amount == Tokens::ZERO)
-        } else if transfer && !self.entries.contains_key(outpoint) {
-            self.amount_on(outpoint)
-        } else {
-            Some(Tokens::ZERO)
+            None => self.amount_on(outpoint).filter(|amount| *amount == Tokens::ZERO),
+            Some(entries) if entries.contains_key(outpoint) => Some(Tokens::ZERO),
+            Some(_) => self.amount_on(outpoint),
         }
     }
 

@@ -6,8 +6,9 @@ use bitcoin::hashes::Hash;
 use bitcoin::{Transaction, Txid};
 use kestrel_chain::{Leaf, Prover, Run, Span, Statement, TokenBlock, Tx, Verifier};
 use kestrel_ledger::apply;
-use kestrel_wallet::Ledger;
+use kestrel_wallet::api::State;
 use kestrel_wallet::filter::Indexed;
+use kestrel_wallet::{Action, Ledger};
 
 use crate::trader::{Trader, market};
 use crate::world::{Applied, MARK, Shown, World};
@@ -118,6 +119,38 @@ fn a_transaction_of_a_true_proof_enters_the_history_once_the_search_has_its_bran
     trader.audit(&mut world);
     let history = trader.items();
     assert_eq!((history.len(), history[0].tokens.map(|it| it.0)), (items + 1, Some(500)));
+}
+
+#[test]
+fn a_sale_in_a_proven_block_stays_listed_until_it_is_final_and_then_stays_final() {
+    let (mut world, mut seller, mut buyer) = market();
+    let (id, offer) = seller.list(&mut world, 400, 50_000);
+    world.mine(HEIGHT - 1 - world.shown().block().height);
+    seller.sync(&mut world);
+    buyer.sync(&mut world);
+    let txid = buyer.place(&mut world, Action::Take(offer)).txid.unwrap();
+    let sale = vec![world.transaction(txid).unwrap().clone()];
+    mine_past_the_span(&mut world, sale.clone());
+    catch_up(&world, &mut seller, proven(&world, &sale));
+    seller.wallet.follow(&world.shown());
+    for _ in 0..2 {
+        let item = seller.wallet.activity(id).unwrap();
+        assert_eq!((item.state, item.offer.unwrap().open), (State::Signed, false));
+        let from = seller.wallet.history(None, 9, false).incomplete_from;
+        assert!(from.is_some_and(|from| from <= HEIGHT), "{from:?}");
+        seller.save();
+        seller.restart(&world);
+    }
+    seller.audit(&mut world);
+    let item = seller.wallet.activity(id).unwrap();
+    assert_eq!(item.state, State::Final);
+
+    // The node rebuilds its ledger from the same proof.
+    seller.restart(&world);
+    catch_up(&world, &mut seller, proven(&world, &sale));
+    assert_eq!(seller.wallet.activity(id).as_ref(), Ok(&item));
+    seller.wallet.follow(&world.shown());
+    assert_eq!(seller.wallet.activity(id), Ok(item));
 }
 
 #[test]

@@ -346,6 +346,46 @@ fn amounts_that_need_the_ledger_say_so_after_a_restart() {
 }
 
 #[test]
+fn amounts_that_need_the_ledger_stay_while_the_node_shows_a_lower_block() {
+    let (mut world, lost, _) = veteran();
+    let mut found = lost.restored(&mut world, 0);
+    let told = |wallet: &kestrel_wallet::Wallet| {
+        (wallet.history(None, 99, false), wallet.csv(), wallet.info().gaps)
+    };
+    let before = told(&found.wallet);
+    assert_eq!(before.0.unknown, None);
+    // The lower ledgers still hold entries that the history has spent.
+    let tip = world.base.tip().height();
+    for height in (world.network.genesis_height..tip).rev().chain([tip, tip - 1]) {
+        found.wallet.follow(&world.shown_at(height));
+        assert_eq!(told(&found.wallet), before, "at {height}");
+    }
+}
+
+#[test]
+fn amounts_that_were_kept_are_dropped_when_their_ledger_is_replayed() {
+    let (mut world, lost, _) = veteran();
+    let (mut found, tip) = (lost.restored(&mut world, 0), world.shown().at);
+    found.wallet.follow(&world.shown_at(tip.chain.height() - 1));
+    // The node may have gone back because a run's proof was false.
+    found.wallet.observe(tip.chain.id(), &tip.bundle, &tip.delta);
+    assert!(found.wallet.history(None, 99, false).unknown.is_some());
+    found.wallet.follow(&world.shown());
+    assert_eq!(found.wallet.history(None, 99, false).unknown, None);
+}
+
+#[test]
+fn a_wallet_that_starts_on_a_lower_block_names_the_one_that_its_amounts_need() {
+    let (mut world, lost, _) = veteran();
+    let (mut found, tip) = (lost.restored(&mut world, 0), world.base.tip().height());
+    found.restart(&world);
+    found.wallet.follow(&world.shown_at(tip - 1));
+    let reason = format!("until the node is synced at block {tip} or later");
+    assert!(found.wallet.history(None, 99, false).unknown.unwrap().contains(&reason));
+    assert!(found.wallet.info().gaps.iter().any(|gap| gap.contains(&reason)));
+}
+
+#[test]
 fn amounts_that_no_transaction_spells_out_are_named_as_a_gap_and_the_csv_still_sums() {
     let (mut world, mut lost, mut other) = market();
     let backup = lost.backed_up(&world);
