@@ -54,6 +54,9 @@ follows the rate of purchases and hardly the size of the fleet.
 With 8,000 nodes, 4,560 purchases in 72 s put 3,023 swaps in the one block of that time. The p99 from an order to the mempool was 0.82 s. The busiest provider sent 3.7 Mbit/s on average and 31 Mbit in its
 busiest second, of a line of 100, and 11 copies of the block. 1,097 purchases lost a race, and none failed otherwise.
 
+With 200,000 nodes, on a build from before the maker's changes, the hour's 57 blocks held 2,949 to 3,178 swaps each, and every promise held. The p99 was 0.82 s from an order to the mempool, and 1.89 s for a block.
+The busiest provider sent 4.2 Mbit/s on average and 44 Mbit in its busiest second, and 16.3 copies. **51,408 of 228,000 purchases lost a race**, and those are outside the p99.
+
 ## Left open
 
 - **Races.** Two buyers who choose one row within a round trip both sign, and the loser pays nothing but has bought nothing. Buyers spread over the offers within 0.1% of the best, which in a steady
