@@ -147,3 +147,40 @@ A third model judged the changes from 033c291 to d4439f2, none of which it wrote
 | Audit: an offer may rest on a replaceable transaction (707bbac) | It follows from the manual. Payments and reattachments are held as before, and a new rule requires that a lost offer costs nothing |
 | Audit: a restored wallet may search anew after it has signed (707bbac) | Narrow. The reading before must name a pruning gap, and no order may begin once the search is seen. An order between those two readings is not judged |
 | Audit: `events_tell_the_history` reads a reply at event 0 (707bbac) | Stricter. Such a reply is now compared with an empty list of events |
+
+## A fourth review of changed checks
+
+A fourth model judged the later changes, and those that the third had left. It wrote none of them. It only read them, so **it has seen no test fail**.
+
+### Weaker, or hiding a fault
+
+| Change | Verdict |
+|---|---|
+| Wallet: `liars_hide_no_deposit_by_passing_on_the_honest_lag_…` lets the honest provider lag for up to 3 s (5163445) | **It stops one step short of a fault.** A statement of lag that is signed 3.5 s after the block cancels the visit. If most providers lie and relays withhold what the honest one signs next, the total then lacks the deposit until the node sends that provider a nonce, 15 s later. Promise 1 gives such a provider 5 s, counted from the liars' lead. Relays can't forge the lag or make it seem newer, and the total does name an unheard provider |
+| Wallet: `the_annex_of_a_replaced_block_…` | **It reads its deposit from the bundle**, as the test of two liars did, so a misread annex would not change its total. The other tests of hidden deposits skip the bundle or pay by a plain transaction |
+| Lab: every deposit comes from the faucet | Those are marked, so in the model and in real lab runs liars can hide one only from a wallet that has not replayed its block. The audit and the provider's tests do pay by plain transactions |
+| Model: `a_slow_line_is_not_flooded_with_tcp_flows` became a unit test in `flows.rs` (543fc9e) | The new test checks the gate on both sides, which its author says the old one did not. But **nothing now bounds the wait and the bytes over TCP on a line of 1 Mbit/s**, and the same commit widened the gate from two round trips to four |
+| Wallet: `Trader::audit` leaves out an unmined item with no known fee (b2dc782) | The equality is still exact, but the excuse is **wider than its reason**. It goes by what the wallet says, and not by who signed. The later excuse for a rival names each txid |
+| Market: four of six slow takers are served | It replaces no test, but **it pins a limit**. A maker with one output and no fee budget serves slow takers in turn, and two give up although the quote has room. They pay nothing |
+
+### As strict, or narrowly derived
+
+| Change | Verdict |
+|---|---|
+| Wallet: a quote that has ended gives no more shares, where it used to sign nothing more | The behaviour changed, and the manual says so. Both `withdraw` and `cancel` wait for open swaps, and the market's tests check the end of that wait and both edges of a firm's life. No test has a firm open while its quote expires |
+| Market: the tests of an altered share, of a taker that never signs, and of a sale from one output | As strict. A taker now returns a ticket and no share. The flood has four cases with exact amounts, and each planned sale is also rehearsed |
+| A sale is refused at 1,051 tokens, and not at 1,050 or 1,001 | As strict. Unconfirmed tokens can now be swapped, and `orders.rs` checks both sides of the new edge |
+| Wallet: a lost cancellation stays `cancelling`, and an item on a removed deposit can be cancelled | The first is stricter, since no event may reopen the item. The second keeps the refusal to speed up, and the exact holdings |
+| Tests over sockets give `--fee-budget 0` | Their figures are unchanged. The example maker's test subtracts the fees that its wallet reports, and does not bound them. The test of a taker's crash is stricter, since it allows one block |
+| The crowd test asks litecoind for its tip one call at a time | Sound. Only the test's own question waits, and the orders still go out together |
+| `home-weeks-away` gives up after 2,800 s | The limits on p99 are unchanged. The time holds for every line, so the slowest 1% on fibre may now take that long too |
+| Model: the two slow lines in `shares.rs` (4dfb8d4) | They are new, and only their committed form could be judged. The slower line has a tenth of the other's transactions, so it tests the headers alone |
+| Fault trials have eras of one or two spans | Harder, since short histories now have old eras. The seeds draw as before. No trial has eras of the default size |
+| Audit: `Upgraded` may name one host (707bbac) | Narrow. It is recorded only if that host ran the older build, after that process was killed and before the new one starts |
+| Audit: `fees_keep_to_the_preview` dates a check by the order (ee1cdeb) | Narrow. It newly excuses only orders that the older build placed |
+| Promise 2 asks a starting node only for blocks that its providers had signed (4ef3ba7) | The promise is narrower, and that commit changed no checker |
+
+### Product changes that were read
+
+- **Tables of version 2 (6dfd2df).** The reader takes version 1 for both kinds of table, and a missing trail reads as no proofs. A test opens and merges tables that release 5b2e521 wrote, and releases keep their pin. No fault was found.
+- **A long catch-up on a slow line (4dfb8d4).** A late batch of headers is taken once for each time-out, must extend the target, and is checked like any other. A node that is far behind still calls on providers when its blocks stop coming. No fault was found.
