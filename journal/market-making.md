@@ -88,6 +88,18 @@ for its own cancellation. A cancellation may now take the coin of what it evicts
 
 Since it can do no harm, a node makes it at once after a restart, where it used to wait 2 blocks and 30 s.
 
+## Cancellations as the last chain fills
+
+The audit found takers who paid to cancel, with both sides at work, in 7 of 1,096 swaps. Each came as the maker's last chain filled. Tests reproduce three causes.
+
+| Cause | Change | Not chosen |
+|---|---|---|
+| The taker asked providers once, before the rival's swap had reached them | After `Lapsed` it asks every 0.5 s for 3 s | Waiting after every failure would lengthen a silent maker's option |
+| A cluster passed 20 between a share and its settlement. The maker answered `Lapsed`, although nothing had spent the share | That limit applies only when a share is given, and counts the shares that are out | |
+| The taker paid with change from a chain that others had since filled, which only the maker could see | The maker signs, and the swap waits for a block | Naming the taker's inputs in its request would change the wire, and two takers could still race for the last place |
+
+The first reading blamed the first cause alone, but no pause helps with the second, where no rival exists.
+
 ## Bidding with base coin alone
 
 A listing needs something scarce behind it that any node can check. No lite node can tell that an output is unspent, but a Merkle proof shows that it was made, which cost a fee.

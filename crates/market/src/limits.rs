@@ -128,6 +128,10 @@ pub(crate) const MAKER_WAITS: [Duration; 4] = [ms(100), ms(200), ms(300), ms(500
 pub(crate) const SHARE_TIME: Duration = ms(12_000);
 /// How often a taker sends a signed swap whose reply is lost.
 pub(crate) const SETTLE_TRIES: u32 = 3;
+/// How long a taker that has lost a maker's coins to a rival waits for providers to see that, and
+/// the pause between its questions.
+pub(crate) const RIVAL_TIME: Duration = ms(3_000);
+pub(crate) const RIVAL_PAUSE: Duration = ms(500);
 /// Versions of one swap that a taker signs, and changes of one maker's quotes that an order follows.
 pub(crate) const MAX_VERSIONS: u32 = 8;
 pub(crate) const MAX_CHANGES: usize = 12;

@@ -100,6 +100,23 @@ impl Wallet {
         least: Net,
     ) -> Result<Checked, Error> {
         let tx = &psbt.unsigned_tx;
+        self.check_kin(tx, &Lineage::of(&self.graph, spends(tx), &foreign))?;
+        self.check_signed(ledger, psbt, foreign, may_spend, least)
+    }
+
+    /// The same for a swap that its taker has signed, which passes even if other descendants of its
+    /// ancestors have filled their chain. The taker could not see those, and would pay to cancel a
+    /// swap that only has to wait for a block. Refusing would not protect the maker either, since a
+    /// taker can fill a chain with transactions that the maker never sees.
+    pub(crate) fn check_signed(
+        &self,
+        ledger: &dyn Ledger,
+        psbt: Psbt,
+        foreign: Vec<Parent>,
+        may_spend: impl Fn(&OutPoint) -> bool,
+        least: Net,
+    ) -> Result<Checked, Error> {
+        let tx = &psbt.unsigned_tx;
         require(
             tx.version == Version::TWO && tx.lock_time == LockTime::ZERO,
             "it has a time lock or an odd version",
@@ -193,26 +210,27 @@ impl Wallet {
         Ok(Checked { psbt, prevouts, moved, net, foreign })
     }
 
-    /// Refuses what full nodes would: a repeat, or one more in too long a chain of unconfirmed ones.
+    /// Refuses what full nodes would: a repeat, or one with too many unconfirmed ancestors.
     fn check_relayed(&self, tx: &Transaction, lineage: &Lineage) -> Result<(), Error> {
         if self.graph.txs.contains_key(&tx.compute_txid()) {
             return Err(Error::WrongState("the wallet already holds this very transaction".into()));
         }
+        let sizes: Vec<_> = lineage.transactions().map(|(_, tx)| tx.vsize() as u64).collect();
+        let is_relayed = fits(tx, sizes.len(), MAX_RELAYED_CHAIN, sizes.iter().sum());
+        is_relayed.then_some(()).ok_or_else(too_long_chain)
+    }
+
+    /// Refuses one more descendant, or one more in a cluster, than full nodes would take.
+    fn check_kin(&self, tx: &Transaction, lineage: &Lineage) -> Result<(), Error> {
         let rivals = spends(tx).flat_map(|from| self.graph.spenders(&from)).map(|(txid, _)| txid);
         let evicted = progeny(&self.graph, rivals);
         let staying = |mut kin: Vec<Txid>| {
             kin.retain(|txid| !evicted.contains(txid) && !self.is_outranked(&self.graph.txs[txid]));
             kin
         };
-        let vbytes = tx.vsize() as u64 + SIGNATURE_VBYTES * tx.input.len() as u64;
-        let fits = |count: usize, most: usize, others: u64| {
-            count < most && (count == 0 || vbytes + others <= MAX_RELAYED_CHAIN_VBYTES)
-        };
-        let own_fit = |kin: Vec<Txid>, most| fits(kin.len(), most, self.weigh(&kin).1);
+        let own_fit = |kin: Vec<Txid>, most| fits(tx, kin.len(), most, self.weigh(&kin).1);
         let ancestors = || lineage.transactions().map(|(txid, _)| txid);
-        let ancestor_vbytes = lineage.transactions().map(|(_, tx)| tx.vsize() as u64).sum();
-        let is_relayed = fits(ancestors().count(), MAX_RELAYED_CHAIN, ancestor_vbytes)
-            && own_fit(staying(cluster(&self.graph, ancestors())), MAX_RELAYED_CLUSTER)
+        let is_relayed = own_fit(staying(cluster(&self.graph, ancestors())), MAX_RELAYED_CLUSTER)
             && ancestors()
                 .all(|it| own_fit(staying(progeny(&self.graph, [it])), MAX_RELAYED_CHAIN));
         is_relayed.then_some(()).ok_or_else(too_long_chain)
@@ -262,6 +280,12 @@ impl Wallet {
         }
         Ok(signed)
     }
+}
+
+/// Whether `tx` can join `count` transactions of `others` virtual bytes where `most` are allowed.
+fn fits(tx: &Transaction, count: usize, most: usize, others: u64) -> bool {
+    let vbytes = tx.vsize() as u64 + SIGNATURE_VBYTES * tx.input.len() as u64;
+    count < most && (count == 0 || vbytes + others <= MAX_RELAYED_CHAIN_VBYTES)
 }
 
 /// A taproot key-path signature over the whole transaction.

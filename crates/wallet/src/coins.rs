@@ -9,7 +9,7 @@ use kestrel_ledger::{Entry, RECOVERY_BLOCKS};
 use crate::api::Units;
 use crate::graph::Coin;
 use crate::keys::{Branch, KeyId};
-use crate::limits::{COINBASE_MATURITY_BLOCKS, PEGOUT_MATURITY_BLOCKS};
+use crate::limits::{COINBASE_MATURITY_BLOCKS, MAX_CLUSTER, PEGOUT_MATURITY_BLOCKS};
 use crate::pending::{Footing, Unmined};
 use crate::{Side, Wallet};
 
@@ -103,8 +103,13 @@ impl Sums {
 
 impl Coins {
     pub fn of(wallet: &Wallet) -> Self {
+        Self::within(wallet, MAX_CLUSTER)
+    }
+
+    /// The same, if outputs wait for a block only in a cluster of more than `most`.
+    pub fn within(wallet: &Wallet, most: usize) -> Self {
         let (mut coins, coverage) = (Self::default(), wallet.coverage());
-        let unmined = if coverage.is_out_of_step() { Vec::new() } else { wallet.unmined() };
+        let unmined = if coverage.is_out_of_step() { Vec::new() } else { wallet.unmined(most) };
         let inputs = |wanted: fn(&Unmined<'_>) -> bool| -> BTreeSet<_> {
             unmined.iter().filter(|tx| wanted(tx)).flat_map(|tx| tx.known.spends()).collect()
         };

@@ -8,7 +8,6 @@ use bitcoin::Txid;
 use crate::Wallet;
 use crate::draft::value_of;
 use crate::graph::{Graph, Known};
-use crate::limits::MAX_CLUSTER;
 
 /// How far the outputs of an unconfirmed transaction can be relied on. A child's footing is never
 /// better than its parent's.
@@ -37,7 +36,8 @@ pub(crate) struct Unmined<'a> {
 
 impl Wallet {
     /// The open transactions that this wallet signed, parents first.
-    pub(crate) fn unmined(&self) -> Vec<Unmined<'_>> {
+    /// Their outputs wait for a block in a cluster of more than `most`.
+    pub(crate) fn unmined(&self, most: usize) -> Vec<Unmined<'_>> {
         let pending = self.graph.pending();
         let clusters = cluster_sizes(&self.graph);
         let mut footings = BTreeMap::new();
@@ -48,7 +48,7 @@ impl Wallet {
                 .map(|parent| footings.get(&parent).copied().unwrap_or(Footing::Unsettled));
             let footing = inherited.fold(self.own_footing(txid, known), Footing::min);
             footings.insert(txid, footing);
-            if clusters[&txid] > MAX_CLUSTER { footing.min(Footing::Unsettled) } else { footing }
+            if clusters[&txid] > most { footing.min(Footing::Unsettled) } else { footing }
         };
         let footings: Vec<_> = pending.iter().copied().map(assess).collect();
         let unmined = |((txid, known), footing)| Unmined {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::coins::{Funds, Spendable};
 use crate::draft::{Draft, Fee, output, value_of};
 use crate::keys::Branch;
-use crate::limits::{FEE_RATE_KVB, MAX_SHARE_INPUTS};
+use crate::limits::{FEE_RATE_KVB, MAX_CLUSTER, MAX_SHARE_INPUTS};
 use crate::lineage::Lineage;
 use crate::pending::cluster;
 use crate::postings::{Posted, Quota, Settings};
@@ -86,6 +86,13 @@ impl Wallet {
                     && self.owed_for_parents([it.outpoint].into_iter(), prompt_rate) == 0
             };
             !reserved.outputs.contains(&it.outpoint) && (it.confirmed || is_sound())
+        });
+        // Each share that is out will lengthen its chain, and the maker stands by them all.
+        let promised: Vec<_> =
+            reserved.outputs.iter().map(|it| cluster(&self.graph, [it.txid])).collect();
+        stock.retain(|it| {
+            let ahead = promised.iter().filter(|chain| chain.contains(&it.outpoint.txid));
+            it.chain + ahead.count() <= MAX_CLUSTER
         });
         let needed = Tokens(tokens.0.saturating_add(reserved.tokens));
         let tied = self.tied_outputs(posted, &stock, needed).ok_or_else(gone)?;

@@ -230,14 +230,16 @@ impl Wallet {
         }
         self.ready_to_sign(ledger)?;
         let (quote, terms) = (share.quote, share.terms);
-        let stock = Coins::of(self).for_swap().of_side(terms.side);
+        // The taker has signed, so a chain that has filled since the share was given is no excuse.
+        let stock = Coins::within(self, usize::MAX).for_swap().of_side(terms.side);
         let free = stock.iter().filter(|free| share.spends(&free.outpoint));
         if free.count() < share.inputs.len() || self.room_for(share) < terms.tokens {
             return Err(Error::Changed("the share has gone to another swap".into()));
         }
         let parents = detach_parents(&mut proposal);
         let foreign = read_parents(&self.graph, spends(&proposal.unsigned_tx), &parents)?;
-        let checked = self.check(ledger, proposal, foreign, |it| share.spends(it), terms.net()?)?;
+        let checked =
+            self.check_signed(ledger, proposal, foreign, |it| share.spends(it), terms.net()?)?;
         self.check_shape(share, &checked)?;
         let signed = self.sign(ledger, &checked)?;
         fully_signed(&signed, &checked.prevouts)?;

@@ -10,9 +10,11 @@ use super::Turn;
 use super::canceller::cancel;
 use super::line::MakerCall;
 use super::order::Failure;
-use super::unspent::{UnspentCheck, connect};
+use super::unspent::{SpendWatch, UnspentCheck, connect};
 use crate::Stall;
-use crate::limits::{FIRM_FOR, MAKER_WAITS, MAX_VERSIONS, SETTLE_TRIES, SHARE_TIME, SIGN_WITHIN};
+use crate::limits::{
+    FIRM_FOR, MAKER_WAITS, MAX_VERSIONS, RIVAL_TIME, SETTLE_TRIES, SHARE_TIME, SIGN_WITHIN,
+};
 use crate::message::{Refusal, Reply, Request, Ticket};
 use crate::row::better;
 
@@ -34,6 +36,8 @@ struct Signed {
     versions: u32,
     /// The share in the newest version.
     share: Box<Share>,
+    /// The maker has said that this version came too late, so a rival may be on its way to providers.
+    has_lapsed: bool,
 }
 
 enum Stage {
@@ -45,7 +49,7 @@ enum Stage {
     },
     Settling(Asking),
     /// The maker has not completed the swap, for this cause. Providers are asked whether it still can.
-    Ending(String, UnspentCheck),
+    Ending(String, SpendWatch),
 }
 
 #[derive(Clone)]
@@ -76,9 +80,10 @@ impl Swap {
                 (Ok(None), _) => {}
                 (Ok(Some(milestone)), _) => return Poll::Ready(Ok(milestone)),
                 (Err(failure), None) => return Poll::Ready(Err(failure)),
-                (Err(failure), Some(Signed { share, .. })) => {
-                    let check = UnspentCheck::begin(turn, share.inputs.clone());
-                    self.stage = Stage::Ending(failure.to_string(), check);
+                (Err(failure), Some(Signed { share, has_lapsed, .. })) => {
+                    let time = if *has_lapsed { RIVAL_TIME } else { Duration::ZERO };
+                    let watch = SpendWatch::begin(turn, share.inputs.clone(), time);
+                    self.stage = Stage::Ending(failure.to_string(), watch);
                 }
             }
         }
@@ -100,10 +105,10 @@ impl Swap {
                 let reply = ready!(asking.poll(turn, &self.stall));
                 self.complete(turn, reply)
             }
-            Stage::Ending(cause, check) => {
+            Stage::Ending(cause, watch) => {
                 let id = self.signed.as_ref().expect("only a signed swap ends so").id;
                 // If the maker's coins are spent, the next block ends the swap one way or the other.
-                if ready!(check.poll(turn)) {
+                if ready!(watch.poll(turn)) {
                     cancel(turn, id, "the maker did not complete the swap");
                 }
                 Ok(Some(Milestone::Ended(id, Some(std::mem::take(cause)))))
@@ -189,7 +194,8 @@ impl Swap {
         let request = Request::Settle { ticket, proposal: proposal.serialize() };
         self.stage = Stage::Settling(Asking::new(request, SETTLE_TRIES, asked + FIRM_FOR));
         let versions = self.signed.as_ref().map_or(1, |old| old.versions + 1);
-        let is_first = self.signed.replace(Signed { id, versions, share }).is_none();
+        let signed = Signed { id, versions, share, has_lapsed: false };
+        let is_first = self.signed.replace(signed).is_none();
         Ok(is_first.then_some(Milestone::Signed(id)))
     }
 
@@ -198,8 +204,9 @@ impl Swap {
         turn: &mut Turn,
         reply: Option<Reply>,
     ) -> Result<Option<Milestone>, Failure> {
-        let &Signed { id, versions, .. } =
-            self.signed.as_ref().expect("it is signed before it is sent");
+        let signed = self.signed.as_mut().expect("it is signed before it is sent");
+        signed.has_lapsed = reply == Some(Reply::Refused(Refusal::Lapsed));
+        let Signed { id, versions, .. } = *signed;
         match reply {
             Some(Reply::Signed(raw)) => {
                 let signed = bitcoin::consensus::deserialize::<Transaction>(&raw);

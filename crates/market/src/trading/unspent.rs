@@ -5,7 +5,7 @@
 //! No coin rests on the answer: it only saves time and fees. The calls also open the connections on
 //! which the swap is about to be sent.
 
-use std::task::Poll;
+use std::task::{Poll, ready};
 use std::time::Duration;
 
 use bitcoin::{OutPoint, TxOut};
@@ -13,7 +13,7 @@ use kestrel_protocol::{Callee, Service};
 use kestrel_wallet::query::{self, Answer, Query};
 
 use super::Turn;
-use crate::limits::{UNSPENT_DOUBT, UNSPENT_TIMEOUT};
+use crate::limits::{RIVAL_PAUSE, UNSPENT_DOUBT, UNSPENT_TIMEOUT};
 
 pub(super) struct UnspentCheck {
     calls: Vec<u64>,
@@ -45,6 +45,35 @@ impl UnspentCheck {
         }
         let is_over = self.calls.is_empty() || turn.has_reached(self.deadline);
         if is_over { Poll::Ready(!is_denied) } else { Poll::Pending }
+    }
+}
+
+/// A check that is repeated for some time, while a spend may be on its way to the providers.
+pub(super) struct SpendWatch {
+    outputs: Vec<(OutPoint, TxOut)>,
+    check: Option<UnspentCheck>,
+    next: Duration,
+    /// No check begins after this.
+    deadline: Duration,
+}
+
+impl SpendWatch {
+    pub fn begin(turn: &Turn, outputs: Vec<(OutPoint, TxOut)>, time: Duration) -> Self {
+        Self { outputs, check: None, next: turn.now(), deadline: turn.now() + time }
+    }
+
+    /// Whether the outputs are still to be taken as unspent at the end.
+    pub fn poll(&mut self, turn: &mut Turn) -> Poll<bool> {
+        while turn.has_reached(self.next) {
+            let check =
+                self.check.get_or_insert_with(|| UnspentCheck::begin(turn, self.outputs.clone()));
+            let is_unspent = ready!(check.poll(turn));
+            if !is_unspent || turn.now() >= self.deadline {
+                return Poll::Ready(is_unspent);
+            }
+            (self.check, self.next) = (None, self.deadline.min(turn.now() + RIVAL_PAUSE));
+        }
+        Poll::Pending
     }
 }
 

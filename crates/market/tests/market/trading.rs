@@ -28,6 +28,8 @@ struct Node {
     /// The next save of a turn that changes the wallet fails.
     is_disk_full: bool,
     provider_calls: usize,
+    /// Its transactions have yet to reach the provider.
+    is_sending: bool,
     /// What it sends arrives this much later.
     delay: Duration,
 }
@@ -73,7 +75,8 @@ impl Floor {
             trader.sync(&mut world);
             let (trading, book) = (Trading::new([seed; 32]), Book::new(world.network, 100));
             let (gossip, delay) = (Gossip::new(book, true), Duration::ZERO);
-            Node { trader, trading, gossip, is_disk_full: false, provider_calls: 0, delay }
+            let (is_disk_full, provider_calls, is_sending) = Default::default();
+            Node { trader, trading, gossip, is_disk_full, provider_calls, is_sending, delay }
         };
         let nodes = traders.into_iter().map(node).collect();
         let hosts = (0..HOSTS).map(|_| (Switchboard::default(), Habit::Honest)).collect();
@@ -98,7 +101,8 @@ impl Floor {
     }
 
     fn turn(&mut self, index: usize) {
-        let Node { trader, trading, gossip, is_disk_full, delay, .. } = &mut self.nodes[index];
+        let Node { trader, trading, gossip, is_disk_full, is_sending, delay, .. } =
+            &mut self.nodes[index];
         let host = |port| (PeerId(u64::from(port)), Target::Relay(([9, 9, 9, 9], port).into()));
         let now = Now { elapsed: self.now, unix: self.now };
         let situation =
@@ -115,7 +119,9 @@ impl Floor {
             saved = Err(Error::Storage("full".into()));
             trader.restart(&self.world);
         }
-        trader.flush(&mut self.world);
+        if !*is_sending {
+            trader.flush(&mut self.world);
+        }
         for effect in trading.commit(saved) {
             self.emitted += 1;
             self.effects.insert((self.now + *delay, self.emitted), (index, effect));
@@ -367,6 +373,35 @@ fn a_taker_that_is_overtaken_after_signing_signs_again_and_pays_one_fee() {
     assert_eq!(floor.results.pop().unwrap().unwrap().tokens, Units(100));
     floor.mine();
     assert_eq!(floor.outcome(), (2, 0));
+}
+
+#[test]
+fn a_taker_that_loses_the_last_of_a_quote_cancels_only_if_providers_never_see_the_rival() {
+    for (does_arrive, state) in [(true, State::Signed), (false, State::Cancelling)] {
+        let terms = Terms { side: Side::Sell, tokens: Tokens(100), price: 10_000 };
+        let mut floor = Floor::with(2, Posting::new(terms, Tokens(100), 600));
+        floor.nodes[TAKER].delay = seconds(2.0);
+        [MAKER, TAKER + 1].into_iter().for_each(|index| floor.nodes[index].is_sending = true);
+        assert!(floor.buy(Duration::ZERO).is_none());
+        while floor.nodes[TAKER].trader.items().iter().all(|item| item.kind != Kind::Buy) {
+            assert!(floor.results.is_empty(), "{:?}", floor.results);
+            floor.run(seconds(0.1));
+        }
+        floor.run(seconds(1.0));
+        floor.nodes[TAKER].delay = Duration::ZERO;
+        let order = Order { tokens: Units(100), limit: Some(Units(10_000)), ..Order::default() };
+        floor.nodes[TAKER + 1].trading.order(Side::Buy, order, None);
+        // The signed swap reaches the maker after 1 s of these, and is refused.
+        floor.run(seconds(3.0));
+        floor.nodes[MAKER].is_sending = !does_arrive;
+        floor.turn(MAKER);
+        floor.run(seconds(1.0));
+        assert_eq!(state_of(&floor.results.pop().unwrap().unwrap()), state);
+        floor.nodes[MAKER].is_sending = false;
+        floor.turn(MAKER);
+        floor.mine();
+        assert_eq!(floor.outcome(), (1, usize::from(!does_arrive)));
+    }
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use bitcoin::consensus::serialize;
 use bitcoin::{OutPoint, Sequence, Transaction};
 use kestrel_ledger::{Tokens, find_nonce};
-use kestrel_wallet::api::{State, Units};
-use kestrel_wallet::{Action, Error, Share, Side, Terms};
+use kestrel_wallet::api::{Holding, State, Units};
+use kestrel_wallet::{Action, Error, Reserved, Share, Side, Terms};
 
 use crate::cheat::{Cheat, build, output, payload, prevout};
 use crate::making::back_out;
@@ -185,6 +185,93 @@ fn a_maker_builds_only_on_what_providers_have_taken() {
     assert!(share(&mut maker, &world, 0, quote, 100).is_err());
     maker.flush(&mut world);
     assert_eq!(share(&mut maker, &world, 0, quote, 100).unwrap().parents.len(), 1);
+}
+
+fn split_tokens(world: &mut World, maker: &mut Trader, parts: u32) {
+    maker.place(world, Action::Split { asset: Holding::Tokens, output: None, parts });
+}
+
+fn sign(world: &World, maker: &mut Trader, taker: &mut Trader, given: &Share) -> u64 {
+    let (shown, terms) = (world.shown(), given.terms.mirrored());
+    let (id, psbt) = taker.wallet.propose(&shown, 0, terms, given, None).unwrap();
+    let signed = maker.wallet.accept(&shown, 0, given, psbt).unwrap();
+    taker.wallet.complete(id, signed).unwrap();
+    id
+}
+
+fn settle(world: &mut World, maker: &mut Trader, taker: &mut Trader, given: &Share) {
+    sign(world, maker, taker, given);
+    maker.flush(world);
+}
+
+#[test]
+fn a_maker_stands_by_a_share_whose_chain_has_filled_since() {
+    let (mut world, [mut maker, mut taker, mut other]) = three();
+    let quote = post(&mut maker, &world, ASK);
+    split_tokens(&mut world, &mut maker, 2);
+    let given = share(&mut maker, &world, 0, quote, 100).unwrap();
+    maker.wallet.set_promised(given.outpoints().collect());
+    for _ in 0..20 {
+        maker.place(&mut world, send(&other.wallet.receive(false).token_address, 1));
+    }
+    assert!(share(&mut maker, &world, 0, quote, 100).is_err());
+    settle(&mut world, &mut maker, &mut taker, &given);
+    world.mine(1);
+    assert_eq!(taker.audit(&mut world).0, 1_100);
+}
+
+#[test]
+fn a_maker_promises_no_more_shares_than_their_chain_has_room_for() {
+    let (mut world, [mut maker, mut taker, _]) = three();
+    let quote = post(&mut maker, &world, ASK);
+    split_tokens(&mut world, &mut maker, 12);
+    (0..17).for_each(|_| _ = swap(&mut world, &mut maker, &mut taker, quote, 10));
+    let mut reserved = Reserved::default();
+    while let Ok(given) = maker.wallet.share(&world.shown(), 0, (quote, Tokens(10)), &reserved) {
+        reserved.outputs.extend(given.outpoints());
+    }
+    assert_eq!(reserved.outputs.len(), 3);
+}
+
+#[test]
+fn a_swap_that_its_taker_paid_from_a_full_chain_is_completed_and_waits_for_a_block() {
+    let mut world = World::new();
+    let mut takers: Vec<_> = (1..=7).map(|it| Trader::funded(&mut world, it)).collect();
+    let mut maker = takers.pop().unwrap();
+    maker.sync(&mut world);
+    split_tokens(&mut world, &mut maker, 6);
+    world.mine(1);
+    takers.iter_mut().chain([&mut maker]).for_each(|it| it.sync(&mut world));
+    let quote = post(&mut maker, &world, Terms { price: 400_000, ..ASK });
+    let mut reserved = Reserved::default();
+    let mut give = |world: &World| {
+        let given = maker.wallet.share(&world.shown(), 0, (quote, Tokens(1)), &reserved).unwrap();
+        reserved.outputs.extend(given.outpoints());
+        given
+    };
+    let spare: Vec<_> = (0..5).map(|_| give(&world)).collect();
+    // The first five takers see only the start of the chain that the sixth fills.
+    for nth in 0..21 {
+        let given = maker.wallet.share(&world.shown(), 0, (quote, Tokens(1)), &reserved).unwrap();
+        settle(&mut world, &mut maker, &mut takers[nth.min(5)], &given);
+    }
+    for (taker, given) in takers.iter_mut().zip(&spare[..4]) {
+        settle(&mut world, &mut maker, taker, given);
+    }
+    assert_eq!(world.longest_chain(), 25);
+    let id = sign(&world, &mut maker, &mut takers[4], &spare[4]);
+    for trader in [&mut maker, &mut takers[4]] {
+        trader.save();
+        while let Some(parcel) = trader.wallet.poll_send() {
+            trader.wallet.submitted(parcel.txid, Some("too-long-mempool-chain"));
+        }
+    }
+    world.mine(1);
+    maker.sync(&mut world);
+    maker.flush(&mut world);
+    world.mine(1);
+    assert_eq!(maker.audit(&mut world).0, 1_000 - 26);
+    assert_eq!((takers[4].audit(&mut world).0, takers[4].state(id)), (1_002, State::Confirmed));
 }
 
 #[test]
