@@ -25,7 +25,7 @@ The run at 200,000 is of be2e28e before its last rebase, and the other modelled 
 its slowest node, which in the miss was on a mobile line. [The model leaves out](home-world.md#against-measurements) the overflow of such lines.
 
 `home-reorg` at 200,000 nodes had not reached its reorganisation after 42 minutes. Every wallet then [visited its frozen provider](#a-provider-that-is-late) at each block, and each modelled second of that
-crowd took 30 to 100 s. That run has not been repeated since the mend. By the full block's growth, the wait there should be about 1.8 s.
+crowd took 30 to 100 s. That run has not been repeated. By the full block's growth, the wait there should be about 1.8 s.
 
 ## The wallet's search
 
@@ -56,7 +56,8 @@ in a shorter scenario were 0.80, 1.45 and 1.53 s, which were the ledger's own.
 
 ## A provider that is late
 
-A wallet that had no annex from a provider 1.5 s after the block visited it, because relays might be withholding the annex. So a provider that was frozen, a block behind or without an annex met the whole fleet at each block.
+A wallet that has no annex from a provider 1.5 s after the block visits it, because relays might be withholding the annex. So a provider that is frozen, a block behind or without an annex meets the whole fleet at each block.
+**That still holds.** The cure below was built in 5163445 and taken out again, because it let liars hide a deposit.
 
 | Option | Verdict |
 |---|---|
@@ -64,7 +65,7 @@ A wallet that had no annex from a provider 1.5 s after the block visited it, bec
 | Relays ask, and pass on the answer | The answer is unsigned, and a signed one is the annex. Not built |
 | Waiting for the next heartbeat | One provider could hold every wallet for 10 s or more. Not built |
 | A late provider signs more often by itself | It covers only a provider that knows that it is late. Not built |
-| **Its members prompt it, and wallets visit only when its statements stop** | Chosen. A relay that withholds them only brings the visit forward |
+| Its members prompt it, and wallets visit only when its statements stop | Built, and removed |
 
 These are for the frozen provider of `home-reorg`, counted from `--trace provider-6`. The bytes are arithmetic, at 1.2 KB for a visit's greeting and 0.2 KB for a statement.
 
@@ -75,14 +76,16 @@ These are for the frozen provider of `home-reorg`, counted from `--trace provide
 | A node's bytes over the bundles', in the whole run | 1.19 | 1.21 | 1.20 | 1.23 |
 | The reorganisation's wait | 1.53 s | 1.52 s | 1.65 s | 1.63 s |
 
-**What it costs.** The lab's stale provider signs an old block, but answers a visitor about the new one. With one that is a block behind, the wait for base coin at 500 nodes rose from 2.5 to 5.7 s, since the wallet now
-believes the statement and waits out its 5 s. A provider that really lacks the block was always awaited like that. Not awaiting one that was late for the last block too would let liars hide a payment just as it recovers.
+**What it costs.** The lab's stale provider signs an old block, but answers a visitor about the new one. With one that is a block behind, the wait for base coin at 500 nodes rose from 2.5 to 5.7 s, since the wallet
+believed the statement and waited out its 5 s. A provider that really lacks the block was always awaited like that. Not awaiting one that was late for the last block too would let liars hide a payment just as it recovers.
 
 **What went wrong.**
 
-- A visit that was put off could end after the 5 s. Liars could then hide a payment by passing on the honest provider's lag and withholding its annex, so such a visit adds 1.5 s to the wait.
+- A statement of lag that was signed 3.5 s after the block cancelled the visit for good. A lying majority, with relays that withheld what the honest provider signed next, could then hide a deposit for about 15 s.
+  [A review](review-of-fixes.md#a-fourth-review-of-changed-checks) found that by reading. A second try should cancel a visit only for a statement that was signed after the wallet's wait had ended.
+- A visit that was put off could end after the 5 s. Liars could then hide a payment by passing on the honest provider's lag and withholding its annex, so such a visit added 1.5 s to the wait.
 - The test of that passed without the addition. The faucet's payments are marked, so the wallet had read the deposit in the bundle. The older test of forged annexes had the same flaw.
-- Two of 80 `crowd` seeds broke promise 2. Their providers were late because their tiny lines were full, and prompted statements queued ahead of the next block's. A provider with under 2 Mbit/s now ignores prompts.
+- Two of 80 `crowd` seeds broke promise 2. Their providers were late because their tiny lines were full, and prompted statements queued ahead of the next block's. So a provider with under 2 Mbit/s ignored prompts.
 
 **The model's slowness.** A profile at 20,000 nodes was flat, but for one step that grows with the square of a crowd. Each closed connection searched the host's whole downlink queue, which a crowd also fills. Such searches took
 at most 0.24% of the time there, or half a second for each block. A hundred times that fits what was seen at 200,000. The queue now has an index by connection.
@@ -204,6 +207,6 @@ All six are 2 to 15% too short.
 
 ## What comes next
 
-1. A provider that signs nothing at all, or that is on a rival branch as high as the tip, is still visited by each wallet until the nodes give up on it. Its limit on greetings sheds most of that crowd.
+1. The whole fleet visits [a provider that is late](#a-provider-that-is-late) at once. Its limit on greetings sheds most of that crowd.
 2. Leaves behind random-port routers could reach punched relays by trying many ports. That is the way to the worlds that miss above.
 3. A wallet that has read a block's bundle needs no filter of its token transactions, which are most of a full block's.

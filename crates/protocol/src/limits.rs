@@ -116,13 +116,6 @@ pub(crate) const LATE_AFTER: Duration = secs(3);
 pub(crate) const REPLAY_TAKES: Duration = secs(2);
 /// A provider's statement of a new block waits this long for its annex, and is then signed without.
 pub const ANNEX_TAKES: Duration = ms(150);
-/// A provider that has signed no annex for a new block is prompted this often, and signs as often...
-pub const PROMPT_INTERVAL: Duration = ms(500);
-/// ...for this long. That covers a wallet's wait for it, after the 2 s in which the block spreads.
-pub const PROMPT_FOR: Duration = secs(7);
-/// Those statements are about 20 KB a second to all members. A provider with less uplink than this
-/// ignores prompts, since they would lengthen the queue that has made it late.
-pub(crate) const PROMPTED_UPLOAD_RATE: u64 = 250_000;
 /// Blocks after which an overruled dissenter has its say again. For a provider that was
 /// overruled with a majority, it doubles each time.
 pub const CLEAN_RECORD_BLOCKS: u32 = 1_000;

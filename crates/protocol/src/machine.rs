@@ -12,7 +12,7 @@ use crate::limits::{
     PING_COST, PROFILE_COST,
 };
 use crate::net::admission::{Members, Visitors};
-use crate::net::annexes::{Annexes, Frontier, Prompter};
+use crate::net::annexes::{Annexes, Frontier};
 use crate::net::balance::Balancer;
 use crate::net::calls::Calls;
 use crate::net::dialler::Dialler;
@@ -113,7 +113,6 @@ pub struct Machine {
     pub(crate) gossip: Gossip,
     pub(crate) feeds: Feeds,
     pub(crate) annexes: Annexes,
-    pub(crate) prompter: Prompter,
     pub(crate) downloads: Scheduler,
     pub(crate) uploads: Uploader,
     pub(crate) stocker: Stocker,
@@ -169,7 +168,6 @@ impl Machine {
             gossip: Gossip::new(rules.roster.len()),
             feeds: Feeds::default(),
             annexes: Annexes::new(rules.roster.len()),
-            prompter: Prompter::default(),
             downloads: Scheduler::new(),
             uploads: Uploader::default(),
             stocker: Stocker::new(turns, history, &mut out),
@@ -325,7 +323,6 @@ impl Machine {
             Message::Tell { service, body } => {
                 self.out.event(Event::Told { peer: id, origin, service, body })
             }
-            Message::Prompt => self.on_prompt(id),
             Message::Subscribe(feed) => self.on_subscribe(id, feed),
             Message::Have { block, slices } => {
                 self.fetch(|it, view, _| it.on_have(view, id, block, slices))

@@ -200,9 +200,6 @@ pub enum Message {
         takes_proofs: bool,
     },
     Holders(Vec<SocketAddr>),
-
-    /// From a member to a provider that has signed no annex for the newest block: sign again.
-    Prompt,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

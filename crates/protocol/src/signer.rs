@@ -14,9 +14,9 @@ use kestrel_ledger::LedgerHash;
 use crate::check::CrossCheck;
 use crate::limits::{
     ASK_DIRECTLY, DISSENT_AFTER, DOUBT_AFTER, DOUBTED_BLOCKS, HEARTBEAT, MAX_DISSENTS, MAX_LAG,
-    PROMPT_INTERVAL, REPLAY_TAKES, SOURCE_SILENCE,
+    REPLAY_TAKES, SOURCE_SILENCE,
 };
-use crate::net::annexes::{OwnAnnex, PromptWindow};
+use crate::net::annexes::OwnAnnex;
 use crate::outbox::Outbox;
 use crate::sync::headers::PeerHeaders;
 use crate::sync::replay::{Replay, Rewind};
@@ -76,10 +76,6 @@ pub(crate) struct Signer {
     /// What it last signed for everyone, and when.
     last: Option<(Arc<Statement>, Duration)>,
     pub annex: OwnAnnex,
-    /// A member has asked for a statement since the last.
-    pub is_prompted: bool,
-    /// Every statement costs the whole swarm, so members can hasten them only just after a block.
-    prompts: PromptWindow,
     doubts: Vec<Doubt>,
     /// Blocks that the full node rejected, newest last.
     rejected: Vec<BlockId>,
@@ -104,8 +100,6 @@ impl Signer {
             admit_at: None,
             last: None,
             annex: OwnAnnex::default(),
-            is_prompted: false,
-            prompts: PromptWindow::default(),
             doubts: Vec::new(),
             rejected: Vec::new(),
             dissents: Vec::new(),
@@ -181,8 +175,6 @@ impl Signer {
         if has_header {
             self.review_doubts(cx);
         }
-        let best = cx.tree.tips().iter().max_by_key(|tip| tip.work()).unwrap_or(target);
-        self.is_prompted &= self.prompts.is_open(cx.out.now, best.id());
         let heartbeat = self.heartbeat(cx);
         let (now, alarm) = (cx.out.now, &mut *cx.alarm);
         self.admit_at = (!arrived).then(|| self.admit_at.unwrap_or(now + REPLAY_TAKES));
@@ -204,14 +196,13 @@ impl Signer {
                 let Claim { block, ledger, annex, .. } = last.claim;
                 has_news && (Some((block, ledger)), annex) != (self.word, self.annex.of(block))
                     || last.claim.dissents != self.dissents
-                    || self.is_prompted && alarm.reached(now, *at + PROMPT_INTERVAL)
                     || alarm.reached(now, *at + heartbeat)
             }
             None => has_news,
         };
         if due && let Some(statement) = self.sign(cx, None) {
             let statement = Arc::new(statement);
-            (self.last, self.is_prompted) = (Some((statement.clone(), now)), false);
+            self.last = Some((statement.clone(), now));
             cx.alarm.set(now + heartbeat);
             self.unsent = Some(statement);
         }

@@ -7,7 +7,7 @@ use bitcoin::{OutPoint, TxOut};
 use kestrel_chain::{BlockHash, BlockId};
 use kestrel_node::fair::{Tasks, Turns};
 use kestrel_node::{Handle, Mail, Market, Setup, blocking};
-use kestrel_protocol::limits::{HEARTBEAT, PROMPT_INTERVAL};
+use kestrel_protocol::limits::HEARTBEAT;
 use kestrel_protocol::{Origin, Service};
 use kestrel_wallet::filter::{self, Indexed};
 use kestrel_wallet::limits::{
@@ -206,21 +206,18 @@ impl Caller {
     }
 
     /// Gives the machine an annex for each tip of the full node. It gives it again now and then,
-    /// since the full node may have failed, and a new roster brings a new machine. Wallets take a
-    /// statement with no annex to mean that there is no filter yet, so the annex waits for little else.
+    /// since the full node may have failed, and a new roster brings a new machine.
     async fn annex_tips(self) {
         let handle = &self.desk.handle;
         loop {
             let block = handle.view().target;
-            let fee_rate = async { timeout(PROMPT_INTERVAL, self.fee_rate()).await.ok()? };
-            let ((digest, _), fee_rate) = tokio::join!(self.digest(block), fee_rate);
-            let pause = if digest.0.is_empty() { PROMPT_INTERVAL } else { HEARTBEAT };
+            let ((digest, _), fee_rate) = tokio::join!(self.digest(block), self.fee_rate());
             if !digest.0.is_empty() {
                 handle
                     .annex(block, kestrel_protocol::Annex { digest: digest.hash(), fee_rate })
                     .await;
             }
-            let _ = timeout(pause, handle.wait_for(|view| view.target != block)).await.is_ok();
+            let _ = timeout(HEARTBEAT, handle.wait_for(|view| view.target != block)).await.is_ok();
         }
     }
 

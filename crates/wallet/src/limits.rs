@@ -108,9 +108,6 @@ pub(crate) const RELAYED_CALL_TIME: Duration = Duration::from_secs(15);
 /// How long a wallet whose ledger has a block waits for a provider's annex and the filter that it names,
 /// before it asks that provider itself. The rest of [`SEARCH_GRACE`] is the provider's, whatever relays do.
 pub(crate) const SWARM_PATIENCE: Duration = Duration::from_millis(1_500);
-/// A provider that still signs no annex for a block this long after the ledger had it is not visited
-/// for that block. Earlier such statements only put the visit off, to [`SWARM_PATIENCE`] after each.
-pub(crate) const LAG_PROVEN: Duration = SEARCH_GRACE.saturating_sub(SWARM_PATIENCE);
 /// A relay fetches filters for the annexes of this many of the newest blocks.
 pub(crate) const RELAYED_BLOCKS: u32 = 4;
 /// Filters that a relay keeps for others: about half an hour's.

@@ -136,7 +136,6 @@ impl Honest {
             Message::HasFalseProof { version: kestrel_chain::Run::VERSION },
             Message::FalseProof(body.clone()),
             Message::GetFalseProof,
-            Message::Prompt,
             Message::GetPeers,
             Message::Peers(vec![SocketAddr::from(([10, 0, 1, 2], 1))]),
             Message::Ask { call: 0, service: Service::Wallet, body: body.clone() },

@@ -232,9 +232,8 @@ fn a_provider_gets_over_failed_calls_to_its_full_node() {
 
 #[test]
 fn a_crowd_drains() {
-    // In the fifth, providers shed a synced node that has found no relay, while three blocks come.
-    // In the last two, members prompt providers whose lines are already full.
-    family("crowd", [0, 1, 10, 11, 21_006_340, 61_000_281, 61_000_297].into_iter());
+    // In the last, providers shed a synced node that has found no relay, while three blocks come.
+    family("crowd", [0, 1, 10, 11, 21_006_340].into_iter());
 }
 
 #[test]

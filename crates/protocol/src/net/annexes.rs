@@ -1,9 +1,5 @@
 //! What the protocol carries for wallets about the newest blocks: each provider's annex, and the
 //! order in which to ask peers for the filters that an annex names.
-//!
-//! A wallet that lacks a provider's annex can't tell whether the provider is late or relays withhold
-//! it, and would have to visit. So the members of a late provider prompt it to keep signing, and those
-//! statements show every wallet that there is nothing to fetch yet.
 
 use std::time::Duration;
 
@@ -11,9 +7,9 @@ use kestrel_chain::{BlockId, Chain};
 
 use super::peers::Peers;
 use crate::check::CrossCheck;
-use crate::limits::{ANNEX_TAKES, PROMPT_FOR, PROMPT_INTERVAL, PROMPTED_UPLOAD_RATE};
+use crate::limits::ANNEX_TAKES;
 use crate::timing::Alarm;
-use crate::{Annex, Callee, Machine, Message, PeerId, ProviderId};
+use crate::{Annex, Callee, ProviderId};
 
 /// The newest blocks, as a wallet or a relay's service to wallets needs to know them.
 #[derive(Clone, Debug)]
@@ -58,12 +54,6 @@ impl Annexes {
         is_better
     }
 
-    /// Whether the provider has signed no annex for a block as good as the target.
-    pub fn is_late(&self, provider: ProviderId, target: &Chain) -> bool {
-        let held = self.0.get(usize::from(provider));
-        held.is_some_and(|held| held.as_ref().is_none_or(|(block, _)| block.work() < target.work()))
-    }
-
     pub fn frontier(
         &self,
         peers: &Peers,
@@ -89,57 +79,6 @@ impl Annexes {
             annexes: annexes.collect(),
             stuck_at: stuck_at.collect(),
             sources: sources.collect(),
-        }
-    }
-}
-
-/// The time after each new block in which prompts are sent, or heeded.
-#[derive(Default)]
-pub(crate) struct PromptWindow {
-    /// The newest block, and when it came.
-    newest: Option<(BlockId, Duration)>,
-}
-
-impl PromptWindow {
-    pub fn is_open(&mut self, now: Duration, newest: BlockId) -> bool {
-        self.newest.take_if(|(block, _)| *block != newest);
-        now < self.newest.get_or_insert((newest, now)).1 + PROMPT_FOR
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct Prompter {
-    window: PromptWindow,
-    /// When the next prompts go out, while some provider is late.
-    due: Option<Duration>,
-}
-
-impl Machine {
-    /// Runs with the review, under that alarm.
-    pub(crate) fn prompt_late_providers(&mut self) {
-        let (now, Prompter { window, due }) = (self.out.now, &mut self.prompter);
-        let mut late = Vec::new();
-        if window.is_open(now, self.target.id()) {
-            let awaited = self.check.roster.iter().filter(|(_, watch)| !watch.is_stuck(now));
-            let ids =
-                awaited.map(|(id, _)| id).filter(|id| self.annexes.is_late(*id, &self.target));
-            late.extend(ids.filter_map(|id| self.peers.member_provider(id)));
-        }
-        if late.is_empty() {
-            *due = None;
-        } else if self.alarms.review.reached(now, *due.get_or_insert(now + PROMPT_INTERVAL)) {
-            late.into_iter().for_each(|id| self.out.send(id, Message::Prompt));
-            self.alarms.review.set(*due.insert(now + PROMPT_INTERVAL));
-        }
-    }
-
-    pub(crate) fn on_prompt(&mut self, from: PeerId) {
-        let is_member = self.peers.get(&from).is_some_and(|peer| peer.is_member());
-        if let Some(signer) = self.signer.as_mut().filter(|_| is_member)
-            && self.out.uplink.rate() >= PROMPTED_UPLOAD_RATE
-            && !std::mem::replace(&mut signer.is_prompted, true)
-        {
-            self.alarms.review.ring();
         }
     }
 }

@@ -51,8 +51,7 @@ impl Gossip {
         self.batch(|_| true)
     }
 
-    /// Takes a provider's latest statement. `is_awaited` says that this node is in a round, or that
-    /// wallets wait for that provider.
+    /// Takes a provider's latest statement. `is_awaited` says that this node is in a round.
     pub fn on_statement(&mut self, now: Duration, latest: Arc<Statement>, is_awaited: bool) {
         let outgoing = &mut self.outgoing[usize::from(latest.claim.provider)];
         let (new, is_answer) = (&latest.claim, latest.claim.nonce.is_some());

@@ -65,9 +65,7 @@ impl Machine {
         if let Some(latest) =
             self.check.roster[provider].latest.clone().filter(|_| self.host.is_some())
         {
-            let is_awaited =
-                self.check.awaits_statements() || self.annexes.is_late(provider, &self.target);
-            self.gossip.on_statement(self.out.now, latest, is_awaited);
+            self.gossip.on_statement(self.out.now, latest, self.check.awaits_statements());
         }
     }
 

@@ -35,7 +35,6 @@ impl Machine {
         }
         self.publish(reason, valid_until);
         self.watch_feeds();
-        self.prompt_late_providers();
         self.report_progress();
     }
 

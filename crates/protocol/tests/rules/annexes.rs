@@ -1,10 +1,10 @@
 //! What providers sign for wallets, and which of it a node keeps.
 
-use kestrel_protocol::limits::{ANNEX_TAKES, PROMPT_FOR, PROMPT_INTERVAL};
-use kestrel_protocol::{Annex, Callee, Command, Hello, Input, Message};
+use kestrel_protocol::limits::ANNEX_TAKES;
+use kestrel_protocol::{Annex, Callee, Command, Input};
 
 use crate::bench::Bench;
-use crate::provider::{MEMBER, Provider};
+use crate::provider::Provider;
 
 fn annex(number: u8) -> Option<Annex> {
     Some(Annex { digest: [number; 16], fee_rate: None })
@@ -64,35 +64,4 @@ fn a_provider_that_has_long_been_far_behind_stays_stuck_through_a_reorganisation
     bench.reach(2..5, "b7");
     assert_eq!(bench.shows(), Ok("b7"));
     assert_eq!(bench.machine.frontier().stuck_at, [Some(1), None, None, None, None]);
-}
-
-#[test]
-fn members_prompt_only_a_provider_that_is_late_and_only_just_after_a_block() {
-    let prompts = |late: u8| {
-        let mut bench = Bench::synced(3);
-        bench.wait(10);
-        bench.sent.clear();
-        bench.change(late..3, |script| (script.tip, script.annex) = ("a2".into(), annex(2)));
-        bench.wait(12);
-        bench.sent.iter().filter(|it| matches!(it, Message::Prompt)).count() as u128
-    };
-    assert_eq!([0, 1].map(prompts), [0, PROMPT_FOR.as_millis() / PROMPT_INTERVAL.as_millis() - 1]);
-}
-
-#[test]
-fn prompts_bring_statements_at_a_bounded_rate_only_from_members_and_only_just_after_a_block() {
-    let mut provider = Provider::new();
-    let visitor = provider.visit(Hello::default());
-    let mut statements = |peer, intervals| {
-        provider.told.clear();
-        for _ in 0..10 * intervals {
-            provider.hear(peer, Message::Prompt);
-            provider.pass(PROMPT_INTERVAL / 10);
-        }
-        provider.told.len()
-    };
-    assert_eq!(statements(visitor, 2), 0);
-    assert_eq!(statements(MEMBER, 4), 5);
-    statements(MEMBER, 8);
-    assert_eq!(statements(MEMBER, 10), 0);
 }

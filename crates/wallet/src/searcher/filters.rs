@@ -8,11 +8,10 @@ use kestrel_chain::BlockId;
 
 use super::calls::Purpose;
 use super::excerpts::Progress;
-use super::patience::Patience;
 use super::{Context, Outcome, Setback, Shared};
 use crate::Step;
 use crate::filter::{self, FilterHash};
-use crate::limits::{FILTER_TURN, MAX_PROOF_PAGES, MAX_QUERY_BLOCKS};
+use crate::limits::{FILTER_TURN, MAX_PROOF_PAGES, MAX_QUERY_BLOCKS, SWARM_PATIENCE};
 use crate::lookup::Fingerprint;
 use crate::query::{Answer, Query};
 
@@ -32,7 +31,8 @@ pub(super) struct FilterSearch {
     /// The proofs that it gave last.
     done: Option<Step>,
     defers_until: Option<Duration>,
-    pub patience: Patience,
+    /// When the provider is asked for its hashes, if the swarm has not brought them by then.
+    swarm_due: Option<Duration>,
 }
 
 fn is_asking(context: &Context) -> bool {
@@ -96,32 +96,24 @@ impl FilterSearch {
             false => Vec::new(),
         };
         if blocks.is_empty() {
-            self.patience = Patience::default();
+            self.swarm_due = None;
             return if needs_fee_rate {
                 ask_hashes(blocks, context)
             };
         }
         context.shared.last_round = context.situation.now;
-        let (listed, now) = (context.listed(), context.situation.now);
-        let due = match (listed.annex, listed.late_at(tip)) {
-            (Some(annex), _) if blocks.contains(&annex.block) => {
+        let progress = match context.listed().annex {
+            Some(annex) if blocks.contains(&annex.block) => {
                 let Shared { excerpts, calls, .. } = context.shared;
-                match excerpts.fetch(annex, (annex.block.height - cursor) as u8, calls) {
-                    Progress::Whole(hashes) => {
-                        return self.claims = blocks.into_iter().zip(hashes).collect();
-                    }
-                    Progress::Coming => Some(self.patience.otherwise(now, true)),
-                    Progress::Failed => Some(now),
-                }
+                excerpts.fetch(annex, (annex.block.height - cursor) as u8, calls)
             }
-            (_, Some(heard_at)) => self.patience.while_late(now, tip, heard_at),
-            (Some(_), None) => Some(self.patience.otherwise(now, false)),
-            (None, None) => Some(now),
+            Some(_) => Progress::Coming,
+            None => Progress::Failed,
         };
-        match due {
-            Some(due) if due <= now => ask_hashes(blocks, context),
-            Some(due) => context.shared.calls.wake_at(due),
-            None => {}
+        match progress {
+            Progress::Whole(hashes) => self.claims = blocks.into_iter().zip(hashes).collect(),
+            Progress::Coming if context.defers(&mut self.swarm_due, SWARM_PATIENCE) => {}
+            _ => ask_hashes(blocks, context),
         }
     }
 

@@ -8,7 +8,6 @@ mod calls;
 mod excerpts;
 mod filters;
 mod pages;
-mod patience;
 mod pool;
 
 use std::collections::BTreeMap;
@@ -23,7 +22,7 @@ use self::pages::Pages;
 use self::pool::Pool;
 use crate::limits::{
     DEAD_PROVIDER_GRACE, EARLY_TRIES, GRACE_BLOCKS_PER_SECOND, IDLE_LAG_BLOCKS, IDLE_SEARCH,
-    LAGGARD_PAUSE, LAGGARD_TRIES, SEARCH_BACKOFF, SEARCH_GRACE, SWARM_PATIENCE, UNHEARD_AFTER,
+    LAGGARD_PAUSE, LAGGARD_TRIES, SEARCH_BACKOFF, SEARCH_GRACE, UNHEARD_AFTER,
 };
 use crate::lookup::Lookup;
 use crate::query::{Answer, Query};
@@ -49,8 +48,6 @@ pub struct Provider {
     pub is_blamed: bool,
     /// When the node last had a statement from it.
     pub heard_at: Option<Duration>,
-    /// The block of that statement.
-    pub signed: Option<BlockId>,
     /// Not even relays have a statement of its for the last few blocks, though most providers are heard.
     pub seems_dead: bool,
     /// The newest that it has signed, and the fee rate that came with it.
@@ -131,13 +128,7 @@ impl Searcher {
 
     /// When to poll again if nothing else happens.
     pub fn deadline(&self) -> Option<Duration> {
-        self.shared.calls.deadline().into_iter().chain(self.grace_ends()).min()
-    }
-
-    /// A visit that a provider's statements have put off gets more time, so that they cost it no say.
-    fn grace_ends(&self) -> Option<Duration> {
-        let is_put_off = self.lanes.values().any(|lane| lane.filters.patience.is_put_off());
-        self.lead.map(|(_, due)| if is_put_off { due + SWARM_PATIENCE } else { due })
+        self.shared.calls.deadline().into_iter().chain(self.lead.map(|(_, due)| due)).min()
     }
 
     /// Takes the search as far as it can go, and gives the requests to send.
@@ -208,8 +199,7 @@ impl Searcher {
         let awaited = keys(&|it| {
             self.lanes[&it.key].is_awaited(situation.now, it) && !it.is_exhausted(wallet)
         });
-        let is_over = self.grace_ends().is_some_and(|end| end <= situation.now);
-        let overdue = self.lead.filter(|_| is_over).map_or(0, |lead| lead.0);
+        let overdue = self.lead.filter(|(_, due)| *due <= situation.now).map_or(0, |lead| lead.0);
         let lead = wallet.conclude(&keys(&|_| true), &keys(&|it| it.is_blamed), &awaited, overdue);
         let front = wallet.search.front();
         let earlier = self.lead.filter(|&(height, _)| height > front && overdue == 0);
@@ -221,13 +211,6 @@ impl Searcher {
 }
 
 impl Provider {
-    /// When it last signed, if it then lacked the tip or had yet to make its filter.
-    fn late_at(&self, tip: BlockId) -> Option<Duration> {
-        let is_late = |signed: BlockId| signed.height < tip.height || signed == tip;
-        let has_annex = self.annex.is_some_and(|annex| annex.block == tip);
-        self.heard_at.filter(|_| self.signed.is_some_and(is_late) && !has_annex)
-    }
-
     /// Whether it has nothing more to show. It is neither asked nor awaited until it signs again.
     fn is_exhausted(&self, wallet: &Wallet) -> bool {
         self.stuck_at.is_some_and(|height| wallet.search.cursor(&self.key) >= height)
@@ -275,7 +258,6 @@ impl Lane {
         let listed = context.listed();
         context.estimated(listed.fee_rate);
         if listed.is_exhausted(context.wallet) {
-            self.filters.patience = Default::default();
             return Ok(());
         }
         self.probe(context);

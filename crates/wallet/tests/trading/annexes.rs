@@ -103,6 +103,7 @@ fn the_annex_of_a_replaced_block_is_not_read_as_that_of_its_rival() {
     line.providers.iter_mut().for_each(|provider| provider.annex = annex(&world));
     let paid = world.pay(&trader.wallet.receive(true).coin_script, 7_000, 0);
     world.reorganise(1, vec![world.transaction(paid.txid).unwrap().clone()]);
+    trader.skip(&world);
     run(&mut line, &world, &mut trader, SEARCH_GRACE);
     assert!(is_whole(&world, &mut trader));
 }
@@ -121,48 +122,4 @@ fn a_provider_that_the_node_has_given_up_on_is_not_awaited_until_it_signs_again(
     (line.providers[0].stuck_at, line.providers[0].annex) = (None, annex(&world));
     run(&mut line, &world, &mut trader, ROUND_TRIP);
     assert_eq!(trader.balance(&world).coin.unheard_providers, 0);
-}
-
-/// Provider 0 signs its old block twice a second for `time`, and the swarm passes that on.
-fn sign_lag(line: &mut Line, world: &World, trader: &mut Trader, time: Duration) {
-    line.providers[0].signed = line.providers[0].annex.map(|annex| annex.block);
-    for _ in 0..time.as_millis() / 500 {
-        line.providers[0].heard_at = Some(line.now);
-        run(line, world, trader, Duration::from_millis(500));
-    }
-}
-
-#[test]
-fn a_provider_that_signs_its_lag_is_not_visited_before_or_after_it_catches_up() {
-    for seconds in [3, 7] {
-        let (mut world, mut trader, mut line) = following();
-        world.mine(1);
-        line.providers[1..].iter_mut().for_each(|provider| provider.annex = annex(&world));
-        sign_lag(&mut line, &world, &mut trader, Duration::from_secs(seconds));
-        assert_eq!(is_whole(&world, &mut trader), seconds > SEARCH_GRACE.as_secs());
-        if seconds == 7 {
-            run(&mut line, &world, &mut trader, SEARCH_GRACE);
-        }
-        line.providers[0].annex = annex(&world);
-        run(&mut line, &world, &mut trader, ROUND_TRIP);
-        assert!(is_whole(&world, &mut trader));
-        assert_eq!((trader.balance(&world).coin.unheard_providers, line.count(|_| true)), (0, 0));
-    }
-}
-
-#[test]
-fn liars_hide_no_deposit_by_passing_on_the_honest_lag_and_withholding_what_follows() {
-    for halves in 1..=7 {
-        let (mut world, mut trader, mut line) = following();
-        deposit(&mut world, &mut trader);
-        let false_annex = Annex { block: world.shown().block(), digest: empty().digest.hash() };
-        for liar in &mut line.providers[1..] {
-            *liar = Provider { annex: Some(false_annex), ..Provider::hiding() };
-        }
-        line.swarm = Some(Provider::new(|_, _| Some(Answer::Excerpt(empty()))));
-        line.providers[0].delay = 4 * ROUND_TRIP;
-        sign_lag(&mut line, &world, &mut trader, halves * Duration::from_millis(500));
-        run(&mut line, &world, &mut trader, SEARCH_GRACE);
-        assert!(is_whole(&world, &mut trader), "{halves}");
-    }
 }

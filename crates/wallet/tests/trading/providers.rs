@@ -36,7 +36,6 @@ pub struct Provider {
     pub asked: Vec<Query>,
     /// When the node last had a statement from it.
     pub heard_at: Option<Duration>,
-    pub signed: Option<BlockId>,
     pub seems_dead: bool,
     pub annex: Option<Annex>,
     pub stuck_at: Option<u32>,
@@ -49,7 +48,6 @@ impl Provider {
             delay: ROUND_TRIP,
             asked: Vec::new(),
             heard_at: None,
-            signed: None,
             seems_dead: false,
             annex: None,
             stuck_at: None,
@@ -141,7 +139,6 @@ impl Line {
             heard_at: it.heard_at,
             annex: it.annex,
             fee_rate: None,
-            signed: it.signed,
             seems_dead: it.seems_dead,
             stuck_at: it.stuck_at,
         };

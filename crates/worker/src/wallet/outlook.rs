@@ -36,7 +36,6 @@ impl Outlook<'_> {
                 key,
                 is_blamed: report.standing == Standing::Blamed,
                 heard_at: heard_ago.map(|ago| self.now.saturating_sub(ago)),
-                signed: report.tip,
                 seems_dead: 2 * heard > reports.len() && !report.tip.is_some_and(is_recent),
                 annex,
                 fee_rate: fee_rate.flatten(),

@@ -118,7 +118,6 @@ impl Composer<'_> {
             Kind::HasFalseProof => {
                 Message::HasFalseProof { version: self.pick(&[Run::VERSION, 0]) }
             }
-            Kind::Prompt => Message::Prompt,
             Kind::GetFalseProof => Message::GetFalseProof,
             Kind::FalseProof => Message::FalseProof(self.piece()),
             Kind::HoldsRuns => Message::HoldsRuns(self.runs()),

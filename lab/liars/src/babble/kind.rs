@@ -77,5 +77,4 @@ kinds! {
     Rate: 1,
     GetHolders: 1,
     Holders: 1,
-    Prompt: 1,
 }
