@@ -156,8 +156,8 @@ A fourth model judged the later changes, and those that the third had left. It w
 
 | Change | Verdict |
 |---|---|
-| Wallet: `liars_hide_no_deposit_by_passing_on_the_honest_lag_…` lets the honest provider lag for up to 3 s (5163445) | **It stops one step short of a fault.** A statement of lag that is signed 3.5 s after the block cancels the visit. If most providers lie and relays withhold what the honest one signs next, the total then lacks the deposit until the node sends that provider a nonce, 15 s later. Promise 1 gives such a provider 5 s, counted from the liars' lead. Relays can't forge the lag or make it seem newer, and the total does name an unheard provider |
-| Wallet: `the_annex_of_a_replaced_block_…` | **It reads its deposit from the bundle**, as the test of two liars did, so a misread annex would not change its total. The other tests of hidden deposits skip the bundle or pay by a plain transaction |
+| Wallet: `liars_hide_no_deposit_by_passing_on_the_honest_lag_…` let the honest provider lag for up to 3 s (5163445) | **It stopped one step short of a fault.** A statement of lag that was signed 3.5 s after the block cancelled the visit. If most providers lied and relays withheld what the honest one signed next, the total lacked the deposit until the node sent that provider a nonce, 15 s later. Promise 1 gives such a provider 5 s, counted from the liars' lead. **Reverted** in 061cc2c, which leaves the protocol and the search exactly as they were before |
+| Wallet: `the_annex_of_a_replaced_block_…` | **It read its deposit from the bundle**, as the test of two liars did, so a misread annex would not have changed its total. **Tightened** in 061cc2c. The other tests of hidden deposits skip the bundle or pay by a plain transaction |
 | Lab: every deposit comes from the faucet | Those are marked, so in the model and in real lab runs liars can hide one only from a wallet that has not replayed its block. The audit and the provider's tests do pay by plain transactions |
 | Model: `a_slow_line_is_not_flooded_with_tcp_flows` became a unit test in `flows.rs` (543fc9e) | The new test checks the gate on both sides, which its author says the old one did not. But **nothing now bounds the wait and the bytes over TCP on a line of 1 Mbit/s**, and the same commit widened the gate from two round trips to four |
 | Wallet: `Trader::audit` leaves out an unmined item with no known fee (b2dc782) | The equality is still exact, but the excuse is **wider than its reason**. It goes by what the wallet says, and not by who signed. The later excuse for a rival names each txid |
@@ -184,3 +184,4 @@ A fourth model judged the later changes, and those that the third had left. It w
 
 - **Tables of version 2 (6dfd2df).** The reader takes version 1 for both kinds of table, and a missing trail reads as no proofs. A test opens and merges tables that release 5b2e521 wrote, and releases keep their pin. No fault was found.
 - **A long catch-up on a slow line (4dfb8d4).** A late batch of headers is taken once for each time-out, must extend the target, and is checked like any other. A node that is far behind still calls on providers when its blocks stop coming. No fault was found.
+- **A maker's full chain (a7f1079).** It only adds tests. A maker that says that a share has lapsed now keeps the taker's signature 3 s longer before the cancellation. The test of a full chain gives the providers' refusal by hand.
