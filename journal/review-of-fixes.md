@@ -178,6 +178,8 @@ A fourth model judged the later changes, and those that the third had left. It w
 | Fault trials have eras of one or two spans | Harder, since short histories now have old eras. The seeds draw as before. No trial has eras of the default size |
 | Audit: `Upgraded` may name one host (707bbac) | Narrow. It is recorded only if that host ran the older build, after that process was killed and before the new one starts |
 | Audit: `fees_keep_to_the_preview` dates a check by the order (ee1cdeb) | Narrow. It newly excuses only orders that the older build placed |
+| Audit: `backups_revive_no_quotes` accepts an item that carries on a quote | It follows from the manual, and a forgery tests it. As before, a quote counts as posted since the restore if any acknowledged order named it, even the repeat of an older key |
+| Audit: the rules on previews and on recent prices pass over what a repeat returns | Narrow. The history must have listed the item before the order was first sent, and prices and amounts are still compared. Neither excuse has a test. Such a maker also counts as quoting from the start, so `no_fee_is_paid_for_nothing` may skip a few more orders |
 | Promise 2 asks a starting node only for blocks that its providers had signed (4ef3ba7) | The promise is narrower, and that commit changed no checker |
 
 ### Product changes that were read
