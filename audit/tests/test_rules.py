@@ -346,7 +346,8 @@ FORGERIES: dict[str, list[Forgery]] = {
     "offer_texts_survive": [item(3, offer=None)],
     "cancellations_survive": [item(6, state="negotiating")],
     "backups_revive_no_quotes": [
-        lambda story: story.item("copy's history", 6).update(state="negotiating")
+        copied_item(6, state="negotiating"),
+        copied_item(6, state="negotiating", quote=5),
     ],
     "restores_sign_nothing_early": [
         reply("copy's search", rescanning_from=1),
@@ -512,6 +513,13 @@ class Rules(unittest.TestCase):
             story = Story()
             change(story)
             self.assertTrue(all(check.holds for check in rule(Case(story.lines))))
+
+    def test_amounts_are_owed_only_once_a_balance_has_shown_the_node_synced(self) -> None:
+        story = Story()
+        story.lines.remove(story.calls["copy's earlier wallet"])
+        copied_item(1, tokens=None)(story)
+        checks = only_spent_remainders_stay_unknown(Case(story.lines))
+        self.assertTrue(all(check.holds for check in checks))
 
     def test_the_fee_of_what_ended_an_offer_counts_once(self) -> None:
         offer, payment = Story().items[2:4]

@@ -2,7 +2,7 @@
 
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
 from math import inf
@@ -99,6 +99,12 @@ class Purse:
         """Every attempt to bump or cancel an item."""
         route = f"/v1/wallet/history/{number}/"
         return [c for attempts in self.orders.values() for c in attempts if route in c.route]
+
+    def listed_before(self, call: Call) -> Collection[int]:
+        """The items in the last history before an order's first attempt, which it did not make."""
+        asked = self.orders[call.key or ""][0].sent
+        place = bisect_left(self.views, asked, key=lambda view: view.call.got)
+        return self.views[place - 1].items.keys() if place else ()
 
     def views_after(self, call: Call) -> Iterator[View]:
         return (view for view in self.views if view.call.sent > call.got)

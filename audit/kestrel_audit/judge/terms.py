@@ -35,6 +35,9 @@ def quote_terms(purse: Purse) -> dict[int, list[Term]]:
         first, done = attempts[0], next((call for call in attempts if call.ok), None)
         body, times = first.body, (first.sent, done.got if done else inf)
         if first.route == QUOTES and done:
+            # A wallet that was rescanned may only be repeating the key of an older quote.
+            if done.reply["id"] in purse.listed_before(done):
+                times = (-inf, done.got)
             tokens, price = int(body["tokens"]), int(body["price"])
             budget = int(body.get("fee_budget", price // 20))
             found[done.reply["id"]].append(
@@ -46,6 +49,11 @@ def quote_terms(purse: Purse) -> dict[int, list[Term]]:
             more = (int(body.get("tokens", 0)), int(body.get("fee_budget", 0)))
             terms.append(Term(terms[0].side, *rate, *more, *times))
     return found
+
+
+def quote_of(item: Json) -> int:
+    """The first item of the quote that it fills, splits or carries on, or else its own number."""
+    return int(item.get("quote") or item["id"])
 
 
 def legs(item: Json) -> tuple[int, int]:

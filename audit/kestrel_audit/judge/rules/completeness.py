@@ -104,7 +104,7 @@ def only_spent_remainders_stay_unknown(case: Case) -> Iterator[Check]:
             around = balances[max(0, place - 1) : place + 1]
             if (
                 call.reply["incomplete_from"] is None
-                and around
+                and place > 0
                 and all(balance.ok for balance in around)
                 and case.timeline.has_most_providers(call.host, around[0].sent, call.got)
             ):

@@ -57,6 +57,7 @@ def fees_keep_to_the_preview(case: Case) -> Iterator[Check]:
     for purse in case.purses:
         earlier: set[int] = set()
         for call in purse.acknowledged():
+            earlier.update(purse.listed_before(call))
             items = [item for item in placed_items(call) if item["id"] not in earlier]
             earlier |= {item["id"] for item in items}
             if call.preview and items:

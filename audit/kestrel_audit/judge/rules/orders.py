@@ -7,6 +7,7 @@ from ...address import script_of
 from ...record import PASSING_CODES, UNSURE_CODES, Call
 from ..case import MINED, SIGNING, Case, placed_items
 from ..rule import Check
+from ..terms import quote_of
 
 _BEFORE_A_CANCELLATION = ("negotiating", "signed", "pending")
 
@@ -53,7 +54,7 @@ def backups_revive_no_quotes(case: Case) -> Iterator[Check]:
         posted = {number for call in purse.acknowledged() for number in _ids(call)}
         for view in purse.views if purse.wallet.origin == "backup" else ():
             live = [item for item in view.items.values() if item["state"] == "negotiating"]
-            yield Check(all(item["id"] in posted for item in live), view.call, live)
+            yield Check(all(quote_of(item) in posted for item in live), view.call, live)
 
 
 def restores_sign_nothing_early(case: Case) -> Iterator[Check]:

@@ -6,7 +6,7 @@ from math import inf
 from ...record import Json
 from ..case import Case, Purse, View
 from ..rule import Check
-from ..terms import QUOTES, Term, legs, quote_terms
+from ..terms import QUOTES, Term, legs, quote_of, quote_terms
 
 # A swap may complete at the old price for this long after a change.
 _OLD_PRICE_S = 15
@@ -21,7 +21,7 @@ def fills_have_a_recent_price(case: Case) -> Iterator[Check]:
             for item in _fills(view, quotes):
                 if item["id"] not in judged:
                     judged.add(item["id"])
-                    terms = _held(quotes[_quote(item)], unsigned_at - _OLD_PRICE_S, view.call.got)
+                    terms = _held(quotes[quote_of(item)], unsigned_at - _OLD_PRICE_S, view.call.got)
                     yield Check(any(term.allows(item) for term in terms), view.call, (item, terms))
             unsigned_at = view.call.sent
 
@@ -32,7 +32,7 @@ def quotes_are_not_overfilled(case: Case) -> Iterator[Check]:
         quotes = quote_terms(purse)
         for view in purse.views if quotes else ():
             for number, terms in quotes.items():
-                if mined := [item for item in view.mined() if _quote(item) == number]:
+                if mined := [item for item in view.mined() if quote_of(item) == number]:
                     filled = sum(abs(legs(item)[0]) for item in mined if item["kind"] != "send")
                     fees = sum(int(item["fee"]) for item in mined)
                     amount, budget = sum(t.amount for t in terms), sum(t.budget for t in terms)
@@ -52,12 +52,12 @@ def withdrawn_quotes_sign_nothing(case: Case) -> Iterator[Check]:
                 asked = purse.orders[call.key or ""][0].sent
                 ended = {n for n, terms in quotes.items() if terms[0].acknowledged < asked}
             elif call.route.endswith("/withdraw"):
-                ended = {_quote(call.reply)}
+                ended = {quote_of(call.reply)}
             else:
                 continue
             before = None
             for view in purse.views_after(call):
-                items = [item for item in view.items.values() if _quote(item) in ended]
+                items = [item for item in view.items.values() if quote_of(item) in ended]
                 before = {item["id"] for item in items} if before is None else before
                 new = [i for i in items if i["id"] not in before or i["state"] == "negotiating"]
                 yield Check(not new, view.call, new)
@@ -90,15 +90,11 @@ def no_fee_is_paid_for_nothing(case: Case) -> Iterator[Check]:
                         yield Check(not is_wasted, call, (item, call.reply.get("skipped")))
 
 
-def _quote(item: Json) -> int:
-    return int(item.get("quote") or item["id"])
-
-
 def _fills(view: View, quotes: dict[int, list[Term]]) -> Iterator[Json]:
     return (
         item
         for item in view.items.values()
-        if _quote(item) in quotes and item["txid"] and item["kind"] != "send"
+        if quote_of(item) in quotes and item["txid"] and item["kind"] != "send"
     )
 
 
