@@ -1,9 +1,9 @@
 # An independent check of the promises
 
-The lab's checker and the product grew up together, and could share a blind spot. So the promises were checked four times by a model
+The lab's checker and the product grew up together, and could share a blind spot. So the promises were checked five times by a model
 that wrote none of the product, with a client and a ledger of its own. Its verdicts and its sorting of failures are model-labelled.
 The first two checks were scripts that are lost. [The third](#the-third-check-an-audit-that-stays) is [`audit/`](../audit/README.md),
-and [the fourth](#the-fourth-check-the-situations-that-the-audit-never-made) widened it.
+and [the fourth](#the-fourth-check-the-situations-that-the-audit-never-made) and [the fifth](#the-fifth-check-makers-the-book-and-run-proofs) widened it.
 
 ## What a client is promised
 
@@ -438,3 +438,87 @@ back an invalid block; reorganisations of over 135 blocks, so only the first und
 fails a read; a real full node, and so MWEB; one address that takes a provider's referrals, checks or places; a crowd of over 150; a search that misses 10,000 keys; the late
 height that passes unnoticed; two copies that trade at the same moment; long polls; the split between `spendable`, `waiting` and `offered`; paused quotes and
 cancellations that stop later items; the page; and every speed figure. Lost writes, clocks and cut lines come from the lab's own hooks.
+
+## The fifth check: makers, the book and run proofs
+
+The audit had last run whole before run proofs, shares of history, version 2 of the tables, a maker's chains of swaps, re-pricing and the new fetch of the book.
+A model that wrote none of those played every run again, with and without an upgrade from 5b2e521, and added three.
+
+### What is now promised, and where it is tested
+
+| Source | Promise | Run | Rules, new ones in bold |
+|---|---|---|---|
+| Market | One deposit serves 20 takers in its first block | `maker` | `acts_reach_their_ends` |
+| Market | A change or a withdrawal breaks no swap, and a taker who loses a race pays nothing | `maker`, all with traders | **`no_fee_is_paid_for_nothing`**, **`lost_races_cost_nothing`** |
+| Market | An old price lasts at most 15 s, and a taker keeps to its limit | The same | **`fills_have_a_recent_price`**, `fills_keep_to_the_limit` |
+| Market | No reorganisation overfills a quote, and splits keep to the budget | The same | **`quotes_are_not_overfilled`** |
+| Market | After a withdrawal's reply nothing more is signed | The same | **`withdrawn_quotes_sign_nothing`** |
+| Market | A failed swap is cancelled for no more than the preview allowed | The same | `fees_keep_to_the_preview` |
+| Market | A complete book has every offer, and a partial one hides no better row, beside two lying relays | `book` | **`books_hide_no_offer`** |
+| Promises 1 to 5 | All hold for nodes and wallets that catch up over run proofs, under kills, lies and reorganisations of proven blocks | `proofs` | All, and **`true_proofs_are_never_called_false`** |
+| Trading | An item that was signed here is exact. Otherwise only a spent remainder stays unknown | All with traders | **`own_items_are_exact`**, **`only_spent_remainders_stay_unknown`** |
+| Changelog | A node of the last release says `upgrade` and signs nothing, and its folder then opens whole | `book`, in an upgrade | `acts_reach_their_ends`, and all others |
+
+The first `proofs` tested nothing. Its blocks had 120 other transactions, whose ids are shorter than a proof, so the prover made none, though it logged "proved a run" for each span.
+The act now has 250, and is stuck unless a laptop's folder shows that it took a proof. A span then takes 25 to 35 s to prove.
+
+### Rules that were tightened
+
+| Rule | What it could not see | Now |
+|---|---|---|
+| `unknown_figures_have_reasons` | Any null token amount passed, since the wallet adds a stock sentence whenever it has one. And it read no item of an incomplete history | It reads those too. The two new rules on unknown amounts say *which* may be unknown, and one found 29 |
+| `complete_histories_are_whole` | It excused a restore with no honest provider if any provider had ever told any lie | The lie must be one that hides transactions from a search, told while no honest provider was at work |
+| `fills_keep_to_the_limit`, `fills_add_up` | Dry runs | They hold a preview to the same |
+| `fees_keep_to_the_preview` | The fees of failed swaps, and whatever changed after the reply | It counts both |
+
+Random damage now also hits runs and the marks of confirmed proofs.
+
+### What it found
+
+Each machine had 8 cores of its own, but for the run with seed 60000005. The player never stood still for more than 2 s. An arrow is an upgrade.
+
+| Commit | Seeds, less 60,000,000 | Runs | Findings |
+|---|---|---|---|
+| 7536894 | 1, 3 | All; `maker` had no bidder yet | 27, 28, 29 |
+| 5b2e521 → 7536894 | 2 | The 13 older ones | 29 |
+| 543fc9e | 5, 6, 7 | Acts of `maker` | 26 |
+| 5b2e521 → 543fc9e | 4 | `maker`, `book`, `proofs` | 26, 27 |
+| ba42871 | 8 | `proofs`, `old_folders`, and `book` with an upgrade | None |
+| 5163445, with proofs on by default | 11 | All | 26, 27, 29 |
+| 5b2e521 → 5163445 | 12 | All | 26 |
+| f1e1e93 | 1, 3 | `storm`, `proofs` | None |
+| 5b2e521 → f1e1e93 | 2 | `storm` | 30 |
+| a7f1079 | 4, 6, 7, 13 | `maker` three times, once with an upgrade and once in part; `twins`, `money` | None |
+| **1846aaa** | 21 | All | None, though 27, 28 and 30 are still there |
+| **5b2e521 → 1846aaa** | 22 | `storm`, `old_folders`, `twins`, `ring`, `money`, `book` | The same |
+
+No token balance, coin total or ledger hash was wrong, no invalid block was confirmed, and no acknowledged order was lost. In each upgrade the folders opened whole, and in each of `book` the old node said `upgrade`.
+
+| | Fault | What became of it |
+|---|---|---|
+| 26 | As a maker's last chain filled, a taker who had signed paid some hundred units to cancel, with both sides at work. That was 16 of 3,007 swaps, and most often when the maker bid | Fixed in a7f1079, and 0 of 2,431 since. The manual names two cases that remain |
+| 27 | A wallet that was restarted just after a catch-up over proofs gave a history whose block was 49 past its own sale, and called that offer `signed`. It gave `incomplete_from`, and was right within about 3 s. Promise 5 had no such limit | **Not changed.** The promise now states the limit. `final_transfers_are_listed` is left as it was, and failed in three of seven `proofs` runs |
+| 28 | A node that started 13 ms after a reorganisation of 8 blocks reached the full node confirmed the old fork for 0.1 s, before any provider had signed the new one. Promise 2 allowed nothing for blocks from before a start | No node could know, and the promise now speaks of signed blocks. The record does not say when a provider signs, so `served_nodes_are_current` is left as it was |
+| 29 | When a dissent moved a synced node's shown block back by one, a restored wallet's token amounts turned unknown "until the node is synced" | Fixed in 4ef3ba7, but for a node that is synced below its wallet's block after a restart |
+| 30 | A restored copy whose search was 4 blocks behind had the right coin total at its block, but `spendable` was 143,142 too high in one reply. It counted receipts from those blocks, and not yet another copy's payment in them | **Open.** `late_restores_count_no_spent_coin` is left as it was |
+
+The log's "proved a run" is also written for a span that got no proof, and again after each restart. That breaks no promise.
+
+### Rules and acts that changed after they failed
+
+| Change | Why |
+|---|---|
+| `payments_rest_on_nothing_replaceable` no longer covers offers. `lost_races_cost_nothing` does | The manual now lets an offer rest on an unconfirmed swap, if losing it is free |
+| `restores_sign_nothing_early` allows a new search after a gap that pruning left, if nothing is signed during it | A wallet now closes that gap by itself |
+| `events_tell_the_history` accepts event 0 from a wallet with no items | No earlier act had an empty wallet |
+| A node that an act keeps on the older build is not on trial until it upgrades, and the later fees of an order belong to the build that placed it | Both blamed the new build for 5b2e521's answers |
+| `backups_revive_no_quotes` accepts an item that carries on a quote which was posted after the restore | A quote whose last fill fails now returns as a new item |
+| `fees_keep_to_the_preview` and `fills_have_a_recent_price` take no item for new that the history already listed | An old folder took an offer again and got its earlier, bumped item. A rescanned wallet repeated its quotes' keys |
+| `only_spent_remainders_stay_unknown` needs a confirmed balance from before the history, and not just one after it | It held a history to the rule 6 ms before its node was synced |
+
+Other models read these changes and [found them sound](review-of-fixes.md), but for the fourth and the last, which nobody else has read.
+
+### What it does not cover
+
+A false proof, which only the model can make; proofs of full size; old history from relays' shares, since no run has an era; a maker or a taker that cheats; 252 swaps in one block;
+a change of a quote's amount, a least fee rate, and splitting or merging by hand; a full book; routers and hole punching. The last check's list still stands too.
