@@ -349,3 +349,22 @@ proptest! {
         trade_beside_a_copy(&[HONEST, [3; 32]][..honest], moves.into_iter().zip(fates));
     }
 }
+
+#[test]
+fn a_stalled_swap_is_not_expected_once_the_other_side_has_put_its_coins_into_another() {
+    use Move::*;
+    let paid = [(SendCoin, 2, 6), (SendTokens, 2, 1), (SendTokens, 0, 1), (Deposit, 2, 2)];
+    let swaps = [(Swap(Side::Buy), 2, 120), (Swap(Side::Sell), 2, 120)];
+    let moves = [&paid[..], &[(Stall, 1, 33), (Mine, 0, 1)], &swaps, &[(Sync, 1, 1)]].concat();
+    trade_beside_a_copy(&[HONEST], moves.into_iter().map(|it| (it, (Fate::Replay, 0))));
+}
+
+#[test]
+fn an_offer_two_steps_from_a_refused_swap_costs_nothing() {
+    use Move::*;
+    let bought = [(Deposit, 0, 1), (Sell, 0, 1), (Swap(Side::Buy), 0, 33), (Mine, 0, 1)];
+    let built = [(SendTokens, 1, 1), (Reorganise, 0, 1), (Sell, 1, 1)];
+    let lost = [(Cancel, 0, 82), (Cancel, 1, 43), (Bump, 2, 97), (Reorganise, 0, 1), (Sync, 1, 1)];
+    let moves = [&bought[..], &built, &lost].concat();
+    trade_beside_a_copy(&[HONEST], moves.into_iter().map(|it| (it, (Fate::Replay, 0))));
+}

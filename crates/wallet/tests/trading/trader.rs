@@ -391,24 +391,34 @@ impl Trader {
         // Fees that are still to be paid are listed too.
         if coin.pending == Units(0) {
             // A swap that providers refuse is not expected, and so counts in no balance. Nor does
-            // its child: a swap that lacks a signature, or a payment that was to speed it up.
+            // anything built on it, at whatever remove.
             let is_refused = |item: &Activity| item.rejected.is_some() && item.kind != Kind::Send;
+            let swaps = || {
+                items
+                    .iter()
+                    .filter(|it| matches!(it.kind, Kind::Buy | Kind::Sell) && it.offer.is_none())
+            };
             let is_built_on_refused = |item: &Activity| {
-                let proposal =
-                    world.proposed.iter().find(|tx| Some(tx.compute_txid()) == item.txid);
-                proposal.iter().flat_map(|tx| &tx.input).any(|input| {
-                    let from = Some(input.previous_output.txid);
-                    let mut swaps = items.iter().filter(|it| {
-                        matches!(it.kind, Kind::Buy | Kind::Sell) && it.offer.is_none()
-                    });
-                    swaps.any(|parent| parent.txid == from && is_refused(parent))
-                })
+                let ancestors = item.txid.map_or_else(Vec::new, |it| world.proposed_ancestors(it));
+                swaps()
+                    .any(|it| is_refused(it) && it.txid.is_some_and(|it| ancestors.contains(&it)))
+            };
+            // Nor does a stalled swap, once the other side has put its coins into a later one.
+            let is_overtaken = |item: &Activity| {
+                let mut later = swaps().filter(|it| it.id > item.id && !is_refused(it));
+                item.state == State::Signed
+                    && later.any(|it| {
+                        item.txid.zip(it.txid).is_some_and(|(a, b)| world.are_rivals(a, b))
+                    })
             };
             let is_gone = |item: &Activity| {
                 item.block.is_none() && item.txid.is_some_and(|it| world.unexpected.contains(&it))
             };
             let is_expected = |item: &&Activity| {
-                !is_refused(item) && !is_built_on_refused(item) && !is_gone(item)
+                !(is_refused(item)
+                    || is_built_on_refused(item)
+                    || is_overtaken(item)
+                    || is_gone(item))
             };
             // An offer whose cancellation they refuse has paid for its opening, once that is mined.
             let opening = |item: &Activity| {

@@ -152,6 +152,30 @@ impl World {
         Ok(())
     }
 
+    fn proposed_inputs(&self, txid: Txid) -> Vec<bitcoin::OutPoint> {
+        let tx = self.proposed.iter().find(|tx| tx.compute_txid() == txid);
+        tx.iter().flat_map(|tx| &tx.input).map(|input| input.previous_output).collect()
+    }
+
+    pub fn proposed_ancestors(&self, txid: Txid) -> Vec<Txid> {
+        let mut found = vec![txid];
+        for next in 0.. {
+            let Some(&child) = found.get(next) else { break };
+            for from in self.proposed_inputs(child) {
+                if !found.contains(&from.txid) {
+                    found.push(from.txid);
+                }
+            }
+        }
+        found.split_off(1)
+    }
+
+    /// Whether two transactions that wallets have signed spend the same output.
+    pub fn are_rivals(&self, first: Txid, second: Txid) -> bool {
+        let theirs = self.proposed_inputs(second);
+        self.proposed_inputs(first).iter().any(|from| theirs.contains(from))
+    }
+
     pub fn transaction(&self, txid: Txid) -> Option<&Transaction> {
         self.sent.iter().find(|tx| tx.compute_txid() == txid)
     }
