@@ -85,6 +85,7 @@ nodes gave 67 copies, and 116 at 600 times. The pool was charged at 8 ns a byte 
 | 0f7e480, every family | 104,000 runs | 18 |
 | 2925737, every family | 60,000 runs | 1 |
 | ff8a91a, every family | 100,800 runs, from 41,000,000: 6,720 in each of 15 families, with 16.5 million replies checked | 2 |
+| 061cc2c, every family | 28,000 runs, from 59,200,000 and 59,300,000: 1,400 in each of 20 families, with 4.3 million replies checked | 1, in `market` 59200447: the lab took the opening of an offer for a swap |
 
 No failure was a wrong balance, a lost swap or a panic.
 

@@ -173,9 +173,9 @@ pub struct Balance {
 pub struct TokenBalance {
     /// What the ledger holds for the wallet's addresses.
     pub total: Units,
-    /// What a payment or an offer can use now, the unconfirmed change of payments included.
+    /// What a payment can use now, the unconfirmed change of payments included.
     pub spendable: Units,
-    /// What a live swap can use now. That includes what unconfirmed swaps leave the wallet.
+    /// What a live swap or a new offer can use now. That includes what unconfirmed swaps leave the wallet.
     #[serde(default)]
     pub swappable: Units,
     /// Held up until an unconfirmed swap, cancellation or replacement is mined.
