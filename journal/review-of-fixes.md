@@ -187,3 +187,14 @@ A fourth model judged the later changes, and those that the third had left. It w
 - **Tables of version 2 (6dfd2df).** The reader takes version 1 for both kinds of table, and a missing trail reads as no proofs. A test opens and merges tables that release 5b2e521 wrote, and releases keep their pin. No fault was found.
 - **A long catch-up on a slow line (4dfb8d4).** A late batch of headers is taken once for each time-out, must extend the target, and is checked like any other. A node that is far behind still calls on providers when its blocks stop coming. No fault was found.
 - **A maker's full chain (a7f1079).** It only adds tests. A maker that says that a share has lapsed now keeps the taker's signature 3 s longer before the cancellation. The test of a full chain gives the providers' refusal by hand.
+
+## A fifth review of changed checks
+
+A fifth model read four late changes. It wrote none of them, ran nothing, and saw no record of the failing runs.
+
+| Change | Verdict |
+|---|---|
+| Wallet: `Trader::audit` leaves out an overtaken swap, and whatever rests on a refused one (dea27b7) | Sound. The old sum missed two rules of the wallet: the newest accepted rival leads, and a child loses with any ancestor. The equality is still exact, and the totals are still held to the chain. The first excuse is a little wider than its comment. Any shared input counts, and so does a later swap that has since died |
+| Lab: promise 5 takes no offer's opening for a swap (9f87ad6) | Promise 5 was not broken, since an opening is no swap, and sales are judged as before. But **it hides a small fault of the API**. `txid` is documented as the transaction that completes or cancels an item, and "an offer has none until then". The old check relied on that. An offer that stops with another item's cancellation names its opening, and so does a conflicted one. The wallet or that sentence should change. The excuse also holds in every state, even `final`. The return to `signed` is true, since the cancellation was another item's and lost |
+| Audit: the older build's answers, and the fees of its orders, don't count against the new build (707bbac, ee1cdeb) | Sound for answers. The excuse ends at each host's own upgrade, and what it covers is still counted apart. For fees it leaves **a small gap**: if the new build cancels a swap that the older one placed, that fee is excused too. Runs with no upgrade are as strict |
+| Audit: `only_spent_remainders_stay_unknown` needs an earlier confirmed balance (c99705b) | Sound. The rule is about a synced wallet, and a later balance can't show that it was one. Only histories from before a wallet's first balance are newly excused, and a test covers that |
