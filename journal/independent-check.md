@@ -516,7 +516,7 @@ The log's "proved a run" is also written for a span that got no proof, and again
 | `fees_keep_to_the_preview` and `fills_have_a_recent_price` take no item for new that the history already listed | An old folder took an offer again and got its earlier, bumped item. A rescanned wallet repeated its quotes' keys |
 | `only_spent_remainders_stay_unknown` needs a confirmed balance from before the history, and not just one after it | It held a history to the rule 6 ms before its node was synced |
 
-Other models read these changes and [found them sound](review-of-fixes.md), but for the fourth and the last, which nobody else has read.
+Other models read these changes and [found them sound](review-of-fixes.md), with one gap: if the new build cancels a swap that the old one placed, that fee is excused too.
 
 ### What it does not cover
 

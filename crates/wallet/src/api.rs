@@ -514,7 +514,8 @@ pub struct Activity {
     pub block: Option<BlockId>,
     /// Blocks on top of `block`.
     pub depth: Option<u32>,
-    /// The transaction that completes or cancels it. An offer has none until then.
+    /// The transaction that completes or cancels it. An offer has none until then, except that one
+    /// whose opening is being replaced, or has lost to a rival, names that opening.
     #[schema(value_type = Option<String>)]
     pub txid: Option<Txid>,
     /// The token leg. Null if a restore could not find it out.
