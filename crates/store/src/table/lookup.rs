@@ -111,11 +111,11 @@ impl<'a> Batch<'a> {
         for &(place, row) in likely[..count].iter().rev() {
             let at = self.open[place].1;
             let outpoint = &self.outpoints[at];
-            // A row with the right outpoint, weight and sum is sound. Any other may only look wrong.
+            // A row's own sum leaves out its weight, so only its page tells a creation from a damaged spend.
             let last_change =
                 match rows.get(row).filter(|row| row.weight == 1 && row.outpoint() == *outpoint) {
                     Some(row) => {
-                        table.pages.check_once(table.place_of(row))?;
+                        table.pages.read(table.place_of(row))?;
                         Some(Some(table.decode(row)?))
                     }
                     None => table.entry(outpoint)?,

@@ -227,9 +227,8 @@ impl Pages {
         pages_under(range).try_for_each(|page| self.check_page(seal, page)).map(|()| bytes)
     }
 
-    /// Checks the pages under a range of the body, unless that was done before. This is only for
-    /// bytes in which the reader can see later damage by itself.
-    #[inline(always)]
+    /// Checks the pages under a range of the body, unless that was done before. It finds damage
+    /// early, and vouches for no read.
     pub fn check_once(&self, range: Range<usize>) -> Result<()> {
         let Some(seal) = &self.seal else { return Ok(()) };
         let mut due = pages_under(range).filter(|&page| !seal.checked_body.get(page));

@@ -91,7 +91,7 @@ pub struct Row {
     txid: [u8; 32],
     vout: U32,
     entry: [u8; Entry::BYTES],
-    /// It spares replay a check of the whole page for each row that it finds.
+    /// It guards the entry in a block's mapped rows, which have no pages.
     entry_sum: U32,
     pub weight: i8,
 }

@@ -331,3 +331,27 @@ fn replay_never_misses_an_entry_whose_mapped_row_is_misread() {
         }
     }
 }
+
+#[test]
+fn replay_never_revives_an_entry_whose_spend_is_misread_as_a_creation() {
+    let mut world = World::new(3, SMALL);
+    // The index must lie on other pages than the row, since those are checked for each block.
+    world.load = 400;
+    let first = world.grow(&world.genesis(), 20);
+    let main = world.grow(&first, SMALL.snapshot_blocks);
+    let root = tempfile::tempdir().unwrap();
+    let folder = Arc::new(Folder::open(root.path()).unwrap());
+    world.follow(&mut Store::open(folder.clone(), world.options.clone()).unwrap(), &main);
+    let path = root.path().join(folder.list().unwrap().pop().unwrap().name);
+    let store = Store::open(folder, world.options.clone()).unwrap();
+    let ledger = &world.block(main.id()).ledger;
+    let spent = *world.block(first.id()).ledger.keys().find(|it| !ledger.contains_key(it)).unwrap();
+    assert_eq!(store.read(|view| view.entry(&spent)).unwrap(), None);
+
+    let (bytes, key) = (std::fs::read(&path).unwrap(), bitcoin::consensus::serialize(&spent));
+    let weight = bytes.windows(key.len()).position(|it| it == key).unwrap() + 86;
+    assert_eq!(bytes[weight], 0xff);
+    let mut file = std::fs::File::options().write(true).open(&path).unwrap();
+    file.seek(SeekFrom::Start(weight as u64)).and_then(|_| file.write_all(&[1])).unwrap();
+    assert!(matches!(store.read(|view| view.entry(&spent)), Err(Error::Damaged { .. })));
+}
