@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use kestrel_chain::BlockHash;
+
 use crate::abandoned::Abandoned;
 use crate::disk::{Disk, discard, is_unreadable};
 use crate::error::{During, Error, Result};
@@ -11,7 +13,7 @@ use crate::release::Pin;
 use crate::table::{Draft, Span, SumKind, Table};
 
 /// A durable table, named by the block that it leads to.
-pub const SNAPSHOT_SUFFIX: &str = ".table";
+const SNAPSHOT_SUFFIX: &str = ".table";
 /// A table that is being written, or that only this process will read.
 pub const SCRATCH_SUFFIX: &str = ".scratch";
 pub const RELEASE_PREFIX: &str = "release-";
@@ -22,7 +24,7 @@ pub const DAMAGED_SUFFIX: &str = ".damaged";
 /// Whether a file decides where the ledger resumes: a snapshot, a part of either log, or a note
 /// of an abandoned branch.
 pub fn is_ledger_file(name: &str) -> bool {
-    name.ends_with(SNAPSHOT_SUFFIX)
+    snapshot_height(name).is_some()
         || is_release_file(name)
         || crate::log::parse_name(name).is_some()
         || crate::LoggedRun::parse(name).is_some()
@@ -30,7 +32,13 @@ pub fn is_ledger_file(name: &str) -> bool {
 }
 
 pub fn is_release_file(name: &str) -> bool {
-    name.starts_with(RELEASE_PREFIX) && name.ends_with(RELEASE_SUFFIX)
+    Pin::in_name(name, RELEASE_PREFIX).is_some_and(|(_, rest)| rest == RELEASE_SUFFIX)
+}
+
+/// The height that a durable table leads to, if this is the name of one. The folder may also hold the user's files.
+pub fn snapshot_height(name: &str) -> Option<u32> {
+    let (height, rest) = name.strip_suffix(SNAPSHOT_SUFFIX)?.split_once('-')?;
+    rest.split_once('-')?.0.parse::<BlockHash>().ok().and(height.parse().ok())
 }
 
 /// What the durable table with this span is called.
@@ -95,11 +103,10 @@ impl Files {
 
     /// Removes the durable tables that `unwanted` picks by their last block's height and their name.
     pub fn retire_if(&self, unwanted: impl Fn(u32, &str) -> bool) {
-        let leads_to =
-            |name: &str| name.strip_suffix(SNAPSHOT_SUFFIX)?.split_once('-')?.0.parse().ok();
         let files = self.disk.list().unwrap_or_default();
         let names = files.iter().map(|file| file.name.as_str());
-        let picked = names.filter(|name| leads_to(name).is_some_and(|at| unwanted(at, name)));
+        let picked =
+            names.filter(|name| snapshot_height(name).is_some_and(|at| unwanted(at, name)));
         picked.for_each(|name| self.retire(name));
     }
 

@@ -12,10 +12,10 @@ use kestrel_chain::{BlockId, Chain, Checkpoint, Params};
 use crate::abandoned::Abandoned;
 use crate::disk::discard;
 use crate::error::{During, Error, Result};
-use crate::files::{Files, RELEASE_PREFIX, SCRATCH_SUFFIX, SNAPSHOT_SUFFIX, is_release_file};
+use crate::files::{Files, RELEASE_PREFIX, SCRATCH_SUFFIX, is_release_file, snapshot_height};
 use crate::layer::Layer;
 use crate::limits::{ANCESTOR_BLOCKS, Limits};
-use crate::release::{Release, sweep_steps};
+use crate::release::{Pin, Refutation, Release, sweep_steps};
 use crate::view::{holds_block, read_headers};
 
 /// The layers of a snapshot, from a whole ledger up.
@@ -51,15 +51,22 @@ pub fn resume(
             .iter()
             .find(|layer| layer.file_name().is_some_and(|name| files.is_pinned(name)))
             .cloned();
-        let usable: Vec<_> = tables.iter().filter(|it| !is_abandoned(it)).cloned().collect();
-        let stacks = snapshots(genesis, &usable);
+        let mut usable: Vec<_> = tables.iter().filter(|it| !is_abandoned(it)).cloned().collect();
+        let mut stacks = snapshots(genesis, &usable);
+        let refutation = release.as_ref().and_then(|it| Refutation::find(it, &stacks, &tables));
+        if let Some(refutation) = &refutation {
+            refutation.carry_out(files);
+            usable.retain(|layer| !refutation.covers(layer));
+            stacks = snapshots(genesis, &usable);
+        }
         let newest = stacks.iter().find_map(|layers| {
             let block = top(layers).id;
             (block == genesis.span().to.id || acceptable(block)).then_some(())?;
             Some((layers, chain_at(params, &genesis.span().to, layers).ok()?))
         });
         let on_release = newest.as_ref().zip(release.as_ref()).is_some_and(|((layers, _), it)| {
-            !is_abandoned(it) && holds_block(layers, it.span().to.id).unwrap_or(false)
+            usable.iter().any(|layer| Arc::ptr_eq(layer, it))
+                && holds_block(layers, it.span().to.id).unwrap_or(false)
         });
         let damaged: Vec<_> = tables.extract_if(.., |layer| layer.is_damaged()).collect();
         if !damaged.is_empty() {
@@ -119,16 +126,15 @@ fn open_tables(
         let name = &file.name;
         let is_release = is_release_file(name);
         // What is left of a partial or damaged snapshot from an older release.
-        let outdated = name.starts_with(RELEASE_PREFIX)
-            && !is_release
-            && files.pin.is_none_or(|pin| !name.starts_with(&pin.file_name()));
+        let outdated = !is_release
+            && Pin::in_name(name, RELEASE_PREFIX).is_some_and(|(pin, _)| Some(pin) != files.pin);
         if name.ends_with(SCRATCH_SUFFIX) || outdated {
             discard(&*files.disk, name);
         } else if condemned.contains(name) {
             files.condemn(name);
-        } else if is_release || name.ends_with(SNAPSHOT_SUFFIX) {
+        } else if is_release || snapshot_height(name).is_some() {
             let table = files.open(name).and_then(|table| {
-                let pin = table.pages().hash().map(crate::Pin);
+                let pin = table.pages().hash().map(Pin);
                 if is_release && pin.is_none_or(|pin| pin.file_name() != *name) {
                     Err(Error::WrongPin { file: name.clone() })
                 } else if table.span().network != genesis.span().network {

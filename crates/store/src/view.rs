@@ -59,21 +59,13 @@ impl LedgerView {
 
     /// The lowest height from which [`LedgerView::replayed`] has every block.
     pub fn trail_start(&self) -> u32 {
-        let mut start = self.block().height;
-        for layer in self.layers().iter().rev() {
-            start = layer.trail_start();
-            if layer.span().from.is_none_or(|(from, _)| from.height + 1 < start) {
-                break;
-            }
-        }
-        start
+        trail_start(self.layers())
     }
 
     /// What the replay gave at this height. `None` above the view's block, and for the blocks under
     /// a snapshot that the node did not make itself.
     pub fn replayed(&self, height: u32) -> Result<Option<Replayed>> {
-        let layer = self.layers().iter().find(|layer| layer.span().height() >= height);
-        layer.map_or(Ok(None), |layer| layer.replayed(height))
+        replayed(self.layers(), height)
     }
 
     /// Whether `other` is at the same block with other contents, as after a false run proof.
@@ -219,6 +211,18 @@ fn live_rows(tables: &[&Table], key: u64) -> Result<Vec<(OutPoint, Entry)>> {
     }
     let live = totals.iter().filter(|(row, _)| row.key() == key && row.weight > 0);
     live.map(|(row, table)| Ok((row.outpoint(), table.decode(row)?))).collect()
+}
+
+pub(crate) fn trail_start(layers: &[Arc<Layer>]) -> u32 {
+    let has_gap_below = |layer: &&Arc<Layer>| {
+        layer.span().from.is_none_or(|(from, _)| from.height + 1 < layer.trail_start())
+    };
+    layers.iter().rfind(has_gap_below).unwrap_or(&layers[0]).trail_start()
+}
+
+pub(crate) fn replayed(layers: &[Arc<Layer>], height: u32) -> Result<Option<Replayed>> {
+    let layer = layers.iter().find(|layer| layer.span().height() >= height);
+    layer.map_or(Ok(None), |layer| layer.replayed(height))
 }
 
 /// Whether `block` is among the headers of these layers.

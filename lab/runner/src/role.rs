@@ -113,11 +113,19 @@ impl Role {
     /// Gives it the data folder that it has at time zero.
     pub fn install(&self, stage: &Stage) -> Result<()> {
         let folder = &self.launch.folder;
-        match stage.world.template(self.start) {
-            Some(template) => clone_tree(&template, folder),
-            None => std::fs::create_dir_all(folder),
-        }
-        .with_context(|| format!("cannot fill {}", folder.display()))
+        let release = self.launch.release_snapshot.as_ref().map(|_| stage.world.release_template());
+        let fill = || {
+            std::fs::create_dir_all(folder)?;
+            let templates = stage.world.template(self.start).into_iter().chain(release);
+            templates.map(|template| clone_tree(&template, folder)).try_for_each(|cloned| {
+                match cloned {
+                    // A template from after the release has it already.
+                    Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => Ok(()),
+                    cloned => cloned,
+                }
+            })
+        };
+        fill().with_context(|| format!("cannot fill {}", folder.display()))
     }
 
     pub fn backup(&self) -> PathBuf {

@@ -69,6 +69,8 @@ pub struct Prepared {
     pub has_proofs: bool,
 }
 
+pub const RELEASE_TEMPLATE: &str = "installed";
+
 pub fn template_name(age: u32) -> String {
     format!("age-{age}")
 }
@@ -158,6 +160,11 @@ impl Prepared {
 
     pub fn release_snapshot(&self) -> PathBuf {
         self.folder.join(RELEASE_FILE)
+    }
+
+    /// A data folder that holds only the release. Hosts link to its copy, and so need none of their own.
+    pub fn release_template(&self) -> PathBuf {
+        self.folder.join(RELEASE_TEMPLATE)
     }
 
     /// The network file, with a roster that no run uses.

@@ -1,6 +1,7 @@
 //! Release snapshots: the whole ledger and every header at one block, as one pinned table.
 
 mod download;
+mod refutation;
 mod undo;
 
 use std::fmt;
@@ -12,14 +13,16 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Checkpoint};
 use kestrel_ledger::LedgerHash;
+use same_file::is_same_file;
 use serde::{Deserialize, Serialize};
 
 pub use download::{Download, Piece};
+pub use refutation::{Refutation, discard_ledger};
 pub use undo::{Stage, Undo, UndoStep, sweep_steps};
 
-use crate::disk::{Disk, Folder, discard};
+use crate::disk::{Disk, Folder, discard, publish};
 use crate::error::{During, Error, Result};
-use crate::files::{DAMAGED_SUFFIX, RELEASE_PREFIX, RELEASE_SUFFIX};
+use crate::files::{DAMAGED_SUFFIX, RELEASE_PREFIX, RELEASE_SUFFIX, SCRATCH_SUFFIX};
 use crate::layer::{Layer, combine};
 use crate::limits::PIECE_BYTES;
 use crate::table::{Draft, SumKind, Table};
@@ -39,18 +42,43 @@ impl Pin {
         format!("{}{DAMAGED_SUFFIX}", self.file_name())
     }
 
-    /// Puts the snapshot that came with the release into a store's folder, as a hard link where
-    /// the file system allows. It does nothing if that was done before, even if the file proved damaged.
+    /// The pin that follows `prefix` in a file's name, and the rest of the name.
+    pub fn in_name<'a>(name: &'a str, prefix: &str) -> Option<(Pin, &'a str)> {
+        let (pin, rest) = name.strip_prefix(prefix)?.split_at_checked(2 * size_of::<Pin>())?;
+        Some((pin.parse().ok()?, rest))
+    }
+
+    /// Copies the snapshot that came with the release into a store's folder. The shipped file is the
+    /// user's, who may write the next release over it. This does nothing if it was done before, even
+    /// if the file proved damaged.
     pub fn install(&self, shipped: &Path, folder: &Folder) -> io::Result<()> {
         let name = self.file_name();
         let target = folder.path().join(&name);
-        if target.exists() || folder.path().join(self.damaged_name()).exists() {
+        let is_installed = match target.try_exists()? {
+            // Earlier releases made a hard link.
+            true => {
+                !is_same_file(shipped, &target)?
+                    || shipped.canonicalize()? == target.canonicalize()?
+            }
+            false => folder.path().join(self.damaged_name()).try_exists()?,
+        };
+        if is_installed {
             return Ok(());
         }
-        if std::fs::hard_link(shipped.canonicalize()?, &target).is_ok() {
-            return Ok(());
+        // A damaged file is taken for its good pieces, but another release has none.
+        let bytes = crate::map_file(shipped)?;
+        let opened =
+            Release::from_bytes(&shipped.display().to_string(), bytes.clone(), Some(*self));
+        if let Err(error @ Error::WrongPin { .. }) = opened {
+            return Err(io::Error::other(error));
         }
-        crate::replace_file(folder, &name, &crate::map_file(shipped)?)
+        let draft = format!("{name}{SCRATCH_SUFFIX}");
+        let copy = || {
+            let mut file = folder.create(&draft)?;
+            file.append(&bytes)?;
+            publish(folder, file, &draft, &name)
+        };
+        copy().inspect_err(|_| discard(folder, &draft))
     }
 
     /// Installs the shipped file in place of a lost or damaged copy, if every byte of it is right.
@@ -105,13 +133,23 @@ impl Release {
         }
         let (newest, undo_name) = (Stage::from(view), Release::undo_file_name(name));
         let stages: Vec<_> = std::iter::once(&newest).chain(earlier).collect();
-        let steps = match earlier {
-            [] => Vec::new(),
-            _ => undo::write_steps(&stages, disk, &undo_name)?,
+        let drafts = [name, &undo_name].map(|name| format!("{name}.draft"));
+        // The files of the last release stay until both of the next one's are safe on the disk.
+        let write = || {
+            let steps = match earlier {
+                [] => Vec::new(),
+                _ => undo::write_steps(&stages, disk, &drafts[1])?,
+            };
+            let ((span, source), annex) = (combine(view.layers())?, undo::encode_steps(&steps));
+            let draft = Draft { kind: SumKind::Secure, span, source, annex };
+            draft.write(disk, &drafts[0])?.sync().during("save", name)?;
+            disk.rename(&drafts[0], name).during("save", name)?;
+            if !steps.is_empty() {
+                disk.rename(&drafts[1], &undo_name).during("save", &undo_name)?;
+            }
+            disk.sync_names().during("save", name)
         };
-        let ((span, source), annex) = (combine(view.layers())?, undo::encode_steps(&steps));
-        let draft = Draft { kind: SumKind::Secure, span, source, annex };
-        draft.save(disk, &format!("{name}.draft"), name)?;
+        write().inspect_err(|_| drafts.iter().for_each(|draft| discard(disk, draft)))?;
         Release::open(disk, name, None)
     }
 

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::download::piece_of;
 use super::{Download, Piece, Pin, Release};
 use crate::abandoned::Abandoned;
-use crate::disk::{Disk, discard, publish};
+use crate::disk::{Disk, discard};
 use crate::error::{During, Error, Result};
 use crate::files::{DAMAGED_SUFFIX, SCRATCH_SUFFIX, snapshot_name};
 use crate::layer::{Layer, joined_span};
@@ -85,21 +85,21 @@ impl Stage {
 
 /// Writes the steps between these stages, newest first, one after another into the file `name`.
 pub(super) fn write_steps(stages: &[&Stage], disk: &dyn Disk, name: &str) -> Result<Vec<UndoStep>> {
-    let (draft, part) = (format!("{name}.draft"), format!("{name}.part"));
+    let part = format!("{name}.part");
     let write = || {
-        let (mut file, mut steps) = (disk.create(&draft).during("create", &draft)?, Vec::new());
+        let (mut file, mut steps) = (disk.create(name).during("create", name)?, Vec::new());
         for pair in stages.windows(2) {
             pair[0].write_step(pair[1], disk, &part)?;
             let step = Table::open(&part, disk.map(&part).during("read", &part)?)?;
             step.scrub()?;
-            file.append(step.pages().raw()).during("write", &draft)?;
+            file.append(step.pages().raw()).during("write", name)?;
             let pin = Pin(step.pages().hash().expect("it is a file"));
             steps.push(UndoStep { pin, bytes: step.bytes(), block: joined_span(&pair[1].0).to.id });
         }
-        publish(disk, file, &draft, name).during("save", name).map(|()| steps)
+        file.sync().during("save", name).map(|()| steps)
     };
     let steps = write();
-    [&draft, &part].into_iter().for_each(|name| discard(disk, name));
+    discard(disk, &part);
     steps
 }
 
@@ -108,7 +108,7 @@ pub fn sweep_steps(disk: &dyn Disk, release: &Release) {
     let wanted: Vec<_> = release.undo_steps().iter().map(UndoStep::file_name).collect();
     let names = disk.list().unwrap_or_default().into_iter().map(|file| file.name);
     names
-        .filter(|name| name.starts_with(STEP_PREFIX))
+        .filter(|name| Pin::in_name(name, STEP_PREFIX).is_some())
         .filter(|name| !wanted.iter().any(|step| name.starts_with(step)))
         .for_each(|name| discard(disk, &name));
 }

@@ -3,6 +3,7 @@
 mod below_release;
 mod bundle_log;
 mod damage;
+mod false_release;
 mod format;
 mod journal;
 mod power;

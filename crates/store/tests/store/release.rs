@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_store::{
-    Disk, Download, Error, MemoryDisk, PIECE_BYTES, Piece, Pin, Release, Result, replace_file,
+    Disk, Download, Error, Folder, MemoryDisk, PIECE_BYTES, Piece, Pin, Release, Result, Stage,
+    replace_file,
 };
 
 use crate::world::{SMALL, World, names};
@@ -162,4 +163,51 @@ fn own_state_that_does_not_build_on_the_release_gives_way_once_it_has_less_work(
     drop(world.synced(&disk, &dead));
     world.ship(&live, &disk);
     assert_eq!(world.open(&disk).chain(), &live);
+}
+
+#[test]
+fn writing_over_the_shipped_file_leaves_the_installed_release_alone() {
+    let mut world = World::new(2, SMALL);
+    let main = world.grow(&world.genesis(), 15);
+    let (pin, bytes) = world.release(&main);
+    // Release 7457b59 installed a hard link.
+    for was_linked in [false, true] {
+        let root = tempfile::tempdir().unwrap();
+        let (shipped, folder) =
+            (root.path().join("release.snapshot"), Folder::open(root.path().join("node")).unwrap());
+        let installed = folder.path().join(pin.file_name());
+        std::fs::write(&shipped, &bytes).unwrap();
+        if was_linked {
+            std::fs::hard_link(&shipped, &installed).unwrap();
+        }
+        pin.install(&shipped, &folder).unwrap();
+        std::fs::write(&shipped, b"the next release").unwrap();
+        assert!(std::fs::read(&installed).unwrap() == bytes, "was linked: {was_linked}");
+    }
+}
+
+#[test]
+fn a_build_that_dies_while_it_writes_leaves_the_last_release_whole() {
+    let mut world = World::new(2, SMALL);
+    let main = world.grow(&world.genesis(), 30);
+    let view =
+        |height| world.synced(&MemoryDisk::new(), main.ancestor(height).unwrap()).view().clone();
+    let build = |disk: &MemoryDisk, height: u32| {
+        Release::build_undoable(&view(height), &[Stage::from(&view(height - 5))], disk, "out")
+    };
+    let before = MemoryDisk::new();
+    let last = build(&before, 20).unwrap();
+    let mut cuts_between_renames = 0;
+    for cut in 0.. {
+        let disk = before.fork();
+        disk.fail_after(cut);
+        if build(&disk, 30).is_ok() {
+            break;
+        }
+        let left = Release::open(&disk, "out", None).unwrap();
+        let is_whole = left.verify_undo("out.undo", &disk.map("out.undo").unwrap()).is_ok();
+        assert!(is_whole || left.pin() != last.pin(), "cut at {cut}");
+        cuts_between_renames += usize::from(!is_whole);
+    }
+    assert_eq!(cuts_between_renames, 1);
 }

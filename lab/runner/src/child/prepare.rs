@@ -20,7 +20,9 @@ use kestrel_worker::{CheckedRun, Runs};
 use super::proofs::prove_all;
 use super::{hear, tell};
 use crate::folders::clone_tree;
-use crate::world::{FACTS_FILE, Facts, NETWORK_FILE, Proofs, RELEASE_FILE, Recipe, template_name};
+use crate::world::{
+    FACTS_FILE, Facts, NETWORK_FILE, Proofs, RELEASE_FILE, RELEASE_TEMPLATE, Recipe, template_name,
+};
 use crate::{process, product};
 
 /// Changes kept in memory while the ledger is fanned out.
@@ -151,6 +153,7 @@ fn replay(
             let (pin, folder) = (release.pin(), Folder::open(scratch.path().join("new"))?);
             pinned = Some(Pinned { hash: pin.0, bytes: release.bytes(), block: release.block() });
             pin.install(&out.join(RELEASE_FILE), &folder)?;
+            clone_tree(folder.path(), &out.join(RELEASE_TEMPLATE))?;
             replica = Replica::open(
                 folder.path().into(),
                 Options { pin: Some(pin), ..options.clone() },

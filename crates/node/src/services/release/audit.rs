@@ -7,12 +7,12 @@ use kestrel_chain::{BlockId, TokenBlock};
 use kestrel_ledger::Delta;
 use kestrel_network::Network;
 use kestrel_protocol::HistoryPolicy;
-use kestrel_store::{
-    Disk, LedgerView, Limits, MemoryDisk, Pin, Release, Stage, Store, replace_file,
-};
+use kestrel_store::{Disk, LedgerView, Limits, MemoryDisk, Pin, Release, Stage, Store};
 use kestrel_worker::Observer;
 
+use super::verdict::Verdict;
 use crate::limits::{AUDIT_BUNDLE_BYTES, AUDIT_POLL, SNAPSHOT_RETRY};
+use crate::services::roster;
 use crate::{Config, Error, Handle, Hooks, Node, Setup, Transport, View, blocking, store_options};
 
 const REBUILT_FILE: &str = "rebuilt.snapshot";
@@ -38,13 +38,15 @@ struct Builder {
 }
 
 impl Audit {
-    /// Replays up to `block` in `folder`, which holds nothing else, to test the pin `claimed`.
+    /// Replays up to `block` in `folder`, which holds nothing else, to test the pin `claimed`. It starts
+    /// with the providers that the node of the data folder above that one has learnt of.
     pub fn start(
         folder: &Path,
         network: &Network,
         (block, claimed): (BlockId, Pin),
         hooks: Hooks,
     ) -> Result<Audit, Error> {
+        roster::inherit(folder);
         let config = Config::new(folder, Network { release: None, ..network.clone() });
         let history = HistoryPolicy { bytes: Some(AUDIT_BUNDLE_BYTES), ..config.history };
         let config = Config { history, run_proofs: false, ..config };
@@ -140,20 +142,16 @@ impl Observer for Builder {
 /// Refuses to start on a snapshot that was found false, and otherwise audits it if asked to.
 pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>, pin: Pin) -> Result<(), Error> {
     let (handle, disk) = (setup.handle(), setup.disk());
-    let verdict = disk.map(&verdict_file(pin)).ok();
-    match verdict.and_then(|text| str::from_utf8(&text).ok()?.parse::<Pin>().ok()) {
-        Some(found) if found != pin => return Err(Error::FalseRelease { pin, found }),
-        None if handle.config().verify_release => {
-            setup.spawn(in_background(handle, disk, transport, pin))
-        }
-        _ => {}
+    let is_due = match Verdict::read(&*disk, pin)? {
+        Some(Verdict::False { found }) => return Err(Error::FalseRelease { pin, found }),
+        Some(Verdict::True) => false,
+        Some(Verdict::Damaged) => true,
+        None => handle.config().verify_release,
+    };
+    if is_due {
+        setup.spawn(in_background(handle, disk, transport, pin));
     }
     Ok(())
-}
-
-/// Holds the pin that the replay gave.
-fn verdict_file(pin: Pin) -> String {
-    format!("audit-{pin}.verdict")
 }
 
 async fn in_background(
@@ -185,7 +183,7 @@ async fn in_background(
         }
         tokio::time::sleep(SNAPSHOT_RETRY).await;
     };
-    let save = move || replace_file(&*disk, &verdict_file(pin), format!("{found}\n").as_bytes());
+    let save = move || Verdict::save(&*disk, pin, found);
     if let Err(error) = blocking(save).await {
         tracing::warn!(%error, "cannot record the check of the release snapshot");
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_network::Release;
-use kestrel_protocol::{Callee, PeerId, ProviderId, Service, Target};
+use kestrel_protocol::{Callee, PeerId, ProviderId, Reason, Service, Target};
 use kestrel_store::{Disk, Download, Folder, Piece, Pin};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -62,11 +62,16 @@ async fn wait_until_worthwhile(handle: &Handle, disk: &dyn Disk, release: &Relea
         let height = ledger_height(handle);
         let behind = u64::from(release.block.height.saturating_sub(height.unwrap_or(0)));
         if behind == 0 {
-            // It is needed only to serve, or to fall back on. That is worth a few pieces.
-            if archive || Download::is_begun(disk, Pin(release.hash)) {
+            // It is needed only to serve, to fall back on, or to check the ledger against. That is worth
+            // a few pieces, or all of them to a node whose ledger others rely on or dispute.
+            let is_provider = handle.config().provider_key.is_some();
+            if archive || is_provider || Download::is_begun(disk, Pin(release.hash)) {
                 return;
             }
-            ledger_falls_below(handle, release.block.height).await;
+            tokio::select! {
+                () = ledger_falls_below(handle, release.block.height) => {}
+                _ = handle.wait_for(|view| view.reason == Reason::LedgerMismatch) => return,
+            }
         } else if !archive && (behind * MEAN_BUNDLE_BYTES > release.bytes || height == last_height)
         {
             // Replay is the longer way, or has stalled because nobody holds blocks so old.

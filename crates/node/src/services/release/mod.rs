@@ -4,6 +4,7 @@
 pub mod audit;
 mod fetch;
 mod undo;
+mod verdict;
 
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ use crate::{Error, Handle, Mail, Mailbox, Setup, Transport, blocking};
 
 pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<(), Error> {
     let handle = setup.handle();
+    verdict::leave_false_releases(&*setup.disk(), handle.network().release.map(|it| Pin(it.hash)))?;
     let Some(release) = handle.network().release else { return Ok(()) };
     let mailbox = setup.mailbox(Service::Snapshot);
     setup.spawn(serve(handle.clone(), setup.disk(), mailbox));

@@ -1,0 +1,117 @@
+//! A ledger that descends from a false release gives way to the pinned one.
+
+use kestrel_chain::Chain;
+use kestrel_ledger::Tokens;
+use kestrel_store::{Disk, MemoryDisk, Pin, Store, replace_file};
+
+use crate::world::{SMALL, World, names, release_of};
+
+#[derive(Clone, Copy)]
+enum Flaw {
+    /// The ledger hash covers a created entry.
+    InHash,
+    /// It does not cover what a spent entry held.
+    InEntries,
+}
+
+/// Applies the next block of `branch`, whatever the store holds.
+fn commit_next(world: &World, store: &mut Store, branch: &Chain, flaw: Option<Flaw>) {
+    let block = world.block(branch.ancestor(store.chain().height() + 1).unwrap().id());
+    let mut delta = (*block.delta).clone();
+    match flaw {
+        Some(Flaw::InHash) => delta.created[0].1.amount = Tokens(1),
+        Some(Flaw::InEntries) => delta.spent[0].1.amount = Tokens(1),
+        None => {}
+    }
+    store.commit(&block.chain, delta).unwrap();
+    store.run_tasks().unwrap();
+}
+
+fn ship_false(world: &mut World, main: &Chain, flaw: Flaw, disk: &MemoryDisk) -> Pin {
+    let mut builder = world.synced(&MemoryDisk::new(), main.ancestor(9).unwrap());
+    commit_next(world, &mut builder, main, Some(flaw));
+    let (pin, bytes) = release_of(builder.view()).unwrap();
+    replace_file(disk, &pin.file_name(), &bytes).unwrap();
+    world.options.pin = Some(pin);
+    pin
+}
+
+fn world() -> (World, Chain) {
+    let mut world = World::new(3, SMALL);
+    world.load = 30;
+    let main = world.grow(&world.genesis(), 80);
+    (world, main)
+}
+
+#[test]
+fn a_ledger_that_the_corrected_release_refutes_is_discarded() {
+    // By block 80 the node's own tables have absorbed the false release at block 10.
+    for own in [20, 80] {
+        for (flaw, corrected) in [
+            (Flaw::InHash, 10),
+            (Flaw::InHash, 15),
+            (Flaw::InHash, 5),
+            (Flaw::InEntries, 10),
+            (Flaw::InEntries, 5),
+        ] {
+            let ((mut world, main), disk) = (world(), MemoryDisk::new());
+            let false_pin = ship_false(&mut world, &main, flaw, &disk);
+            let mut store = world.open(&disk);
+            while store.chain().height() < own {
+                commit_next(&world, &mut store, &main, None);
+            }
+            drop(store);
+
+            world.ship(main.ancestor(corrected).unwrap(), &disk);
+            for cut in 0.. {
+                let disk = disk.fork();
+                disk.fail_after(cut);
+                let _ = Store::open(std::sync::Arc::new(disk.clone()), world.options.clone());
+                let is_done = disk.sync_names().is_ok();
+                disk.lose_power(cut);
+                let mut store = world.open(&disk);
+                assert_eq!(store.chain().height(), corrected, "{own}, cut at {cut}");
+                assert!(!names(&disk).contains(&false_pin.file_name()));
+                if is_done {
+                    world.follow(&mut store, &main);
+                    world.check(world.open(&disk).view()).unwrap();
+                    assert_eq!(world.open(&disk).chain(), &main);
+                    break;
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_ledger_that_was_replayed_from_the_genesis_outranks_a_false_release() {
+    let ((mut world, main), disk) = (world(), MemoryDisk::new());
+    drop(world.synced(&disk, &main));
+    ship_false(&mut world, &main, Flaw::InHash, &disk);
+    let store = world.open(&disk);
+    assert_eq!(store.chain(), &main);
+    world.check(store.view()).unwrap();
+}
+
+#[test]
+fn a_start_removes_no_file_that_the_node_did_not_name() {
+    let ((mut world, main), disk) = (world(), MemoryDisk::new());
+    let pin = world.ship(main.ancestor(10).unwrap(), &disk);
+    let download = disk.map(&pin.file_name()).unwrap();
+    let own = [
+        "release-0.2.snapshot",
+        "release-0.2.snapshot.undo",
+        "release-notes.txt",
+        "prices.table",
+        "2027-prices.table",
+        "undo-list.txt",
+    ];
+    own.iter().for_each(|name| replace_file(&disk, name, &download).unwrap());
+    let mut store = world.synced(&disk, &main);
+    let fork = world.grow(main.ancestor(3).unwrap(), 90);
+    world.follow(&mut store, &fork);
+    drop(world.open(&disk));
+    for name in own {
+        assert!(disk.map(name).is_ok_and(|kept| kept == download), "{name}");
+    }
+}
