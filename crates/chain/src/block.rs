@@ -2,6 +2,7 @@
 
 use bitcoin::block::Header;
 use bitcoin::consensus::deserialize;
+use bitcoin::{Block, BlockHash, TxOut};
 
 use crate::list::List;
 use crate::{Bundle, BundleError, Leaf, MAX_LEAVES, Reader, Tx, is_marked, tx};
@@ -10,6 +11,10 @@ const WITNESS_FLAG: u8 = 1;
 /// Litecoin sets this on a block's last transaction when an MWEB extension block follows it. The
 /// header's Merkle root covers nothing in the extension.
 const MWEB_FLAG: u8 = 8;
+/// How the first output of that transaction begins: a witness program of version 8, with the extension's hash.
+const MWEB_COMMITMENT: &[u8] = &[0x58, 0x20];
+/// How the coinbase's output with the hash of the witnesses begins (BIP 141).
+const WITNESS_COMMITMENT: &[u8] = &[0x6a, 0x24, 0xaa, 0x21, 0xa9, 0xed];
 
 /// A block's header, and all of its transactions without their witnesses.
 ///
@@ -39,6 +44,24 @@ impl RawBlock {
     }
 }
 
+/// Whether `hash` vouches for every byte of `raw`, so that no other copy of that block would pass.
+///
+/// A full node may hold an altered copy against the block itself. A block with an MWEB extension
+/// never passes, with the extension or without it, because Kestrel can't check one.
+pub fn is_exact_copy(raw: &[u8], hash: BlockHash, mark: u8) -> bool {
+    let Ok(block) = deserialize::<Block>(raw) else { return false };
+    let (Some(coinbase), Some(last)) = (block.txdata.first(), block.txdata.last()) else {
+        return false;
+    };
+    let starts = |output: &TxOut, prefix| output.script_pubkey.as_bytes().starts_with(prefix);
+    let has_witnesses = coinbase.input.iter().any(|input| !input.witness.is_empty());
+    let commits = |output| starts(output, WITNESS_COMMITMENT) && output.script_pubkey.len() >= 38;
+    Bundle::from_block(raw, mark).is_ok_and(|bundle| bundle.block_hash() == hash)
+        && block.check_witness_commitment()
+        && (has_witnesses || !coinbase.output.iter().any(commits))
+        && !last.output.first().is_some_and(|output| starts(output, MWEB_COMMITMENT))
+}
+
 fn read(raw: &[u8]) -> Result<(Header, List), BundleError> {
     use BundleError::{Malformed, TooLarge};
     let mut reader = Reader::new(raw);
@@ -51,6 +74,9 @@ fn read(raw: &[u8]) -> Result<(Header, List), BundleError> {
     let mut all = List::with_capacity(count, 0);
     let mut flags = 0;
     for _ in 0..count {
+        if flags & MWEB_FLAG != 0 {
+            return Err(Malformed);
+        }
         flags = strip(&mut reader, &mut all).ok_or(Malformed)?;
         all.check_size()?;
     }

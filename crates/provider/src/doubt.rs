@@ -4,7 +4,7 @@
 
 use bitcoin::hashes::Hash;
 use bytes::Bytes;
-use kestrel_chain::{BlockHash, BlockId, Bundle, Chain};
+use kestrel_chain::{BlockHash, BlockId, Chain, is_exact_copy};
 use kestrel_node::{Handle, Mail, Mailbox, Setup, blocking};
 use kestrel_protocol::{Callee, Event, ProviderId, Service};
 use tokio::task::JoinSet;
@@ -14,7 +14,7 @@ use crate::{BaseNode, RpcError, Submitted};
 
 pub fn attach(setup: &mut Setup, base: BaseNode) {
     let mailbox = setup.mailbox(Service::Blocks);
-    setup.spawn(serve_blocks(mailbox, base.clone()));
+    setup.spawn(serve_blocks(mailbox, base.clone(), setup.handle().network().mark));
 
     let judge = Judge { handle: setup.handle(), base };
     let mut events = judge.handle.events();
@@ -30,13 +30,13 @@ pub fn attach(setup: &mut Setup, base: BaseNode) {
 }
 
 /// One call at a time, so that callers can't keep the full node from serving new blocks.
-async fn serve_blocks(mut mailbox: Mailbox, base: BaseNode) {
+async fn serve_blocks(mut mailbox: Mailbox, base: BaseNode, mark: u8) {
     while let Some(mail) = mailbox.recv().await {
         let Mail::Call(call) = mail else { continue };
         let (Ok(hash), node) = (BlockHash::from_slice(&call.body), base.clone()) else { continue };
         let recent = move || {
             node.confirmations(hash).ok()?.filter(|depth| *depth <= SERVED_BLOCK_DEPTH)?;
-            node.raw_block(hash).ok()
+            node.raw_block(hash).ok().filter(|raw| is_exact_copy(raw, hash, mark))
         };
         if let Some(raw) = blocking(recent).await {
             call.answer(raw.into());
@@ -101,13 +101,8 @@ impl Judge {
         }
         while let Some(copy) = copies.join_next().await {
             let Ok(Some(raw)) = copy else { continue };
-            // Only the true list of transactions may count against a block.
             let (copy, mark) = (raw.clone(), self.handle.network().mark);
-            if !blocking(move || {
-                Bundle::from_block(&copy, mark).is_ok_and(|it| it.block_hash() == block.hash)
-            })
-            .await
-            {
+            if !blocking(move || is_exact_copy(&copy, block.hash, mark)).await {
                 continue;
             }
             match self.submit(raw.clone()).await? {

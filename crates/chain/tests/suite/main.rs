@@ -3,6 +3,7 @@
 mod blocks;
 mod bundles;
 mod compact;
+mod copies;
 mod headers;
 mod runs;
 mod slices;
