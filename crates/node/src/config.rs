@@ -66,8 +66,10 @@ impl Config {
         self.history.bytes.is_none()
     }
 
-    pub(crate) fn takes_proofs(&self) -> bool {
-        self.run_proofs && (!self.is_archive() || self.provider_key.is_some())
+    /// Whether the ledger may rest on run proofs. With a provider's key it may not, even outside the
+    /// roster, since the node may have to sign that ledger at any time.
+    pub(crate) fn replays_proofs(&self) -> bool {
+        self.run_proofs && !self.is_archive() && self.provider_key.is_none()
     }
 
     /// Listens where a provider's call back would arrive.

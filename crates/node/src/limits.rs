@@ -26,6 +26,8 @@ pub const DATAGRAMS_PER_BATCH: usize = 16;
 pub const QUIC_HEAD_START: Duration = Duration::from_millis(250);
 /// How many addresses are remembered at which TCP won.
 pub const TCP_ONLY_ADDRESSES: usize = 64;
+/// Over the next address of the same callee. A provider has up to eight, its own and the roster's.
+pub const ADDRESS_HEAD_START: Duration = Duration::from_millis(500);
 /// For a name look-up, and for the whole handshake at one address.
 pub const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// For a caller's TLS handshake.

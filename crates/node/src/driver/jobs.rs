@@ -72,9 +72,8 @@ impl Ledger {
             Resumed { block: store.view().block().into(), ledger_hash: store.ledger_hash() };
         handle.0.storage.send_modify(|storage| storage.resumed = Some(resumed));
         let log = BundleLog::open(disk.clone(), config.history.bytes)?;
-        let replays_proofs = config.takes_proofs() && config.provider_key.is_none();
         let runs = RunLog::open(disk.clone())?;
-        let runs = Runs::new(runs, network.mark, replays_proofs);
+        let runs = Runs::new(runs, network.mark, config.replays_proofs());
         let (worker, resume) = Worker::open_with(
             store,
             log,

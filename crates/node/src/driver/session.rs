@@ -69,7 +69,8 @@ impl Session {
             upload_rate: config.upload_rate,
             max_inbound: config.max_inbound,
             seed: random()?,
-            takes_proofs: config.takes_proofs(),
+            // A provider replays no runs, and takes proven ones only to serve them.
+            takes_proofs: if is_provider { config.run_proofs } else { config.replays_proofs() },
             proves: config.prover.is_some(),
             history: kestrel_protocol::HistoryPolicy {
                 key: super::share_key::load(&*driver.disk)?,

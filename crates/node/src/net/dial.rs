@@ -8,6 +8,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use kestrel_network::{Endpoint, is_public};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -16,7 +18,7 @@ use super::Secured;
 use super::quic::Quic;
 use super::tls::{self, Keys};
 use crate::Transport;
-use crate::limits::{DIAL_TIMEOUT, QUIC_HEAD_START, TCP_ONLY_ADDRESSES};
+use crate::limits::{ADDRESS_HEAD_START, DIAL_TIMEOUT, QUIC_HEAD_START, TCP_ONLY_ADDRESSES};
 
 /// Whom to call.
 pub struct Route {
@@ -76,29 +78,22 @@ impl Dialler {
         Self { transport, quic, fallbacks: RefCell::default() }
     }
 
-    /// Tries the endpoints in turn.
+    /// Tries the endpoints in their order, without waiting long for any.
     pub async fn dial(&self, route: &Route) -> io::Result<Secured> {
-        let mut failure = io::Error::other("it has no address that this network allows");
-        for endpoint in &route.endpoints {
-            let addresses = resolve(endpoint).await.unwrap_or_else(|error| {
-                failure = error;
-                Vec::new()
-            });
-            // A provider chooses its own address, and must not be able to aim nodes at their home networks.
-            for mut address in
-                addresses.into_iter().filter(|address| route.private || is_public(address.ip()))
-            {
-                address.set_ip(address.ip().to_canonical());
-                let attempt = timeout(DIAL_TIMEOUT, self.call(address, route));
-                match attempt.await.unwrap_or_else(|late| Err(late.into())) {
-                    Ok(secured) => return Ok(secured),
-                    Err(error) => {
-                        failure = io::Error::new(error.kind(), format!("{address}: {error}"))
-                    }
-                }
-            }
-        }
-        Err(failure)
+        first_success(route.endpoints.iter().map(|endpoint| self.dial_endpoint(endpoint, route)))
+            .await
+    }
+
+    async fn dial_endpoint(&self, endpoint: &Endpoint, route: &Route) -> io::Result<Secured> {
+        let attempt = async |mut address: SocketAddr| {
+            address.set_ip(address.ip().to_canonical());
+            let outcome = timeout(DIAL_TIMEOUT, self.call(address, route)).await;
+            let outcome = outcome.unwrap_or_else(|late| Err(late.into()));
+            outcome.map_err(|error| io::Error::new(error.kind(), format!("{address}: {error}")))
+        };
+        // A provider chooses its own address, and must not be able to aim nodes at their home networks.
+        let is_allowed = |address: &SocketAddr| route.private || is_public(address.ip());
+        first_success(resolve(endpoint).await?.into_iter().filter(is_allowed).map(attempt)).await
     }
 
     async fn call(&self, address: SocketAddr, route: &Route) -> io::Result<Secured> {
@@ -114,6 +109,28 @@ impl Dialler {
                 self.fallbacks.borrow_mut().note(address, secured.link.transport);
                 Ok(secured)
             }
+        }
+    }
+}
+
+/// Starts each attempt when another has failed, or [`ADDRESS_HEAD_START`] after the one before it.
+/// An address that drops packets fails only by its time-out, and the whole dial has little longer.
+async fn first_success<T, F: Future<Output = io::Result<T>>>(
+    attempts: impl Iterator<Item = F>,
+) -> io::Result<T> {
+    let (mut waiting, mut running) = (attempts.peekable(), FuturesUnordered::new());
+    let mut failure = io::Error::other("it has no address that this network allows");
+    loop {
+        running.extend(waiting.next());
+        let outcome = match waiting.peek() {
+            Some(_) => timeout(ADDRESS_HEAD_START, running.next()).await,
+            None => Ok(running.next().await),
+        };
+        match outcome {
+            Ok(Some(Ok(success))) => return Ok(success),
+            Ok(Some(Err(error))) => failure = error,
+            Ok(None) => return Err(failure),
+            Err(_) => {}
         }
     }
 }
@@ -189,6 +206,35 @@ mod tests {
             let took = began.elapsed().as_millis() as u64;
             assert_eq!((took, outcome.map_err(|error| error.kind())), wanted);
         }
+    }
+
+    /// Drops every packet, except to port 9, where it notes the time and refuses.
+    struct Silent(std::sync::Mutex<Option<Instant>>);
+
+    impl Transport for Silent {
+        fn dial(&self, address: SocketAddr) -> crate::Dialling {
+            if address.port() != 9 {
+                return Box::pin(std::future::pending());
+            }
+            *self.0.lock().unwrap() = Some(Instant::now());
+            Box::pin(async { Err(ConnectionRefused.into()) })
+        }
+
+        fn accepted(&self, socket: tokio::net::TcpStream) -> io::Result<crate::Stream> {
+            crate::Tcp.accepted(socket)
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_last_of_eight_addresses_is_tried_in_time_though_the_others_are_silent() {
+        let transport = Arc::new(Silent(None.into()));
+        let endpoints =
+            (2..=9).map(|port| SocketAddr::from(([127, 0, 0, 1], port)).into()).collect();
+        let route = Route { endpoints, keys: Keys::default(), over: Over::Tcp, private: true };
+        let began = Instant::now();
+        assert!(Dialler::new(transport.clone(), None).dial(&route).await.is_err());
+        let tried_after = transport.0.lock().unwrap().unwrap() - began;
+        assert!(tried_after < DIAL_TIMEOUT, "{tried_after:?}");
     }
 
     #[test]

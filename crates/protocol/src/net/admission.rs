@@ -86,21 +86,23 @@ pub(crate) struct Applicant {
 /// The places that a relay or a provider has for callers that stay.
 pub(crate) struct Members {
     places: usize,
+    /// The operator has set that number, so a relay goes over it for nobody.
+    is_capped: bool,
     /// On a provider, the places that other providers have beside those. `None` on a relay.
     provider_places: Option<usize>,
     by_seat: [Shares<PeerId>; 4],
 }
 
 impl Members {
-    pub fn of_relay(places: usize) -> Self {
-        Self { places, provider_places: None, by_seat: Default::default() }
+    pub fn of_relay(places: usize, is_capped: bool) -> Self {
+        Self { places, is_capped, provider_places: None, by_seat: Default::default() }
     }
 
     /// `None` on a lite node, which has no places until it has been called.
     pub fn of_provider(config: &Config) -> Option<Self> {
         matches!(config.role, Role::Provider { .. }).then(|| Self {
             provider_places: Some(2 * config.rules.roster.len()),
-            ..Self::of_relay(config.max_inbound.unwrap_or(PROVIDER_MEMBERS))
+            ..Self::of_relay(config.max_inbound.unwrap_or(PROVIDER_MEMBERS), true)
         })
     }
 
@@ -204,6 +206,7 @@ impl Members {
     /// A relay keeps a third of its places for relays, whose links hold the swarm together. Guests get
     /// what the others leave free, but always a few, so that the relay has someone to introduce.
     fn places_for(&self, seat: Seat, needy: Option<u8>) -> usize {
+        let needy = needy.filter(|_| !self.is_capped);
         let stretch = needy.map_or(1, |has| (NEEDY_STRETCH / (usize::from(has) + 1)).max(1));
         let (places, third) = (self.places, self.places / 3);
         match (self.provider_places, seat) {
@@ -215,7 +218,31 @@ impl Members {
             (None, Seat::Leaf) => stretch * (places - third),
             (None, Seat::Guest) => {
                 let free = places.saturating_sub(self.count(Seat::Leaf) + self.count(Seat::Relay));
-                free.min(third).max(places.div_ceil(8))
+                free.min(third).max(if self.is_capped { free.min(1) } else { places.div_ceil(8) })
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_relay_keeps_to_the_cap_that_its_operator_has_set() {
+        for cap in [0, 1, 3, 10] {
+            let mut members = Members::of_relay(cap, true);
+            for (number, seat) in
+                (0..120).zip([Seat::Guest, Seat::Leaf, Seat::Relay].iter().cycle())
+            {
+                let ip = IpAddr::from([8, number, 0, 1]);
+                members.admit(&Applicant {
+                    id: PeerId(number.into()),
+                    seat: *seat,
+                    ip,
+                    needy: Some(0),
+                });
+                assert!(members.by_seat.iter().map(Shares::len).sum::<usize>() <= cap, "{cap}");
             }
         }
     }

@@ -46,7 +46,7 @@ impl Machine {
             self.close_where(|peer| peer.dialled.is_none());
         }
         let places = Members::relay_places(self.max_inbound, self.out.uplink.rate());
-        self.host = relays.then(|| Members::of_relay(places));
+        self.host = relays.then(|| Members::of_relay(places, self.max_inbound.is_some()));
         self.out.event(Event::Relaying(relays));
         self.feeds.on_peers_changed();
         for provider in self.check.roster.ids() {

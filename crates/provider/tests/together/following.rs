@@ -221,3 +221,28 @@ fn a_provider_with_another_ledger_is_warned_and_the_evidence_outlives_a_restart(
     assert!(statement.is_signed(&bench.network.rules(&bench.network.roster)));
     assert_ne!(statement.claim.ledger.unwrap(), replayed);
 }
+
+/// Turns the first bundle of this height into a refusal, as when a call to the full node fails.
+struct RefusesOnce(Option<u32>);
+
+impl Tap for RefusesOnce {
+    fn handle(&mut self, machine: &mut Machine, now: Now, mut input: Input) {
+        if let Input::Received { message, .. } = &mut input
+            && let Message::Bundle { block, .. } = *message
+            && self.0.take_if(|height| *height == block.height).is_some()
+        {
+            *message = Message::NotHeld { block };
+        }
+        machine.handle(now, input);
+    }
+}
+
+#[test]
+fn a_block_that_the_only_provider_refused_once_is_asked_for_again() {
+    // Too few blocks for a run, so they come as bundles.
+    let bench = Bench::with_history(1, 25, LOAD);
+    let provider = bench.provider(0);
+    bench.expect_current(&provider);
+    let hooks = Hooks { tap: Box::new(RefusesOnce(Some(2))), ..bench.hooks() };
+    bench.expect_current(&Node::start(bench.config("trader"), hooks).unwrap());
+}

@@ -1,11 +1,13 @@
 //! Nodes that lack the release snapshot, hold a damaged one, doubt it, or must undo it.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use kestrel_basechain::Order;
 use kestrel_ledger::Tokens;
+use kestrel_network::{Roster, Signed};
 use kestrel_node::{Audit, Config, Error, Hooks, Node, store_options};
 use kestrel_protocol::HistoryPolicy;
 use kestrel_protocol::{Command, Input, Machine, Message, Now, Tap};
@@ -13,7 +15,8 @@ use kestrel_store::{Folder, MemoryDisk, Pin, Release, Stage, Store};
 use kestrel_traffic::{Payment, World};
 use kestrel_wallet::api::Units;
 
-use crate::bench::{Bench, LOAD, eventually, rpc};
+use crate::bench::{Bench, LOAD, eventually, listed, maintainer, rpc, status};
+use crate::roster::publish;
 use crate::trader::Trader;
 
 const RELEASE_HEIGHT: u32 = 20;
@@ -121,7 +124,7 @@ fn a_node_reproduces_a_true_snapshot_in_the_background() {
     let folder = bench.folder.path().join("wary");
     let verdict = folder.join(format!("audit-{}.verdict", pin(&bench)));
     let found = eventually(|| std::fs::read_to_string(&verdict).map_err(|error| error.to_string()));
-    assert_eq!(found.parse(), Ok(pin(&bench)));
+    assert_eq!(found.lines().next().unwrap().parse(), Ok(pin(&bench)));
     assert!(!folder.join("audit").exists());
     bench.expect_current(&node);
 }
@@ -137,6 +140,102 @@ fn a_node_that_finds_its_snapshot_false_stops_and_will_not_start_on_it_again() {
     eventually(|| node.handle().is_stopping().then_some(()).ok_or("it is still running".into()));
     drop(node);
     assert!(matches!(Node::start(config, bench.hooks()), Err(Error::FalseRelease { .. })));
+}
+
+#[test]
+fn a_node_that_found_its_snapshot_false_leaves_that_ledger_whatever_is_pinned_next() {
+    let mut bench = Bench::new(1);
+    let snapshot = Some(pin_release(&mut bench, true));
+    let provider = archive(&bench);
+    let config = Config { snapshot, ..bench.config("wary") };
+    let node = Node::start(config.clone(), bench.hooks()).unwrap();
+    eventually(|| {
+        status(&node).storage.snapshot.filter(|it| it.height == 100).ok_or("none".into())
+    });
+    drop(node);
+    let node = Node::start(Config { verify_release: true, ..config }, bench.hooks()).unwrap();
+    eventually(|| node.handle().is_stopping().then_some(()).ok_or("it is still running".into()));
+    drop(node);
+
+    bench.network.release = None;
+    let node = bench.node("wary");
+    assert_eq!(status(&node).storage.resumed.unwrap().block, bench.network.genesis.block.into());
+    bench.expect_current(&node);
+    eventually(|| {
+        status(&node).storage.snapshot.filter(|it| it.height == 100).ok_or("none".into())
+    });
+    drop((node, provider));
+    assert_eq!(status(&bench.node("wary")).storage.resumed.unwrap().block.height, 100);
+}
+
+/// A folder that holds a true release with undo steps, and the file of its verdict.
+fn audited_folder(bench: &mut Bench) -> (Release, PathBuf) {
+    let shipped = pin_undoable_release(bench, false, &[1]);
+    let folder = Folder::open(bench.config("wary").folder).unwrap();
+    pin(bench).install(&shipped, &folder).unwrap();
+    let release = Release::open(&folder, &pin(bench).file_name(), None).unwrap();
+    (release, folder.path().join(format!("audit-{}.verdict", pin(bench))))
+}
+
+#[test]
+fn the_verdict_of_a_release_that_knew_no_undo_steps_stops_no_node() {
+    let mut bench = Bench::new(1);
+    let (release, verdict) = audited_folder(&mut bench);
+    std::fs::write(verdict, format!("{}\n", release.pin_with_steps(0))).unwrap();
+    let _provider = archive(&bench);
+    bench.expect_current(&bench.node("wary"));
+}
+
+#[test]
+fn a_damaged_verdict_is_reached_anew() {
+    let mut bench = Bench::new(1);
+    let (_, verdict) = audited_folder(&mut bench);
+    std::fs::write(&verdict, format!("{}\n{}\n", Pin([1; 32]), Pin([2; 32]))).unwrap();
+    let (_provider, _node) = (archive(&bench), bench.node("wary"));
+    eventually(|| {
+        let text = std::fs::read_to_string(&verdict).unwrap();
+        if text.starts_with(&pin(&bench).to_string()) { Ok(()) } else { Err(text) }
+    });
+}
+
+#[test]
+fn an_audit_goes_to_the_providers_of_the_newest_roster() {
+    let mut bench = Bench::new(1);
+    let snapshot = Some(pin_release(&mut bench, false));
+    let config = Config { history: everything(), ..bench.config("p1") };
+    let successor = bench.provider_with(1, config, rpc(&bench.base), bench.hooks());
+    let wary = Node::start(Config { snapshot, ..bench.config("wary") }, bench.hooks()).unwrap();
+    let roster = Roster { number: 2, providers: vec![listed(1)] };
+    let signed = Signed::new(roster, &bench.network.id(), &maintainer()).unwrap();
+    for node in [&successor, &wary] {
+        assert_eq!(publish(node, &signed), 200);
+    }
+    bench.expect_current(&wary);
+    drop(wary);
+
+    let config = Config { verify_release: true, ..bench.config("wary") };
+    let verdict = config.folder.join(format!("audit-{}.verdict", pin(&bench)));
+    let _wary = Node::start(config, bench.hooks()).unwrap();
+    eventually(|| std::fs::read(&verdict).map_err(|error| error.to_string()));
+}
+
+#[test]
+#[should_panic(expected = "open bug N8")]
+fn a_node_confirms_no_balance_from_a_release_with_the_right_hash_and_wrong_entries() {
+    let mut bench = Bench::new(1);
+    let snapshot = Some(pin_release(&mut bench, true));
+    let provider = archive(&bench);
+    let node = Node::start(Config { snapshot, ..bench.config("trader") }, bench.hooks()).unwrap();
+    let held = |node: &Node| {
+        let is_settled = || node.handle().is_stopping() || node.handle().view().is_synced();
+        eventually(|| is_settled().then_some(()).ok_or("it is not synced".into()));
+        let (view, mut owners) = (node.handle().view(), BTreeSet::new());
+        view.ledger.for_each_entry(|_, entry| _ = owners.insert(entry.owner)).ok()?;
+        let balances = owners.iter().map(|owner| view.ledger.balance(owner).unwrap().0);
+        view.is_synced().then(|| balances.collect::<Vec<_>>())
+    };
+    let truth = held(&provider).unwrap();
+    assert!(held(&node).is_none_or(|shown| shown == truth), "open bug N8");
 }
 
 #[test]

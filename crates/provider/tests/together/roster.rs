@@ -16,6 +16,14 @@ fn expect_standing(node: &Node, name: &str, standing: Standing) {
     });
 }
 
+/// Gives the reply's status.
+pub fn publish(node: &Node, roster: &Signed<Roster>) -> u16 {
+    let token = folder::read_token(&node.handle().config().folder).unwrap();
+    let request =
+        agent().post(url(node, "/v1/roster")).header("authorization", format!("Bearer {token}"));
+    request.send_json(roster).unwrap().status().as_u16()
+}
+
 #[test]
 fn nodes_find_a_provider_that_has_moved() {
     let bench = Bench::new(2);
@@ -49,15 +57,7 @@ fn a_signed_roster_replaces_a_provider_and_an_old_one_is_refused() {
 
     let publish = |number, providers: &[u8], signer: &SigningKey| {
         let roster = Roster { number, providers: providers.iter().copied().map(listed).collect() };
-        let token = folder::read_token(&kept.handle().config().folder).unwrap();
-        let request = agent()
-            .post(url(&kept, "/v1/roster"))
-            .header("authorization", format!("Bearer {token}"));
-        request
-            .send_json(Signed::new(roster, &bench.network.id(), signer).unwrap())
-            .unwrap()
-            .status()
-            .as_u16()
+        publish(&kept, &Signed::new(roster, &bench.network.id(), signer).unwrap())
     };
     assert_eq!(publish(3, &[0], &key(0)), 400);
     assert_eq!(publish(3, &[1, 2], &maintainer()), 200);

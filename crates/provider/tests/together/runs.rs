@@ -116,3 +116,13 @@ fn a_provider_that_disputes_a_true_proof_is_convicted_by_one_bundle() {
         if is_untried { Err("no dispute came to a bundle".into()) } else { Ok(()) }
     });
 }
+
+#[test]
+fn a_provider_that_is_not_in_the_roster_catches_up_past_a_proven_run() {
+    let bench = Bench::new(1);
+    let _listed = proving_provider(&bench);
+    let volunteer =
+        bench.provider_with(1, with_proofs(&bench, "p1"), rpc(&bench.base), bench.hooks());
+    bench.expect_current(&volunteer);
+    assert_eq!(volunteer.handle().reader().unwrap().view().proven(), None);
+}

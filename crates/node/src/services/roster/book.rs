@@ -43,13 +43,15 @@ pub struct Book {
     held: Notices,
     /// When each provider's last move was taken. Every move crosses the whole network, so they are rationed.
     moved_at: HashMap<PublicKey, Duration>,
+    /// Each provider's newest move, if that has come before its turn.
+    early: HashMap<PublicKey, Signed<Whereabouts>>,
 }
 
 impl Book {
     /// `kept` is checked like anything from a peer, because the file may be damaged or the maintainer another.
     pub fn new(network: Arc<Network>, kept: Notices) -> Self {
-        let mut book =
-            Self { id: network.id(), network, held: Notices::default(), moved_at: HashMap::new() };
+        let (held, moved_at, early) = Default::default();
+        let mut book = Self { id: network.id(), network, held, moved_at, early };
         let _ = book.merge(Notices { roster: kept.roster, moves: Vec::new() }, Duration::ZERO);
         let _ = book.merge(Notices { roster: None, moves: kept.moves }, Duration::ZERO);
         book.moved_at.clear();
@@ -103,15 +105,18 @@ impl Book {
         let mut moves = offered.moves;
         moves.retain(|signed| {
             let Whereabouts { key, number, .. } = &signed.notice;
-            let rested = self.moved_at.get(key).is_none_or(|at| now >= *at + MOVE_INTERVAL);
-            rested
-                && listed.find(key).is_some()
-                && self.move_of(key).is_none_or(|held| *number > held.number)
+            let newest = self.early.get(key).map(|early| &early.notice).or(self.move_of(key));
+            listed.find(key).is_some() && newest.is_none_or(|newest| *number > newest.number)
         });
         if !moves.iter().all(|signed| signed.is_by(&signed.notice.key, &self.id)) {
             return Err(Forged);
         }
 
+        moves.sort_by_key(|signed| signed.notice.number);
+        self.early.extend(moves.into_iter().map(|signed| (signed.notice.key, signed)));
+        let is_rested =
+            |key: &PublicKey| self.moved_at.get(key).is_none_or(|at| now >= *at + MOVE_INTERVAL);
+        let moves: Vec<_> = self.early.extract_if(|key, _| is_rested(key)).map(|it| it.1).collect();
         self.moved_at.extend(moves.iter().map(|signed| (signed.notice.key, now)));
         self.held.roster = roster.clone().or(self.held.roster.take());
         let newest = |key: PublicKey| {
@@ -122,6 +127,11 @@ impl Book {
         self.held.moves =
             self.listed().providers.iter().filter_map(|provider| newest(provider.key)).collect();
         Ok(Notices { roster, moves })
+    }
+
+    /// When a merge would take a move that has come early.
+    pub fn next_turn(&self) -> Option<Duration> {
+        self.early.keys().filter_map(|key| Some(*self.moved_at.get(key)? + MOVE_INTERVAL)).min()
     }
 
     /// A notice that this provider is at `addresses`, unless that is known already or it is not in the roster.
@@ -228,8 +238,8 @@ mod tests {
         assert_eq!(offer(new_move(3, 10, "stranger", 3), Duration::ZERO), Ok(at("old")));
         assert_eq!(offer(new_move(1, 10, "new", 1), Duration::ZERO), moved_to("new"));
         assert_eq!(offer(new_move(1, 11, "newer", 1), MOVE_INTERVAL / 2), moved_to("new"));
-        assert_eq!(offer(new_move(1, 9, "replayed", 1), MOVE_INTERVAL), moved_to("new"));
-        assert_eq!(offer(new_move(1, 11, "newer", 1), MOVE_INTERVAL), moved_to("newer"));
+        assert_eq!(offer(Notices::default(), MOVE_INTERVAL), moved_to("newer"));
+        assert_eq!(offer(new_move(1, 9, "replayed", 1), MOVE_INTERVAL * 2), moved_to("newer"));
 
         assert_eq!(book.own_move(&key(1), &at("newer"), 0), None);
         assert_eq!(

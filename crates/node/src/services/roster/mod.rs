@@ -7,14 +7,15 @@ pub mod book;
 mod publish;
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_network::{Network, Roster};
 use kestrel_protocol::{Callee, PeerId, ProviderId, Reason, Service};
-use kestrel_store::{Disk, replace_file};
-use tokio::sync::Mutex;
+use kestrel_store::{Disk, Folder, replace_file};
+use tokio::sync::{Mutex, Notify};
 use tokio::time::{sleep, timeout};
 
 use crate::limits::{COMPARE_INTERVAL, ROSTER_HANDOVER, ROSTER_SPREAD, STRANDED_AFTER};
@@ -29,6 +30,15 @@ pub fn stored_roster(disk: &dyn Disk, network: Arc<Network>) -> Roster {
     load(disk, network).roster()
 }
 
+/// Gives a new folder inside a data folder the notices that the outer one has. They are checked when loaded.
+pub fn inherit(folder: &Path) {
+    if let Some(Ok(notices)) = folder.parent().map(|outer| std::fs::read(outer.join(FILE)))
+        && let Err(error) = Folder::open(folder).and_then(|it| replace_file(&it, FILE, &notices))
+    {
+        tracing::warn!(%error, "cannot pass the newest roster on");
+    }
+}
+
 fn load(disk: &dyn Disk, network: Arc<Network>) -> Book {
     Book::new(
         network,
@@ -41,10 +51,16 @@ pub fn attach(setup: &mut Setup) {
     let book = load(&*disk, handle.config().network.clone());
     handle.0.roster.send_replace(Arc::new(book.roster()));
     let first = handle.roster();
-    let keeper = Arc::new(Keeper { handle, disk, state: Mutex::new(State::of(book)) });
+    let keeper = Arc::new(Keeper {
+        handle,
+        disk,
+        state: Mutex::new(State::of(book)),
+        offered: Notify::new(),
+    });
 
     let mailbox = setup.mailbox(Service::Roster);
     setup.spawn(keeper.clone().take_mail(mailbox));
+    setup.spawn(keeper.clone().take_early_moves());
     setup.spawn(keeper.clone().compare_with_peers());
     setup.spawn(keeper.clone().ask_when_stranded());
     setup.spawn(keeper.clone().follow_roster(first));
@@ -56,6 +72,8 @@ struct Keeper {
     disk: Arc<dyn Disk>,
     /// Held while the file is written, so that an older book never replaces a newer.
     state: Mutex<State>,
+    /// Rung when the book has been offered notices.
+    offered: Notify,
 }
 
 struct State {
@@ -77,6 +95,7 @@ impl Keeper {
     async fn learn(&self, offered: Notices) -> Result<std::io::Result<()>, Forged> {
         let mut state = self.state.lock().await;
         let news = state.book.merge(offered, self.handle.clock().elapsed())?;
+        self.offered.notify_one();
         if news != Notices::default() {
             state.encoded = state.book.notices().encode().into();
             (state.hash, state.saved) = (blake3::hash(&state.encoded), false);
@@ -114,6 +133,17 @@ impl Keeper {
             self.handle.unix_time().as_secs(),
         );
         let _ = self.learn(Notices { roster: None, moves: own.into_iter().collect() }).await;
+    }
+
+    async fn take_early_moves(self: Arc<Self>) {
+        loop {
+            let turn = self.state.lock().await.book.next_turn();
+            let wait =
+                turn.map_or(Duration::MAX, |at| at.saturating_sub(self.handle.clock().elapsed()));
+            if timeout(wait, self.offered.notified()).await.is_err() {
+                let _ = self.learn(Notices::default()).await;
+            }
+        }
     }
 
     async fn take_mail(self: Arc<Self>, mut mailbox: Mailbox) {

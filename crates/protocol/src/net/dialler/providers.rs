@@ -17,7 +17,7 @@ use crate::limits::{
 };
 use crate::net::peer::{Errand, Kind, Peer};
 use crate::timing::Backoff;
-use crate::{ProviderId, Target};
+use crate::{PeerId, ProviderId, Target};
 
 /// Why a provider is to be visited in this turn, least urgent first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -157,12 +157,21 @@ impl ProviderVisits {
         let is_starved = matches!(view.needs, Needs::Lite(progress) if progress.is_starved);
         // A lookup needs a visit of its own, and far behind, only a stale provider's tip has a header.
         let is_lookup = matches!(errand, Errand::Lookup(_));
-        let is_in_use = |peer: &Peer| !is_lookup && (peer.supplies() || peer.nonce.is_some());
+        // A refusal stands for the connection, but its cause may have passed, as when a call to the full node failed.
+        let is_in_use = |id: PeerId, peer: &Peer| {
+            !is_lookup
+                && (peer.supplies() && !view.downloads.has_refused(id) || peer.nonce.is_some())
+        };
+        let is_used = |provider| {
+            view.peers
+                .chosen()
+                .any(|(id, peer)| peer.provider() == Some(provider) && is_in_use(id, peer))
+        };
         let usable = view.roster.iter().filter(|&(id, watch)| {
             (is_starved || watch.blamed.is_none())
                 && watch.is_heard(view.now)
                 && !self.providers[usize::from(id)].backoff.is_backing_off(view.now)
-                && !connections(view, id).any(is_in_use)
+                && !is_used(id)
         });
         let reach =
             |tip: &Chain| view.target.fork_point(tip).filter(|_| !is_lookup).map(Chain::height);

@@ -171,6 +171,11 @@ impl Scheduler {
         }
     }
 
+    /// Whether a provider has refused a block since it last offered them all.
+    pub fn has_refused(&self, provider: PeerId) -> bool {
+        self.suppliers.get(&provider).and_then(|it| it.holds).is_some_and(|(from, _)| from > 0)
+    }
+
     pub fn on_holds(&mut self, view: &View, id: PeerId, from: u32, to: BlockId) {
         let Some(supplier) = self.supplier_mut(id).filter(|it| !it.gives_only_runs) else { return };
         supplier.holds = Some((from, to));
