@@ -3,7 +3,7 @@
 use std::net::Ipv4Addr;
 
 use anyhow::{Context as _, bail, ensure};
-use kestrel_network::{PublicKey, SigningKey, generate_key, read_key, write_key, write_private};
+use kestrel_network::{PublicKey, SigningKey, generate_key, read_key, write_key};
 use kestrel_node::folder::{LockedFolder, is_in_use};
 use kestrel_node::{DEFAULT_PORT, Hooks, ProverCommand, machine_memory, stored_roster};
 use kestrel_provider::{BaseNode, Grade, Login, Rpc};
@@ -69,7 +69,7 @@ fn init(mut settings: Settings, context: &Context) -> anyhow::Result<()> {
     let settings_file = settings.file(context)?;
     settings.anchor_paths(&std::env::current_dir()?);
     settings.config = settings.config.filter(|path| path.exists());
-    let mut settings = settings.complete(context)?;
+    let (mut given, settings) = (settings.clone(), settings.complete(context)?);
     if settings.provider.rpc_url.is_some() {
         rpc(&settings.provider)?;
     }
@@ -77,8 +77,11 @@ fn init(mut settings: Settings, context: &Context) -> anyhow::Result<()> {
     if settings.network.is_some() {
         let config = settings.node_config(context)?;
         lock.adopt(&config.network)?;
-        (settings.network, settings.snapshot) = (None, config.snapshot);
+        if given.network.is_some() {
+            given.snapshot = config.snapshot;
+        }
     }
+    given.api = context.api;
 
     let key_file = folder.join(KEY_FILE);
     let new_key = !key_file.try_exists()?;
@@ -86,12 +89,7 @@ fn init(mut settings: Settings, context: &Context) -> anyhow::Result<()> {
         write_key(&key_file, &generate_key()?)?;
     }
     let key = PublicKey::from(&read_key(&key_file)?);
-    let text = toml::to_string(&settings)?;
-    if std::fs::read_to_string(&settings_file).ok().and_then(|old| old.parse().ok())
-        != Some(text.parse::<toml::Table>()?)
-    {
-        write_private(&settings_file, &text, true)?;
-    }
+    given.save_in(&settings_file)?;
 
     let (key_file, settings_file) =
         (key_file.display().to_string(), settings_file.display().to_string());

@@ -5,10 +5,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
 use clap::builder::BoolishValueParser;
-use kestrel_network::{Endpoint, Network, check_addresses, read_toml};
+use kestrel_network::{Endpoint, Network, check_addresses, read_toml, write_private};
 use kestrel_node::Config;
 use kestrel_node::folder::NETWORK_FILE;
+use kestrel_store::Pin;
 use serde::{Deserialize, Serialize};
+use toml_edit::{DocumentMut, Item, TableLike};
 
 use super::log::{self, LogFormat};
 use super::{Context, parse};
@@ -123,6 +125,28 @@ settings! {
     }
 }
 
+impl ProviderSettings {
+    /// The keys of the way to log in that these settings replace.
+    fn other_login(&self) -> &'static [&'static str] {
+        match (&self.rpc_cookie, &self.rpc_user) {
+            (Some(_), _) => &["rpc_user", "rpc_password"],
+            (None, Some(_)) => &["rpc_cookie"],
+            (None, None) => &[],
+        }
+    }
+}
+
+/// Keeps the comments around each value that it replaces.
+fn set_values(file: &mut dyn TableLike, given: &toml_edit::Table) {
+    for (key, value) in given {
+        let (mut value, slot) = (value.clone(), file.entry(key).or_insert(Item::None));
+        if let (Some(new), Some(old)) = (value.as_value_mut(), slot.as_value()) {
+            *new.decor_mut() = old.decor().clone();
+        }
+        *slot = value;
+    }
+}
+
 impl Settings {
     pub fn file(&self, context: &Context) -> anyhow::Result<PathBuf> {
         self.config.clone().map_or_else(|| Ok(context.folder()?.join(SETTINGS_FILE)), Ok)
@@ -141,10 +165,42 @@ impl Settings {
         } else if self.provider.rpc_user.is_some() {
             file.provider.rpc_cookie = None;
         }
+        // A saved snapshot goes with the network file that was named then.
+        if self.shipped_snapshot().is_some() {
+            file.snapshot = None;
+        }
         self.api = context.api;
         self.fill_from(&file);
         self.provider.fill_from(&file.provider);
         self.validate().map(|()| self)
+    }
+
+    /// Writes the settings that are present into the file, and leaves the rest of it as it is. The data
+    /// folder keeps a network file that is named, so that one takes the place of any in the settings.
+    pub fn save_in(mut self, path: &Path) -> anyhow::Result<()> {
+        let old = match std::fs::read_to_string(path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
+            text => Some(text.with_context(|| format!("cannot read {}", path.display()))?),
+        };
+        let mut file: DocumentMut = old.as_deref().unwrap_or_default().parse()?;
+        if self.network.take().is_some() {
+            file.remove("network");
+        }
+        let mut given: DocumentMut = toml::to_string(&self)?.parse()?;
+        let provider = given.remove("provider").and_then(|it| it.into_table().ok());
+        set_values(file.as_table_mut(), given.as_table());
+        let table = file.entry("provider").or_insert_with(toml_edit::table).as_table_like_mut();
+        let table = table.context("`provider` in the settings file is not a table")?;
+        set_values(table, &provider.unwrap_or_default());
+        self.provider.other_login().iter().for_each(|key| drop(table.remove(key)));
+        if old != Some(file.to_string()) {
+            write_private(path, &file.to_string(), true)?;
+        }
+        Ok(())
+    }
+
+    fn shipped_snapshot(&self) -> Option<PathBuf> {
+        Some(self.network.as_ref()?.with_file_name(SNAPSHOT_FILE)).filter(|path| path.exists())
     }
 
     /// The checks that need no network file, so that `provider init` saves nothing that `run` refuses.
@@ -196,12 +252,16 @@ impl Settings {
 
     pub fn node_config(&self, context: &Context) -> anyhow::Result<Config> {
         let mut config = Config::new(context.folder()?, self.read_network(context)?);
-        if let Some(path) = &self.snapshot {
+        let installed =
+            config.network.release.map(|it| config.folder.join(Pin(it.hash).file_name()));
+        if let Some(path) =
+            self.snapshot.as_ref().filter(|_| !installed.is_some_and(|it| it.exists()))
+        {
             std::fs::metadata(path)
                 .with_context(|| format!("cannot read the snapshot {}", path.display()))?;
         }
-        let shipped = self.network.as_ref().map(|path| path.with_file_name(SNAPSHOT_FILE));
-        config.snapshot = self.snapshot.clone().or(shipped.filter(|path| path.exists()));
+        config.snapshot =
+            self.snapshot.clone().or(self.shipped_snapshot()).filter(|it| it.exists());
         // A second node on the machine takes any free port. Commands find it through its data folder.
         config.api = Some(self.api.unwrap_or(USUAL_API));
         config.api_on_any_port = self.api.is_none();

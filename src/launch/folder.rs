@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context as _, ensure};
-use bitcoin::ScriptBuf;
+use bitcoin::{OutPoint, ScriptBuf};
 use kestrel_chain::Params;
 use kestrel_ledger::Tokens;
 use kestrel_network::{PublicKey, generate_key, read_key, read_toml, write_key, write_private};
@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 const VERSION: u32 = 1;
 const TERMS_FILE: &str = "issue.toml";
+const DEPOSIT_FILE: &str = "genesis.deposit";
 const WORDS_FILE: &str = "issuer.words";
 const KEY_FILE: &str = "maintainer.key";
 const NETWORK_FILE: &str = "network.toml";
@@ -73,6 +74,22 @@ impl Folder {
     pub fn save_terms(&self, issue: &Terms) -> anyhow::Result<()> {
         let text = toml::to_string(&Versioned { version: VERSION, issue })?;
         Ok(write_private(&self.0.join(TERMS_FILE), &text, false)?)
+    }
+
+    /// The deposit that every genesis spends, once one has been signed.
+    pub fn first_deposit(&self) -> anyhow::Result<Option<OutPoint>> {
+        let path = self.0.join(DEPOSIT_FILE);
+        let unreadable = || format!("cannot read {}", path.display());
+        match std::fs::read_to_string(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+            text => {
+                text.with_context(unreadable)?.trim().parse().map(Some).with_context(unreadable)
+            }
+        }
+    }
+
+    pub fn save_first_deposit(&self, deposit: OutPoint) -> anyhow::Result<()> {
+        Ok(write_private(&self.0.join(DEPOSIT_FILE), &format!("{deposit}\n"), false)?)
     }
 
     pub fn seed(&self) -> anyhow::Result<Seed> {

@@ -9,6 +9,7 @@ use kestrel_provider::BaseNode;
 use kestrel_wallet::api::Units;
 use kestrel_wallet::{Asset, Issuer};
 use serde::Serialize;
+use serde_json::{Value, json};
 
 use super::Common;
 use super::base::{BaseChain, Progress, progress};
@@ -133,6 +134,15 @@ fn advance(
         script == terms.funding,
         "{words_file} does not hold the words that this issue began with"
     );
+    let first = folder.first_deposit()?;
+    if let Some(first) = first.filter(|first| deposits.iter().all(|(other, _)| other != first)) {
+        ensure!(
+            base.rpc().call::<Value>("getmempoolentry", json!([first.txid])).is_ok(),
+            "the genesis that was sent spends the deposit {first}, which is spent or no longer mined; \
+             if it will never be mined again, begin anew with another --folder"
+        );
+        return Ok(Stage::Pending);
+    }
     if deposits.is_empty() {
         return Ok(Stage::Unfunded { address: issuer.funding_address(), script, words_file });
     }
@@ -143,8 +153,11 @@ fn advance(
         None if base.unspent(&outpoints)?.contains(&None) => return Ok(Stage::Pending),
         None => base.estimate_fee(FEE_TARGET_BLOCKS)?.map(|kvb| (kvb as f64 / 1000.0).max(1.0)),
     };
-    // Every attempt spends the first deposit, so only one can ever be mined.
     let tx = issuer.issue(&deposits, terms.supply, rate)?;
+    // Every attempt spends this deposit, so only one can ever be mined, whatever the chain does.
+    if first.is_none() {
+        folder.save_first_deposit(outpoints[0])?;
+    }
     let fee = deposits.iter().map(|(_, value)| *value).sum::<Amount>()
         - tx.output.iter().map(|output| output.value).sum();
     let txid = base.send_transactions(&[serialize(&tx)])?.remove(0)?;
@@ -163,7 +176,7 @@ fn describe(stage: &Stage) -> String {
              Run this command again to see when it is mined."
         ),
         Stage::Pending => {
-            "The genesis transaction waits in the mempool. A higher --fee-rate replaces it.".into()
+            "The genesis transaction waits to be mined. Once its deposit is, a higher --fee-rate replaces it.".into()
         }
         Stage::Mined { txid, block, depth, supply, owner } => format!(
             "Transaction {txid} gave {supply} KST to {owner}\n\

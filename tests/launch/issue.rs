@@ -1,7 +1,7 @@
 //! `token issue` and `network new`.
 
 use kestrel_network::Network;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::base::Base;
 use crate::programs::kestrel;
@@ -82,4 +82,25 @@ fn other_chains_are_refused_by_name() {
         assert!(refusal.contains(cause), "{refusal}");
     }
     assert!(!folder.path().join("launch").exists());
+}
+
+#[test]
+fn no_second_genesis_is_signed_while_the_deposit_of_the_first_is_out_of_the_chain() {
+    let (base, folder) = (Base::litecoind(), tempfile::tempdir().unwrap());
+    let run = |line: &str| kestrel(folder.path(), &format!("{line} {}", base.login())).unwrap();
+    let funding = script(&run("token issue --chain litecoin-regtest --supply 1000")["script"]);
+    base.pay(&funding, 100_000);
+    base.mine(1);
+    let first = run("token issue")["txid"].take();
+    base.call::<Value>("invalidateblock", json!([base.tip()]));
+
+    let miner: String = base.call("getnewaddress", json!([]));
+    let change: Vec<Value> = base.call("listunspent", json!([0, 2]));
+    let change = change.iter().map(|it| json!({ "txid": it["txid"], "vout": it["vout"] }));
+    base.call::<Value>("lockunspent", json!([false, change.collect::<Vec<_>>()]));
+    base.call::<Value>("generateblock", json!([miner, []]));
+    base.call::<Value>("generateblock", json!([miner, [base.pay(&funding, 100_000)]]));
+    assert_eq!(run("token issue")["state"], "pending");
+    base.mine(1);
+    assert_eq!(run("token issue")["txid"], first);
 }

@@ -2,6 +2,7 @@
 #![cfg(all(unix, feature = "lab"))]
 
 mod bad_pages;
+mod init;
 #[path = "../programs/mod.rs"]
 mod programs;
 

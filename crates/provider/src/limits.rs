@@ -8,8 +8,8 @@ pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// Between two tries of a call that got no verdict.
 pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
-/// A 4 MB block is 8 MB in hex.
-pub const MAX_REPLY_BYTES: u64 = 32 << 20;
+/// With its MWEB extension a Litecoin block can have 25 MB, which is 50 MB in hex.
+pub const MAX_REPLY_BYTES: u64 = 64 << 20;
 
 /// Blocks fetched at once. With the long poll, this fills the four RPC threads that older full nodes have.
 pub const PARALLEL_FETCHES: usize = 3;
@@ -21,6 +21,8 @@ pub const OLDEST_VERSION: u32 = 210_100;
 /// The `datacarriersize` that lets every recovery through, and Bitcoin Core 30's default. A recovery
 /// carries the whole transaction that detached the tokens, and that block's coinbase.
 pub const RECOVERY_DATA_BYTES: usize = 100_000;
+/// What a replacement must add for each 1,000 virtual bytes, in whole coins, unless the full node is set otherwise.
+pub const USUAL_INCREMENTAL_FEE: f64 = 0.000_01;
 /// Mempool transactions that the check looks through for one that it can offer a rival to.
 pub const SAMPLED_TRANSACTIONS: usize = 200;
 /// A greater difference between the clocks of the full node and its peers is reported.

@@ -119,3 +119,9 @@ fn only_a_block_below_the_first_that_is_kept_counts_as_pruned() {
         assert_eq!(base.pruned_below(BlockHash::all_zeros()).unwrap(), first);
     }
 }
+
+#[test]
+fn the_largest_block_of_litecoin_can_be_read() {
+    let base = BaseNode::new(full_node(vec![result(json!("00".repeat(25_000_000)))]).0);
+    assert_eq!(base.raw_block(BlockHash::all_zeros()).unwrap().len(), 25_000_000);
+}

@@ -7,11 +7,11 @@ use std::time::Duration;
 use kestrel_chain::Bundle;
 use kestrel_network::{Network, Provider, PublicKey, Roster};
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::BaseNode;
 use crate::base::ChainInfo;
-use crate::limits::{CLOCK_SLACK_S, OLDEST_VERSION};
+use crate::limits::{CLOCK_SLACK_S, OLDEST_VERSION, USUAL_INCREMENTAL_FEE};
+use crate::{BaseNode, RpcError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -37,6 +37,7 @@ struct NetworkInfo {
     connections: Option<u32>,
     localrelay: Option<bool>,
     timeoffset: Option<i64>,
+    incrementalfee: Option<f64>,
 }
 
 #[derive(Default)]
@@ -81,6 +82,7 @@ pub fn check(
             return findings.0;
         }
     }
+    check_calls(&mut findings, base);
     match base.ready(network) {
         Ok(info) => {
             check_blocks(&mut findings, base, network, &info);
@@ -90,6 +92,24 @@ pub fn check(
         Err(cause) => findings.add("chain", Grade::Failed, cause),
     }
     findings.0
+}
+
+/// Each of these needs an argument, so with none a full node that allows the call only complains.
+fn check_calls(findings: &mut Findings, base: &BaseNode) {
+    for method in [
+        "estimatesmartfee",
+        "getblock",
+        "getblockhash",
+        "getblockheader",
+        "gettxout",
+        "sendrawtransaction",
+        "submitblock",
+        "waitforblockheight",
+    ] {
+        if let Err(error @ RpcError::Forbidden) = base.rpc().call::<Value>(method, json!([])) {
+            findings.add("rpc", Grade::Failed, format!("{method}: {error}"));
+        }
+    }
 }
 
 fn block_on<T>(work: impl Future<Output = std::io::Result<T>>) -> std::io::Result<T> {
@@ -147,6 +167,13 @@ fn check_software(findings: &mut Findings, info: &NetworkInfo) {
             "relay",
             Grade::Warning,
             "the full node runs with blocksonly=1, so it can't estimate fees",
+        );
+    }
+    if info.incrementalfee.is_some_and(|fee| fee > USUAL_INCREMENTAL_FEE) {
+        findings.add(
+            "relay",
+            Grade::Warning,
+            "the full node asks more for a fee bump or a cancellation than wallets pay; remove its incrementalrelayfee setting",
         );
     }
     if let Some(offset) = info.timeoffset.filter(|offset| offset.unsigned_abs() > CLOCK_SLACK_S) {

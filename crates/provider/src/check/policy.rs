@@ -105,7 +105,7 @@ impl Prober<'_> {
         Ok(Some(reason != "txn-mempool-conflict"))
     }
 
-    /// Why the mempool refuses a spend of `previous_output` to a token output and `data_bytes` of data.
+    /// Why the mempool refuses a spend of `previous_output` to two token outputs and `data_bytes` of data.
     fn verdict(&self, previous_output: OutPoint, data_bytes: usize) -> Result<String, RpcError> {
         const METHOD: &str = "testmempoolaccept";
         #[derive(Deserialize)]
@@ -115,12 +115,15 @@ impl Prober<'_> {
         }
         let data = PushBytesBuf::try_from(vec![0; data_bytes]).expect("far below 4 GB");
         let taproot = ScriptBuf::from_bytes([&[0x51, 32][..], &[1; 32]].concat());
+        let token = TxOut { value: Amount::from_sat(self.dust), script_pubkey: taproot };
         let probe = Transaction {
             version: Version::TWO,
             lock_time: LockTime::ZERO,
             input: vec![TxIn { previous_output, ..TxIn::default() }],
+            // Bitcoin Core 29 and later let a transaction's first output of dust pass this check.
             output: vec![
-                TxOut { value: Amount::from_sat(self.dust), script_pubkey: taproot },
+                token.clone(),
+                token,
                 TxOut { value: Amount::ZERO, script_pubkey: ScriptBuf::new_op_return(data) },
             ],
         };
