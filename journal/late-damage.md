@@ -44,7 +44,4 @@ pass over the ledger for each start, in the background, and a night's replay has
 
 ## What is still trusted
 
-Memory itself, and the microseconds between a check and its use. A row that is found is checked by its outpoint, its weight and its
-entry's sum. So damage that turns a spend's weight from -1 to exactly 1, and spares the rest of its row, can still go unseen until a merge.
-It matters only if a block names that spent output again meanwhile, which takes a second recovery of it or an invalid block. Closing that needs the weight
-in the row's sum, and so a new format.
+Memory itself, and the microseconds between a check and its use. A found row was once trusted on its own sum, which [was wrong](bugs/damaged-spend-row-is-replayed.md).
