@@ -85,11 +85,14 @@ impl Consent {
     }
 }
 
+pub fn is_refusal(error: &anyhow::Error, kind: &Error) -> bool {
+    error.downcast_ref().is_some_and(|refusal: &ApiError| refusal.has_code(kind.code()))
+}
+
 /// Makes a call that signs. A locked wallet is unlocked for just that call.
 pub fn unlocked<T>(client: &Client, call: impl Fn() -> anyhow::Result<T>) -> anyhow::Result<T> {
-    let is_locked = |refusal: &ApiError| refusal.has_code(Error::Locked.code());
     match call() {
-        Err(error) if error.downcast_ref().is_some_and(is_locked) => {
+        Err(error) if is_refusal(&error, &Error::Locked) => {
             let unlock =
                 Unlock { passphrase: secret::passphrase("Passphrase: ")?, seconds: Some(UNLOCK_S) };
             client.post::<Info>("/v1/wallet/unlock", &unlock)?;

@@ -14,7 +14,7 @@ use kestrel_wallet::{Error, backup, typed};
 use serde_json::json;
 use zeroize::Zeroizing;
 
-use super::order::Consent;
+use super::order::{Consent, is_refusal};
 use super::secret::{self, Protection};
 use super::text;
 use crate::cli::{BLOCKS_BAR, Client, Context, progress_bar};
@@ -97,8 +97,7 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         Command::Restore(args) => restore(args, &client)?,
         Command::Backup { file: Some(file), .. } => return write_backup(&file, &client, context),
         Command::Backup { file: None, .. } => {
-            let reveal = Reveal { passphrase: own_passphrase(&client)? };
-            return hand_over(&client.post("/v1/wallet/words", &reveal)?, &client, context);
+            return hand_over(&reveal(&client)?, &client, context);
         }
         Command::Rescan(SearchArgs { from_height, waiting }) => {
             waiting.search(&client, client.post("/v1/wallet/rescan", &Rescan { from_height })?)?
@@ -128,10 +127,23 @@ fn create(protection: &Protection, client: &Client, context: &Context) -> anyhow
     client.post::<Info>("/v1/wallet/lock", &()).map(drop)
 }
 
+/// It asks the node for nothing else, since a damaged wallet may give only its words.
+fn reveal(client: &Client) -> anyhow::Result<Created> {
+    let ask = |passphrase| client.post("/v1/wallet/words", &Reveal { passphrase });
+    match ask(Zeroizing::default()) {
+        Err(error) if is_refusal(&error, &Error::WrongPassphrase) => {
+            ask(secret::passphrase("Passphrase: ")?)
+        }
+        reply => reply,
+    }
+}
+
 /// The node reminds the owner of the words until they have been printed.
 fn hand_over(seed: &Created, client: &Client, context: &Context) -> anyhow::Result<()> {
     context.show(seed, words)?;
-    client.post::<Info>("/v1/wallet/words/backed-up", &()).map(drop)
+    // A wallet whose disk is failing can't note it, and only goes on reminding.
+    let _ = client.post::<Info>("/v1/wallet/words/backed-up", &());
+    Ok(())
 }
 
 fn restore(args: RestoreArgs, client: &Client) -> anyhow::Result<Info> {

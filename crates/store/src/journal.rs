@@ -2,125 +2,119 @@
 //!
 //! A journal is a run of segments, `NAME-00000001.journal` and so on, each kept in two copies.
 //! A record is acknowledged only when both copies are synced, and is read from either, so damage
-//! to one copy loses nothing. Records are numbered, so a loss that can't be mended is reported.
+//! to one copy loses nothing. Batches are chained, so a loss that can't be mended is reported.
 
-use std::collections::BTreeMap;
+mod batch;
+mod chain;
+mod segment;
+
+use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 
-use zerocopy::little_endian::{U32, U64};
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+use crate::disk::{Appender, Disk, discard};
+use crate::error::{During, Result};
+use batch::BatchId;
+use segment::{COPIES, Segment};
 
-use crate::disk::{Appender, Disk, FileInfo, discard, is_unreadable};
-use crate::error::{During, Error, Result};
-use crate::sums_match;
-
-const MAGIC: [u8; 4] = *b"KSTJ";
-const VERSION: u32 = 1;
-const COPIES: [&str; 2] = ["journal", "mirror"];
 /// More segments than this are folded into one when the journal is opened.
 const MAX_SEGMENTS: usize = 16;
+/// Added to the name of a file whose records go on from others that are gone.
+const ORPHAN: &str = "orphan";
+/// Added to the name of any other file that may hold something which the journal lacks.
+const UNUSED: &str = "unused";
 
-/// Precedes each batch of records. A batch is all there or not there at all.
-#[derive(FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
-#[repr(C)]
-struct Frame {
-    magic: [u8; 4],
-    version: U32,
-    /// Covers the rest of the frame and the body.
-    sum: U64,
-    /// Counts batches since the journal was made.
-    number: U64,
-    /// 1 if this batch replaces all earlier ones.
-    restart: U32,
-    body_bytes: U32,
-}
-
-const SUMMED_FROM: usize = std::mem::offset_of!(Frame, number);
-
-struct Batch {
-    restart: bool,
-    records: Vec<Vec<u8>>,
-}
-
-/// An append-only list of records. Whatever a call has acknowledged survives any crash.
-///
-/// A call that failed may or may not have taken effect when the journal is next opened, unless
-/// a later call succeeded: then it has not.
+/// An append-only list of records. Whatever a call has acknowledged survives any crash, and a call
+/// that failed has no effect, unless it leaves the journal [in doubt](Journal::is_in_doubt).
 pub struct Journal {
     disk: Arc<dyn Disk>,
     name: String,
-    segments: Vec<u32>,
-    /// The copies of the segment being written. A failed write abandons them.
-    open: Vec<Box<dyn Appender>>,
-    next_number: u64,
-    /// Every record, while some were found in one copy only. That copy may not even be synced,
-    /// so nothing may be built on it: the next write repeats them all.
-    fragile: Option<Vec<Vec<u8>>>,
+    last: Option<BatchId>,
+    open: Option<OpenSegment>,
+    /// Some records were found in one copy only. That copy may not even be synced, so nothing may
+    /// be built on it: the next write repeats them all.
+    is_fragile: bool,
+    /// The segments that the next write sets aside, since they don't follow from the records.
+    orphans: BTreeSet<u32>,
+    is_in_doubt: bool,
+}
+
+/// The segment being written.
+struct OpenSegment {
+    number: u32,
+    copies: Vec<Box<dyn Appender>>,
+    acknowledged_bytes: u64,
 }
 
 impl Journal {
-    /// Opens the journal called `name` and returns its records, oldest first.
-    /// A journal that does not exist is empty, and leaves no file until it is written.
+    /// Opens the journal called `name` and returns its records, oldest first. That needs no write
+    /// to succeed. A journal that does not exist is empty, and leaves no file until it is written.
     pub fn open(disk: Arc<dyn Disk>, name: &str) -> Result<(Journal, Vec<Vec<u8>>)> {
-        let mut files: Vec<(u32, FileInfo)> = Vec::new();
-        for file in disk.list().during("list the folder of", name)? {
-            files.extend(segment_of(name, &file.name).map(|segment| (segment, file)));
-        }
-        files.sort_by_key(|(segment, _)| *segment);
+        let mut segments = segment::read_all(&*disk, name)?;
+        let (chain, orphans) = chain::newest(name, &mut segments)?;
+        // The room that litter takes may be all that the disk has.
+        let is_sound = chain.last.is_some() && orphans.is_empty();
+        let (litter, kept): (Vec<_>, Vec<_>) = (segments.iter())
+            .partition(|it| is_sound && it.is_litter() && !chain.segments.contains(&it.number));
+        litter.iter().flat_map(|it| &it.files).for_each(|file| discard(&*disk, &file.name));
+        // A number that is left out would later look like a lost segment.
+        let has_hole = kept.windows(2).any(|pair| pair[0].number + 1 != pair[1].number);
+        let wants_fold =
+            chain.is_fragile || kept.len() > MAX_SEGMENTS || (has_hole && !litter.is_empty());
+        drop(segments);
 
-        // A later segment wins, because it reuses the number of a batch whose write failed.
-        let mut batches: BTreeMap<u64, (u32, usize, Batch)> = BTreeMap::new();
-        for (segment, file) in &files {
-            // Only a whole twin shows that an unreadable copy held nothing more.
-            let has_twin = || {
-                files.iter().any(|(other, twin)| {
-                    (other == segment && twin.name != file.name && twin.bytes >= file.bytes)
-                        && disk.map(&twin.name).is_ok()
-                })
-            };
-            let bytes = match disk.map(&file.name) {
-                Err(error) if is_unreadable(&error) && has_twin() => continue,
-                bytes => bytes.during("read", &file.name)?,
-            };
-            for (number, batch) in read_batches(&file.name, &bytes)? {
-                let same = batches.get(&number).filter(|(earlier, ..)| earlier == segment);
-                let copies = same.map_or(0, |(_, copies, _)| *copies) + 1;
-                batches.insert(number, (*segment, copies, batch));
-            }
-        }
-
-        let restart =
-            batches.iter().rfind(|(_, (.., batch))| batch.restart).map(|(number, _)| *number);
-        let first = restart.unwrap_or(0);
-        let (mut records, mut next_number, mut fragile) = (Vec::new(), first, false);
-        for (number, (_, copies, batch)) in batches.split_off(&first) {
-            if number != next_number {
-                return Err(Error::damaged(
-                    name,
-                    "saved records are missing from both of its copies",
-                ));
-            }
-            next_number = number.saturating_add(1);
-            fragile |= copies < COPIES.len();
-            records.extend(batch.records);
-        }
-
-        let mut segments: Vec<u32> = files.iter().map(|(segment, _)| *segment).collect();
-        segments.dedup();
         let mut journal = Journal {
             disk,
             name: name.to_owned(),
-            segments,
-            open: Vec::new(),
-            next_number,
-            fragile: fragile.then(|| records.clone()),
+            last: chain.last,
+            open: None,
+            is_fragile: chain.is_fragile,
+            orphans,
+            is_in_doubt: false,
         };
-        if (fragile || journal.segments.len() > MAX_SEGMENTS)
-            && let Err(error) = journal.rewrite(&records)
+        if wants_fold
+            && !journal.was_put_back()
+            && let Err(error) = journal.fold(&chain.records)
         {
-            tracing::warn!(%error, "could not renew the journal's second copy");
+            tracing::warn!(%error, "could not renew the journal's files");
         }
-        Ok((journal, records))
+        Ok((journal, chain.records))
+    }
+
+    /// The first record of a journal that may be too damaged to open, unless its files disagree.
+    pub fn first_record(disk: &dyn Disk, name: &str) -> Option<Vec<u8>> {
+        let segments = segment::read_all(disk, name).ok()?;
+        let batches = segments.iter().flat_map(|segment| segment.batches.values());
+        let bases = batches.filter(|(batch, _)| batch.is_base);
+        let mut firsts: BTreeSet<_> = bases.filter_map(|(it, _)| it.records.first()).collect();
+        firsts.pop_first().filter(|_| firsts.is_empty()).map(|record| record.to_vec())
+    }
+
+    /// The names of the files that were set aside because they go on from records that are gone.
+    pub fn orphans(disk: &dyn Disk, name: &str) -> io::Result<Vec<String>> {
+        let names = disk.list()?.into_iter().map(|file| file.name);
+        Ok(names.filter(|file| file.starts_with(name) && file.ends_with(ORPHAN)).collect())
+    }
+
+    /// Whether the folder also holds later records that don't follow from these, as when an older
+    /// copy has been put back over it. It is false again after a write.
+    pub fn was_put_back(&self) -> bool {
+        !self.orphans.is_empty()
+    }
+
+    /// Whether a failed write could not be taken back. It then may or may not have taken effect
+    /// when the journal is next opened, unless a later write succeeds: then it has not.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt
+    }
+
+    /// Reads the acknowledged records again. It changes no file.
+    pub fn read(&mut self) -> Result<Vec<Vec<u8>>> {
+        let Some(last) = self.last else { return Ok(Vec::new()) };
+        let mut segments = segment::read_all(&*self.disk, &self.name)?;
+        let chain = chain::ending_in(&self.name, &mut segments, last)?;
+        self.is_fragile |= chain.is_fragile;
+        Ok(chain.records)
     }
 
     /// Adds a record, and returns once it is on disk.
@@ -130,104 +124,125 @@ impl Journal {
 
     /// Adds several records in one atomic step.
     pub fn append_all(&mut self, records: &[impl AsRef<[u8]>]) -> Result<()> {
-        let Some(earlier) = self.fragile.clone() else { return self.write(records, false) };
+        if !self.is_fragile && !self.was_put_back() {
+            return self.write(records, false);
+        }
+        let earlier = self.read()?;
         let all = earlier.iter().map(Vec::as_slice).chain(records.iter().map(AsRef::as_ref));
-        self.rewrite(&all.collect::<Vec<_>>())
+        self.restart(&all.collect::<Vec<_>>(), &earlier)
+    }
+
+    /// Makes sure that the next start finds the acknowledged records, and no others.
+    pub fn secure(&mut self) -> Result<()> {
+        if self.is_fragile || self.was_put_back() {
+            self.read().and_then(|records| self.fold(&records))
+        } else if self.is_in_doubt {
+            self.write(&[[0; 0]; 0], false)
+        } else {
+            Ok(())
+        }
     }
 
     /// Replaces every record in one atomic step, and removes the files that held the old ones.
     pub fn rewrite(&mut self, records: &[impl AsRef<[u8]>]) -> Result<()> {
-        self.open.clear();
+        let old = self.read()?;
+        self.restart(records, &old)
+    }
+
+    /// Writes the present records anew. They are the same whether or not a failed try takes effect.
+    fn fold(&mut self, records: &[Vec<u8>]) -> Result<()> {
+        let was_in_doubt = self.is_in_doubt;
+        self.restart(records, records).inspect_err(|_| self.is_in_doubt = was_in_doubt)
+    }
+
+    fn restart(&mut self, records: &[impl AsRef<[u8]>], old: &[Vec<u8>]) -> Result<()> {
+        self.open.take_if(|open| open.acknowledged_bytes > 0);
         self.write(records, true)?;
-        self.fragile = None;
-        let current = self.segments.split_off(self.segments.len() - 1);
-        for segment in std::mem::replace(&mut self.segments, current) {
-            COPIES.iter().for_each(|copy| discard(&*self.disk, &self.file_name(segment, copy)));
+        if let Err(error) = self.retire(&old.iter().map(Vec::as_slice).collect()) {
+            tracing::warn!(%error, "could not clear away the journal's older files");
+        }
+        (self.is_fragile, self.orphans) = Default::default();
+        Ok(())
+    }
+
+    /// Removes each earlier file that has been read and holds only `replaced` records. The others
+    /// get names that no journal reads.
+    fn retire(&self, replaced: &BTreeSet<&[u8]>) -> Result<()> {
+        let current = self.open.as_ref().map_or(0, |open| open.number);
+        let listed = self.disk.list().during("list the folder of", &self.name)?;
+        let is_free = |name: &String| listed.iter().all(|file| file.name != *name);
+        let is_replaced = |segment: &Segment| {
+            let mut records = segment.acknowledged().flat_map(|batch| &batch.records);
+            segment.flaw.is_none() && records.all(|record| replaced.contains(&record[..]))
+        };
+        let segments = segment::read_all(&*self.disk, &self.name)?;
+        for segment in segments.iter().filter(|segment| segment.number < current) {
+            let is_orphan = self.orphans.contains(&segment.number);
+            let is_removable = !is_orphan && is_replaced(segment);
+            for file in &segment.files {
+                if is_removable && file.bytes.is_some() {
+                    discard(&*self.disk, &file.name);
+                    continue;
+                }
+                let suffix = if is_orphan { ORPHAN } else { UNUSED };
+                let mut names = (1..).map(|count| format!("{}.{count}.{suffix}", file.name));
+                let aside = names.find(is_free).expect("files are few");
+                match self.disk.rename(&file.name, &aside) {
+                    Ok(()) => tracing::warn!(file = aside, "set a file of the journal aside"),
+                    Err(error) => tracing::warn!(file.name, %error, "could not set a file aside"),
+                }
+            }
         }
         Ok(())
     }
 
     fn write(&mut self, records: &[impl AsRef<[u8]>], restart: bool) -> Result<()> {
-        let bytes = encode(self.next_number, restart, records).during("write", &self.name)?;
-        let mut copies = std::mem::take(&mut self.open);
-        if copies.is_empty() {
-            copies = self.start_segment().during("create", &self.name)?;
+        let (id, bytes) = batch::encode(self.last, restart, records).during("write", &self.name)?;
+        let mut open = self.open.take().map_or_else(|| self.start_segment(), Ok)?;
+        // A part of a batch counts for nothing, but one whole copy does.
+        let mut may_count = false;
+        let written = open.copies.iter_mut().try_for_each(|copy| {
+            copy.append(&bytes)?;
+            may_count = true;
+            copy.sync()
+        });
+        if written.is_ok() {
+            open.acknowledged_bytes += bytes.len() as u64;
+            (self.open, self.last, self.is_in_doubt) = (Some(open), Some(id), false);
+        } else if let Err(error) = open.take_back() {
+            tracing::warn!(%error, "could not take a failed write back");
+            self.is_in_doubt |= may_count;
+        } else {
+            self.open = Some(open);
         }
-        for copy in &mut copies {
-            copy.append(&bytes).and_then(|()| copy.sync()).during("write", &self.name)?;
-        }
-        self.open = copies;
-        self.next_number = self.next_number.saturating_add(1);
-        Ok(())
+        written.during("write", &self.name)
     }
 
-    fn start_segment(&mut self) -> std::io::Result<Vec<Box<dyn Appender>>> {
-        let segment = self.segments.last().map_or(Some(1), |last| last.checked_add(1));
-        let segment =
-            segment.ok_or_else(|| std::io::Error::other("segment numbers have run out"))?;
-        self.segments.push(segment);
-        let copies =
-            COPIES.iter().map(|copy| self.disk.create(&self.file_name(segment, copy))).collect();
-        self.disk.sync_names()?;
-        copies
-    }
-
-    fn file_name(&self, segment: u32, copy: &str) -> String {
-        format!("{}-{segment:08}.{copy}", self.name)
-    }
-}
-
-fn segment_of(journal: &str, file: &str) -> Option<u32> {
-    let (segment, copy) = file.strip_prefix(journal)?.strip_prefix('-')?.split_once('.')?;
-    COPIES.contains(&copy).then(|| segment.parse().ok())?
-}
-
-fn encode(number: u64, restart: bool, records: &[impl AsRef<[u8]>]) -> std::io::Result<Vec<u8>> {
-    let records: Vec<&[u8]> = records.iter().map(AsRef::as_ref).collect();
-    let body = postcard::to_stdvec(&records).map_err(std::io::Error::other)?;
-    let mut frame = Frame {
-        magic: MAGIC,
-        version: VERSION.into(),
-        sum: 0.into(),
-        number: number.into(),
-        restart: u32::from(restart).into(),
-        body_bytes: u32::try_from(body.len()).map_err(std::io::Error::other)?.into(),
-    };
-    frame.sum = frame.sum_with(&body).into();
-    Ok([frame.as_bytes(), &body].concat())
-}
-
-impl Frame {
-    fn sum_with(&self, body: &[u8]) -> u64 {
-        let seed = twox_hash::XxHash3_64::oneshot_with_seed(
-            self.version.get().into(),
-            &self.as_bytes()[SUMMED_FROM..],
-        );
-        twox_hash::XxHash3_64::oneshot_with_seed(seed, body)
-    }
-}
-
-/// Every whole batch in one copy of a segment, searching past any damage.
-fn read_batches(file: &str, mut bytes: &[u8]) -> Result<Vec<(u64, Batch)>> {
-    let mut batches = Vec::new();
-    // A file full of false starts would otherwise take quadratic time to search.
-    let mut budget_bytes = bytes.len().saturating_mul(8);
-    while let Ok((frame, rest)) = Frame::ref_from_prefix(bytes) {
-        let body = rest.get(..frame.body_bytes.get() as usize).filter(|_| frame.magic == MAGIC);
-        let Some(left) = budget_bytes.checked_sub(body.map_or(0, <[u8]>::len)) else { break };
-        budget_bytes = left;
-        let Some(body) = body.filter(|body| sums_match(frame.sum_with(body), frame.sum.get()))
-        else {
-            bytes = &bytes[1..];
-            continue;
+    /// It takes a number that no file has, since making a file would unlink an older one.
+    fn start_segment(&self) -> Result<OpenSegment> {
+        let highest = segment::list(&*self.disk, &self.name)?.into_keys().next_back();
+        let number = highest.map_or(Some(1), |highest| highest.checked_add(1));
+        let number = number.ok_or_else(|| io::Error::other("segment numbers have run out"));
+        let number = number.during("create", &self.name)?;
+        let names = COPIES.map(|copy| segment::file_name(&self.name, number, copy));
+        let create = || {
+            let copies = names.iter().map(|name| self.disk.create(name));
+            let copies = copies.collect::<io::Result<_>>()?;
+            self.disk.sync_names()?;
+            Ok(OpenSegment { number, copies, acknowledged_bytes: 0 })
         };
-        if frame.version.get() != VERSION {
-            return Err(Error::Version { file: file.to_owned(), version: frame.version.get() });
-        }
-        let records = postcard::from_bytes(body)
-            .map_err(|_| Error::damaged(file, "a batch can't be decoded"))?;
-        batches.push((frame.number.get(), Batch { restart: frame.restart.get() == 1, records }));
-        bytes = &rest[body.len()..];
+        let remove = |_: &io::Error| names.iter().for_each(|name| discard(&*self.disk, name));
+        create().inspect_err(remove).during("create", &self.name)
     }
-    Ok(batches)
+}
+
+impl OpenSegment {
+    /// Cuts a failed write off, which needs no room. The second copy goes first, so that it never
+    /// has what the first lacks.
+    fn take_back(&mut self) -> io::Result<()> {
+        self.copies.iter_mut().rev().try_for_each(|copy| {
+            copy.truncate(self.acknowledged_bytes)?;
+            copy.sync()
+        })
+    }
 }

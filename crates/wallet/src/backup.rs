@@ -22,7 +22,12 @@ pub fn is_one(text: &str) -> bool {
 
 /// The seed that a backup holds.
 pub fn vault(text: &str) -> Result<Vault, Error> {
-    match record::decode(decode(text)?.first().ok_or(Error::NoWallet)?)?.into_iter().next() {
+    vault_in(decode(text)?.first().ok_or(Error::NoWallet)?)
+}
+
+/// The seed in a wallet's first write.
+pub fn vault_in(write: &[u8]) -> Result<Vault, Error> {
+    match record::decode(write)?.into_iter().next() {
         Some(Record::Born(birth)) => Ok(birth.vault),
         _ => Err(Error::BadFile("it has no keys".into())),
     }

@@ -65,10 +65,12 @@ pub enum Error {
     EventsExpired,
     #[error("the wallet file can't be used: {0}")]
     BadFile(String),
-    #[error(
-        "the wallet can't be saved ({0}); once it can, repeat an order only with its key or after a look at the history"
-    )]
+    #[error("the wallet's disk has failed, so nothing was saved or sent: {0}")]
     Storage(String),
+    #[error(
+        "the wallet's disk has failed and can't show whether the last change was saved ({0}); an order may yet be sent, so repeat it only with its key, or after a look at the history once the disk works"
+    )]
+    InDoubt(String),
 }
 
 impl Error {
@@ -97,7 +99,13 @@ impl Error {
             Self::EventsExpired => "events_expired",
             Self::BadFile(_) => "bad_file",
             Self::Storage(_) => "storage",
+            Self::InDoubt(_) => "outcome_unknown",
         }
+    }
+
+    /// Whether the wallet's disk is the cause.
+    pub fn is_storage(&self) -> bool {
+        matches!(self, Self::Storage(_) | Self::InDoubt(_))
     }
 
     pub(crate) fn unsafe_because(cause: impl ToString) -> Self {

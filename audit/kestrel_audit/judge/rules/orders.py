@@ -101,8 +101,10 @@ def payments_are_made_once(case: Case) -> Iterator[Check]:
                 if script in case.truth.words_of:
                     continue
                 calls = [call for call in payments if call.body["to"] == to]
+                # `storage` says nothing of an earlier attempt, and refuses its own for certain.
+                is_refused = all(c.code == "storage" for c in calls)
                 standing = [c for c in calls if c.ok] or [
-                    c for c in calls[-1:] if c.code in UNSURE_CODES
+                    c for c in calls[-1:] if c.code in UNSURE_CODES and not is_refused
                 ]
                 allowed = {0, *(int(call.body["amount"]) for call in standing[:1])}
                 paid = {

@@ -30,7 +30,7 @@ _ERRORS = {
     422: "insufficient_tokens insufficient_coin too_many_inputs offer_unknown unsafe bad_file "
     "no_match",
     503: "unsynced rescanning",
-    507: "storage",
+    507: "storage outcome_unknown",
 }
 # docs/api.md leaves these to the OpenAPI description.
 _BAD_BALANCE_QUERY = "bad_address no_address too_many_addresses bad_wait"

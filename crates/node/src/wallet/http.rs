@@ -33,7 +33,7 @@ impl From<Error> for ApiError {
             | Unsafe(_)
             | BadFile(_) => StatusCode::UNPROCESSABLE_ENTITY,
             Unsynced | Rescanning(_) => StatusCode::SERVICE_UNAVAILABLE,
-            Storage(_) => StatusCode::INSUFFICIENT_STORAGE,
+            Storage(_) | InDoubt(_) => StatusCode::INSUFFICIENT_STORAGE,
         };
         Self::new(status, error.code(), error)
     }

@@ -73,20 +73,34 @@ impl Purse {
         .await
     }
 
+    /// Describes the wallet, with what only the node knows: its lock and its files.
     async fn info(&self) -> Reply<Info> {
-        self.info_after(|_| Ok(())).await
+        let mut info = self.consult(|wallet, _| Ok(wallet.info())).await?;
+        let (is_unlocked, orphans) =
+            self.with_file(|_, file| (file.is_unlocked(), file.orphans())).await;
+        info.locked = info.encrypted && !is_unlocked;
+        let due = self.0.lock_due.borrow().filter(|_| info.encrypted && !info.locked);
+        let left = due.map(|due| due.saturating_sub(self.0.handle.clock().elapsed()));
+        info.locks_at = left.map(|left| (self.0.handle.unix_time() + left).as_secs());
+        if !orphans.is_empty() {
+            info.gaps.push(format!(
+                "The wallet went back to an older copy of itself, so it has forgotten the idempotency keys and unmined orders that came after. To end this notice, move these files out of the data folder: {}.",
+                orphans.join(", ")
+            ));
+        }
+        Ok(Json(info))
     }
 
-    /// Changes the wallet, and describes it with the time at which this node will lock it.
     async fn info_after(
         &self,
         change: impl FnOnce(&mut Wallet) -> Result<(), Error> + Send + 'static,
     ) -> Reply<Info> {
-        let mut info = self.reply(|wallet, _| change(wallet).map(|()| wallet.info())).await?;
-        let due = self.0.lock_due.borrow().filter(|_| info.encrypted && !info.locked);
-        let left = due.map(|due| due.saturating_sub(self.0.handle.clock().elapsed()));
-        info.locks_at = left.map(|left| (self.0.handle.unix_time() + left).as_secs());
-        Ok(info)
+        let Json(()) = self.reply(|wallet, _| change(wallet)).await?;
+        self.info().await
+    }
+
+    async fn vault(&self) -> Result<Vault, Error> {
+        self.with_file(|_, file| file.vault()).await
     }
 }
 
@@ -159,7 +173,7 @@ struct Extension {
 #[utoipa::path(post, path = "/v1/wallet/extension", tag = "wallet", request_body = Extension, security(("token" = [])),
     responses((status = OK, body = Info), Refusal))]
 async fn extension(State(purse): State<Purse>, Body(body): Body<Extension>) -> Reply<Info> {
-    let vault = purse.serve(|wallet, _| Ok(wallet.vault().clone())).await?;
+    let vault = purse.vault().await?;
     let restored = purse.stretch(move |network| {
         let seed = vault.open(&body.passphrase)?.with_extension(&body.extension);
         let passphrase = if vault.is_encrypted() { body.passphrase.as_str() } else { "" };
@@ -175,7 +189,7 @@ async fn extension(State(purse): State<Purse>, Body(body): Body<Extension>) -> R
             wallet.mark_words_backed_up();
         }
         purse.0.lock_due.send_replace(None);
-        file.replace(wallet, purse.time())
+        file.replace(wallet, Vec::new(), purse.time())
     });
     replace.await?;
     purse.info().await
@@ -191,7 +205,7 @@ fn require_empty(wallet: &mut Wallet, ledger: &dyn Ledger) -> Result<(), Error> 
 /// The whole wallet as text: the seed under its passphrase, the history and signed offers.
 #[utoipa::path(get, path = "/v1/wallet/backup", tag = "wallet", security(("token" = [])), responses((status = OK, body = Backup), Refusal))]
 async fn export(State(purse): State<Purse>) -> Reply<Backup> {
-    purse.serve(|_, _| Ok(())).await?;
+    purse.consult(|_, _| Ok(())).await?;
     let backup =
         purse.with_file(|_, file| file.read().map(|writes| backup::encode(&writes))).await?;
     Ok(Json(Backup { backup }))
@@ -204,7 +218,7 @@ async fn words(
     State(purse): State<Purse>,
     Body(Reveal { passphrase }): Body<Reveal>,
 ) -> Reply<Created> {
-    let vault = purse.serve(|wallet, _| Ok(wallet.vault().clone())).await?;
+    let vault = purse.vault().await?;
     Ok(Json(Created {
         words: purse.stretch(move |_| vault.open(&passphrase)).await?.words(),
         from_height: None,
@@ -240,7 +254,7 @@ async fn unlock(
     State(purse): State<Purse>,
     Body(Unlock { passphrase, seconds }): Body<Unlock>,
 ) -> Reply<Info> {
-    let vault = purse.serve(|wallet, _| Ok(wallet.vault().clone())).await?;
+    let vault = purse.vault().await?;
     let signer = purse.stretch(move |network| open_vault(network, &vault, &passphrase)).await?;
     let now = purse.0.handle.clock().elapsed();
     let due = seconds.map(|seconds| now + Duration::from_secs(seconds.into()));

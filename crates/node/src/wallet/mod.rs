@@ -170,14 +170,29 @@ impl Purse {
         }
     }
 
-    /// Reads the history. That needs no ledger, and so works even if that one proves damaged.
+    /// Reads the history. That needs no ledger and no write, and so works even if the one proves
+    /// damaged or the other fails. `read` is told why, if it gets a wallet that can't follow the chain.
     pub(crate) async fn recall<T: Send + 'static>(
         &self,
-        read: impl Fn(&Wallet) -> Result<T, Error> + Copy + Send + 'static,
+        read: impl Fn(&Wallet, Option<&Error>) -> Result<T, Error> + Copy + Send + 'static,
     ) -> Result<T, Error> {
         self.let_search_finish(BALANCE_PATIENCE).await;
-        match self.serve(move |wallet, _| read(wallet)).await {
-            Err(Error::Unsynced) => self.with_file(move |_, file| read(file.saved()?)).await,
+        self.consult(read).await
+    }
+
+    /// The same without waiting for the search.
+    async fn consult<T: Send + 'static>(
+        &self,
+        read: impl Fn(&Wallet, Option<&Error>) -> Result<T, Error> + Copy + Send + 'static,
+    ) -> Result<T, Error> {
+        let result = match self.serve(move |wallet, _| read(wallet, None)).await {
+            Err(Error::Unsynced) => self.with_file(move |_, file| read(file.saved()?, None)).await,
+            result => result,
+        };
+        match result {
+            Err(fault) if fault.is_storage() => {
+                self.with_file(move |_, file| read(&file.last_saved()?, Some(&fault))).await
+            }
             result => result,
         }
     }
@@ -285,7 +300,7 @@ impl Purse {
             // What was sent before a sleep or an outage may have reached nobody.
             let back = !std::mem::replace(&mut was_synced, view.is_synced()) && view.is_synced();
             let step = self.with(move |wallet, _| Ok(back.then(|| wallet.resend())));
-            if let Err(error @ Error::Storage(_)) = step.await {
+            if let Some(error) = step.await.err().filter(Error::is_storage) {
                 tracing::warn!(%error, "the wallet could not follow the chain");
             }
             self.0.search.notify_one();

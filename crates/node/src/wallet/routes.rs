@@ -60,7 +60,7 @@ type Id = Result<Path<u64>, PathRejection>;
     responses((status = OK, body = Activity), Refusal))]
 async fn item(State(purse): State<Purse>, id: Id) -> Reply<Activity> {
     let Path(id) = id.map_err(bad_request)?;
-    Ok(Json(purse.recall(move |wallet| wallet.activity(id)).await?))
+    Ok(Json(purse.recall(move |wallet, _| wallet.activity(id)).await?))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -85,7 +85,16 @@ async fn history(
 ) -> Reply<History> {
     let Query(Page { before, limit, open }) = page.map_err(bad_request)?;
     let limit = limit.unwrap_or(HISTORY_PAGE).clamp(1, LONGEST_HISTORY_PAGE);
-    Ok(Json(purse.recall(move |wallet| Ok(wallet.history(before, limit, open))).await?))
+    let history = purse.recall(move |wallet, fault| {
+        let mut history = wallet.history(before, limit, open);
+        if let Some(fault) = fault {
+            let next = history.block.map_or(0, |block| block.height + 1);
+            history.incomplete_from = history.incomplete_from.or(Some(next));
+            history.incomplete = Some(format!("This is the history as last saved, since {fault}."));
+        }
+        Ok(history)
+    });
+    Ok(Json(history.await?))
 }
 
 /// The whole history at one block, oldest first, in whole tokens and coins. Refused unless it is whole.
@@ -93,6 +102,6 @@ async fn history(
     responses((status = OK, body = String, content_type = "text/csv"), Refusal))]
 async fn history_csv(State(purse): State<Purse>) -> Result<Response, ApiError> {
     purse.let_search_finish(SEARCH_GRACE).await;
-    let csv = purse.recall(|wallet| wallet.csv()).await?;
+    let csv = purse.recall(|wallet, _| wallet.csv()).await?;
     Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], csv).into_response())
 }

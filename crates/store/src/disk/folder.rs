@@ -45,11 +45,15 @@ impl Disk for Folder {
         let mut files = Vec::new();
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
-            // Other threads remove files while this one lists them.
-            let Ok(metadata) = fs::metadata(entry.path()) else { continue };
-            if let (true, Ok(name)) = (metadata.is_file(), entry.file_name().into_string()) {
-                files.push(FileInfo { name, bytes: metadata.len() });
-            }
+            let bytes = match fs::metadata(entry.path()) {
+                Ok(metadata) if metadata.is_file() => metadata.len(),
+                Ok(_) => continue,
+                // Other threads remove files while this one lists them.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                // Whoever needs the file meets the error on reading it.
+                Err(_) => 0,
+            };
+            files.extend(entry.file_name().into_string().map(|name| FileInfo { name, bytes }));
         }
         files.sort_by(|a, b| a.name.cmp(&b.name));
         Ok(files)
@@ -99,6 +103,11 @@ impl Disk for Folder {
 impl Appender for File {
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.write_all(bytes)
+    }
+
+    fn truncate(&mut self, bytes: u64) -> io::Result<()> {
+        self.set_len(bytes)?;
+        self.seek(SeekFrom::Start(bytes)).map(drop)
     }
 
     fn sync(&mut self) -> io::Result<()> {

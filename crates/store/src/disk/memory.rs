@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -34,6 +35,10 @@ struct State {
     operations: u64,
     power_ends_at: Option<u64>,
     capacity_bytes: Option<u64>,
+    /// Counts reads as well as changes.
+    calls: u64,
+    /// The calls that fail, and the system's number for their error.
+    fault: (Range<u64>, i32),
 }
 
 type Inode = u64;
@@ -48,6 +53,8 @@ struct NameChange {
 struct Contents {
     bytes: Arc<Vec<u8>>,
     synced: usize,
+    /// What a power cut may bring back, after a truncation that is not synced.
+    before_cut: Option<Arc<Vec<u8>>>,
     unreadable: bool,
 }
 
@@ -70,6 +77,17 @@ impl MemoryDisk {
     pub fn fail_after(&self, operations: u64) {
         let mut state = lock(&self.0);
         state.power_ends_at = Some(state.operations + operations);
+    }
+
+    /// How many calls of any kind have been made.
+    pub fn calls(&self) -> u64 {
+        lock(&self.0).calls
+    }
+
+    /// Makes the `calls`, counted from now, fail with the system's error `errno`.
+    pub fn fail_calls(&self, calls: Range<u64>, errno: i32) {
+        let mut state = lock(&self.0);
+        state.fault = (state.calls + calls.start..state.calls.saturating_add(calls.end), errno);
     }
 
     /// Cuts the power and brings it back. The seed decides which unsynced changes survive.
@@ -113,9 +131,17 @@ impl MemoryDisk {
         lock(&self.0).contents(name).map(|contents| contents.unreadable = true)
     }
 
+    /// Counts one call, and refuses it if it is to fail.
+    fn called(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = lock(&self.0);
+        let fails = state.fault.0.contains(&state.calls);
+        state.calls += 1;
+        if fails { Err(io::Error::from_raw_os_error(state.fault.1)) } else { Ok(state) }
+    }
+
     /// Counts one change to the disk, and refuses it if the power is off.
     fn powered(&self) -> io::Result<MutexGuard<'_, State>> {
-        let mut state = lock(&self.0);
+        let mut state = self.called()?;
         state.operations += 1;
         if state.power_ends_at.is_some_and(|end| state.operations > end) {
             return Err(power_off());
@@ -170,6 +196,9 @@ impl NameChange {
 
 impl Contents {
     fn lose_unsynced(&mut self, random: &mut ChaCha8Rng) {
+        if let Some(bytes) = self.before_cut.take().filter(|_| random.random()) {
+            self.bytes = bytes;
+        }
         if self.synced < self.bytes.len() {
             let bytes = Arc::make_mut(&mut self.bytes);
             match random.random_range(0..5) {
@@ -193,7 +222,7 @@ impl Contents {
 
 impl Disk for MemoryDisk {
     fn list(&self) -> io::Result<Vec<FileInfo>> {
-        let state = lock(&self.0);
+        let state = self.called()?;
         let info =
             |(name, inode): (&String, _)| FileInfo { name: name.clone(), bytes: state.size(inode) };
         Ok(state.names.iter().map(info).collect())
@@ -214,7 +243,7 @@ impl Disk for MemoryDisk {
                 &self.0
             }
         }
-        match lock(&self.0).contents(name)? {
+        match self.called()?.contents(name)? {
             Contents { unreadable: true, .. } => Err(unreadable(io::Error::other("a bad sector"))),
             Contents { bytes, .. } => Ok(Bytes::from_owner(Shared(bytes.clone()))),
         }
@@ -273,10 +302,22 @@ impl Appender for OpenFile {
         if fits == bytes.len() { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
     }
 
+    fn truncate(&mut self, bytes: u64) -> io::Result<()> {
+        let mut state = self.state()?;
+        let contents = state.files.entry(self.inode).or_default();
+        let bytes = usize::try_from(bytes).unwrap_or(usize::MAX);
+        if contents.bytes.len() > bytes {
+            contents.before_cut.get_or_insert_with(|| contents.bytes.clone());
+        }
+        Arc::make_mut(&mut contents.bytes).truncate(bytes);
+        contents.synced = contents.synced.min(bytes);
+        Ok(())
+    }
+
     fn sync(&mut self) -> io::Result<()> {
         let mut state = self.state()?;
         let contents = state.files.entry(self.inode).or_default();
-        contents.synced = contents.bytes.len();
+        (contents.synced, contents.before_cut) = (contents.bytes.len(), None);
         Ok(())
     }
 }

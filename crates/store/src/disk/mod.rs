@@ -17,7 +17,7 @@ pub use memory::MemoryDisk;
 /// No file can be reopened for writing, so a file that has been closed may be mapped by any
 /// number of processes and cloned with a hard link.
 pub trait Disk: Send + Sync {
-    /// Every file, in order of name.
+    /// Every file, in order of name. One that can't be examined is there all the same, with 0 bytes.
     fn list(&self) -> io::Result<Vec<FileInfo>>;
 
     /// Starts an empty file. An older file of that name is unlinked, not overwritten.
@@ -44,6 +44,9 @@ pub trait Appender: Send + Sync {
     /// After a failure any prefix of `bytes` may have been written.
     fn append(&mut self, bytes: &[u8]) -> io::Result<()>;
 
+    /// Takes back a failed write: the file keeps its first `bytes`, and goes on from there.
+    fn truncate(&mut self, bytes: u64) -> io::Result<()>;
+
     /// Makes the contents survive a power cut. The name needs [`Disk::sync_names`] as well.
     fn sync(&mut self) -> io::Result<()>;
 }
@@ -67,8 +70,8 @@ pub(crate) fn is_unreadable(error: &io::Error) -> bool {
 pub fn replace_file(disk: &dyn Disk, name: &str, contents: &[u8]) -> io::Result<()> {
     let draft = format!("{name}.draft");
     let mut file = disk.create(&draft)?;
-    file.append(contents)?;
-    publish(disk, file, &draft, name)
+    let written = file.append(contents).and_then(|()| publish(disk, file, &draft, name));
+    written.inspect_err(|_| discard(disk, &draft))
 }
 
 /// The atomic step behind every durable file: its name appears only after its bytes are safe.

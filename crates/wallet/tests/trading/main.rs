@@ -6,6 +6,7 @@ mod cheat;
 mod cheating;
 mod copies;
 mod crashes;
+mod disk_faults;
 mod false_proofs;
 mod late;
 mod lookups;

@@ -6,22 +6,20 @@ use kestrel_chain::{BlockId, TokenBlock};
 use kestrel_ledger::Delta;
 use kestrel_store::{Disk, FileInfo, Journal, LedgerView, replace_file};
 use kestrel_wallet::limits::UNSAVED_BUNDLE_BYTES;
-use kestrel_wallet::{Error, Network, Parcel, Signer, Wallet, backup};
+use kestrel_wallet::{Error, Network, Parcel, Signer, Vault, Wallet, backup};
 
 use super::Shown;
 use crate::Observer;
 
 const NAME: &str = "wallet";
 
+type Writes = Vec<Vec<u8>>;
+
 pub struct WalletFile {
     disk: Arc<dyn Disk>,
     network: Network,
     journal: Option<Journal>,
     wallet: Option<Wallet>,
-    /// The writes known to be synced.
-    saved: usize,
-    /// A write after those has failed, and may still be in the file.
-    failed: bool,
     /// The keys of a discarded wallet, so that a fault does not also lock it.
     signer: Option<Signer>,
     /// The blocks with news since the last save. The ledger will not apply them again, so the
@@ -29,22 +27,9 @@ pub struct WalletFile {
     unsaved: Vec<(BlockId, TokenBlock, Delta)>,
 }
 
-fn storage(error: kestrel_store::Error) -> Error {
-    Error::Storage(error.to_string())
-}
-
 impl WalletFile {
     pub fn new(disk: Arc<dyn Disk>, network: Network) -> Self {
-        Self {
-            disk,
-            network,
-            journal: None,
-            wallet: None,
-            saved: 0,
-            failed: false,
-            signer: None,
-            unsaved: Vec::new(),
-        }
+        Self { disk, network, journal: None, wallet: None, signer: None, unsaved: Vec::new() }
     }
 
     /// False only if there is no wallet. It reads no file.
@@ -56,7 +41,7 @@ impl WalletFile {
     /// The wallet, read from the file if need be.
     pub fn wallet(&mut self) -> Result<&mut Wallet, Error> {
         if self.wallet.is_none() {
-            let mut wallet = Wallet::open(self.network, &self.read()?)?;
+            let mut wallet = self.last_saved()?;
             if let Some(signer) = self.signer.take() {
                 wallet.unlock(signer)?;
             }
@@ -66,6 +51,27 @@ impl WalletFile {
             self.wallet = Some(wallet);
         }
         self.loaded().ok_or(Error::NoWallet)
+    }
+
+    /// A copy of the wallet as the file has it, which needs no write to succeed.
+    pub fn last_saved(&mut self) -> Result<Wallet, Error> {
+        let writes = self.read()?;
+        match self.journal.as_ref().is_some_and(Journal::was_put_back) {
+            true => Wallet::restore(self.network, &writes),
+            false => Wallet::open(self.network, &writes),
+        }
+    }
+
+    /// The seed, even if the rest of the wallet can't be read.
+    pub fn vault(&mut self) -> Result<Vault, Error> {
+        self.wallet().map(|wallet| wallet.vault().clone()).or_else(|error| {
+            backup::vault_in(&Journal::first_record(&*self.disk, NAME).ok_or(error)?)
+        })
+    }
+
+    /// The files that hold records which were newer than a copy that was put back over them.
+    pub fn orphans(&self) -> Vec<String> {
+        Journal::orphans(&*self.disk, NAME).unwrap_or_default()
     }
 
     pub fn loaded(&mut self) -> Option<&mut Wallet> {
@@ -83,31 +89,36 @@ impl WalletFile {
     }
 
     /// Every saved write.
-    pub fn read(&mut self) -> Result<Vec<Vec<u8>>, Error> {
-        self.journal = None;
-        let opened = Journal::open(self.disk.clone(), NAME);
-        let (mut journal, mut writes) =
-            opened.map_err(|error| Error::BadFile(error.to_string()))?;
-        if self.failed && self.saved < writes.len() {
-            // This write was reported as failed, so it must not take effect now.
-            writes.truncate(self.saved);
-            journal.rewrite(&writes).map_err(storage)?;
-        }
-        (self.journal, self.saved, self.failed) = (Some(journal), writes.len(), false);
-        Ok(writes)
+    pub fn read(&mut self) -> Result<Writes, Error> {
+        let writes = match &mut self.journal {
+            Some(journal) => journal.read(),
+            None => Journal::open(self.disk.clone(), NAME).map(|(journal, writes)| {
+                // Files that are put into an empty folder later must still be found.
+                self.journal = Some(journal).filter(|_| !writes.is_empty());
+                writes
+            }),
+        };
+        writes.map_err(|error| self.refusal(error))
     }
 
-    pub fn save(&mut self) -> Result<&mut Wallet, Error> {
-        if self.journal.is_none() {
-            self.read()?;
+    fn refusal(&self, error: kestrel_store::Error) -> Error {
+        let cause = error.to_string();
+        match error {
+            _ if self.journal.as_ref().is_some_and(Journal::is_in_doubt) => Error::InDoubt(cause),
+            kestrel_store::Error::Disk { .. } => Error::Storage(cause),
+            _ => Error::BadFile(cause),
         }
-        let Self { journal: Some(journal), wallet: Some(wallet), saved, .. } = self else {
+    }
+
+    /// If it fails, all that was unsaved is forgotten, so that nothing refused is sent later.
+    pub fn save(&mut self) -> Result<&mut Wallet, Error> {
+        let Self { journal: Some(journal), wallet: Some(wallet), .. } = self else {
             return Err(Error::NoWallet);
         };
-        if let Err(error) = wallet.save(|write| journal.append(write).map(|()| *saved += 1)) {
-            self.failed = true;
+        let saved = wallet.save(|write| journal.append(write)).and_then(|()| journal.secure());
+        if let Err(error) = saved {
             self.discard();
-            return Err(storage(error));
+            return Err(self.refusal(error));
         }
         self.unsaved.clear();
         self.wallet()
@@ -140,6 +151,11 @@ impl WalletFile {
         self.save().map(|wallet| &*wallet)
     }
 
+    /// Whether the private keys are at hand.
+    pub fn is_unlocked(&self) -> bool {
+        self.signer.is_some() || self.wallet.as_ref().is_some_and(|it| it.check_unlocked().is_ok())
+    }
+
     pub fn lock(&mut self) {
         self.signer = None;
         self.wallet.iter_mut().for_each(Wallet::lock);
@@ -153,43 +169,54 @@ impl WalletFile {
     }
 
     /// Makes `wallet` this node's, in one atomic step with the `earlier` writes that it was opened from.
-    pub fn install(&mut self, mut wallet: Wallet, mut earlier: Vec<Vec<u8>>) -> Result<(), Error> {
+    pub fn install(&mut self, wallet: Wallet, earlier: Writes) -> Result<(), Error> {
         match self.wallet() {
             Err(Error::NoWallet) => {}
             Ok(_) => return Err(Error::WalletExists),
             // A file that can't be read may still hold keys.
             Err(error) => return Err(error),
         }
-        let journal = self.journal.as_mut().ok_or(Error::NoWallet)?;
-        wallet.save(|write| {
-            earlier.push(write.to_vec());
-            Ok(())
-        })?;
-        journal.append_all(&earlier).inspect_err(|_| self.failed = true).map_err(storage)?;
-        (self.wallet, self.saved) = (Some(wallet), earlier.len());
-        Ok(())
+        if self.journal.is_none() {
+            let opened = Journal::open(self.disk.clone(), NAME);
+            let (journal, found) = opened.map_err(|error| self.refusal(error))?;
+            if !found.is_empty() {
+                return Err(Error::WalletExists);
+            }
+            self.journal = Some(journal);
+        }
+        self.put(wallet, earlier, |journal, writes| journal.append_all(writes))
     }
 
     /// Puts `wallet` in place of the present one, in one atomic step. The present one is first kept
     /// as a backup named for `time`, so that no keys are lost.
-    pub fn replace(&mut self, mut wallet: Wallet, time: u64) -> Result<(), Error> {
+    pub fn replace(&mut self, wallet: Wallet, earlier: Writes, time: u64) -> Result<(), Error> {
         let failed = |cause: std::io::Error| Error::Storage(cause.to_string());
         let taken = self.disk.list().map_err(failed)?;
         let mut names = (time..).map(|time| format!("replaced-{time}.backup"));
         let name = names.find(|name| taken.iter().all(|file| file.name != *name));
-        let old = backup::encode(&self.read()?);
-        replace_file(&*self.disk, &name.expect("files are few"), old.as_bytes()).map_err(failed)?;
+        let (name, old) = (name.expect("files are few"), backup::encode(&self.read()?));
+        let kept = replace_file(&*self.disk, &name, old.as_bytes()).map_err(failed);
+        let replaced = kept.and_then(|()| self.put(wallet, earlier, |it, all| it.rewrite(all)));
+        if matches!(replaced, Err(Error::Storage(_))) {
+            // The present wallet stays for certain, so its backup only takes room.
+            let _ = self.disk.remove(&name);
+        }
+        replaced
+    }
 
-        let mut writes = Vec::new();
+    fn put(
+        &mut self,
+        mut wallet: Wallet,
+        mut writes: Writes,
+        write_all: impl FnOnce(&mut Journal, &[Vec<u8>]) -> kestrel_store::Result<()>,
+    ) -> Result<(), Error> {
         wallet.save(|write| {
             writes.push(write.to_vec());
             Ok(())
         })?;
-        let mut journal = self.journal.take().ok_or(Error::NoWallet)?;
-        // If the write fails, the next use reads whichever of the two wallets the file holds.
-        *self = Self::new(self.disk.clone(), self.network);
-        journal.rewrite(&writes).map_err(storage)?;
-        (self.journal, self.wallet, self.saved) = (Some(journal), Some(wallet), writes.len());
+        let journal = self.journal.as_mut().ok_or(Error::NoWallet)?;
+        write_all(journal, &writes).map_err(|error| self.refusal(error))?;
+        (self.wallet, self.signer, self.unsaved) = (Some(wallet), None, Vec::new());
         Ok(())
     }
 }

@@ -176,6 +176,15 @@ impl Appender for FaultyFile {
         self.file.append(bytes)
     }
 
+    fn truncate(&mut self, bytes: u64) -> io::Result<()> {
+        let mut state = lock(&self.state);
+        self.file.truncate(bytes)?;
+        if let Some((_, synced)) = state.written.get_mut(&self.id) {
+            *synced = bytes.min(*synced);
+        }
+        Ok(())
+    }
+
     fn sync(&mut self) -> io::Result<()> {
         self.file.sync()?;
         if let Some((file, synced)) = lock(&self.state).written.get_mut(&self.id) {

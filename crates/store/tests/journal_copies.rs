@@ -1,0 +1,179 @@
+//! Journals in folders that are copied, put back, cloned, full or hard to examine.
+
+use std::sync::Arc;
+
+use kestrel_store::{Disk, Error, Journal, MemoryDisk, Result};
+
+fn open(disk: &(impl Disk + Clone + 'static)) -> Result<(Journal, String)> {
+    let (journal, records) = Journal::open(Arc::new(disk.clone()), "wallet")?;
+    Ok((journal, String::from_utf8(records.concat()).unwrap()))
+}
+
+/// One run of a node, which writes each letter as a batch.
+fn run(disk: &(impl Disk + Clone + 'static), letters: &str) {
+    add(&mut open(disk).unwrap().0, letters);
+}
+
+fn add(journal: &mut Journal, letters: &str) {
+    letters.bytes().for_each(|letter| journal.append(&[letter]).unwrap());
+}
+
+fn files(disk: &MemoryDisk) -> Vec<(String, Vec<u8>)> {
+    let names = disk.list().unwrap().into_iter().map(|file| file.name);
+    names.map(|name| (name.clone(), disk.map(&name).unwrap().to_vec())).collect()
+}
+
+fn copy(from: &MemoryDisk, to: &MemoryDisk, suffix: &str) {
+    for (name, bytes) in files(from).iter().filter(|(name, _)| name.ends_with(suffix)) {
+        to.create(name).unwrap().append(bytes).unwrap();
+    }
+}
+
+#[test]
+fn a_copy_that_is_put_back_opens_whole_and_the_newer_files_are_kept() {
+    let disk = MemoryDisk::new();
+    let (mut journal, _) = open(&disk).unwrap();
+    add(&mut journal, "ab");
+    let saved = disk.fork();
+    add(&mut journal, "c");
+    run(&disk, "de");
+    let newer = files(&disk).split_off(2);
+    copy(&saved, &disk, "");
+
+    for _ in 0..2 {
+        let (journal, found) = open(&disk).unwrap();
+        assert_eq!((found.as_str(), journal.was_put_back()), ("ab", true));
+    }
+    run(&disk, "xy");
+    let (journal, found) = open(&disk).unwrap();
+    assert_eq!((found.as_str(), journal.was_put_back()), ("abxy", false));
+    let orphans = Journal::orphans(&disk, "wallet").unwrap();
+    let kept = Vec::from_iter(orphans.iter().map(|name| disk.map(name).unwrap().to_vec()));
+    assert_eq!(kept, Vec::from_iter(newer.into_iter().map(|(_, bytes)| bytes)));
+}
+
+#[test]
+fn a_copy_that_went_its_own_way_is_not_joined_to_later_records() {
+    for theirs in ["x", "xy", "xyz"] {
+        let disk = MemoryDisk::new();
+        run(&disk, "a");
+        let other = disk.fork();
+        run(&other, theirs);
+        run(&disk, "bc");
+        run(&disk, "de");
+        copy(&other, &disk, "");
+        assert_eq!(open(&disk).unwrap().1, format!("a{theirs}"));
+    }
+}
+
+#[test]
+fn twins_from_different_copies_are_refused_until_one_is_moved_away() {
+    let disk = MemoryDisk::new();
+    run(&disk, "a");
+    let other = disk.fork();
+    run(&other, "x");
+    run(&disk, "bcd");
+    copy(&other, &disk, "2.mirror");
+    let before = files(&disk);
+    let refusal = open(&disk).map(drop).unwrap_err().to_string();
+    assert!(refusal.contains("different copies of the data folder"), "{refusal}");
+    assert_eq!(files(&disk), before);
+    assert_eq!(Journal::first_record(&disk, "wallet").unwrap(), b"a");
+    disk.remove("wallet-00000002.mirror").unwrap();
+    assert_eq!(open(&disk).unwrap().1, "abcd");
+}
+
+#[test]
+fn a_fold_keeps_the_files_of_another_journal() {
+    let (disk, other) = (MemoryDisk::new(), MemoryDisk::new());
+    run(&other, "KEYS");
+    run(&disk, "a");
+    open(&disk).unwrap().0.rewrite(&[b"a"]).unwrap();
+    copy(&other, &disk, "");
+    (0..20).for_each(|_| run(&disk, "b"));
+    assert_eq!(open(&disk).unwrap().1, format!("a{}", "b".repeat(20)));
+    let left = files(&disk);
+    assert!(left.len() < 20, "there was a fold");
+    assert!(files(&other).iter().all(|(_, bytes)| left.iter().any(|(_, kept)| kept == bytes)));
+}
+
+#[test]
+fn a_lost_segment_and_a_last_batch_damaged_in_both_copies_are_reported() {
+    let whole = MemoryDisk::new();
+    ["ab", "cd", "ef"].iter().for_each(|letters| run(&whole, letters));
+    for (segment, is_removed) in [(1, true), (2, true), (1, false), (2, false), (3, false)] {
+        let disk = whole.fork();
+        for copy in ["journal", "mirror"] {
+            let name = format!("wallet-{segment:08}.{copy}");
+            match is_removed {
+                true => disk.remove(&name).unwrap(),
+                false => disk.damage(&name, |bytes| *bytes.last_mut().unwrap() ^= 1).unwrap(),
+            }
+        }
+        let before = files(&disk);
+        assert!(matches!(open(&disk), Err(Error::Damaged { .. })), "{segment}, {is_removed}");
+        assert_eq!(files(&disk), before);
+    }
+}
+
+#[test]
+fn a_write_that_a_full_disk_refuses_takes_no_room_and_never_comes_back() {
+    let whole = MemoryDisk::new();
+    // One more segment than is left unfolded, so each start tries to write everything anew.
+    open(&whole).unwrap().0.append(&[b'a'; 2000]).unwrap();
+    (0..16).for_each(|_| run(&whole, "b"));
+    let (used, saved) = (whole.used_bytes(), open(&whole.fork()).unwrap().1);
+    for room in (100..4000).step_by(100) {
+        let disk = whole.fork();
+        disk.set_capacity(Some(used + room));
+        for seed in 0..3 {
+            let (mut journal, found) = open(&disk).unwrap();
+            assert_eq!(found, saved);
+            assert!(journal.append(&[b'x'; 2000]).is_err() && !journal.is_in_doubt());
+            assert_eq!(disk.used_bytes(), used);
+            disk.lose_power(seed);
+        }
+        run(&disk, "c");
+        assert_eq!(open(&disk).unwrap().1, saved.clone() + "c");
+    }
+}
+
+#[cfg(unix)]
+mod real_folders {
+    use std::fs;
+
+    use kestrel_store::Folder;
+
+    use super::*;
+
+    #[test]
+    fn a_hard_linked_clone_ignores_what_the_original_adds_to_their_shared_files() {
+        let root = tempfile::tempdir().unwrap();
+        let [a, b] = ["a", "b"].map(|name| Folder::open(root.path().join(name)).unwrap());
+        let (mut original, _) = open(&a).unwrap();
+        add(&mut original, "ab");
+        for file in a.list().unwrap() {
+            fs::hard_link(a.path().join(&file.name), b.path().join(&file.name)).unwrap();
+        }
+        run(&b, "x");
+        add(&mut original, "cde");
+        assert_eq!([open(&a).unwrap().1, open(&b).unwrap().1], ["abcde", "abx"]);
+    }
+
+    #[test]
+    fn files_that_cannot_be_examined_are_not_taken_for_missing_ones() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Folder::open(root.path()).unwrap();
+        run(&folder, "ab");
+        run(&folder, "cd");
+        // Any `stat` of a link to itself fails, and not with "no such file".
+        let spoil = |name: &str| {
+            fs::remove_file(root.path().join(name)).unwrap();
+            std::os::unix::fs::symlink(name, root.path().join(name)).unwrap();
+        };
+        spoil("wallet-00000002.journal");
+        assert_eq!(open(&folder).unwrap().1, "abcd");
+        ["wallet-00000003.journal", "wallet-00000003.mirror"].into_iter().for_each(spoil);
+        assert!(matches!(open(&folder), Err(Error::Disk { .. })));
+    }
+}

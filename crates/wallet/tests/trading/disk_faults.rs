@@ -1,0 +1,188 @@
+//! Each file operation of each command fails in turn. The reply must be true, and no keys may be lost.
+
+use std::sync::Arc;
+
+use bitcoin::Txid;
+use kestrel_ledger::Tokens;
+use kestrel_store::{Disk, Journal, MemoryDisk};
+use kestrel_wallet::api::Activity;
+use kestrel_wallet::{Action, Error, Posting, Side, Terms, Wallet, backup};
+use kestrel_worker::wallet::WalletFile;
+
+use crate::trader::{Trader, market, sell, send};
+use crate::world::World;
+
+const EIO: i32 = 5;
+const EMFILE: i32 = 24;
+const ENOSPC: i32 = 28;
+
+type Command<'a> = Box<dyn Fn(&mut WalletFile) -> Result<(), Error> + 'a>;
+
+/// What a command may change: whose keys the wallet has, its items, and its next addresses.
+type Facts = Option<(Vec<String>, Vec<Activity>, String)>;
+
+fn file(disk: &MemoryDisk, world: &World) -> WalletFile {
+    WalletFile::new(Arc::new(disk.clone()), world.network)
+}
+
+fn facts(file: &mut WalletFile) -> Facts {
+    let mut wallet = match file.last_saved() {
+        Err(Error::NoWallet) => return None,
+        wallet => wallet.unwrap(),
+    };
+    let items = wallet.history(None, 99, false).items;
+    Some((wallet.info().descriptors, items, wallet.receive(true).coin_address))
+}
+
+/// The transactions that the wallet lets out at its next save.
+fn sent(file: &mut WalletFile) -> Vec<Txid> {
+    let Ok(wallet) = file.wallet().map(drop).and_then(|()| file.save()) else { return Vec::new() };
+    std::iter::from_fn(|| wallet.poll_send()).map(|parcel| parcel.txid).collect()
+}
+
+/// The trader's folder as it is after one run, after so many that it is folded, and with a copy lost.
+fn folders(trader: &Trader) -> [MemoryDisk; 3] {
+    let open = |disk: &MemoryDisk| Journal::open(Arc::new(disk.clone()), "wallet").unwrap().0;
+    let plain = MemoryDisk::new();
+    open(&plain).append_all(&trader.writes).unwrap();
+    let (many, lame) = (plain.fork(), plain.fork());
+    (0..16).for_each(|_| open(&many).append_all(&[[0; 0]; 0]).unwrap());
+    lame.remove("wallet-00000001.mirror").unwrap();
+    [plain, many, lame]
+}
+
+/// Faults last for one call, for two, or until the command has ended.
+fn fail_each_call(name: &str, start: &MemoryDisk, world: &World, command: &Command) {
+    // A start may mend a lost copy, which rightly takes room.
+    let opened = start.fork();
+    let before = facts(&mut file(&opened, world));
+    let room = opened.used_bytes().max(start.used_bytes());
+    let sent_before = sent(&mut file(&opened, world));
+    let whole = start.fork();
+    let (calls, outcome) = (whole.calls(), command(&mut file(&whole, world)));
+    let (calls, after) = (whole.calls() - calls, facts(&mut file(&whole, world)));
+    assert!(calls > 0 && matches!(outcome, Ok(()) | Err(Error::WalletExists)), "{outcome:?}");
+
+    for (first, length) in (0..calls).flat_map(|first| [1, 2, 9999].map(|it| (first, it))) {
+        for errno in [EIO, ENOSPC, EMFILE] {
+            let case = format!("{name}: {length} calls from {first} give error {errno}");
+            let disk = start.fork();
+            let mut running = file(&disk, world);
+            disk.fail_calls(first..first + length, errno);
+            let reply = command(&mut running);
+            disk.fail_calls(0..0, 0);
+            let allowed = match &reply {
+                Err(Error::Storage(_)) => vec![&before],
+                Err(Error::InDoubt(_)) if length > 1 => vec![&before, &after],
+                reply if *reply == outcome => vec![&after],
+                reply => panic!("{case}: {reply:?}"),
+            };
+            let is_refused = matches!(reply, Err(Error::Storage(_)));
+            if is_refused && length == 1 {
+                assert!(disk.used_bytes() <= room, "{case}: room is lost");
+            }
+
+            // The node restarts, with or without a power cut.
+            let restarted = disk.fork();
+            if errno != EIO {
+                restarted.lose_power(first + errno as u64);
+            }
+            let found = facts(&mut file(&restarted, world));
+            assert!(allowed.contains(&&found), "{case}: {reply:?}");
+            if found.as_ref().map(|it| &it.0) != before.as_ref().map(|it| &it.0) && before.is_some()
+            {
+                let names = restarted.list().unwrap().into_iter().map(|file| file.name);
+                let name = names.into_iter().find(|name| name.ends_with(".backup")).expect(&case);
+                backup::decode(str::from_utf8(&restarted.map(&name).unwrap()).unwrap()).unwrap();
+            }
+
+            // Or it goes on, and a later save settles any doubt.
+            if reply.is_err() {
+                assert_eq!(sent(&mut running), sent_before, "{case}");
+                assert_eq!(facts(&mut running), before, "{case}");
+                if is_refused || before.is_some() {
+                    assert_eq!(facts(&mut file(&disk.fork(), world)), before, "{case}");
+                }
+            }
+        }
+    }
+}
+
+fn change<'a, T>(work: impl Fn(&mut Wallet) -> Result<T, Error> + 'a) -> Command<'a> {
+    Box::new(move |file| {
+        work(file.wallet()?)?;
+        file.save().map(drop)
+    })
+}
+
+#[test]
+fn an_order_is_saved_and_sent_exactly_if_its_reply_says_so() {
+    let (mut world, mut trader, mut other) = market();
+    let (_, offer) = other.list(&mut world, 400, 50_000);
+    trader.sync(&mut world);
+    let to = other.wallet.receive(false).token_address;
+    let id = trader.place(&mut world, send(&to, 1)).id;
+    let shown = world.shown();
+    let actions =
+        [send(&to, 5), sell(10, 500), Action::Take(offer), Action::Bump(id), Action::Cancel(id)];
+    let [plain, many, lame] = folders(&trader);
+    for (index, action) in actions.into_iter().enumerate() {
+        let (name, order) = (format!("{action:.20?}"), action.into());
+        let place = change(|wallet| wallet.place(&shown, 0, &order));
+        for folder in [&plain, &many, &lame].into_iter().take(if index == 0 { 3 } else { 1 }) {
+            fail_each_call(&name, folder, &world, &place);
+        }
+    }
+    let terms = Terms { side: Side::Buy, tokens: Tokens(30), price: 10_000 };
+    let quote = change(|wallet| wallet.quote(&shown, 0, &Posting::new(terms, Tokens(1), 600)));
+    fail_each_call("quote", &plain, &world, &quote);
+    fail_each_call("receive", &plain, &world, &change(|wallet| Ok(wallet.receive(true))));
+
+    let pay = change(|wallet| wallet.place(&shown, 0, &send(&to, 5).into()));
+    let back_up_and_pay: Command = Box::new(|file| {
+        file.wallet()?;
+        let _ = file.read();
+        pay(file)
+    });
+    fail_each_call("backup, then send", &plain, &world, &back_up_and_pay);
+}
+
+#[test]
+fn a_wallet_is_made_or_replaced_exactly_if_the_reply_says_so_and_no_keys_are_lost() {
+    let (world, trader, other) = market();
+    let new = || Wallet::open(world.network, &other.writes).unwrap();
+    let install: Command = Box::new(|file| file.install(new(), other.writes.clone()));
+    let replace: Command = Box::new(|file| file.replace(new(), other.writes.clone(), 0));
+    fail_each_call("create", &MemoryDisk::new(), &world, &install);
+    let [plain, _, lame] = folders(&trader);
+    for folder in [plain, lame] {
+        fail_each_call("create over a wallet", &folder, &world, &install);
+        fail_each_call("replace", &folder, &world, &replace);
+    }
+}
+
+#[test]
+fn the_seed_a_backup_and_the_history_need_no_write() {
+    let (world, trader, _) = market();
+    for disk in folders(&trader) {
+        disk.fail_after(0);
+        let mut file = file(&disk, &world);
+        assert_eq!(&file.vault().unwrap(), trader.wallet.vault());
+        assert_eq!(file.read().unwrap(), trader.writes);
+        assert_eq!(file.last_saved().unwrap().history(None, 99, false).items.len(), 2);
+    }
+}
+
+#[test]
+fn a_wallet_whose_later_records_are_lost_still_gives_its_seed() {
+    let (world, trader, _) = market();
+    let disk = MemoryDisk::new();
+    let (mut journal, _) = Journal::open(Arc::new(disk.clone()), "wallet").unwrap();
+    trader.writes.iter().for_each(|write| journal.append(write).unwrap());
+    for listed in disk.list().unwrap() {
+        disk.damage(&listed.name, |bytes| *bytes.last_mut().unwrap() ^= 1).unwrap();
+    }
+    let mut file = file(&disk, &world);
+    assert!(matches!(file.wallet(), Err(Error::BadFile(_))));
+    assert_eq!(&file.vault().unwrap(), trader.wallet.vault());
+}
