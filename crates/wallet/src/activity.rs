@@ -189,10 +189,11 @@ impl Wallet {
     fn restate_stale(&mut self) {
         for id in std::mem::take(&mut self.activities.stale) {
             let activity = self.activities.get(id).expect("only items go stale");
-            let (state, _) = self.assess(activity);
+            let (state, _) = self.state_of(activity);
             let is_live = self
                 .listing(activity)
                 .filter(|_| state == State::Signed && self.has_entries_at_tip());
+            let is_live = is_live.filter(|_| self.search.horizon().is_none());
             let is_live = is_live.map(|(lot, _)| self.entries.contains_key(lot));
             let is_live = is_live.filter(|&is_live| activity.is_live != Some(is_live));
             if activity.state != Some(state) {
@@ -212,7 +213,7 @@ impl Wallet {
     }
 
     pub(crate) fn depth(&self, block: BlockId) -> u32 {
-        self.search.tip().map_or(0, |tip| tip.height.saturating_sub(block.height))
+        self.history_block().map_or(0, |tip| tip.height.saturating_sub(block.height))
     }
 
     /// The transaction of `role` that is mined, or else the newest that providers accept, or else

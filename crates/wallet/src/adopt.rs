@@ -33,9 +33,10 @@ impl Wallet {
     /// Gives an item to each transaction in a placed block that has none. During a restore, a block
     /// that was only replayed waits for the search, so that the items come in the chain's order.
     pub(crate) fn adopt(&mut self, block: BlockId, is_searched: bool) {
-        let is_early = self.search.rescanning_from().is_some()
-            && !is_searched
-            && block.height > self.search.front();
+        let is_early = self.is_past_horizon(block)
+            || self.search.rescanning_from().is_some()
+                && !is_searched
+                && block.height > self.search.front();
         let contents = &self.graph.blocks[&block];
         let time = contents.time.into();
         for txid in contents.txids.clone() {

@@ -1,6 +1,8 @@
 //! What the wallet holds, and what of it can be spent.
 
-use bitcoin::OutPoint;
+use std::collections::BTreeSet;
+
+use bitcoin::{OutPoint, Txid};
 
 use crate::api::{Balance, CoinBalance, TokenBalance, Units};
 use crate::coins::{Coins, Line};
@@ -30,9 +32,21 @@ impl Wallet {
             return Err(Error::Rescanning(self.scanned()));
         }
         let block = ledger.block();
-        let searched = self.search.shared_block(ledger, coverage.seen).ok_or(Error::Unsynced)?;
+        let searched = self.search.shared_block(ledger, coverage.whole).ok_or(Error::Unsynced)?;
         let (coins, waiting) = (Coins::of(self), [Line::Waiting, Line::Contested]);
-        let (lines, unknown) = (coins.coin(), coverage.why_no_total());
+        let is_begun = coverage.whole >= self.network.genesis_height;
+        let unknown = coverage.why_no_total().or_else(|| (!is_begun).then(|| coverage.searching()));
+        // With no total to be held to, the lines give what an order can use.
+        let later =
+            self.gains_above(if unknown.is_none() { searched.height } else { coverage.seen });
+        let lines = coins.coin();
+        let later = |line| {
+            let outputs = coins.outputs().iter().filter(|(_, its)| *its == line).map(|it| it.0);
+            let plain = outputs.filter(|it| it.tokens == 0 && it.key.branch.is_coin());
+            sum(plain.filter(|it| later.contains(&it.outpoint.txid)).map(|it| it.value)).0
+        };
+        let (later, later_contested) = (later(Line::Spendable), later(Line::Contested));
+        let free = [Line::Spendable, Line::Contested];
         // While the total is unknown, only the wallet's own transactions are pending.
         let found = self.coin_at(if unknown.is_none() { searched.height } else { block.height });
         let coin = CoinBalance {
@@ -40,9 +54,9 @@ impl Wallet {
             total: unknown.is_none().then_some(found),
             unknown,
             pending: Units(lines.all().0 - found.0),
-            spendable: lines.of(&[Line::Spendable]),
-            swappable: lines.of(&[Line::Spendable, Line::Contested]),
-            waiting: lines.of(&waiting),
+            spendable: Units(lines.of(&[Line::Spendable]).0 - later),
+            swappable: Units(lines.of(&free).0 - later - later_contested),
+            waiting: Units(lines.of(&waiting).0 + later),
             with_tokens: lines.of(&[Line::WithTokens]),
             maturing: lines.of(&[Line::Maturing]),
             unheard_providers: self.search.unheard_providers(searched.height),
@@ -59,6 +73,26 @@ impl Wallet {
             swappable: sum(self.swap_funds(ledger)?.tokens.iter().map(|output| output.tokens)),
         };
         Ok(Balance { block, tokens, coin, outside_ring: self.outside_ring().count() as u32 })
+    }
+
+    /// The transactions above `height` that bring the wallet base coin, and all that descend from
+    /// them. Those blocks may also hold spends that the wallet has yet to find, so counting these
+    /// as spendable could give more than it ever had.
+    fn gains_above(&self, height: u32) -> BTreeSet<Txid> {
+        let mut next = self.graph.mined_between(height, u32::MAX);
+        next.retain(|txid| {
+            let known = &self.graph.txs[txid];
+            let value =
+                |at| self.own_key(&at).and(self.graph.output(&at)).map(|it| it.value.to_sat());
+            sum(known.outpoints(*txid).filter_map(value)) > sum(known.spends().filter_map(value))
+        });
+        let mut gains = BTreeSet::new();
+        while let Some(txid) = next.pop() {
+            if gains.insert(txid) {
+                next.extend(self.graph.children(txid));
+            }
+        }
+        gains
     }
 
     /// Whether the search has covered a coin's block, and so would have found its spending.

@@ -2,7 +2,9 @@
 //! all read this one fact, so that each figure is right, or is unknown and says why.
 //!
 //! A replay shows every token transaction, but only a search shows plain ones. So it is
-//! the search that completes a block, and one of the providers that answer must be honest for that.
+//! the search that completes a block. It gives two heights. Figures are stated for the *whole* height,
+//! which waits for every provider that the node hears. Orders go by the *seen* height, which no
+//! single provider can hold back: spending a coin that is gone only gets the order refused.
 
 use serde::{Deserialize, Serialize};
 
@@ -23,8 +25,10 @@ pub(crate) enum Gap {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Coverage {
     pub tip: Option<u32>,
-    /// Unless there is a gap, the wallet has seen everything up to this height.
+    /// Most of the providers that answer have been searched up to this height.
     pub seen: u32,
+    /// Unless there is a gap, the wallet has everything up to this height. It is at most `seen`.
+    pub whole: u32,
     /// Most of the roster has been searched up to here, and not only most of those that answer.
     pub seen_by_most: u32,
     pub seen_by_all: u32,
@@ -33,15 +37,22 @@ pub(crate) struct Coverage {
     pub gap: Option<Gap>,
     /// The ledger shows that the wallet has missed transactions up to this height.
     pub missed_by: u32,
+    /// The history is held at this height until those are found.
+    pub horizon: Option<u32>,
     /// The search stands still, because the providers that answer have no blocks below this height.
     pub pruned_below: Option<u32>,
     pub is_rescanning: bool,
 }
 
 impl Coverage {
-    /// Whether the wallet has seen everything up to and including the block at `height`.
-    pub fn is_whole_at(&self, height: u32) -> bool {
+    /// Whether the search has passed the block at `height`, with no sign that it has missed anything.
+    pub fn has_seen(&self, height: u32) -> bool {
         self.gap.is_none() && height <= self.seen
+    }
+
+    /// The height up to which the wallet draws conclusions from what no provider has shown.
+    pub fn corroborated(&self) -> u32 {
+        self.whole.min(self.seen_by_most)
     }
 
     /// How many blocks lie between the last that is seen and the tip.
@@ -58,12 +69,12 @@ impl Coverage {
     /// Whether the ledger holds the outcome of transactions that the search has yet to find. The
     /// wallet's own unconfirmed ones may be among those.
     pub fn is_out_of_step(&self) -> bool {
-        self.seen < self.missed_by.min(self.tip.unwrap_or(0))
+        self.horizon.is_some() || self.seen < self.missed_by.min(self.tip.unwrap_or(0))
     }
 
     /// Whether the search has further to go before anything is signed.
     pub fn is_far_behind(&self) -> bool {
-        self.is_rescanning || self.seen < self.needed_to_sign()
+        self.is_rescanning || self.is_out_of_step() || self.seen < self.needed_to_sign()
     }
 
     /// Why the sum of the coins that the wallet has found is no balance, at any block.
@@ -81,6 +92,10 @@ impl Coverage {
 
     pub fn searching(&self) -> String {
         match self.pruned_below {
+            None if !self.is_rescanning && self.whole < self.seen => format!(
+                "Some providers have been searched only up to block {}, and the others may be hiding something in later blocks.",
+                self.whole
+            ),
             Some(below) => format!(
                 "The search waits at block {} for more providers, because the full nodes of those that answer are pruned below block {below}.",
                 self.seen
@@ -104,9 +119,10 @@ impl Wallet {
         if coverage.gap.is_some() {
             return Some((self.network.genesis_height, coverage.why_no_total()?));
         }
-        let is_searching = coverage.is_rescanning || coverage.lag() > 0;
-        let searching = is_searching.then(|| (coverage.seen + 1, coverage.searching()));
-        self.waits_for_most_providers().or(searching)
+        let listed = coverage.horizon.unwrap_or(u32::MAX).min(coverage.whole);
+        let is_searching = coverage.is_rescanning || Some(listed) < coverage.tip;
+        let searching = is_searching.then(|| (listed + 1, coverage.searching()));
+        [self.waits_for_most_providers(), searching].into_iter().flatten().min_by_key(|it| it.0)
     }
 
     /// The same if some item has unknown amounts only because most providers are out of reach.
@@ -125,9 +141,9 @@ impl Wallet {
         }
         let coverage = self.coverage();
         // The blocks of a dead fork are never searched, so an unmined transaction's parents may be there.
-        let is_corroborated = known.block.is_some_and(|it| it.height <= coverage.seen_by_most);
+        let is_corroborated = known.block.is_some_and(|it| it.height <= coverage.corroborated());
         let height = known.block.map_or(coverage.seen, |block| block.height);
-        !coverage.is_whole_at(height) || !is_corroborated && self.looks_own(known)
+        !coverage.has_seen(height) || !is_corroborated && self.looks_own(known)
     }
 
     /// Whether a transaction shows by itself that some copy of the wallet took part in it. Only the

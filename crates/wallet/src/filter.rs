@@ -10,12 +10,12 @@ use std::ops::RangeInclusive;
 use bitcoin::bip158::GcsFilterWriter;
 use bitcoin::consensus::Decodable;
 use bitcoin::hashes::{Hash, siphash24};
-use bitcoin::{BlockHash, OutPoint, Transaction, VarInt};
-use kestrel_chain::{Bundle, Header, RawBlock, Tx, is_marked};
-use kestrel_ledger::SpendProof;
+use bitcoin::{BlockHash, OutPoint, VarInt};
+use kestrel_chain::{Bundle, RawBlock, Tx, is_marked};
 
-use crate::limits::REPLY_BYTES;
+use crate::limits::PROOF_REPLY_BYTES;
 use crate::lookup::{FINGERPRINT_BITS, Fingerprint, Hit, MANY};
+use crate::proofs::{Inclusion, Proofs};
 use crate::query::Answer;
 
 /// BIP158's parameters: one false match in 784,931, at about 21 bits an item.
@@ -142,16 +142,6 @@ impl Bits<'_> {
     }
 }
 
-/// The transaction in `proof`, if it is in the block with this header.
-pub(crate) fn proven(header: &Header, proof: &SpendProof) -> Option<Transaction> {
-    proof.verify(header.merkle_root).map(|tx| tx.to_transaction())
-}
-
-/// About what a proof takes to send.
-pub(crate) fn proof_bytes(proof: &SpendProof) -> usize {
-    proof.spender.len() + proof.coinbase.len() + 64 * proof.branch.len()
-}
-
 /// A whole block, as a provider holds it to answer wallets.
 pub struct Indexed {
     block: RawBlock,
@@ -204,26 +194,24 @@ impl Indexed {
 
     /// Proofs of the transactions from position `from` on that have one of the sorted
     /// `fingerprints`, and the position to go on from if they did not all fit.
-    pub fn proofs(
-        &self,
-        fingerprints: &[Fingerprint],
-        from: u32,
-    ) -> (Vec<SpendProof>, Option<u32>) {
+    pub fn proofs(&self, fingerprints: &[Fingerprint], from: u32) -> (Proofs, Option<u32>) {
         let asked =
             self.fingerprints.iter().filter(|(it, _)| fingerprints.binary_search(it).is_ok());
         let positions: BTreeSet<_> = asked.map(|&(_, position)| position).collect();
-        let (mut proofs, mut bytes) = (Vec::new(), 0);
-        for (position, tx) in (0..).zip(self.block.transactions()).skip(from as usize) {
-            if bytes >= REPLY_BYTES {
+        let include = |position: u32, tx: Tx<'_>| {
+            let branch = self.bundle.branch(position as usize).expect("in this block");
+            Inclusion { position, tx: tx.bytes().to_vec(), branch }
+        };
+        let (coinbase, mut proofs, mut bytes) = (self.bundle.coinbase(), Proofs::default(), 0);
+        let all = (0..).zip(self.block.transactions()).skip(from as usize);
+        for (position, tx) in all.filter(|(position, _)| positions.contains(position)) {
+            if bytes >= PROOF_REPLY_BYTES.max(coinbase.bytes().len()) {
                 return (proofs, Some(position));
             }
-            if positions.contains(&position) {
-                // The asker knows the height better than this provider need.
-                let proof = SpendProof::new(0, &self.bundle, &tx.to_transaction());
-                let proof = proof.expect("in this block");
-                bytes += proof_bytes(&proof);
-                proofs.push(proof);
-            }
+            let inclusion = include(position, tx);
+            bytes += inclusion.bytes();
+            proofs.coinbase.get_or_insert_with(|| include(0, coinbase));
+            proofs.transactions.push(inclusion);
         }
         (proofs, None)
     }

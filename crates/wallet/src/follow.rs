@@ -97,13 +97,6 @@ impl Wallet {
         has_news
     }
 
-    /// Whether the wallet was made here, and has handed out no address.
-    fn is_unused(&self) -> bool {
-        self.search.first().is_none()
-            && self.search.rescanning_from().is_none()
-            && !self.keys.any_issued()
-    }
-
     pub(crate) fn concerns(&self, tx: Tx<'_>) -> bool {
         tx.outputs().any(|(_, script)| self.keys.owner(Script::from_bytes(script)).is_some())
             || tx.inputs().map(|input| input.outpoint).any(|outpoint| {
@@ -186,9 +179,9 @@ impl Wallet {
                 > Some(Tokens::ZERO)
     }
 
-    /// Moves to the block that the node shows. It does nothing unless the node is synced, and
-    /// unconfirms a transaction only when that chain has another block in its place. So neither a
-    /// rollback nor a rebuilt ledger touches the history.
+    /// Moves to the block that the node shows, if the node is synced. That may be an ancestor of the
+    /// last one, as after a dissent. But only a chain with another block in its place takes a final
+    /// transaction out of the history, so neither a rebuilt ledger nor stale providers can.
     pub fn follow(&mut self, ledger: &dyn Ledger) {
         let shown = ledger.block();
         let tip = self.search.tip();
@@ -198,7 +191,7 @@ impl Wallet {
         if !ledger.is_synced() || is_current {
             return;
         }
-        let fork = self.search.fork_height(ledger);
+        let fork = self.search.fork_height(ledger).or(self.search.step_back(shown));
         if let Some((fork, from)) = fork.zip(tip) {
             self.record(Record::Reorganised { from, to: shown });
             self.unplace(ledger, fork);
@@ -207,19 +200,23 @@ impl Wallet {
             self.search.move_to(ledger, fork);
             self.resend();
         }
-        // Only at first: from then on a copy of the wallet may have handed out addresses.
-        if self.is_original && tip.is_none() && self.is_unused() {
-            self.search.skip_to(shown.height);
-        }
         let has_skipped =
             self.entries.changes_up_to(shown).is_none() || self.entries.block() != tip;
         self.entries.keep_for(self.search.tip().unwrap_or(shown), shown);
         self.read_entries(ledger);
         if self.search.tip() == Some(shown) {
+            // Blocks that are still placed above a fork show that the true fork is higher.
+            let kept = self.graph.placed_above(0).next().map(|(block, _)| block.height);
+            let listed =
+                fork.or(tip.map(|tip| tip.height)).max(kept).unwrap_or(self.search.front());
+            if has_skipped || self.search.horizon().is_some() {
+                self.hold_history(ledger, listed);
+            }
             self.settle(ledger);
-            if has_skipped && self.belies_ledger() {
+            if has_skipped && (self.belies_ledger() || self.awaits_branches()) {
                 self.search.missed();
             }
+            self.release_history();
         } else {
             self.restate_unsettled();
         }
@@ -227,20 +224,20 @@ impl Wallet {
         self.entries.forget_seen_below(oldest);
     }
 
-    /// Whether the wallet is at the ledger's block. A node that shows a lower one may be on a fork
-    /// that the trail is too sparse to tell, so nothing is placed or signed until it moves on.
+    /// Whether the wallet is at the ledger's block. A node that shows a far lower one is stale, and
+    /// may be on a fork that the trail is too sparse to tell. Nothing is placed or signed until it moves on.
     pub(crate) fn is_at(&self, ledger: &dyn Ledger) -> bool {
         self.entries.block() == Some(ledger.block()) && self.has_entries_at_tip()
     }
 
-    /// False after a start until the node is synced, and while it shows a lower block. The copy of
+    /// False after a start until the node is synced, and while it shows a far lower block. The copy of
     /// the entries then says nothing about what is unspent at the history's block.
     pub(crate) fn has_entries_at_tip(&self) -> bool {
         self.entries.block().is_some() && self.entries.block() == self.search.tip()
     }
 
-    /// The entries at the history's block. They outlast a spell in which the node shows a lower one,
-    /// which a single dissenter can cause, but not a restart.
+    /// The entries at the history's block. They outlast a spell in which the node shows a far lower
+    /// one, but not a restart.
     pub(crate) fn history_entries(&self) -> Option<&Held> {
         self.entries.at(self.search.tip()?)
     }

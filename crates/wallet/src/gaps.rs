@@ -56,6 +56,13 @@ impl Wallet {
                 }))
     }
 
+    /// Whether a run's proof has shown a token transaction, whose Merkle branch the search has yet to
+    /// bring. The ledger need not tell of it, since the tokens may have come and gone again.
+    pub(crate) fn awaits_branches(&self) -> bool {
+        let mut open = self.graph.open.iter().map(|txid| &self.graph.txs[txid]);
+        open.any(|known| known.made.is_none() && !known.was_mined && known.moved.is_some())
+    }
+
     /// Whether a transaction looks like the wallet's own, and lacks inputs that such a one has.
     /// Outside a swap, the wallet shares no transaction with others.
     fn lacks_parents(&self, known: &Known) -> bool {

@@ -29,7 +29,7 @@ impl Wallet {
         };
         History {
             unknown: items.iter().any(|item| item.tokens.is_none()).then(why_unknown),
-            block: self.search.tip(),
+            block: self.history_block(),
             incomplete_from,
             incomplete,
             event: self.last_event(),
@@ -61,9 +61,9 @@ impl Wallet {
 
     pub fn activity(&self, id: u64) -> Result<api::Activity, Error> {
         let activity = self.activities.get(id)?;
-        let (state, txid) = self.assess(activity);
-        let block =
-            txid.and_then(|txid| self.graph.txs[&txid].block).filter(|_| state != State::Signed);
+        let (state, txid) = self.state_of(activity);
+        let block = txid.and_then(|txid| self.graph.txs[&txid].block);
+        let block = block.filter(|&block| state != State::Signed && !self.is_past_horizon(block));
         let (txid, refusal) = self.verdict(activity, txid);
         let listing = self.listing(activity);
         let deal = self.version(activity, Role::Deal).map(|(txid, _)| txid);
@@ -121,7 +121,7 @@ impl Wallet {
 
     /// Whether an offer's tokens are on its output at the history's block.
     fn is_live(&self, activity: &Activity, lot: &OutPoint) -> bool {
-        if let Some(entries) = self.history_entries() {
+        if let Some(entries) = self.history_entries().filter(|_| self.search.horizon().is_none()) {
             return entries.contains_key(lot);
         }
         if let Some(is_live) = activity.is_live {

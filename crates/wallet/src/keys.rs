@@ -221,10 +221,6 @@ impl Keychain {
         self.public == signer.public()
     }
 
-    pub fn any_issued(&self) -> bool {
-        self.branches.iter().any(|keys| keys.ring.any_issued())
-    }
-
     /// None for a key that has not been derived.
     pub fn mark_issued(&mut self, key: KeyId) -> Option<()> {
         let keys = &mut self.branches[key.branch as usize];

@@ -155,7 +155,7 @@ impl Wallet {
         parent?.block?;
         // Its tokens may have gone in a block that the search has yet to reach, or that liars hid.
         let coverage = self.coverage();
-        let is_seen = |tip: &u32| coverage.is_whole_at(*tip) && *tip <= coverage.seen_by_most;
+        let is_seen = |tip: &u32| coverage.has_seen(*tip) && *tip <= coverage.corroborated();
         coverage.tip.filter(is_seen).map(|_| Tokens::ZERO)
     }
 

@@ -140,7 +140,10 @@ pub const MAX_QUERY_BLOCKS: usize = 16;
 pub const MAX_QUERY_OUTPUTS: usize = 64;
 /// Transactions in one submission: one and its unconfirmed ancestors.
 pub const MAX_PARCEL_TRANSACTIONS: usize = 25;
-/// A reply with filters or proofs stops growing at this size.
+/// A reply with filters stops growing at this size.
 pub const REPLY_BYTES: usize = 1_000_000;
-/// Replies that the proofs of one block can take: 17,000 transactions with their branches.
-pub const MAX_PROOF_PAGES: usize = 32;
+/// A reply with proofs stops growing at this size apart from the coinbase, or at the coinbase's if that is more.
+pub(crate) const PROOF_REPLY_BYTES: usize = 250_000;
+/// Replies that the proofs of one block can take. A block holds at most 17,000 transactions, which
+/// come to 9.2 MB with their branches.
+pub const MAX_PROOF_PAGES: usize = 40;

@@ -9,13 +9,16 @@ use std::ops::RangeInclusive;
 use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{LOOKUP_BLOCKS, MAX_HITS, MAX_PREFIXES, MAX_QUERY_BLOCKS};
+use crate::limits::{LOOKUP_BLOCKS, MAX_HITS, MAX_PREFIXES};
 
 pub type Fingerprint = u64;
 /// At this length, a restore of two years meets about one stranger's item with one of its fingerprints.
 pub const FINGERPRINT_BITS: u8 = 44;
 /// A count of this much means this many or more.
 pub const MANY: u8 = 15;
+/// Blocks that even a full listing covers. They fit one message if each has 25,000 hits, which is the
+/// most that a block's inputs and outputs can make.
+const LEAST_LISTED_BLOCKS: u32 = 12;
 /// Shorter prefixes would let one question match a large part of an index.
 const SHORTEST_PREFIX_BITS: u8 = 24;
 /// Prefixes are long enough that blocks of this many items bring at most this many strangers' hits.
@@ -93,7 +96,7 @@ impl Lookup {
 
     /// Even a full listing reaches this height, so that no provider can draw a search out.
     fn least_last(&self) -> u32 {
-        self.first.saturating_add(MAX_QUERY_BLOCKS as u32)
+        self.first.saturating_add(LEAST_LISTED_BLOCKS - 1)
     }
 
     /// Whether `listing` is an answer to this, and reaches height `goal` or is full.

@@ -2,12 +2,12 @@
 
 use bitcoin::{BlockHash, OutPoint, TxOut};
 use kestrel_chain::Header;
-use kestrel_ledger::SpendProof;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::filter::FilterHash;
 use crate::lookup::{Fingerprint, Listing, Lookup};
+use crate::proofs::Proofs;
 use crate::{Annex, Excerpt};
 
 const VERSION: u8 = 2;
@@ -50,7 +50,7 @@ pub enum Answer {
     Filters(Vec<Vec<u8>>),
     Proofs {
         header: Header,
-        proofs: Vec<SpendProof>,
+        proofs: Proofs,
         next: Option<u32>,
     },
     Unspent(bool),

@@ -11,7 +11,7 @@ use crate::api::{Kind, State};
 use crate::graph::{Made, Moved};
 use crate::keys::{Branch, KeyId, OutputKey};
 use crate::postings::{Part, Settings};
-use crate::search::{Findings, Position};
+use crate::search::{Completeness, Findings, Position};
 use crate::{Error, Offer, Vault};
 
 const VERSION: u8 = 1;
@@ -145,6 +145,8 @@ pub(crate) enum Record {
     Doubted {
         txid: Txid,
     },
+    /// It goes with every position, except those that releases up to 7457b59 wrote.
+    Completed(Completeness),
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

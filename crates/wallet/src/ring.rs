@@ -41,10 +41,6 @@ impl Ring {
         self.past(self.issued.max(self.paid), index).is_none()
     }
 
-    pub fn any_issued(&self) -> bool {
-        self.issued > 0
-    }
-
     pub fn mark_issued(&mut self, index: u32) {
         self.issued = self.past(self.issued.max(self.paid), index).unwrap_or(self.issued);
     }

@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 
 use bitcoin::Txid;
 use kestrel_chain::{BlockId, Tx};
-use kestrel_ledger::SpendProof;
 
 use crate::filter::{self, FilterHash, fingerprint, script_item, spend_item};
 use crate::limits::{
     FALLBACK_FEE_KVB, FEE_RATE_KVB, MAX_ESTIMATE_KVB, MAX_QUERY_BLOCKS, MAX_SIGNING_LAG_BLOCKS,
+    MAX_STAKE_PROOF_BYTES,
 };
 use crate::lookup::Fingerprint;
+use crate::proofs::Proofs;
 use crate::record::Record;
+use crate::search::Witnesses;
 use crate::{Ledger, ProviderKey, Wallet};
 
 /// What a search needs from a provider next.
@@ -28,6 +30,13 @@ impl Wallet {
     pub fn rescan(&mut self, from_height: u32) {
         self.search.rescan(from_height.max(self.network.genesis_height));
         self.entries.distrust_seen();
+    }
+
+    /// Mends a file in which an earlier release counted blocks as searched that were not.
+    pub(crate) fn search_skipped_blocks(&mut self) {
+        if let Some(height) = self.search.unsearched_by_old_release() {
+            self.rescan(height);
+        }
     }
 
     /// Whether there are blocks to search with `provider`. [`Wallet::conclude`] may bring more.
@@ -142,25 +151,19 @@ impl Wallet {
 
     /// Takes in what a provider sent for a [`Step::Proofs`].
     /// None if a proof fails or the block has left the chain.
-    pub fn found(
-        &mut self,
-        ledger: &dyn Ledger,
-        block: BlockId,
-        proofs: Vec<SpendProof>,
-    ) -> Option<()> {
+    pub fn found(&mut self, ledger: &dyn Ledger, block: BlockId, proofs: Proofs) -> Option<()> {
         let header =
             ledger.header(block.height).filter(|header| header.block_hash() == block.hash)?;
         self.is_at(ledger).then_some(())?;
-        let mut proven = Vec::new();
-        for proof in proofs {
-            proven.push((filter::proven(&header, &proof)?, proof));
-        }
+        let mut proven = proofs.verify(&header)?;
         proven.sort_by_key(|(_, proof)| proof.position);
         let (mut news, watched) = (false, self.keys.watched_extent());
-        for (transaction, proof) in proven {
-            let txid = transaction.compute_txid();
+        let is_short =
+            proofs.coinbase.as_ref().is_some_and(|it| it.bytes() <= MAX_STAKE_PROOF_BYTES);
+        for (tx, inclusion) in proven {
+            let (txid, transaction) = (tx.txid(), tx.to_transaction());
             let is_held = self.graph.holds(block, txid);
-            if !is_held && !self.concerns(Tx::parse(&proof.spender)?) {
+            if !is_held && !self.concerns(tx) {
                 continue;
             }
             if !self.graph.txs.contains_key(&txid) {
@@ -168,9 +171,8 @@ impl Wallet {
             }
             self.learn(&transaction);
             let detached = self.lacks_proof(block, txid);
-            self.keep_proof(block, txid, || {
-                Some(SpendProof { height: block.height, ..proof.clone() })
-            });
+            let proof = || proofs.single(block.height, inclusion);
+            self.keep_proof(block, txid, || is_short.then(proof)?);
             if is_held && !detached {
                 continue;
             }
@@ -178,7 +180,7 @@ impl Wallet {
             if !is_held && self.keys.paid_by(&transaction).any(|key| self.keys.is_in_ring(key)) {
                 self.search.found_payment(block.height);
             }
-            let proof = detached.then_some(SpendProof { height: block.height, ..proof });
+            let proof = detached.then(proof).flatten();
             self.record(Record::Mined { block, time: header.time, txid, proof });
             news = true;
         }
@@ -211,6 +213,7 @@ impl Wallet {
     /// Moves the search's front up to where all of the `awaited` providers have been searched, or to
     /// `overdue` if some provider has reached that. Those that are behind keep their place, and are
     /// searched later. The `blamed` move it nowhere. Returns the leader's height if that is higher still.
+    /// No block is whole until all of the `awaited` have been searched.
     pub fn conclude(
         &mut self,
         providers: &[ProviderKey],
@@ -218,9 +221,25 @@ impl Wallet {
         awaited: &[ProviderKey],
         overdue: u32,
     ) -> Option<u32> {
+        let present = awaited.iter().filter(|key| !blamed.contains(key)).copied().collect();
+        let witnesses = Witnesses { present, expected: Vec::new() };
+        self.conclude_with(providers, blamed, awaited, overdue, &witnesses)
+    }
+
+    /// The same, if a block is whole once the `witnesses` have been searched.
+    pub(crate) fn conclude_with(
+        &mut self,
+        providers: &[ProviderKey],
+        blamed: &[ProviderKey],
+        awaited: &[ProviderKey],
+        overdue: u32,
+        witnesses: &Witnesses,
+    ) -> Option<u32> {
         let before = self.search.front();
         let lead = self.search.advance(providers, blamed, awaited, overdue);
+        self.search.complete(witnesses);
         self.adopt_searched(before, self.search.front());
+        self.release_history();
         self.review();
         self.restate();
         lead
@@ -255,9 +274,12 @@ impl Wallet {
             || !self.graph.pending().is_empty()
     }
 
-    /// Notes a provider's estimate, in base units for 1,000 virtual bytes.
-    pub fn estimated(&mut self, provider: ProviderKey, rate: u64) {
-        self.fee_rates.insert(provider, rate);
+    /// Notes a provider's estimate, in base units for 1,000 virtual bytes, or that it has none.
+    pub fn estimated(&mut self, provider: ProviderKey, rate: impl Into<Option<u64>>) {
+        match rate.into() {
+            Some(rate) => self.fee_rates.insert(provider, rate),
+            None => self.fee_rates.remove(&provider),
+        };
     }
 
     /// The median estimate, within bounds that limit what liars can cost.

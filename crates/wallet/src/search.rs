@@ -49,20 +49,49 @@ pub(crate) struct Findings {
     roster: usize,
 }
 
+/// How much of the chain the wallet can answer for. It is saved with each position.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Completeness {
+    /// Every [witness](Witnesses) has been searched up to this height.
+    whole: u32,
+    /// The ledger at this height showed token transactions that no replay had.
+    missed_by: u32,
+    /// The block at which the history is [held](crate::horizon) until those are found.
+    horizon: Option<BlockId>,
+}
+
+/// The providers without whose answers no block is whole. Any of them may be the only honest one.
+#[derive(Default)]
+pub(crate) struct Witnesses {
+    /// The node hears these. One that has returned must make up the blocks that it missed.
+    pub present: Vec<ProviderKey>,
+    /// These may be back at any moment. They hold up only blocks that are not whole yet.
+    pub expected: Vec<ProviderKey>,
+}
+
+impl Witnesses {
+    pub fn contains(&self, provider: &ProviderKey) -> bool {
+        self.present.contains(provider) || self.expected.contains(provider)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Search {
     position: Position,
     findings: Findings,
-    /// The same two as the file has them.
-    saved: (Position, Findings),
+    completeness: Completeness,
+    /// The same three as the file has them. Releases up to 7457b59 did not save the last.
+    saved: (Position, Findings, Option<Completeness>),
+    /// The height of the highest block that the wallet has ever followed.
+    peak: u32,
+    /// Such a release may have skipped the blocks from this height to its first synced one.
+    skipped_from: Option<u32>,
     /// The providers that answer and are not blamed.
     answering: Vec<ProviderKey>,
     /// Providers that have not moved on since a search with them failed.
     failed: BTreeSet<ProviderKey>,
     /// Providers that were searched past a payment which another then proved.
     hiding: BTreeSet<ProviderKey>,
-    /// The ledger at this height showed token transactions that no replay had.
-    missed_by: u32,
     /// The first block that each pruned provider still has.
     pruned: BTreeMap<ProviderKey, u32>,
     /// The fingerprints that each filter read so far has matched.
@@ -72,7 +101,9 @@ pub(crate) struct Search {
 impl Search {
     /// For a new seed, which no block up to `height` can have paid.
     pub fn after(height: u32) -> Self {
-        Self { position: Position { front: height, ..Position::default() }, ..Self::default() }
+        let position = Position { front: height, ..Position::default() };
+        let completeness = Completeness { whole: height, ..Completeness::default() };
+        Self { position, completeness, ..Self::default() }
     }
 
     /// For a seed that may have been in use since the block at height `first`.
@@ -83,7 +114,26 @@ impl Search {
     }
 
     pub fn load_position(&mut self, position: Position) {
+        let Position { trail, front: born, first, .. } = &self.saved.0;
+        let is_first_sync = trail.is_empty() && !position.trail.is_empty();
+        if is_first_sync && first.is_none() && (1..position.front).contains(born) {
+            self.skipped_from = Some(born.saturating_sub(FINAL_DEPTH) + 1);
+        }
         (self.saved.0, self.position) = (position.clone(), position);
+        self.peak = self.peak.max(self.tip().map_or(0, |tip| tip.height));
+        if self.saved.2.is_none() {
+            self.completeness.whole = self.behind().min().unwrap_or(self.position.front);
+        }
+    }
+
+    pub fn load_completeness(&mut self, completeness: Completeness) {
+        (self.saved.2, self.completeness) = (Some(completeness), completeness);
+    }
+
+    /// The first of the blocks that the file's release may have counted as searched without
+    /// searching them. Releases up to 7457b59 did so from a wallet's making to its first sync.
+    pub fn unsearched_by_old_release(&self) -> Option<u32> {
+        self.skipped_from.filter(|_| self.saved.2.is_none())
     }
 
     pub fn load_findings(&mut self, findings: Findings) {
@@ -93,20 +143,31 @@ impl Search {
     /// What to add to the next write. A small step is not worth a write by itself, since losing it
     /// only repeats some search.
     pub fn unsaved(&self, is_writing: bool) -> Vec<Record> {
-        let (now, (saved, findings)) = (&self.position, &self.saved);
+        let (now, (saved, findings, completeness)) = (&self.position, &self.saved);
         let is_due = is_writing
             || self.findings != *findings
             || now.front.abs_diff(saved.front) >= QUIET_SAVE_BLOCKS
+            || completeness.is_none_or(|it| it.horizon != self.horizon())
             || now.rescanning_from != saved.rescanning_from
             || saved.trail.is_empty() != now.trail.is_empty();
         let position = (is_due && now != saved).then(|| Record::Followed(now.clone()));
         let findings =
             (self.findings != *findings).then(|| Record::Reviewed(self.findings.clone()));
-        position.into_iter().chain(findings).collect()
+        let completeness = (is_due && (now != saved || *completeness != Some(self.completeness)))
+            .then_some(Record::Completed(self.completeness));
+        position.into_iter().chain(findings).chain(completeness).collect()
     }
 
     pub fn tip(&self) -> Option<BlockId> {
         self.position.trail.first().copied()
+    }
+
+    pub fn horizon(&self) -> Option<BlockId> {
+        self.completeness.horizon
+    }
+
+    pub fn set_horizon(&mut self, horizon: Option<BlockId>) {
+        self.completeness.horizon = horizon;
     }
 
     pub fn saved_front(&self) -> u32 {
@@ -143,11 +204,13 @@ impl Search {
         Coverage {
             tip: self.tip().map(|tip| tip.height),
             seen,
+            whole: self.completeness.whole.max(seen_before).min(seen),
             seen_by_most: self.searched_by_most().max(seen_before).min(seen),
             seen_by_all: self.behind().chain(unskipped).min().unwrap_or(self.position.front),
             first: self.position.first,
             gap,
-            missed_by: self.missed_by,
+            missed_by: self.completeness.missed_by,
+            horizon: self.horizon().map(|block| block.height),
             pruned_below: self.pruned_below(&self.answering),
             is_rescanning: self.position.rescanning_from.is_some(),
         }
@@ -206,6 +269,14 @@ impl Search {
         Some(shared.map_or(ledger.genesis_height(), |(block, _)| block.height))
     }
 
+    /// The height of `shown`, if it is below the tip and going back to it leaves every transaction
+    /// mined that was ever final.
+    pub fn step_back(&self, shown: BlockId) -> Option<u32> {
+        let is_ancestor = self.position.trail.get(1..)?.contains(&shown);
+        (is_ancestor && self.peak.saturating_sub(shown.height) <= FINAL_DEPTH)
+            .then_some(shown.height)
+    }
+
     pub fn move_to(&mut self, ledger: &dyn Ledger, fork: Option<u32>) {
         let (height, position) = (ledger.block().height, &mut self.position);
         if position.trail.is_empty() {
@@ -222,6 +293,8 @@ impl Search {
         position.trail = heights
             .filter_map(|height| Some(BlockId { height, hash: ledger.hash_at(height)? }))
             .collect();
+        self.completeness.whole = self.completeness.whole.min(position.front);
+        self.peak = self.peak.max(height);
         if let Some(fork) = fork {
             self.fall_back(fork);
         }
@@ -229,18 +302,14 @@ impl Search {
 
     /// Notes that the wallet has missed token transactions of its own, at or below the tip.
     pub fn missed(&mut self) {
-        self.missed_by = self.tip().map_or(0, |tip| tip.height);
-    }
-
-    /// Counts all up to `height` as searched, for a wallet that nobody can have paid yet.
-    pub fn skip_to(&mut self, height: u32) {
-        self.position.front = height;
+        self.completeness.missed_by = self.tip().map_or(0, |tip| tip.height);
     }
 
     /// Counts nothing above `last` as searched.
     pub fn fall_back(&mut self, last: u32) {
         let Position { cursors, front, .. } = &mut self.position;
-        for height in cursors.values_mut().chain([front, &mut self.findings.seen_before]) {
+        let others = [front, &mut self.findings.seen_before, &mut self.completeness.whole];
+        for height in cursors.values_mut().chain(others) {
             *height = last.min(*height);
         }
         self.forget_matches_above(last);
@@ -255,9 +324,10 @@ impl Search {
 
     /// Starts every provider again at `height`, unless it has yet to come that far.
     pub fn rescan(&mut self, height: u32) {
-        let Coverage { seen_by_most, gap, .. } = self.coverage();
+        let coverage = self.coverage();
         self.fall_back(height.saturating_sub(1));
-        self.findings.seen_before = if gap.is_none() { seen_by_most } else { 0 };
+        self.findings.seen_before =
+            if coverage.gap.is_none() { coverage.corroborated() } else { 0 };
         // A provider may have its blocks again.
         self.pruned.clear();
         self.findings.skipped.retain(|_, from| *from < height);
@@ -272,7 +342,9 @@ impl Search {
         (findings.gap, findings.seen_before, findings.is_restored) = (gap, 0, true);
         self.position.rescanning_from = None;
         self.hiding.clear();
-        self.missed_by = 0;
+        if self.horizon().is_none() {
+            self.completeness.missed_by = 0;
+        }
     }
 
     /// For a file that release 5b2e521 wrote, which has no findings.
@@ -401,6 +473,14 @@ impl Search {
         self.position.cursors = cursors.filter(|&(_, cursor)| cursor != front).collect();
         self.position.front = front;
         (lead > front).then_some(lead)
+    }
+
+    /// Moves the whole height, up or down, to where all `witnesses` have been searched.
+    pub fn complete(&mut self, witnesses: &Witnesses) {
+        let present = witnesses.present.iter().map(|key| self.cursor(key));
+        let expected =
+            witnesses.expected.iter().map(|key| self.cursor(key).max(self.completeness.whole));
+        self.completeness.whole = present.chain(expected).fold(self.searched(), u32::min);
     }
 
     pub fn matches(&self, block: BlockId, filter: FilterHash) -> Option<&[Fingerprint]> {

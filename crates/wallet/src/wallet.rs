@@ -40,8 +40,6 @@ pub struct Wallet {
     pub(crate) search: Search,
     /// The graph's revision when gaps were last looked for, and how far most providers were behind.
     pub(crate) reviewed: Option<(u64, Option<u32>)>,
-    /// It was made here, and not read from a file, which could be an old copy.
-    pub(crate) is_original: bool,
     /// False only while a file that release 5b2e521 wrote is being opened.
     is_ringed: bool,
     pub(crate) fee_rates: BTreeMap<ProviderKey, u64>,
@@ -56,7 +54,6 @@ impl Wallet {
         wallet.unsaved.push(Record::Born(birth.into()));
         wallet.record(Record::Fingerprint(signer.fingerprint));
         wallet.custody.unlock(signer);
-        wallet.is_original = true;
         wallet.record(Record::Ringed);
         wallet.search = match origin {
             Origin::New { height } => Search::after(height),
@@ -95,6 +92,7 @@ impl Wallet {
         if !wallet.is_ringed {
             wallet.upgrade();
         }
+        wallet.search_skipped_blocks();
         wallet.derive();
         wallet.graph.bury();
         wallet.activities.unsettle_all();
@@ -145,7 +143,6 @@ impl Wallet {
             postings: Postings::default(),
             search: Search::default(),
             reviewed: None,
-            is_original: false,
             is_ringed: false,
             requests: Requests::default(),
             entries: Entries::default(),
@@ -207,6 +204,7 @@ impl Wallet {
             Record::Placed { block, on_chain } => self.graph.place(block, on_chain),
             Record::Followed(position) => self.search.load_position(position),
             Record::Reviewed(findings) => self.search.load_findings(findings),
+            Record::Completed(completeness) => self.search.load_completeness(completeness),
             Record::Missed(_) => {}
             Record::ReachedFar => self.keys.keep_far_keys(self.network.far_keys),
             Record::Ringed => self.is_ringed = true,

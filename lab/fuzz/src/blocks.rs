@@ -70,7 +70,7 @@ pub const RAW_BLOCK: Target = Target {
         let counts = count_fingerprints(&RawBlock::read(&raw).unwrap());
         let asked: Vec<_> = counts.iter().step_by(7).map(|(fingerprint, _)| *fingerprint).collect();
         let (proofs, _) = Indexed::new(&raw, MARK).unwrap().proofs(&asked, 0);
-        assert!(proofs.iter().all(|proof| proof.verify(block.header.merkle_root).is_some()));
+        assert!(proofs.verify(&block.header).is_some());
     },
     seeds: || [0, 1].map(|depth| FIXTURE.below_tip(depth).raw.to_vec()).into(),
 };

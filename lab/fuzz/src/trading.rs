@@ -132,6 +132,7 @@ fn listings() -> Vec<Listing> {
         .map(|hit| hit.fingerprint)
         .collect::<Vec<_>>();
     let (proofs, _) = TRADERS.indexed.proofs(&spends, 1);
+    let proofs: Vec<_> = proofs.transactions.iter().flat_map(|it| proofs.single(0, it)).collect();
     vec![
         Listing::offer(offer.clone(), height),
         Listing::Sheet(

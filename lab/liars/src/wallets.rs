@@ -48,7 +48,7 @@ pub fn alter(plot: &Plot, body: &[u8]) -> Option<Bytes> {
     let mut answer = query::decode(body)?;
     match &mut answer {
         Answer::Proofs { proofs, next, .. } if plot.tells(Lie::Omit) => {
-            (*proofs, *next) = (Vec::new(), None)
+            (*proofs, *next) = Default::default()
         }
         Answer::Listing { listing, fee_rate } if plot.tells(Lie::Truncate) => {
             (listing.hits, *fee_rate) = (Vec::new(), Some(u64::MAX))

@@ -10,7 +10,6 @@ impl From<&Balance> for WalletBalance {
         Self {
             tokens: (Hash(block.hash.to_byte_array()), tokens.total.0 as i64),
             coin: coin.total.map(|total| (Hash(coin.block.hash.to_byte_array()), total.0 as i64)),
-            has_unheard: coin.unheard_providers > 0,
         }
     }
 }

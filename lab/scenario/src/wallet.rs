@@ -32,8 +32,6 @@ pub struct WalletBalance {
     pub tokens: (Hash, i64),
     /// `None` if the wallet says that it is unknown.
     pub coin: Option<(Hash, i64)>,
-    /// The wallet says that it has yet to hear some provider, so liars may be hiding coin from it.
-    pub has_unheard: bool,
 }
 
 /// The items of a wallet's history that it calls confirmed or final.

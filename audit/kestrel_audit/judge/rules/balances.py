@@ -7,7 +7,6 @@ from ...address import script_of
 from ...record import Call
 from ..case import Case, Purse, figures
 from ..rule import Check
-from ..timeline import SILENCE_S, touched
 from ..tree import Link
 
 
@@ -114,8 +113,7 @@ def _searched(case: Case) -> Iterator[tuple[Purse, Call, Link]]:
 
 
 def _has_honest_filters(case: Case, call: Call) -> bool:
-    """Either the reply says so, or the node has been at work beside such a provider for 55 s."""
+    """Either the reply says so, or one is in reach, even if the node has only just started."""
     timeline = case.timeline
     heard = call.reply["coin"]["unheard_providers"] < len(timeline.honest)
-    had_time = not touched(timeline.lives[call.host].troubles, call.sent - SILENCE_S, call.got)
-    return heard or (had_time and timeline.is_served(call.host, call.sent, call.got))
+    return heard or timeline.is_served(call.host, call.sent, call.got)

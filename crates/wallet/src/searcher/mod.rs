@@ -26,6 +26,7 @@ use crate::limits::{
 };
 use crate::lookup::Lookup;
 use crate::query::{Answer, Query};
+use crate::search::Witnesses;
 use crate::{Annex, Ledger, ProviderKey, Wallet};
 pub use calls::{Recipient, Request};
 
@@ -92,6 +93,8 @@ struct Lane {
     failure: Option<(Duration, u32)>,
     /// When a provider that the node has not heard was first asked, if it has answered nothing since.
     silent_since: Option<Duration>,
+    /// Since when the provider has been unheard, or has been heard and has not kept up with the chain.
+    absent_since: Option<Duration>,
     /// When to ask next whether a pruned provider has its blocks again, and how often it was asked.
     probe: (Duration, u32),
 }
@@ -141,6 +144,7 @@ impl Searcher {
         let (now, is_ready) = (situation.now, ledger.is_synced() && wallet.is_at(ledger));
         self.follow_roster(situation);
         self.shared.calls.begin_poll();
+        let witnesses = self.witnesses(ledger, situation);
         let goal = if is_ready { ledger.block().height } else { situation.target };
         let is_wanted = wallet.is_expecting()
             || goal.saturating_sub(wallet.search.front()) >= IDLE_LAG_BLOCKS
@@ -156,7 +160,7 @@ impl Searcher {
                 lane.run(&mut context, misled.contains(&provider));
             }
             misled.clear();
-            self.conclude(wallet, situation);
+            self.conclude(wallet, situation, &witnesses);
             // A lane that has moved may have moved the front, and so let others go on.
             let cursors = self.lanes.keys().map(|provider| wallet.search.cursor(provider));
             let after = Some((wallet.search.front(), cursors.collect::<Vec<_>>()));
@@ -165,6 +169,8 @@ impl Searcher {
             }
             before = after;
         }
+        wallet.fee_rates.retain(|provider, _| witnesses.contains(provider));
+        self.wake_when_a_witness_lapses(wallet, situation);
         let lanes = || self.lanes.values();
         self.shared.pool.retain(|height| lanes().any(|lane| lane.pages.has_hit_at(height)));
         self.shared.filters.retain(|hash, _| lanes().any(|lane| lane.filters.claims(hash)));
@@ -183,12 +189,44 @@ impl Searcher {
             if !provider.is_blamed && lane.failure.take_if(is_back).is_some() {
                 (lane.paused_until, lane.setbacks) = Default::default();
             }
-            let is_heard = provider.heard_at.is_some_and(|at| situation.now < at + UNHEARD_AFTER);
-            lane.silent_since.take_if(|_| is_heard);
+            lane.silent_since.take_if(|_| provider.is_heard(situation.now));
         }
     }
 
-    fn conclude(&mut self, wallet: &mut Wallet, situation: &Situation) {
+    /// A dead or frozen provider must not hold the figures back for ever, so one that has been
+    /// absent for [`UNHEARD_AFTER`] is no witness until it returns. Failing to answer is no absence.
+    fn witnesses(&mut self, ledger: &dyn Ledger, situation: &Situation) -> Witnesses {
+        let (now, mut witnesses) = (situation.now, Witnesses::default());
+        // The node's own outage is no provider's absence.
+        let is_offline =
+            !ledger.is_synced() && !situation.providers.iter().any(|it| it.is_heard(now));
+        for provider in situation.providers.iter().filter(|it| !it.is_blamed) {
+            let lane = self.lanes.get_mut(&provider.key).expect("lanes follow the roster");
+            let last_word = provider.heard_at.filter(|_| !provider.is_heard(now));
+            lane.absent_since = match provider.is_heard(now) && provider.stuck_at.is_none() {
+                true => None,
+                false if is_offline => Some(now),
+                false => lane.absent_since.or(last_word).or(Some(now)),
+            };
+            match lane.absent_since {
+                None => witnesses.present.push(provider.key),
+                Some(since) if now < since + UNHEARD_AFTER => witnesses.expected.push(provider.key),
+                Some(_) => {}
+            }
+        }
+        witnesses
+    }
+
+    fn wake_when_a_witness_lapses(&mut self, wallet: &Wallet, situation: &Situation) {
+        let is_behind = |it: &&Provider| wallet.search.cursor(&it.key) < wallet.search.front();
+        let behind = situation.providers.iter().filter(is_behind);
+        let times = behind.filter_map(|it| self.lanes[&it.key].absent_since.or(it.heard_at));
+        for time in times.map(|since| since + UNHEARD_AFTER).filter(|&it| it > situation.now) {
+            self.shared.calls.wake_at(time);
+        }
+    }
+
+    fn conclude(&mut self, wallet: &mut Wallet, situation: &Situation, witnesses: &Witnesses) {
         // A payment exposes those who passed it as soon as it is proven, before its page is whole.
         if let Some(height) = self.shared.pool.first_new_payment(wallet) {
             wallet.search.found_payment(height);
@@ -200,7 +238,8 @@ impl Searcher {
             self.lanes[&it.key].is_awaited(situation.now, it) && !it.is_exhausted(wallet)
         });
         let overdue = self.lead.filter(|(_, due)| *due <= situation.now).map_or(0, |lead| lead.0);
-        let lead = wallet.conclude(&keys(&|_| true), &keys(&|it| it.is_blamed), &awaited, overdue);
+        let (all, blamed) = (keys(&|_| true), keys(&|it| it.is_blamed));
+        let lead = wallet.conclude_with(&all, &blamed, &awaited, overdue, witnesses);
         let front = wallet.search.front();
         let earlier = self.lead.filter(|&(height, _)| height > front && overdue == 0);
         self.lead = lead.map(|height| {
@@ -211,6 +250,10 @@ impl Searcher {
 }
 
 impl Provider {
+    fn is_heard(&self, now: Duration) -> bool {
+        self.heard_at.is_some_and(|at| now < at + UNHEARD_AFTER)
+    }
+
     /// Whether it has nothing more to show. It is neither asked nor awaited until it signs again.
     fn is_exhausted(&self, wallet: &Wallet) -> bool {
         self.stuck_at.is_some_and(|height| wallet.search.cursor(&self.key) >= height)
@@ -256,7 +299,9 @@ impl Lane {
             }
         }
         let listed = context.listed();
-        context.estimated(listed.fee_rate);
+        if listed.annex.is_some() {
+            context.estimated(listed.fee_rate);
+        }
         if listed.is_exhausted(context.wallet) {
             return Ok(());
         }
@@ -347,7 +392,7 @@ impl<'a> Context<'a> {
     }
 
     fn estimated(&mut self, fee_rate: Option<u64>) {
-        fee_rate.into_iter().for_each(|rate| self.wallet.estimated(self.provider, rate));
+        self.wallet.estimated(self.provider, fee_rate);
     }
 
     fn pruned(&mut self, first: u32) -> Outcome {

@@ -9,7 +9,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kestrel_chain::{BlockId, Header};
-use kestrel_ledger::SpendProof;
 
 use super::calls::Purpose;
 use super::pool::Fetched;
@@ -19,6 +18,7 @@ use crate::limits::{
     PROOF_CALLS, PROOF_TURN,
 };
 use crate::lookup::{Fingerprint, Hit, Listing, Lookup, MANY};
+use crate::proofs::Proofs;
 use crate::query::{Answer, Query};
 
 /// Filters are the cheaper way for this many blocks.
@@ -200,7 +200,7 @@ impl Pages {
     fn keep(
         &mut self,
         block: (u32, &Header),
-        proofs: Vec<SpendProof>,
+        proofs: Proofs,
         asked: &[Fingerprint],
         context: &mut Context,
     ) -> Result<bool, Setback> {
@@ -306,7 +306,7 @@ impl Page {
         let before = state(context);
         for &height in self.hits.keys().filter(|&&height| height > before.0) {
             let proofs = context.shared.pool.news(height, context.wallet);
-            if proofs.is_empty() {
+            if proofs.transactions.is_empty() {
                 continue;
             }
             let hash = context.ledger.hash_at(height).ok_or(Setback::Lagging)?;

@@ -6,12 +6,12 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Txid};
-use kestrel_chain::{BlockId, Header};
-use kestrel_ledger::SpendProof;
+use kestrel_chain::{BlockId, Header, Tx};
 
-use crate::filter::{self, fingerprint, fingerprints, spend_item};
+use crate::filter::{fingerprint, fingerprints, spend_item};
 use crate::limits::{MAX_UNVERIFIED_BYTES, MAX_UNVERIFIED_OUTPUTS};
 use crate::lookup::Fingerprint;
+use crate::proofs::{Inclusion, Proofs};
 use crate::{Ledger, ProviderKey, Wallet};
 
 #[derive(Default)]
@@ -26,12 +26,13 @@ pub(super) struct Fetched {
     provider: ProviderKey,
     block: BlockId,
     is_verified: bool,
+    proofs: Proofs,
+    /// One for each of the proofs' transactions.
     transactions: Vec<Proven>,
 }
 
 struct Proven {
     txid: Txid,
-    proof: SpendProof,
     fingerprints: Vec<Fingerprint>,
     /// What a spend of each output that pays the wallet would have.
     spends: Vec<Fingerprint>,
@@ -43,30 +44,27 @@ impl Fetched {
     pub fn read(
         provider: ProviderKey,
         (height, header): (u32, &Header),
-        proofs: Vec<SpendProof>,
+        proofs: Proofs,
         asked: &[Fingerprint],
         wallet: &Wallet,
     ) -> Option<Self> {
-        let read = |proof: SpendProof| {
-            let (tx, keys) = (filter::proven(header, &proof)?, &wallet.keys);
-            let txid = tx.compute_txid();
-            let fingerprints = fingerprints(proof.verify(header.merkle_root)?);
+        let read = |(tx, _): (Tx<'_>, &Inclusion)| {
+            let (txid, fingerprints) = (tx.txid(), fingerprints(tx));
+            let (tx, keys) = (tx.to_transaction(), &wallet.keys);
             fingerprints.iter().find(|it| asked.binary_search(it).is_ok())?;
             let own =
                 (0..).zip(&tx.output).filter(|(_, to)| keys.owner(&to.script_pubkey).is_some());
             let spend = |(vout, _)| fingerprint(&spend_item(false, &OutPoint::new(txid, vout)));
             let pays_ring = keys.paid_by(&tx).any(|key| keys.is_in_ring(key));
-            Some(Proven { txid, proof, fingerprints, spends: own.map(spend).collect(), pays_ring })
+            Some(Proven { txid, fingerprints, spends: own.map(spend).collect(), pays_ring })
         };
-        let transactions = proofs.into_iter().map(read).collect::<Option<_>>()?;
+        let transactions = proofs.verify(header)?.into_iter().map(read).collect::<Option<_>>()?;
         let block = BlockId { height, hash: header.block_hash() };
-        Some(Self { provider, block, is_verified: false, transactions })
+        Some(Self { provider, block, is_verified: false, proofs, transactions })
     }
 
     fn unverified_bytes(&self, provider: &ProviderKey) -> usize {
-        let counts = !self.is_verified && self.provider == *provider;
-        let proofs = self.transactions.iter().filter(|_| counts);
-        proofs.map(|it| filter::proof_bytes(&it.proof)).sum()
+        if !self.is_verified && self.provider == *provider { self.proofs.bytes() } else { 0 }
     }
 }
 
@@ -130,10 +128,15 @@ impl Pool {
     }
 
     /// The proofs at this height that the wallet has not taken in yet.
-    pub fn news(&self, height: u32, wallet: &Wallet) -> Vec<SpendProof> {
+    pub fn news(&self, height: u32, wallet: &Wallet) -> Proofs {
         let mut seen = wallet.fingerprints_at(height);
-        let news = self.at(height).filter(|it| seen.insert(it.txid, Vec::new()).is_none());
-        news.map(|it| it.proof.clone()).collect()
+        let replies = || self.blocks.get(&height).into_iter().flatten();
+        let all = replies().flat_map(|it| it.transactions.iter().zip(&it.proofs.transactions));
+        let news = all.filter(|(it, _)| seen.insert(it.txid, Vec::new()).is_none());
+        Proofs {
+            transactions: news.map(|(_, inclusion)| inclusion.clone()).collect(),
+            coinbase: replies().find_map(|it| it.proofs.coinbase.clone()),
+        }
     }
 
     /// What the spends of the wallet's outputs up to height `last` would have. A liar can invent

@@ -156,8 +156,10 @@ fn what_a_replay_adds_to_a_known_block_is_announced_before_the_node_is_synced() 
     let shown = world.shown();
     seller.wallet.follow(&shown);
     let mut proofs = shown.at.proofs(0);
-    proofs.pop();
+    proofs.transactions.pop();
     seller.wallet.found(&shown, shown.block(), proofs).unwrap();
+    seller.search(&world, LIAR, false);
+    seller.wallet.conclude(&[LIAR], &[], &[LIAR], 0);
     seller.save();
     seller.restart(&world);
     assert_eq!(seller.state(id), State::Signed);

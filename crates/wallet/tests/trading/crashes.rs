@@ -137,6 +137,8 @@ fn an_offer_stays_open_while_the_node_has_no_ledger_at_the_historys_block() {
     let (mut world, mut seller, _) = market();
     let before = world.shown();
     let (id, _) = seller.list(&mut world, 400, 50_000);
+    world.mine(6);
+    seller.sync(&mut world);
     let unmined = seller.place(&mut world, sell(100, 9_000)).id;
     let history = seller.wallet.history(None, 99, false);
     let is_open = |id| seller.wallet.activity(id).unwrap().offer.unwrap().open;
@@ -206,10 +208,18 @@ fn a_final_swap_survives_restarts_rollbacks_and_a_rebuilt_ledger() {
         let shown = Shown { synced, ..world.shown_at(height) };
         buyer.observe(&world, &shown);
         buyer.wallet.follow(&shown);
-        assert_eq!(buyer.wallet.activity(id).as_ref(), Ok(&item), "at {height}");
-        buyer.save();
-        buyer.restart(&world);
-        assert_eq!(buyer.wallet.activity(id).as_ref(), Ok(&item), "at {height}");
+        // The history goes back with the node, but never below the block of a final swap.
+        let mined = item.block.unwrap().height;
+        let block_of = |buyer: &Trader| buyer.wallet.history(None, 1, false).block.unwrap().height;
+        assert!(!synced || block_of(&buyer) == if height < mined { tip } else { height });
+        for _ in 0..2 {
+            let (mut item, at) = (item.clone(), block_of(&buyer));
+            item.state = if at == tip { State::Final } else { State::Confirmed };
+            item.depth = Some(at - mined);
+            assert_eq!(buyer.wallet.activity(id), Ok(item), "at {height}");
+            buyer.save();
+            buyer.restart(&world);
+        }
     }
     buyer.wallet.rescan(0);
     assert_eq!((buyer.audit(&mut world).0, buyer.wallet.activity(id)), (1_400, Ok(item)));

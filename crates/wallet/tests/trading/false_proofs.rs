@@ -122,7 +122,7 @@ fn a_transaction_of_a_true_proof_enters_the_history_once_the_search_has_its_bran
 }
 
 #[test]
-fn a_sale_in_a_proven_block_stays_listed_until_it_is_final_and_then_stays_final() {
+fn a_history_does_not_pass_a_sale_in_a_proven_block_until_it_lists_it_and_it_then_stays_final() {
     let (mut world, mut seller, mut buyer) = market();
     let (id, offer) = seller.list(&mut world, 400, 50_000);
     world.mine(HEIGHT - 1 - world.shown().block().height);
@@ -135,7 +135,9 @@ fn a_sale_in_a_proven_block_stays_listed_until_it_is_final_and_then_stays_final(
     seller.wallet.follow(&world.shown());
     for _ in 0..2 {
         let item = seller.wallet.activity(id).unwrap();
-        assert_eq!((item.state, item.offer.unwrap().open), (State::Signed, false));
+        assert_eq!((item.state, item.offer.unwrap().open), (State::Signed, true));
+        let block = seller.wallet.history(None, 9, false).block;
+        assert_eq!(block, Some(world.shown_at(HEIGHT - 1).block()));
         let from = seller.wallet.history(None, 9, false).incomplete_from;
         assert!(from.is_some_and(|from| from <= HEIGHT), "{from:?}");
         seller.save();

@@ -123,7 +123,9 @@ fn liars() -> Vec<fn() -> Provider> {
         },
         || {
             Provider::altering(|answer| match answer {
-                Answer::Proofs { proofs, next, .. } => (*proofs, *next) = (Vec::new(), Some(0)),
+                Answer::Proofs { proofs, next, .. } => {
+                    (*proofs, *next) = (Default::default(), Some(0))
+                }
                 Answer::Listing { listing, .. } => listing.hits.reverse(),
                 _ => {}
             })
@@ -160,6 +162,9 @@ fn one_slow_honest_provider_among_thirteen_quick_liars_is_enough_and_they_cost_l
                 line.run((&world, &stale), &mut away.wallet, SECOND, |_| {});
             }
             search(&mut line, &world, &mut away, 21 * SECOND);
+            assert_eq!(away.wallet.scanned(), world.height());
+            // The node hears none of them, so one that never answers is given up after 45 s.
+            search(&mut line, &world, &mut away, 25 * SECOND);
             assert_whole(&world, &mut away);
             assert!(line.bytes < 1_000_000, "liar {number} cost {} bytes", line.bytes);
         }
@@ -189,7 +194,7 @@ fn a_liar_that_shows_some_payments_to_one_address_in_a_block_hides_none() {
         (0..payments).for_each(|_| _ = world.pay(&script, 1_000, 0));
         world.mine(20);
         let liar = Provider::altering(move |answer| match answer {
-            Answer::Proofs { proofs, .. } => proofs.truncate(payments - 1),
+            Answer::Proofs { proofs, .. } => proofs.transactions.truncate(payments - 1),
             Answer::Listing { listing, .. } => listing
                 .hits
                 .iter_mut()
@@ -285,6 +290,8 @@ fn the_wait_for_a_dead_provider_runs_beside_the_catch_up_and_one_that_was_heard_
         search(&mut line, &world, &mut away, Duration::ZERO);
         assert_eq!(away.wallet.scanned() == world.height(), heard_at.is_none());
         search(&mut line, &world, &mut away, 5 * SECOND);
+        assert_eq!(away.wallet.scanned(), world.height());
+        search(&mut line, &world, &mut away, 40 * SECOND);
         assert_whole(&world, &mut away);
     }
 }

@@ -8,6 +8,8 @@ mod copies;
 mod crashes;
 mod disk_faults;
 mod false_proofs;
+mod figures;
+mod large_blocks;
 mod late;
 mod lookups;
 mod making;

@@ -59,7 +59,10 @@ fn a_history_says_that_it_is_incomplete_until_most_providers_were_searched_for_m
     seller.wallet.follow(&world.shown());
     let admits = |seller: &Trader| {
         let History { block, incomplete_from, .. } = history(seller);
-        assert_eq!((block, seller.state(id)), (Some(world.shown().block()), State::Signed));
+        assert_eq!(
+            (block, seller.state(id)),
+            (Some(world.shown_at(sold_at - 1).block()), State::Signed)
+        );
         assert!(incomplete_from.is_some_and(|from| from <= sold_at), "{incomplete_from:?}");
     };
     admits(&seller);
@@ -70,7 +73,7 @@ fn a_history_says_that_it_is_incomplete_until_most_providers_were_searched_for_m
     let providers = [HONEST, LIAR, [3; 32]];
     seller.wallet.follow(&world.shown());
     seller.search(&world, LIAR, false);
-    seller.wallet.conclude(&providers, &[], &[LIAR], 0);
+    seller.wallet.conclude(&providers, &[], &[LIAR, HONEST], u32::MAX);
     admits(&seller);
     seller.search(&world, HONEST, true);
     seller.wallet.conclude(&providers, &[], &[HONEST], 0);

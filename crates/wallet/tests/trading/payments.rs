@@ -348,7 +348,7 @@ fn a_proof_from_another_block_or_with_other_bytes_is_refused() {
     trader.wallet.follow(&shown);
     let proofs = paid.at.proofs(1);
     let mut altered = proofs.clone();
-    altered[0].spender[10] ^= 1;
+    altered.transactions[0].tx[10] ^= 1;
     assert_eq!(trader.wallet.found(&shown, shown.block(), proofs.clone()), None);
     assert_eq!(trader.wallet.found(&shown, paid.block(), altered), None);
     assert_eq!(

@@ -259,7 +259,8 @@ fn trade_beside_a_copy(
         twin.befall(&world, &traders[0], fate);
         let (copy, chain) = (&mut twin.trader, Truth::of(&world, &traders[0]));
         chain.check_searched(&world, &mut traders[0]);
-        if !twin.is_misled && copy.wallet.info().block == Some(world.shown().block()) {
+        let listed_at = copy.wallet.history(None, 1, false).block;
+        if !twin.is_misled && listed_at == Some(world.shown().block()) {
             assert_agrees(&world, copy, &traders[0]);
         }
         // Asking for a balance moves a wallet to the tip, which a restart is not to do.

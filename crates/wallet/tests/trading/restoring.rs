@@ -220,10 +220,14 @@ fn twin_that_replays_ahead_of_its_search(make: impl Fn(&Trader, &mut World) -> T
         facts.sort();
         facts
     };
+    let (listed, listed_at) = (facts(&twin), twin.wallet.history(None, 1, false).block);
     twin.observe(&world, &world.shown());
     twin.wallet.follow(&world.shown());
-    for early in facts(&twin) {
-        assert!(facts(&trader).contains(&early), "{early}");
+    // An old copy's history stays as it was, at the block that it names.
+    if twin.wallet.history(None, 1, false).block == listed_at {
+        assert_eq!(facts(&twin), listed);
+    } else {
+        facts(&twin).iter().for_each(|early| assert!(facts(&trader).contains(early), "{early}"));
     }
     twin.save();
     twin.restart(&world);
@@ -346,7 +350,7 @@ fn amounts_that_need_the_ledger_say_so_after_a_restart() {
 }
 
 #[test]
-fn amounts_that_need_the_ledger_stay_while_the_node_shows_a_lower_block() {
+fn amounts_that_need_the_ledger_stay_while_the_node_shows_a_far_lower_block() {
     let (mut world, lost, _) = veteran();
     let mut found = lost.restored(&mut world, 0);
     let told = |wallet: &kestrel_wallet::Wallet| {
@@ -356,7 +360,7 @@ fn amounts_that_need_the_ledger_stay_while_the_node_shows_a_lower_block() {
     assert_eq!(before.0.unknown, None);
     // The lower ledgers still hold entries that the history has spent.
     let tip = world.base.tip().height();
-    for height in (world.network.genesis_height..tip).rev().chain([tip, tip - 1]) {
+    for height in (world.network.genesis_height..tip - 6).rev().chain([tip, tip - 7]) {
         found.wallet.follow(&world.shown_at(height));
         assert_eq!(told(&found.wallet), before, "at {height}");
     }
@@ -366,7 +370,7 @@ fn amounts_that_need_the_ledger_stay_while_the_node_shows_a_lower_block() {
 fn amounts_that_were_kept_are_dropped_when_their_ledger_is_replayed() {
     let (mut world, lost, _) = veteran();
     let (mut found, tip) = (lost.restored(&mut world, 0), world.shown().at);
-    found.wallet.follow(&world.shown_at(tip.chain.height() - 1));
+    found.wallet.follow(&world.shown_at(tip.chain.height() - 7));
     // The node may have gone back because a run's proof was false.
     found.wallet.observe(tip.chain.id(), &tip.bundle, &tip.delta);
     assert!(found.wallet.history(None, 99, false).unknown.is_some());
@@ -375,11 +379,11 @@ fn amounts_that_were_kept_are_dropped_when_their_ledger_is_replayed() {
 }
 
 #[test]
-fn a_wallet_that_starts_on_a_lower_block_names_the_one_that_its_amounts_need() {
+fn a_wallet_that_starts_on_a_far_lower_block_names_the_one_that_its_amounts_need() {
     let (mut world, lost, _) = veteran();
     let (mut found, tip) = (lost.restored(&mut world, 0), world.base.tip().height());
     found.restart(&world);
-    found.wallet.follow(&world.shown_at(tip - 1));
+    found.wallet.follow(&world.shown_at(tip - 7));
     let reason = format!("until the node is synced at block {tip} or later");
     assert!(found.wallet.history(None, 99, false).unknown.unwrap().contains(&reason));
     assert!(found.wallet.info().gaps.iter().any(|gap| gap.contains(&reason)));

@@ -120,7 +120,7 @@ fn amounts_are_known_once_most_providers_have_been_searched() {
 }
 
 #[test]
-fn a_quick_minority_moves_no_figure_and_a_slow_one_holds_none_back() {
+fn a_quick_minority_moves_no_figure_and_a_slow_one_holds_back_only_the_total() {
     let (mut world, mut trader, _) = market();
     let before = trader.balance(&world).coin;
     world.pay(&trader.wallet.receive(false).coin_script, 5_000, 0);
@@ -133,6 +133,10 @@ fn a_quick_minority_moves_no_figure_and_a_slow_one_holds_none_back() {
     assert_eq!((coin.block, coin.total), (before.block, before.total));
     all[1..3].iter().for_each(|provider| trader.search(&world, *provider, true));
     trader.wallet.conclude(&all, &[], &all, u32::MAX);
+    let coin = trader.balance(&world).coin;
+    assert_eq!((coin.block, coin.total, coin.pending), (before.block, before.total, Units(5_000)));
+    assert_eq!(trader.wallet.scanned(), world.shown().block().height);
+    trader.wallet.conclude(&all, &[], &all[..3], u32::MAX);
     let coin = trader.balance(&world).coin;
     assert_eq!((coin.block, coin.unheard_providers), (world.shown().block(), 1));
     assert_eq!(coin.total.unwrap().0, before.total.unwrap().0 + 5_000);

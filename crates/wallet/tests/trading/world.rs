@@ -6,9 +6,10 @@ use std::rc::Rc;
 use bitcoin::{Amount, BlockHash, OutPoint, Script, Transaction, TxMerkleNode, Txid};
 use kestrel_basechain::FullNode;
 use kestrel_chain::{BlockId, Bundle, Chain, Header, Params};
-use kestrel_ledger::{Delta, Entry, MemoryLedger, Owner, SpendProof, View, apply};
+use kestrel_ledger::{Delta, Entry, MemoryLedger, Owner, View, apply};
 use kestrel_traffic::{Block, History, Load, Payment, Recipe};
 use kestrel_wallet::filter::Indexed;
+use kestrel_wallet::proofs::Proofs;
 use kestrel_wallet::{Ledger, Network};
 
 pub const MARK: u8 = 0x4b;
@@ -26,7 +27,7 @@ pub struct Applied {
 
 impl Applied {
     /// Of every transaction from position `from` on that spends or has a taproot output.
-    pub fn proofs(&self, from: u32) -> Vec<SpendProof> {
+    pub fn proofs(&self, from: u32) -> Proofs {
         let all =
             self.indexed.hits(0, &[0..=u64::MAX]).map(|hit| hit.fingerprint).collect::<Vec<_>>();
         self.indexed.proofs(&all, from).0

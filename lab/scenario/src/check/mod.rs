@@ -117,16 +117,11 @@ impl<'a> Checker<'a> {
                 None => self.record_is_sound(Err(format!("has movements before block {block}"))),
             },
             Seen::WalletBalance { node, balance } => {
-                let check = |balance| {
-                    self.movements.check_balance(self.wallet_of(*node)?, &balance, &self.judge.tree)
-                };
-                // A wrong total that names unheard providers breaks no promise, and ends no wait.
-                let is_excused = balance.has_unheard && check(*balance).is_err();
-                let balance =
-                    WalletBalance { coin: balance.coin.filter(|_| !is_excused), ..*balance };
-                let verdict = check(balance);
+                let check =
+                    |wallet| self.movements.check_balance(wallet, balance, &self.judge.tree);
+                let verdict = self.wallet_of(*node).and_then(check);
                 if self.judge.rule(Promise::Balance, Host::Node(*node), verdict) {
-                    self.wallet_is_right(*node, &balance);
+                    self.wallet_is_right(*node, balance);
                 }
             }
             Seen::WalletHistory { node, history } => {

@@ -131,8 +131,7 @@ fn waits_are_reported_and_limited_by_line() {
 fn with_wallets_a_wait_ends_when_both_balances_are_right_at_the_block() {
     let gives = |coin: Option<(Name, i64)>| {
         let coin = coin.map(|(block, coin)| (crate::stage::hash(block), coin));
-        let balance =
-            WalletBalance { tokens: (crate::stage::hash(NEXT), 0), coin, has_unheard: false };
+        let balance = WalletBalance { tokens: (crate::stage::hash(NEXT), 0), coin };
         Seen::WalletBalance { node: 0, balance }
     };
     let stage = at_home(Wallets::Everyone).at(1.5).shows(NEXT).see(gives(None));
@@ -140,24 +139,6 @@ fn with_wallets_a_wait_ends_when_both_balances_are_right_at_the_block() {
     let stage = stage.at(3.0).see(gives(Some((NEXT, 0))));
     let wait = |stage: &Stage| stage.report().waits["main"].by_router[&Router::NoUdp].max_s;
     assert_eq!(wait(&stage), 2.0);
-}
-
-#[test]
-fn a_coin_total_that_names_unheard_providers_ends_a_wait_only_if_it_is_right() {
-    let gives = |tokens, coin| {
-        let block = crate::stage::hash(NEXT);
-        let balance =
-            WalletBalance { tokens: (block, tokens), coin: Some((block, coin)), has_unheard: true };
-        Seen::WalletBalance { node: 0, balance }
-    };
-    let stage =
-        at_home(Wallets::Everyone).at(1.5).shows(NEXT).see(gives(0, 7)).at(3.0).see(gives(0, 0));
-    let report = stage.report();
-    assert_eq!(
-        (report.waits["main"].by_router[&Router::NoUdp].max_s, report.violations.len()),
-        (2.0, 0)
-    );
-    assert_eq!(stage.see(gives(7, 0)).report().violations.len(), 1);
 }
 
 #[test]

@@ -23,7 +23,7 @@ fn stage() -> Stage {
 
 fn balance(block: Name, tokens: i64, coin: Option<(Name, i64)>) -> Stage {
     let coin = coin.map(|(block, coin)| (hash(block), coin));
-    let balance = WalletBalance { tokens: (hash(block), tokens), coin, has_unheard: false };
+    let balance = WalletBalance { tokens: (hash(block), tokens), coin };
     stage().see(Seen::WalletBalance { node: 0, balance })
 }
 

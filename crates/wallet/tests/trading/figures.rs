@@ -1,0 +1,256 @@
+//! Figures claim no more than was searched, whichever providers are slow, failing or away.
+
+use std::time::Duration;
+
+use kestrel_wallet::api::{Kind, State, Units};
+use kestrel_wallet::query::Answer;
+use kestrel_wallet::{Action, Archive, Ledger, Origin, backup};
+
+use crate::providers::{Line, Provider};
+use crate::trader::{COIN, Trader, market, send};
+use crate::truth::Truth;
+use crate::world::World;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Lets time pass, while the node hears the providers at these places. Every total must be right.
+#[track_caller]
+fn pass(line: &mut Line, world: &World, trader: &mut Trader, heard: &[usize], seconds: u32) {
+    let (truth, shown) = (Truth::of(world, trader), world.shown());
+    for _ in 0..seconds {
+        heard.iter().for_each(|&at| line.providers[at].heard_at = Some(line.now));
+        line.run((world, &shown), &mut trader.wallet, SECOND, |wallet| {
+            let coin = wallet.balance(&shown).unwrap().coin;
+            let held = truth.holdings(coin.block.height).1;
+            assert!(coin.total.is_none_or(|it| it == held && coin.spendable <= held), "{coin:?}");
+        });
+    }
+}
+
+fn failing() -> Provider {
+    Provider::new(|_, _| None)
+}
+
+fn is_current(world: &World, trader: &mut Trader) -> bool {
+    let coin = trader.balance(world).coin;
+    coin.total.is_some() && coin.block == world.shown().block()
+}
+
+/// A wallet that has missed a deposit, or other software's spend of its coin.
+fn missed(is_spend: bool, blocks: u32) -> (World, Trader) {
+    let (mut world, mut trader, mut other) = market();
+    if is_spend {
+        let to = other.wallet.receive(false).coin_address;
+        let mut copy = trader.copied(&world);
+        copy.sync(&mut world);
+        copy.place(&mut world, Action::Send { to, amount: None });
+    } else {
+        world.pay(&trader.wallet.receive(false).coin_script, 5_000, 0);
+    }
+    world.mine(blocks);
+    trader.skip(&world);
+    (world, trader)
+}
+
+#[test]
+fn liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away() {
+    for (is_spend, blocks) in [(false, 1), (true, 1), (false, 20), (true, 20)] {
+        let slow = Provider { delay: 19 * SECOND, ..Provider::honest() };
+        for (honest, heard, seconds) in
+            [(slow, &[0, 1, 2][..], 18), (failing(), &[0, 1, 2], 300), (failing(), &[0, 1], 40)]
+        {
+            let (world, mut trader) = missed(is_spend, blocks);
+            let mut line = Line::to([Provider::hiding(), Provider::hiding(), honest]);
+            pass(&mut line, &world, &mut trader, heard, seconds);
+            assert!(trader.wallet.history(None, 1, false).incomplete_from.is_some());
+            assert!(trader.wallet.csv().is_err());
+
+            // A restart forgets none of that.
+            trader.save();
+            trader.restart(&world);
+            assert!(!is_current(&world, &mut trader));
+            let mut line = Line::to([Provider::hiding(), Provider::hiding(), Provider::honest()]);
+            pass(&mut line, &world, &mut trader, &[0, 1, 2], 2);
+            assert!(is_current(&world, &mut trader));
+        }
+    }
+}
+
+#[test]
+fn a_dead_provider_holds_the_total_back_for_45_seconds_and_is_searched_when_it_returns() {
+    let (world, mut trader) = missed(false, 1);
+    let mut line = Line::to([Provider::honest(), Provider::honest(), failing()]);
+    pass(&mut line, &world, &mut trader, &[0, 1], 44);
+    assert!(!is_current(&world, &mut trader));
+    pass(&mut line, &world, &mut trader, &[0, 1], 2);
+    assert!(is_current(&world, &mut trader));
+
+    // The next start does not take back a total for a provider that is still dead.
+    trader.save();
+    trader.restart(&world);
+    let mut line = Line::to([Provider::honest(), Provider::honest(), failing()]);
+    pass(&mut line, &world, &mut trader, &[0, 1], 1);
+    assert!(is_current(&world, &mut trader));
+    pass(&mut line, &world, &mut trader, &[0, 1, 2], 1);
+    assert!(!is_current(&world, &mut trader), "it may be the only honest one");
+    line.providers[2] = Provider::honest();
+    pass(&mut line, &world, &mut trader, &[0, 1, 2], 5);
+    assert!(is_current(&world, &mut trader));
+}
+
+#[test]
+fn a_provider_that_stalls_for_ever_stops_neither_tokens_nor_payments_from_proven_coins() {
+    let (mut world, mut payee, _) = market();
+    let (mut new, to) = (Trader::new(&mut world, 3), payee.wallet.receive(false));
+    let own = new.wallet.receive(false);
+    world.pay(&own.coin_script, COIN, 0);
+    world.pay(&own.token_script, 546, 70);
+    world.mine(200);
+    new.skip(&world);
+    for mut trader in [new.restored_unsynced(&world, 0), new] {
+        let mut line = Line::to([Provider::honest(), Provider::honest(), failing()]);
+        pass(&mut line, &world, &mut trader, &[0, 1, 2], 60);
+        assert!(!is_current(&world, &mut trader));
+        assert_eq!(trader.balance(&world).tokens.spendable, Units(70));
+        assert_eq!(trader.items().len(), 2);
+        for action in [send(&to.token_address, 70), send(&to.coin_address, COIN / 2)] {
+            trader.wallet.place(&world.shown(), 0, &action.into()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_receipt_is_not_counted_as_spendable_before_the_spends_beside_it_are_searched() {
+    let (mut world, mut trader, mut other) = market();
+    let mut copy = trader.copied(&world);
+    let to = other.wallet.receive(false).coin_address;
+    trader.place(&mut world, Action::Send { to, amount: None });
+    world.mine(1);
+    // The faucet's transactions are marked, so the replay shows this one.
+    world.pay(&trader.wallet.receive(false).coin_script, 5_000, 0);
+    world.mine(1);
+    copy.observe(&world, &world.shown());
+    let coin = copy.balance(&world).coin;
+    assert_eq!((coin.spendable, coin.swappable), (COIN.into(), COIN.into()));
+    assert_eq!((coin.waiting, coin.pending), (Units(5_000), Units(5_000)));
+    copy.sync(&mut world);
+    assert_eq!(copy.balance(&world).coin.spendable, Units(5_000));
+}
+
+#[test]
+fn a_wallet_that_is_made_before_its_first_sync_finds_what_its_words_were_paid_meanwhile() {
+    let (mut world, mut made) = made_before_a_payment();
+    assert_eq!(made.audit(&mut world).1 + 546, 5_000);
+}
+
+/// Another copy of the wallet is paid before this one's node has first synced.
+fn made_before_a_payment() -> (World, Trader) {
+    let mut world = World::new();
+    world.mine(10);
+    let mut made = Trader::with(&world, 3, Origin::New { height: world.height() });
+    made.save();
+    world.pay(&made.copied(&world).wallet.receive(false).coin_script, 5_000, 0);
+    world.mine(10);
+    made.skip(&world);
+    (world, made)
+}
+
+/// Release 7457b59 wrote the file after it had synced with [`made_before_a_payment`].
+#[test]
+fn a_wallet_whose_first_blocks_the_last_release_skipped_mends_itself_once() {
+    let (mut world, mut trader) = made_before_a_payment();
+    trader.writes = backup::decode(include_str!("../fixtures/7457b59/skipped.backup")).unwrap();
+    trader.restart(&world);
+    assert_eq!(trader.balance(&world).coin.total, None);
+    trader.save();
+    trader.restart(&world);
+    assert_eq!(trader.audit(&mut world).1 + 546, 5_000);
+    trader.restart(&world);
+    assert_eq!(trader.balance(&world).coin.total, Some(Units(5_000)));
+}
+
+#[test]
+fn a_wallet_signs_at_the_block_below_one_that_a_dissent_has_taken_back() {
+    let (mut world, mut trader, mut other) = market();
+    let to = other.wallet.receive(false).token_address;
+    for _ in 0..8 {
+        let below = world.shown();
+        world.pay(&trader.wallet.receive(false).coin_script, 5_000, 0);
+        world.mine(1);
+        trader.sync(&mut world);
+        trader.wallet.place(&below, 0, &send(&to, 1).into()).unwrap();
+        let balance = trader.wallet.balance(&below).unwrap();
+        let held = Truth::of(&world, &trader).holdings(below.block().height);
+        assert_eq!((balance.tokens.total, balance.coin.total), (held.0, Some(held.1)));
+        let history = trader.wallet.history(None, 99, false);
+        assert_eq!(history.block, Some(below.block()));
+        assert!(history.items.iter().all(|it| it.block <= history.block));
+        trader.flush(&mut world);
+    }
+    world.mine(1);
+    assert_eq!(trader.audit(&mut world).0, 992);
+}
+
+#[test]
+fn a_history_stays_at_its_last_right_block_until_the_search_has_the_sale_that_the_node_skipped() {
+    for reorganised in [0, 1, 3] {
+        let (mut world, mut seller, mut buyer) = market();
+        let (id, offer) = seller.list(&mut world, 400, 50_000);
+        world.mine(4);
+        seller.sync(&mut world);
+        buyer.sync(&mut world);
+        let before = seller.wallet.history(None, 99, false).block.unwrap();
+        world.reorganise(reorganised, Vec::new());
+        buyer.place(&mut world, Action::Take(offer));
+        world.mine(7);
+        seller.skip(&world);
+        // The replay of a later block must not show in a history of an earlier one.
+        world.pay(&seller.wallet.receive(false).token_script, 546, 5);
+        world.mine(1);
+        seller.observe(&world, &world.shown());
+        seller.wallet.follow(&world.shown());
+        let is_held = |seller: &Trader| {
+            let history = seller.wallet.history(None, 99, false);
+            let block = world.shown_at(before.height - reorganised).block();
+            assert_eq!((history.block, history.items.len()), (Some(block), 3));
+            assert_eq!(seller.state(id), State::Signed);
+            seller.audit_events();
+        };
+        is_held(&seller);
+        seller.save();
+        seller.restart(&world);
+        is_held(&seller);
+        let mut line = Line::to([Provider::hiding(), failing(), failing()]);
+        pass(&mut line, &world, &mut seller, &[0, 1, 2], 30);
+        is_held(&seller);
+
+        // One honest answer is enough, though another provider stalls.
+        let mut line = Line::to([Provider::hiding(), Provider::honest(), failing()]);
+        pass(&mut line, &world, &mut seller, &[0, 1, 2], 10);
+        let history = seller.wallet.history(None, 99, false);
+        assert_eq!((history.block, seller.state(id)), (Some(world.shown().block()), State::Final));
+        assert_eq!((history.items.len(), history.items[0].kind), (4, Kind::Receive));
+        seller.audit(&mut world);
+    }
+}
+
+#[test]
+fn a_withdrawn_estimate_and_that_of_a_dead_provider_leave_the_median() {
+    let dear = || {
+        Provider::altering(|answer| {
+            if let Answer::Hashes { fee_rate, .. } = answer {
+                *fee_rate = Some(50_000);
+            }
+        })
+    };
+    for (later, heard) in [(Provider::honest(), &[0][..]), (failing(), &[])] {
+        let (mut world, mut trader, _) = market();
+        let mut line = Line::to([dear()]);
+        pass(&mut line, &world, &mut trader, &[0], 2);
+        assert_eq!(trader.wallet.info().fee_rate, 50.0);
+        line.providers[0].behaviour = later.behaviour;
+        world.mine(1);
+        pass(&mut line, &world, &mut trader, heard, 46);
+        assert_eq!(trader.wallet.info().fee_rate, 2.0);
+    }
+}

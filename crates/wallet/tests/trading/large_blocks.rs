@@ -1,0 +1,88 @@
+//! Valid blocks at the base chain's limits, which must not stop a search.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bitcoin::consensus::serialize;
+use bitcoin::hashes::Hash;
+use bitcoin::{Block, BlockHash, OutPoint, Script, ScriptBuf, Transaction, Txid};
+use kestrel_chain::{BlockId, Bundle, Params};
+use kestrel_wallet::api::Units;
+use kestrel_wallet::filter::Indexed;
+use kestrel_wallet::{Archive, Ledger};
+
+use crate::cheat::{build, output};
+use crate::providers::{Line, Provider};
+use crate::trader::Trader;
+use crate::world::{Applied, MARK, Shown, World};
+
+/// The world's chain with one more block, whose inputs no full node has checked.
+struct Extended<'a>(&'a World, &'a Applied);
+
+impl Archive for Extended<'_> {
+    fn height(&self) -> u32 {
+        self.1.chain.height()
+    }
+
+    fn block_at(&self, height: u32) -> Option<BlockId> {
+        Some(self.1.chain.ancestor(height)?.id())
+    }
+
+    fn indexed(&self, block: BlockHash) -> Option<&Indexed> {
+        if block == self.1.chain.hash() { Some(&self.1.indexed) } else { self.0.indexed(block) }
+    }
+}
+
+/// A block on the tip with these transactions, whose coinbase has `payouts` outputs.
+fn extend(world: &World, payouts: usize, transactions: Vec<Transaction>) -> Shown {
+    let (tip, params) = (world.shown().at, Params::simulated(63, 2016));
+    let mut coinbase = tip.transactions[0].clone();
+    coinbase.output = vec![output(1, &ScriptBuf::from_bytes(vec![0x51; 22])); payouts];
+    let mut block = Block { header: *tip.chain.header(), txdata: vec![coinbase] };
+    block.txdata.extend(transactions);
+    block.header.merkle_root = block.compute_merkle_root().unwrap();
+    (block.header.prev_blockhash, block.header.time) = (tip.chain.hash(), block.header.time + 63);
+    let chain = (0..).find_map(|nonce| {
+        block.header.nonce = nonce;
+        tip.chain.extend(&params, &block.header).ok()
+    });
+    let raw = serialize(&block);
+    assert!(block.weight() <= bitcoin::Weight::MAX_BLOCK);
+    let at = Applied {
+        chain: chain.unwrap(),
+        ledger: tip.ledger.clone(),
+        bundle: Bundle::from_block(&raw, MARK).unwrap(),
+        delta: Default::default(),
+        indexed: Indexed::new(&raw, MARK).unwrap(),
+        transactions: block.txdata,
+    };
+    Shown { at: Rc::new(at), synced: true }
+}
+
+fn deposit(number: u32, to: &Script) -> Transaction {
+    let from = OutPoint::new(Txid::hash(b"a stranger's coins"), number);
+    let mut tx = build(&[from], vec![output(5_000, to)]);
+    tx.output[0].value = bitcoin::Amount::from_sat(5_000);
+    tx
+}
+
+#[test]
+fn a_large_coinbase_beside_many_deposits_stops_no_search_by_filters_or_by_lookups() {
+    for (payouts, deposits) in [(1_500, 800), (28_000, 700), (1, 9_000)] {
+        let mut world = World::new();
+        world.mine(20);
+        let mut trader = Trader::new(&mut world, 1);
+        let to = trader.wallet.receive(false).coin_script;
+        let shown = extend(&world, payouts, (0..deposits).map(|it| deposit(it, &to)).collect());
+        for mut trader in [trader.restored_unsynced(&world, 0), trader] {
+            let top = shown.at.clone();
+            let provider = Provider::new(move |world, query| Extended(world, &top).answer(query));
+            let mut line = Line::to([provider]);
+            line.run((&world, &shown), &mut trader.wallet, Duration::from_secs(10), |_| {});
+            let coin = trader.wallet.balance(&shown).unwrap().coin;
+            let paid = Units(5_000 * i128::from(deposits));
+            assert_eq!((coin.block, coin.total), (shown.block(), Some(paid)));
+            assert!(line.bytes < 6_000_000, "{} bytes", line.bytes);
+        }
+    }
+}
