@@ -34,7 +34,7 @@ pub struct Settings {
     /// The least that takers must pay, in base units for a virtual byte [default: half the providers' estimate]
     #[arg(long, value_name = "RATE", value_parser = kestrel_wallet::typed::fee_rate)]
     least_fee_rate: Option<f64>,
-    /// The most base coin to spend on splitting the stock, so that many can trade in one block [default: what the preview shows]
+    /// The most base coin to spend on splitting the stock, so that many can trade in one block, and on cancelling refused swaps [default: what the preview shows]
     #[arg(long, value_name = "COIN")]
     fee_budget: Option<String>,
 }
@@ -74,7 +74,7 @@ impl Change {
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
         let Self { id, settings, consent, .. } = &self;
         let tokens = Units::parse(&self.tokens, Asset::TOKEN)?;
-        let change = Requote {
+        let mut change = Requote {
             price: Units::parse(&self.price, Asset::COIN)?,
             per: Some(tokens),
             tokens: Some(tokens).filter(|_| !self.rate_only),
@@ -82,7 +82,7 @@ impl Change {
             seconds: settings.minutes.map(|minutes| minutes * 60),
             least_fee_rate: settings.least_fee_rate,
             fee_budget: settings.fee_budget()?,
-            dry_run: false,
+            ..Requote::default()
         };
         let (client, path) = (context.client()?, format!("/v1/market/quotes/{id}/change"));
         let preview = client.post::<Preview>(&path, &Requote { dry_run: true, ..change.clone() });
@@ -90,7 +90,8 @@ impl Change {
         if consent.dry_run {
             return context.show(&preview?, describe);
         }
-        consent.review(preview, describe, |preview| &preview.advice)?;
+        let agreed = consent.review(preview, describe, |preview| &preview.advice)?;
+        change.fills = agreed.and_then(|preview| preview.fills);
         context.show(&client.order(&path, consent.key.as_deref(), &change)?, text::item)
     }
 }
@@ -145,8 +146,8 @@ impl Deal {
             limit: self.price,
             row,
             fee_rate: consent.fee_rate,
-            max_fee: None,
             dry_run: true,
+            ..Order::default()
         };
         let preview = client.post::<Traded>(&path, &order);
         let describe = |preview: &Traded| self.describe(preview, "Preview");
@@ -156,15 +157,14 @@ impl Deal {
         if let Some(preview) = consent.review(preview, describe, |preview| &preview.advice)? {
             (order.limit, order.max_fee) = (Some(preview.limit), Some(preview.max_fee));
             order.fee_rate = Some(preview.fee_rate);
+            // With --yes nobody has read the preview, and what was agreed is the limit.
+            order.agreed = if consent.yes { Vec::new() } else { preview.agreed };
         }
         order.dry_run = false;
         let traded: Traded =
             unlocked(&client, || client.order(&path, consent.key.as_deref(), &order))?;
         context.show(&traded, |traded| self.describe(traded, "Signed"))?;
-        ensure!(
-            traded.tokens > Units(0),
-            "no swap went through; `kestrel history` shows how it ends"
-        );
+        ensure!(traded.tokens > Units(0), "no swap went through");
         Ok(())
     }
 
@@ -228,7 +228,7 @@ impl Deal {
             ("fees", Some(fees)),
             (
                 "limit",
-                Some(format!("{} for {}, pro rata", coin(traded.limit), tokens(self.tokens))),
+                self.price.map(|it| format!("{} for {}, pro rata", coin(it), tokens(self.tokens))),
             ),
         ];
         let skipped = traded.skipped.iter().map(|cause| ("skipped", Some(cause.clone())));

@@ -56,9 +56,10 @@ pub fn item(item: &Activity) -> String {
         ("takers", item.live.as_ref().map(takers)),
         (
             "budget",
-            item.live
-                .as_ref()
-                .map(|it| it.fee_budget.named(Asset::COIN) + " for splitting its stock"),
+            item.live.as_ref().map(|it| {
+                it.fee_budget.named(Asset::COIN)
+                    + " for splitting its stock and cancelling refused swaps"
+            }),
         ),
         ("txid", item.txid.map(|txid| txid.to_string())),
         ("in", item.block.map(block)),

@@ -5,6 +5,7 @@
 #[path = "../../crates/provider/tests/together/bench.rs"]
 mod bench;
 mod floor;
+mod guards;
 mod making;
 mod migrating;
 mod previews;

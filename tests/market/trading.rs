@@ -101,11 +101,10 @@ fn a_maker_that_falls_silent_after_the_takers_signature_gets_no_free_option() {
     maker.run::<Activity>("sell 400 --for 0.0040 --live --fee-budget 0 --yes");
     taker.expect_book(&[(400, 400_000)], &[]);
     maker.hearing.store(1, Ordering::SeqCst);
-    let complaint = taker.text("buy 30 --for 0.0003 --yes").unwrap_err();
-    assert!(
-        complaint.contains("cancelling") && complaint.contains("did not answer"),
-        "{complaint}"
-    );
+    let receipt = taker.text("buy 30 --for 0.0003 --yes").unwrap();
+    for words in ["cancelling", "did not answer", "30 KST is undecided"] {
+        assert!(receipt.contains(words), "{receipt}");
+    }
     taker.expect_book(&[], &[]);
     floor.mine(1);
     assert_eq!(taker.item(2).state, State::Cancelled);
@@ -129,9 +128,11 @@ fn a_taker_that_crashes_after_signing_cancels_once_it_is_back() {
     taker.lose_power();
     maker.hearing.store(usize::MAX, Ordering::SeqCst);
     taker.start();
-    assert!(taker.text(order).unwrap_err().contains("item 2"), "the repeat signs nothing more");
+    let repeat = taker.text(order).unwrap();
+    assert!(repeat.contains("item 2") && repeat.contains("30 KST is undecided"), "{repeat}");
     floor.mine(1);
     assert_eq!(taker.item(2).state, State::Cancelled);
+    assert!(taker.text(order).unwrap_err().contains("no swap went through"));
     assert_eq!(
         [maker.holdings(), taker.holdings()],
         [(TOKENS, COIN), (TOKENS, COIN - taker.fees())]

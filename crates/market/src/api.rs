@@ -7,11 +7,12 @@ use bitcoin::Txid;
 use kestrel_chain::BlockId;
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, Advice, Block, State, Units};
-use kestrel_wallet::{Error, Ledger, Posting, Terms};
+use kestrel_wallet::{Asset, Error, Ledger, Posting, Terms};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::limits::USUAL_QUOTE_S;
+use crate::message::encode;
 use crate::{Gossip, Source};
 pub use kestrel_wallet::Side;
 
@@ -36,14 +37,30 @@ pub struct Book {
 }
 
 impl Book {
-    /// The rows of each side whose places are in `page`. The `cursor` is the driver's to fill in.
+    /// The rows of each side whose places are in `page`. The `cursor` is a hash of all rows, so it
+    /// changes when, and only when, a trader would see something else.
     pub fn read(gossip: &Gossip, ledger: &dyn Ledger, page: Range<usize>, now: Duration) -> Self {
+        let mut hasher = blake3::Hasher::new();
         let [(ask_count, asks), (bid_count, bids)] = [Side::Sell, Side::Buy].map(|side| {
             let rows = gossip.known_rows(side, now);
+            for row @ crate::Row { id, rate, least, most, is_own, .. } in &rows {
+                let fee_rate = row.least_fee_rate();
+                hasher.update(&encode(&(
+                    id.outpoint,
+                    id.quote,
+                    rate,
+                    least,
+                    most,
+                    is_own,
+                    fee_rate,
+                )));
+            }
             (rows.len(), rows.iter().take(page.end).skip(page.start).map(Into::into).collect())
         });
         let (block, synced) = (gossip.block().unwrap_or(ledger.block()), ledger.is_synced());
-        let (complete, cursor) = (synced && gossip.is_loaded(), String::new());
+        let complete = synced && gossip.is_loaded();
+        let cursor =
+            hasher.update(&encode(&(block, synced, complete))).finalize().to_hex()[..32].into();
         Self { block, synced, complete, cursor, ask_count, bid_count, asks, bids }
     }
 }
@@ -122,9 +139,20 @@ pub struct Order {
     pub fee_rate: Option<f64>,
     /// The most to pay in fees for all of the swaps. The order stops before one that would pass it.
     pub max_fee: Option<Units>,
+    /// A dry run's `agreed`. The order then trades no more than those swaps, and at no worse a price.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub agreed: Vec<Tranche>,
     /// Reply with the fills that the book offers, and sign nothing.
     #[serde(default)]
     pub dry_run: bool,
+}
+
+/// One swap of a preview.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Tranche {
+    pub tokens: Units,
+    pub price: Units,
 }
 
 impl Order {
@@ -140,9 +168,13 @@ impl Order {
 pub struct Traded {
     #[schema(value_type = Block)]
     pub block: BlockId,
-    /// The sums over the fills, but for those that have failed. None has moved until it confirms.
+    /// The sums over the fills that are not cancelled or conflicted. None has moved until it confirms.
     pub tokens: Units,
     pub price: Units,
+    /// The part of `tokens` whose maker has not completed the swap, or that is being cancelled. It may
+    /// still go through, so order it again only once its item is cancelled or conflicted.
+    #[serde(default)]
+    pub undecided: Units,
     /// In a dry run, an estimate: the taker also pays for the inputs that each maker brings.
     pub fee: Units,
     /// The most that the fees can come to. Pass a dry run's with the order, to hold it to that.
@@ -152,6 +184,9 @@ pub struct Traded {
     /// The order's limit. If it named none, the tightest that allows these fills.
     pub limit: Units,
     pub fills: Vec<Fill>,
+    /// Pass a dry run's with the order, to hold it to those amounts and prices.
+    #[serde(default)]
+    pub agreed: Vec<Tranche>,
     /// Why rows were passed over, or the order stopped short.
     pub skipped: Vec<String>,
     #[serde(flatten)]
@@ -194,9 +229,8 @@ impl Fill {
         }
     }
 
-    fn has_failed(&self) -> bool {
-        let failed = [State::Signed, State::Cancelling, State::Cancelled, State::Conflicted];
-        self.item.as_ref().is_some_and(|item| failed.contains(&item.state))
+    fn is_in(&self, states: [State; 2]) -> bool {
+        self.item.as_ref().is_some_and(|item| states.contains(&item.state))
     }
 }
 
@@ -208,16 +242,42 @@ impl Traded {
         fills: Vec<Fill>,
         skipped: Vec<String>,
     ) -> Self {
-        let done = || fills.iter().filter(|fill| !fill.has_failed());
+        let done =
+            || fills.iter().filter(|fill| !fill.is_in([State::Cancelled, State::Conflicted]));
+        let undecided = fills.iter().filter(|fill| fill.is_in([State::Signed, State::Cancelling]));
+        let undecided = Units(undecided.map(|fill| fill.tokens.0).sum());
+        let agreed =
+            done().map(|fill| Tranche { tokens: fill.tokens, price: fill.price }).collect();
         let is_planned_live = |fill: &Fill| fill.item.is_none() && fill.kind == Some(RowKind::Live);
         let warning = "If the maker of a live quote does not sign after you have, that swap is \
             cancelled for you, which costs at most what its fee would have.";
-        let warnings = Vec::from_iter(fills.iter().any(is_planned_live).then(|| warning.into()));
+        let mut warnings =
+            Vec::from_iter(fills.iter().any(is_planned_live).then(|| warning.into()));
+        if undecided > Units(0) {
+            warnings.push(format!(
+                "The swap for {} is undecided, and may still go through. Order it again only once \
+                 the history shows it as cancelled or conflicted.",
+                undecided.named(Asset::TOKEN)
+            ));
+        }
         let tokens = Units(done().map(|fill| fill.tokens.0).sum());
         let price = Units(done().map(|fill| fill.price.0).sum());
         let fee = Units(fills.iter().map(|fill| fill.fee.0).sum());
         let advice = Advice::new(Some((tokens, price)), warnings);
-        Self { block, tokens, price, fee, max_fee: fee, fee_rate, limit, fills, skipped, advice }
+        Self {
+            block,
+            tokens,
+            price,
+            undecided,
+            fee,
+            max_fee: fee,
+            fee_rate,
+            limit,
+            fills,
+            agreed,
+            skipped,
+            advice,
+        }
     }
 }
 
@@ -237,8 +297,8 @@ pub struct Quote {
     /// free option for its taker. The default is half the providers' estimate.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub least_fee_rate: Option<f64>,
-    /// The most that the node may spend in fees to keep the stock in several outputs. A dry run shows
-    /// the default, which is at most a twentieth of `price`.
+    /// The most that the node may spend in fees to keep the stock in several outputs, and to cancel
+    /// swaps that full nodes refuse. A dry run shows the default, which is at most a twentieth of `price`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fee_budget: Option<Units>,
     /// Reply with a preview, and post nothing.
@@ -254,6 +314,11 @@ impl Quote {
 
     /// As [`Order::identity`].
     pub fn identity(&self) -> impl Serialize {
+        (self.first_identity(), self.least_fee_rate, self.fee_budget)
+    }
+
+    /// What release 7457b59 and earlier ones saved with a key.
+    pub fn first_identity(&self) -> impl Serialize {
         (self.side, self.tokens, self.price, self.least, self.seconds)
     }
 
@@ -310,7 +375,6 @@ impl Trade {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::message::encode;
 
     #[test]
     fn saved_idempotency_keys_still_match_their_orders() {
@@ -318,6 +382,9 @@ mod tests {
         let order = Order { tokens, limit: Some(price), max_fee: Some(price), ..Order::default() };
         assert_eq!(encode(&order.identity())[1..], *b"\x013\x01\x0270\0\0\0");
         let quote = Quote { seconds: Some(9), ..Quote::new(Side::Sell, tokens, price) };
-        assert_eq!(encode(&quote.identity())[1..], *b"\x01\x013\x0270\0\x01\x09");
+        assert_eq!(encode(&quote.first_identity())[1..], *b"\x01\x013\x0270\0\x01\x09");
+        assert_eq!(encode(&quote.identity())[1..], *b"\x01\x013\x0270\0\x01\x09\0\0");
+        let change = kestrel_wallet::api::Requote { price, fills: Some(2), ..Default::default() };
+        assert_eq!(encode(&change.identity())[1..], *b"\x0270\0\0\0\0\0\0\0");
     }
 }

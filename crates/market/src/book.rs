@@ -259,8 +259,10 @@ impl Book {
             held.failures = 0;
         }
         if stalled || !has_moved {
-            held.failures =
-                (held.failures + if stalled { FORGIVEN_FAILURES + 1 } else { 1 }).min(10);
+            // No order starts on a hidden row, so further failures belong to the one that hid it.
+            let is_new = held.shunned_until <= self.height;
+            let (weight, before) = (if stalled { FORGIVEN_FAILURES + 1 } else { 1 }, held.failures);
+            held.failures = if is_new { (before + weight).min(10) } else { before.max(weight) };
             held.shunned_until = self.height + (SHUN_BLOCKS << (held.failures - 1));
             self.version += 1;
         }

@@ -7,7 +7,7 @@ use kestrel_ledger::Tokens;
 use kestrel_wallet::api::Units;
 use kestrel_wallet::{Error, Intent, Ledger, Quote, Side, Terms, Wallet};
 
-use crate::api::Order;
+use crate::api::{Order, Tranche};
 use crate::limits::{LIVE_VBYTES, MAX_CHANGES, MAX_FILLS, STANDING_VBYTES};
 use crate::row::better;
 use crate::{Book, Coverage, Row, RowId, Source, Stall};
@@ -19,9 +19,17 @@ pub struct Wish {
     tokens: Tokens,
     /// Base units for all of the tokens. Every fill must meet it pro rata, so their sum does too.
     limit: Option<u64>,
+    /// The swaps of the preview that the trader has agreed to, as their makers see them.
+    agreed: Vec<Terms>,
+    /// The tokens and the price of the fills so far.
+    traded: (u128, u128),
+    /// Whether the last choice found no row, and only because of `agreed`.
+    has_worsened: bool,
     only: Option<RowId>,
     /// In base units for 1,000 virtual bytes.
     fee_rate: u64,
+    /// What a maker wants that names no rate of its own.
+    usual_fee_rate: u64,
     left: Tokens,
     fills: usize,
     /// The worst rate of those, as its maker sees it.
@@ -58,6 +66,12 @@ impl Wish {
         }
         let Terms { tokens, price, .. } =
             Terms::new(side, order.tokens, order.limit.unwrap_or(Units(1)))?;
+        let agreed = |it: &Tranche| Terms::new(side.opposite(), it.tokens, it.price);
+        let agreed = order.agreed.iter().map(agreed).collect::<Result<Vec<_>, _>>()?;
+        if agreed.len() > MAX_FILLS {
+            return Err(Error::BadRequest(format!("`agreed` has at most {MAX_FILLS} swaps")));
+        }
+        let previewed = agreed.iter().map(|it| it.tokens.0).reduce(u64::saturating_add);
         let only = order.row.as_deref().map(str::parse).transpose()?;
         let fee_rate = wallet.fee_rate(order.fee_rate)?;
         wallet.ready_to_sign(ledger)?;
@@ -69,9 +83,13 @@ impl Wish {
             side,
             tokens,
             limit,
+            agreed,
+            traded: (0, 0),
+            has_worsened: false,
             only,
             fee_rate,
-            left: tokens,
+            usual_fee_rate: wallet.usual_least_fee_rate(),
+            left: previewed.map_or(tokens, |previewed| tokens.min(Tokens(previewed))),
             fills: 0,
             worst: None,
             tried: BTreeSet::new(),
@@ -91,14 +109,20 @@ impl Wish {
         let listed = rows.into_iter().filter(|row| !self.tried.contains(&row.id));
         let rows = listed.chain(self.changed.iter().map(|(id, stall)| changed_row(*id, stall)));
         let fits = rows.filter_map(|row| Some((row, self.fit(&row)?)));
+        let (fits, worse): (Vec<_>, Vec<_>) =
+            fits.partition(|(_, (terms, _))| self.is_agreed(*terms));
+        let wants = |row: &Row<'_>| {
+            row.id.quote.map(|_| row.least_fee_rate().unwrap_or(self.usual_fee_rate))
+        };
         let (cheap, dear): (Vec<_>, Vec<_>) =
-            fits.partition(|(row, _)| row.least_fee_rate() <= Some(self.fee_rate));
+            fits.into_iter().partition(|(row, _)| wants(row) <= Some(self.fee_rate));
         let best =
             cheap.into_iter().min_by(|a, b| better(self.with_fee(&a.1), self.with_fee(&b.1)));
         let missed =
             dear.iter().filter(|it| best.is_none_or(|best| better(it.1.0, best.1.0).is_lt()));
-        let wanted = missed.filter_map(|(row, _)| row.least_fee_rate());
+        let wanted = missed.filter_map(|(row, _)| wants(row));
         self.wanted_fee_rate = wanted.chain(self.wanted_fee_rate).min();
+        self.has_worsened = best.is_none() && (self.has_worsened || !worse.is_empty());
         let (row, (terms, _)) = best?;
         let source = match row.source {
             Source::Standing(offer) => Source::Standing(offer.clone()),
@@ -152,6 +176,26 @@ impl Wish {
         limit.is_none_or(|limit| better(terms, limit).is_le())
     }
 
+    /// Whether the order, with this fill, does no worse than its preview did for as many tokens. A
+    /// limit can't say that, since it must allow the preview's worst swap and so allows it for all.
+    fn is_agreed(&self, fill: Terms) -> bool {
+        let (mut tokens, price) =
+            (self.traded.0 + u128::from(fill.tokens.0), self.traded.1 + u128::from(fill.price));
+        let part = |swap: &Terms| {
+            let part = tokens.min(swap.tokens.0.into());
+            tokens -= part;
+            u128::from(swap.part(Tokens(part as u64)).price)
+        };
+        let agreed: u128 = self.agreed.iter().map(part).sum();
+        self.agreed.is_empty()
+            || if self.side == Side::Buy { price <= agreed } else { price >= agreed }
+    }
+
+    /// Whether the order ended short because the rows that are left are worse than was agreed.
+    pub fn has_worsened(&self) -> bool {
+        self.has_worsened
+    }
+
     /// Takes the quote that a maker has named in place of the one in `fill`, to be weighed against
     /// the other rows. False if it does not fit the order.
     pub fn follow(&mut self, fill: &Fill, quote: Quote) -> bool {
@@ -186,13 +230,16 @@ impl Wish {
     /// The worst terms that the order allows for the tokens of a fill.
     pub fn worst_for(&self, fill: &Fill) -> Terms {
         let whole = |price| Terms { side: self.side, tokens: self.tokens, price };
-        self.limit.map_or(fill.terms, |price| whole(price).part(fill.terms.tokens))
+        let limit = self.limit.filter(|_| self.agreed.is_empty());
+        limit.map_or(fill.terms, |price| whole(price).part(fill.terms.tokens))
     }
 
     /// Counts a fill that was signed, or in a dry run would be.
     pub fn filled(&mut self, fill: &Fill) {
         self.left.0 -= fill.terms.tokens.0;
         self.fills += 1;
+        self.traded.0 += u128::from(fill.terms.tokens.0);
+        self.traded.1 += u128::from(fill.terms.price);
         self.worst =
             self.worst.into_iter().chain([fill.terms.mirrored()]).max_by(|a, b| better(*a, *b));
     }

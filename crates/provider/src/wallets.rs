@@ -8,7 +8,7 @@ use kestrel_chain::{BlockHash, BlockId};
 use kestrel_node::fair::{Tasks, Turns};
 use kestrel_node::{Handle, Mail, Market, Setup, blocking};
 use kestrel_protocol::limits::HEARTBEAT;
-use kestrel_protocol::{Origin, Service};
+use kestrel_protocol::{Origin, Reason, Service};
 use kestrel_wallet::filter::{self, Indexed};
 use kestrel_wallet::limits::{
     MAX_PARCEL_TRANSACTIONS, MAX_QUERY_BLOCKS, MAX_QUERY_OUTPUTS, REPLY_BYTES,
@@ -159,6 +159,11 @@ impl Caller {
         Some(Answer::Listing { listing, fee_rate: self.fee_rate().await })
     }
 
+    /// A full node that is still downloading the chain lacks coins that exist, and has some that are spent.
+    fn can_judge(&self) -> bool {
+        self.desk.handle.view().reason != Reason::NoFullNode
+    }
+
     /// None if the full node gave no verdict, so that the wallet tries again.
     async fn submit(&self, transactions: Vec<Vec<u8>>) -> Option<Answer> {
         if transactions.len() > MAX_PARCEL_TRANSACTIONS {
@@ -172,14 +177,20 @@ impl Caller {
                 Some(Answer::Accepted)
             }
             Err(error) if error.is_already_mined() => Some(Answer::Accepted),
-            Err(RpcError::Refused { message, .. }) => Some(Answer::Rejected(message)),
+            Err(RpcError::Refused { message, .. }) if self.can_judge() => {
+                Some(Answer::Rejected(message))
+            }
             Err(_) => None,
         }
     }
 
     async fn unspent(&self, outputs: Vec<(OutPoint, TxOut)>) -> Option<Answer> {
-        if outputs.len() > MAX_QUERY_OUTPUTS {
+        if outputs.len() > MAX_QUERY_OUTPUTS || !self.can_judge() {
             return None;
+        }
+        // No transaction has so many outputs, and the full node would fail the call.
+        if outputs.iter().any(|(outpoint, _)| i32::try_from(outpoint.vout).is_err()) {
+            return Some(Answer::Unspent(false));
         }
         let (outpoints, claimed): (Vec<_>, Vec<_>) = outputs.into_iter().unzip();
         let look_up = move |desk: &Desk| desk.base.unspent(&outpoints);

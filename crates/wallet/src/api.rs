@@ -352,12 +352,28 @@ pub struct Requote {
     pub seconds: Option<u32>,
     /// Base units for a virtual byte.
     pub least_fee_rate: Option<f64>,
-    /// The most to spend from now on in fees for splitting the stock.
+    /// The most to spend from now on in fees for splitting the stock and cancelling refused swaps.
     pub fee_budget: Option<Units>,
+    /// A dry run's `fills`. A change that names `tokens` is then refused with `changed` if the quote
+    /// has traded since.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fills: Option<usize>,
     /// Reply with a preview, and change nothing.
     #[serde(default)]
     pub dry_run: bool,
 }
+
+impl Requote {
+    /// What makes a repeat with the same key the same change. Wallets keep its hash for good.
+    pub fn identity(&self) -> impl Serialize + use<> {
+        Self { fills: None, ..self.clone() }
+    }
+}
+
+/// The body of a call that takes no field, so that one such as `dry_run` is refused and not ignored.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Nothing {}
 
 /// The body of an order that needs no terms.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -432,16 +448,30 @@ pub struct Preview {
     pub agreed: Agreed,
     /// The unsigned transaction, in base64. A quote is posted and cancelled without one.
     pub psbt: Option<String>,
-    /// For a live quote, the most that the node may spend in fees to keep its stock in several outputs.
+    /// For a live quote, the most that the node may spend on splitting its stock and cancelling refused swaps.
     pub fee_budget: Option<Units>,
+    /// For a change of a quote, how many swaps the quote has had. Pass it back with the change.
+    pub fills: Option<usize>,
 }
 
 impl Preview {
     pub(crate) fn new(block: BlockId, tokens: Units, coin: Units, fee: Units) -> Self {
         let agreed =
             Agreed { tokens: Some(tokens), coin: Some(coin), fee: Some(fee), stops: Vec::new() };
-        let (to, advice, psbt, fee_budget) = Default::default();
-        Self { block, tokens, coin, fee, fee_rate: 1.0, to, advice, agreed, psbt, fee_budget }
+        let (to, advice, psbt, fee_budget, fills) = Default::default();
+        Self {
+            block,
+            tokens,
+            coin,
+            fee,
+            fee_rate: 1.0,
+            to,
+            advice,
+            agreed,
+            psbt,
+            fee_budget,
+            fills,
+        }
     }
 }
 
@@ -547,7 +577,7 @@ pub struct LiveQuote {
     pub least: Units,
     /// The least that a taker must pay, in base units for a virtual byte.
     pub least_fee_rate: f64,
-    /// What the node may still spend in fees to keep the stock in several outputs.
+    /// What the node may still spend on splitting the stock and cancelling refused swaps.
     pub fee_budget: Units,
 }
 

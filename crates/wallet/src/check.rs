@@ -12,10 +12,10 @@ use bitcoin::{
 };
 use kestrel_ledger::{Delta, Entry, Tokens, View, preview};
 
-use crate::draft::SIGNATURE_VBYTES;
+use crate::draft::{SIGNATURE_VBYTES, value_of};
 use crate::graph::{Known, Made, Moved, Parent, is_recovery, spends};
 use crate::keys::{SECP, owner};
-use crate::limits::{MAX_RELAYED_CHAIN, MAX_RELAYED_CHAIN_VBYTES, MAX_RELAYED_CLUSTER};
+use crate::limits::{MAX_COIN, MAX_RELAYED_CHAIN, MAX_RELAYED_CHAIN_VBYTES, MAX_RELAYED_CLUSTER};
 use crate::lineage::{Lineage, WithPending, too_long_chain};
 use crate::pending::{ancestry, cluster, progeny};
 use crate::{Error, Ledger, Wallet};
@@ -126,6 +126,10 @@ impl Wallet {
         let prevouts = prevouts.filter(|prevouts| prevouts.len() == tx.input.len());
         let prevouts =
             prevouts.ok_or_else(|| Error::unsafe_because("an input is not native segwit"))?;
+        require(
+            value_of(&tx.output) <= value_of(&prevouts) && value_of(&prevouts) <= MAX_COIN,
+            "it spends more than it has, or more than there can be",
+        )?;
         let distinct: BTreeSet<_> = tx.input.iter().map(|input| input.previous_output).collect();
         require(distinct.len() == tx.input.len(), "it spends an output twice")?;
         let lineage = Lineage::of(&self.graph, spends(tx), &foreign);
@@ -171,13 +175,15 @@ impl Wallet {
                 net.coin -= i128::from(prevout.value.to_sat());
             } else {
                 require(
-                    !input.sequence.is_relative_lock_time(),
+                    !input.sequence.is_relative_lock_time()
+                        || input.sequence == self.input(*outpoint).sequence,
                     "the other side's input has a time lock",
                 )?;
                 let entry = view.entry(outpoint);
                 require(
-                    !view.rests_on_recovery(outpoint),
-                    "the other side's tokens come straight from a recovery",
+                    !view.is_unsure(outpoint),
+                    "the other side's tokens come straight from a recovery, or from a parent that \
+                     may be in the genesis block",
                 )?;
                 require(
                     entry.is_none_or(|entry| *entry.owner.script() == prevout.script_pubkey),

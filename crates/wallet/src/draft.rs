@@ -180,7 +180,7 @@ impl Wallet {
 
     pub(crate) fn spend(&self, draft: &mut Draft, chosen: &[Spendable]) {
         for coin in chosen {
-            let mut input = input(coin.outpoint);
+            let mut input = self.input(coin.outpoint);
             if coin.recovered {
                 input.sequence = Sequence::from_height(RECOVERY_BLOCKS as u16);
             }

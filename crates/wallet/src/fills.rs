@@ -12,6 +12,7 @@ use kestrel_ledger::Tokens;
 use crate::activity::{Negotiation, Role};
 use crate::api::State;
 use crate::graph::Known;
+use crate::keys::Branch;
 use crate::limits::FINAL_DEPTH;
 use crate::order::Item;
 use crate::pending::ancestry;
@@ -132,10 +133,40 @@ impl Wallet {
         }
     }
 
+    /// The transactions that the wallet has learnt of since a quote was posted, and did not sign.
+    fn signed_elsewhere_since(&self, posted: &Posted) -> impl Iterator<Item = &Known> {
+        self.graph.txs[posted.known_txs..].values().filter(|known| known.made.is_none())
+    }
+
+    /// Whether another copy of the wallet has signed something since a quote was posted. This file
+    /// may then be an old one that was put back, and the quote long filled or withdrawn.
+    fn is_outdated(&self, posted: &Posted) -> bool {
+        self.signed_elsewhere_since(posted).any(|known| {
+            let sales = self.sales_in(known);
+            let mut inputs = known.spends().enumerate();
+            inputs.any(|(at, from)| self.own_key(&from).is_some() && !sales.contains(&at))
+        })
+    }
+
+    /// Whether the search may yet show that. Another copy's purchase reaches the ledger before the
+    /// search finds the deposit that paid for it.
+    pub(crate) fn may_be_outdated(&self, posted: &Posted) -> bool {
+        let coverage = self.coverage();
+        coverage.lag() > 0
+            && self.signed_elsewhere_since(posted).any(|known| {
+                known.block.map_or(!known.was_mined, |block| block.height > coverage.seen)
+                    && self.keys.paid_by(&known.tx).any(|key| key.branch == Branch::TokenChange)
+            })
+    }
+
     /// Makes each running quote's item show what is left of it. A quote that has some left again,
     /// after its last fill took over its item, gets a new item. A refusal alone is not enough for
     /// that, since a liar's may come before the honest providers' answers.
     pub(crate) fn review_quotes(&mut self) {
+        let outdated = self.postings.running().filter(|(_, posted)| self.is_outdated(posted));
+        for quote in outdated.map(|(quote, _)| quote).collect::<Vec<_>>() {
+            self.close_quote(quote);
+        }
         let rest = |posted: &Posted| {
             let Tally { left, refused, .. } = self.tally(posted, posted.settings.quota);
             let is_open = self.is_negotiating(posted.item);

@@ -12,13 +12,17 @@ use crate::{Error, Wallet};
 /// A hash of a request.
 pub(crate) type Fingerprint = [u8; 16];
 
-/// Each idempotency key's request, and the item that it made.
 #[derive(Default)]
-pub(crate) struct Requests(BTreeMap<String, (Fingerprint, u64)>);
+pub(crate) struct Requests {
+    /// Each idempotency key's request, and the item that it made.
+    done: BTreeMap<String, (Fingerprint, u64)>,
+    /// Those of the orders that are at work, and may yet make an item. They are not saved.
+    reserved: BTreeMap<String, Fingerprint>,
+}
 
 impl Requests {
     pub fn insert(&mut self, key: String, request: Fingerprint, id: u64) {
-        self.0.insert(key, (request, id));
+        self.done.insert(key, (request, id));
     }
 
     fn find(&self, key: &str, request: Fingerprint) -> Result<Option<u64>, Error> {
@@ -26,9 +30,10 @@ impl Requests {
             let why = format!("an idempotency key has 1 to {MAX_KEY_BYTES} bytes");
             return Err(Error::BadRequest(why));
         }
-        match self.0.get(key) {
-            Some((first, _)) if *first != request => Err(Error::KeyReused),
-            found => Ok(found.map(|(_, id)| *id)),
+        let done = self.done.get(key);
+        match done.map(|(first, _)| first).or(self.reserved.get(key)) {
+            Some(first) if *first != request => Err(Error::KeyReused),
+            _ => Ok(done.map(|(_, id)| *id)),
         }
     }
 }
@@ -55,6 +60,11 @@ impl Wallet {
         request: &impl Serialize,
     ) -> Result<Option<u64>, Error> {
         key.map_or(Ok(None), |key| self.requests.find(key, fingerprint(request)))
+    }
+
+    /// Names all the orders that are at work, so that no other order can take one of their keys.
+    pub fn reserve_keys(&mut self, orders: impl Iterator<Item = (String, impl Serialize)>) {
+        self.requests.reserved = orders.map(|(key, order)| (key, fingerprint(&order))).collect();
     }
 
     /// Ties a key to an item. Call it before the save that holds the item, so that both or neither last.

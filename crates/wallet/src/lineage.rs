@@ -8,17 +8,42 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::consensus::{deserialize, serialize};
 use bitcoin::psbt::raw::ProprietaryKey;
-use bitcoin::{OutPoint, Psbt, Transaction, Txid};
+use bitcoin::transaction::Version;
+use bitcoin::{OutPoint, Psbt, Sequence, Transaction, TxIn, Txid};
 use kestrel_chain::TxMerkleNode;
 use kestrel_ledger::{Entry, View, preview};
 
 use crate::check::require;
+use crate::draft::input;
 use crate::graph::{Graph, Parent, is_recovery, spends};
 use crate::limits::{MAX_PARENT_BYTES, MAX_RELAYED_CHAIN};
 use crate::{Error, Ledger, Wallet};
 
 /// Marks the fields in which a proposal carries the taker's parents (BIP174).
 const PSBT_PREFIX: &[u8] = b"KST";
+
+/// Keeps a transaction out of the block that holds its input's parent (BIP68).
+const LATER_BLOCK: Sequence = Sequence(1);
+
+impl Wallet {
+    /// An input for an output that may carry tokens. One that spends the genesis transaction shows
+    /// that it is not in the genesis block, so that others can replay it while it is unconfirmed.
+    pub(crate) fn input(&self, from: OutPoint) -> TxIn {
+        match self.network.genesis_txid == Some(from.txid) {
+            true => TxIn { sequence: LATER_BLOCK, ..input(from) },
+            false => input(from),
+        }
+    }
+
+    /// No ledger applies the genesis block. So a transaction in it is mined, and yet its inputs keep
+    /// their entries and a replay would find tokens on its outputs.
+    fn may_be_in_genesis_block(&self, tx: &Transaction) -> bool {
+        let is_genesis = |it: &&TxIn| self.network.genesis_txid == Some(it.previous_output.txid);
+        let mut inputs = tx.input.iter().filter(is_genesis).peekable();
+        inputs.peek().is_some()
+            && !(tx.version == Version::TWO && inputs.any(|it| it.sequence == LATER_BLOCK))
+    }
+}
 
 /// Unconfirmed transactions, parents first.
 pub(crate) struct Lineage<'a>(Vec<(Txid, &'a Transaction)>);
@@ -120,18 +145,19 @@ pub(crate) fn detach_parents(psbt: &mut Psbt) -> Vec<Vec<u8>> {
 pub(crate) struct WithPending<'a> {
     ledger: &'a dyn Ledger,
     pending: BTreeMap<OutPoint, Entry>,
-    /// The pending entries that descend from a confirmed one which a recovery made.
-    of_recoveries: BTreeSet<OutPoint>,
+    /// The pending entries that descend from a confirmed one which a recovery made, or from a
+    /// transaction that may be in the genesis block.
+    unsure: BTreeSet<OutPoint>,
 }
 
 impl<'a> WithPending<'a> {
     pub fn new(wallet: &Wallet, ledger: &'a dyn Ledger, lineage: &Lineage) -> Result<Self, Error> {
-        let mut view = Self { ledger, pending: BTreeMap::new(), of_recoveries: BTreeSet::new() };
+        let mut view = Self { ledger, pending: BTreeMap::new(), unsure: BTreeSet::new() };
         let (height, mark) = (ledger.block().height + 1, Some(wallet.network.mark));
         for (_, tx) in lineage.transactions().filter(|(_, tx)| !is_recovery(tx)) {
             if let Ok(delta) = preview(&view, height, mark, tx).map_err(Error::unsafe_because)? {
-                if spends(tx).any(|from| view.rests_on_recovery(&from)) {
-                    view.of_recoveries.extend(delta.created.iter().map(|(at, _)| at));
+                if wallet.may_be_in_genesis_block(tx) || spends(tx).any(|it| view.is_unsure(&it)) {
+                    view.unsure.extend(delta.created.iter().map(|(at, _)| at));
                 }
                 view.pending.extend(delta.created);
             }
@@ -144,9 +170,9 @@ impl<'a> WithPending<'a> {
         self.pending.entry(outpoint).or_insert(entry);
     }
 
-    /// Whether a rival recovery could leave this output empty on a fork that still mines its spender.
-    pub fn rests_on_recovery(&self, outpoint: &OutPoint) -> bool {
-        self.of_recoveries.contains(outpoint)
+    /// Whether this output could be empty on a chain that mines its spender.
+    pub fn is_unsure(&self, outpoint: &OutPoint) -> bool {
+        self.unsure.contains(outpoint)
             || self.ledger.entry(outpoint).is_some_and(|entry| entry.recovered.is_some())
     }
 }

@@ -2,7 +2,9 @@
 
 use bitcoin::bech32::{Hrp, segwit};
 use bitcoin::hashes::Hash;
-use bitcoin::{PubkeyHash, Script, ScriptBuf, ScriptHash, WitnessProgram, WitnessVersion, base58};
+use bitcoin::{
+    PubkeyHash, Script, ScriptBuf, ScriptHash, Txid, WitnessProgram, WitnessVersion, base58,
+};
 use kestrel_ledger::{Address, AddressError, Owner, is_mixed_case, unpaste};
 
 use crate::Error;
@@ -18,6 +20,8 @@ pub struct Network {
     pub mark: u8,
     /// The height of the token's genesis.
     pub genesis_height: u32,
+    /// The transaction that issued the token. A wallet that trades must be given it.
+    pub genesis_txid: Option<Txid>,
     /// BIP44's number for the base chain.
     pub coin_type: u32,
     /// The least that full nodes relay in a taproot output, and so what a token output holds.
@@ -62,6 +66,7 @@ impl Network {
             id,
             mark,
             genesis_height,
+            genesis_txid: None,
             coin_type,
             dust,
             ring_keys: RING_KEYS,

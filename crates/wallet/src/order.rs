@@ -110,7 +110,8 @@ impl Wallet {
                     preview.psbt = Some(self.with_key_origins(checked.psbt().clone()).to_string());
                     return Ok(Outcome::Preview(preview));
                 }
-                order.agreed.allows(&preview)?;
+                let is_sweep = matches!(order.action, Action::Send { amount: None, .. });
+                order.agreed.allows(&preview, is_sweep)?;
                 let id = self.sign_plan(ledger, time, plan, &checked)?;
                 if let (Action::Cancel(_), Some(quote)) = (&order.action, self.postings.of_item(id))
                 {
@@ -281,8 +282,9 @@ impl Wallet {
 }
 
 impl Agreed {
-    /// Refuses an order that would now be worse for the trader than what was agreed.
-    fn allows(&self, now: &Preview) -> Result<(), Error> {
+    /// Refuses an order that would now be worse for the trader than what was agreed. A sweep names no
+    /// amount, so it must also pay no less than its preview did.
+    fn allows(&self, now: &Preview, is_sweep: bool) -> Result<(), Error> {
         let changed = |what: &str, is: Units, was: Units, asset| {
             let (is, was) = (is.named(asset), was.named(asset));
             Err(Error::Changed(format!("{what} would now be {is}, and {was} was agreed")))
@@ -293,7 +295,7 @@ impl Agreed {
         for (is, was, asset) in
             [(now.tokens, self.tokens, Asset::TOKEN), (now.coin, self.coin, Asset::COIN)]
         {
-            if let Some(was) = was.filter(|&was| is < was) {
+            if let Some(was) = was.filter(|&was| is < was || is_sweep && is != was) {
                 return changed("the amount", is, was, asset);
             }
         }

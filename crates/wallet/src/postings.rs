@@ -34,7 +34,7 @@ pub(crate) struct Settings {
     pub least: Tokens,
     /// In base units for 1,000 virtual bytes.
     pub least_fee_rate: Option<u64>,
-    /// The most that splitting the stock may cost, in base units.
+    /// The most that splitting the stock and cancelling refused fills may cost, in base units.
     pub fee_budget: u64,
 }
 
@@ -45,6 +45,8 @@ pub(crate) enum Part {
     Split,
     /// It stands for the quote, whose earlier item a fill has taken over.
     Successor,
+    /// It is a fill whose cancellation the quote's fee budget pays for.
+    Cancellation,
 }
 
 pub(crate) struct Posted {
@@ -53,6 +55,9 @@ pub(crate) struct Posted {
     pub item: u64,
     pub fills: Vec<u64>,
     pub splits: Vec<u64>,
+    pub cancellations: BTreeSet<u64>,
+    /// How many transactions the wallet knew when the quote was first posted.
+    pub known_txs: usize,
 }
 
 /// A quote is known by the id of its first item.
@@ -68,8 +73,9 @@ pub(crate) struct Postings {
 }
 
 impl Postings {
-    pub fn post(&mut self, quote: u64, settings: Settings) {
-        let new = || Posted { settings, item: quote, fills: Vec::new(), splits: Vec::new() };
+    pub fn post(&mut self, quote: u64, settings: Settings, known_txs: usize) {
+        let (fills, splits, cancellations) = Default::default();
+        let new = || Posted { settings, item: quote, fills, splits, cancellations, known_txs };
         self.all.entry(quote).or_insert_with(new).settings = settings;
         self.running.insert(quote);
         self.by_item.insert(quote, quote);
@@ -81,6 +87,7 @@ impl Postings {
         match part {
             Part::Fill => posted.fills.push(id),
             Part::Split => posted.splits.push(id),
+            Part::Cancellation => _ = posted.cancellations.insert(id),
             Part::Successor => {
                 posted.item = id;
                 self.by_item.insert(id, quote);

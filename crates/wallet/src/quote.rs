@@ -102,9 +102,14 @@ impl Wallet {
     ) -> Result<u64, Error> {
         let (quote, settings) = self.plan_requote(ledger, time, id, change)?;
         self.check_unlocked()?;
+        let before = self.last_event();
         self.record(Record::Posted { quote, settings });
         self.restate();
-        Ok(self.posted(quote)?.item)
+        let item = self.posted(quote)?.item;
+        if self.last_event() == before {
+            self.announce_again(item);
+        }
+        Ok(item)
     }
 
     /// What the changed quote would do if all that is left of it were taken.
@@ -118,7 +123,8 @@ impl Wallet {
         let (quote, settings) = self.plan_requote(ledger, time, id, change)?;
         let posted = self.posted(quote)?;
         let left = self.tally(posted, settings.quota).left();
-        self.describe_quote(ledger, &settings, left, self.spent_on_stock(posted))
+        let preview = self.describe_quote(ledger, &settings, left, self.spent_of_budget(posted))?;
+        Ok(Preview { fills: Some(posted.fills.len()), ..preview })
     }
 
     fn describe_quote(
@@ -136,7 +142,8 @@ impl Wallet {
         if budget > 0 {
             warnings.push(format!(
                 "So that many can trade in one block, your node may split what the quote trades into \
-                 several outputs, for at most {} in fees.",
+                 several outputs. It also cancels swaps that full nodes refuse. Together these cost \
+                 at most {} in fees.",
                 coin(budget)
             ));
         }
@@ -189,6 +196,9 @@ impl Wallet {
             let why = format!("the quote of item {id} is filled; give `tokens` to open it again");
             return Err(Error::WrongState(why));
         }
+        if change.tokens.is_some() && change.fills.is_some_and(|it| it != posted.fills.len()) {
+            return Err(Error::Changed("the quote has traded since the preview".into()));
+        }
         let per = change.per.or(change.tokens).ok_or_else(|| {
             Error::BadRequest(
                 "give `tokens` or `per`, to say how many tokens `price` is for".into(),
@@ -199,16 +209,17 @@ impl Wallet {
             Some(units) => Quota { first_fill: posted.fills.len(), tokens: tokens(units)? },
             None => old.quota,
         };
-        let least = change.least.map_or(Ok(old.least.min(quota.tokens)), tokens)?;
+        let least = change.least.map_or(Ok(old.least), tokens)?;
+        let least_now = if change.least.is_some() { least } else { least.min(quota.tokens) };
         let rate = Terms::new(old.quoted.rate.side, per, change.price)?;
         let expires = change.seconds.map_or(Ok(old.quoted.expires), |it| expiry(time, it))?;
         let more = change.fee_budget.map(budget).transpose()?;
         let settings = Settings {
-            quoted: self.quoted(rate, quota.tokens, least, expires)?,
+            quoted: self.quoted(rate, quota.tokens, least_now, expires)?,
             quota,
             least,
             least_fee_rate: change.least_fee_rate.map(fee_rate).transpose()?.or(old.least_fee_rate),
-            fee_budget: more.map_or(old.fee_budget, |more| self.spent_on_stock(posted) + more),
+            fee_budget: more.map_or(old.fee_budget, |more| self.spent_of_budget(posted) + more),
         };
         if !is_open {
             self.check_place(time)?;
@@ -319,14 +330,15 @@ impl Wallet {
     }
 
     fn quote_of(&self, id: u64) -> Result<u64, Error> {
-        self.activities.get(id)?;
-        let no_quote = || Error::WrongState(format!("item {id} is no live quote"));
+        let owner = self.activities.get(id)?.quote;
+        let owner = owner.map_or(String::new(), |quote| format!(", but belongs to quote {quote}"));
+        let no_quote = || Error::WrongState(format!("item {id} is no live quote{owner}"));
         self.postings.of_item(id).ok_or_else(no_quote)
     }
 
-    /// Why takers can't trade with an item, if it is an open quote and they can't.
+    /// Why takers can't trade with an open quote, or a refused fill is not cancelled.
     pub(crate) fn pause_of(&self, id: u64) -> Option<&'static str> {
-        let posted = self.open_quote(id)?;
+        let Some(posted) = self.open_quote(id) else { return self.pause_of_fill(id) };
         let Settings { quoted: Quoted { least, .. }, quota, .. } = posted.settings;
         if self.custody.is_locked() {
             Some("the wallet is locked")
@@ -353,9 +365,7 @@ impl Wallet {
     /// Ends the quote of item `id`. Unlike a cancellation, it leaves
     /// alone a swap that has just filled the rest of it.
     pub fn withdraw(&mut self, id: u64) -> Result<(), Error> {
-        let is_live = self.activities.get(id)?.negotiation.is_some();
-        let quote = self.quote_of(id).or_else(|error| if is_live { Ok(id) } else { Err(error) })?;
-        self.end_quote(quote);
+        self.end_quote(self.quote_of(id)?);
         Ok(())
     }
 
@@ -374,13 +384,17 @@ impl Wallet {
     }
 
     pub(crate) fn end_quote(&mut self, quote: u64) {
+        self.close_quote(quote);
+        self.restate();
+    }
+
+    pub(crate) fn close_quote(&mut self, quote: u64) {
         let running = self.postings.get(quote).filter(|_| self.postings.is_running(quote));
         let Some(id) = running.map(|posted| posted.item) else { return };
         self.record(Record::Withdrawn { quote });
         if self.is_negotiating(id) {
             self.record(Record::Abandoned { id });
         }
-        self.restate();
     }
 
     /// Takes over the open quotes of release 5b2e521. Their makers agreed to no fees.

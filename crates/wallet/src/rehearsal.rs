@@ -42,12 +42,6 @@ impl Wallet {
     ) -> Result<Cost, Error> {
         let fee = Fee::at(self.fee_rate(rate)?);
         self.ready_to_sign(ledger)?;
-        if matches!(next, Intent::Live(_)) && fee.rate < self.usual_least_fee_rate() {
-            let least = self.usual_least_fee_rate() as f64 / 1000.0;
-            return Err(Error::BadAmount(format!(
-                "a live swap needs a fee rate of at least {least}"
-            )));
-        }
         let mut funds = self.swap_funds(ledger)?;
         for (nth, intent) in (0..).zip(earlier) {
             self.draw(ledger, &mut funds, (nth, intent), fee)?;

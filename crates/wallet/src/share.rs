@@ -69,6 +69,9 @@ impl Wallet {
         let gone = || Error::WrongState(format!("item {quote} is no open quote for that amount"));
         let open = self.quotes(time).find(|it| it.id == quote && it.least <= tokens);
         let (terms, posted) = (open.ok_or_else(gone)?.rate.part(tokens), self.posted(quote)?);
+        if self.may_be_outdated(posted) {
+            return Err(Error::Rescanning(self.scanned()));
+        }
         let least_fee_rate = self.least_fee_rate(&posted.settings);
         let mut stock = self.stock(ledger)?.of_side(terms.side);
         let prompt_rate = least_fee_rate.min(self.usual_least_fee_rate());
@@ -262,7 +265,7 @@ impl Wallet {
 
     /// The least rate at which a maker completes a swap, unless it names one. Other makers hear the
     /// same providers' estimates, and so ask about the same.
-    pub(crate) fn usual_least_fee_rate(&self) -> u64 {
+    pub fn usual_least_fee_rate(&self) -> u64 {
         (self.fee_estimate() / 2).max(*FEE_RATE_KVB.start())
     }
 }

@@ -10,6 +10,8 @@ use crate::graph::Known;
 use crate::limits::FEE_RATE_KVB;
 use crate::pending::ancestry;
 use crate::plan::Plan;
+use crate::postings::Part;
+use crate::record::Record;
 use crate::{Error, Ledger, Wallet};
 
 /// Why the other side of a live swap could still complete it whenever that suits.
@@ -25,26 +27,43 @@ impl Wallet {
     /// The live swaps that have stalled, oldest first. One that the wallet has since shut out with
     /// another swap is not among them.
     pub fn stalled_swaps(&self) -> Vec<(u64, Stalled)> {
-        let stalled = |id: u64| {
-            let activity = self.activities.get(id).ok().filter(|it| it.negotiation.is_some())?;
-            let (State::Signed | State::Pending | State::Reorged, Some(txid)) =
-                self.assess(activity)
-            else {
-                return None;
-            };
-            let known = &self.graph.txs[&txid];
-            let is_other_item = |it: &Known| it.order > known.order && it.activity != Some(id);
-            let is_replaced =
-                |txid: &Txid| self.graph.rivals(&self.graph.txs[txid]).any(is_other_item);
-            let is_shut_out = || ancestry(&self.graph, [txid]).iter().any(is_replaced);
-            let why = match self.is_refused(known) {
-                _ if !known.is_complete() => Stalled::Unsigned,
-                true => Stalled::Refused,
-                false => return None,
-            };
-            (!is_shut_out()).then_some((id, why))
-        };
+        let stalled = |id: u64| Some((id, self.stall_of(id)?));
         self.activities.unsettled.iter().copied().filter_map(stalled).collect()
+    }
+
+    fn stall_of(&self, id: u64) -> Option<Stalled> {
+        let activity = self.activities.get(id).ok().filter(|it| it.negotiation.is_some())?;
+        let (State::Signed | State::Pending | State::Reorged, Some(txid)) = self.assess(activity)
+        else {
+            return None;
+        };
+        let known = &self.graph.txs[&txid];
+        let is_other_item = |it: &Known| it.order > known.order && it.activity != Some(id);
+        let is_replaced = |txid: &Txid| self.graph.rivals(&self.graph.txs[txid]).any(is_other_item);
+        let is_shut_out = || ancestry(&self.graph, [txid]).iter().any(is_replaced);
+        let why = match self.is_refused(known) {
+            _ if !known.is_complete() => Stalled::Unsigned,
+            true => Stalled::Refused,
+            false => return None,
+        };
+        (!is_shut_out()).then_some(why)
+    }
+
+    /// Why the wallet leaves a maker's refused swap open, if it does.
+    pub(crate) fn pause_of_fill(&self, id: u64) -> Option<&'static str> {
+        let activity = self.activities.get(id).ok().filter(|it| it.quote.is_some())?;
+        let (swap, _) = self.stall_of(id).and(self.version(activity, Role::Deal))?;
+        matches!(self.plan_cheap_cancel(id, swap), Err(Error::Changed(_))).then_some(
+            "the quote's fee budget can't pay to cancel it, so its taker can complete it until you \
+             cancel it or spend its coins",
+        )
+    }
+
+    /// The most that this wallet has offered to pay for cancelling an item.
+    pub(crate) fn dearest_cancellation(&self, activity: &Activity) -> u64 {
+        let cancellations = activity.txs.iter().filter(|(_, role)| *role == Role::Cancel);
+        let made = cancellations.filter_map(|(txid, _)| self.graph.txs[txid].made.as_ref());
+        made.map(|made| made.fee).max().unwrap_or(0)
     }
 
     /// The items to cancel again, because a rival has spent what was to pay their cancellation's fee.
@@ -85,19 +104,31 @@ impl Wallet {
             }
             _ => self.plan_cancel(id, None)?,
         };
+        let quote = activity.quote.filter(|_| activity.negotiation.is_some());
         self.carry_out(ledger, time, plan)?;
+        if let Some(quote) = quote {
+            self.record(Record::Attached { id, quote, part: Part::Cancellation });
+        }
         self.restate();
         Ok(())
     }
 
-    /// A cancellation that costs no more than the swap would have, and so keeps to the order's limit
-    /// on fees. It therefore can't replace the swap either. If that has reached the full nodes after
-    /// all, it completes as ordered, and the swaps that rest on it are safe.
+    /// A cancellation that costs no more than the owner has agreed to. For a taker that is its own
+    /// fee for the swap, and for a maker what is left of the quote's fee budget.
+    ///
+    /// It also costs no more than the swap, and so can't replace it. If that has reached the full
+    /// nodes after all, it completes as ordered, and the swaps that rest on it are safe.
     fn plan_cheap_cancel(&self, id: u64, swap: Txid) -> Result<Plan, Error> {
-        let (most, vbytes) = self.weigh(&[swap]);
-        let agreed = most * 1000 / vbytes;
-        let mut refusal = Error::Changed("a cancellation would cost more than the swap".into());
-        for rate in [self.fee_estimate().max(agreed), agreed, *FEE_RATE_KVB.start()] {
+        let (activity, known) = (self.activities.get(id)?, &self.graph.txs[&swap]);
+        let own_fee = known.made.as_ref().map_or(0, |made| made.fee);
+        let quote = activity.quote.and_then(|quote| self.postings.get(quote));
+        // A new version takes the place of a lost one, whose fee is then never paid.
+        let budget = |it| self.fee_budget_left(it) + self.dearest_cancellation(activity);
+        let most = quote.map_or(own_fee, budget).min(self.weigh(&[swap]).0);
+        let least = *FEE_RATE_KVB.start();
+        let own_rate = (own_fee * 1000 / known.tx.vsize() as u64).max(least);
+        let mut refusal = Error::Changed("a cancellation would cost more than was agreed".into());
+        for rate in [self.fee_estimate().max(own_rate), own_rate, least] {
             match self.plan_cancel_with(id, None, |_| Ok(Fee::at(rate))) {
                 Ok(plan) if plan.funded.fee <= most => return Ok(plan),
                 Ok(_) => {}

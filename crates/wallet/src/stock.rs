@@ -25,7 +25,7 @@ impl Wallet {
         let mut funds = Coins::of(self).for_swap();
         let unconfirmed = funds.tokens.iter().filter(|it| !it.confirmed).map(|it| it.outpoint);
         let view = WithPending::new(self, ledger, &Lineage::of(&self.graph, unconfirmed, &[]))?;
-        let is_sure = |at: &OutPoint| view.entry(at).is_some() && !view.rests_on_recovery(at);
+        let is_sure = |at: &OutPoint| view.entry(at).is_some() && !view.is_unsure(at);
         funds.tokens.retain(|output| output.confirmed || is_sure(&output.outpoint));
         funds.retain(|it| {
             it.confirmed || Lineage::of(&self.graph, [it.outpoint], &[]).can_be_shown()
@@ -67,7 +67,8 @@ impl Wallet {
             return Ok(items);
         }
         for side in [Side::Sell, Side::Buy] {
-            let quotes: Vec<_> = quotes.iter().filter(|quote| quote.rate.side == side).collect();
+            let quotes = quotes.iter().filter(|it| it.rate.side == side && self.wants_split(it));
+            let quotes: Vec<_> = quotes.collect();
             let Some((quote, plan)) = self.plan_restock(side, &quotes) else { continue };
             let id = self.carry_out(ledger, time, plan)?;
             self.record(Record::Attached { id, quote, part: Part::Split });
@@ -77,20 +78,26 @@ impl Wallet {
         Ok(items)
     }
 
+    /// How many takers could share a quote, with those whose swaps are not yet final.
+    fn takers_of(&self, quote: &Quote) -> u64 {
+        let fills = self.postings.get(quote.id).into_iter().flat_map(|posted| &posted.fills);
+        let recent = fills.rev().take(STOCK_OUTPUTS * FILLS_PER_OUTPUT);
+        let recent = recent.filter(|id| self.activities.unsettled.contains(id)).count() as u64;
+        (quote.most.0 / quote.least.0.max(1)).saturating_add(recent)
+    }
+
+    /// Whether a quote by itself both needs a split and may pay for one.
+    fn wants_split(&self, quote: &Quote) -> bool {
+        self.takers_of(quote) >= 2 * FILLS_PER_OUTPUT as u64
+            && self.postings.get(quote.id).is_some_and(|posted| self.fee_budget_left(posted) > 0)
+    }
+
     /// A split of the largest confirmed output, and the quote whose budget pays for it.
     fn plan_restock(&self, side: Side, quotes: &[&Quote]) -> Option<(u64, Plan)> {
-        let postings = || quotes.iter().filter_map(|it| Some((it.id, self.postings.get(it.id)?)));
-        let (budget, payer) = postings().map(|(id, it)| (self.fee_budget_left(it), id)).max()?;
-        let recent = postings().flat_map(|(_, posted)| {
-            posted.fills.iter().rev().take(STOCK_OUTPUTS * FILLS_PER_OUTPUT)
-        });
-        let recent = recent.filter(|id| self.activities.unsettled.contains(id)).count() as u64;
-        let possible = quotes.iter().map(|quote| quote.most.0 / quote.least.0.max(1));
-        let fills = possible.fold(recent, u64::saturating_add);
-        let wanted = (fills / FILLS_PER_OUTPUT as u64).min(STOCK_OUTPUTS as u64);
-        if wanted < 2 || budget == 0 {
-            return None;
-        }
+        let postings = quotes.iter().filter_map(|it| Some((it.id, self.postings.get(it.id)?)));
+        let (budget, payer) = postings.map(|(id, it)| (self.fee_budget_left(it), id)).max()?;
+        let takers = quotes.iter().map(|quote| self.takers_of(quote)).fold(0, u64::saturating_add);
+        let wanted = (takers / FILLS_PER_OUTPUT as u64).min(STOCK_OUTPUTS as u64);
 
         let coins = Coins::of(self);
         let worths: Vec<_> =
@@ -116,15 +123,18 @@ impl Wallet {
         plans.flatten().find(|plan| plan.funded.fee <= budget).map(|plan| (payer, plan))
     }
 
-    pub(crate) fn spent_on_stock(&self, posted: &Posted) -> u64 {
+    /// What the wallet has paid unasked for a quote's splits, and for cancelling its fills.
+    pub(crate) fn spent_of_budget(&self, posted: &Posted) -> u64 {
         let splits = posted.splits.iter().filter_map(|&id| self.activities.get(id).ok());
         let first_versions =
             splits.filter_map(|split| self.graph.txs[&split.txs.first()?.0].made.as_ref());
-        first_versions.map(|made| made.fee).sum()
+        let fills = posted.cancellations.iter().filter_map(|&id| self.activities.get(id).ok());
+        let cancellations = fills.map(|fill| self.dearest_cancellation(fill));
+        first_versions.map(|made| made.fee).chain(cancellations).sum()
     }
 
     pub(crate) fn fee_budget_left(&self, posted: &Posted) -> u64 {
-        posted.settings.fee_budget.saturating_sub(self.spent_on_stock(posted))
+        posted.settings.fee_budget.saturating_sub(self.spent_of_budget(posted))
     }
 
     /// Enough for a few whole splits at today's rate, but only a small share of the quote's price.

@@ -24,7 +24,7 @@ use crate::activity::{Negotiation, Role};
 use crate::api::State;
 use crate::check::{Checked, is_signed, require};
 use crate::coins::{Coins, Funds, Spendable};
-use crate::draft::{Draft, Fee, choose_tokens, input, output, value_of};
+use crate::draft::{Draft, Fee, choose_tokens, output, value_of};
 use crate::graph::spends;
 use crate::keys::Branch;
 use crate::limits::{MAX_COIN, MAX_PAYLOAD_BYTES, MAX_QUERY_OUTPUTS, MAX_SHARE_INPUTS};
@@ -33,6 +33,9 @@ use crate::order::Item;
 use crate::postings::Part;
 use crate::record::Record;
 use crate::{Error, Ledger, Share, Side, Terms, Wallet, error};
+
+/// The default `maxfeerate` of full nodes, in base units for 1,000 virtual bytes.
+const MAX_SWAP_FEE_KVB: u64 = 10_000_000;
 
 /// What a taker will pay in fees for one swap.
 #[derive(Clone, Copy, Debug, Default)]
@@ -195,7 +198,7 @@ impl Wallet {
         }
         let [seller, buyer] = &legs;
         let mut draft = Draft::default();
-        let inputs = theirs.inputs.iter().map(|(from, prevout)| (input(*from), prevout.clone()));
+        let inputs = theirs.inputs.iter().map(|(from, it)| (self.input(*from), it.clone()));
         draft.inputs = inputs.chain(ours.inputs).collect();
         for (output, tokens) in [&seller[..1], &buyer[..1], &seller[1..], &buyer[1..]].concat() {
             match tokens {
@@ -243,9 +246,10 @@ impl Wallet {
         self.check_shape(share, &checked)?;
         let signed = self.sign(ledger, &checked)?;
         fully_signed(&signed, &checked.prevouts)?;
-        let fee = value_of(&checked.prevouts).saturating_sub(value_of(&signed.output));
-        let least = Fee::at(share.least_fee_rate).of(signed.vsize() as u64);
-        require(fee >= least, "its fee is too low")?;
+        let fee = value_of(&checked.prevouts) - value_of(&signed.output);
+        let at = |rate| Fee::at(rate).of(signed.vsize() as u64);
+        require(fee >= at(share.least_fee_rate), "its fee is too low")?;
+        require(fee <= at(MAX_SWAP_FEE_KVB), "its fee is higher than full nodes take")?;
 
         let item = self.item_for_fill(self.posted(quote)?, terms);
         let id = self.commit(ledger, time, item, Role::Deal, &checked, checked.made(0, false))?;

@@ -233,7 +233,7 @@ impl Wallet {
             Record::Fingerprint(master) => self.keys.fingerprint = Some(master),
             Record::Posted { quote, settings } => {
                 self.activities.edit(quote)?;
-                self.postings.post(quote, settings);
+                self.postings.post(quote, settings, self.graph.txs.len());
             }
             Record::Attached { id, quote, part } => {
                 self.activities.edit(id)?.quote = Some(quote);

@@ -28,7 +28,7 @@ def fills_add_up(case: Case) -> Iterator[Check]:
     """An order or its preview has at most 8 swaps, and the sums of those that have not failed."""
     for call in _market_orders(case):
         items = _fills(call)
-        moved = [legs(item) for item in items if item["state"] in (*MINED, "pending", "reorged")]
+        moved = [legs(item) for item in items if item["state"] not in ("cancelled", "conflicted")]
         sums = [sum(abs(leg[side]) for leg in moved) for side in (0, 1)]
         stated = [int(call.reply["tokens"]), int(call.reply["price"])]
         yield Check(len(items) <= _MOST_FILLS and stated == sums, call, call.reply)

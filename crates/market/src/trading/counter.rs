@@ -10,12 +10,12 @@ use std::time::Duration;
 use kestrel_protocol::{Origin, Shares};
 use rand::Rng;
 
-use super::unspent::{UnspentCheck, connect};
+use super::unspent::{UnspentCheck, Verdict, connect};
 use super::{Effect, Turn};
 use crate::channel::{Exchange, Key};
 use crate::host::enqueue;
 use crate::limits::{CONNECT_GAP, REMEMBERED_REPLIES, REQUEST_INTERVAL};
-use crate::message::{Reply, Ticket};
+use crate::message::{Refusal, Reply, Ticket};
 use crate::{Maker, Settlement, Step};
 
 pub(super) struct Counter {
@@ -87,8 +87,8 @@ impl Counter {
             self.bonds.push((ticket, UnspentCheck::begin(turn, vec![coin])));
         }
         self.bonds.retain_mut(|(ticket, check)| {
-            let Poll::Ready(is_unspent) = check.poll(turn) else { return true };
-            is_unspent.then(|| self.maker.hold(turn.wallet, *ticket));
+            let Poll::Ready(verdict) = check.poll(turn) else { return true };
+            (verdict == Verdict::Unspent).then(|| self.maker.hold(turn.wallet, *ticket));
             false
         });
         self.maker.next_check().map(|due| turn.has_reached(due));
@@ -111,12 +111,15 @@ impl Counter {
             }
         }
         for (inquiry, settlement, mut check) in std::mem::take(&mut self.checking) {
-            let Poll::Ready(exist) = check.poll(turn) else {
+            let Poll::Ready(verdict) = check.poll(turn) else {
                 self.checking.push((inquiry, settlement, check));
                 continue;
             };
-            let reply =
-                self.maker.settle(turn.wallet, turn.ledger, turn.situation.now, *settlement, exist);
+            let (now, exist) = (turn.situation.now, verdict == Verdict::Unspent);
+            let reply = match verdict {
+                Verdict::Unknown => Reply::Refused(Refusal::Wait),
+                _ => self.maker.settle(turn.wallet, turn.ledger, now, *settlement, exist),
+            };
             self.reply(turn, inquiry, &reply);
         }
     }

@@ -146,6 +146,7 @@ impl Trading {
         if std::mem::replace(&mut self.is_returning, is_behind) != is_behind {
             gossip.prefetch(situation.now.elapsed);
         }
+        self.agenda.note_pause(situation.now.elapsed);
         let answers: BTreeMap<_, _> = self.agenda.begin_turn();
         let agenda = &mut self.agenda;
         let turn = &mut Turn { wallet, ledger, gossip, situation, agenda, answers };

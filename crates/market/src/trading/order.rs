@@ -7,16 +7,18 @@ use std::time::Duration;
 use kestrel_chain::BlockId;
 use kestrel_wallet::api::{Agreed, Outcome, Units};
 use kestrel_wallet::{Action, Asset, Error, FeeLimit, Intent, Offer, Quote, Side, Terms, Wallet};
+use serde::Serialize;
 
 use super::chooser::{Choice, Chooser};
 use super::swap::{Milestone, Swap};
-use super::unspent::UnspentCheck;
+use super::unspent::{UnspentCheck, Verdict};
 use super::{Effect, Turn};
 use crate::api::{self, Traded};
 use crate::limits::{MAX_FILLS, MAX_SKIPPED, ORDER_TIME};
 use crate::{Fill, Source, Wish};
 
 const PARTIAL_BOOK: &str = "the node has not heard all of the book, which may have better rows";
+const WORSE_BOOK: &str = "what is left in the book is worse than was agreed";
 
 /// Why an order signed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,6 +44,13 @@ pub(super) enum Failure {
     Stale(String),
     #[error("the maker now quotes {}", priced(.0.rate.part(.0.most)))]
     Changed(Quote),
+    #[error("no provider said whether its coins are unspent")]
+    Unchecked,
+    #[error("a maker wants a fee rate of at least {}", *.0 as f64 / 1000.0)]
+    FeeRate(u64),
+    /// The wallet's funds or the order's fees fall short for this row, which is no fault of its maker's.
+    #[error(transparent)]
+    Short(Error),
     /// No other row would do better.
     #[error(transparent)]
     Own(Error),
@@ -52,13 +61,19 @@ fn priced(terms: Terms) -> String {
     format!("{} for {}", tokens.named(Asset::TOKEN), price.named(Asset::COIN))
 }
 
+/// An error that is not known to be the wallet's own is the row's. Otherwise a maker that found a way
+/// to cause it could end every order.
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         match error {
-            Error::Unsafe(_) | Error::BadOffer(_) | Error::OfferUnknown => {
-                Self::Row(error.to_string())
+            Error::Locked | Error::Unsynced | Error::Rescanning(_) | Error::Storage(_) => {
+                Self::Own(error)
             }
-            _ => Self::Own(error),
+            Error::InsufficientCoin { .. }
+            | Error::InsufficientTokens { .. }
+            | Error::TooManyInputs
+            | Error::Changed(_) => Self::Short(error),
+            _ => Self::Row(error.to_string()),
         }
     }
 }
@@ -81,12 +96,16 @@ impl Ticket {
         })
     }
 
+    fn identity(&self) -> impl Serialize {
+        (self.side, self.order.identity())
+    }
+
     fn remember(&self, wallet: &mut Wallet, fill: usize, id: u64) {
-        wallet.remember(self.key_of(fill).as_deref(), &(self.side, self.order.identity()), id);
+        wallet.remember(self.key_of(fill).as_deref(), &self.identity(), id);
     }
 
     fn recall(&self, wallet: &Wallet) -> Result<Vec<api::Fill>, Error> {
-        let identity = (self.side, self.order.identity());
+        let identity = self.identity();
         let recall = |fill| wallet.recall(self.key_of(fill).as_deref(), &identity).transpose();
         (0..MAX_FILLS)
             .map_while(recall)
@@ -105,6 +124,8 @@ struct Progress {
     skipped: Vec<String>,
     /// In a dry run, the most that the fees can come to.
     most_fee: Option<u64>,
+    /// The first cause of the wallet's or the order's own for which a row was passed over.
+    shortfall: Option<Error>,
 }
 
 impl Progress {
@@ -112,10 +133,11 @@ impl Progress {
     fn end(mut self, stopped: Result<(), Error>) -> Result<Box<Traded>, OrderError> {
         if self.fills.is_empty() {
             stopped?;
+            self.shortfall.map_or(Ok(()), Err)?;
             return Err(OrderError::NoMatch(self.skipped.pop()));
         }
         self.skipped.extend(stopped.err().map(|error| format!("the next swap: {error}")));
-        let Self { block, fee_rate, limit, fills, skipped, most_fee } = self;
+        let Self { block, fee_rate, limit, fills, skipped, most_fee, .. } = self;
         let traded = Traded::new(block, limit, fee_rate, fills, skipped);
         Ok(Traded { max_fee: most_fee.map_or(traded.max_fee, Into::into), ..traded }.into())
     }
@@ -153,6 +175,10 @@ impl Orders {
                 entry.result = Some(result);
             }
         }
+        let at_work = self.open.values().filter(|entry| entry.result.is_none());
+        let keyed = at_work
+            .filter_map(|Entry { ticket, .. }| Some((ticket.key.clone()?, ticket.identity())));
+        turn.wallet.reserve_keys(keyed);
     }
 
     /// Gives the results of the orders that are over, as all are if the wallet was not saved.
@@ -187,6 +213,7 @@ impl Entry {
                     limit: order.limit.unwrap_or_default(),
                     skipped: Vec::new(),
                     most_fee: order.dry_run.then_some(0),
+                    shortfall: None,
                 };
                 if !done.fills.is_empty() {
                     return Poll::Ready(done.end(Ok(())));
@@ -201,17 +228,19 @@ impl Entry {
                     max_fee,
                     chooser,
                     deadline,
+                    began: turn.now(),
                     stage,
                 })
             }
         };
         let stopped = ready!(filling.poll(turn, &self.ticket));
         let mut done = filling.done.clone();
-        done.skipped.extend(
-            filling.wish.wanted_fee_rate().map(|rate| {
-                format!("a maker wants a fee rate of at least {}", rate as f64 / 1000.0)
-            }),
-        );
+        let wanted = filling.wish.wanted_fee_rate();
+        done.skipped.extend(wanted.map(|rate| Failure::FeeRate(rate).to_string()));
+        if filling.wish.has_worsened() {
+            done.skipped.push(WORSE_BOOK.into());
+            done.shortfall.get_or_insert(Error::Changed(WORSE_BOOK.into()));
+        }
         done.limit = filling.wish.limit().into();
         Poll::Ready(done.end(stopped))
     }
@@ -228,6 +257,8 @@ struct Filling {
     chooser: Chooser,
     /// No further swap starts after this.
     deadline: Duration,
+    /// When it began on the present row.
+    began: Duration,
     stage: Stage,
 }
 
@@ -252,11 +283,12 @@ impl Filling {
                     }
                 }
                 Stage::Taking(fill, check) => {
-                    let (is_unspent, fill) = (ready!(check.poll(turn)), fill.clone());
-                    let made = match &fill.source {
-                        Source::Standing(offer) if is_unspent => {
+                    let (verdict, fill) = (ready!(check.poll(turn)), fill.clone());
+                    let made = match (&fill.source, verdict) {
+                        (Source::Standing(offer), Verdict::Unspent) => {
                             self.take(turn, ticket, &fill, offer)
                         }
+                        (_, Verdict::Unknown) => Err(Failure::Unchecked),
                         _ => {
                             Err(Failure::Row("providers say that it is taken or withdrawn".into()))
                         }
@@ -302,6 +334,7 @@ impl Filling {
 
     /// Starts on a row, and says whether that is under way. A dry run is done with a live row at once.
     fn begin(&mut self, turn: &mut Turn, ticket: &Ticket, fill: &Fill) -> Result<bool, Failure> {
+        self.began = turn.now();
         self.stage = match &fill.source {
             Source::Standing(offer) => {
                 let check = UnspentCheck::begin(turn, vec![(offer.outpoint, offer.prevout())]);
@@ -322,9 +355,14 @@ impl Filling {
     }
 
     /// Refuses a swap that the wallet could not make. In a dry run it also plans it, and returns true.
-    fn rehearse(&mut self, turn: &mut Turn, ticket: &Ticket, fill: &Fill) -> Result<bool, Error> {
+    fn rehearse(&mut self, turn: &mut Turn, ticket: &Ticket, fill: &Fill) -> Result<bool, Failure> {
         let (next, rate) = (fill.intent(), ticket.order.fee_rate);
-        let cost = turn.wallet.rehearse(turn.ledger, &self.planned, &next, rate)?;
+        let cost = turn.wallet.rehearse(turn.ledger, &self.planned, &next, rate);
+        // No maker has had a say yet, so a lack of funds ends the order.
+        let cost = cost.map_err(|error| match error.into() {
+            Failure::Short(error) => Failure::Own(error),
+            failure => failure,
+        })?;
         if let Some(most_fee) = &mut self.done.most_fee {
             *most_fee += cost.most;
             self.planned.push(next);
@@ -384,7 +422,9 @@ impl Filling {
     ) -> Result<bool, Error> {
         let has_stalled = matches!(made, Ok(Some(_)));
         let is_taken = made.is_ok() && fill.row.quote.is_none() && !ticket.order.dry_run;
-        if has_stalled || is_taken || matches!(made, Err(Failure::Row(_))) {
+        // A node that was paused meanwhile has let its own time-outs pass.
+        let can_judge = !turn.was_paused_since(self.began);
+        if is_taken || can_judge && (has_stalled || matches!(made, Err(Failure::Row(_)))) {
             turn.gossip.book_mut().shun(fill, has_stalled);
         }
         match made {
@@ -395,8 +435,12 @@ impl Filling {
             Err(Failure::Own(error)) => return Err(error),
             Err(Failure::Changed(quote)) if self.wish.follow(fill, quote) => {}
             Err(failure) => {
-                turn.gossip.book_mut().await_renewal(fill);
                 self.done.skipped.push(format!("{}: {failure}", priced(fill.terms)));
+                match failure {
+                    Failure::Short(error) => _ = self.done.shortfall.get_or_insert(error),
+                    Failure::Unchecked | Failure::FeeRate(_) => {}
+                    _ => _ = can_judge.then(|| turn.gossip.book_mut().await_renewal(fill)),
+                }
             }
         }
         // The maker of a stalled swap may yet complete it, so the same tokens must not be traded twice.

@@ -10,7 +10,7 @@ use super::Turn;
 use super::canceller::cancel;
 use super::line::MakerCall;
 use super::order::Failure;
-use super::unspent::{SpendWatch, UnspentCheck, connect};
+use super::unspent::{SpendWatch, UnspentCheck, Verdict, connect};
 use crate::Stall;
 use crate::limits::{
     FIRM_FOR, MAKER_WAITS, MAX_VERSIONS, RIVAL_TIME, SETTLE_TRIES, SHARE_TIME, SIGN_WITHIN,
@@ -98,8 +98,8 @@ impl Swap {
                 self.take_share(turn, reply, ticket, asked).map(|()| None)
             }
             Stage::Checking { firm, check } => {
-                let (is_unspent, firm) = (ready!(check.poll(turn)), firm.clone());
-                self.sign(turn, firm, is_unspent)
+                let (verdict, firm) = (ready!(check.poll(turn)), firm.clone());
+                self.sign(turn, firm, verdict)
             }
             Stage::Settling(asking) => {
                 let reply = ready!(asking.poll(turn, &self.stall));
@@ -108,7 +108,7 @@ impl Swap {
             Stage::Ending(cause, watch) => {
                 let id = self.signed.as_ref().expect("only a signed swap ends so").id;
                 // If the maker's coins are spent, the next block ends the swap one way or the other.
-                if ready!(watch.poll(turn)) {
+                if !ready!(watch.poll(turn)) {
                     cancel(turn, id, "the maker did not complete the swap");
                 }
                 Ok(Some(Milestone::Ended(id, Some(std::mem::take(cause)))))
@@ -173,11 +173,20 @@ impl Swap {
         &mut self,
         turn: &mut Turn,
         firm: Firm,
-        is_unspent: bool,
+        verdict: Verdict,
     ) -> Result<Option<Milestone>, Failure> {
         let Firm { ticket, share, asked } = firm;
-        if !is_unspent {
-            return Err(Failure::Stale("providers say that the maker's coins are spent".into()));
+        match verdict {
+            Verdict::Unspent => {}
+            Verdict::Spent => {
+                return Err(Failure::Stale(
+                    "providers say that the maker's coins are spent".into(),
+                ));
+            }
+            Verdict::Unknown => return Err(Failure::Unchecked),
+        }
+        if share.least_fee_rate > turn.wallet.fee_rate(self.fees.rate)? {
+            return Err(Failure::FeeRate(share.least_fee_rate));
         }
         if turn.now() > asked + SIGN_WITHIN {
             return Err(Failure::Stale(

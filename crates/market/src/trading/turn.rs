@@ -11,6 +11,7 @@ use rand_chacha::ChaCha20Rng;
 
 use super::{Effect, Situation};
 use crate::Gossip;
+use crate::limits::PAUSED_AFTER;
 
 type Answers = BTreeMap<u64, Option<Vec<u8>>>;
 
@@ -20,23 +21,45 @@ pub(super) struct Agenda {
     /// The open calls that some part still cares about.
     awaited: BTreeSet<u64>,
     answers: Answers,
+    /// Whether an input has come since the last turn.
+    is_woken: bool,
     deadline: Option<Duration>,
+    /// When a turn last came long after its deadline.
+    resumed: Option<Duration>,
     pub awaits_book: bool,
     pub effects: Vec<Effect>,
 }
 
 impl Agenda {
     pub fn new(rng: ChaCha20Rng) -> Self {
-        let (awaited, answers, effects) = Default::default();
-        Self { rng, last_call: 0, awaited, answers, deadline: None, awaits_book: false, effects }
+        let (awaited, answers, is_woken, deadline, resumed, awaits_book, effects) =
+            Default::default();
+        Self {
+            rng,
+            last_call: 0,
+            awaited,
+            answers,
+            is_woken,
+            deadline,
+            resumed,
+            awaits_book,
+            effects,
+        }
     }
 
     pub fn wake_now(&mut self) {
-        self.deadline = Some(Duration::ZERO);
+        self.is_woken = true;
     }
 
     pub fn deadline(&self) -> Option<Duration> {
-        self.deadline
+        if self.is_woken { Some(Duration::ZERO) } else { self.deadline }
+    }
+
+    /// Call this as a turn begins.
+    pub fn note_pause(&mut self, now: Duration) {
+        if self.deadline.is_some_and(|deadline| deadline + PAUSED_AFTER < now) {
+            self.resumed = Some(now);
+        }
     }
 
     pub fn answered(&mut self, call: u64, body: Option<Vec<u8>>) {
@@ -48,7 +71,7 @@ impl Agenda {
 
     /// Forgets every cause for a turn, since the parts name theirs again, and gives the new answers.
     pub fn begin_turn(&mut self) -> Answers {
-        (self.awaited, self.deadline, self.awaits_book) = Default::default();
+        (self.awaited, self.is_woken, self.deadline, self.awaits_book) = Default::default();
         std::mem::take(&mut self.answers)
     }
 }
@@ -85,6 +108,11 @@ impl Turn<'_> {
                 Some(self.agenda.deadline.map_or(deadline, |it| it.min(deadline)));
         }
         is_reached
+    }
+
+    /// Whether this node has slept, or been stopped, past a deadline since `time`.
+    pub fn was_paused_since(&self, time: Duration) -> bool {
+        self.agenda.resumed >= Some(time)
     }
 
     pub fn secret(&mut self) -> [u8; 32] {

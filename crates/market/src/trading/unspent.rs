@@ -1,9 +1,9 @@
 //! Asks providers whether another party's coins exist, before the wallet signs for them.
 //!
-//! One provider's yes is enough, so liars can't stop a trade that an honest one vouches for. A no
-//! counts only if it outnumbers those still to answer, since lies come quicker than the truth.
-//! No coin rests on the answer: it only saves time and fees. The calls also open the connections on
-//! which the swap is about to be sent.
+//! One provider's yes is enough, so liars can't stop a trade that an honest one vouches for. Without
+//! a yes nothing is signed. A no ends the wait early only if it outnumbers those still to answer, since
+//! lies come quicker than the truth. No coin rests on the answer: it only saves time and fees. The
+//! calls also open the connections on which the swap is about to be sent.
 
 use std::task::{Poll, ready};
 use std::time::Duration;
@@ -15,8 +15,19 @@ use kestrel_wallet::query::{self, Answer, Query};
 use super::Turn;
 use crate::limits::{RIVAL_PAUSE, UNSPENT_DOUBT, UNSPENT_TIMEOUT};
 
+/// What providers say of some outputs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    Unspent,
+    /// Or they never existed.
+    Spent,
+    /// Too few have answered.
+    Unknown,
+}
+
 pub(super) struct UnspentCheck {
     calls: Vec<u64>,
+    assents: usize,
     denials: usize,
     deadline: Duration,
 }
@@ -27,28 +38,45 @@ impl UnspentCheck {
         let calls = (0..turn.situation.providers)
             .map(|provider| turn.ask(Callee::Provider(provider), Service::Wallet, body.clone()))
             .collect();
-        Self { calls, denials: 0, deadline: turn.now() + UNSPENT_TIMEOUT }
+        Self { calls, assents: 0, denials: 0, deadline: turn.now() + UNSPENT_TIMEOUT }
     }
 
-    /// Whether the outputs are to be taken as unspent.
-    pub fn poll(&mut self, turn: &mut Turn) -> Poll<bool> {
+    fn count(&mut self, turn: &mut Turn) {
         for body in turn.answers(&mut self.calls) {
             match query::decode(&body) {
-                Some(Answer::Unspent(true)) => return Poll::Ready(true),
+                Some(Answer::Unspent(true)) => self.assents += 1,
                 Some(Answer::Unspent(false)) => self.denials += 1,
                 _ => {}
             }
+        }
+    }
+
+    pub fn poll(&mut self, turn: &mut Turn) -> Poll<Verdict> {
+        self.count(turn);
+        if self.assents > 0 {
+            return Poll::Ready(Verdict::Unspent);
         }
         let is_denied = self.denials > self.calls.len();
         if is_denied {
             self.deadline = self.deadline.min(turn.now() + UNSPENT_DOUBT);
         }
         let is_over = self.calls.is_empty() || turn.has_reached(self.deadline);
-        if is_over { Poll::Ready(!is_denied) } else { Poll::Pending }
+        let verdict = if is_denied { Verdict::Spent } else { Verdict::Unknown };
+        if is_over { Poll::Ready(verdict) } else { Poll::Pending }
+    }
+
+    /// Whether most of the providers that answer call the outputs spent.
+    fn poll_majority(&mut self, turn: &mut Turn) -> Poll<bool> {
+        self.count(turn);
+        let is_over = self.assents.abs_diff(self.denials) > self.calls.len()
+            || self.calls.is_empty()
+            || turn.has_reached(self.deadline);
+        if is_over { Poll::Ready(self.denials > self.assents) } else { Poll::Pending }
     }
 }
 
-/// A check that is repeated for some time, while a spend may be on its way to the providers.
+/// A check that is repeated for some time, while a spend may be on its way to the providers. It goes
+/// by most of them, so that one which lags or lies can't make a taker pay for a cancellation.
 pub(super) struct SpendWatch {
     outputs: Vec<(OutPoint, TxOut)>,
     check: Option<UnspentCheck>,
@@ -62,14 +90,14 @@ impl SpendWatch {
         Self { outputs, check: None, next: turn.now(), deadline: turn.now() + time }
     }
 
-    /// Whether the outputs are still to be taken as unspent at the end.
+    /// Whether the outputs have been spent by the end.
     pub fn poll(&mut self, turn: &mut Turn) -> Poll<bool> {
         while turn.has_reached(self.next) {
             let check =
                 self.check.get_or_insert_with(|| UnspentCheck::begin(turn, self.outputs.clone()));
-            let is_unspent = ready!(check.poll(turn));
-            if !is_unspent || turn.now() >= self.deadline {
-                return Poll::Ready(is_unspent);
+            let is_spent = ready!(check.poll_majority(turn));
+            if is_spent || turn.now() >= self.deadline {
+                return Poll::Ready(is_spent);
             }
             (self.check, self.next) = (None, self.deadline.min(turn.now() + RIVAL_PAUSE));
         }

@@ -1,12 +1,15 @@
 //! Orders, listings and cancellations as a node runs them, between real wallets and through hosts.
 
+mod faults;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_ledger::Tokens;
 use kestrel_market::api::{Order, Traded};
+use kestrel_market::channel::Key;
 use kestrel_market::limits::{FIRM_FOR, STALLED_BLOCKS, STALLED_TIME};
-use kestrel_market::message::Note;
+use kestrel_market::message::{Call, Note, Reply, Slot, decode};
 use kestrel_market::{Book, Effect, Gossip, OrderError, Situation, Switchboard, Switched, Trading};
 use kestrel_protocol::{Callee, Now, Origin, PeerId, Service, Target};
 use kestrel_wallet::api::{Kind, Requote, State, Units};
@@ -27,6 +30,8 @@ struct Node {
     gossip: Gossip,
     /// The next save of a turn that changes the wallet fails.
     is_disk_full: bool,
+    /// A garbling one calls every coin unspent.
+    providers: Vec<Habit>,
     provider_calls: usize,
     /// Its transactions have yet to reach the provider.
     is_sending: bool,
@@ -46,6 +51,8 @@ struct Floor {
     world: World,
     nodes: Vec<Node>,
     hosts: Vec<(Switchboard, Habit)>,
+    /// A further maker, behind a host of its own, and its reply to everything.
+    liar: Option<(Key, Reply)>,
     /// Whether the maker's new sheets reach the takers.
     is_gossiping: bool,
     now: Duration,
@@ -76,7 +83,17 @@ impl Floor {
             let (trading, book) = (Trading::new([seed; 32]), Book::new(world.network, 100));
             let (gossip, delay) = (Gossip::new(book, true), Duration::ZERO);
             let (is_disk_full, provider_calls, is_sending) = Default::default();
-            Node { trader, trading, gossip, is_disk_full, provider_calls, is_sending, delay }
+            let providers = vec![Habit::Honest];
+            Node {
+                trader,
+                trading,
+                gossip,
+                is_disk_full,
+                providers,
+                provider_calls,
+                is_sending,
+                delay,
+            }
         };
         let nodes = traders.into_iter().map(node).collect();
         let hosts = (0..HOSTS).map(|_| (Switchboard::default(), Habit::Honest)).collect();
@@ -86,6 +103,7 @@ impl Floor {
             world,
             nodes,
             hosts,
+            liar: None,
             is_gossiping,
             now,
             effects,
@@ -101,12 +119,16 @@ impl Floor {
     }
 
     fn turn(&mut self, index: usize) {
-        let Node { trader, trading, gossip, is_disk_full, is_sending, delay, .. } =
+        let Node { trader, trading, gossip, is_disk_full, is_sending, delay, providers, .. } =
             &mut self.nodes[index];
         let host = |port| (PeerId(u64::from(port)), Target::Relay(([9, 9, 9, 9], port).into()));
         let now = Now { elapsed: self.now, unix: self.now };
-        let situation =
-            Situation { now, target: 0, providers: 1, dialled: (0..HOSTS).map(host).collect() };
+        let situation = Situation {
+            now,
+            target: 0,
+            providers: providers.len() as _,
+            dialled: (0..HOSTS).map(host).collect(),
+        };
         let before = trader.wallet.last_event();
         // The node's one peer has no better rows than it has been given.
         gossip.prefetch(self.now);
@@ -151,13 +173,24 @@ impl Floor {
 
     fn carry_out(&mut self, index: usize, effect: Effect) {
         match effect {
-            Effect::Ask { call, to: Callee::Provider(_), service, body } => {
-                let Some(Query::Unspent(outputs)) =
-                    query::decode(&body).filter(|_| service == Service::Wallet)
+            Effect::Ask { call, to: Callee::Relay(host), body, .. } if host.port() == HOSTS => {
+                let (Some((key, reply)), Some(Call::Forward(_, sealed))) =
+                    (&self.liar, decode(&body))
+                else {
+                    panic!("only the liar's takers call its host")
+                };
+                let (exchange, _) = key.open(&sealed, [1; 32]).unwrap();
+                self.nodes[index].trading.answered(call, exchange.answer(reply));
+            }
+            Effect::Ask { call, to: Callee::Provider(provider), service, body } => {
+                let habit = self.nodes[index].providers[usize::from(provider)];
+                let Some(Query::Unspent(outputs)) = query::decode(&body)
+                    .filter(|_| service == Service::Wallet && habit != Habit::Silent)
                 else {
                     return self.nodes[index].trading.answered(call, None);
                 };
-                let exist = outputs.iter().all(|(at, _)| self.world.base.utxo(at, true).is_some());
+                let exist = habit == Habit::Garbling
+                    || outputs.iter().all(|(at, _)| self.world.base.utxo(at, true).is_some());
                 self.nodes[index].provider_calls += 1;
                 self.nodes[index]
                     .trading

@@ -47,6 +47,16 @@ fn is_loopback(host: &[u8]) -> bool {
     })
 }
 
+/// Refuses a query on a call that acts. Those take their fields in the body, and ignoring one such
+/// as `dry_run` would carry the call out.
+pub async fn no_query(request: Request, next: Next) -> Response {
+    if request.method().is_safe() || request.uri().query().is_none_or(str::is_empty) {
+        return next.run(request).await;
+    }
+    let message = "a POST takes no query; put its fields in the JSON body";
+    ApiError::bad_request("bad_request", message).into_response()
+}
+
 /// The token's hash, which compares in constant time.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Token(blake3::Hash);

@@ -41,8 +41,10 @@ pub(crate) async fn serve(socket: Bound, sections: Sections, handle: Handle, tok
 
 pub(crate) fn router(sections: Sections, handle: Handle, token: &str) -> Router {
     let check_token = middleware::from_fn_with_state(guard::Token::new(token), guard::token);
-    let private =
-        sections.private.into_iter().map(|routes| routes.route_layer(check_token.clone()));
+    let guarded = |routes: Routes| {
+        routes.route_layer(middleware::from_fn(guard::no_query)).route_layer(check_token.clone())
+    };
+    let private = sections.private.into_iter().map(guarded);
     let own = ledger::routes().merge(providers::routes()).with_state(handle);
     let (router, description) =
         sections.open.into_iter().chain(private).fold(own, Routes::merge).split_for_parts();

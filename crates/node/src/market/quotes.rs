@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use kestrel_market::api::{Quote, Withdrawn};
-use kestrel_wallet::api::{Activity, Outcome, Requote};
+use kestrel_wallet::api::{Activity, Nothing, Outcome, Requote};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -35,6 +35,9 @@ async fn quote(
     let time = purse.time();
     let post = purse.reply(move |wallet, ledger| match quote.dry_run {
         true => wallet.preview_quote(ledger, time, &posting).map(Outcome::Preview),
+        false if let Ok(Some(id)) = wallet.recall(key.as_deref(), &quote.first_identity()) => {
+            wallet.activity(id).map(Outcome::Placed)
+        }
         false => {
             wallet.once(key.as_deref(), &quote.identity(), |it| it.quote(ledger, time, &posting))
         }
@@ -59,9 +62,9 @@ async fn change(
     let time = purse.time();
     let post = purse.reply(move |wallet, ledger| match change.dry_run {
         true => wallet.preview_requote(ledger, time, id, &change).map(Outcome::Preview),
-        false => {
-            wallet.once(key.as_deref(), &(id, &change), |it| it.requote(ledger, time, id, &change))
-        }
+        false => wallet.once(key.as_deref(), &(id, change.identity()), |it| {
+            it.requote(ledger, time, id, &change)
+        }),
     });
     Ok(Json(market.advised(post.await?.0).await))
 }
@@ -71,7 +74,11 @@ async fn change(
 /// A swap that is under way may still complete. The call waits for that, which takes 15 s at most.
 #[utoipa::path(post, path = "/v1/market/quotes/{id}/withdraw", tag = "market", params(("id" = u64, Path)),
     security(("token" = [])), responses((status = OK, body = Activity), Refusal))]
-async fn withdraw(State(market): State<Market>, id: Id) -> Reply<Activity> {
+async fn withdraw(
+    State(market): State<Market>,
+    id: Id,
+    _: Body<Option<Nothing>>,
+) -> Reply<Activity> {
     let id = id.map_err(bad_request)?.0;
     let item = market
         .0
@@ -85,7 +92,7 @@ async fn withdraw(State(market): State<Market>, id: Id) -> Reply<Activity> {
 /// Ends all live quotes in one step, and waits as `withdraw` does.
 #[utoipa::path(post, path = "/v1/market/quotes/withdraw", tag = "market", security(("token" = [])),
     responses((status = OK, body = Withdrawn), Refusal))]
-async fn withdraw_all(State(market): State<Market>) -> Reply<Withdrawn> {
+async fn withdraw_all(State(market): State<Market>, _: Body<Option<Nothing>>) -> Reply<Withdrawn> {
     let withdrawn = market.0.purse.reply(|wallet, _| {
         let items = wallet.withdraw_all().into_iter().map(|id| wallet.activity(id));
         Ok(Withdrawn { items: items.collect::<Result<_, _>>()? })

@@ -6,15 +6,16 @@ use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode};
+use kestrel_market::OrderError;
 use kestrel_market::api::{Book, Order, Traded, Trades};
-use kestrel_market::{Coverage, OrderError};
 use kestrel_wallet::Side;
 use serde::Deserialize;
+use tokio::time::{Instant, sleep_until};
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::{Market, Standing};
+use super::Market;
 use crate::api::ApiError;
 use crate::blocking;
 use crate::limits::{
@@ -57,30 +58,25 @@ async fn book(
 ) -> Reply<Book> {
     let Query(Page { limit, offset, after, wait }) = page.map_err(bad_request)?;
     let page = offset..offset.saturating_add(limit.unwrap_or(BOOK_PAGE).min(LONGEST_BOOK_PAGE));
-    let cursor = |standing: &Standing, synced: bool| {
-        let [asks, bids] = standing.coverage.map(|coverage| match coverage {
-            Coverage::Unknown => 0,
-            Coverage::UpTo(_) => 1,
-            Coverage::Whole => 2,
-        });
-        format!("{}-{asks}{bids}{}", standing.version, u8::from(synced))
-    };
     market.look(page.end).await;
     let (handle, mut standing) = (&market.0.handle, market.0.standing.subscribe());
-    if let Some(after) = after {
-        let view = handle.view();
-        let changed = standing.wait_for(|standing| cursor(standing, view.is_synced()) != after);
+    let deadline = Instant::now() + wait.map_or(USUAL_POLL, Duration::from_secs).min(LONGEST_POLL);
+    loop {
+        let (view, page) = (handle.view(), page.clone());
+        let book =
+            market.read(move |gossip, ledger, now| Book::read(gossip, ledger, page, now)).await;
+        if after.as_ref() != Some(&book.cursor) || Instant::now() >= deadline {
+            return Ok(Json(book));
+        }
         tokio::select! {
-            _ = changed => {}
+            _ = standing.changed() => {}
             _ = handle.changed(&view) => {}
-            () = tokio::time::sleep(wait.map_or(USUAL_POLL, Duration::from_secs).min(LONGEST_POLL)) => {}
+            // Nothing announces that a quote has expired.
+            () = sleep_until(deadline.min(Instant::now() + Duration::from_secs(1))), if book.ask_count + book.bid_count > 0 => {}
+            () = sleep_until(deadline) => {}
         }
         market.find_own().await;
     }
-    // Taken before the rows, so that a change in between is reported again rather than missed.
-    let standing = *standing.borrow();
-    let book = market.read(move |gossip, ledger, now| Book::read(gossip, ledger, page, now)).await;
-    Ok(Json(Book { cursor: cursor(&standing, book.synced), ..book }))
 }
 
 /// Buys from the cheapest offers and live quotes, within a limit.

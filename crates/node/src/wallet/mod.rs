@@ -72,9 +72,10 @@ struct Unread {
 pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
     let handle = setup.handle();
     let facts = handle.network();
-    let network =
+    let mut network =
         Network::new(facts.id(), &facts.coin_prefix, facts.mark, facts.genesis.block.height)
             .map_err(crate::Error::service)?;
+    network.genesis_txid = Some(facts.genesis.txid);
     let file = WalletFile::new(setup.disk(), network);
     let exists = file.may_exist();
     let (parcels, outgoing) = mpsc::unbounded_channel();

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use kestrel_chain::Txid;
-use kestrel_protocol::{Callee, ProviderId};
+use kestrel_protocol::{Callee, ProviderId, Standing};
 use kestrel_wallet::Parcel;
 use kestrel_wallet::query::{Answer, Query};
 use tokio::sync::{Semaphore, mpsc};
@@ -34,7 +34,7 @@ pub(super) async fn run(purse: Purse, mut parcels: mpsc::UnboundedReceiver<Parce
                 answers.spawn(async move {
                     let answer = deliver(&purse, provider, &lane, &query).await;
                     lane.queued().remove(&parcel.txid);
-                    answer
+                    (provider, answer)
                 });
             }
         }
@@ -67,13 +67,23 @@ async fn deliver(
     None
 }
 
+/// Whether a provider is up to date. One that lacks the newest blocks refuses all that spends from them.
+async fn is_current(purse: &Purse, provider: ProviderId) -> bool {
+    let standing = purse.look(|_, reports| Some(reports.get(usize::from(provider))?.standing));
+    standing.await.flatten() == Some(Standing::Current)
+}
+
 /// Tells the wallet whenever the balance of the answers so far tips.
-async fn tally(purse: Purse, txid: Txid, mut answers: JoinSet<Option<Answer>>) {
+async fn tally(purse: Purse, txid: Txid, mut answers: JoinSet<(ProviderId, Option<Answer>)>) {
     let (mut accepted, mut rejections, mut told) = (0, Vec::new(), None);
     while let Some(answer) = answers.join_next().await {
         match answer {
-            Ok(Some(Answer::Accepted)) => accepted += 1,
-            Ok(Some(Answer::Rejected(reason))) => rejections.push(reason),
+            Ok((_, Some(Answer::Accepted))) => accepted += 1,
+            Ok((provider, Some(Answer::Rejected(reason))))
+                if is_current(&purse, provider).await =>
+            {
+                rejections.push(reason)
+            }
             _ => continue,
         }
         let refused = rejections.len() > accepted;

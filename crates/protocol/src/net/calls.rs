@@ -16,7 +16,7 @@ const MAX_BODY_BYTES: usize = MAX_MESSAGE_BYTES - 64;
 struct Call {
     peer: PeerId,
     deadline: Duration,
-    /// The question, until its connection is up.
+    /// The question, until its connection is up and the peer has room for it.
     unsent: Option<Message>,
 }
 
@@ -32,11 +32,13 @@ impl Calls {
         self.0.insert(call, Call { peer, deadline: now + CALL_TIMEOUT, unsent: Some(question) });
     }
 
-    /// Questions follow the `Hello` without waiting for the `Welcome`, which saves a round trip.
+    /// Questions follow the `Hello` without waiting for the `Welcome`, which saves a round trip. Those
+    /// that the peer would refuse as too many wait until it has answered an earlier one.
     pub fn send(&mut self, out: &mut Outbox, peer: PeerId) {
-        for call in self.0.values_mut().filter(|call| call.peer == peer) {
-            call.unsent.take().into_iter().for_each(|message| out.send(peer, message));
-        }
+        let sent = self.0.values().filter(|call| call.peer == peer && call.unsent.is_none());
+        let room = (OPEN_CALLS as usize).saturating_sub(sent.count());
+        let calls = self.0.values_mut().filter(|call| call.peer == peer);
+        calls.filter_map(|call| call.unsent.take()).take(room).for_each(|it| out.send(peer, it));
     }
 
     /// Ends the call, and returns whether this peer owed it.
@@ -58,9 +60,12 @@ impl Calls {
     /// Fails the calls whose time is up.
     pub fn run(&mut self, out: &mut Outbox) {
         let now = out.now;
-        for (call, _) in self.0.extract_if(.., |_, open| open.deadline <= now) {
+        let mut freed = Vec::new();
+        for (call, open) in self.0.extract_if(.., |_, open| open.deadline <= now) {
             out.event(Event::Answered { call, body: None });
+            freed.extend(open.unsent.is_none().then_some(open.peer));
         }
+        freed.into_iter().for_each(|peer| self.send(out, peer));
     }
 }
 
@@ -93,6 +98,7 @@ impl Machine {
 
     pub(crate) fn on_answer(&mut self, peer: PeerId, call: u64, body: Option<Bytes>) {
         if self.calls.end(peer, call) {
+            self.calls.send(&mut self.out, peer);
             self.linger(peer);
             self.out.event(Event::Answered { call, body });
         }

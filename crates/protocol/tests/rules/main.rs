@@ -4,6 +4,7 @@
 mod age;
 mod annexes;
 mod bench;
+mod calls;
 mod deep_forks;
 mod disputes;
 mod dissent;

@@ -2,8 +2,10 @@
 
 mod annexes;
 mod chains;
+mod changes;
 mod cheat;
 mod cheating;
+mod claims;
 mod copies;
 mod crashes;
 mod disk_faults;

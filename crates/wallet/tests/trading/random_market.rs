@@ -217,8 +217,14 @@ impl Floor {
         me.sync(world);
         let stalled = me.wallet.stalled_swaps().into_iter().map(|(id, _)| id);
         let due: Vec<_> = stalled.chain(me.wallet.lost_cancellations()).collect();
-        let results: Vec<_> =
-            due.into_iter().map(|id| me.wallet.cancel_unattended(&world.shown(), 0, id)).collect();
+        let cancel = |id| {
+            // The history asks the owner to cancel a fill that the quote's budget can't pay for.
+            match me.wallet.activity(id)?.paused.is_some_and(|why| why.contains("fee budget")) {
+                true => me.wallet.place(&world.shown(), 0, &Action::Cancel(id).into()).map(drop),
+                false => me.wallet.cancel_unattended(&world.shown(), 0, id),
+            }
+        };
+        let results: Vec<_> = due.into_iter().map(cancel).collect();
         results.into_iter().find(|it| matches!(it, Err(Error::Unsafe(_)))).unwrap_or(Ok(()))
     }
 

@@ -1,0 +1,212 @@
+//! Orders that meet lying makers, silent providers, a book that moves, and their own node's pauses.
+
+use kestrel_market::api::Tranche;
+use kestrel_market::{Host, Listing, Route, Sheet, Stall};
+use kestrel_wallet::{Action, Ledger, Quote, Share};
+
+use super::*;
+use crate::cheat::{Cheat, output, prevout};
+use crate::trader::send;
+
+const ASK: Terms = Terms { side: Side::Sell, tokens: Tokens(300), price: 30_000 };
+
+fn purchase(tokens: u64, limit: u64) -> Order {
+    Order { tokens: tokens.into(), limit: Some(limit.into()), ..Order::default() }
+}
+
+impl Floor {
+    fn order(&mut self, order: Order) -> Result<Box<Traded>, OrderError> {
+        self.nodes[TAKER].trading.order(Side::Buy, order, None);
+        self.run(seconds(30.0));
+        self.results.pop().unwrap()
+    }
+
+    fn asks(&self) -> usize {
+        self.nodes[TAKER].gossip.book().rows(Side::Sell, self.now).len()
+    }
+
+    fn has_signed(&self) -> bool {
+        self.nodes[TAKER].trader.items().iter().any(|item| item.kind == Kind::Buy)
+    }
+
+    /// Has the second taker list a cheap quote, and answer every call with a share that `lie` has changed.
+    fn add_liar(&mut self, lie: fn(&mut Share)) {
+        let (key, liar) = (Key::new([9; 32]), &self.nodes[TAKER + 1].trader);
+        let stake = Cheat::new(liar).tokens(&self.world);
+        let (held, rate) = (prevout(&self.world, stake), Terms { price: 15_000, ..ASK });
+        let pocket = |value| output(value, &held.script_pubkey);
+        let mut share = Share {
+            quote: 1,
+            terms: rate.part(Tokens(100)),
+            outputs: vec![(pocket(5_000), Tokens(0)), (held.clone(), Tokens(900))],
+            inputs: vec![(stake, held.clone())],
+            least_fee_rate: 0,
+            parents: Vec::new(),
+            quota: Default::default(),
+        };
+        lie(&mut share);
+        let (least, most, least_fee_rate) = (Tokens(1), rate.tokens, None);
+        let quotes = vec![Quote { id: 1, rate, least, most, seconds: 600, least_fee_rate }];
+        let host = Host::Relay(([9, 9, 9, 9], HOSTS).into());
+        let routes = vec![Route { host, slot: Slot::of(&[0; 32]) }];
+        let (stall, shown) = (Stall { key: key.public(), routes, quotes }, self.world.shown());
+        let sheet = Sheet::sign(&liar.wallet, stake, stall, shown.block().height, 1).unwrap();
+        give(&mut self.nodes[TAKER].gossip, vec![Listing::Sheet(sheet.into())], &shown, self.now);
+        self.liar = Some((key, Reply::Firm(share.into())));
+    }
+}
+
+#[test]
+fn whatever_error_a_maker_causes_its_row_is_passed_over_and_hidden() {
+    let lies: [fn(&mut Share); 2] =
+        [|share| share.terms.price = 0, |share| share.inputs.push(share.inputs[0].clone())];
+    for lie in lies {
+        let mut floor = Floor::with(2, Posting::new(ASK, Tokens(100), 600));
+        floor.add_liar(lie);
+        assert_eq!(floor.asks(), 2);
+        assert_eq!(floor.order(purchase(100, 10_000)).unwrap().price, Units(10_000));
+        assert_eq!(floor.asks(), 1);
+    }
+}
+
+#[test]
+fn nobody_signs_for_coins_that_no_provider_vouches_for() {
+    for index in [TAKER, MAKER] {
+        let mut floor = Floor::new();
+        floor.nodes[index].providers = vec![Habit::Silent];
+        let outcome = floor.order(purchase(100, 10_000));
+        assert_eq!((floor.has_signed(), outcome.is_ok()), (index == MAKER, index == MAKER));
+        assert_eq!(floor.tokens(), [1_000, 1_000]);
+        assert!(index == MAKER || floor.asks() == 1, "the maker is not at fault");
+    }
+}
+
+#[test]
+fn an_order_that_is_held_to_its_preview_never_does_worse() {
+    for is_taken in [false, true] {
+        let mut floor = Floor::with(2, Posting::new(ASK, Tokens(10), 600));
+        let (_, lot) = floor.nodes[MAKER].trader.list(&mut floor.world, 190, 1_900);
+        floor.mine();
+        let preview =
+            floor.order(Order { limit: None, dry_run: true, ..purchase(200, 0) }).unwrap();
+        assert_eq!((preview.price, preview.limit), (Units(2_900), Units(20_000)));
+        if is_taken {
+            floor.nodes[TAKER + 1].trader.place(&mut floor.world, Action::Take(lot));
+        }
+        match floor.order(Order { agreed: preview.agreed, ..purchase(200, 20_000) }) {
+            Ok(traded) => assert_eq!((is_taken, traded.price), (false, Units(2_900))),
+            Err(error) => {
+                assert!(matches!(error, OrderError::Wallet(Error::Changed(_))), "{error}");
+                assert!(is_taken && !floor.has_signed());
+            }
+        }
+    }
+}
+
+#[test]
+fn an_order_trades_no_more_than_its_preview_showed() {
+    let mut floor = Floor::new();
+    let agreed = vec![Tranche { tokens: Units(40), price: Units(4_000) }];
+    assert_eq!(floor.order(Order { agreed, ..purchase(100, 10_000) }).unwrap().tokens, Units(40));
+}
+
+#[test]
+fn a_pause_of_the_takers_node_hides_no_maker_and_its_swap_is_not_reported_as_failed() {
+    let mut floor = Floor::new();
+    floor.nodes[MAKER].delay = seconds(1.0);
+    assert_eq!(floor.buy(seconds(1.5)), None);
+    assert!(floor.has_signed());
+    floor.nodes[MAKER].is_sending = true;
+    floor.effects.clear();
+    floor.now += seconds(20.0);
+    floor.run(seconds(10.0));
+    let traded = floor.results.pop().unwrap().unwrap();
+    assert_eq!((traded.tokens, traded.undecided), (Units(100), Units(100)));
+    assert!(traded.advice.warnings[0].contains("may still go through"));
+    assert_eq!(floor.asks(), 1);
+}
+
+#[test]
+fn orders_that_fail_together_hide_a_maker_no_longer_than_one_does() {
+    let mut floor = Floor::new();
+    floor.hosts.iter_mut().for_each(|host| host.1 = Habit::Silent);
+    (0..10).for_each(|_| floor.rush(Side::Buy, 10, 1_000));
+    floor.run(seconds(30.0));
+    assert_eq!((floor.results.len(), floor.asks()), (10, 0));
+    (0..2).for_each(|_| floor.mine());
+    assert_eq!(floor.asks(), 1);
+}
+
+#[test]
+fn a_low_fee_rate_passes_over_only_the_makers_that_want_more() {
+    for (least_fee_rate, price) in [(None, 10_100), (Some(1.0), 10_000)] {
+        let mut floor =
+            Floor::with(1, Posting { least_fee_rate, ..Posting::new(ASK, Tokens(100), 600) });
+        floor.nodes[MAKER].trader.list(&mut floor.world, 100, 10_100);
+        floor.mine();
+        floor.nodes.iter_mut().for_each(|node| node.trader.wallet.estimated([9; 32], 10_000));
+        let traded = floor.order(Order { fee_rate: Some(1.0), ..purchase(100, 10_100) }).unwrap();
+        assert_eq!(traded.price, Units(price));
+        assert_eq!(
+            traded.skipped.iter().any(|it| it.contains("at least 5")),
+            least_fee_rate.is_none()
+        );
+    }
+}
+
+#[test]
+fn no_other_order_can_take_the_key_of_one_that_is_at_work() {
+    for is_filled in [true, false] {
+        let mut floor = Floor::new();
+        let to = floor.nodes[MAKER].trader.wallet.receive(false).coin_address;
+        let pay = |floor: &mut Floor| {
+            let payment =
+                kestrel_wallet::Order { key: Some("key".into()), ..send(&to, 900).into() };
+            floor.nodes[TAKER].trader.order(&mut floor.world, payment).err()
+        };
+        floor.nodes[MAKER].delay = seconds(if is_filled { 1.0 } else { 100.0 });
+        assert_eq!(floor.buy(seconds(0.5)), None);
+        assert_eq!(pay(&mut floor), Some(Error::KeyReused));
+        floor.run(seconds(30.0));
+        assert_eq!(pay(&mut floor), is_filled.then_some(Error::KeyReused));
+    }
+}
+
+#[test]
+fn one_provider_that_misses_the_rival_costs_a_beaten_taker_nothing() {
+    let terms = Terms { side: Side::Sell, tokens: Tokens(100), price: 10_000 };
+    let mut floor = Floor::with(2, Posting::new(terms, Tokens(100), 600));
+    floor.nodes[TAKER].providers = vec![Habit::Garbling, Habit::Honest, Habit::Honest];
+    beat_to_the_quote(&mut floor);
+    floor.mine();
+    assert_eq!(floor.outcome(), (1, 0));
+}
+
+/// The second taker buys 100 tokens while the first one's signed swap is on its way.
+fn beat_to_the_quote(floor: &mut Floor) {
+    floor.nodes[TAKER].delay = seconds(2.0);
+    floor.buy(Duration::ZERO);
+    while !floor.has_signed() {
+        assert!(floor.results.is_empty(), "{:?}", floor.results);
+        floor.run(seconds(0.1));
+    }
+    floor.run(seconds(1.0));
+    floor.nodes[TAKER].delay = Duration::ZERO;
+    floor.nodes[TAKER + 1].trading.order(Side::Buy, purchase(100, 10_000), None);
+    floor.run(seconds(20.0));
+}
+
+#[test]
+fn the_books_cursor_changes_exactly_when_the_rows_do() {
+    let mut floor = Floor::new();
+    let cursor = |floor: &Floor, after| {
+        let (gossip, now) = (&floor.nodes[TAKER].gossip, floor.now + seconds(after));
+        kestrel_market::api::Book::read(gossip, &floor.world.shown(), 0..50, now).cursor
+    };
+    let first = cursor(&floor, 0.0);
+    assert_eq!(cursor(&floor, 599.0), first);
+    assert_ne!(cursor(&floor, 600.0), first);
+    floor.reprice(101);
+    floor.run(Duration::ZERO);
+    assert_ne!(cursor(&floor, 0.0), first);
+}
