@@ -1,0 +1,11 @@
+# G1: a swap that could still confirm was reported as "No swap went through"
+
+- **State:** fixed
+- **Test:** `crates/market/tests/market/trading/faults.rs::a_pause_of_the_takers_node_hides_no_maker_and_its_swap_is_not_reported_as_failed`, `tests/market/trading.rs::a_taker_that_crashes_after_signing_cancels_once_it_is_back`
+- **Found by:** a model that tested the page
+
+An order's totals left out a fill that was `signed` or `cancelling`, although the maker may have sent that swap. The API said 0 tokens, the command
+failed, and a trader or a program would order again.
+
+The totals now leave out only what is `cancelled` or `conflicted`. `undecided` has the part that may go either way, and a warning says when to order
+again. The command prints that and exits with 0.
