@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Peers with another version are refused, and a node that meets only newer ones says "upgrade".
-pub const VERSION: u16 = 4;
+pub const VERSION: u16 = 5;
 /// The number of [`Message::Hello`] on the wire.
 const HELLO: u8 = 0;
 
@@ -218,6 +218,8 @@ pub struct Hello {
     pub needy: Option<u8>,
     /// Who the sender says it is, with no proof. With `join`, a relay takes it as an invitation.
     pub provider: Option<ProviderId>,
+    /// With a nonce: asks the provider whether it dissents from this block, which it has not signed.
+    pub inquiry: Option<BlockId>,
 }
 
 /// What a dialler says of itself. The host gives it a place to match.
@@ -289,6 +291,8 @@ pub struct Welcome {
     pub seen: SocketAddr,
     /// The runs that a relay has, if the dialler is a provider.
     pub runs: Option<Arc<HeldRuns>>,
+    /// The block of `fresh` does not build on that of the `Hello`'s inquiry, and the provider stands by that.
+    pub dissents: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

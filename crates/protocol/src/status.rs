@@ -43,7 +43,7 @@ pub enum Reason {
     NoFullNode,
     #[error("no provider agrees with this node's ledger hash")]
     LedgerMismatch,
-    #[error("most providers say that the heaviest branch is invalid")]
+    #[error("at least half of the providers in reach say that the heaviest branch is invalid")]
     DisputedBranch,
 }
 

@@ -51,6 +51,7 @@ impl Honest {
                 let referrals = vec![SocketAddr::from(([10, 0, 1, 1], 1))];
                 let welcome = Message::Welcome(Box::new(Welcome {
                     runs: None,
+                    dissents: false,
                     roster_number: 0,
                     admission,
                     fresh,
@@ -101,6 +102,7 @@ impl Honest {
         let hello = Hello {
             version: VERSION,
             nonce: Some([1; 16]),
+            inquiry: Some(block),
             join: true,
             profile,
             ..Hello::default()

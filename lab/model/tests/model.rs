@@ -136,7 +136,8 @@ fn every_promise_holds_under_random_faults_and_every_node_recovers() {
 #[test]
 fn a_minority_gets_no_invalid_block_shown_under_random_faults() {
     // In the last, the honest providers' answers reach a starting node in its round's ninth second.
-    outcomes_of(Mix::CONTESTED, (0..SEEDS).into_par_iter().chain([41_010_093]));
+    // In the one before, two of them come back from a partition between its nonces and its deadline.
+    outcomes_of(Mix::CONTESTED, (0..SEEDS).into_par_iter().chain([702_948, 41_010_093]));
 }
 
 #[test]
@@ -221,7 +222,9 @@ fn frozen_providers_keep_no_node_synced() {
 
 #[test]
 fn no_lead_makes_a_minoritys_invalid_branch_shown() {
-    family("long-lead", 0..40);
+    // In the first of the last two, honest providers are behind before their dissents arrive. In the
+    // second, a node starts with its ledger on the invalid branch while one of them is down.
+    family("long-lead", (0..40).chain([83_100_284, 91_000_017]));
 }
 
 #[test]

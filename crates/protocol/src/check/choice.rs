@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
 
+use super::provider_set::ProviderSet;
 use super::roster::Roster;
+use super::vote::is_blocking;
+use super::watch::Watch;
 use crate::ProviderId;
 use crate::limits::{ASK_DIRECTLY, DECISIVE_LEAD, MAX_LAG};
 use crate::sync::tree::{Tree, distance, lead};
@@ -18,10 +21,10 @@ pub(crate) struct Choice {
     contested: Vec<Chain>,
     /// Providers with a dissent that work has not settled. They stay current, however far back.
     pub dissenting: Vec<ProviderId>,
-    /// Most of the roster dissents from a branch that leads by too much to ignore.
+    /// At least half of the voters dissent from a branch that leads by too much to ignore.
     pub conflict: bool,
     /// Work would overrule a dissent from this branch, but providers that are not heard could yet
-    /// make the dissenters a majority.
+    /// make the dissenters half of the roster.
     pub to_poll: Option<Poll>,
 }
 
@@ -65,24 +68,43 @@ struct Dissent {
     lead: u32,
 }
 
-/// The dissents from this branch, of providers whose word counts at all.
-fn dissents_from(branch: &Chain, roster: &Roster, now: Duration) -> Vec<Dissent> {
-    let credible = roster.iter().filter(|(_, it)| it.is_credible(now) && !it.record.is_barred());
-    let dissents = credible.filter_map(|(provider, watch)| {
-        let blocks = watch.dissents().filter(|block| branch.contains(*block));
+/// Each heard provider's dissent from this branch, out of the blocks that `named` gives for it.
+fn dissents_from<'a, Blocks: Iterator<Item = BlockId>>(
+    branch: &Chain,
+    roster: &'a Roster,
+    now: Duration,
+    named: impl Fn(&'a Watch) -> Blocks,
+) -> Vec<Dissent> {
+    let heard = roster.iter().filter(|(_, watch)| watch.is_heard(now));
+    let dissents = heard.filter_map(|(provider, watch)| {
+        let blocks = named(watch).filter(|block| branch.contains(*block));
         let block = blocks.min_by_key(|block| (!watch.record.has_say_on(*block), *block))?;
         // A dissenter that is merely behind does not add to the lead of the block that it disputes.
         let parent = branch.ancestor(block.height)?.parent()?;
         let rival = watch.tip.iter().chain([parent]).max_by_key(|chain| chain.work())?.clone();
-        Some(Dissent { provider, block, lead: lead(branch, &rival, DECISIVE_LEAD), rival })
+        let lead = lead(branch, &rival, DECISIVE_LEAD);
+        // A short lead stops no node, so even a barred provider may hold that back.
+        let counts = lead <= MAX_LAG || !watch.record.is_barred();
+        counts.then_some(Dissent { provider, block, lead, rival })
     });
     dissents.collect()
 }
 
-/// Counts the blocks that a majority's dissent holds back, which may cost the dissenters their say.
+fn dissenters(dissents: &[Dissent]) -> ProviderSet {
+    dissents.iter().map(|dissent| dissent.provider).collect()
+}
+
+/// Whether these dissenters are too many to be outvoted.
+fn are_blocking(dissents: &[Dissent], roster: &Roster) -> bool {
+    !dissents.is_empty() && is_blocking(roster, dissenters(dissents))
+}
+
+/// Counts the blocks that half of the voters hold back, which may cost them their say. Those that
+/// only withhold their votes are counted too, or they could stop a node for good.
 fn count_conflict(branch: &Chain, roster: &mut Roster, now: Duration) {
-    let mut dissents = dissents_from(branch, roster, now);
-    if !roster.is_majority(dissents.len()) {
+    let mut dissents =
+        dissents_from(branch, roster, now, |watch| watch.dissents().chain(watch.inquiry.dissent()));
+    if !are_blocking(&dissents, roster) {
         return;
     }
     dissents.retain(|dissent| dissent.lead > MAX_LAG);
@@ -93,14 +115,13 @@ fn count_conflict(branch: &Chain, roster: &mut Roster, now: Duration) {
     }
 }
 
-/// Whether the providers that are not heard would make these dissenters a majority.
-fn could_be_most(dissents: &[Dissent], roster: &Roster, now: Duration) -> bool {
-    let possible = roster.iter().filter(|(provider, watch)| {
+/// Whether the providers that are not heard would make these dissenters half of the roster.
+fn could_be_half(dissents: &[Dissent], roster: &Roster, now: Duration) -> bool {
+    let unheard = roster.those(|watch| {
         let is_unheard = watch.is_absent() || watch.heard.is_none_or(|at| now >= at + ASK_DIRECTLY);
-        dissents.iter().any(|dissent| dissent.provider == *provider)
-            || is_unheard && watch.blamed.is_none() && !watch.record.is_barred()
+        is_unheard && !watch.record.is_barred()
     });
-    roster.is_majority(possible.count())
+    2 * dissenters(dissents).with(unheard).len() >= roster.ids().len()
 }
 
 /// Also takes the say from dissenters that work has overruled, and gives it back when due. Every
@@ -118,17 +139,20 @@ pub(crate) fn choose(
     let mut conflict_work = None;
     let mut dissenting = Vec::new();
     for branch in tree.tips() {
-        let dissents = dissents_from(branch, roster, now);
-        let most_dissent = roster.is_majority(dissents.len());
-        let most_may_dissent = !dissents.is_empty() && could_be_most(&dissents, roster, now);
+        let dissents = dissents_from(branch, roster, now, Watch::dissents);
+        let half_dissent = are_blocking(&dissents, roster);
+        let half_may_dissent = !dissents.is_empty() && could_be_half(&dissents, roster, now);
         let mut end = branch.height();
         for Dissent { provider, block, lead, .. } in dissents {
-            let record = &mut roster[provider].record;
-            let is_conflict = most_dissent && lead > MAX_LAG;
-            if !is_conflict && !record.has_say_on(block) {
+            let Watch { record, blamed, .. } = &mut roster[provider];
+            let has_say = blamed.is_none() && !record.is_barred() && record.has_say_on(block);
+            if !half_dissent && !has_say {
+                // It cuts nothing, and still explains why its signer lacks the block.
+                dissenting.extend((lead <= MAX_LAG).then_some((provider, block)));
                 continue;
             }
-            let awaits_poll = most_may_dissent
+            let is_conflict = half_dissent && lead > MAX_LAG;
+            let awaits_poll = half_may_dissent
                 && !record.was_overruled_on(block)
                 && polled.is_none_or(|polled| !polled.contains(block));
             let holds = is_conflict || lead <= MAX_LAG || awaits_poll;

@@ -138,6 +138,8 @@ impl Dispute {
             return Wait::Open { needs_sign_of_life: false };
         }
         let tally = Tally {
+            absent: ProviderSet::default(),
+            blamed: ProviderSet::default(),
             answered: ProviderSet::default(),
             most_agree: false,
             relays_suffice: true,

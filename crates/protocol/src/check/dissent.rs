@@ -100,7 +100,7 @@ impl Record {
         self.overruled.is_some() || self.is_barred()
     }
 
-    /// Whether its dissents count for nothing, even towards a majority.
+    /// Whether its dissents count for nothing against a long lead, even together with others'.
     pub fn is_barred(&self) -> bool {
         self.conflicts.as_ref().is_some_and(|record| record.barred_until.is_some())
     }
@@ -109,7 +109,7 @@ impl Record {
         self.overruled == Some(block)
     }
 
-    /// Whether its dissent from this block counts without a majority.
+    /// Whether its dissent from this block counts by itself.
     pub fn has_say_on(&self, block: BlockId) -> bool {
         self.overruled.is_none_or(|overruled| overruled == block)
     }

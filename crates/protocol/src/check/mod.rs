@@ -11,6 +11,7 @@ mod choice;
 mod dispute;
 mod dissent;
 mod growth;
+mod inquiry;
 mod mismatch;
 mod proofs;
 mod provider_set;
@@ -18,6 +19,7 @@ pub(crate) mod roster;
 mod round;
 mod rounds;
 mod showing;
+mod vote;
 pub(crate) mod watch;
 
 use std::collections::VecDeque;
@@ -37,6 +39,7 @@ use self::proofs::ProofGuard;
 use self::roster::Roster;
 use self::rounds::Rounds;
 use self::showing::{Showing, Shown};
+use self::vote::Vote;
 use crate::limits::{MAX_LAG, QUIET_INTERVALS, SILENCE, UNFED_SILENCE};
 use crate::sync::replay::Replay;
 use crate::sync::tree::{Tree, distance};
@@ -177,14 +180,30 @@ impl CrossCheck {
         self.alarm.ring();
     }
 
+    /// A provider that was asked about the block `lacked` has answered by signing `signed`.
+    pub fn on_inquiry_answered(
+        &mut self,
+        provider: ProviderId,
+        lacked: BlockId,
+        signed: BlockId,
+        dissents: bool,
+    ) {
+        let watch = &mut self.roster[provider];
+        // It may have caught up meanwhile, and then has no reason to dissent.
+        let is_without = |tip: &Chain| tip.id() == signed && !tip.contains(lacked);
+        if signed.height < lacked.height || watch.tip.as_ref().is_some_and(is_without) {
+            watch.inquiry.on_answer(dissents);
+        }
+    }
+
     /// A provider lists its own word beside the others'.
     pub fn on_own_statement(&mut self, now: Duration, statement: Arc<Statement>) {
         self.roster.accept(now, statement);
     }
 
-    /// A connection to this provider ended before it had answered its nonce.
-    pub fn on_visit_failed(&mut self, provider: ProviderId) {
-        self.rounds.on_visit_failed(provider);
+    /// A connection to this provider ended before it had answered the nonce of `asked_at`.
+    pub fn on_visit_failed(&mut self, now: Duration, provider: ProviderId, asked_at: Duration) {
+        self.rounds.on_visit_failed(now, provider, asked_at);
         self.alarm.ring();
     }
 
@@ -326,7 +345,7 @@ impl CrossCheck {
         let (choice, wanted) = loop {
             let choice = choose(view.tree, &mut self.roster, applied, now, self.rounds.polled());
             self.roster.assess(now, &mut self.alarm, &choice, applied);
-            let wanted = self.roster.reached_by_most(&choice.target, self.showing.block());
+            let wanted = self.vote(now, &choice).winner(self.rounds.asked());
             let (wanted, alarm) = (wanted.cloned(), &mut self.alarm);
             let progress =
                 self.rounds.advance(now, alarm, &mut self.roster, &choice, wanted.as_ref());
@@ -335,6 +354,10 @@ impl CrossCheck {
                 break (choice, wanted);
             }
         };
+        for provider in self.vote(now, &choice).laggards_in_the_way().iter() {
+            let is_due = self.roster[provider].inquiry.ask(now, &mut self.alarm);
+            self.events.extend(is_due.then_some(CheckEvent::Ask(provider)));
+        }
         self.events.extend(self.roster.take_unsaved().map(CheckEvent::ConflictCounted));
         // A block stays once it is shown, so the first to answer must not get to choose it.
         let wanted = wanted.as_ref().filter(|_| self.rounds.knows_tip());
@@ -366,6 +389,10 @@ impl CrossCheck {
         }
         let witness = wanted.and_then(|wanted| self.witness(view, &choice, wanted)).cloned();
         Verdict { target: witness.unwrap_or(choice.target), reason, valid_until }
+    }
+
+    fn vote<'a>(&'a self, now: Duration, choice: &'a Choice) -> Vote<'a> {
+        Vote { now, roster: &self.roster, target: &choice.target, shown: self.showing.confirmed() }
     }
 
     /// Returns whether the ledger rests on proofs that are false, or may yet be shown to be.
@@ -410,6 +437,7 @@ impl CrossCheck {
     fn begin_review(&mut self, view: &View) {
         self.alarm = Alarm::silent();
         self.events.extend(self.roster.resolve(view.tree).into_iter().map(CheckEvent::Resolved));
+        self.roster.notice_returns(view.now.elapsed);
         for (provider, blamed_at) in self.roster.lapse(view.now.elapsed) {
             // A provider that has signed the same lie since is blamed again at once.
             let watch = &self.roster[provider];

@@ -8,6 +8,7 @@ use kestrel_chain::{BlockId, Chain};
 
 use super::choice::Choice;
 use super::growth::Growth;
+use super::provider_set::ProviderSet;
 use super::watch::Watch;
 use crate::limits::{FIRST_BLAME, HEADERS_TIMEOUT, LONGEST_BLAME, PAROLE, SILENCE};
 use crate::sync::tree::Tree;
@@ -74,33 +75,30 @@ impl Roster {
         self.watches.iter().filter_map(|watch| watch.tip.as_ref())
     }
 
-    /// The tips of the providers whose word counts at all.
+    /// The tips of the providers that are heard and not blamed.
     pub fn credible_tips(&self, now: Duration) -> impl Iterator<Item = &Chain> {
         let credible = self.watches.iter().filter(move |watch| watch.is_credible(now));
         credible.filter_map(|watch| watch.tip.as_ref())
     }
 
-    pub fn current(&self) -> impl Iterator<Item = &Watch> + Clone {
-        // If only late providers are left, they set the pace.
+    pub(super) fn those(&self, fits: impl Fn(&Watch) -> bool) -> ProviderSet {
+        self.iter().filter(|(_, watch)| fits(watch)).map(|(provider, _)| provider).collect()
+    }
+
+    /// The standing that counts as current. If only late providers are left, they set the pace.
+    pub(super) fn pacemaker(&self) -> Standing {
         let any = self.watches.iter().any(|watch| watch.standing == Standing::Current);
-        let counted = if any { Standing::Current } else { Standing::Late };
+        if any { Standing::Current } else { Standing::Late }
+    }
+
+    pub fn current(&self) -> impl Iterator<Item = &Watch> + Clone {
+        let counted = self.pacemaker();
         self.watches.iter().filter(move |watch| watch.standing == counted)
     }
 
     /// When the newest statement of a current provider was signed.
     pub fn last_heard(&self) -> Option<Duration> {
         self.current().filter_map(|watch| watch.heard).max()
-    }
-
-    /// The current providers, and those that may be current for all that the node knows. Silence
-    /// costs a provider its vote only by a round, because it may come of the node being cut off.
-    pub(super) fn voters(&self) -> impl Iterator<Item = &Watch> {
-        let may_be_current = |watch: &&Watch| match watch.standing {
-            Standing::Silent => !watch.is_absent(),
-            Standing::Unproven => !watch.is_absent() && watch.pace == Standing::Current,
-            _ => false,
-        };
-        self.current().chain(self.watches.iter().filter(may_be_current))
     }
 
     pub(super) fn accept(&mut self, now: Duration, statement: Arc<Statement>) {
@@ -115,11 +113,12 @@ impl Roster {
         self[provider].accept(now, statement);
     }
 
-    /// One provider is back from an absence. The others that are not heard may be back with it, and
-    /// the first to be heard must not outvote them, so they all have a vote until the next deadline.
-    fn await_again(&mut self, now: Duration) {
-        let is_owing = |watch: &Watch| watch.is_heard(now) && watch.unresolved_since.is_some();
-        self.watches.iter_mut().filter(|watch| !is_owing(watch)).for_each(Watch::await_again);
+    /// If one provider is back from an absence, the others that are not heard may be back with it.
+    /// The first to be heard must not outvote them, so they all have a vote until the next deadline.
+    pub(super) fn notice_returns(&mut self, now: Duration) {
+        if self.watches.iter().any(Watch::has_returned) {
+            self.watches.iter_mut().filter(|it| it.is_away(now)).for_each(Watch::await_again);
+        }
     }
 
     pub(super) fn on_wake(&mut self) {
@@ -181,8 +180,7 @@ impl Roster {
 
     /// Whether a provider has signed a block whose header may still come.
     pub fn awaits_headers(&self, now: Duration) -> bool {
-        let owing = |watch: &&Watch| watch.is_heard(now) && watch.unresolved_since.is_some();
-        self.watches.iter().filter(owing).any(|watch| now < self.unproven_at(watch))
+        self.watches.iter().any(|watch| watch.owes_header(now) && now < self.unproven_at(watch))
     }
 
     /// Since when a header that was named at `since` has been overdue.
@@ -249,48 +247,32 @@ impl Roster {
     ) {
         let target = &choice.target;
         self.growth.follow(now, target);
-        if self.watches.iter().any(Watch::has_returned) {
-            self.await_again(now);
-        }
         let reached = |chain: &Chain| target.fork_point(chain).map(Chain::height);
         let signed = self.credible_tips(now).filter_map(reached).max();
         let reference = signed.min(reached(applied)).and_then(|height| target.ancestor(height));
         for provider in self.ids() {
             let unproven_at = self.unproven_at(&self[provider]);
             let watch = &mut self.watches[usize::from(provider)];
-            let is_proven = watch.unresolved_since.is_none();
-            watch.standing = if watch.blamed.is_some() {
-                Standing::Blamed
-            } else if watch.heard.is_none_or(|heard| alarm.reached(now, heard + SILENCE))
-                || watch.is_absent() && is_proven
-            {
-                Standing::Silent
-            } else {
+            let is_silent = watch.heard.is_none_or(|heard| alarm.reached(now, heard + SILENCE))
+                || watch.is_away(now);
+            if !is_silent {
                 let dissenting = choice.dissenting.contains(&provider);
                 watch.pace =
                     watch.measure_pace(now, alarm, choice, &self.growth, reference, dissenting);
-                let is_unproven =
-                    alarm.reached(now, unproven_at) || watch.is_absent() || watch.tip.is_none();
-                if is_unproven { Standing::Unproven } else { watch.pace }
+            }
+            let lacked = watch.lacks_unexplained(target).filter(|_| !is_silent);
+            watch.inquiry.follow(lacked);
+            watch.standing = if watch.blamed.is_some() {
+                Standing::Blamed
+            } else if is_silent {
+                Standing::Silent
+            } else if alarm.reached(now, unproven_at) || watch.is_absent() || watch.tip.is_none() {
+                Standing::Unproven
+            } else {
+                watch.pace
             };
         }
         self.watches.iter().filter_map(|watch| self.lapses_at(watch)).for_each(|at| alarm.set(at));
-    }
-
-    /// The highest block of `target` that most voters have reached. A voter that is not heard votes
-    /// for nothing beyond `shown`.
-    pub(super) fn reached_by_most<'a>(
-        &self,
-        target: &'a Chain,
-        shown: &Chain,
-    ) -> Option<&'a Chain> {
-        let votes = self.voters().map(|watch| {
-            let tip = watch.tip.as_ref().filter(|_| watch.standing != Standing::Silent);
-            target.fork_point(tip.unwrap_or(shown))
-        });
-        let mut votes: Vec<Option<&Chain>> = votes.collect();
-        votes.sort_unstable_by_key(|vote| std::cmp::Reverse(vote.map(Chain::height)));
-        votes.get(votes.len() / 2).copied()?
     }
 
     pub fn report(&self, now: Duration, target: &Chain) -> Vec<ProviderReport> {

@@ -4,7 +4,8 @@
 //! otherwise at its deadline. Each provider answers once, so nothing that it sends later can hold
 //! the round open. The deadline counts only if some provider was heard after the others were
 //! asked, because otherwise the silence may be the node's own. It doubles if most of the roster
-//! show signs that the minority which answered is stale.
+//! show signs that the minority which answered is stale. A provider that missed an earlier deadline,
+//! and now refuses the call outright, is not waited for.
 
 use std::time::Duration;
 
@@ -33,12 +34,19 @@ pub(super) struct Round {
     missing: ProviderSet,
     /// The providers whose visit ended with no answer.
     failed: ProviderSet,
+    /// When nonces last went to every missing provider, and whose visits have been refused since.
+    called_at: Option<Duration>,
+    refused: ProviderSet,
 }
 
 /// What the providers have said so far.
 #[derive(Clone, Copy)]
 pub(super) struct Tally {
     pub answered: ProviderSet,
+    /// The providers that missed an earlier deadline.
+    pub absent: ProviderSet,
+    /// Relays keep no connection to these.
+    pub blamed: ProviderSet,
     pub most_agree: bool,
     /// Most providers have answered, or have an anchor by which a relayed statement can answer.
     pub relays_suffice: bool,
@@ -59,7 +67,8 @@ pub(super) enum Decision {
 impl Round {
     /// A round that gives relays the first chance.
     pub fn listening(now: Duration, missing: ProviderSet) -> Self {
-        Self { opened: now, stage: Stage::Listening, missing, failed: ProviderSet::default() }
+        let (failed, called_at, refused) = Default::default();
+        Self { opened: now, stage: Stage::Listening, missing, failed, called_at, refused }
     }
 
     /// A round whose nonces have just been sent.
@@ -77,8 +86,27 @@ impl Round {
         matches!(self.stage, Stage::Closing | Stage::LastCall)
     }
 
-    pub fn on_visit_failed(&mut self, provider: ProviderId) {
+    /// Whether every missing provider is sent a nonce at this instant.
+    pub fn is_calling(&self, now: Duration) -> bool {
+        self.called_at == Some(now)
+    }
+
+    /// Whether a provider that came into reach now would still be asked, and could answer in time.
+    pub fn is_young(&self, now: Duration) -> bool {
+        now <= self.opened + ROUND_DEADLINE / 2
+    }
+
+    /// A visit that began at `began` has ended with no answer.
+    pub fn on_visit_failed(&mut self, now: Duration, provider: ProviderId, began: Duration) {
         self.failed.insert(provider);
+        if self.called_at.is_some_and(|at| began >= at) && now < began + LATE_AFTER {
+            self.refused.insert(provider);
+        }
+    }
+
+    fn call(&mut self, now: Duration) -> ProviderSet {
+        (self.called_at, self.refused) = (Some(now), ProviderSet::default());
+        self.missing
     }
 
     fn stage_ends(&self, tally: Tally) -> Duration {
@@ -95,15 +123,22 @@ impl Round {
     pub fn decide(mut self, now: Duration, tally: Tally) -> Decision {
         self.missing = self.missing.without(tally.answered);
         let (mut ask, is_due) = (ProviderSet::default(), now >= self.stage_ends(tally));
+        let present = self.missing.without(tally.absent);
         match self.stage {
             Stage::Listening if is_due || !tally.relays_suffice => {
-                (self.stage, ask) = (Stage::Asked(now), self.missing);
+                (self.stage, ask) = (Stage::Asked(now), self.call(now));
+            }
+            // Relays are unlikely to bring these answers, and a call costs the sound providers nothing.
+            Stage::Listening
+                if self.called_at.is_none() && present.without(tally.blamed).is_empty() =>
+            {
+                ask = self.call(now);
             }
             Stage::Asked(at) if tally.last_signed >= Some(at) => {
                 self.stage = Stage::Closing;
                 // The node was probably cut off when it asked, so the round begins only now.
                 if now > at + ROUND_DEADLINE / 2 {
-                    (self.opened, self.failed, ask) = (now, ProviderSet::default(), self.missing);
+                    (self.opened, self.failed, ask) = (now, ProviderSet::default(), self.call(now));
                 }
             }
             Stage::Closing if is_due => {
@@ -120,7 +155,9 @@ impl Round {
         let stage_ends = self.stage_ends(tally);
         if self.missing.is_empty() || now >= quorum_at {
             Decision::End { absent: ProviderSet::default() }
-        } else if self.stage == Stage::LastCall && now >= stage_ends {
+        } else if self.stage == Stage::LastCall && now >= stage_ends
+            || present.is_empty() && self.missing.without(self.refused).is_empty()
+        {
             Decision::End { absent: self.missing }
         } else {
             Decision::Continue { round: self, ask, until: quorum_at.min(stage_ends) }

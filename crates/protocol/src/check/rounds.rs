@@ -8,6 +8,7 @@ use super::choice::{Choice, Poll};
 use super::provider_set::ProviderSet;
 use super::roster::Roster;
 use super::round::{Decision, Round, Tally};
+use super::vote::voters;
 use super::watch::Watch;
 use crate::limits::{ASK_DIRECTLY, HEARTBEAT, MAX_LAG, QUORUM_WAIT};
 use crate::sync::tree::distance;
@@ -21,7 +22,7 @@ enum Question {
     Tip,
     /// Whether the providers that are not heard would join a dissent from this branch.
     Dissent(Poll),
-    /// Whether the voters that have not signed this block are still there.
+    /// Whether the providers that have not signed this block are there, be they absent or not.
     Block(BlockId),
     /// Whether the voters whose heartbeats are overdue are still there.
     Silence,
@@ -32,14 +33,17 @@ struct Open {
     /// A statement answers it if it was provably signed at this time or later.
     since: Duration,
     round: Round,
+    /// The newest signed block that was known when the missing providers were asked.
+    covers: Option<Chain>,
 }
 
 pub(super) struct Rounds {
     open: Option<Open>,
     /// A round has found out where the chain stands, and some provider has been heard ever since.
     knows_tip: bool,
-    /// The block and the branch that the last such rounds asked about. Neither is asked twice.
-    last_block: Option<BlockId>,
+    /// The providers that are absent have missed a round that was held after this block was known.
+    asked: Option<Chain>,
+    /// The branch that the last round about a dissent asked about. None is asked about twice.
     last_branch: Option<Chain>,
 }
 
@@ -53,13 +57,13 @@ impl Open {
     fn has_answered(&self, now: Duration, watch: &Watch) -> bool {
         let has_spoken = watch.is_heard(now) && watch.heard >= Some(self.since);
         let has_proved = has_spoken && watch.unresolved_since.is_none();
-        let is_blamed = watch.blamed.is_some();
         match &self.question {
             // A blamed provider may have been repaired, and be the only one to know the best chain.
-            Question::Tip => has_proved || has_spoken && is_blamed,
-            Question::Dissent(_) => has_proved || is_blamed,
+            Question::Tip => has_proved || has_spoken && watch.blamed.is_some(),
+            Question::Dissent(_) => has_proved,
             Question::Block(block) if watch.is_heard(now) && watch.has_signed(*block) => true,
-            Question::Block(_) | Question::Silence => has_proved || is_blamed || watch.is_absent(),
+            Question::Block(_) => has_proved || watch.is_absent() && !watch.is_away(now),
+            Question::Silence => has_proved || watch.is_absent(),
         }
     }
 
@@ -76,12 +80,15 @@ impl Open {
         let known = roster.iter().filter(|(_, it)| self.has_answered(now, it) || is_ahead(it));
         let anchored =
             roster.iter().filter(|(_, it)| self.has_answered(now, it) || it.clock(now).is_some());
+        let is_about_block = matches!(self.question, Question::Block(_));
         let tally = Tally {
             relays_suffice: roster.is_majority(anchored.count()),
             looks_stale: self.question == Question::Tip
                 && !roster.is_majority(answered().count())
                 && roster.is_majority(known.count()),
             answered: answered().map(|(provider, _)| provider).collect(),
+            absent: roster.those(|watch| is_about_block && watch.is_absent()),
+            blamed: roster.those(|watch| is_about_block && watch.blamed.is_some()),
             // The other questions lapse by themselves once enough providers have spoken.
             most_agree: self.question == Question::Tip
                 && roster.is_majority(answered().filter(agrees).count()),
@@ -91,12 +98,18 @@ impl Open {
     }
 }
 
+/// The highest block of `target` that a current provider has signed.
+fn highest_signed<'a>(roster: &Roster, target: &'a Chain) -> Option<&'a Chain> {
+    let signed = roster.current().filter_map(|watch| target.fork_point(watch.tip.as_ref()?));
+    signed.max_by_key(|block| block.height())
+}
+
 impl Rounds {
     /// At a start or a wake no provider's clock is anchored, so only a nonce can get an answer.
     pub fn starting(now: Duration, roster: &Roster) -> Self {
         let round = Round::asked(now, roster.ids().collect());
-        let open = Some(Open { question: Question::Tip, since: now, round });
-        Self { open, knows_tip: false, last_block: None, last_branch: None }
+        let open = Some(Open { question: Question::Tip, since: now, round, covers: None });
+        Self { open, knows_tip: false, asked: None, last_branch: None }
     }
 
     pub fn knows_tip(&self) -> bool {
@@ -105,6 +118,11 @@ impl Rounds {
 
     pub fn is_waiting(&self) -> bool {
         self.open.is_some() || !self.knows_tip
+    }
+
+    /// The absent providers have had their chance to speak against this block and its ancestors.
+    pub fn asked(&self) -> Option<&Chain> {
+        self.asked.as_ref()
     }
 
     /// Every provider has had its chance to dissent from this branch.
@@ -118,8 +136,8 @@ impl Rounds {
         asked.is_some_and(|at| !alarm.reached(now, at + QUORUM_WAIT))
     }
 
-    pub fn on_visit_failed(&mut self, provider: ProviderId) {
-        self.open.iter_mut().for_each(|open| open.round.on_visit_failed(provider));
+    pub fn on_visit_failed(&mut self, now: Duration, provider: ProviderId, began: Duration) {
+        self.open.iter_mut().for_each(|open| open.round.on_visit_failed(now, provider, began));
     }
 
     /// The node must find out again where the chain stands.
@@ -151,29 +169,38 @@ impl Rounds {
                     Question::Dissent(_) | Question::Block(_) => now,
                 };
                 let round = Round::listening(now, roster.ids().collect());
-                self.open = Some(Open { question, since, round });
+                let covers = highest_signed(roster, &choice.target).cloned();
+                self.open = Some(Open { question, since, round, covers });
             }
         }
         let Some(open) = &mut self.open else { return Progress::default() };
         match open.decide(now, roster, &choice.target) {
             Decision::Continue { round, ask, until } => {
+                // At a start the node learns of blocks only from the first answers.
+                if round.is_calling(now) || open.question == Question::Tip && round.is_young(now) {
+                    open.covers = highest_signed(roster, &choice.target).cloned();
+                }
                 open.round = round;
                 alarm.set(until);
                 Progress { ask, has_ended: false }
             }
             Decision::End { absent } => {
                 absent.iter().for_each(|provider| roster[provider].miss_deadline(open.since));
+                let covers = open.covers.take();
                 match self.open.take().map(|open| open.question) {
-                    Some(Question::Tip) => self.knows_tip = true,
+                    Some(Question::Tip) => {
+                        (self.knows_tip, self.asked) =
+                            (true, covers.filter(|_| !absent.is_empty()));
+                    }
                     Some(Question::Dissent(Poll { branch, dissents })) => {
                         // A withdrawn dissent is overruled too, or a liar could stop the node anew
-                        // every few blocks. One that most of the roster has joined still holds.
+                        // every few blocks. One that half of the voters have joined still holds.
                         for (provider, block) in dissents {
                             roster[provider].record.overrule(block);
                         }
-                        self.last_branch = Some(branch);
+                        (self.asked, self.last_branch) = (Some(branch.clone()), Some(branch));
                     }
-                    Some(Question::Block(block)) => self.last_block = Some(block),
+                    Some(Question::Block(_)) => self.asked = covers,
                     Some(Question::Silence) | None => {}
                 }
                 Progress { ask: ProviderSet::default(), has_ended: true }
@@ -224,20 +251,21 @@ impl Rounds {
         let lacks_votes = |block: &BlockId| {
             target.contains(*block) && wanted.is_none_or(|wanted| !wanted.contains(*block))
         };
-        let signed = roster.current().filter_map(|watch| target.fork_point(watch.tip.as_ref()?));
-        let held_up = signed.map(Chain::id).max().filter(lacks_votes);
-        let (mut voters, mut overdue) = (0, 0);
-        for watch in roster.voters() {
+        let held_up = highest_signed(roster, target).map(Chain::id).filter(lacks_votes);
+        let is_new = |block: &BlockId| !self.asked.as_ref().is_some_and(|it| it.contains(*block));
+        let (voters, mut overdue) = (voters(roster), 0);
+        for watch in voters.iter().map(|provider| &roster[provider]) {
             let is_overdue = matches!(watch.standing, Standing::Silent | Standing::Unproven)
+                || watch.blamed.is_some() && watch.owes_header(now)
                 || watch.heard.is_none_or(|heard| alarm.reached(now, heard + ASK_DIRECTLY));
-            (voters, overdue) = (voters + 1, overdue + usize::from(is_overdue));
+            overdue += usize::from(is_overdue);
         }
         // If the silent could hold the next block up, the node finds out before that block comes.
-        let silence_matters = overdue > 0 && (held_up.is_some() || 2 * overdue >= voters);
+        let silence_matters = overdue > 0 && (held_up.is_some() || 2 * overdue >= voters.len());
         match open {
             Some(Question::Block(block)) if lacks_votes(block) => open.cloned(),
             Some(Question::Silence) if silence_matters => open.cloned(),
-            _ if held_up.is_some() && held_up != self.last_block => held_up.map(Question::Block),
+            _ if held_up.as_ref().is_some_and(is_new) => held_up.map(Question::Block),
             _ => silence_matters.then_some(Question::Silence),
         }
     }

@@ -26,7 +26,7 @@ pub(super) enum Shown {
 
 pub(super) struct Showing {
     block: Chain,
-    /// A provider has agreed with the replay of that block.
+    /// That block has won the vote, a provider has agreed with its replay, and no dissent has cut it off.
     confirmed: bool,
     /// The node has shown the providers' block since it last had to ask where the chain stands.
     is_following: bool,
@@ -43,6 +43,11 @@ impl Showing {
 
     pub fn block(&self) -> &Chain {
         &self.block
+    }
+
+    /// The block, unless it is only where the ledger stood at the start, or has been disputed since.
+    pub fn confirmed(&self) -> Option<&Chain> {
+        Some(&self.block).filter(|_| self.confirmed)
     }
 
     pub fn set(&mut self, block: Chain) {
@@ -108,12 +113,13 @@ impl Showing {
         let is_outrun = roster.current().filter_map(|watch| watch.tip.as_ref()).any(|tip| {
             tip.work() > shown.work() && !choice.disputes(tip) && distance(tip, shown) > MAX_LAG
         });
+        // A withdrawn dissent does not bring the block back. It must win the vote again.
+        self.confirmed &= !choice.disputes(shown);
         if wanted.is_none()
             || !self.confirmed
             || is_stalled
             || is_outrun
             || choice.lag(shown) > MAX_LAG
-            || choice.disputes(shown)
         {
             return Shown::Trailing;
         }

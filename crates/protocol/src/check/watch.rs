@@ -8,6 +8,7 @@ use kestrel_chain::{BlockId, Chain};
 use super::choice::Choice;
 use super::dissent::Record;
 use super::growth::Growth;
+use super::inquiry::Inquiry;
 use crate::limits::{CLOCK_SLACK, DISSENT_TAKES, FAR_GRACE, MAX_LAG, SILENCE};
 use crate::timing::Alarm;
 use crate::{Blame, Standing, Statement};
@@ -47,6 +48,7 @@ pub(crate) struct Watch {
     lacking: Option<(Duration, u32)>,
     /// How it keeps up, going by `tip`: current, late or behind.
     pub(super) pace: Standing,
+    pub inquiry: Inquiry,
     /// It missed the deadline of a round, and has proved no statement signed since this time.
     absent_since: Option<Duration>,
     pub(super) record: Record,
@@ -70,6 +72,7 @@ impl Watch {
             far_since: None,
             lacking: None,
             pace: Standing::Current,
+            inquiry: Inquiry::default(),
             absent_since: None,
             record: Record::default(),
             blame: None,
@@ -82,14 +85,14 @@ impl Watch {
     pub(super) fn on_wake(&mut self) {
         (self.anchor, self.heard, self.far_since, self.lacking) = (None, None, None, None);
         (self.unresolved_since, self.failed_to_prove) = (None, false);
-        self.absent_since = None;
+        (self.absent_since, self.inquiry) = (None, Inquiry::default());
     }
 
     pub fn is_heard(&self, now: Duration) -> bool {
         self.heard.is_some_and(|heard| now < heard + SILENCE)
     }
 
-    /// Whether its word counts at all.
+    /// Whether it is heard, and not blamed.
     pub fn is_credible(&self, now: Duration) -> bool {
         self.is_heard(now) && self.blamed.is_none()
     }
@@ -110,7 +113,17 @@ impl Watch {
         self.absent_since.is_some()
     }
 
-    /// It has no vote, and no round awaits it, until it proves a statement signed from `since` on.
+    /// Whether it is heard, and has yet to give the header of the block that it signs.
+    pub(super) fn owes_header(&self, now: Duration) -> bool {
+        self.is_heard(now) && self.unresolved_since.is_some()
+    }
+
+    /// Whether it missed a deadline by saying nothing, and so may have come back unnoticed.
+    pub(super) fn is_away(&self, now: Duration) -> bool {
+        self.is_absent() && !self.owes_header(now)
+    }
+
+    /// It is absent until it proves a statement signed from `since` on.
     pub(super) fn miss_deadline(&mut self, since: Duration) {
         self.absent_since = Some(since);
     }
@@ -184,6 +197,14 @@ impl Watch {
         claimed.copied().filter(|block| self.tip.as_ref().is_some_and(|tip| !tip.contains(*block)))
     }
 
+    /// The first block of `target` that it lacks, unless it keeps up or has signed a dissent.
+    pub(super) fn lacks_unexplained(&self, target: &Chain) -> Option<BlockId> {
+        let has_dissented = self.dissents().any(|block| target.contains(block));
+        let tip = self.tip.as_ref().filter(|_| self.pace != Standing::Current && !has_dissented)?;
+        let fork = target.fork_point(tip).map_or(target.root_height(), Chain::height);
+        target.ancestor(fork + 1).map(Chain::id)
+    }
+
     /// Whether it keeps up with the target. `reference` is the highest block on it that another
     /// provider has signed and this node has applied.
     pub(super) fn measure_pace(
@@ -230,7 +251,6 @@ impl Watch {
             }
         }
         let stuck = self.lacking.is_some_and(|(since, _)| alarm.reached(now, since + SILENCE));
-        // Mere slowness costs no vote, or the quickest provider would decide alone on an invalid block.
         if stuck { Standing::Late } else { Standing::Current }
     }
 }

@@ -164,6 +164,7 @@ impl Machine {
         let mut peer = Peer::new(self.out.now, kind, address, Origin::own(id.0));
         (peer.dialled, peer.errand, peer.phase) = (Some(target), errand, Phase::Dialling);
         peer.nonce = hello.as_ref().and_then(|hello| Some((hello.nonce?, self.out.now)));
+        peer.inquiry = hello.as_ref().and_then(|hello| hello.inquiry);
         peer.reach = match target {
             Target::Punched { .. } => Reach::Punched,
             _ => Reach::Direct,
@@ -333,8 +334,8 @@ impl Machine {
             self.alarms.review.ring();
             self.dialler.on_closed(id, &peer);
         }
-        if let Some(provider) = peer.provider().filter(|_| peer.nonce.is_some()) {
-            self.check.on_visit_failed(provider);
+        if let Some((provider, (_, asked_at))) = peer.provider().zip(peer.nonce) {
+            self.check.on_visit_failed(self.out.now, provider, asked_at);
         }
         self.headers.on_closed(&peer.headers);
         if peer.supplies() {

@@ -23,7 +23,14 @@ impl Machine {
     pub(crate) fn hello(&mut self, target: Target, errand: Errand) -> Hello {
         let join = errand.joins();
         let asks_nonce = join && matches!(target, Target::Provider(_));
+        let inquiry = match target {
+            Target::Provider(provider) if join && self.signer.is_none() => {
+                self.check.roster[provider].inquiry.question()
+            }
+            _ => None,
+        };
         Hello {
+            inquiry,
             version: VERSION,
             network: self.rules.network,
             roster_number: self.rules.roster_number,
@@ -81,6 +88,9 @@ impl Machine {
         let admission =
             if hello.join { self.admit(id, seen, hello.needy) } else { Admission::Visitor };
         let fresh = hello.nonce.and_then(|nonce| self.sign(|it, cx| it.sign_nonce(cx, nonce))?);
+        let dissents = hello.inquiry.zip(fresh.as_ref()).is_some_and(|(block, fresh)| {
+            !self.tree.find(fresh.claim.block).is_some_and(|signed| signed.contains(block))
+        });
         let wants_referrals = hello.join && kind != Kind::Provider;
         let referrals =
             match wants_referrals && (self.signer.is_some() || admission == Admission::Visitor) {
@@ -90,7 +100,7 @@ impl Machine {
         let roster_number = self.rules.roster_number;
         let is_probed = self.signer.is_none() && hello.provider.is_some();
         let runs = is_probed.then(|| self.stocker.held().limited(MAX_LISTED_RANGES));
-        let welcome = Welcome { roster_number, admission, fresh, referrals, seen, runs };
+        let welcome = Welcome { roster_number, admission, fresh, referrals, seen, runs, dissents };
         self.out.send(id, Message::Welcome(Box::new(welcome)));
 
         if admission == Admission::Visitor {
@@ -178,6 +188,7 @@ impl Machine {
     fn on_welcome(&mut self, id: PeerId, welcome: Welcome) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let (nonce, provider, errand) = (peer.nonce.take(), peer.provider(), peer.errand);
+        let inquiry = peer.inquiry.take();
         peer.other_roster = welcome.roster_number != self.rules.roster_number;
         peer.phase = Phase::Visitor;
         peer.last_message_at = self.out.now;
@@ -228,7 +239,15 @@ impl Machine {
             self.dialler.on_visit_served(provider);
         }
         if let (Some(provider), Some(nonce), Some(fresh)) = (provider, nonce, welcome.fresh) {
-            self.on_fresh_statement(id, provider, nonce, fresh);
+            let signed = fresh.claim.block;
+            if self.on_fresh_statement(id, provider, nonce, fresh)
+                && let Some(lacked) = inquiry
+            {
+                self.check.on_inquiry_answered(provider, lacked, signed, welcome.dissents);
+                // With the headers it can follow the branch, or dissent for every node to hear.
+                let known = self.tree.find(signed).unwrap_or(self.check.shown());
+                self.send_if_open(id, self.tip_message(known));
+            }
         }
     }
 

@@ -3,6 +3,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use kestrel_chain::BlockId;
+
 use super::dialler::{Lineage, Need};
 use super::feeds::PeerFeed;
 use crate::limits::{GREETING_TIMEOUT, VISIT_LINGER, VISITOR_IDLE};
@@ -88,6 +90,8 @@ pub(crate) struct Peer {
     pub was_needy: bool,
     /// The nonce that it owes an answer to, and when that was sent.
     pub nonce: Option<(Nonce, Duration)>,
+    /// The block that it was asked about with that nonce.
+    pub inquiry: Option<BlockId>,
     /// It has a newer or an older roster, so a statement of its that fails is no fault.
     pub other_roster: bool,
     pub asked_for_peers: bool,
@@ -127,6 +131,7 @@ impl Peer {
             said: Profile::default(),
             was_needy: false,
             nonce: None,
+            inquiry: None,
             other_roster: false,
             asked_for_peers: false,
             allowance: Allowance::default(),

@@ -33,18 +33,20 @@ impl Machine {
         }
     }
 
+    /// Returns whether the statement answers the nonce.
     pub(crate) fn on_fresh_statement(
         &mut self,
         from: PeerId,
         provider: ProviderId,
         (nonce, asked_at): (Nonce, Duration),
         statement: Statement,
-    ) {
+    ) -> bool {
         let claim = &statement.claim;
         if (claim.provider, claim.nonce) != (provider, Some(nonce))
             || !self.verifier.is_signed(&self.rules, &statement)
         {
-            return self.refuse_statement(from);
+            self.refuse_statement(from);
+            return false;
         }
         self.dialler.on_visit_served(provider);
         self.check.on_answer(self.out.now, asked_at, statement);
@@ -52,6 +54,7 @@ impl Machine {
             self.want_header(from, latest.claim.block);
         }
         self.act_on_check();
+        true
     }
 
     fn refuse_statement(&mut self, from: PeerId) {

@@ -34,6 +34,10 @@ pub struct Script {
     pub bad_bundles: bool,
     /// It neither answers nor sends, and its connections stay open.
     pub mute: bool,
+    /// Dials to it are refused, or it hangs up on them.
+    pub refuses: bool,
+    /// Asked about a block that it lacks, it dissents, as a real provider does.
+    pub stands_firm: bool,
     /// It has no place for the node.
     pub full: bool,
     /// It offers no blocks.
@@ -304,7 +308,9 @@ impl Bench {
         match output {
             Output::Dial { peer, target: Target::Provider(provider) } => {
                 let script = &self.providers[usize::from(provider)];
-                if !script.mute {
+                if script.refuses {
+                    self.inputs.push_back(Input::Closed { peer });
+                } else if !script.mute {
                     self.dials.push((self.now + script.dial_takes, peer, provider));
                 }
             }
@@ -348,6 +354,8 @@ impl Bench {
             Message::Hello(hello) => {
                 let fresh = hello.nonce.map(|nonce| self.sign(provider, Some(nonce)));
                 let welcome = Welcome {
+                    dissents: script.stands_firm
+                        && hello.inquiry.is_some_and(|block| !tip.contains(block)),
                     runs: None,
                     seen: seen(),
                     roster_number: 0,

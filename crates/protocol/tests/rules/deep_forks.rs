@@ -193,6 +193,7 @@ impl Fleet {
                 let fresh = hello.nonce.map(|nonce| self.sign(provider, Some(nonce)));
                 let (admission, referrals) = (Admission::Needed, Vec::new());
                 let welcome = Welcome {
+                    dissents: false,
                     runs: None,
                     roster_number: 0,
                     admission,

@@ -127,6 +127,7 @@ fn visits_to_a_provider_that_sheds(seconds: u64) -> Vec<Duration> {
                     let (admission, fresh) =
                         (Admission::Visitor, Some(claim.sign(&NETWORK, &key(0))));
                     let welcome = Welcome {
+                        dissents: false,
                         runs: None,
                         roster_number: 0,
                         admission,

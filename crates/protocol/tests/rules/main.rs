@@ -18,6 +18,7 @@ mod shares;
 mod signing;
 mod stocking;
 mod swarm;
+mod votes;
 mod world;
 
 use std::sync::Arc;

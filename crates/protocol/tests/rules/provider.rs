@@ -33,6 +33,8 @@ pub struct Provider {
     held_up: Option<Vec<Done>>,
     visitors: u64,
     answer: Option<Statement>,
+    /// What its last `Welcome` said to an inquiry.
+    pub has_dissented: bool,
     /// What it has sent its member.
     pub told: Vec<Brief>,
     /// The annex of each of those.
@@ -78,6 +80,7 @@ impl Provider {
             held_up: None,
             visitors: 0,
             answer: None,
+            has_dissented: false,
             told: Vec::new(),
             annexes: Vec::new(),
             sent: Vec::new(),
@@ -242,7 +245,9 @@ impl Provider {
                 return Some(Message::Bundle { block, part: 0, parts: 1, bytes: "true".into() });
             }
             Message::Hello(_) => return Some(welcome(Admission::Visitor, Vec::new())),
-            Message::Welcome(welcome) => self.answer = welcome.fresh,
+            Message::Welcome(welcome) => {
+                (self.answer, self.has_dissented) = (welcome.fresh, welcome.dissents)
+            }
             Message::Statements(told) => {
                 self.told.push(self.read(&told[0].claim));
                 self.annexes.push(told[0].claim.annex);

@@ -153,26 +153,30 @@ fn thirteen_such_liars_hold_a_node_back_for_a_bounded_time() {
 }
 
 #[test]
-fn providers_that_vanish_hold_back_one_block_for_one_round() {
-    let mut bench = after_eleven_vanish();
-    bench.reach(0..3, "a2");
-    bench.wait(9);
-    assert_eq!(bench.shows(), Ok("a1"));
-    bench.wait(1);
-    assert_eq!((bench.shows(), bench.standing(3)), (Ok("a2"), Standing::Silent));
-    for tip in ["a3", "a4"] {
-        bench.reach(0..3, tip);
-        assert_eq!(bench.shows(), Ok(tip));
-        bench.wait(60);
+fn providers_that_vanish_hold_each_block_back_for_one_round_and_no_longer() {
+    for waited in [0, 25] {
+        let mut bench = after_eleven_vanish();
+        bench.wait(waited);
+        for (parent, tip) in [("a1", "a2"), ("a2", "a3"), ("a3", "a4")] {
+            bench.reach(0..3, tip);
+            bench.wait(9);
+            assert_eq!(bench.shows(), Ok(parent));
+            bench.wait(1);
+            assert_eq!((bench.shows(), bench.standing(3)), (Ok(tip), Standing::Silent));
+            bench.wait(60);
+        }
     }
 }
 
 #[test]
-fn providers_that_vanish_between_blocks_hold_none_back() {
+fn absent_providers_that_refuse_the_call_hold_no_block_back() {
     let mut bench = after_eleven_vanish();
+    bench.change(3..14, |script| script.refuses = true);
     bench.wait(25);
-    bench.reach(0..3, "a2");
-    assert_eq!(bench.shows(), Ok("a2"));
+    for tip in ["a2", "a3", "a9"] {
+        bench.reach(0..3, tip);
+        assert_eq!(bench.shows(), Ok(tip));
+    }
 }
 
 #[test]
@@ -317,21 +321,22 @@ fn headers_lost_in_the_nodes_own_outage_cost_no_provider_its_say() {
 }
 
 #[test]
-fn a_provider_that_gossips_and_answers_no_nonce_does_not_bring_the_vanished_back_at_each_block() {
+fn a_provider_that_gossips_and_answers_no_nonce_adds_nothing_to_the_round_for_the_vanished() {
     let mut bench = Bench::new(14);
     bench.heartbeat = HEARTBEAT / 2;
     bench.providers[2..].iter_mut().for_each(|script| script.mute = true);
     bench.wait(60);
-    let mut delayed = 0;
     for height in 2..10 {
         let tip = format!("a{height}");
-        let word = Arc::new(bench.sign(2, None));
-        bench.relay(1, Message::Statements(vec![word]));
         bench.reach(0..2, &tip);
-        delayed += u32::from(bench.shows() != Ok(&tip));
-        bench.wait(63);
+        for _ in 0..10 {
+            let word = Arc::new(bench.sign(2, None));
+            bench.relay(1, Message::Statements(vec![word]));
+            bench.wait(1);
+        }
+        assert_eq!(bench.shows(), Ok(&*tip));
+        bench.wait(53);
     }
-    assert!(delayed <= 1, "{delayed} of 8 blocks waited for a round");
 }
 
 #[test]

@@ -224,6 +224,7 @@ impl Leaf {
                     Claim { provider: 0, block, ledger, time_ms, dissents, nonce, annex: None };
                 let fresh = nonce.map(|_| claim.sign(&NETWORK, &key(0)));
                 let welcome = Welcome {
+                    dissents: false,
                     runs: None,
                     roster_number: 0,
                     admission,

@@ -37,8 +37,15 @@ pub fn at(elapsed: Duration) -> Now {
 
 /// A host's answer to a `Hello` that had no nonce, or that it declines to sign.
 pub fn welcome(admission: Admission, referrals: Vec<SocketAddr>) -> Message {
-    let welcome =
-        Welcome { runs: None, roster_number: 0, admission, fresh: None, referrals, seen: seen() };
+    let welcome = Welcome {
+        dissents: false,
+        runs: None,
+        roster_number: 0,
+        admission,
+        fresh: None,
+        referrals,
+        seen: seen(),
+    };
     Message::Welcome(Box::new(welcome))
 }
 

@@ -247,6 +247,7 @@ impl Composer<'_> {
             profile: self.profile(),
             needy: self.pick(&[None, None, Some(0), Some(u8::MAX)]),
             provider: self.pick(&[None, None, Some(0), Some(u8::MAX)]),
+            inquiry: self.maybe(Self::block),
         }
     }
 
@@ -267,6 +268,7 @@ impl Composer<'_> {
             referrals: self.several(0, 5, Self::address),
             seen: self.address(),
             runs: self.maybe(Self::runs),
+            dissents: self.style.random(),
         }
     }
 

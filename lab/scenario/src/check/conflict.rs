@@ -12,10 +12,8 @@ use crate::{Lie, Millis, Reply, State};
 /// A provider that is told to lie may have signed one more honest statement within this time.
 pub(super) const ONSET_MS: Millis = 1_000;
 
-/// How long a node waits for a provider that it has asked. It then stops waiting for that provider.
-pub(super) const ANSWER_MS: u32 = 7_000;
-/// A node tries such a provider again at least every 30 s, and the rest allows for the visit.
-pub(super) const REDIAL_MS: Millis = 35_000;
+/// A node that holds back its messages for this long gets no answer within a round.
+const ANSWER_MS: u32 = 7_000;
 /// A node that gets its voice back may still decide without the others for this long.
 const UNGAGGED_MS: Millis = 1_500;
 
@@ -58,16 +56,10 @@ pub(super) fn check_shown(
     if let Some(invalid) = block.tainted_by.map(|invalid| &tree[invalid]) {
         // A node takes what it has heard along when it changes sides.
         let backed = outlook.invalid_backed_until.max(node.left_backers);
-        // Only a node that a partition kept from a provider may have stopped awaiting it.
-        let backed_among_awaited = (outlook.awaited_backed_until.max(node.left_awaited_backers))
-            .min(roster.unawaited_by(&node.route));
-        let backed = backed.max(backed_among_awaited) >= Some(invalid.published);
+        let backed = backed >= Some(invalid.published);
         let was_gagged =
             node.shown_gagged == Some(shown) && was_gagged_within(node, SILENCE_MS, now);
-        let lacked_majority =
-            outlook.honest_minority_until.max(node.left_honest_minority) >= Some(invalid.published);
-        let is_overruled = invalid.overpowering && lacked_majority || invalid.unrivalled;
-        if !is_overruled && !backed && !was_gagged {
+        if !invalid.unrivalled && !backed && !was_gagged {
             return Err(format!("confirms block {height} on the invalid block {}", invalid.hash));
         }
     }

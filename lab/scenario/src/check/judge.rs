@@ -143,26 +143,16 @@ impl<'a> Judge<'a> {
         node.changed = now;
         node.steady = false;
         if node.condition.side != before.side {
-            let stayed = now - std::mem::replace(&mut node.moved, now);
-            node.route.move_to(node.condition.side, now);
+            node.moved = now;
             if node.may_pass_on_statements() {
                 self.roster.carry(before.side, node.condition.side, now);
             }
             let left = self.roster.outlook(before.side);
-            // After a long stay the node no longer awaits the providers that it could not reach.
-            let unawaited =
-                if stayed >= conflict::ANSWER_MS.into() { conflict::REDIAL_MS } else { 0 };
-            let backed = left.awaited_backed_until.map(|until| until.min(now + unawaited));
-            node.left_awaited_backers = node.left_awaited_backers.max(backed);
             let backed = left.invalid_backed_until.map(|until| until.min(now));
             node.left_backers = node.left_backers.max(backed);
-            node.left_honest_minority = node
-                .left_honest_minority
-                .max(left.honest_minority_until.map(|until| until.min(now)));
         }
         if node.condition.power == Power::Off {
-            (node.left_backers, node.left_awaited_backers) = (None, None);
-            node.left_honest_minority = None;
+            node.left_backers = None;
         }
         if before.lies().iter().any(|lie| matches!(lie, Lie::Silent | Lie::Slow { .. })) {
             node.unmuted = now;

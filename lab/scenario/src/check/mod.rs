@@ -15,7 +15,6 @@ mod purchases;
 mod receipts;
 mod recovery;
 mod roster;
-mod route;
 mod tree;
 mod wallet;
 

@@ -1,6 +1,5 @@
 //! What the checker remembers about one node.
 
-use super::route::Route;
 use super::{
     books::Orders,
     condition::{Condition, Power},
@@ -35,11 +34,6 @@ pub(super) struct Node {
     /// The last moment at which invalid blocks had their backing on a side that it has left
     /// since it started.
     pub left_backers: Option<Millis>,
-    /// The same among the providers that it awaited there, and until it must have found the rest.
-    pub left_awaited_backers: Option<Millis>,
-    /// The last moment at which at most half of the roster was honest on a side that it has left.
-    pub left_honest_minority: Option<Millis>,
-    pub route: Route,
     /// When it last started, or woke from a freeze long enough for it to notice.
     pub returned: Millis,
     /// The most that its wall clock has been set back. A block may look that much younger to it.
@@ -89,9 +83,6 @@ impl Node {
             gagged_until: None,
             shown_gagged: None,
             left_backers: None,
-            left_awaited_backers: None,
-            left_honest_minority: None,
-            route: Route::default(),
             returned: 0,
             slowest_clock: 0,
             state: None,

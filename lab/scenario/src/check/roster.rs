@@ -3,16 +3,9 @@
 use std::collections::BTreeMap;
 
 use super::condition::{Condition, Power};
-use super::conflict::{ANSWER_MS, ONSET_MS, REDIAL_MS};
+use super::conflict::ONSET_MS;
 use super::freshness::{NEWS_MS, SILENCE_MS};
-use super::route::Route;
 use crate::{HostEvent, Lie, Millis};
-
-/// How long nodes hold a first proven lie against a provider. Each further one doubles the term.
-const FIRST_BLAME_MS: Millis = 60_000;
-const LONGEST_BLAME_MS: Millis = 600_000;
-/// The least time between two blames of one provider by one node.
-const PAROLE_MS: Millis = 15_000;
 
 /// Each time is when the statement last became true; `None` if it is false now.
 #[derive(Clone, Copy, Debug, Default)]
@@ -25,12 +18,8 @@ pub(super) struct Outlook {
     pub deserted_since: Option<Millis>,
     /// Every provider that can be heard signs a wrong ledger hash.
     pub unsettled_since: Option<Millis>,
-    /// The last moment at which as many of them backed invalid blocks as were honest and unblamed.
+    /// The last moment at which more of them backed invalid blocks than were honest.
     pub invalid_backed_until: Option<Millis>,
-    /// The same, leaving out the honest ones that have only just come back from a partition.
-    pub awaited_backed_until: Option<Millis>,
-    /// The last moment at which the honest and unblamed ones were at most half of the roster.
-    pub honest_minority_until: Option<Millis>,
     /// One of them backs invalid blocks, or its last word for them still stands.
     pub has_backer: bool,
 }
@@ -38,15 +27,8 @@ pub(super) struct Outlook {
 pub(super) struct Roster {
     /// Each provider, with the time of its last change.
     providers: Vec<(Condition, Millis)>,
-    /// For each that has told a lie which proves it a liar, the most blames that it can have earned.
-    blames: BTreeMap<usize, u64>,
-    /// For each that nodes may still blame, or not yet have heard since its return, when that ends.
+    /// For each that has just started, when nodes must have heard it.
     voiceless_until: BTreeMap<usize, Millis>,
-    routes: Vec<Route>,
-    /// When each last left a side.
-    left_at: BTreeMap<(usize, u8), Millis>,
-    /// For each that was away for long enough to miss a deadline, when nodes must have found it again.
-    unawaited_until: BTreeMap<usize, Millis>,
     /// For each that has stopped backing invalid blocks to a side, how long its last word stands there.
     backing_until: BTreeMap<(usize, u8), Millis>,
     sides: BTreeMap<u8, Outlook>,
@@ -55,18 +37,8 @@ pub(super) struct Roster {
 impl Roster {
     pub fn new(count: usize) -> Self {
         let providers = vec![(Condition::new(Power::On), 0); count];
-        let (blames, voiceless_until, backing_until, sides) = Default::default();
-        let (left_at, unawaited_until) = Default::default();
-        let mut roster = Roster {
-            providers,
-            blames,
-            voiceless_until,
-            routes: vec![Route::default(); count],
-            left_at,
-            unawaited_until,
-            backing_until,
-            sides,
-        };
+        let (voiceless_until, backing_until, sides) = Default::default();
+        let mut roster = Roster { providers, voiceless_until, backing_until, sides };
         // The providers have all been honest and in reach since before time zero.
         roster.sides.insert(0, Outlook::default());
         roster.review(0, 0);
@@ -78,26 +50,10 @@ impl Roster {
         let before = condition.clone();
         condition.apply(event);
         if *condition != before {
-            let lasted = at.saturating_sub(std::mem::replace(changed, at));
-            if before.lies().iter().any(is_provable) {
-                // One as the lie begins, one after each parole, and one for proof that comes late.
-                let blames = self.blames.entry(provider as usize).or_default();
-                *blames += 2 + lasted / PAROLE_MS;
-                let term = (FIRST_BLAME_MS << (*blames - 1).min(12)).min(LONGEST_BLAME_MS);
-                self.voiceless_until.insert(provider as usize, at + term);
-            }
-            if before.power != Power::On && condition.power == Power::On {
-                let until = self.voiceless_until.entry(provider as usize).or_default();
-                *until = (at + NEWS_MS).max(*until);
-            }
+            *changed = at;
             let (index, side) = (provider as usize, condition.side);
-            if side != before.side {
-                self.routes[index].move_to(side, at);
-                self.left_at.insert((index, before.side), at);
-                let left_at = self.left_at.get(&(index, side)).copied().unwrap_or(0);
-                if at >= left_at + Millis::from(ANSWER_MS) {
-                    self.unawaited_until.insert(index, at + REDIAL_MS);
-                }
+            if before.power != Power::On && condition.power == Power::On {
+                self.voiceless_until.insert(index, at + NEWS_MS);
             }
             if backs_invalid_blocks(&before) {
                 let retracts = condition.is_sound() && side == before.side;
@@ -141,8 +97,6 @@ impl Roster {
     /// Gives back the voices, and ends the backing, whose time is up.
     pub fn advance(&mut self, now: Millis) {
         let restored = self.voiceless_until.extract_if(.., |_, until| *until <= now);
-        let restored =
-            restored.chain(self.unawaited_until.extract_if(.., |_, until| *until <= now));
         let expired = self.backing_until.extract_if(.., |_, until| *until <= now);
         let mut lapsed: Vec<_> = (restored.map(|(index, at)| (at, self.providers[index].0.side)))
             .chain(expired.map(|((_, side), at)| (at, side)))
@@ -165,18 +119,8 @@ impl Roster {
     }
 
     pub fn outlook(&self, side: u8) -> Outlook {
-        let never_visited = Outlook {
-            deserted_since: Some(0),
-            honest_minority_until: Some(Millis::MAX),
-            ..Outlook::default()
-        };
+        let never_visited = Outlook { deserted_since: Some(0), ..Outlook::default() };
         self.sides.get(&side).copied().unwrap_or(never_visited)
-    }
-
-    /// Until when a node may not be awaiting some provider that a partition kept from it.
-    pub fn unawaited_by(&self, node: &Route) -> Option<Millis> {
-        let reunions = self.routes.iter().map(|route| route.last_reunion(node, ANSWER_MS.into()));
-        reunions.flatten().max().map(|at| at + REDIAL_MS)
     }
 
     pub fn most_dissent_falsely(&self) -> bool {
@@ -205,7 +149,7 @@ impl Roster {
         let before = self.outlook(side);
         let deserted = heard().next().is_none();
         let unsettled = !deserted && heard().all(|(p, _)| p.tells_everyone(Lie::WrongLedgerHash));
-        let (mut backers, mut voices, mut awaited) = (0, 0, 0);
+        let (mut backers, mut voices) = (0, 0);
         for (index, (provider, _)) in self.providers.iter().enumerate() {
             let here = provider.side == side;
             if (here && backs_invalid_blocks(provider))
@@ -214,21 +158,14 @@ impl Roster {
                 backers += 1;
             } else if here && provider.is_sound() && !self.voiceless_until.contains_key(&index) {
                 voices += 1;
-                awaited += usize::from(!self.unawaited_until.contains_key(&index));
             }
         }
-        let outvote = |honest| backers > 0 && backers >= honest;
         let outlook = Outlook {
             honest_since: earliest(Condition::is_sound),
             informed_since: earliest(tells_the_tip),
             deserted_since: still(before.deserted_since, deserted),
             unsettled_since: still(before.unsettled_since, unsettled),
-            invalid_backed_until: lasts(before.invalid_backed_until, outvote(voices)),
-            awaited_backed_until: lasts(before.awaited_backed_until, outvote(awaited)),
-            honest_minority_until: lasts(
-                before.honest_minority_until,
-                2 * voices <= self.providers.len(),
-            ),
+            invalid_backed_until: lasts(before.invalid_backed_until, backers > voices),
             has_backer: backers > 0,
         };
         self.sides.insert(side, outlook);

@@ -6,9 +6,7 @@ use crate::{Block, Hash, Millis};
 
 /// A node may trail the best chain by this many blocks, counted from the fork point.
 const MAX_LAG_BLOCKS: u32 = 2;
-/// An invalid branch overrules a minority once this many of its blocks outweigh the best chain.
-const OVERPOWERING_LEAD_BLOCKS: u32 = 6;
-/// It overrules a majority once, over this many blocks of conflict, it has gained more than this
+/// An invalid branch overrules its dissenters once, over this many blocks of conflict, it has gained more than this
 /// many times the work that the best chain has.
 const DEAD_CHAIN_BLOCKS: usize = 100;
 const DEAD_CHAIN_RATIO: u128 = 20;
@@ -24,8 +22,6 @@ pub(super) struct Known {
     parent: Option<BlockRef>,
     /// The first invalid block among this one and its ancestors.
     pub tainted_by: Option<BlockRef>,
-    /// Whether this block is invalid and its branch has led by [`OVERPOWERING_LEAD_BLOCKS`].
-    pub overpowering: bool,
     /// Whether this block is invalid and the best chain has been dead beside its branch.
     pub unrivalled: bool,
 }
@@ -69,14 +65,12 @@ impl Tree {
             total_work,
             parent,
             tainted_by,
-            overpowering: false,
             unrivalled: false,
         });
         block.swaps.iter().for_each(|&txid| self.swaps.entry(txid).or_default().push(this));
 
         if let Some(invalid) = tainted_by {
             self.most_invalid_work = self.most_invalid_work.max(total_work);
-            self.blocks[invalid].overpowering |= self.leads_by(this, OVERPOWERING_LEAD_BLOCKS);
             if self.leads_by(this, MAX_LAG_BLOCKS + 1) {
                 self.blocks[invalid].unrivalled |= self.count_conflict(block.work.max(1).into());
             }

@@ -203,14 +203,17 @@ fn an_invalid_block_is_shown_only_where_the_manual_admits_it() {
 }
 
 #[test]
-fn a_lead_of_six_excuses_a_node_only_while_at_most_half_of_the_roster_is_honest() {
-    let shown = |stage: Stage, tip| {
-        stage.at(60.0).mine_with(TIP, tip, |block| block.valid = false).shows(tip)
+fn neither_a_tie_nor_a_long_lead_excuses_an_invalid_block() {
+    let shown = |backers, tip| {
+        let last_is_down = Stage::new().step(Action::Host(Host::Provider(2), Kill {}), None);
+        let stage = last_is_down.liars(backers, Lie::InvalidBlocks).at(60.0);
+        stage.mine_with(TIP, tip, |block| block.valid = false).shows(tip)
     };
-    let two_down = || Stage::new().providers(2, Kill {});
-    shown(two_down(), ('x', 105)).breaks(Conflict, "invalid block");
-    shown(two_down(), ('x', 106)).passes();
-    shown(two_down().at(1.0).providers(1, Start {}), ('x', 106)).breaks(Conflict, "invalid block");
+    for tip in [('x', 101), ('x', 150)] {
+        shown(0, tip).breaks(Conflict, "invalid block");
+        shown(1, tip).breaks(Conflict, "invalid block");
+        shown(2, tip).passes();
+    }
 }
 
 #[test]
@@ -225,8 +228,7 @@ fn an_invalid_branch_never_beats_a_majority_whose_chain_gains_a_twentieth_of_the
 }
 
 #[test]
-fn providers_that_missed_a_deadline_count_against_an_invalid_block_once_a_node_must_have_redialled()
-{
+fn providers_count_against_an_invalid_block_as_soon_as_they_are_back_in_reach() {
     let backer = |event| Action::Host(Host::Provider(2), event);
     let backing = Lying { lies: vec![Lie::InvalidBlocks], toward: 1.0, together: true, plot: 0 };
     let start = || Stage::new().step(backer(HostEvent::Lie(backing.clone())), None).at(1.0);
@@ -243,7 +245,7 @@ fn providers_that_missed_a_deadline_count_against_an_invalid_block_once_a_node_m
             stage.mine_with(TIP, ('x', 101), |block| block.valid = false).shows(('x', 101))
         };
         shown(7.9, 8.0).breaks(Conflict, "invalid block");
-        shown(8.0, 42.9).passes();
+        shown(8.0, 8.1).breaks(Conflict, "invalid block");
         shown(8.0, 43.1).breaks(Conflict, "invalid block");
     }
 }
@@ -266,28 +268,24 @@ fn an_invalid_branchs_lead_is_counted_in_work_and_not_in_height() {
         let stage = stage.providers(2, Kill {}).at(5.0);
         stage.mine_with(parent, tip, |block| block.valid = false).shows(tip)
     };
-    // Seven blocks higher than the best chain, but only five of them outweigh it.
-    shown(heavy(), TIP, ('x', 108)).breaks(Conflict, "invalid block");
-    shown(heavy(), TIP, ('x', 109)).passes();
+    // It has been 3 blocks higher for 100 blocks, but has led by 3 for only 99.
+    shown(heavy(), TIP, ('x', 204)).breaks(Conflict, "invalid block");
+    shown(heavy(), TIP, ('x', 205)).passes();
     // A taller chain of equal work takes nothing from the lead.
     let tied = || heavy().mine(TIP, ('b', 103));
-    shown(tied(), ('a', 101), ('x', 106)).breaks(Conflict, "invalid block");
-    shown(tied(), ('a', 101), ('x', 107)).passes();
+    shown(tied(), ('a', 101), ('x', 202)).breaks(Conflict, "invalid block");
+    shown(tied(), ('a', 101), ('x', 203)).passes();
 }
 
 #[test]
-fn a_repaired_provider_counts_against_an_invalid_block_once_its_blame_must_have_lapsed() {
+fn a_repaired_provider_counts_against_an_invalid_block_at_once() {
     let shown = |lied_until, mined_at| {
         let repaired = Stage::new().liars(3, Lie::Omit).at(lied_until).providers(3, Honest {});
         let stage = repaired.liars(1, Lie::InvalidBlocks).at(mined_at);
         stage.mine_with(TIP, ('x', 101), |block| block.valid = false).shows(('x', 101))
     };
-    shown(5.0, 120.0).passes();
-    shown(5.0, 130.0).breaks(Conflict, "invalid block");
-    shown(20.0, 250.0).passes();
-    shown(20.0, 270.0).breaks(Conflict, "invalid block");
-    shown(200.0, 790.0).passes();
-    shown(200.0, 810.0).breaks(Conflict, "invalid block");
+    shown(5.0, 5.1).breaks(Conflict, "invalid block");
+    shown(200.0, 200.1).breaks(Conflict, "invalid block");
 }
 
 #[test]
@@ -383,13 +381,14 @@ fn a_node_that_changes_sides_brings_only_the_true_ledger_hashes_that_it_could_ha
 fn a_running_provider_that_changes_sides_brings_the_word_of_the_backers_that_it_left() {
     let cross =
         |stage: Stage, p| stage.step(Action::Host(Host::Provider(p), Partition { side: 1 }), None);
-    let apart = || Stage::new().node(Partition { side: 1 }).liars(1, Lie::InvalidBlocks).at(1.0);
+    let apart = || Stage::new().node(Partition { side: 1 }).liars(2, Lie::InvalidBlocks).at(1.0);
     let shown = |stage: Stage, at| {
         stage.at(at).mine_with(TIP, ('x', 101), |block| block.valid = false).shows(('x', 101))
     };
     shown(cross(apart(), 2), 1.9).passes();
     shown(cross(apart(), 2), 2.1).breaks(Conflict, "invalid block");
-    shown(cross(cross(apart(), 2), 1), 1.5).breaks(Conflict, "invalid block");
+    let tied = Stage::new().node(Partition { side: 1 }).liars(1, Lie::InvalidBlocks).at(1.0);
+    shown(cross(tied, 2), 1.5).breaks(Conflict, "invalid block");
     let off = apart().step(Action::Host(Host::Provider(2), Kill {}), None);
     shown(cross(off, 2), 1.5).breaks(Conflict, "invalid block");
 }

@@ -34,7 +34,16 @@ fn quic(Contact { key, address }: Contact) -> Link {
 fn welcome(admission: Admission, referrals: &[SocketAddr], seen: SocketAddr) -> Message {
     let referrals = referrals.to_vec();
     Message::Welcome(
-        Welcome { runs: None, roster_number: 0, admission, fresh: None, referrals, seen }.into(),
+        Welcome {
+            dissents: false,
+            runs: None,
+            roster_number: 0,
+            admission,
+            fresh: None,
+            referrals,
+            seen,
+        }
+        .into(),
     )
 }
 
@@ -404,8 +413,15 @@ fn a_node_whose_port_is_mapped_too_late_for_the_first_call_asks_for_another() {
             annex: None,
         };
         let (fresh, referrals) = (Some(claim.sign(&NETWORK, &key(0))), [1, 2, 3].map(host).into());
-        let welcome =
-            Welcome { runs: None, roster_number: 0, admission, fresh, referrals, seen: seen() };
+        let welcome = Welcome {
+            dissents: false,
+            runs: None,
+            roster_number: 0,
+            admission,
+            fresh,
+            referrals,
+            seen: seen(),
+        };
         node.hear(first, Message::Welcome(welcome.into()));
         (1..=3).for_each(|relay| _ = node.join(Target::Relay(host(relay))));
         // While it was short of relays, it may have begun another visit to the provider.

@@ -1,0 +1,184 @@
+//! No timer, blame or earlier overruling takes an honest provider's vote against an invalid block.
+
+use kestrel_protocol::{Hello, Message, Reason, Standing};
+
+use crate::bench::Bench;
+use crate::provider::Provider;
+
+const CONFLICT: Result<&str, Reason> = Err(Reason::DisputedBranch);
+
+#[track_caller]
+fn assert_stays(bench: &mut Bench, seconds: u64, shown: Result<&str, Reason>) {
+    for second in 0..seconds {
+        assert_eq!(bench.shows(), shown, "after {second} s");
+        bench.wait(1);
+    }
+}
+
+#[test]
+fn providers_that_were_overruled_one_by_one_still_hold_back_a_lead_of_one() {
+    let mut bench = Bench::synced(3);
+    for (stalled, tip, next, later) in [(0, "a1", "a2", "a7"), (1, "a7", "a8", "a13")] {
+        bench.change(stalled..stalled + 1, |it| {
+            (it.tip, it.dissent) = (tip.into(), Some(next.into()))
+        });
+        (0..3).filter(|it| *it != stalled).for_each(|it| bench.reach(it..it + 1, later));
+        bench.change(0..3, |script| (script.tip, script.dissent) = (later.into(), None));
+        assert!(bench.machine.providers()[usize::from(stalled)].overruled);
+    }
+    bench.change(0..2, |script| script.dissent = Some("a14".into()));
+    bench.reach(2..3, "a14");
+    assert_stays(&mut bench, 120, Ok("a13"));
+    assert_eq!(bench.machine.stats().applied_height, 13);
+}
+
+/// Their statements name no dissent if they never saw the block, put it off as too far ahead of
+/// their clocks, or have no room left in their lists.
+#[test]
+fn providers_that_dissent_only_when_asked_keep_their_votes() {
+    for (tip, shown) in [("a2", Ok("a1")), ("a9", Err(Reason::AwaitingProviders))] {
+        let mut bench = Bench::synced(5);
+        bench.change(1..5, |script| script.stands_firm = true);
+        bench.reach(0..1, tip);
+        assert_stays(&mut bench, 120, shown);
+        let shows_the_block = |it: &Message| matches!(it, Message::Tip { tip: told, .. } if *told == bench.block(tip).id());
+        assert!(bench.sent.iter().filter(|it| shows_the_block(it)).count() > 5);
+    }
+}
+
+#[test]
+fn providers_that_are_heard_and_cannot_be_asked_keep_their_votes() {
+    let mut bench = Bench::synced(5);
+    bench.change(1..5, |script| script.refuses = true);
+    bench.reach(0..1, "a2");
+    assert_stays(&mut bench, 120, Ok("a1"));
+    assert_eq!(bench.standing(1), Standing::Late);
+}
+
+#[test]
+fn liars_that_only_withhold_their_votes_are_barred_like_dissenters() {
+    for refuses in [false, true] {
+        let mut bench = Bench::synced(14);
+        bench.fork("b", "a1", 110);
+        bench.change(1..14, |script| (script.stands_firm, script.refuses) = (true, refuses));
+        bench.reach(0..1, "b102");
+        assert_stays(&mut bench, 60, Err(Reason::AwaitingProviders));
+        bench.reach(0..1, "b103");
+        assert_eq!(bench.shows(), Ok("b103"));
+    }
+}
+
+#[test]
+fn a_provider_dissents_when_it_is_asked_about_a_block_that_its_tip_lacks() {
+    let mut provider = Provider::new();
+    provider.full_node_reaches("a3");
+    provider.blocks.fork("b", "a1", 1);
+    for (block, dissents) in [("a2", false), ("a3", false), ("a4", true), ("b2", true)] {
+        let inquiry = Some(provider.blocks[block].id());
+        provider.visit(Hello { nonce: Some([9; 16]), inquiry, ..Hello::default() });
+        assert_eq!(provider.has_dissented, dissents, "{block}");
+    }
+}
+
+#[test]
+fn providers_that_came_back_unnoticed_are_asked_before_a_minoritys_block_is_shown() {
+    let mut bench = Bench::synced(5);
+    bench.change(1..5, |script| (script.mute, script.is_unrelayed) = (true, true));
+    bench.wait(100);
+    bench.change(1..5, |script| (script.mute, script.stands_firm) = (false, true));
+    bench.reach(0..1, "a2");
+    assert_stays(&mut bench, 60, Ok("a1"));
+}
+
+#[test]
+fn repaired_providers_hold_a_block_back_while_they_are_still_blamed() {
+    for (tip, dissent, shown) in [("a3", None, Ok("a2")), ("a9", Some("a3"), CONFLICT)] {
+        let mut bench = Bench::synced(5);
+        bench.change(1..5, |script| (script.tip, script.wrong_ledger) = ("a2".into(), true));
+        bench.reach(0..1, "a2");
+        bench.change(1..5, |it| (it.wrong_ledger, it.dissent) = (false, dissent.map(Into::into)));
+        bench.reach(0..1, tip);
+        assert_stays(&mut bench, 30, shown);
+        assert_eq!(bench.standing(1), Standing::Blamed);
+    }
+}
+
+#[test]
+fn blamed_providers_carry_no_block() {
+    let mut bench = Bench::synced(5);
+    bench.change(0..3, |script| script.wrong_ledger = true);
+    assert_eq!(bench.standing(0), Standing::Blamed);
+    bench.change(0..4, |script| (script.tip, script.wrong_ledger) = ("a2".into(), false));
+    assert_stays(&mut bench, 30, Ok("a1"));
+}
+
+#[test]
+fn a_tie_of_backers_and_dissenters_is_a_conflict() {
+    for (roster, each) in [(2, 1), (14, 7), (14, 3)] {
+        let mut bench = Bench::synced(roster);
+        bench.change(2 * each..roster, |script| script.mute = true);
+        bench.wait(60);
+        bench.change(0..each, |script| script.dissent = Some("a2".into()));
+        bench.reach(each..2 * each, "a12");
+        assert_stays(&mut bench, 60, CONFLICT);
+    }
+}
+
+#[test]
+fn dissenters_that_are_most_of_those_in_reach_are_not_overruled() {
+    let mut bench = Bench::synced(14);
+    bench.change(5..14, |script| script.mute = true);
+    bench.wait(60);
+    bench.change(1..5, |script| script.dissent = Some("a2".into()));
+    bench.reach(0..1, "a12");
+    assert_stays(&mut bench, 60, CONFLICT);
+}
+
+#[test]
+fn a_majority_that_was_barred_in_an_outage_holds_back_a_short_lead_once_it_has_caught_up() {
+    let mut bench = Bench::synced(3);
+    bench.fork("b", "a1", 120);
+    bench.change(1..3, |script| script.dissent = Some("b2".into()));
+    bench.reach(0..1, "b110");
+    bench.wait(25);
+    assert_eq!(bench.shows(), Ok("b110"));
+    bench
+        .change(1..3, |script| (script.tip, script.dissent) = ("b110".into(), Some("b111".into())));
+    bench.reach(0..1, "b112");
+    assert_stays(&mut bench, 120, Ok("b110"));
+}
+
+#[test]
+fn silent_providers_do_not_vote_for_the_block_at_which_the_ledger_stood_at_the_start() {
+    let mut bench = Bench::synced(5);
+    bench.reach(0..2, "a3");
+    assert_eq!((bench.shows(), bench.machine.stats().applied_height), (Ok("a1"), 3));
+    bench.providers[4].mute = true;
+    bench.resume();
+    for _ in 0..30 {
+        bench.wait(1);
+        assert_ne!(bench.shows(), Ok("a3"));
+    }
+}
+
+/// `a2` stands for an invalid block. `journal/bugs/K11.md` says why no node can do this.
+#[test]
+#[should_panic(expected = "open bug K11")]
+fn backers_that_outnumber_the_honest_get_no_invalid_block_shown() {
+    let mut bench = Bench::synced(3);
+    bench.change(0..1, |script| script.dissent = Some("a2".into()));
+    bench.reach(1..3, "a4");
+    assert_ne!(bench.shows(), Ok("a4"), "open bug K11");
+}
+
+/// The same for `journal/bugs/K13.md`.
+#[test]
+#[should_panic(expected = "open bug K13")]
+fn an_honest_provider_that_signs_nothing_keeps_an_invalid_block_from_being_shown() {
+    let mut bench = Bench::synced(3);
+    bench.heartbeat = kestrel_protocol::limits::HEARTBEAT / 2;
+    bench.change(1..3, |script| script.mute = true);
+    bench.reach(0..1, "a2");
+    bench.wait(20);
+    assert_ne!(bench.shows(), Ok("a2"), "open bug K13");
+}
