@@ -6,7 +6,7 @@ use kestrel_market::api::{Fill, Order, Quote, RowKind, Side, Traded};
 use kestrel_wallet::Asset;
 use kestrel_wallet::api::{Activity, Advice, Info, Preview, Requote, Units};
 
-use super::order::{Consent, unit_price, unlocked, warnings};
+use super::order::{Consent, show_placed, unit_price, unlocked, warnings};
 use super::text;
 use crate::cli::Context;
 
@@ -92,7 +92,8 @@ impl Change {
         }
         let agreed = consent.review(preview, describe, |preview| &preview.advice)?;
         change.fills = agreed.and_then(|preview| preview.fills);
-        context.show(&client.order(&path, consent.key.as_deref(), &change)?, text::item)
+        show_placed(context, &client.order(&path, consent.key.as_deref(), &change)?, text::item);
+        Ok(())
     }
 }
 
@@ -163,7 +164,7 @@ impl Deal {
         order.dry_run = false;
         let traded: Traded =
             unlocked(&client, || client.order(&path, consent.key.as_deref(), &order))?;
-        context.show(&traded, |traded| self.describe(traded, "Signed"))?;
+        show_placed(context, &traded, |traded| self.describe(traded, "Signed"));
         ensure!(traded.tokens > Units(0), "no swap went through");
         Ok(())
     }
@@ -188,7 +189,8 @@ impl Deal {
             let shown = QuotePreview { quote: &quote, advice: &preview.advice };
             return context.show(&shown, |_| describe(&preview));
         }
-        if client.get::<Info>("/v1/wallet", &[])?.locked {
+        let Info { locked, held, .. } = client.get("/v1/wallet", &[])?;
+        if locked || held {
             bail!(
                 "a live quote needs the wallet to stay unlocked; run `kestrel wallet unlock` first"
             );
@@ -197,7 +199,8 @@ impl Deal {
             quote.fee_budget = preview.fee_budget;
         }
         let item: Activity = client.order(path, consent.key.as_deref(), &quote)?;
-        context.show(&item, text::item)
+        show_placed(context, &item, text::item);
+        Ok(())
     }
 
     fn verb(&self) -> &'static str {

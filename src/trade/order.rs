@@ -3,7 +3,7 @@
 use std::io::{IsTerminal, Write, stderr, stdin};
 
 use anyhow::{bail, ensure};
-use kestrel_wallet::api::{Activity, Advice, Info, Options, Preview, Unlock};
+use kestrel_wallet::api::{Activity, Advice, Info, Lock, Options, Preview, Unlock};
 use kestrel_wallet::{Asset, Error};
 use serde::Serialize;
 
@@ -43,12 +43,15 @@ impl Consent {
         if self.dry_run {
             return context.show(&preview?, describe);
         }
+        // An order with a key keeps to no preview, but `--yes` agrees to what it stops all the same.
+        options.agreed.stops = preview.as_ref().map_or(Vec::new(), |it| it.agreed.stops.clone());
         if let Some(preview) = self.review(preview, describe, |preview| &preview.advice)? {
             (options.fee_rate, options.agreed) = (Some(preview.fee_rate), preview.agreed);
         }
         let body = body(Options { dry_run: false, ..options });
         let place = || client.order::<Activity>(path, self.key.as_deref(), &body);
-        context.show(&unlocked(&client, place)?, text::item)
+        show_placed(context, &unlocked(&client, place)?, text::item);
+        Ok(())
     }
 
     /// Shows a preview, and gives it back once the trader has agreed. An order with a key may be a
@@ -89,20 +92,31 @@ pub fn is_refusal(error: &anyhow::Error, kind: &Error) -> bool {
     error.downcast_ref().is_some_and(|refusal: &ApiError| refusal.has_code(kind.code()))
 }
 
+/// Prints an order's outcome. The command succeeds even if it can't, or a script would order again.
+pub fn show_placed<T: Serialize>(context: &Context, placed: &T, text: impl FnOnce(&T) -> String) {
+    if let Err(error) = context.show(placed, text) {
+        let _ = writeln!(stderr(), "the order is placed; see `kestrel history` ({error:#})");
+    }
+}
+
 /// Makes a call that signs. A locked wallet is unlocked for just that call.
 pub fn unlocked<T>(client: &Client, call: impl Fn() -> anyhow::Result<T>) -> anyhow::Result<T> {
-    match call() {
-        Err(error) if is_refusal(&error, &Error::Locked) => {
-            let unlock =
-                Unlock { passphrase: secret::passphrase("Passphrase: ")?, seconds: Some(UNLOCK_S) };
-            client.post::<Info>("/v1/wallet/unlock", &unlock)?;
-            let result = call();
-            // The order's outcome matters more, and the timer locks the wallet anyway.
-            let _ = client.post::<Info>("/v1/wallet/lock", &());
-            result
+    // Another command may unlock the wallet meanwhile, and lock it again in the middle of this call.
+    let Info { locked, held, .. } = client.get("/v1/wallet", &[])?;
+    let unlocks_first = (locked && secret::is_passphrase_set()) || (held && secret::can_ask());
+    if !unlocks_first {
+        match call() {
+            Err(error) if is_refusal(&error, &Error::Locked) => {}
+            result => return result,
         }
-        result => result,
     }
+    let (passphrase, holder) = (secret::passphrase("Passphrase: ")?, Some(getrandom::u64()?));
+    let unlock = Unlock { passphrase, seconds: Some(UNLOCK_S), holder };
+    client.post::<Info>("/v1/wallet/unlock", &unlock)?;
+    let result = call();
+    // The order's outcome matters more, and the timer locks the wallet anyway.
+    let _ = client.post::<Info>("/v1/wallet/lock", &Lock { holder });
+    result
 }
 
 fn describe(preview: &Preview) -> String {

@@ -6,7 +6,6 @@ use std::path::Path;
 
 use anyhow::{Context as _, anyhow, bail, ensure};
 use kestrel_node::api::BACKUP_BYTES;
-use kestrel_wallet::Seed;
 use zeroize::Zeroizing;
 
 pub const PASSPHRASE_VARIABLE: &str = "KESTREL_PASSPHRASE";
@@ -23,7 +22,16 @@ pub fn passphrase(prompt: &str) -> anyhow::Result<Zeroizing<String>> {
     }
 }
 
-/// The same, or none for a seed that is not encrypted.
+pub fn is_passphrase_set() -> bool {
+    std::env::var(PASSPHRASE_VARIABLE).is_ok()
+}
+
+/// Whether [`passphrase`] has anywhere to get it from.
+pub fn can_ask() -> bool {
+    is_passphrase_set() || stdin().is_terminal()
+}
+
+/// The passphrase, or none for a seed that is not encrypted.
 pub fn passphrase_if(encrypted: bool, prompt: &str) -> anyhow::Result<Zeroizing<String>> {
     if encrypted { passphrase(prompt) } else { Ok(Zeroizing::default()) }
 }
@@ -42,22 +50,43 @@ pub fn hidden(prompt: &str) -> anyhow::Result<Zeroizing<String>> {
     Ok(rpassword::prompt_password(prompt).context("cannot read from the terminal")?.into())
 }
 
-/// A seed's words. They are often pasted as several lines, and any left unread would go to the shell.
+/// A seed's words, in any number of lines. No count ends them, since the first 12 of 24 words may be
+/// a seed too. An empty line does, unless it is in the middle of a paste.
 pub fn words(
     mut ask: impl FnMut(&str) -> anyhow::Result<Zeroizing<String>>,
+    is_pasting: impl Fn() -> bool,
 ) -> anyhow::Result<Zeroizing<String>> {
     let mut words = ask("The wallet's words: ")?;
-    if Seed::from_words(&words, "").is_ok() {
-        return Ok(words);
-    }
-    // Only an empty line ends it from here on, since the first 12 of 24 words may be a seed too.
     loop {
         let line = ask("More words, or nothing to end: ")?;
-        if line.trim().is_empty() {
+        if line.trim().is_empty() && !is_pasting() {
             return Ok(words);
         }
         words = [words.as_str(), &line].join("\n").into();
     }
+}
+
+/// Whether more has come from the terminal already, or comes faster than anyone types.
+#[cfg(unix)]
+pub fn is_pasting() -> bool {
+    use rustix::event::{PollFd, PollFlags, Timespec, poll};
+    use rustix::termios::{LocalModes, OptionalActions, tcgetattr, tcsetattr};
+
+    let terminal = stdin();
+    let Ok(usual) = tcgetattr(&terminal) else { return false };
+    // A last line with no line end shows only outside the terminal's line mode.
+    let mut by_byte = usual.clone();
+    by_byte.local_modes -= LocalModes::ICANON | LocalModes::ECHO;
+    let _ = tcsetattr(&terminal, OptionalActions::Now, &by_byte);
+    let pause = Timespec { tv_sec: 0, tv_nsec: 300_000_000 };
+    let ready = poll(&mut [PollFd::new(&terminal, PollFlags::IN)], Some(&pause));
+    let _ = tcsetattr(&terminal, OptionalActions::Now, &usual);
+    ready.is_ok_and(|count| count > 0)
+}
+
+#[cfg(not(unix))]
+pub fn is_pasting() -> bool {
+    false
 }
 
 /// How a new wallet's seed is kept.
@@ -110,13 +139,13 @@ mod tests {
     }
 
     #[test]
-    fn words_are_read_from_one_line_or_from_several_up_to_an_empty_one() {
-        let all = Seed::from_entropy([7; 16]).words();
-        let each: Vec<_> = all.split(' ').chain([""]).collect();
-        for lines in [vec![all.as_str()], each] {
-            let mut lines = lines.into_iter();
-            let read = words(|_| Ok(lines.next().unwrap().to_owned().into())).unwrap();
-            assert_eq!((read.replace('\n', " "), lines.next()), (all.to_string(), None));
+    fn words_are_read_up_to_an_empty_line_that_nothing_follows() {
+        let seed = "legal winner thank year wave sausage worth useful legal winner thank yellow";
+        for lines in [vec![seed, ""], vec![seed, "more", ""], vec![seed, "", "more", ""]] {
+            let rest = std::cell::RefCell::new(lines.iter());
+            let ask = |_: &str| Ok(rest.borrow_mut().next().unwrap().to_string().into());
+            let read = words(ask, || rest.borrow().len() > 0).unwrap();
+            assert_eq!(format!("{}\n", *read), lines.join("\n"));
         }
     }
 }

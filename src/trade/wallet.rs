@@ -1,6 +1,6 @@
 //! `kestrel wallet`: making, backing up and restoring the wallet, and its lock.
 
-use std::io::{IsTerminal, stdin};
+use std::io::{IsTerminal, Write, stdin, stdout};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use kestrel_node::api::StatusReply;
 use kestrel_wallet::api::{
     Backup, Create, Created, History, Info, Rescan, Restore, Reveal, Unlock,
 };
-use kestrel_wallet::{Error, backup, typed};
+use kestrel_wallet::{Error, Seed, backup, typed};
 use serde_json::json;
 use zeroize::Zeroizing;
 
@@ -21,6 +21,8 @@ use crate::cli::{BLOCKS_BAR, Client, Context, progress_bar};
 
 const POLL: Duration = Duration::from_millis(200);
 const FEWEST_WORDS: usize = 12;
+/// Commands leave a wallet locked from its first moment, however they end.
+const LOCKED: Option<u32> = Some(0);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -108,23 +110,24 @@ pub fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         Command::Extension(SearchArgs { from_height, waiting }) => {
             let (passphrase, extension) = (own_passphrase(&client)?, secret::extension()?);
             let body = json!({ "passphrase": passphrase, "extension": extension, "from_height": from_height });
-            client.post::<Info>("/v1/wallet/extension", &body)?;
-            await_restore(&waiting, &client)?
+            await_restore(client.post("/v1/wallet/extension", &body)?, &waiting, &client)?
         }
         Command::Info => client.get("/v1/wallet", &[])?,
-        Command::Unlock { seconds } => client
-            .post("/v1/wallet/unlock", &Unlock { passphrase: own_passphrase(&client)?, seconds })?,
+        Command::Unlock { seconds } => {
+            let unlock = Unlock { passphrase: own_passphrase(&client)?, seconds, holder: None };
+            client.post("/v1/wallet/unlock", &unlock)?
+        }
         Command::Lock => client.post("/v1/wallet/lock", &())?,
     };
     context.show(&info, describe)
 }
 
 fn create(protection: &Protection, client: &Client, context: &Context) -> anyhow::Result<()> {
-    require_no_wallet(client)?;
-    let create = Create { passphrase: protection.new_passphrase()?, kdf_memory_mib: None };
-    let created: Created = client.post("/v1/wallet", &create)?;
-    hand_over(&created, client, context)?;
-    client.post::<Info>("/v1/wallet/lock", &()).map(drop)
+    ensure!(present(client).is_none(), Error::WalletExists);
+    let passphrase = protection.new_passphrase()?;
+    let create = Create { passphrase, kdf_memory_mib: None, unlock_seconds: LOCKED };
+    hand_over(&client.post("/v1/wallet", &create)?, client, context)
+        .context("the wallet is made, and `kestrel wallet backup --words` shows its words")
 }
 
 /// It asks the node for nothing else, since a damaged wallet may give only its words.
@@ -140,7 +143,9 @@ fn reveal(client: &Client) -> anyhow::Result<Created> {
 
 /// The node reminds the owner of the words until they have been printed.
 fn hand_over(seed: &Created, client: &Client, context: &Context) -> anyhow::Result<()> {
-    context.show(seed, words)?;
+    let text = if context.json { serde_json::to_string_pretty(seed)? } else { words(seed) };
+    // Unlike other output, this has failed if its reader has gone.
+    writeln!(stdout(), "{text}").context("cannot write the words")?;
     // A wallet whose disk is failing can't note it, and only goes on reminding.
     let _ = client.post::<Info>("/v1/wallet/words/backed-up", &());
     Ok(())
@@ -156,34 +161,45 @@ fn restore(args: RestoreArgs, client: &Client) -> anyhow::Result<Info> {
         more.is_empty() && !file.as_ref().is_some_and(is_seed),
         "give one file, or nothing to be asked for the words; as arguments they show to other users and stay in the shell's history"
     );
-    require_no_wallet(client)?;
+    let present = present(client);
+    let is_empty =
+        || anyhow::Ok(present.as_ref().is_some_and(|it| it.restored) && is_unused(client)?);
+    ensure!(present.is_none() || is_empty()?, Error::WalletExists);
     let text = match file {
-        None if stdin().is_terminal() => secret::words(secret::hidden)?,
+        None if stdin().is_terminal() => secret::words(secret::hidden, secret::is_pasting)?,
         file => secret::read_text(&file.unwrap_or("-".into()))?,
     };
+    let common =
+        Restore { unlock_seconds: LOCKED, replace: present.is_some(), ..Restore::default() };
     let restore = if backup::is_one(&text) {
         let sealed = backup::vault(&text)?.is_encrypted();
         let passphrase = secret::passphrase_if(sealed, "The backup's passphrase: ")?;
-        Restore { backup: Some(text.to_string()), passphrase, ..Restore::default() }
+        Restore { backup: Some(text.to_string()), passphrase, ..common }
     } else {
         // The file may be what `wallet create --json` printed.
         let printed = serde_json::from_str::<Created>(trim_paste(&text));
-        let text = printed.map_or(text, |created| created.words);
-        kestrel_wallet::Seed::from_words(&text, "")?;
+        let text = printed.map_or(text, |created| words(&created).into());
         let extension = extension.then(secret::extension).transpose()?;
+        Seed::from_words(&text, extension.as_ref().map_or("", |text| text))?;
         let passphrase = protection.new_passphrase()?;
-        Restore { words: Some(text), extension, from_height, passphrase, ..Restore::default() }
+        Restore { words: Some(text), extension, from_height, passphrase, ..common }
     };
-    client.post::<Info>("/v1/wallet/restore", &restore)?;
-    await_restore(&waiting, client)
+    let info = client.post("/v1/wallet/restore", &restore)?;
+    if restore.replace {
+        eprintln!("The empty wallet is kept in the data folder, as replaced-TIME.backup.");
+    }
+    await_restore(info, &waiting, client)
 }
 
-fn await_restore(waiting: &Waiting, client: &Client) -> anyhow::Result<Info> {
-    let info = waiting.search(client, client.post("/v1/wallet/lock", &())?)?;
-    let History { items, .. } = client.get("/v1/wallet/history", &[("limit", "1")])?;
-    if info.rescanning_from.is_none() && items.is_empty() {
+fn is_unused(client: &Client) -> anyhow::Result<bool> {
+    Ok(client.get::<History>("/v1/wallet/history", &[("limit", "1")])?.items.is_empty())
+}
+
+fn await_restore(info: Info, waiting: &Waiting, client: &Client) -> anyhow::Result<Info> {
+    let info = waiting.search(client, info)?;
+    if info.rescanning_from.is_none() && is_unused(client)? {
         eprintln!(
-            "The search found nothing. If the words have a BIP39 passphrase, or it was mistyped, run `kestrel wallet extension`."
+            "The search found nothing. If the words have a BIP39 passphrase, or it was mistyped, run `kestrel wallet extension`. To try other words, restore again."
         );
     }
     Ok(info)
@@ -199,10 +215,10 @@ fn write_backup(file: &Path, client: &Client, context: &Context) -> anyhow::Resu
     context.show(&json!({ "file": file }), |_| format!("Wrote {}. {note}", file.display()))
 }
 
-/// Saves typing secrets for a call that can only be refused. Any other trouble is left to that call.
-fn require_no_wallet(client: &Client) -> anyhow::Result<()> {
-    ensure!(client.get::<Info>("/v1/wallet", &[]).is_err(), Error::WalletExists);
-    Ok(())
+/// The node's wallet, to save typing secrets for a call that can only be refused. Any other trouble
+/// is left to that call.
+fn present(client: &Client) -> Option<Info> {
+    client.get("/v1/wallet", &[]).ok()
 }
 
 fn own_passphrase(client: &Client) -> anyhow::Result<Zeroizing<String>> {
@@ -227,12 +243,8 @@ impl Waiting {
     }
 }
 
-fn words(Created { words, .. }: &Created) -> String {
-    format!(
-        "Write these words down, in order, and keep them off this machine.\n\
-         Whoever has them has the wallet.\n\n  {}\n",
-        words.as_str()
-    )
+fn words(Created { words, has_extension, .. }: &Created) -> String {
+    format!("{}\n\n  {}", Seed::advice(*has_extension), words.as_str())
 }
 
 fn describe(info: &Info) -> String {
@@ -247,6 +259,7 @@ fn describe(info: &Info) -> String {
     let lines = [
         ("seed", Some(lock)),
         ("words", (!info.words_backed_up).then(|| reminder.into())),
+        ("extension", info.has_extension.then(|| "yes, so the words alone are not enough".into())),
         ("followed", info.block.map(text::block)),
         ("searched", Some(format!("up to block {}{searching}", info.scanned))),
         ("fee rate", Some(format!("{} units a virtual byte", info.fee_rate))),

@@ -3,11 +3,14 @@
 use std::time::SystemTime;
 
 use kestrel_store::Disk;
-use kestrel_wallet::api::{Created, Info};
+use kestrel_wallet::api::{Activity, Addresses, Created, History, Info, State, Units};
 use serde_json::json;
 
 use crate::floor::{COIN, Floor, TOKENS};
 use crate::programs::{self, refuses};
+
+const OTHER_WORDS: &str =
+    "legal winner thank year wave sausage worth useful legal winner thank yellow";
 
 #[test]
 fn what_wallet_create_prints_restores_the_wallet() {
@@ -84,4 +87,80 @@ fn a_mistyped_extension_can_be_corrected_until_the_wallet_is_in_use() {
     let body = json!({ "backup": text, "passphrase": "secret" });
     let reopened: Info = floor.newcomer("third").post("/v1/wallet/restore", body);
     assert_eq!(reopened.descriptors, mistyped.descriptors);
+}
+
+#[test]
+fn a_restore_that_found_nothing_can_be_tried_again_and_its_keys_are_kept() {
+    let floor = Floor::new();
+    let [owner] = floor.traders(["owner"]);
+    let copy = floor.newcomer("copy");
+    let right: Created = owner.run("wallet backup --words");
+    std::fs::write(copy.folder().join("right"), right.words.as_str()).unwrap();
+    std::fs::write(copy.folder().join("wrong"), OTHER_WORDS).unwrap();
+    copy.run::<Info>("wallet restore wrong --no-passphrase");
+    copy.run::<Info>("wallet restore right --no-passphrase");
+    assert_eq!(copy.holdings(), (TOKENS, COIN));
+    assert!(copy.disk.list().unwrap().iter().any(|file| file.name.starts_with("replaced-")));
+    refuses(&mut copy.command("wallet restore wrong --no-passphrase"), "already has a wallet");
+}
+
+#[test]
+fn words_that_need_an_extension_say_so_and_are_not_restored_without_it() {
+    let floor = Floor::new();
+    let [old, new] = ["old", "new"].map(|name| floor.newcomer(name));
+    let body = json!({ "words": OTHER_WORDS, "extension": "typed once", "passphrase": "" });
+    old.post::<Info>("/v1/wallet/restore", body);
+    assert!(old.run::<Created>("wallet backup --words").has_extension);
+    assert!(old.text("wallet backup --words").unwrap().contains("also needs its BIP39 extension"));
+    for option in ["", "--json"] {
+        let printed = old.text(&format!("wallet backup --words {option}")).unwrap();
+        std::fs::write(new.folder().join("saved"), printed).unwrap();
+        refuses(&mut new.command("wallet restore saved --no-passphrase"), "extension");
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn output_that_cannot_be_written_leaves_a_new_wallet_locked_and_fails_no_order() {
+    let floor = Floor::new();
+    let ([payer], new) = (floor.traders(["payer"]), floor.newcomer("new"));
+    let succeeds = |command: &mut std::process::Command| {
+        let full = std::fs::File::create("/dev/full").unwrap();
+        command.env("KESTREL_PASSPHRASE", "secret").stdout(full).output().unwrap().status.success()
+    };
+    assert!(!succeeds(&mut new.command("wallet create")));
+    let info: Info = new.run("wallet info");
+    assert_eq!((info.locked, info.words_backed_up), (true, false));
+
+    let to = new.run::<Addresses>("receive").token_address;
+    assert!(succeeds(&mut payer.command(&format!("send {to} 5 --yes"))));
+    assert_eq!(payer.run::<History>("history --open").items[0].tokens, Some(Units(-5)));
+}
+
+#[test]
+fn a_cancellation_with_a_key_stops_later_items_as_one_without_does() {
+    let floor = Floor::new();
+    let [payer, payee] = floor.traders(["payer", "payee"]);
+    let send = format!("send {} 0.0001 --yes", payee.run::<Addresses>("receive").coin_address);
+    let [first, _] = [(); 2].map(|()| payer.run::<Activity>(&send));
+    for _ in 0..2 {
+        let item: Activity = payer.run(&format!("cancel {} --yes --key stop", first.id));
+        assert_eq!(item.state, State::Cancelling);
+    }
+}
+
+#[test]
+fn a_command_ends_only_its_own_unlocking() {
+    let floor = Floor::new();
+    let trader = floor.newcomer("trader");
+    let run = |line| {
+        programs::text(trader.command(line).env("KESTREL_PASSPHRASE", "secret").output().unwrap())
+    };
+    run("wallet create").unwrap();
+    let body = json!({ "passphrase": "secret", "seconds": 3600, "holder": 1 });
+    assert!(trader.post::<Info>("/v1/wallet/unlock", body).held);
+    let body = json!({ "passphrase": "secret", "seconds": 60, "holder": 2 });
+    trader.post::<Info>("/v1/wallet/unlock", body);
+    assert!(!trader.post::<Info>("/v1/wallet/lock", json!({ "holder": 2 })).locked);
+    assert!(trader.post::<Info>("/v1/wallet/lock", json!({ "holder": 1 })).locked);
 }

@@ -57,6 +57,9 @@ impl Activity {
     }
 }
 
+/// Numbers stay exact in JSON readers that have only floating point.
+const MAX_EVENT_BASE: u64 = 3 << 51;
+
 #[derive(Default)]
 pub(crate) struct Activities {
     /// Ids count from 1.
@@ -66,6 +69,8 @@ pub(crate) struct Activities {
     pub unsettled: BTreeSet<u64>,
     stale: BTreeSet<u64>,
     events: VecDeque<Event>,
+    /// One less than the number of the wallet's first event.
+    event_base: u64,
 }
 
 impl Activities {
@@ -113,10 +118,18 @@ impl Activities {
     }
 
     pub fn announce(&mut self, change: Change) {
-        self.events.push_back(Event { number: self.last_event() + 1, change });
+        let number = self.last_event().max(self.event_base) + 1;
+        self.events.push_back(Event { number, change });
         if self.events.len() > MAX_EVENTS {
             self.events.pop_front();
         }
+    }
+
+    pub fn renumber(&mut self, base: u64) -> Option<()> {
+        let rise = base.checked_sub(self.event_base).filter(|_| base <= MAX_EVENT_BASE)?;
+        self.events.iter_mut().for_each(|event| event.number += rise);
+        self.event_base = base;
+        Some(())
     }
 
     pub fn last_event(&self) -> u64 {
@@ -125,10 +138,18 @@ impl Activities {
 }
 
 impl Wallet {
-    /// The events after number `after`.
+    /// Gives the events numbers that no other copy of the wallet has used, so that a stream which
+    /// began on another can't resume here and skip some. `time` is in Unix seconds.
+    pub fn renumber_events(&mut self, time: u64) {
+        let base = (time.min(u32::MAX.into()) << 20).max(self.activities.event_base + (1 << 32));
+        self.record(Record::Renumbered { base: base.min(MAX_EVENT_BASE) });
+    }
+
+    /// The events after number `after`, or all of them after 0.
     pub fn events(&self, after: u64) -> Result<Vec<Event>, Error> {
-        let Activities { events, .. } = &self.activities;
-        let missed = self.activities.last_event().checked_sub(after);
+        let Activities { events, event_base, .. } = &self.activities;
+        let after = if after == 0 { *event_base } else { after };
+        let missed = self.activities.last_event().max(*event_base).checked_sub(after);
         let kept = missed.and_then(|missed| events.len().checked_sub(missed.try_into().ok()?));
         let mut events: Vec<_> =
             events.range(kept.ok_or(Error::EventsExpired)?..).cloned().collect();

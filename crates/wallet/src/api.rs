@@ -52,6 +52,9 @@ pub struct Create {
     pub passphrase: Zeroizing<String>,
     /// Memory for Argon2id, from 8 to 1,024. The default is 64.
     pub kdf_memory_mib: Option<u32>,
+    /// How long a wallet with a passphrase stays unlocked. The default is 900, and 0 locks it at once.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unlock_seconds: Option<u32>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -59,6 +62,10 @@ pub struct Created {
     /// The BIP39 seed.
     #[schema(value_type = String)]
     pub words: Zeroizing<String>,
+    /// The words alone give another wallet: a restore also needs the BIP39 extension. Say so
+    /// wherever the words are shown.
+    #[serde(default)]
+    pub has_extension: bool,
     /// For a new wallet, a block from before its first use. A restore does not need it.
     pub from_height: Option<u32>,
 }
@@ -87,6 +94,13 @@ pub struct Restore {
     #[schema(value_type = String)]
     pub passphrase: Zeroizing<String>,
     pub kdf_memory_mib: Option<u32>,
+    /// How long a wallet with a passphrase stays unlocked. The default is 900, and 0 locks it at once.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unlock_seconds: Option<u32>,
+    /// Take the place of a wallet whose restore from words found nothing. That one is kept as a
+    /// backup file in the data folder.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub replace: bool,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -102,6 +116,16 @@ pub struct Unlock {
     pub passphrase: Zeroizing<String>,
     /// Lock again after this long. Without it, the wallet stays unlocked until the node stops.
     pub seconds: Option<u32>,
+    /// A random number, by which a program unlocks the wallet for itself and disturbs no other.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub holder: Option<u64>,
+}
+
+#[derive(Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Lock {
+    /// End only this holder's unlocking. The wallet locks if there is no other.
+    pub holder: Option<u64>,
 }
 
 #[derive(Default, Serialize, Deserialize, ToSchema)]
@@ -117,9 +141,15 @@ pub struct Info {
     pub locked: bool,
     /// When the wallet locks itself, in Unix seconds. Null if it is locked, or has no such timer.
     pub locks_at: Option<u64>,
+    /// It is unlocked only for holders, such as a command at work, and so may lock at any moment.
+    #[serde(default)]
+    pub held: bool,
     /// False until the owner is known to have the seed's words. Remind them until then.
     #[serde(default)]
     pub words_backed_up: bool,
+    /// Its words have a BIP39 extension. A wallet that an older release wrote says so once it has been unlocked.
+    #[serde(default)]
+    pub has_extension: bool,
     /// Whether it came from words, and was not made new.
     #[serde(default)]
     pub restored: bool,

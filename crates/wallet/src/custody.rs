@@ -6,12 +6,13 @@ pub(crate) struct Custody {
     vault: Vault,
     signer: Option<Signer>,
     words_backed_up: bool,
+    has_extension: bool,
 }
 
 impl Custody {
     /// It starts locked.
     pub fn new(vault: Vault) -> Self {
-        Self { vault, signer: None, words_backed_up: false }
+        Self { vault, signer: None, words_backed_up: false, has_extension: false }
     }
 
     pub fn vault(&self) -> &Vault {
@@ -37,6 +38,15 @@ impl Custody {
 
     pub fn into_signer(self) -> Option<Signer> {
         self.signer
+    }
+
+    /// The seed is sealed, so this is noted when it is first open.
+    pub fn has_extension(&self) -> bool {
+        self.has_extension
+    }
+
+    pub fn note_extension(&mut self) {
+        self.has_extension = true;
     }
 
     pub fn words_backed_up(&self) -> bool {

@@ -69,6 +69,7 @@ pub struct Signer {
     branches: [Xpriv; 5],
     /// Of the master key.
     pub(crate) fingerprint: Fingerprint,
+    pub(crate) has_extension: bool,
 }
 
 impl Signer {
@@ -78,7 +79,11 @@ impl Signer {
         let branches = Branch::ALL.map(|branch| {
             master.derive_priv(&SECP, &branch.path(coin_type)).expect("odds of 2^-127")
         });
-        Self { branches, fingerprint: master.fingerprint(&SECP) }
+        Self {
+            branches,
+            fingerprint: master.fingerprint(&SECP),
+            has_extension: seed.has_extension(),
+        }
     }
 
     pub(crate) fn public(&self) -> [Xpub; 5] {

@@ -147,6 +147,12 @@ pub(crate) enum Record {
     },
     /// It goes with every position, except those that releases up to 7457b59 wrote.
     Completed(Completeness),
+    /// The seed has a BIP39 extension.
+    Extended,
+    /// Events count from just after this number, the earlier ones too.
+    Renumbered {
+        base: u64,
+    },
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

@@ -1,7 +1,9 @@
 //! The BIP39 secret, and its encrypted form.
 
+mod words;
+
 use argon2::{Algorithm, Argon2, Version};
-use bip39::{Language, Mnemonic};
+use bip39::Mnemonic;
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
 use serde::{Deserialize, Serialize};
@@ -19,21 +21,27 @@ pub struct Seed {
 }
 
 impl Seed {
+    /// Lines to print above the words, which [`Seed::from_words`] understands.
+    pub fn advice(has_extension: bool) -> String {
+        let [write, enough, not_enough] = words::ADVICE;
+        format!("{write}\n{}", if has_extension { not_enough } else { enough })
+    }
+
     /// A twelve-word seed. Its 128 bits match the strength of the curve.
     pub fn from_entropy(entropy: [u8; 16]) -> Self {
         Self { entropy: entropy.to_vec().into(), extension: Zeroizing::default() }
     }
 
     /// Reads words as people keep them: in any case, numbered or not, with any separators, cut to
-    /// four letters as on metal backups, and among labels and notes as `wallet create` prints them.
+    /// four letters as on metal backups, and among labels and notes. It refuses rather than guess.
     pub fn from_words(text: &str, extension: &str) -> Result<Self, Error> {
         let text = Zeroizing::new(text.nfkd().collect::<String>().to_lowercase());
-        let seed = Self::from_typed(typed_words(&text)).or_else(|cause| {
-            let lines = text.split(['\r', '\n']).map(unlabelled).filter(|line| !is_note(line));
-            let mut rest = lines.flat_map(typed_words).peekable();
-            if rest.peek().is_some() { Self::from_typed(rest) } else { Err(cause) }
-        })?;
-        Ok(seed.with_extension(extension))
+        let entropy = words::read(&text).map_err(Error::BadSeed)?.to_entropy().into();
+        if extension.is_empty() && words::asks_for_extension(&text) {
+            let cause = "it says that the words also need their BIP39 extension, and none is given";
+            return Err(Error::BadSeed(cause.into()));
+        }
+        Ok(Self { entropy, extension: extension.to_owned().into() })
     }
 
     /// The same words with another BIP39 passphrase, which makes them another wallet.
@@ -41,24 +49,9 @@ impl Seed {
         Self { extension: extension.to_owned().into(), ..self }
     }
 
-    fn from_typed<'a>(typed: impl Iterator<Item = &'a str>) -> Result<Self, Error> {
-        let mut words = Vec::new();
-        for (index, word) in typed.enumerate() {
-            words.push(complete(word).ok_or_else(|| {
-                Error::BadSeed(format!("word {} is not in the BIP39 English list", index + 1))
-            })?);
-        }
-        let joined = Zeroizing::new(words.join(" "));
-        let mnemonic =
-            Mnemonic::parse_in_normalized(Language::English, &joined).map_err(|error| {
-                Error::BadSeed(match error {
-                    bip39::Error::BadWordCount(count) => {
-                        format!("it has {count} words, and a seed has 12, 15, 18, 21 or 24")
-                    }
-                    _ => "its checksum fails, so a word is wrong or out of order".into(),
-                })
-            })?;
-        Ok(Self { entropy: mnemonic.to_entropy().into(), extension: Zeroizing::default() })
+    /// Whether the words alone would give another wallet.
+    pub fn has_extension(&self) -> bool {
+        !self.extension.is_empty()
     }
 
     pub fn words(&self) -> Zeroizing<String> {
@@ -73,30 +66,6 @@ impl Seed {
     fn mnemonic(&self) -> Mnemonic {
         Mnemonic::from_entropy(&self.entropy).expect("every constructor checks the length")
     }
-}
-
-fn typed_words(text: &str) -> impl Iterator<Item = &str> {
-    text.split(|c: char| !c.is_alphabetic()).filter(|word| !word.is_empty())
-}
-
-/// What follows a label such as `Seed:`.
-fn unlabelled(line: &str) -> &str {
-    line.split_once(':').map_or(line, |(_, rest)| rest)
-}
-
-/// Whether a line is prose. A line of the seed with a slip or two must not pass for that, since
-/// the remaining lines could be a shorter seed, and so another wallet.
-fn is_note(line: &str) -> bool {
-    let strange = typed_words(line).filter(|word| complete(word).is_none()).count();
-    strange >= 3 && 3 * strange >= typed_words(line).count()
-}
-
-/// The list's word that `typed` is or, given four letters, begins.
-fn complete(typed: &str) -> Option<&'static str> {
-    Language::English
-        .words_by_prefix_iter(typed)
-        .next()
-        .filter(|&word| word == typed || typed.len() == 4)
 }
 
 /// A seed under Argon2id and XChaCha20-Poly1305. Under the empty passphrase it is only encoded.

@@ -69,6 +69,11 @@ impl Number {
         {
             return Err(Flaw::OddSeparators);
         }
+        if let ([whole, last], Some(mark @ ('.' | ',')), "") = (&groups[..], separator, fraction) {
+            // In `1.250,` the comma may only end a clause, and so says nothing of the point.
+            let (whole, fraction) = (whole.to_string(), last.to_string());
+            return Ok(Self { whole, fraction, doubtful_mark: Some(mark) });
+        }
         let is_doubtful = separator.is_none() && could_lead && fraction.len() == 3;
         Ok(Self {
             whole: groups.concat(),
@@ -108,6 +113,14 @@ mod tests {
         assert!(fee_rate("1,500").unwrap_err().to_string().contains("write 1500 or 1.5000"));
         for text in ["1 5", "NaN", "inf", "-1", "", &"9".repeat(400)] {
             assert!(fee_rate(text).unwrap_err().to_string().contains("is a number"), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_mark_at_the_end_does_not_settle_what_the_other_one_means() {
+        for text in ["1.250,", "1,250."] {
+            let refusal = crate::api::Units::parse(text, crate::Asset::COIN).unwrap_err();
+            assert!(refusal.to_string().contains("two ways"), "{text}");
         }
     }
 

@@ -52,8 +52,7 @@ impl Wallet {
         let birth = Birth { network: network.id, vault, public: signer.public() };
         let mut wallet = Self::born(network, &birth);
         wallet.unsaved.push(Record::Born(birth.into()));
-        wallet.record(Record::Fingerprint(signer.fingerprint));
-        wallet.custody.unlock(signer);
+        wallet.unlock(signer).expect("the keys are the signer's");
         wallet.record(Record::Ringed);
         wallet.search = match origin {
             Origin::New { height } => Search::after(height),
@@ -186,6 +185,8 @@ impl Wallet {
         match record {
             Record::Born(_) => return None,
             Record::WordsBackedUp => self.custody.mark_words_backed_up(),
+            Record::Extended => self.custody.note_extension(),
+            Record::Renumbered { base } => self.activities.renumber(base)?,
             Record::Derived { branch, keys } => self.keys.extend(branch, &keys),
             Record::Issued(key) => self.keys.mark_issued(key)?,
             Record::Transaction { tx, made } => {
@@ -302,6 +303,9 @@ impl Wallet {
         if self.keys.fingerprint.is_none() {
             self.record(Record::Fingerprint(signer.fingerprint));
         }
+        if signer.has_extension && !self.custody.has_extension() {
+            self.record(Record::Extended);
+        }
         self.custody.unlock(signer);
         Ok(())
     }
@@ -321,7 +325,9 @@ impl Wallet {
             encrypted: self.vault().is_encrypted(),
             locked: self.custody.is_locked(),
             locks_at: None,
+            held: false,
             words_backed_up: self.custody.words_backed_up(),
+            has_extension: self.custody.has_extension(),
             restored: self.coverage().first.is_some(),
             block: self.search.tip(),
             scanned: self.search.searched(),

@@ -34,7 +34,7 @@ def events_tell_the_history(case: Case) -> Iterator[Check]:
         for view in purse.views:
             number = view.call.reply["event"]
             if not number or (
-                events and events[0]["number"] == 1 and number <= events[-1]["number"]
+                events and events[0]["number"] % 2**20 == 1 and number <= events[-1]["number"]
             ):
                 told = {
                     e["id"]: e["state"]

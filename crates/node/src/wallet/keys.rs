@@ -1,13 +1,15 @@
 //! Making, restoring, backing up and unlocking the wallet, over HTTP.
 
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use kestrel_wallet::api::{Backup, Create, Created, Info, Rescan, Restore, Reveal, Units, Unlock};
-use kestrel_wallet::limits::{DEFAULT_KDF_MEMORY_MIB, FINAL_DEPTH};
+use kestrel_wallet::api::{
+    Backup, Create, Created, Info, Lock, Nothing, Rescan, Restore, Reveal, Units, Unlock,
+};
+use kestrel_wallet::limits::{DEFAULT_KDF_MEMORY_MIB, FINAL_DEPTH, SEARCH_GRACE};
 use kestrel_wallet::{Error, Ledger, Network, Origin, Seed, Signer, Vault, Wallet, backup};
+use kestrel_worker::wallet::WalletFile;
 use serde::Deserialize;
 use tower::limit::GlobalConcurrencyLimitLayer;
 use utoipa::ToSchema;
@@ -17,7 +19,10 @@ use zeroize::Zeroizing;
 
 use super::Purse;
 use super::http::{Body, Refusal, Reply, bad_request};
-use crate::limits::{BACKUP_BYTES, PULSE};
+use crate::limits::BACKUP_BYTES;
+
+/// How long a wallet that has just been made or restored stays unlocked, unless the call says.
+const FIRST_UNLOCK_S: u32 = 15 * 60;
 
 pub(super) fn routes() -> OpenApiRouter<Purse> {
     OpenApiRouter::new()
@@ -55,33 +60,85 @@ fn open_vault(network: Network, vault: &Vault, passphrase: &str) -> Result<Signe
 }
 
 impl Purse {
+    /// Runs work that stretches a passphrase. The turn goes with the work, which outlives a caller
+    /// that hangs up.
     async fn stretch<T: Send + 'static>(
         &self,
-        work: impl FnOnce(Network) -> T + Send + 'static,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
-        let (_alone, network) = (self.0.stretching.lock().await, self.0.network);
-        crate::blocking(move || work(network)).await
+        let (turn, purse) = (self.0.stretching.clone().lock_owned().await, self.clone());
+        crate::blocking(move || (work(&purse), turn).0).await
     }
 
-    async fn install(&self, wallet: Wallet, earlier: Vec<Vec<u8>>) -> Result<(), Error> {
-        self.with_file(|purse, file| {
-            file.install(wallet, earlier)?;
-            purse.0.exists.store(true, Ordering::Release);
-            purse.0.progress.send_replace(Some(0));
+    /// Makes `wallet` this node's. With `may_replace`, that is in place of a restored and empty one.
+    fn install(
+        &self,
+        wallet: Wallet,
+        earlier: Vec<Vec<u8>>,
+        may_replace: bool,
+        unlock_seconds: Option<u32>,
+    ) -> Result<(), Error> {
+        self.use_file(|file| {
+            if may_replace && file.wallet().is_ok_and(|old| old.info().restored) {
+                self.require_empty(file)?;
+                file.replace(wallet, earlier, self.time())?;
+            } else {
+                file.install(wallet, earlier)?;
+            }
+            self.0.exists.store(true, Ordering::Release);
+            self.0.progress.send_replace(Some(0));
+            self.0.unlocking.send_replace(Default::default());
+            self.grant(None, unlock_seconds.or(Some(FIRST_UNLOCK_S)));
             Ok(())
         })
-        .await
+    }
+
+    /// Call it under the file's lock.
+    fn grant(&self, holder: Option<u64>, seconds: Option<u32>) {
+        let now = self.0.handle.clock().elapsed();
+        self.0.unlocking.send_modify(|unlocking| unlocking.grant(holder, now, seconds));
+    }
+
+    /// Refuses unless the wallet has searched all that it can, and found nothing.
+    fn require_empty(&self, file: &mut WalletFile) -> Result<Info, Error> {
+        let check = |wallet: &mut Wallet, ledger: &dyn Ledger| {
+            let tokens = wallet.balance(ledger)?.tokens.total;
+            let (history, info) = (wallet.history(None, 1, false), wallet.info());
+            let lags = history.incomplete_from.is_some() && info.gaps.is_empty();
+            if tokens != Units(0) || !history.items.is_empty() {
+                let in_use = "this wallet is in use; restore the other one into a new data folder";
+                Err(Error::WrongState(in_use.into()))
+            } else if lags || info.rescanning_from.is_some() {
+                Err(Error::Rescanning(info.scanned))
+            } else {
+                Ok(info)
+            }
+        };
+        self.with_ledger(|ledger| {
+            file.run(ledger, |old| check(old, ledger), |parcel| drop(self.0.parcels.send(parcel)))
+        })
+    }
+
+    /// Gives a search that is about to end the time to show whether the wallet is empty.
+    async fn let_search_end(&self) {
+        self.let_search_catch_up().await;
+        self.let_search_finish(SEARCH_GRACE).await;
     }
 
     /// Describes the wallet, with what only the node knows: its lock and its files.
     async fn info(&self) -> Reply<Info> {
         let mut info = self.consult(|wallet, _| Ok(wallet.info())).await?;
-        let (is_unlocked, orphans) =
-            self.with_file(|_, file| (file.is_unlocked(), file.orphans())).await;
+        let lock = self.with_file(|purse, file| {
+            let unlocking = purse.0.unlocking.borrow();
+            (file.is_unlocked(), unlocking.due(), unlocking.is_held())
+        });
+        let (is_unlocked, due, is_held) = lock.await;
         info.locked = info.encrypted && !is_unlocked;
-        let due = self.0.lock_due.borrow().filter(|_| info.encrypted && !info.locked);
+        info.held = info.encrypted && is_unlocked && is_held;
+        let due = due.filter(|_| info.encrypted && is_unlocked);
         let left = due.map(|due| due.saturating_sub(self.0.handle.clock().elapsed()));
         info.locks_at = left.map(|left| (self.0.handle.unix_time() + left).as_secs());
+        let orphans = self.with_file(|_, file| file.orphans()).await;
         if !orphans.is_empty() {
             info.gaps.push(format!(
                 "The wallet went back to an older copy of itself, so it has forgotten the idempotency keys and unmined orders that came after. To end this notice, move these files out of the data folder: {}.",
@@ -110,18 +167,21 @@ async fn info(State(purse): State<Purse>) -> Reply<Info> {
     purse.info().await
 }
 
-/// Makes a wallet with a new seed, and leaves it unlocked.
+/// Makes a wallet with a new seed, and leaves it unlocked for a time.
 #[utoipa::path(post, path = "/v1/wallet", tag = "wallet", request_body = Create, security(("token" = [])),
     responses((status = OK, body = Created), Refusal))]
 async fn create(State(purse): State<Purse>, Body(body): Body<Create>) -> Reply<Created> {
     let seed = Seed::from_entropy(random()?);
     let height = purse.0.handle.view().block().height;
     let (words, origin) = (seed.words(), Origin::New { height });
-    let wallet = purse.stretch(move |network| {
-        from_seed(network, &seed, &body.passphrase, body.kdf_memory_mib, origin)
+    let made = purse.stretch(move |purse| {
+        let Create { passphrase, kdf_memory_mib, unlock_seconds } = body;
+        let wallet = from_seed(purse.0.network, &seed, &passphrase, kdf_memory_mib, origin)?;
+        purse.install(wallet, Vec::new(), false, unlock_seconds)
     });
-    purse.install(wallet.await?, Vec::new()).await?;
-    Ok(Json(Created { words, from_height: Some(height.saturating_sub(FINAL_DEPTH)) }))
+    made.await?;
+    let from_height = Some(height.saturating_sub(FINAL_DEPTH));
+    Ok(Json(Created { words, has_extension: false, from_height }))
 }
 
 /// Restores a wallet from its words or from a backup, and starts to search the chain.
@@ -134,22 +194,42 @@ async fn restore(
     if body.words.is_some() == body.backup.is_some() {
         return Err(bad_request("give either `words` or `backup`"));
     }
-    let restored = purse.stretch(move |network| {
-        if let Some(words) = &body.words {
-            let seed = Seed::from_words(words, body.extension.as_ref().map_or("", |text| text))?;
-            let mut wallet =
-                from_seed(network, &seed, &body.passphrase, body.kdf_memory_mib, Origin::Restored)?;
-            wallet.mark_words_backed_up();
-            return Ok((wallet, Vec::new()));
-        }
-        let writes = backup::decode(&body.backup.unwrap_or_default())?;
-        let mut wallet = Wallet::restore(network, &writes)?;
-        wallet.unlock(open_vault(network, wallet.vault(), &body.passphrase)?)?;
-        Ok::<_, Error>((wallet, writes))
+    if body.replace {
+        purse.let_search_end().await;
+    }
+    let restored = purse.stretch(move |purse| {
+        let (may_replace, unlock_seconds) = (body.replace, body.unlock_seconds);
+        let (mut wallet, writes) = restored(purse.0.network, body)?;
+        wallet.renumber_events(purse.time());
+        purse.install(wallet, writes, may_replace, unlock_seconds)
     });
-    let (wallet, writes) = restored.await?;
-    purse.install(wallet, writes).await?;
+    restored.await?;
     purse.info().await
+}
+
+/// The wallet, and the writes that it was opened from.
+fn restored(network: Network, body: Restore) -> Result<(Wallet, Vec<Vec<u8>>), Error> {
+    let extension = body.extension.unwrap_or_default();
+    if let Some(words) = &body.words {
+        let seed = Seed::from_words(words, &extension)?;
+        let mut wallet =
+            from_seed(network, &seed, &body.passphrase, body.kdf_memory_mib, Origin::Restored)?;
+        wallet.mark_words_backed_up();
+        return Ok((wallet, Vec::new()));
+    }
+    let writes = backup::decode(&body.backup.unwrap_or_default())?;
+    let mut wallet = Wallet::restore(network, &writes)?;
+    let refuse = |cause: &str| Err(Error::BadRequest(cause.into()));
+    if !extension.is_empty() {
+        return refuse("a backup holds its own extension, so give none");
+    }
+    if !wallet.vault().is_encrypted() && !body.passphrase.is_empty() {
+        return refuse(
+            "this backup has no passphrase, and a restore can't give it one; leave that empty, or restore from the words",
+        );
+    }
+    wallet.unlock(open_vault(network, wallet.vault(), &body.passphrase)?)?;
+    Ok((wallet, writes))
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -169,37 +249,31 @@ struct Extension {
 /// Restores the same words again with another BIP39 extension, if the wallet has found nothing.
 ///
 /// Any extension makes a valid wallet, so a mistyped one shows only as an empty wallet. That one is
-/// kept as a backup file in the data folder.
+/// kept as a backup file in the data folder. The new one is locked or unlocked as that one was.
 #[utoipa::path(post, path = "/v1/wallet/extension", tag = "wallet", request_body = Extension, security(("token" = [])),
     responses((status = OK, body = Info), Refusal))]
 async fn extension(State(purse): State<Purse>, Body(body): Body<Extension>) -> Reply<Info> {
     let vault = purse.vault().await?;
-    let restored = purse.stretch(move |network| {
+    purse.let_search_end().await;
+    let replaced = purse.stretch(move |purse| {
         let seed = vault.open(&body.passphrase)?.with_extension(&body.extension);
         let passphrase = if vault.is_encrypted() { body.passphrase.as_str() } else { "" };
-        from_seed(network, &seed, passphrase, vault.memory_mib(), Origin::Restored)
+        let mut wallet =
+            from_seed(purse.0.network, &seed, passphrase, vault.memory_mib(), Origin::Restored)?;
+        purse.use_file(|file| {
+            let old = purse.require_empty(file)?;
+            if old.words_backed_up {
+                wallet.mark_words_backed_up();
+            }
+            wallet.renumber_events(purse.time());
+            if old.locked {
+                wallet.lock();
+            }
+            file.replace(wallet, Vec::new(), purse.time())
+        })
     });
-    let mut wallet = restored.await?;
-    let replace = purse.with_file(move |purse, file| {
-        let old = purse.with_ledger(|ledger| {
-            let check = |old: &mut Wallet| require_empty(old, ledger).map(|()| old.info());
-            file.run(ledger, check, |parcel| drop(purse.0.parcels.send(parcel)))
-        });
-        if old?.words_backed_up {
-            wallet.mark_words_backed_up();
-        }
-        purse.0.lock_due.send_replace(None);
-        file.replace(wallet, Vec::new(), purse.time())
-    });
-    replace.await?;
+    replaced.await?;
     purse.info().await
-}
-
-fn require_empty(wallet: &mut Wallet, ledger: &dyn Ledger) -> Result<(), Error> {
-    let is_empty = wallet.balance(ledger)?.tokens.total == Units(0)
-        && wallet.history(None, 1, false).items.is_empty();
-    let in_use = "this wallet is in use; restore the other one into a new data folder";
-    is_empty.then_some(()).ok_or_else(|| Error::WrongState(in_use.into()))
 }
 
 /// The whole wallet as text: the seed under its passphrase, the history and signed offers.
@@ -219,8 +293,10 @@ async fn words(
     Body(Reveal { passphrase }): Body<Reveal>,
 ) -> Reply<Created> {
     let vault = purse.vault().await?;
+    let seed = purse.stretch(move |_| vault.open(&passphrase)).await?;
     Ok(Json(Created {
-        words: purse.stretch(move |_| vault.open(&passphrase)).await?.words(),
+        words: seed.words(),
+        has_extension: seed.has_extension(),
         from_height: None,
     }))
 }
@@ -228,7 +304,7 @@ async fn words(
 /// Notes that the owner has written the words down, which ends the reminders.
 #[utoipa::path(post, path = "/v1/wallet/words/backed-up", tag = "wallet", security(("token" = [])),
     responses((status = OK, body = Info), Refusal))]
-async fn words_backed_up(State(purse): State<Purse>) -> Reply<Info> {
+async fn words_backed_up(State(purse): State<Purse>, _: Body<Option<Nothing>>) -> Reply<Info> {
     let mark = purse.info_after(|wallet| {
         wallet.mark_words_backed_up();
         Ok(())
@@ -240,8 +316,13 @@ async fn words_backed_up(State(purse): State<Purse>) -> Reply<Info> {
 #[utoipa::path(post, path = "/v1/wallet/rescan", tag = "wallet", request_body = Rescan, security(("token" = [])),
     responses((status = OK, body = Info), Refusal))]
 async fn rescan(State(purse): State<Purse>, Body(body): Body<Rescan>) -> Reply<Info> {
+    let (from, target) = (body.from_height.unwrap_or(0), purse.0.handle.view().target.height);
     let rescan = purse.info_after(move |wallet| {
-        wallet.rescan(body.from_height.unwrap_or(0));
+        let newest = wallet.info().block.map_or(target, |block| block.height.max(target));
+        if from > newest {
+            return Err(Error::BadRequest(format!("block {from} is past the newest, {newest}")));
+        }
+        wallet.rescan(from);
         Ok(())
     });
     rescan.await
@@ -252,35 +333,34 @@ async fn rescan(State(purse): State<Purse>, Body(body): Body<Rescan>) -> Reply<I
     responses((status = OK, body = Info), Refusal))]
 async fn unlock(
     State(purse): State<Purse>,
-    Body(Unlock { passphrase, seconds }): Body<Unlock>,
+    Body(Unlock { passphrase, seconds, holder }): Body<Unlock>,
 ) -> Reply<Info> {
     let vault = purse.vault().await?;
-    let signer = purse.stretch(move |network| open_vault(network, &vault, &passphrase)).await?;
-    let now = purse.0.handle.clock().elapsed();
-    let due = seconds.map(|seconds| now + Duration::from_secs(seconds.into()));
-    purse.0.lock_due.send_replace(due);
-    if let Some(due) = due {
-        tokio::spawn(lock_later(purse.clone(), due));
-    }
-    purse.info_after(|wallet| wallet.unlock(signer)).await
-}
-
-/// Goes by the node's clock, which counts the time that a laptop sleeps.
-async fn lock_later(purse: Purse, due: Duration) {
-    loop {
-        tokio::time::sleep(PULSE).await;
-        if *purse.0.lock_due.borrow() != Some(due) {
-            return;
+    let signer = purse.stretch(move |it| open_vault(it.0.network, &vault, &passphrase)).await?;
+    let unlock = purse.with_file(move |purse, file| {
+        let wallet = file.wallet()?;
+        wallet.unlock(signer)?;
+        if wallet.vault().is_encrypted() {
+            purse.grant(holder, seconds);
         }
-        if purse.0.handle.clock().elapsed() >= due {
-            return purse.with_file(|_, file| file.lock()).await;
-        }
-    }
+        Ok::<_, Error>(())
+    });
+    unlock.await?;
+    purse.info().await
 }
 
 /// Forgets the decrypted seed. The wallet still follows the chain.
-#[utoipa::path(post, path = "/v1/wallet/lock", tag = "wallet", security(("token" = [])), responses((status = OK, body = Info), Refusal))]
-async fn lock(State(purse): State<Purse>) -> Reply<Info> {
-    purse.with_file(|_, file| file.lock()).await;
+#[utoipa::path(post, path = "/v1/wallet/lock", tag = "wallet", request_body = Lock, security(("token" = [])),
+    responses((status = OK, body = Info), Refusal))]
+async fn lock(State(purse): State<Purse>, Body(body): Body<Option<Lock>>) -> Reply<Info> {
+    let holder = body.unwrap_or_default().holder;
+    let lock = purse.with_file(move |purse, file| {
+        purse.0.unlocking.send_modify(|unlocking| {
+            if unlocking.release(holder) {
+                file.lock();
+            }
+        });
+    });
+    lock.await;
     purse.info().await
 }

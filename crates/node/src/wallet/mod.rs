@@ -9,6 +9,7 @@ mod relay;
 mod routes;
 mod search;
 mod submit;
+mod unlocking;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -27,9 +28,10 @@ use kestrel_worker::wallet::{Outlook, Shown, WalletFile, callee};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::timeout;
 
-use crate::limits::{BALANCE_PATIENCE, ORDER_SEARCH_WAIT, UNREAD_BUNDLE_BYTES};
+use crate::limits::{BALANCE_PATIENCE, ORDER_SEARCH_WAIT, PULSE, UNREAD_BUNDLE_BYTES};
 use crate::{Handle, Setup};
 pub(crate) use http::{Body, Keyed, Refusal, Reply, bad_request, idempotency_key};
+use unlocking::Unlocking;
 
 /// The way to a node's wallet, for routes and other services. Clones are cheap.
 #[derive(Clone)]
@@ -55,10 +57,10 @@ struct Shared {
     scanned: watch::Sender<u32>,
     /// When a client last asked about the wallet, in seconds of elapsed time.
     attended: AtomicU64,
-    /// When the latest unlocking ends, in elapsed time. An earlier one's timer stops when this changes.
-    lock_due: watch::Sender<Option<Duration>>,
+    /// It changes only under the file's lock, together with the keys.
+    unlocking: watch::Sender<Unlocking>,
     /// Lets one passphrase at a time be stretched, which bounds the memory that takes.
-    stretching: tokio::sync::Mutex<()>,
+    stretching: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// Applied blocks that came while the wallet was busy, or yet to be read from its file.
@@ -93,7 +95,7 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
         parcels,
         search: Notify::new(),
         scanned: watch::Sender::new(0),
-        lock_due: watch::Sender::new(None),
+        unlocking: watch::Sender::default(),
         stretching: Default::default(),
     }));
     setup.private_routes(
@@ -106,6 +108,7 @@ pub(crate) fn attach(setup: &mut Setup) -> Result<Purse, crate::Error> {
         setup.spawn(relay::serve(purse.clone(), mailbox, questions));
     }
     setup.spawn(purse.clone().follow());
+    setup.spawn(purse.clone().lock_when_due());
     setup.spawn(search::run(purse.clone()));
     setup.spawn(submit::run(purse.clone(), outgoing));
     Ok(purse)
@@ -239,14 +242,37 @@ impl Purse {
         work: impl FnOnce(&Self, &mut WalletFile) -> T + Send + 'static,
     ) -> T {
         let purse = self.clone();
-        crate::blocking(move || {
-            let mut file = purse.file();
-            let result = work(&purse, &mut file);
-            let now = file.loaded().is_some_and(|wallet| wallet.check_unlocked().is_ok());
-            purse.0.is_unlocked.send_if_modified(|last| std::mem::replace(last, now) != now);
-            result
-        })
-        .await
+        crate::blocking(move || purse.use_file(|file| work(&purse, file))).await
+    }
+
+    /// It blocks. No work sees keys whose time has run out, however late the timer is.
+    fn use_file<T>(&self, work: impl FnOnce(&mut WalletFile) -> T) -> T {
+        let mut file = self.file();
+        self.lock_if_due(&mut file);
+        let result = work(&mut file);
+        self.lock_if_due(&mut file);
+        let now = file.loaded().is_some_and(|wallet| wallet.check_unlocked().is_ok());
+        self.0.is_unlocked.send_if_modified(|last| std::mem::replace(last, now) != now);
+        result
+    }
+
+    fn lock_if_due(&self, file: &mut WalletFile) {
+        let now = self.0.handle.clock().elapsed();
+        if self.0.unlocking.send_if_modified(|unlocking| unlocking.expire(now)) {
+            file.lock();
+        }
+    }
+
+    /// Goes by the node's clock, which counts the time that a laptop sleeps.
+    async fn lock_when_due(self) {
+        let mut unlocking = self.0.unlocking.subscribe();
+        while unlocking.wait_for(|it| it.due().is_some()).await.is_ok() {
+            tokio::time::sleep(PULSE).await;
+            let due = unlocking.borrow().due();
+            if due.is_some_and(|due| due <= self.0.handle.clock().elapsed()) {
+                self.with_file(|_, _| ()).await;
+            }
+        }
     }
 
     fn file(&self) -> MutexGuard<'_, WalletFile> {

@@ -6,6 +6,7 @@ mod callers;
 mod filters;
 mod following;
 mod history;
+mod keys;
 mod release;
 mod roster;
 #[cfg(unix)]

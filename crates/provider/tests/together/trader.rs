@@ -86,6 +86,12 @@ impl<'a> Trader<'a> {
         call(&self.node, &format!("/v1/wallet{path}"), &[("authorization", &self.token)]).1
     }
 
+    /// It reads no body, which may be a stream without end.
+    pub fn status_of(&self, path: &str) -> u16 {
+        let request = agent().get(url(&self.node, &format!("/v1/wallet{path}")));
+        request.header("authorization", &self.token).call().unwrap().status().as_u16()
+    }
+
     pub fn addresses(&self) -> Addresses {
         serde_json::from_value(self.ok("/receive", json!({}))).unwrap()
     }

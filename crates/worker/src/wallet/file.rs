@@ -56,10 +56,12 @@ impl WalletFile {
     /// A copy of the wallet as the file has it, which needs no write to succeed.
     pub fn last_saved(&mut self) -> Result<Wallet, Error> {
         let writes = self.read()?;
-        match self.journal.as_ref().is_some_and(Journal::was_put_back) {
-            true => Wallet::restore(self.network, &writes),
-            false => Wallet::open(self.network, &writes),
+        if !self.journal.as_ref().is_some_and(Journal::was_put_back) {
+            return Wallet::open(self.network, &writes);
         }
+        let mut wallet = Wallet::restore(self.network, &writes)?;
+        wallet.renumber_events(0);
+        Ok(wallet)
     }
 
     /// The seed, even if the rest of the wallet can't be read.

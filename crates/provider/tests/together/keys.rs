@@ -1,0 +1,121 @@
+//! The wallet's lock, its words and its backups, through the HTTP API.
+
+use kestrel_basechain::Order;
+use kestrel_node::Hooks;
+use kestrel_protocol::{Input, Machine, Message, Now, Service, Tap};
+use kestrel_store::MemoryDisk;
+use kestrel_traffic::Payment;
+use serde_json::json;
+
+use crate::bench::{Bench, LOAD, eventually, rpc};
+use crate::trader::Trader;
+
+const WORDS: &str = "legal winner thank year wave sausage worth useful legal winner thank yellow";
+
+#[test]
+fn a_new_wallet_locks_by_itself_and_another_extension_does_not_unlock_it() {
+    let bench = Bench::new(1);
+    let _provider = bench.provider(0);
+    let [made, restored] =
+        ["made", "restored"].map(|it| Trader::start(&bench, it, &MemoryDisk::new()));
+    made.ok("", json!({ "passphrase": "secret", "kdf_memory_mib": 8 }));
+    restored.ok("/restore", json!({ "words": WORDS, "passphrase": "secret", "kdf_memory_mib": 8 }));
+    for trader in [&made, &restored] {
+        assert!(trader.get("")["locks_at"].is_u64());
+    }
+    restored.ok("/lock", json!({}));
+    restored.expect(|balance| balance.coin.total.is_some());
+    let info = restored.ok("/extension", json!({ "passphrase": "secret", "extension": "x" }));
+    assert_eq!([&info["locked"], &info["has_extension"]], [true, true]);
+}
+
+#[test]
+fn nothing_is_signed_once_an_unlocking_has_run_out_although_no_timer_has_fired() {
+    let bench = Bench::new(1);
+    let _provider = bench.provider(0);
+    let trader = Trader::funded(&bench, "trader", &MemoryDisk::new(), "secret");
+    let info = trader.ok("/unlock", json!({ "passphrase": "secret", "seconds": 0 }));
+    let order = json!({ "to": bench.owners[0].to_string(), "amount": "1" });
+    assert_eq!(
+        (&info["locked"], trader.refusal("/send", order)),
+        (&json!(true), "403 locked".into())
+    );
+}
+
+/// A provider that keeps nodes synced, and never answers their wallets.
+struct Deaf;
+
+impl Tap for Deaf {
+    fn handle(&mut self, machine: &mut Machine, now: Now, input: Input) {
+        let is_wallets = matches!(
+            input,
+            Input::Received { message: Message::Ask { service: Service::Wallet, .. }, .. }
+        );
+        if !is_wallets {
+            machine.handle(now, input);
+        }
+    }
+}
+
+#[test]
+fn a_wallet_is_not_replaced_before_its_search_has_shown_it_to_be_empty() {
+    let bench = Bench::new(1);
+    let hooks = Hooks { tap: Box::new(Deaf), ..bench.hooks() };
+    let _provider = bench.provider_with(0, bench.config("p0"), rpc(&bench.base), hooks);
+    let trader = Trader::start(&bench, "trader", &MemoryDisk::new());
+    trader.ok("/restore", json!({ "words": WORDS, "passphrase": "" }));
+    let refusal = trader.refusal("/extension", json!({ "passphrase": "", "extension": "x" }));
+    assert_eq!(refusal, "503 rescanning");
+}
+
+#[test]
+fn a_passphrase_that_would_go_unused_and_a_search_from_the_future_are_refused() {
+    let bench = Bench::new(1);
+    let _provider = bench.provider(0);
+    let [old, new] = ["old", "new"].map(|name| Trader::start(&bench, name, &MemoryDisk::new()));
+    old.ok("", json!({ "passphrase": "" }));
+    let body = json!({ "backup": old.get("/backup")["backup"], "passphrase": "secret" });
+    assert_eq!(new.refusal("/restore", body), "400 bad_request");
+    assert_eq!(old.refusal("/rescan", json!({ "from_height": 99_999_999 })), "400 bad_request");
+}
+
+#[test]
+fn a_full_disk_still_gives_the_words_a_backup_and_the_history() {
+    let (bench, disk) = (Bench::new(1), MemoryDisk::new());
+    let _provider = bench.provider(0);
+    let trader = Trader::funded(&bench, "trader", &disk, "secret");
+    let (script, items) = (trader.addresses().token_script, trader.get("/history")["items"].take());
+    disk.set_capacity(Some(0));
+    bench.base.client().faucet(&[Payment { script, sats: 1_000, tokens: 7 }]).unwrap();
+    bench.mine(Order::extend(1, LOAD));
+    eventually(|| {
+        (trader.get("/balance")["code"] == "storage").then_some(()).ok_or("saved".into())
+    });
+
+    assert!(trader.ok("/words", json!({ "passphrase": "secret" }))["words"].is_string());
+    assert_eq!(trader.ok("/lock", json!({}))["locked"], true);
+    let history = trader.get("/history");
+    assert_eq!(history["items"].as_array().unwrap().len(), items.as_array().unwrap().len());
+    assert!(history["incomplete"].as_str().unwrap().contains("as last saved"));
+    let copy = Trader::start(&bench, "copy", &MemoryDisk::new());
+    copy.ok(
+        "/restore",
+        json!({ "backup": trader.get("/backup")["backup"], "passphrase": "secret" }),
+    );
+    copy.expect(|balance| balance.tokens.total == 1_007.into());
+}
+
+#[test]
+fn a_stream_of_events_does_not_resume_on_a_restored_wallet() {
+    let bench = Bench::new(1);
+    let _provider = bench.provider(0);
+    let old = Trader::funded(&bench, "old", &MemoryDisk::new(), "");
+    let (words, backup) = (old.ok("/words", json!({ "passphrase": "" })), old.get("/backup"));
+    for (way, text) in [("words", &words["words"]), ("backup", &backup["backup"])] {
+        let new = Trader::start(&bench, way, &MemoryDisk::new());
+        new.ok("/restore", json!({ way: text, "passphrase": "" }));
+        new.expect(|balance| balance.coin.total.is_some());
+        assert_eq!(new.events(&json!(0), 2).count(), 2);
+        assert_eq!(new.status_of("/events?after=1"), 410);
+    }
+}
