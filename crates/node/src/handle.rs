@@ -33,7 +33,9 @@ pub(crate) struct Shared {
     /// Set once the ledger is open, which is after the services attach and before they run.
     pub board: OnceLock<Board>,
     pub reader: ArcSwapOption<Reader>,
+    /// The newest that the node has heard of. The machine changes to it a little later.
     pub roster: watch::Sender<Arc<Roster>>,
+    pub machines_roster: watch::Sender<Arc<Roster>>,
     pub peers: watch::Sender<BTreeMap<PeerId, Peer>>,
     pub relaying: AtomicBool,
     pub annexed: watch::Sender<()>,
@@ -51,7 +53,14 @@ pub(crate) struct Shared {
 
 pub(crate) enum Request {
     Command(Command),
-    Ask { to: Callee, service: Service, body: Bytes, reply: oneshot::Sender<Option<Bytes>> },
+    /// `roster` is the number of the one in which `to` has its place, if it is a provider.
+    Ask {
+        to: Callee,
+        roster: u32,
+        service: Service,
+        body: Bytes,
+        reply: oneshot::Sender<Option<Bytes>>,
+    },
     Report(oneshot::Sender<Report>),
     Errand(Errand),
     Reload,
@@ -80,6 +89,7 @@ impl Handle {
         let (requests, inbox) = mpsc::channel(COMMAND_QUEUE);
         let shared = Shared {
             roster: watch::Sender::new(Arc::new(config.network.roster.clone())),
+            machines_roster: watch::Sender::new(Arc::new(config.network.roster.clone())),
             config,
             clock,
             board: OnceLock::new(),
@@ -144,8 +154,14 @@ impl Handle {
         self.0.reader.load_full()
     }
 
-    /// The newest roster, with each provider's newest addresses.
+    /// The roster in force, whose places [`Callee::Provider`] names.
     pub fn roster(&self) -> Arc<Roster> {
+        let (in_force, newest) = (self.0.machines_roster.borrow().clone(), self.newest_roster());
+        if newest.number == in_force.number { newest } else { in_force }
+    }
+
+    /// The newest roster, with each provider's newest addresses. Its places mean nothing until it is in force.
+    pub fn newest_roster(&self) -> Arc<Roster> {
         self.0.roster.borrow().clone()
     }
 
@@ -189,7 +205,8 @@ impl Handle {
     /// Calls a service of another node. `None` if that is unreachable, refuses or takes too long.
     pub async fn ask(&self, to: Callee, service: Service, body: Bytes) -> Option<Bytes> {
         let (reply, answer) = oneshot::channel();
-        self.0.requests.send(Request::Ask { to, service, body, reply }).await.ok()?;
+        let roster = self.0.machines_roster.borrow().number;
+        self.0.requests.send(Request::Ask { to, roster, service, body, reply }).await.ok()?;
         answer.await.ok()?
     }
 

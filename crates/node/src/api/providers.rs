@@ -25,7 +25,7 @@ pub fn routes() -> OpenApiRouter<Handle> {
 ))]
 async fn providers(State(handle): State<Handle>) -> Result<Json<ProvidersReply>, ApiError> {
     let report = handle.report().await.ok_or_else(ApiError::stopping)?;
-    let (view, newest) = (handle.view(), handle.roster());
+    let (view, newest) = (handle.view(), handle.newest_roster());
     let entries = report.providers.into_iter().zip(&report.roster.providers);
     Ok(Json(ProvidersReply {
         condition: Condition::from(&view),

@@ -47,7 +47,7 @@ impl Ports {
         let socket = udp.and_then(|udp| driver.transport.datagrams(udp));
         let quic = socket.map(|socket| Quic::new(socket, &identity, listener.is_some()));
         let dialler = Dialler::new(driver.transport.clone(), quic.clone());
-        let roster = driver.handle.roster();
+        let roster = driver.handle.newest_roster();
         let endpoints = roster.providers.iter().flat_map(|provider| &provider.addresses);
         let addresses = endpoints.filter_map(|endpoint| match endpoint {
             Endpoint::Ip(address) => Some(*address),

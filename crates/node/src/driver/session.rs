@@ -57,7 +57,8 @@ impl Session {
         tap: Box<dyn Tap>,
     ) -> Result<Self, Error> {
         let handle = driver.handle.clone();
-        let (config, roster) = (handle.config(), handle.roster());
+        let (config, roster) = (handle.config(), handle.newest_roster());
+        handle.0.machines_roster.send_replace(roster.clone());
         let role = role(config, &roster, ports.listening_port());
         let is_provider = matches!(role, Role::Provider { .. });
         handle.0.relaying.store(is_provider, Ordering::Relaxed);
@@ -227,7 +228,8 @@ impl Session {
     fn serve(&mut self, request: Request) -> Option<End> {
         match request {
             Request::Command(command) => self.engine.handle(Input::Command(command)),
-            Request::Ask { to, service, body, reply } => {
+            Request::Ask { roster, .. } if roster != self.roster.number => {}
+            Request::Ask { to, service, body, reply, .. } => {
                 self.next_call += 1;
                 self.calls.insert(self.next_call, reply);
                 self.engine.handle(Input::Command(Command::Ask {

@@ -1,10 +1,10 @@
 //! Providers move and are replaced while nodes keep their old network file.
 
-use kestrel_basechain::Order;
-use kestrel_network::{Roster, Signed, SigningKey};
+use kestrel_basechain::{Order, Process};
+use kestrel_network::{Network, Roster, Signed, SigningKey};
 use kestrel_node::api::ProvidersReply;
 use kestrel_node::{Config, Node, folder};
-use kestrel_protocol::Standing;
+use kestrel_protocol::{Callee, ProviderId, Service, Standing};
 
 use crate::bench::*;
 
@@ -71,4 +71,77 @@ fn a_signed_roster_replaces_a_provider_and_an_old_one_is_refused() {
     expect_standing(&late, "p2", Standing::Current);
     bench.mine(Order::extend(1, LOAD));
     bench.expect_current(&late);
+}
+
+#[test]
+fn a_call_reaches_the_provider_that_was_meant_while_a_node_changes_roster() {
+    let bench = Bench::new(2);
+    // Each answers a call for its notices, but only provider 1 runs.
+    let (_kept, node) = (bench.provider(1), bench.node("trader"));
+    bench.expect_current(&node);
+    let roster = Roster { number: 2, providers: vec![listed(1)] };
+    assert_eq!(
+        publish(&node, &Signed::new(roster, &bench.network.id(), &maintainer()).unwrap()),
+        200
+    );
+
+    let (handle, runtime) = (node.handle(), tokio::runtime::Runtime::new().unwrap());
+    let (named, running) = (handle.roster(), runtime.block_on(handle.report()).unwrap().roster);
+    // It may have changed over between the two readings, but not back.
+    assert!(named.number <= running.number, "places are given by a roster that is not in force");
+    eventually(|| {
+        let place = handle.roster().providers.iter().position(|it| it.key == listed(1).key);
+        let to = Callee::Provider(place.unwrap() as ProviderId);
+        runtime
+            .block_on(handle.ask(to, Service::Roster, vec![0; 32].into()))
+            .ok_or("no answer".into())
+    });
+}
+
+#[test]
+fn a_refused_roster_is_not_kept_and_a_huge_one_is_too_large() {
+    let bench = Bench::new(2);
+    let node = bench.node("trader");
+    let rival = Roster { number: 1, providers: vec![listed(1)] };
+    assert_eq!(
+        publish(&node, &Signed::new(rival, &bench.network.id(), &maintainer()).unwrap()),
+        409
+    );
+    let folder = &node.handle().config().folder;
+    assert!(!folder.join("roster.notices").exists());
+
+    let bearer = format!("Bearer {}", folder::read_token(folder).unwrap());
+    let request = agent().post(url(&node, "/v1/roster")).header("authorization", bearer);
+    assert_eq!(request.send_json("x".repeat(257 << 10)).unwrap().status(), 413);
+}
+
+#[test]
+fn no_node_confirms_an_invalid_block_for_having_lost_its_providers_to_a_new_roster() {
+    let bench = Bench::new(5);
+    let lax = kestrel_basechain::Config::new(bench.history.clone());
+    let lax = Process::start(kestrel_basechain::Config { index: 1, accept_invalid: true, ..lax })
+        .unwrap();
+    // It takes no new roster, so it goes on serving nodes that are still on the old one.
+    let deaf = Network { maintainer: None, ..bench.network.clone() };
+    let config = Config { network: deaf.into(), ..bench.config("p0") };
+    let _faulty = bench.provider_with(0, config, rpc(&lax), bench.hooks());
+    let honest = [2, 3, 4].map(|index| bench.provider(index));
+    let nodes = ["a", "b", "c"].map(|name| bench.node(name));
+    nodes.iter().for_each(|node| bench.expect_current(node));
+
+    let roster = Roster { number: 2, providers: [2, 3, 4].map(listed).into() };
+    let signed = Signed::new(roster, &bench.network.id(), &maintainer()).unwrap();
+    let is_in_force = |node: &Node| {
+        (node.handle().roster().number == 2).then_some(()).ok_or("the old roster".to_owned())
+    };
+    for node in nodes.iter().chain(&honest) {
+        assert_eq!(publish(node, &signed), 200);
+    }
+    honest.iter().for_each(|node| eventually(|| is_in_force(node)));
+    let bad = lax.client().mine(&Order { invalid: true, ..Order::extend(1, LOAD) }).unwrap()[0];
+    eventually(|| {
+        nodes.iter().for_each(|node| assert_ne!(node.handle().view().block(), bad));
+        nodes.iter().try_for_each(is_in_force)
+    });
+    nodes.iter().for_each(|node| bench.expect_current(node));
 }

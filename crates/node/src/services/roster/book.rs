@@ -82,6 +82,11 @@ impl Book {
         roster
     }
 
+    /// Whether it lists another roster with that one's number.
+    pub fn has_rival_of(&self, roster: &Roster) -> bool {
+        self.listed().number == roster.number && self.listed() != roster
+    }
+
     fn move_of(&self, key: &PublicKey) -> Option<&Whereabouts> {
         self.held.moves.iter().map(|signed| &signed.notice).find(|notice| notice.key == *key)
     }

@@ -18,7 +18,7 @@ use kestrel_store::{Disk, Folder, replace_file};
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{sleep, timeout};
 
-use crate::limits::{COMPARE_INTERVAL, ROSTER_HANDOVER, ROSTER_SPREAD, STRANDED_AFTER};
+use crate::limits::{COMPARE_INTERVAL, ROSTER_HANDOVER, STRANDED_AFTER};
 use crate::platform::random;
 use crate::{Handle, Mail, Mailbox, Setup, View, blocking};
 use book::{Book, Forged, Notices};
@@ -50,7 +50,8 @@ pub fn attach(setup: &mut Setup) {
     let (handle, disk) = (setup.handle(), setup.disk());
     let book = load(&*disk, handle.config().network.clone());
     handle.0.roster.send_replace(Arc::new(book.roster()));
-    let first = handle.roster();
+    let first = handle.newest_roster();
+    handle.0.machines_roster.send_replace(first.clone());
     let keeper = Arc::new(Keeper {
         handle,
         disk,
@@ -224,22 +225,13 @@ impl Keeper {
         }
     }
 
-    /// A machine has one roster for life, so a new one restarts it. That is a rush on the providers, so nodes
-    /// that can afford to wait spread out.
+    /// A machine has one roster for life, so a new one restarts it. That is a rush on the providers, but
+    /// a node can't wait: the old machine does not hear providers whose places have changed.
     async fn follow_roster(self: Arc<Self>, mut running: Arc<Roster>) {
         let mut newest = self.handle.0.roster.subscribe();
         while newest.wait_for(|roster| roster.number != running.number).await.is_ok() {
             sleep(ROSTER_HANDOVER).await;
-            if self.handle.config().provider_key.is_none() {
-                let share =
-                    random().map_or(0.0, |bytes| f64::from(u16::from_le_bytes(bytes)) / 65_536.0);
-                let _: Result<View, _> = timeout(
-                    Duration::mul_f64(ROSTER_SPREAD, share),
-                    self.handle.wait_for(is_stuck),
-                )
-                .await;
-            }
-            running = self.handle.roster();
+            running = self.handle.newest_roster();
             tracing::info!(roster = running.number, "changing to the new roster");
             self.handle.reload().await;
             self.announce().await;

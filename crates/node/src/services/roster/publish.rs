@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use axum::extract::rejection::JsonRejection;
 use axum::http::StatusCode;
 use kestrel_network::{Roster, Signed};
 use utoipa_axum::router::OpenApiRouter;
@@ -12,6 +11,7 @@ use utoipa_axum::routes;
 
 use super::{Forged, Keeper, Notices};
 use crate::api::{ApiError, ErrorBody, PublishedRoster, Routes};
+use crate::wallet::Body;
 
 pub(super) fn routes(keeper: Arc<Keeper>) -> Routes {
     OpenApiRouter::new().routes(routes!(publish_roster)).with_state(keeper)
@@ -25,32 +25,38 @@ pub(super) fn routes(keeper: Arc<Keeper>) -> Routes {
         (status = 400, description = "`bad_request` or `bad_signature`", body = ErrorBody),
         (status = 401, description = "`bad_token`", body = ErrorBody),
         (status = 409, description = "`old_roster`", body = ErrorBody),
+        (status = 413, description = "`too_large`", body = ErrorBody),
         (status = 507, description = "`not_saved`", body = ErrorBody),
     )
 )]
 async fn publish_roster(
     State(keeper): State<Arc<Keeper>>,
-    body: Result<Json<Signed<Roster>>, JsonRejection>,
+    Body(signed): Body<Signed<Roster>>,
 ) -> Result<Json<PublishedRoster>, ApiError> {
-    let Json(signed) =
-        body.map_err(|cause| ApiError::bad_request("bad_request", cause.body_text()))?;
     let forged = |Forged| {
         ApiError::bad_request("bad_signature", "this network's maintainer did not sign that roster")
     };
+    let refusal = || {
+        let number = keeper.handle.newest_roster().number;
+        let message =
+            format!("the node has roster {number} already; give the new one a higher number");
+        ApiError::new(StatusCode::CONFLICT, "old_roster", message)
+    };
+    if keeper.state.lock().await.book.has_rival_of(&signed.notice) {
+        return Err(refusal());
+    }
     let saved = keeper
         .learn(Notices { roster: Some(signed.clone()), moves: Vec::new() })
         .await
         .map_err(forged)?;
     saved.map_err(|cause| ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "not_saved", cause))?;
 
-    let number = keeper.handle.roster().number;
+    let number = keeper.handle.newest_roster().number;
     let state = keeper.state.lock().await;
     if state.book.notices().roster.as_ref() != Some(&signed)
         || *state.book.listed() != signed.notice
     {
-        let message =
-            format!("the node has roster {number} already; give the new one a higher number");
-        return Err(ApiError::new(StatusCode::CONFLICT, "old_roster", message));
+        return Err(refusal());
     }
     Ok(Json(PublishedRoster { roster: number, peers: keeper.handle.peers().borrow().len() }))
 }
