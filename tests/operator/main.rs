@@ -3,6 +3,7 @@
 
 mod bad_pages;
 mod init;
+mod open_files;
 #[path = "../programs/mod.rs"]
 mod programs;
 

@@ -45,8 +45,10 @@ pub const LISTEN_BACKLOG: i32 = 4_096;
 
 /// QUIC callers that may be answered at a time before they have proved their addresses.
 pub const UNPROVEN_CALLERS: usize = 16;
-/// A provider that has shed a caller leaves new ones to TCP for this long.
+/// A provider that has shed a caller leaves new ones from its address to TCP for this long, and all
+/// new ones once it has shed so many addresses.
 pub const QUIC_PAUSE: Duration = Duration::from_secs(10);
+pub const CROWD_ORIGINS: usize = 16;
 /// A QUIC connection sends something after this much silence. Routers forget a UDP flow after 30 s.
 pub const KEEP_ALIVE: Duration = Duration::from_secs(10);
 /// A callee waits a little longer, so that the two ends do not both send one.
@@ -141,8 +143,6 @@ pub const COMPARE_INTERVAL: Duration = Duration::from_secs(600);
 pub const STRANDED_AFTER: Duration = Duration::from_secs(5);
 /// The time to pass a new roster on, before the change to it ends every connection.
 pub const ROSTER_HANDOVER: Duration = Duration::from_secs(2);
-/// Synced nodes change to a new roster within this time. 200,000 of them make 1,700 calls a second on a provider.
-pub const ROSTER_SPREAD: Duration = Duration::from_secs(120);
 
 /// Transactions on their way to one provider at once, out of the 16 calls that it lets a peer have open.
 pub const SUBMISSIONS_AT_ONCE: usize = 8;

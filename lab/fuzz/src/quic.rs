@@ -94,3 +94,19 @@ pub const QUIC: Target = Target {
         [&calls[..1], &calls, &answers].map(|it| it.iter().flat_map(framed).collect()).into()
     },
 };
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_byte_more_does_not_buy_an_unproven_caller_a_whole_datagram() {
+        let call = sent_to(CALLEE, VecDeque::new()).remove(0);
+        for extra in [1, 43, 400] {
+            let longer = [&call[..], &vec![0; extra]].concat();
+            let received = call.len() + longer.len();
+            let answered = sent_to(STRANGER, [call.clone(), longer].into()).concat().len();
+            assert!((1..=3 * received).contains(&answered), "{received} bytes drew {answered}");
+        }
+    }
+}

@@ -51,7 +51,7 @@ pub struct Links {
     /// How many callers there have been.
     accepted: Cell<u64>,
     /// Lets the handshakes of this turn's callers begin, once the machine has had its say.
-    unanswered: RefCell<Vec<(PeerId, oneshot::Sender<()>)>>,
+    unanswered: RefCell<Vec<(PeerId, Origin, oneshot::Sender<()>)>>,
 }
 
 impl Links {
@@ -74,7 +74,7 @@ impl Links {
             all: RefCell::default(),
             unflushed: RefCell::default(),
             next_stall_check: Cell::new(Instant::now()),
-            callers: RefCell::default(),
+            callers: RefCell::new(Callers::new(crate::platform::allow_many_files())),
             accepted: Cell::default(),
             unanswered: RefCell::default(),
         })
@@ -150,12 +150,12 @@ impl Links {
     }
 
     pub fn flush(&self) {
-        for (peer, begin) in self.unanswered.borrow_mut().drain(..) {
+        for (peer, origin, begin) in self.unanswered.borrow_mut().drain(..) {
             if self.all.borrow().contains_key(&peer) {
                 let _ = begin.send(());
             } else if self.driver.handle.config().provider_key.is_some() {
                 // The machine has shed it. A lite node can't pause, since it may have no other way in.
-                self.ports.quic.iter().for_each(|quic| quic.pause_accepting());
+                self.ports.quic.iter().for_each(|quic| quic.pause_accepting(origin));
             }
         }
         for peer in self.unflushed.borrow_mut().drain(..) {
@@ -277,7 +277,7 @@ impl Links {
             Target::Punched { address, key } => (address, Some(key.0), Over::Quic),
             Target::Provider(id) => {
                 // The provider may have moved since the session began.
-                let (listed, newest) = (self.roster.get(id)?, self.driver.handle.roster());
+                let (listed, newest) = (self.roster.get(id)?, self.driver.handle.newest_roster());
                 let endpoints = newest.find(&listed.key).unwrap_or(listed).addresses.clone();
                 let keys = Keys { pin: Some(listed.key.0.to_bytes()), own: None };
                 return Some(Route { endpoints, keys, over: Over::Either, private });
@@ -314,6 +314,8 @@ impl Links {
             let answer = async move |links: &Self, peer| links.answer(peer, socket, from).await;
             let peer = self.add_caller(Link::Silent, from, answer);
             self.note_idle(peer, Origin::of(from.ip()));
+            let dropped = self.callers.borrow_mut().note_accepted(peer, Origin::of(from.ip()));
+            dropped.inspect(|peer| self.lose(*peer, &io::Error::other("its open file is needed")));
             // A caller that has spoken is noticed before a flood behind it can push it out.
             if count % CAUSES_PER_TURN == 0 {
                 yield_now().await;
@@ -361,7 +363,7 @@ impl Links {
         if socket.peek(&mut [0]).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        self.callers.borrow_mut().forget(peer);
+        self.callers.borrow_mut().note_spoken(peer);
         if let Some(link) = self.all.borrow_mut().get_mut(&peer)
             && let Link::Silent(task) = link
         {
@@ -375,7 +377,7 @@ impl Links {
     /// its task ends here.
     async fn await_admission(&self, peer: PeerId, from: SocketAddr) -> io::Result<()> {
         let (begin, turn_ended) = oneshot::channel();
-        self.unanswered.borrow_mut().push((peer, begin));
+        self.unanswered.borrow_mut().push((peer, Origin::of(from.ip()), begin));
         self.engine.input(Input::Accepted { peer, from });
         turn_ended.await.map_err(io::Error::other)
     }

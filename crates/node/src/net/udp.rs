@@ -31,6 +31,7 @@ impl Udp {
         // The system may grant less, which costs only lost datagrams while the node is busy.
         let _ = SockRef::from(&socket).set_recv_buffer_size(UDP_RECEIVE_BYTES);
         // Without ICMP errors, a peer that is gone takes longer to notice.
+        #[cfg(unix)]
         let _ = state.enable_transport_errors((&socket).into());
         let is_ipv6 = socket.local_addr()?.is_ipv6();
         let received = vec![0; BATCH_BYTES].into();

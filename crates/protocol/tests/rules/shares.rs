@@ -189,7 +189,7 @@ fn forged_statements_from_one_address_cost_a_bounded_time() {
 #[test]
 fn an_address_with_thousands_of_ports_gets_the_referrals_of_one_relay() {
     let (mut provider, mut callers) = (Provider::new(), 1_000);
-    let honest = (0..200).map(|host| SocketAddr::from(([12, 0, 0, host], 7413)));
+    let honest = (0..200).map(|group| SocketAddr::from(([12, 0, group, 1], 7413)));
     for address in honest.chain((1_024..7_024).map(|port| (GREEDY, port).into())) {
         callers += 1;
         let peer = PeerId::accepted(callers);

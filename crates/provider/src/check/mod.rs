@@ -82,7 +82,6 @@ pub fn check(
             return findings.0;
         }
     }
-    check_calls(&mut findings, base);
     match base.ready(network) {
         Ok(info) => {
             check_blocks(&mut findings, base, network, &info);
@@ -91,6 +90,7 @@ pub fn check(
         }
         Err(cause) => findings.add("chain", Grade::Failed, cause),
     }
+    check_calls(&mut findings, base);
     findings.0
 }
 

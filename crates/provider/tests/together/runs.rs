@@ -126,3 +126,12 @@ fn a_provider_that_is_not_in_the_roster_catches_up_past_a_proven_run() {
     bench.expect_current(&volunteer);
     assert_eq!(volunteer.handle().reader().unwrap().view().proven(), None);
 }
+
+#[test]
+fn a_provider_that_proves_nothing_gets_the_proofs_of_another() {
+    let bench = Bench::new(2);
+    let other = bench.provider_with(1, with_proofs(&bench, "p1"), rpc(&bench.base), bench.hooks());
+    let (_prover, span) = proving_provider(&bench);
+    bench.mine(Order::extend(1, Load::new(2, 4)));
+    has_proven(&other, span);
+}

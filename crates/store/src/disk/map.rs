@@ -23,7 +23,8 @@ pub fn map_file(path: &Path) -> io::Result<Bytes> {
     if file.metadata()?.len() == 0 {
         return Ok(Bytes::new());
     }
-    if *WARY {
+    // Only Unix can restart a program in place, so elsewhere every start must expect such a page.
+    if *WARY || cfg!(not(unix)) {
         let mut pages = BufReader::with_capacity(PIECE_BYTES, &file);
         io::copy(&mut pages, &mut io::sink()).map_err(unreadable)?;
     }
@@ -35,6 +36,7 @@ pub fn map_file(path: &Path) -> io::Result<Bytes> {
 
 /// Says that a mapped file will be read a page here and a page there. The system would otherwise read
 /// 128 KiB or more around each. It does nothing to bytes that do not start a page.
+#[cfg_attr(not(unix), expect(unused_variables))]
 pub fn expect_random_reads(bytes: &Bytes) {
     // SAFETY: this advice changes no memory, and the range lies within one live allocation.
     #[cfg(unix)]

@@ -202,3 +202,20 @@ fn a_burst_writes_nothing_until_the_store_rests_and_then_each_block_once() {
     assert!(steady > 0);
     assert_eq!(operations(10_000), (0, steady));
 }
+
+/// No block can be applied while the store rests, so a rest must leave long work to a task.
+#[test]
+#[should_panic(expected = "open bug N19")]
+fn a_rest_after_a_burst_leaves_its_sorting_to_a_task() {
+    let limits = kestrel_store::Limits { snapshot_blocks: 1_000, burst_changes: 9_999, ..SMALL };
+    let (mut world, disk) = (World::new(1, limits), MemoryDisk::new());
+    world.load = 60;
+    let main = world.grow(&world.genesis(), 30);
+    let mut store = world.open(&disk);
+    while store.chain() != &main {
+        world.step(&mut store, &main).unwrap();
+    }
+    let before = disk.operations();
+    store.rest();
+    assert_eq!(disk.operations(), before, "open bug N19");
+}

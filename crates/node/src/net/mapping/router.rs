@@ -106,11 +106,8 @@ impl Method {
 impl UpnpForward {
     async fn add(&self) -> Result<(), Refusal> {
         let Self { ref gateway, protocol, inside, outside } = *self;
-        let add = |seconds| gateway.add_port(protocol, outside, inside, seconds, DESCRIPTION);
-        let added = match add(LIFETIME_S).await {
-            Err(AddPortError::OnlyPermanentLeasesSupported) => add(0).await,
-            added => added,
-        };
+        // A router that knows only permanent mappings refuses this. One of those would outlive a crash for good.
+        let added = gateway.add_port(protocol, outside, inside, LIFETIME_S, DESCRIPTION).await;
         added.map_err(|error| match error {
             AddPortError::PortInUse => Refusal::PortTaken,
             error => other(error),
@@ -146,5 +143,49 @@ impl Forward {
             Self::Leased(mapping) => drop(mapping.clone().try_drop().await),
             Self::Upnp(it) => drop(it.gateway.remove_port(it.protocol, it.outside).await),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::http::StatusCode;
+
+    use super::*;
+
+    /// Grants only mappings that never end.
+    async fn permanent_only(request: String) -> (StatusCode, String) {
+        let refusal = "<Fault><detail><UPnPError><errorCode>725</errorCode>\
+            <errorDescription>Permanent</errorDescription></UPnPError></detail></Fault>";
+        let (status, body) = match request.contains("<NewLeaseDuration>0<") {
+            true => (StatusCode::OK, "<AddPortMappingResponse/>"),
+            false => (StatusCode::INTERNAL_SERVER_ERROR, refusal),
+        };
+        (status, format!("<Envelope><Body>{body}</Body></Envelope>"))
+    }
+
+    #[tokio::test]
+    async fn no_port_is_taken_that_would_outlive_a_crash_for_good() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let addr = listener.local_addr().unwrap();
+        tokio::spawn(async {
+            axum::serve(listener, axum::Router::new().fallback(permanent_only)).await
+        });
+        let gateway = Box::new(Gateway {
+            addr,
+            root_url: "/".into(),
+            control_url: "/".into(),
+            control_schema_url: "/".into(),
+            control_schema: [("AddPortMapping".into(), vec!["NewLeaseDuration".into()])].into(),
+            service_type: "urn:schemas-upnp-org:service:WANIPConnection:1".into(),
+            provider: Tokio,
+        });
+        let forward = UpnpForward {
+            gateway,
+            protocol: PortMappingProtocol::TCP,
+            inside: addr,
+            outside: 7413,
+        };
+        let refusal = forward.add().await.unwrap_err().to_string();
+        assert!(refusal.contains("permanent"), "{refusal}");
     }
 }

@@ -10,11 +10,14 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use quinn_proto::{
-    ConnectionError, Dir, Event, ReadError, Side, StreamEvent, StreamId, TransportErrorCode,
-    WriteError,
+    ConnectionError, Dir, Event, ReadError, Side, StreamEvent, StreamId, Transmit,
+    TransportErrorCode, WriteError,
 };
 
 use crate::limits::{DOUBT_TIMEOUT, SMALL_FRAME_BYTES, UNSENT_BYTES};
+
+/// RFC 9000, section 14.1.
+const LEAST_FIRST_DATAGRAM_BYTES: u64 = 1_200;
 
 pub struct Connection {
     pub quic: quinn_proto::Connection,
@@ -22,6 +25,8 @@ pub struct Connection {
     pub timer: Option<Instant>,
     pub is_queued: bool,
     is_established: bool,
+    /// What a callee has sent before that.
+    handshake_bytes: u64,
     /// The library counts a stream only once it is opened or accepted, and panics when it frees one
     /// that it has not counted. So a callee sends nothing until the caller has spoken.
     has_stream: bool,
@@ -51,6 +56,7 @@ impl Connection {
             timer: None,
             is_queued: false,
             is_established: false,
+            handshake_bytes: 0,
             has_stream: false,
             failure: None,
             has_panicked: false,
@@ -65,6 +71,29 @@ impl Connection {
 
     pub fn is_established(&self) -> bool {
         self.is_established
+    }
+
+    /// The next datagrams to send, in `bytes`. Until the handshake ends, a callee sends at most three
+    /// times what it has received (RFC 9000, section 8). The library would go over that by a datagram.
+    pub fn poll_transmit(
+        &mut self,
+        now: Instant,
+        most: usize,
+        bytes: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        if self.is_established || self.quic.side().is_client() {
+            return self.quic.poll_transmit(now, most, bytes);
+        }
+        // The library's count leaves out the first datagram.
+        let allowance = 3 * (LEAST_FIRST_DATAGRAM_BYTES + self.quic.stats().udp_rx.bytes);
+        loop {
+            bytes.clear();
+            let transmit = self.quic.poll_transmit(now, 1, bytes)?;
+            if self.handshake_bytes + transmit.size as u64 <= allowance {
+                self.handshake_bytes += transmit.size as u64;
+                return Some(transmit);
+            }
+        }
     }
 
     pub fn fail(&mut self, kind: io::ErrorKind, cause: impl ToString) {

@@ -12,6 +12,7 @@ use quinn_proto::{ConnectionHandle, DatagramEvent, EndpointEvent, Incoming, Tran
 
 use super::config;
 use super::connection::Connection;
+use super::pauses::Pauses;
 use super::unproven::Unproven;
 use crate::hooks::{Batch, Datagrams};
 use crate::limits::{DATAGRAMS_PER_BATCH, DATAGRAMS_PER_TURN};
@@ -27,8 +28,7 @@ pub struct Endpoint {
     queue: VecDeque<ConnectionHandle>,
     timers: BTreeSet<(Instant, ConnectionHandle)>,
     unproven: Unproven,
-    /// Until then, new callers get no answer at all.
-    pub paused_until: Instant,
+    pub pauses: Pauses,
     /// A batch for which the socket had no room. No other is made until it has left.
     blocked: Option<(Transmit, Vec<u8>)>,
     scratch: Vec<u8>,
@@ -48,7 +48,7 @@ impl Endpoint {
             queue: VecDeque::new(),
             timers: BTreeSet::new(),
             unproven: Unproven::default(),
-            paused_until: super::now(),
+            pauses: Pauses::default(),
             blocked: None,
             scratch: Vec::new(),
             waker: Waker::noop().clone(),
@@ -144,7 +144,7 @@ impl Endpoint {
 
     /// Lets a caller through, or asks it to prove its address first.
     fn screen(&mut self, now: Instant, caller: Incoming) -> Option<Incoming> {
-        if now < self.paused_until {
+        if self.pauses.covers(now, caller.remote_address()) {
             self.quic.ignore(caller);
             return None;
         }
@@ -205,15 +205,15 @@ impl Endpoint {
         let Some(connection) = self.connections.get_mut(&handle) else { return 0 };
         self.scratch.clear();
         let most = self.socket.most_in_batch().clamp(1, DATAGRAMS_PER_BATCH);
-        let polled = connection.guarded(|Connection { quic, .. }| {
-            while let Some(event) = quic.poll_endpoint_events() {
+        let polled = connection.guarded(|connection| {
+            while let Some(event) = connection.quic.poll_endpoint_events() {
                 if !event.is_drained()
                     && let Some(answer) = self.quic.handle_event(handle, event)
                 {
-                    quic.handle_event(answer);
+                    connection.quic.handle_event(answer);
                 }
             }
-            (quic.poll_transmit(now, most, &mut self.scratch), quic.poll_timeout())
+            (connection.poll_transmit(now, most, &mut self.scratch), connection.quic.poll_timeout())
         });
         let (transmit, due) = polled.unwrap_or_default();
         let due = due.into_iter().chain(connection.doubted_until).min();
@@ -299,9 +299,9 @@ impl Endpoint {
         let Some(mut connection) = self.connections.remove(&handle) else { return };
         self.by_address.remove(&(connection.quic.remote_address(), handle));
         let (now, mut bytes) = (super::now(), Vec::new());
-        let farewell = connection.guarded(|Connection { quic, .. }| {
-            quic.close(now, 0u32.into(), Bytes::new());
-            quic.poll_transmit(now, 1, &mut bytes)
+        let farewell = connection.guarded(|connection| {
+            connection.quic.close(now, 0u32.into(), Bytes::new());
+            connection.poll_transmit(now, 1, &mut bytes)
         });
         if let Some(transmit) = farewell.flatten() {
             self.reply(&transmit, &bytes);

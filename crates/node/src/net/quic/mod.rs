@@ -7,6 +7,7 @@ mod config;
 mod congestion;
 mod connection;
 mod endpoint;
+mod pauses;
 #[cfg(test)]
 mod tests;
 mod unproven;
@@ -29,7 +30,7 @@ use tokio::time::Instant;
 use super::tls::{self, Identity, Keys};
 use super::{Channel, Secured};
 use crate::hooks::Datagrams;
-use crate::limits::{MEMBER_WINDOW, QUIC_PAUSE};
+use crate::limits::MEMBER_WINDOW;
 use connection::Connection;
 use endpoint::Endpoint;
 
@@ -77,10 +78,11 @@ impl Quic {
         self.shake_hands(handle).await
     }
 
-    /// Ignores new callers for a while, so that they fall back to TCP. On a full uplink a QUIC
+    /// Ignores new callers from this origin for a while, or all if a crowd is being shed, so that they
+    /// fall back to TCP. On a full uplink a QUIC
     /// greeting takes twice the bytes and is soon sent again, and even a refusal takes some.
-    pub fn pause_accepting(&self) {
-        self.0.borrow_mut().paused_until = now() + QUIC_PAUSE;
+    pub fn pause_accepting(&self, origin: kestrel_protocol::Origin) {
+        self.0.borrow_mut().pauses.begin(now(), origin);
     }
 
     /// Opens this node's router for a caller at that address.

@@ -525,11 +525,26 @@ fn a_panic_in_the_library_costs_one_connection() {
 fn a_host_that_has_paused_spends_nothing_on_new_callers_and_later_takes_them_again() {
     simulate(async |net| {
         let (caller, mut callee) = (net.host(1), net.host(2));
-        callee.quic.pause_accepting();
+        let crowd = (0..crate::limits::CROWD_ORIGINS as u8).map(|host| [11, 0, 0, host].into());
+        crowd.for_each(|ip| callee.quic.pause_accepting(kestrel_protocol::Origin::of(ip)));
         let (keys, pause) = (Keys::default(), crate::limits::QUIC_PAUSE);
         assert!(timeout(pause / 2, caller.quic.dial(callee.address, &keys)).await.is_err());
         sleep(pause).await;
         assert!(callee.callers.is_empty() && callee.bytes_sent() == 0);
         caller.call(&mut callee).await;
+    });
+}
+
+#[test]
+fn one_address_that_is_shed_keeps_only_itself_off_quic() {
+    simulate(async |net| {
+        let (greedy, other, mut callee) = (net.host(1), net.host(2), net.host(3));
+        (0..100).for_each(|_| {
+            callee.quic.pause_accepting(kestrel_protocol::Origin::of(greedy.address.ip()))
+        });
+        let (keys, soon) = (Keys::default(), crate::limits::QUIC_PAUSE / 4);
+        assert!(timeout(soon, greedy.quic.dial(callee.address, &keys)).await.is_err());
+        assert!(callee.callers.is_empty());
+        assert!(timeout(soon, other.call(&mut callee)).await.is_ok());
     });
 }

@@ -1,4 +1,4 @@
-//! The relays that a provider knows, drawn by address so that many ports count as one.
+//! The relays that a provider knows, drawn so that many ports, or many addresses of one network group, count as one.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -20,18 +20,50 @@ pub(super) struct Listing {
     pub invited_at: Option<Duration>,
     /// The runs that it last said it had.
     pub runs: Option<Arc<HeldRuns>>,
-    /// Its key in `shares`, and its index among its origin's addresses.
+    /// Its key in `shares`.
     key: u64,
-    index: usize,
 }
 
 #[derive(Default)]
 pub(super) struct Listings {
     all: BTreeMap<SocketAddr, Listing>,
     shares: Shares<SocketAddr>,
-    /// Each origin's addresses, and where each origin is among those, for drawing at random.
-    by_origin: Vec<Vec<SocketAddr>>,
-    indexes: BTreeMap<Origin, usize>,
+    by_group: Urn<u64, Urn<Origin, Urn<SocketAddr, ()>>>,
+}
+
+/// A map from which an entry can be drawn at random.
+struct Urn<K, V> {
+    entries: Vec<(K, V)>,
+    places: BTreeMap<K, usize>,
+}
+
+impl<K, V> Default for Urn<K, V> {
+    fn default() -> Self {
+        Self { entries: Vec::new(), places: BTreeMap::new() }
+    }
+}
+
+impl<K: Copy + Ord, V: Default> Urn<K, V> {
+    fn entry(&mut self, key: K) -> &mut V {
+        let place = *self.places.entry(key).or_insert_with(|| {
+            self.entries.push((key, V::default()));
+            self.entries.len() - 1
+        });
+        &mut self.entries[place].1
+    }
+
+    /// Returns whether it is now empty.
+    fn remove(&mut self, key: K) -> bool {
+        if let Some(place) = self.places.remove(&key) {
+            self.entries.swap_remove(place);
+            self.places.extend(self.entries.get(place).map(|(moved, _)| (*moved, place)));
+        }
+        self.entries.is_empty()
+    }
+
+    fn draw(&self, rng: &mut impl Rng) -> Option<&(K, V)> {
+        self.entries.choose(rng)
+    }
 }
 
 impl Listings {
@@ -55,9 +87,9 @@ impl Listings {
         self.all.range(later).chain(&self.all).next().map(|(address, _)| *address)
     }
 
-    /// Every origin is as likely as any other.
+    /// Every group is as likely as any other, and so is every origin within a group.
     pub fn draw(&self, rng: &mut impl Rng) -> Option<SocketAddr> {
-        self.by_origin.choose(rng)?.choose(rng).copied()
+        Some(self.by_group.draw(rng)?.1.draw(rng)?.1.draw(rng)?.0)
     }
 
     /// Notes that the relay has answered just now.
@@ -70,31 +102,19 @@ impl Listings {
         if self.len() == DIRECTORY_SIZE {
             self.shares.evict(origin).into_iter().for_each(|evicted| self.remove(evicted));
         }
-        let place = *self.indexes.entry(origin).or_insert_with(|| {
-            self.by_origin.push(Vec::with_capacity(1));
-            self.by_origin.len() - 1
-        });
-        let (key, index) = (self.shares.push(origin, 1, address), self.by_origin[place].len());
-        self.by_origin[place].push(address);
-        let listing =
-            Listing { referred: 0, checked_at: now, invited_at: None, runs: None, key, index };
+        self.by_group.entry(origin.group()).entry(origin).entry(address);
+        let key = self.shares.push(origin, 1, address);
+        let listing = Listing { referred: 0, checked_at: now, invited_at: None, runs: None, key };
         self.all.insert(address, listing);
     }
 
     pub fn remove(&mut self, address: SocketAddr) {
-        let Some(Listing { key, index, .. }) = self.all.remove(&address) else { return };
+        let Some(Listing { key, .. }) = self.all.remove(&address) else { return };
         self.shares.remove(key);
         let origin = Origin::of(address.ip());
-        let place = self.indexes[&origin];
-        self.by_origin[place].swap_remove(index);
-        if let Some(&moved) = self.by_origin[place].get(index) {
-            self.listing(moved).index = index;
-        } else if self.by_origin[place].is_empty() {
-            self.indexes.remove(&origin);
-            self.by_origin.swap_remove(place);
-            if let Some(moved) = self.by_origin.get(place) {
-                self.indexes.insert(Origin::of(moved[0].ip()), place);
-            }
+        let group = self.by_group.entry(origin.group());
+        if group.entry(origin).remove(address) && group.remove(origin) {
+            self.by_group.remove(origin.group());
         }
     }
 }
@@ -107,12 +127,22 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn a_network_group_is_drawn_no_more_often_for_having_many_addresses() {
+        let (mut listings, lone) = (Listings::default(), SocketAddr::from(([12, 0, 0, 1], 7413)));
+        listings.insert(Duration::ZERO, lone);
+        (0..=255).for_each(|host| listings.insert(Duration::ZERO, ([11, 0, 0, host], 7413).into()));
+        let mut rng = <rand_chacha::ChaCha8Rng as rand::SeedableRng>::seed_from_u64(1);
+        let drawn = (0..1_000).filter(|_| listings.draw(&mut rng) == Some(lone)).count();
+        assert!((400..600).contains(&drawn), "{drawn}");
+    }
+
     proptest! {
         #[test]
         fn exactly_the_listed_addresses_can_be_drawn(steps: Vec<(bool, u8, u8)>) {
             let (mut listings, mut expected) = (Listings::default(), BTreeSet::new());
             for (inserts, host, port) in steps {
-                let address = SocketAddr::from(([11, 0, 0, host % 4], u16::from(port % 4)));
+                let address = SocketAddr::from(([11, 0, host % 2, host % 8], u16::from(port % 4)));
                 if inserts {
                     listings.insert(Duration::ZERO, address);
                     expected.insert(address);
@@ -121,10 +151,12 @@ mod tests {
                     expected.remove(&address);
                 }
             }
-            let mut drawable = listings.by_origin.concat();
+            let groups = || listings.by_group.entries.iter().map(|it| &it.1.entries);
+            let origins = || groups().flatten().map(|it| &it.1.entries);
+            let mut drawable: Vec<_> = origins().flatten().map(|it| it.0).collect();
             drawable.sort();
             prop_assert!(drawable.iter().eq(&expected) && listings.all.keys().eq(&expected));
-            prop_assert!(listings.by_origin.iter().all(|addresses| !addresses.is_empty()));
+            prop_assert!(groups().all(|it| !it.is_empty()) && origins().all(|it| !it.is_empty()));
             prop_assert_eq!(listings.shares.len(), expected.len());
         }
     }

@@ -108,7 +108,7 @@ impl Directory {
     }
 
     /// Up to [`MAX_HOLDERS`] relays for which `holds` is true, among so many drawn at random. Every
-    /// address is as likely as any other, however many relays it runs and whatever they claim.
+    /// network group is as likely as any other, however many relays it runs and whatever they claim.
     pub fn holders(
         &mut self,
         rng: &mut impl Rng,

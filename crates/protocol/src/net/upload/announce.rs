@@ -97,6 +97,18 @@ impl Uploader {
         cx.out.send(id, holds(cx, to));
     }
 
+    /// A provider has its blocks from its full node, and wants only the proofs that others have made.
+    fn offer_runs_to_providers(&mut self, cx: &mut Context) {
+        for (&id, _) in
+            cx.peers.iter().filter(|(_, it)| it.kind == Kind::Provider && it.is_member())
+        {
+            let told = std::mem::replace(&mut self.clients.entry(id).told, self.announcer.version);
+            if self.announcer.runs > told {
+                offer_runs(cx, id);
+            }
+        }
+    }
+
     pub(super) fn announce(&mut self, cx: &mut Context) {
         if !cx.duty.is_host() {
             return;
@@ -110,6 +122,9 @@ impl Uploader {
                 continue;
             }
             self.announcer.told[class] = (version, now);
+            if kind == Kind::Relay {
+                self.offer_runs_to_providers(cx);
+            }
             // A relay's leaves have asked for every slice already. They need to know only where to
             // turn if a stripe fails, which `Holds` tells them.
             let names_slices = kind == Kind::Relay || cx.duty.is_provider();

@@ -1,0 +1,7 @@
+# N18: a node that is behind does not catch up while new blocks fill the uplinks
+
+- **State:** open
+- **Test:** `lab/model/tests/overload.rs::a_node_that_is_behind_catches_up_while_full_blocks_fill_the_uplinks`
+- **Found by:** a run of the model
+
+History gets only the uplink that new blocks leave, so with a full block about every second a late node stays unsynced until they stop. No answer is wrong. [The swarm](../swarm.md#left-as-it-is) has the one attempt so far.

@@ -1,0 +1,71 @@
+//! Loads under which nodes stay unsynced, though an honest provider is in reach.
+
+use kestrel_model::{Settings, play};
+use kestrel_scenario::{Mode, Options, Report, Timeline};
+
+fn report(scenario: &str, nodes: u32) -> Report {
+    let options = Options { mode: Mode::Model, nodes: Some(nodes), seed: 1, size: None };
+    let timeline = Timeline::parse("test", scenario, options).unwrap();
+    play(&timeline, &Settings::new(&timeline)).unwrap().report
+}
+
+#[test]
+#[should_panic(expected = "open bug N17")]
+fn a_crowd_drains_on_thin_uplinks_under_fast_blocks() {
+    let scenario = "
+        [run]
+        give_up_s = 30
+        [world]
+        live_outputs = 500
+        other_transactions = 20
+        mean_transfers = 2
+        [providers]
+        count = 7
+        line = { down_mbit = 100, up_mbit = 0.075, round_trip_ms = 80 }
+        [[step]]
+        at_s = 1
+        do = 'mine'
+        repeat = 40
+        every_s = 4.5
+        event = 'main'
+        [[step]]
+        at_s = 0
+        do = 'kill'
+        nodes = 'all'
+        [[step]]
+        at_s = 2
+        do = 'start'
+        nodes = 'all'
+        event = 'crowd'";
+    let report = report(scenario, 150);
+    assert!(report.waits["crowd"].max_s < 90.0, "open bug N17\n{report}");
+}
+
+#[test]
+#[should_panic(expected = "open bug N18")]
+fn a_node_that_is_behind_catches_up_while_full_blocks_fill_the_uplinks() {
+    let scenario = "
+        [world]
+        live_outputs = 20_000
+        snapshot_age_blocks = 10
+        [[fleet]]
+        name = 'laptops'
+        [[fleet]]
+        name = 'late'
+        share = 0.1
+        start = { away = { blocks = 6 } }
+        [[step]]
+        at_s = 1
+        do = 'mine'
+        size = 'full'
+        repeat = 45
+        every_s = 0.8
+        event = 'main'
+        [[step]]
+        at_s = 5
+        do = 'start'
+        nodes = 'late'
+        event = 'late'";
+    let report = report(scenario, 200);
+    assert!(report.waits["late"].max_s < 25.0, "open bug N18\n{report}");
+}
