@@ -42,6 +42,8 @@ pub(crate) struct Activity {
     /// The trader has ended it with no transaction of its own: a quote, or a payment whose
     /// ancestor was cancelled.
     pub abandoned: bool,
+    /// It has read `cancelled` or `conflicted` with a transaction to its name.
+    pub has_ended: bool,
     pub is_sweep: bool,
     /// The quote that it fills, splits the stock of, or has taken over from an earlier item.
     pub quote: Option<u64>,
@@ -54,6 +56,12 @@ pub(crate) struct Activity {
 impl Activity {
     pub fn new(kind: Option<Kind>, time: u64, to: Option<String>) -> Self {
         Self { kind, time, to, ..Self::default() }
+    }
+
+    pub fn set_state(&mut self, state: State) {
+        self.state = Some(state);
+        self.has_ended |=
+            matches!(state, State::Cancelled | State::Conflicted) && !self.txs.is_empty();
     }
 }
 
@@ -188,6 +196,7 @@ impl Wallet {
 
     /// Announces the changes of every item that is still under way.
     pub(crate) fn restate_unsettled(&mut self) {
+        self.graph.bury();
         let Activities { unsettled, stale, .. } = &mut self.activities;
         stale.extend(&*unsettled);
         self.restate();
@@ -205,6 +214,7 @@ impl Wallet {
         self.restate_stale();
         self.review_quotes();
         self.restate_stale();
+        self.save_verdicts();
     }
 
     fn restate_stale(&mut self) {
@@ -237,16 +247,33 @@ impl Wallet {
         self.history_block().map_or(0, |tip| tip.height.saturating_sub(block.height))
     }
 
-    /// The transaction of `role` that is mined, or else the newest that providers accept, or else
-    /// the newest that still can be mined.
+    /// The transaction of `role` that is mined, or else the likeliest of those that still can be.
     pub(crate) fn version(&self, activity: &Activity, role: Role) -> Option<(Txid, &Known)> {
-        let versions = activity.txs.iter().filter(|(_, its)| *its == role);
-        let living = versions
-            .map(|(txid, _)| (*txid, &self.graph.txs[txid]))
-            .filter(|(_, known)| !known.dead);
-        living.max_by_key(|(txid, known)| {
-            (known.block.is_some(), self.outbox.refusal(*txid).is_none())
+        self.likeliest(self.versions(activity, role).filter(|(_, known)| !known.dead))
+    }
+
+    /// The likeliest of an item's cancellations that have yet to be mined.
+    pub(crate) fn open_cancellation(&self, activity: &Activity) -> Option<(Txid, &Known)> {
+        let all = self.versions(activity, Role::Cancel);
+        self.likeliest(all.filter(|(txid, _)| self.graph.open.contains(txid)))
+    }
+
+    fn likeliest<'a>(
+        &self,
+        versions: impl Iterator<Item = (Txid, &'a Known)>,
+    ) -> Option<(Txid, &'a Known)> {
+        versions.max_by_key(|(_, known)| {
+            let is_founded = self.inherited_doubts(known).is_empty();
+            let is_accepted = !self.is_refused(known);
+            (known.block.is_some(), known.is_complete(), is_founded, is_accepted, known.stamp)
         })
+    }
+
+    /// The transactions of an item whose fees are paid, are expected to be, or can't be told.
+    pub(crate) fn counted<'a>(&'a self, activity: &Activity) -> impl Iterator<Item = &'a Known> {
+        let all = activity.txs.iter().map(|(txid, _)| &self.graph.txs[txid]);
+        let is_unknown = |known: &Known| !known.dead && self.fee(known).is_none();
+        all.filter(move |it| it.block.is_some() || self.is_expected(it) || is_unknown(it))
     }
 
     /// An item's state, and the transaction that decides it.
@@ -261,28 +288,32 @@ impl Wallet {
             other => (other.map(|(spender, _)| spender), None),
         };
         let deal = sold.or(self.version(activity, Role::Deal));
-        let cancel = withdrawn.or(self.version(activity, Role::Cancel));
-        let split = self.version(activity, Role::Split);
-        let (state, by) = match (deal, cancel) {
-            (Some((_, &Known { block: Some(block), .. })), _) => (
-                if self.depth(block) >= FINAL_DEPTH { State::Final } else { State::Confirmed },
-                deal,
-            ),
-            (_, Some((_, known))) if known.block.is_some() => (State::Cancelled, cancel),
-            (_, Some(_)) => (State::Cancelling, cancel),
-            _ if activity.abandoned && deal.or(split).is_some_and(|it| self.is_withdrawn(it.0)) => {
-                (State::Cancelling, deal.or(split))
-            }
-            // A rival has spent what was to pay for its cancellation, and the wallet will make another.
-            _ if deal.or(split).is_some() && self.was_cancelled_here(activity) => {
-                (State::Cancelling, None)
-            }
-            (Some((_, known)), _) if known.was_mined => (State::Reorged, deal),
-            (Some((_, known)), _) if known.is_complete() => (State::Pending, deal),
-            _ if deal.or(split).is_some() => (State::Signed, deal.or(split)),
-            _ if activity.abandoned => (State::Cancelled, None),
-            _ if activity.txs.is_empty() => (State::Negotiating, None),
-            _ => return (State::Conflicted, activity.txs.first().map(|(txid, _)| *txid)),
+        let order = deal.or(self.version(activity, Role::Split));
+        let is_mined = |(_, known): &(Txid, &Known)| known.block.is_some();
+        if let Some((txid, &Known { block: Some(block), .. })) = deal {
+            let is_final = self.depth(block) >= FINAL_DEPTH;
+            return (if is_final { State::Final } else { State::Confirmed }, Some(txid));
+        }
+        let (state, by) = match order {
+            Some((txid, known)) if !self.threats(activity).is_empty() => match () {
+                _ if self.has_lost_cancellation(activity) => (State::Cancelling, None),
+                _ if self.is_called_off(activity) => {
+                    (State::Cancelling, self.open_cancellation(activity))
+                }
+                _ if withdrawn.is_some() => (State::Cancelling, withdrawn),
+                _ if activity.abandoned && self.is_shut_out(txid) => (State::Cancelling, order),
+                _ if deal.is_none() => (State::Signed, order),
+                _ if known.was_mined => (State::Reorged, order),
+                _ if !known.is_complete() => (State::Signed, order),
+                _ if activity.has_ended => (State::Reorged, order),
+                _ => (State::Pending, order),
+            },
+            _ => match withdrawn.filter(is_mined).or(self.version(activity, Role::Cancel)) {
+                Some(cancel) if is_mined(&cancel) => (State::Cancelled, Some(cancel)),
+                _ if activity.abandoned => (State::Cancelled, None),
+                _ if activity.txs.is_empty() => (State::Negotiating, None),
+                _ => return (State::Conflicted, activity.txs.first().map(|(txid, _)| *txid)),
+            },
         };
         (state, by.map(|(txid, _)| txid))
     }

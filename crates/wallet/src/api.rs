@@ -541,7 +541,7 @@ pub enum State {
     Confirmed,
     /// In a block, with 6 or more on top.
     Final,
-    /// It was in a block that a reorganisation removed, and may confirm again.
+    /// A reorganisation has removed its block, or the block that had ended it. It may confirm.
     Reorged,
     /// Another transaction has spent one of its inputs.
     Conflicted,
@@ -574,8 +574,7 @@ pub struct Activity {
     pub block: Option<BlockId>,
     /// Blocks on top of `block`.
     pub depth: Option<u32>,
-    /// The transaction that completes or cancels it. An offer has none until then, except that one
-    /// whose opening is being replaced, or has lost to a rival, names that opening.
+    /// The transaction that completes or cancels it. An offer has none until then.
     #[schema(value_type = Option<String>)]
     pub txid: Option<Txid>,
     /// The token leg. Null if a restore could not find it out.
@@ -592,8 +591,8 @@ pub struct Activity {
     pub rejected: Option<String>,
     /// What they refuse, which may be only an attempt to speed the item up or to stop it.
     pub refusal: Option<Refused>,
-    /// Why an open quote can't be taken just now, or a lost cancellation is not yet made again. It
-    /// goes on by itself once that has passed.
+    /// Why an open quote can't be taken just now or a lost cancellation is not yet made again, or
+    /// what a reorganisation has done to an item that is not mined.
     pub paused: Option<String>,
     /// The first item of the wallet's live quote that this one fills, splits the stock of, or carries on.
     pub quote: Option<u64>,

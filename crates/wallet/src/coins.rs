@@ -7,7 +7,7 @@ use bitcoin::OutPoint;
 use kestrel_ledger::{Entry, RECOVERY_BLOCKS};
 
 use crate::api::Units;
-use crate::graph::Coin;
+use crate::graph::{Coin, is_pegout};
 use crate::keys::{Branch, KeyId};
 use crate::limits::{COINBASE_MATURITY_BLOCKS, MAX_CLUSTER, PEGOUT_MATURITY_BLOCKS};
 use crate::pending::{Footing, Unmined};
@@ -263,12 +263,7 @@ fn joined<'a, L, R>(
 
 /// Whether the base chain lets an output be spent after the block at `height`.
 fn is_ripe(wallet: &Wallet, outpoint: &OutPoint, coin: &Coin, height: u32) -> bool {
-    // Litecoin pays what leaves its MWEB extension in a transaction whose first output has
-    // witness version 8.
-    let is_pegout = || {
-        let first = wallet.graph.output(&OutPoint::new(outpoint.txid, 0));
-        first.and_then(|it| it.script_pubkey.witness_version()) == Some(bitcoin::WitnessVersion::V8)
-    };
+    let is_pegout = || wallet.graph.txs.get(&outpoint.txid).is_some_and(|it| is_pegout(&it.tx));
     let Some(depth) = height.checked_sub(coin.height) else { return false };
     match coin.coinbase {
         true => depth >= COINBASE_MATURITY_BLOCKS,

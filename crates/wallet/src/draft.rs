@@ -12,8 +12,11 @@ use bitcoin::{Amount, OutPoint, Psbt, ScriptBuf, Sequence, Transaction, TxIn, Tx
 use kestrel_ledger::{Payload, RECOVERY_BLOCKS, Tokens, find_nonce};
 
 use crate::coins::Spendable;
+use crate::error::coin;
 use crate::keys::Branch;
-use crate::limits::{FEE_RATE_KVB, MAX_INPUTS};
+use crate::limits::{
+    FEE_RATE_KVB, MAX_INPUTS, MAX_RELAYED_FEE_KVB, MAX_RELAYED_VBYTES, MAX_SHARE_INPUTS,
+};
 use crate::pending::ancestry;
 use crate::{Error, Wallet};
 
@@ -46,10 +49,18 @@ pub(crate) fn value_of<'a>(outputs: impl IntoIterator<Item = &'a TxOut>) -> u64 
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Fee {
-    /// Base units for 1,000 virtual bytes.
+    /// Base units for 1,000 virtual bytes, for the transaction and its unconfirmed ancestors.
     pub rate: u64,
-    /// The fee of what this replaces. Full nodes want that, and the least rate on top.
-    pub replaced: Option<u64>,
+    pub replaced: Option<Replaced>,
+}
+
+/// What a replacement must beat, by BIP125.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Replaced {
+    /// The fees of all that it evicts. Full nodes want that, and the least rate on top.
+    pub fee: u64,
+    /// The highest rate that one of its rivals has by itself.
+    pub rate: u64,
 }
 
 impl Fee {
@@ -64,7 +75,9 @@ impl Fee {
     /// The same for a transaction whose unconfirmed ancestors pay `owed` too little for the rate.
     fn with_parents(&self, vbytes: u64, owed: u64) -> u64 {
         let at = |rate: u64| (rate * vbytes).div_ceil(1000);
-        (at(self.rate) + owed).max(self.replaced.map_or(0, |fee| fee + at(*FEE_RATE_KVB.start())))
+        let step = *FEE_RATE_KVB.start();
+        let asked = self.replaced.map(|old| (old.fee + at(step)).max(at(old.rate + step)));
+        (at(self.rate) + owed).max(asked.unwrap_or(0))
     }
 }
 
@@ -111,9 +124,14 @@ impl Draft {
         transaction(self.inputs.iter().map(|(input, _)| input.clone()).collect(), outputs)
     }
 
+    /// The transaction so far, without change.
+    pub fn unfunded(&self) -> Transaction {
+        self.to_transaction(None)
+    }
+
     /// The size once signed, without change.
     pub fn vbytes(&self) -> u64 {
-        let mut signed = self.to_transaction(None);
+        let mut signed = self.unfunded();
         for input in signed.input.iter_mut().filter(|input| input.witness.is_empty()) {
             input.witness = Witness::from_slice(&[[0; 64]]);
         }
@@ -278,6 +296,7 @@ impl Wallet {
         let value = spendable.checked_sub(cost).filter(|&value| value >= least);
         let value = value.ok_or(Error::InsufficientCoin { needed: cost + least, spendable })?;
         draft.outputs[0].value = Amount::from_sat(value);
+        check_relay(draft.vbytes(), cost)?;
         let psbt = draft.finish(None, self.network.mark)?;
         Ok((value, Funded { psbt, fee: cost, rate: fee.rate, change: false }))
     }
@@ -292,9 +311,33 @@ impl Wallet {
         let (paid, left) = self.fund_coin(&mut draft, coins, 0, fee)?;
         let change = left >= self.network.dust;
         let output = change.then(|| output(left, self.next_script(Branch::CoinChange)));
+        let (paid, vbytes) = match change {
+            true => (paid, draft.vbytes() + OUTPUT_VBYTES),
+            false => (paid + left, draft.vbytes()),
+        };
+        check_relay(vbytes, paid)?;
         let psbt = draft.finish(output, self.network.mark)?;
-        Ok(Funded { psbt, fee: if change { paid } else { paid + left }, rate: fee.rate, change })
+        Ok(Funded { psbt, fee: paid, rate: fee.rate, change })
     }
+}
+
+/// Refuses a transaction that full nodes would refuse for good. `vbytes` is a draft's size, which
+/// may be two too many.
+fn check_relay(vbytes: u64, fee: u64) -> Result<(), Error> {
+    if vbytes > MAX_RELAYED_VBYTES {
+        return Err(Error::WrongState(format!(
+            "this would take {vbytes} virtual bytes, and full nodes relay at most {MAX_RELAYED_VBYTES}"
+        )));
+    }
+    let most = MAX_RELAYED_FEE_KVB * (vbytes - 2) / 1000;
+    (fee <= most).then_some(()).ok_or_else(|| {
+        Error::BadAmount(format!(
+            "with what it makes up for in other unconfirmed transactions, the fee would be {}, and \
+             full nodes take at most {} on one this small; name a lower fee rate, or wait for a block",
+            coin(fee),
+            coin(most)
+        ))
+    })
 }
 
 pub(crate) fn choose_tokens(held: &[Spendable], tokens: u64) -> Result<Vec<Spendable>, Error> {
@@ -304,7 +347,8 @@ pub(crate) fn choose_tokens(held: &[Spendable], tokens: u64) -> Result<Vec<Spend
 }
 
 /// Outputs worth `target` together: the smallest that is enough alone, or else the largest few.
-/// Those promised to a taker go last, and confirmed ones first. None if all of them are not enough.
+/// Those promised to a taker go last. Confirmed ones go first if a few of them will do, since a
+/// stranger can send any number of tiny ones. None if all of them are not enough.
 fn choose(
     outputs: &[Spendable],
     target: u64,
@@ -317,9 +361,9 @@ fn choose(
     if outputs.iter().filter(|output| !output.is_promised).map(&worth).sum::<u64>() >= target {
         outputs.retain(|output| !output.is_promised);
     }
-    let confirmed: u64 = outputs.iter().filter(|output| output.confirmed).map(&worth).sum();
-    let one_confirmed = outputs.iter().any(|output| output.confirmed && worth(output) >= target);
-    if one_confirmed || (confirmed >= target && outputs.len() <= MAX_INPUTS) {
+    outputs.sort_by_key(|output| std::cmp::Reverse(worth(output)));
+    let confirmed = outputs.iter().filter(|output| output.confirmed).take(MAX_SHARE_INPUTS);
+    if confirmed.map(&worth).sum::<u64>() >= target {
         outputs.retain(|output| output.confirmed);
     }
     if let Some(one) =
@@ -327,7 +371,6 @@ fn choose(
     {
         return Ok(Some(vec![*one]));
     }
-    outputs.sort_by_key(|output| std::cmp::Reverse(worth(output)));
     let mut sum = 0;
     let last = outputs.iter().position(|output| {
         sum += worth(output);

@@ -265,7 +265,6 @@ impl Wallet {
             self.record(Record::Placed { block, on_chain: true });
             self.adopt(block, false);
         }
-        self.graph.bury();
         self.restate_unsettled();
     }
 

@@ -60,6 +60,13 @@ pub(crate) fn is_recovery(transaction: &Transaction) -> bool {
     matches!(Payload::from_transaction(transaction), Ok(Payload::Recovery { .. }))
 }
 
+/// Litecoin pays what leaves its MWEB extension in a transaction whose first output has witness
+/// version 8.
+pub(crate) fn is_pegout(transaction: &Transaction) -> bool {
+    let first = transaction.output.first();
+    first.and_then(|it| it.script_pubkey.witness_version()) == Some(bitcoin::WitnessVersion::V8)
+}
+
 /// The output whose detached entry a recovery asks for.
 fn recovered_by(transaction: &Transaction) -> Option<OutPoint> {
     let Ok(Payload::Recovery { input, proof, .. }) = Payload::from_transaction(transaction) else {
@@ -93,6 +100,8 @@ pub(crate) struct Known {
     pub tx: Transaction,
     /// Rises with each transaction that the wallet learns of.
     pub order: usize,
+    /// Rises whenever a transaction is learnt or joins the chain, and so tells whose word came last.
+    pub stamp: u64,
     pub made: Option<Made>,
     /// None if only a filter found it, and so no replay has shown its effect.
     pub moved: Option<Moved>,
@@ -166,6 +175,7 @@ pub(crate) struct Graph {
     pub recovered: BTreeSet<OutPoint>,
     /// Rises whenever a transaction joins or leaves the chain.
     pub revision: u64,
+    last_stamp: u64,
     dead: BTreeSet<Txid>,
     /// Blocks with contents that have yet to be looked for on the chain.
     unplaced: BTreeSet<BlockId>,
@@ -196,9 +206,11 @@ impl Graph {
         }
         self.recovered.extend(recovered_by(&tx));
         let (moved, moved_with, block, activity) = Default::default();
+        self.last_stamp += 1;
         let known = Known {
             tx,
             order,
+            stamp: self.last_stamp,
             made,
             moved,
             moved_with,
@@ -325,6 +337,8 @@ impl Graph {
     fn connect(&mut self, txid: Txid, block: BlockId) {
         let Some(known) = self.txs.get_mut(&txid) else { return };
         (known.block, known.was_mined, known.dead) = (Some(block), true, false);
+        self.last_stamp += 1;
+        known.stamp = self.last_stamp;
         self.open.remove(&txid);
         self.dead.remove(&txid);
         self.revision += 1;
@@ -366,7 +380,8 @@ impl Graph {
         self.mined_spender(outpoint).is_none().then_some(coin)
     }
 
-    /// Finds the open transactions that can no longer be mined.
+    /// Finds the open transactions that can no longer be mined. Those that a miner made for a block
+    /// end with that block.
     pub fn bury(&mut self) {
         let mut suspects: Vec<Txid> = self.open.iter().copied().collect();
         while let Some(txid) = suspects.pop() {
@@ -375,7 +390,8 @@ impl Graph {
                 self.mined_spender(&outpoint).is_some_and(|(spender, _)| spender != by)
                     || self.txs.get(&outpoint.txid).is_some_and(|parent| parent.dead)
             };
-            if self.open.contains(&txid) && known.needs(txid).any(lost) {
+            let is_orphaned = known.was_mined && (known.tx.is_coinbase() || is_pegout(&known.tx));
+            if self.open.contains(&txid) && (is_orphaned || known.needs(txid).any(lost)) {
                 suspects.extend(self.children(txid));
                 self.open.remove(&txid);
                 self.txs.get_mut(&txid).expect("looked up above").dead = true;
@@ -419,11 +435,6 @@ impl Graph {
         let spenders = known.spends().flat_map(|outpoint| self.spenders(&outpoint));
         let others = spenders.map(|(_, other)| other).filter(|other| other.order != known.order);
         others.filter(|other| other.made.is_some() && !other.dead)
-    }
-
-    /// Whether the wallet has since signed something to take its place.
-    pub fn is_replaced(&self, known: &Known) -> bool {
-        self.rivals(known).any(|rival| rival.order > known.order)
     }
 
     /// Blocks on the chain above height `after` and up to `last`, lowest first.

@@ -53,7 +53,7 @@ impl Wallet {
     pub fn open_offers(&self) -> Vec<Offer> {
         let unsettled =
             self.activities.unsettled.iter().filter_map(|&id| self.activities.get(id).ok());
-        let signed = unsettled.filter(|it| it.state == Some(State::Signed));
+        let signed = unsettled.filter(|it| it.state == Some(State::Signed) && !it.has_ended);
         let offers =
             signed.flat_map(|activity| &activity.offers).filter_map(|(_, offer)| offer.as_ref());
         offers.filter(|offer| self.entries.contains_key(&offer.outpoint)).cloned().collect()
@@ -68,13 +68,7 @@ impl Wallet {
         let listing = self.listing(activity);
         let deal = self.version(activity, Role::Deal).map(|(txid, _)| txid);
         let deal = deal.or(activity.txs.first().map(|(txid, _)| *txid));
-        let fees = [Role::Split, Role::Deal, Role::Cancel].into_iter().filter_map(|role| {
-            let (_, known) = self.version(activity, role)?;
-            // A buyer has most likely beaten an offer's cancellation that providers refuse.
-            let is_beaten = role == Role::Cancel && listing.is_some() && self.is_refused(known);
-            let is_expected = !is_beaten && !self.is_outranked(known);
-            (known.block.is_some() || is_expected).then(|| self.fee(known))
-        });
+        let fees = self.counted(activity).map(|known| self.fee(known));
         // Another copy's cancellation shows before the search has come to it and linked it.
         let lacks_fee = matches!(state, State::Cancelling | State::Cancelled)
             && txid.is_some_and(|txid| self.graph.txs[&txid].activity.is_none());
@@ -91,6 +85,7 @@ impl Wallet {
             }
             _ => Legs::default(),
         };
+        let is_open_offer = listing.is_some() && state == State::Signed;
         Ok(api::Activity {
             id,
             kind: activity.kind.or(deal.map(|txid| self.kind_of(txid, legs))).unwrap_or(Kind::Send),
@@ -98,7 +93,8 @@ impl Wallet {
             time: activity.time,
             block,
             depth: block.map(|block| self.depth(block)),
-            txid: txid.filter(|_| listing.is_none() || state != State::Signed),
+            txid: txid
+                .filter(|txid| !is_open_offer && !activity.txs.contains(&(*txid, Role::Split))),
             tokens: legs.tokens.map(Units),
             coin: legs.coin.map(Units),
             fee: fees.sum::<Option<i128>>().filter(|_| !lacks_fee).map(Units),

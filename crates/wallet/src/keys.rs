@@ -208,6 +208,11 @@ impl Keychain {
         KeyId { branch, index: self.branches[branch as usize].ring.next() }
     }
 
+    /// The key after all that have been handed out, however many of those are unpaid.
+    pub fn fresh(&self, branch: Branch) -> KeyId {
+        KeyId { branch, index: self.branches[branch as usize].ring.fresh() }
+    }
+
     /// The key to hand out after `nth` others.
     pub fn upcoming(&self, branch: Branch, nth: u64) -> KeyId {
         KeyId { branch, index: self.branches[branch as usize].ring.upcoming(nth) }

@@ -25,6 +25,10 @@ pub(crate) const KDF_PASSES: u32 = 3;
 
 /// Fee rates that a trader may name, in base units for 1,000 virtual bytes.
 pub(crate) const FEE_RATE_KVB: RangeInclusive<u64> = 1_000..=2_000_000;
+/// `sendrawtransaction` refuses a transaction whose own fee rate is above this, by default.
+pub(crate) const MAX_RELAYED_FEE_KVB: u64 = 10_000_000;
+/// Full nodes relay no larger transaction.
+pub(crate) const MAX_RELAYED_VBYTES: u64 = 100_000;
 /// The most that providers' estimates can make the wallet pay, since all of them may lie.
 pub const MAX_ESTIMATE_KVB: u64 = 100_000;
 /// The rate while no provider has an estimate.

@@ -113,8 +113,10 @@ impl Wallet {
                 let is_sweep = matches!(order.action, Action::Send { amount: None, .. });
                 order.agreed.allows(&preview, is_sweep)?;
                 let id = self.sign_plan(ledger, time, plan, &checked)?;
-                if let (Action::Cancel(_), Some(quote)) = (&order.action, self.postings.of_item(id))
-                {
+                let stands_for =
+                    |quote: &u64| self.postings.get(*quote).is_some_and(|it| it.item == id);
+                let quote = self.postings.of_item(id).filter(stands_for);
+                if let (Action::Cancel(_), Some(quote)) = (&order.action, quote) {
                     // The swap was the quote's last fill, and its failure must not bring that back.
                     self.end_quote(quote);
                 }
@@ -137,7 +139,7 @@ impl Wallet {
         self.sign_plan(ledger, time, plan, &checked)
     }
 
-    fn check_plan(&self, ledger: &dyn Ledger, plan: &Plan) -> Result<Checked, Error> {
+    pub(crate) fn check_plan(&self, ledger: &dyn Ledger, plan: &Plan) -> Result<Checked, Error> {
         let least = plan.least.after_fee(plan.funded.fee);
         self.check(ledger, plan.funded.psbt.clone(), Vec::new(), |_| true, least)
     }
@@ -181,7 +183,13 @@ impl Wallet {
         if is_sweep {
             self.record(Record::Swept { id });
         }
-        stops.into_iter().for_each(|id| self.record(Record::Abandoned { id }));
+        for &id in &stops {
+            self.record(Record::Abandoned { id });
+            self.answer_threats(ledger, id, self.fee_estimate());
+        }
+        if role == Role::Cancel {
+            self.answer_threats(ledger, id, funded.rate);
+        }
         Ok(id)
     }
 
@@ -208,11 +216,11 @@ impl Wallet {
     ) -> Result<Option<Outcome>, Error> {
         match &order.action {
             Action::Take(offer) if !order.dry_run => {
-                let mut takes = self.graph.spenders(&offer.outpoint).filter(|(_, known)| {
+                let mut takes = self.graph.spenders(&offer.outpoint).filter(|(txid, known)| {
                     known.made.is_some()
                         && !known.dead
                         && !self.is_all_own(known)
-                        && !self.graph.is_replaced(known)
+                        && (known.block.is_some() || !self.is_withdrawn(*txid))
                 });
                 let id = takes.find_map(|(_, known)| known.activity);
                 id.map(|id| self.activity(id).map(Outcome::Placed)).transpose()

@@ -1,6 +1,6 @@
 //! Transactions on their way to the providers, and the providers' verdicts on them.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use bitcoin::{OutPoint, Transaction, Txid};
 
@@ -12,14 +12,15 @@ use crate::limits::{MAX_PARCEL_TRANSACTIONS, MAX_REASON_CHARS};
 use crate::lineage::Lineage;
 use crate::pending::{progeny, txid_of};
 use crate::query::Query;
+use crate::record::Record;
 
 #[derive(Default)]
 pub(crate) struct Outbox {
     queue: VecDeque<Txid>,
-    /// Why most providers refused each of these, when it was last sent.
-    refusals: BTreeMap<Txid, String>,
-    /// Those that they have taken.
-    accepted: BTreeSet<Txid>,
+    /// Why most providers refused each of these when it was last sent, or None if they took it.
+    verdicts: BTreeMap<Txid, Option<String>>,
+    /// The verdicts in the wallet's file.
+    saved: BTreeMap<Txid, Option<String>>,
 }
 
 impl Outbox {
@@ -28,11 +29,11 @@ impl Outbox {
     }
 
     pub fn refusal(&self, txid: Txid) -> Option<&str> {
-        self.refusals.get(&txid).map(String::as_str)
+        self.verdicts.get(&txid)?.as_deref()
     }
 
     pub fn is_accepted(&self, txid: Txid) -> bool {
-        self.accepted.contains(&txid)
+        self.verdicts.get(&txid) == Some(&None)
     }
 
     /// Says whether the verdict has tipped.
@@ -41,16 +42,12 @@ impl Outbox {
             let plain = reason.chars().filter(|c| c.is_ascii_graphic() || *c == ' ');
             plain.take(MAX_REASON_CHARS).collect()
         };
-        match refusal {
-            Some(reason) => {
-                self.accepted.remove(&txid);
-                self.refusals.insert(txid, plain(reason)).is_none()
-            }
-            None => {
-                self.accepted.insert(txid);
-                self.refusals.remove(&txid).is_some()
-            }
-        }
+        self.verdicts.insert(txid, refusal.map(plain)).flatten().is_some() != refusal.is_some()
+    }
+
+    pub fn load(&mut self, txid: Txid, refusal: Option<String>) {
+        self.saved.insert(txid, refusal.clone());
+        self.verdicts.insert(txid, refusal);
     }
 }
 
@@ -79,7 +76,11 @@ impl Wallet {
             {
                 let tx = &self.graph.txs[&txid].tx;
                 let ancestors = Lineage::of(&self.graph, [OutPoint::new(txid, 0)], &[]);
-                let ancestors = ancestors.transactions().filter(|it| it.0 != txid).map(|it| it.1);
+                let is_given_up =
+                    |txid| self.graph.txs.get(&txid).is_some_and(|it| self.is_given_up(it));
+                let ancestors =
+                    ancestors.transactions().filter(|it| it.0 != txid && !is_given_up(it.0));
+                let ancestors = ancestors.map(|it| it.1);
                 let mut transactions: Vec<_> =
                     ancestors.filter(|it| is_complete(it)).chain([tx]).cloned().collect();
                 transactions.drain(..transactions.len().saturating_sub(MAX_PARCEL_TRANSACTIONS));
@@ -89,11 +90,23 @@ impl Wallet {
         None
     }
 
+    /// Saves the verdicts on what is no longer sent, since no start would learn them again.
+    pub(crate) fn save_verdicts(&mut self) {
+        let Outbox { verdicts, saved, .. } = &self.outbox;
+        let new = verdicts.iter().filter(|&(txid, verdict)| {
+            self.graph.open.contains(txid)
+                && saved.get(txid).is_none_or(|its| its.is_some() != verdict.is_some())
+                && self.is_withdrawn(*txid)
+        });
+        let judged = new.map(|(&txid, refusal)| Record::Judged { txid, refusal: refusal.clone() });
+        judged.collect::<Vec<_>>().into_iter().for_each(|record| self.record(record));
+    }
+
     /// Queues every pending transaction again. Opening the wallet and each new block do this.
     pub fn resend(&mut self) {
         self.outbox.queue = self.graph.pending().into_iter().map(|(txid, _)| txid).collect();
-        self.outbox.refusals.retain(|txid, _| self.graph.open.contains(txid));
-        self.outbox.accepted.retain(|txid| self.graph.open.contains(txid));
+        let Outbox { verdicts, saved, .. } = &mut self.outbox;
+        verdicts.retain(|txid, _| self.graph.open.contains(txid) || saved.contains_key(txid));
     }
 
     /// Notes why most providers refuse a parcel, or that they don't. That may be a lie, so it only

@@ -6,14 +6,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::Txid;
 
 use crate::Wallet;
-use crate::draft::value_of;
+use crate::activity::Role;
+use crate::draft::{SIGNATURE_VBYTES, value_of};
 use crate::graph::{Graph, Known};
+use crate::limits::MAX_RELAYED_FEE_KVB;
+use crate::prospects::Threat;
 
 /// How far the outputs of an unconfirmed transaction can be relied on. A child's footing is never
 /// better than its parent's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Footing {
-    /// Another version is likelier to be mined, so this one counts in no balance.
+    /// It is not expected to be mined, and so counts in no balance.
     Losing,
     /// It is expected, but a child might be lost with it or would not be relayed.
     Unsettled,
@@ -30,48 +33,84 @@ pub(crate) struct Unmined<'a> {
     /// How many unconfirmed transactions are joined to it by spending, itself included.
     pub cluster: usize,
     /// False for a swap that providers refuse, which has mostly lost a race. Spending its coins
-    /// again is safe, since that only makes sure of the loss.
+    /// again is safe, since that only makes sure of the loss. False also for a spare cancellation.
     pub holds_inputs: bool,
 }
 
 impl Wallet {
-    /// The open transactions that this wallet signed, parents first.
+    /// The open transactions that this wallet signed, and others' that those rest on.
     /// Their outputs wait for a block in a cluster of more than `most`.
     pub(crate) fn unmined(&self, most: usize) -> Vec<Unmined<'_>> {
-        let pending = self.graph.pending();
         let clusters = cluster_sizes(&self.graph);
         let mut footings = BTreeMap::new();
-        let assess = |(txid, known): (Txid, &'_ Known)| {
+        let mut unmined = Vec::new();
+        for (txid, known) in self.graph.pending() {
             let inherited = parents(&self.graph, txid).filter(|it| self.graph.open.contains(it));
-            // A parent that was not signed here is a deposit that a reorganisation removed.
-            let inherited = inherited
-                .map(|parent| footings.get(&parent).copied().unwrap_or(Footing::Unsettled));
-            let footing = inherited.fold(self.own_footing(txid, known), Footing::min);
+            let removed = |txid| {
+                ancestry(&self.graph, [txid]).into_iter().map(|it| self.own_footing(it)).min()
+            };
+            let inherited =
+                inherited.filter_map(|it| footings.get(&it).copied().or_else(|| removed(it)));
+            let footing = inherited.fold(self.own_footing(txid), Footing::min);
             footings.insert(txid, footing);
-            if clusters[&txid] > most { footing.min(Footing::Unsettled) } else { footing }
-        };
-        let footings: Vec<_> = pending.iter().copied().map(assess).collect();
-        let unmined = |((txid, known), footing)| Unmined {
-            txid,
-            known,
-            footing,
-            cluster: clusters[&txid],
-            holds_inputs: self.outbox.refusal(txid).is_none() || self.is_all_own(known),
-        };
-        pending.into_iter().zip(footings).map(unmined).collect()
+            let cluster = clusters[&txid];
+            unmined.push(Unmined {
+                txid,
+                known,
+                footing: if cluster > most { footing.min(Footing::Unsettled) } else { footing },
+                cluster,
+                holds_inputs: !self.is_refused_swap(known) && !self.is_spare(known),
+            });
+        }
+        // What a fork has removed has to come back before anything that rests on it can be mined.
+        let expected = unmined.iter().filter(|it| it.footing > Footing::Losing).map(|it| it.txid);
+        for txid in ancestry(&self.graph, expected) {
+            let (known, footing, cluster) =
+                (&self.graph.txs[&txid], Footing::Unsettled, clusters[&txid]);
+            if known.made.is_none() {
+                unmined.push(Unmined { txid, known, footing, cluster, holds_inputs: true });
+            }
+        }
+        unmined
     }
 
-    fn own_footing(&self, txid: Txid, known: &Known) -> Footing {
-        let is_refused = self.outbox.refusal(txid).is_some();
+    /// Whether a transaction counts in the balance before it is mined.
+    pub(crate) fn is_expected(&self, known: &Known) -> bool {
+        let is_own_and_expected = |txid: Txid| {
+            let mut ancestry = ancestry(&self.graph, [txid]).into_iter();
+            self.graph.txs[&txid].made.is_some()
+                && ancestry.all(|it| self.own_footing(it) > Footing::Losing)
+        };
+        let txid = txid_of(&self.graph, known);
+        match known.made {
+            Some(_) => !known.dead && is_own_and_expected(txid),
+            None => progeny(&self.graph, [txid]).into_iter().any(is_own_and_expected),
+        }
+    }
+
+    fn own_footing(&self, txid: Txid) -> Footing {
+        let known = &self.graph.txs[&txid];
+        if known.made.is_none() {
+            // It is a deposit that a reorganisation removed.
+            let is_lost = self.is_missing(txid) || self.is_outranked(known);
+            return if is_lost { Footing::Losing } else { Footing::Unsettled };
+        }
+        let is_refused = self.is_refused(known);
         // Whoever holds an offer's text can spend its output.
         let is_contested = !self.is_all_own(known)
             || known.spends().any(|from| self.activities.listed.contains_key(&from));
         // Only the other side can complete a swap that lacks its signature or that providers refuse,
         // and it could replace this one anyway.
         let is_threat = |it: &Known| !is_contested || it.is_complete() && !self.is_refused(it);
-        if self.is_outranked(known) || is_refused && is_contested {
+        let is_lost =
+            self.is_outranked(known) || self.is_written_off(known) || self.is_spare(known);
+        if is_lost || is_refused && is_contested {
             Footing::Losing
-        } else if is_refused || !known.is_complete() || self.graph.rivals(known).any(is_threat) {
+        } else if is_refused
+            || self.is_given_up(known)
+            || !known.is_complete()
+            || self.graph.rivals(known).any(is_threat)
+        {
             Footing::Unsettled
         } else if is_contested {
             Footing::Contested
@@ -80,33 +119,19 @@ impl Wallet {
         }
     }
 
-    /// Of the wallet's transactions that exclude each other, the newest that providers accept leads.
-    pub(crate) fn is_outranked(&self, known: &Known) -> bool {
-        let rank = |known: &Known| (!self.is_refused(known), known.order);
-        self.graph.rivals(known).any(|rival| rank(rival) > rank(known))
+    fn is_refused_swap(&self, known: &Known) -> bool {
+        self.is_refused(known) && !self.is_all_own(known)
     }
 
-    pub(crate) fn is_refused(&self, known: &Known) -> bool {
-        self.outbox.refusal(txid_of(&self.graph, known)).is_some()
-    }
-
-    /// Whether the trader no longer wants a transaction mined, having replaced it or an ancestor.
-    /// A higher fee that providers refuse leaves the version before it in force.
-    pub(crate) fn is_withdrawn(&self, txid: Txid) -> bool {
-        ancestry(&self.graph, [txid]).iter().any(|txid| {
-            let known = &self.graph.txs[txid];
-            let is_refused_bump = |rival: &Known| {
-                self.is_refused(rival) && self.purpose(rival) == self.purpose(known)
-            };
-            self.graph.rivals(known).any(|it| it.order > known.order && !is_refused_bump(it))
+    /// Whether this is a cancellation that may never be needed, or never be possible. It keeps no
+    /// coin from other orders: if one takes its coin, the item is cancelled anew.
+    fn is_spare(&self, known: &Known) -> bool {
+        self.item_with(known, Role::Cancel).is_some_and(|item| {
+            let is_void =
+                |it: &Threat| it.lot.is_none() && self.is_refused_swap(&self.graph.txs[&it.txid]);
+            !self.inherited_doubts(known).is_empty()
+                || self.is_refused(known) && self.threats(item).iter().all(is_void)
         })
-    }
-
-    /// A transaction's item, and its role there.
-    pub(crate) fn purpose(&self, known: &Known) -> Option<(u64, crate::activity::Role)> {
-        let (id, txid) = (known.activity?, txid_of(&self.graph, known));
-        let (_, role) = self.activities.get(id).ok()?.txs.iter().find(|(its, _)| *its == txid)?;
-        Some((id, *role))
     }
 }
 
@@ -114,9 +139,14 @@ pub(crate) fn txid_of(graph: &Graph, known: &Known) -> Txid {
     *graph.txs.get_index(known.order).expect("a transaction's order is its place").0
 }
 
-/// The whole fee of a transaction that this wallet signed, the other side's part included.
+/// The whole fee of a transaction that this wallet signed, the other side's part included. None
+/// if it is more than full nodes take, as the other side of a swap may have claimed.
 pub(crate) fn whole_fee(known: &Known) -> Option<u64> {
-    Some(value_of(&known.made.as_ref()?.prevouts).saturating_sub(value_of(&known.tx.output)))
+    let fee = value_of(&known.made.as_ref()?.prevouts).saturating_sub(value_of(&known.tx.output));
+    // The signatures that a swap still lacks will add to its size.
+    let unsigned = known.tx.input.iter().filter(|input| input.witness.is_empty()).count() as u64;
+    let vbytes = known.tx.vsize() as u64 + SIGNATURE_VBYTES * unsigned;
+    (fee <= MAX_RELAYED_FEE_KVB * vbytes / 1000).then_some(fee)
 }
 
 /// Those of `txids` that are open, and their open ancestors, parents first.

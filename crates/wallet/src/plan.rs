@@ -171,7 +171,7 @@ impl Wallet {
             .graph
             .pending()
             .iter()
-            .filter(|(_, known)| !self.graph.is_replaced(known))
+            .filter(|(txid, _)| !self.is_withdrawn(*txid))
             .filter_map(|(_, known)| match Payload::from_transaction(&known.tx) {
                 Ok(Payload::Recovery { input, proof, .. }) => Some((input, proof.spender)),
                 _ => None,

@@ -153,6 +153,11 @@ pub(crate) enum Record {
     Renumbered {
         base: u64,
     },
+    /// Providers' last verdict on a transaction that is no longer sent, and so gets no other.
+    Judged {
+        txid: Txid,
+        refusal: Option<String>,
+    },
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

@@ -1,19 +1,15 @@
-//! Speeding up and cancelling. A new version spends what the old one did, so that at most one of
-//! them is ever mined. Where there can be no new version, a child pays for its parent.
+//! Speeding up, and what a replacement must pay. A new version spends what the old one did, so that
+//! at most one of them is ever mined. Where there can be no new version, a child pays for its parent.
 
-use std::collections::BTreeSet;
-
-use bitcoin::{OutPoint, TxIn, TxOut, Txid};
+use bitcoin::Txid;
 use kestrel_ledger::Payload;
 
 use crate::activity::Role;
-use crate::api::{Kind, State};
+use crate::api::Kind;
 use crate::check::Net;
-use crate::coins::Coins;
-use crate::draft::{Draft, Fee, input};
-use crate::error::{coin, items};
+use crate::draft::{Draft, Fee, Replaced, input};
+use crate::error::coin;
 use crate::graph::{Known, Made};
-use crate::keys::Branch;
 use crate::limits::FEE_RATE_KVB;
 use crate::order::Item;
 use crate::pending::{ancestry, progeny, txid_of, whole_fee};
@@ -50,14 +46,14 @@ impl Wallet {
         if let Some(why) = obstacle {
             return self.plan_child(id, txid, rate, why);
         }
-        let was_refused = self.graph.rivals(known).any(|rival| rival.order > known.order);
+        let was_refused = self.graph.rivals(known).any(|rival| rival.stamp > known.stamp);
         let child = was_refused.then(|| self.plan_child(id, txid, rate, "providers refuse that"));
         if let Some(Ok(plan)) = child {
             return Ok(plan);
         }
 
         let draft = self.redraft(ledger, known, made)?;
-        let fee = self.outbid(&draft, rate)?;
+        let fee = self.outbid(&draft, rate, |_| true)?;
         let legs = self.legs(txid, |_| true);
         let least = Net {
             tokens: legs.tokens.unwrap_or(0),
@@ -122,8 +118,7 @@ impl Wallet {
                  providers accept to pay for it with; wait, or cancel it"
             ))
         })?;
-        let (paid, vbytes) = self.weigh(&ancestry(&self.graph, [outpoint.txid]));
-        let rate = self.rate_above((paid * 1000).div_ceil(vbytes), rate)?;
+        let rate = self.rate_above(self.rate_of(&ancestry(&self.graph, [outpoint.txid])), rate)?;
         let draft = Draft { inputs: vec![(input(outpoint), prevout.clone())], ..Draft::default() };
         let funded = self.fund(draft, self.funds().coin, Fee::at(rate))?;
         let warnings = vec![format!(
@@ -133,109 +128,6 @@ impl Wallet {
         Ok(Plan { warnings, ..Plan::new(Kind::Send, None, funded, 0, 0) })
     }
 
-    pub(crate) fn plan_cancel(&self, id: u64, rate: Option<u64>) -> Result<Plan, Error> {
-        self.plan_cancel_with(id, rate, |draft| self.outbid(draft, rate))
-    }
-
-    /// `fee_for` prices the cancellation of a payment or a swap, and `rate` that of an offer.
-    pub(crate) fn plan_cancel_with(
-        &self,
-        id: u64,
-        rate: Option<u64>,
-        fee_for: impl Fn(&Draft) -> Result<Fee, Error>,
-    ) -> Result<Plan, Error> {
-        let activity = self.activities.get(id)?;
-        let (state, _) = self.assess(activity);
-        let refusal = || Error::WrongState(format!("item {id} is {state}, and can't be cancelled"));
-        let is_open = matches!(state, State::Signed | State::Pending | State::Reorged);
-        if !is_open && !self.has_lost_cancellation(activity) {
-            return Err(refusal());
-        }
-        let mut draft = Draft::default();
-        let (tokens, fee) = if let Some((outpoint, _)) = self.listing(activity) {
-            // Only a marked spend moves the entry from under the offer's signature.
-            let held = self.entries.get(outpoint).map(|entry| entry.amount);
-            let made = || self.graph.txs.get(&outpoint.txid)?.created(outpoint.vout);
-            draft.inputs.extend(
-                self.graph.output(outpoint).map(|prevout| (input(*outpoint), prevout.clone())),
-            );
-            let fee = Fee::at(rate.unwrap_or(self.fee_estimate()));
-            (held.or_else(made).unwrap_or_default().0, fee)
-        } else {
-            let (_, known) = self.version(activity, Role::Deal).ok_or_else(refusal)?;
-            let made = known.made.as_ref().ok_or_else(refusal)?;
-            // Every version spends the inputs of the first, so this excludes them all.
-            for (old, prevout) in known.tx.input.iter().zip(&made.prevouts) {
-                if self.can_take_back(&old.previous_output) {
-                    let unsigned = TxIn { witness: Default::default(), ..old.clone() };
-                    draft.inputs.push((unsigned, prevout.clone()));
-                }
-            }
-            if draft.inputs.is_empty() {
-                return Err(Error::WrongState(format!(
-                    "item {id} spends only deposits that are no longer on the chain, so it has nothing to take back"
-                )));
-            }
-            let spent = known.moved.iter().flat_map(|moved| &moved.spent);
-            let spent = spent.filter(|(from, _)| self.can_take_back(from));
-            (spent.map(|(_, amount)| amount.0).sum(), fee_for(&draft)?)
-        };
-        let evicted = self.evicted_by(&draft).into_iter();
-        let evicted = evicted.filter_map(|txid| self.purpose(&self.graph.txs[&txid]));
-        // An offer's cancellation that is lost with this item is made again.
-        let stops: BTreeSet<_> = evicted
-            .filter(|&(its, role)| its != id && role != Role::Cancel)
-            .map(|it| it.0)
-            .collect();
-        let stops = Vec::from_iter(stops);
-        if tokens > 0 {
-            draft.pay_tokens(self.carrier(Branch::TokenChange), tokens);
-        }
-        // A cancellation can't wait for a block, and one that is lost with its coin is made again.
-        let funded = self
-            .fund(draft.clone(), self.funds().coin, fee)
-            .or_else(|_| self.fund(draft.clone(), Coins::of(self).for_trade().coin, fee))
-            .or_else(|refusal| {
-                draft.inputs.push(self.coin_freed_by(&draft).ok_or(refusal)?);
-                let fee = fee_for(&draft)?;
-                self.fund(draft, self.funds().coin, fee)
-            })?;
-        let warning = format!(
-            "This also stops {}, which can't be mined without item {id}. Order again what you \
-             still want, once the cancellation is mined.",
-            items(&stops)
-        );
-        let warnings = Vec::from_iter((!stops.is_empty()).then_some(warning));
-        Ok(Plan { stops, warnings, ..Plan::of(Item::Old(id), Role::Cancel, funded) })
-    }
-
-    /// The largest confirmed coin that is tied up only in what a draft evicts. The wallet's one coin
-    /// may be in the cancellation of a later swap, which can't be mined without this one.
-    fn coin_freed_by(&self, draft: &Draft) -> Option<(TxIn, TxOut)> {
-        let evicted = self.evicted_by(draft);
-        let spent = evicted.iter().flat_map(|txid| self.graph.txs[txid].spends());
-        let freed = spent.filter(|from| {
-            self.own_key(from).is_some()
-                && !self.may_hold_tokens(from)
-                && self.graph.txs.get(&from.txid).is_some_and(|parent| parent.block.is_some())
-                && draft.spends().all(|drafted| drafted != *from)
-                && self.graph.spenders(from).all(|(txid, it)| it.dead || evicted.contains(&txid))
-        });
-        let coins = freed.filter_map(|from| Some((input(from), self.graph.output(&from)?.clone())));
-        coins.max_by_key(|(_, prevout)| prevout.value)
-    }
-
-    /// A deposit that a reorganisation removed may never come back, and would sink a cancellation
-    /// that spent it. A removed recovery may come back without its tokens.
-    fn can_take_back(&self, from: &OutPoint) -> bool {
-        let parent = self.graph.txs.get(&from.txid).filter(|_| self.own_key(from).is_some());
-        parent.is_some_and(|parent| {
-            let recovers = parent.moved.as_ref().is_some_and(|moved| moved.is_recovery)
-                && parent.created(from.vout) != Some(Default::default());
-            parent.block.is_some() || parent.made.is_some() && !recovers
-        })
-    }
-
     /// The open transactions that spend one of a draft's inputs.
     fn conflicts_with<'a>(&'a self, draft: &'a Draft) -> impl Iterator<Item = &'a Known> {
         let spenders = draft.spends().flat_map(|from| self.graph.spenders(&from));
@@ -243,27 +135,43 @@ impl Wallet {
     }
 
     /// Those, and their descendants.
-    fn evicted_by(&self, draft: &Draft) -> Vec<Txid> {
+    pub(crate) fn evicted_by(&self, draft: &Draft) -> Vec<Txid> {
         progeny(&self.graph, self.conflicts_with(draft).map(|it| txid_of(&self.graph, it)))
     }
 
-    /// A fee with which full nodes take a draft in place of what it conflicts with. By BIP125 it
-    /// must have a higher rate than each of those, and pay for all that they evict. A mempool holds
-    /// only one of several versions, so the dearest counts.
-    fn outbid(&self, draft: &Draft, rate: Option<u64>) -> Result<Fee, Error> {
-        let (mut highest, mut replaced) = (0, 0);
-        for known in self.conflicts_with(draft) {
+    /// A fee with which full nodes take a draft in place of those of the wallet's transactions that
+    /// conflict with it and that they `may_hold`. A mempool holds only one of several versions, so
+    /// the dearest counts.
+    pub(crate) fn outbid(
+        &self,
+        draft: &Draft,
+        rate: Option<u64>,
+        may_hold: impl Fn(&Known) -> bool,
+    ) -> Result<Fee, Error> {
+        let is_held = |it: &&Known| {
+            let is_evicted = |txid: &Txid| self.is_outranked(&self.graph.txs[txid]);
+            let ancestors = ancestry(&self.graph, it.spends().map(|from| from.txid));
+            whole_fee(it).is_some() && may_hold(it) && !ancestors.iter().any(is_evicted)
+        };
+        let (mut mined_at, mut replaced) = (None, None::<Replaced>);
+        for known in self.conflicts_with(draft).filter(is_held) {
             let txid = txid_of(&self.graph, known);
-            let (paid, vbytes) = self.weigh(&[txid]);
-            highest = highest.max((paid * 1000).div_ceil(vbytes));
-            replaced = replaced.max(self.weigh(&progeny(&self.graph, [txid])).0);
+            let own_rate = self.rate_of(&[txid]);
+            // What it paid to make up for its ancestors is no part of the rate at which it is mined.
+            mined_at =
+                mined_at.max(Some(own_rate.min(self.rate_of(&ancestry(&self.graph, [txid])))));
+            let (dearest, fee) = (replaced.get_or_insert_default(), progeny(&self.graph, [txid]));
+            dearest.fee = dearest.fee.max(self.weigh(&fee).0);
+            dearest.rate = dearest.rate.max(own_rate);
         }
-        Ok(Fee { rate: self.rate_above(highest, rate)?, replaced: Some(replaced) })
+        let usual = Ok(rate.unwrap_or(self.fee_estimate()));
+        Ok(Fee { rate: mined_at.map_or(usual, |old| self.rate_above(old, rate))?, replaced })
     }
 
     /// The named rate if it beats `old` by as much as full nodes ask, or else a good deal more.
+    /// The highest that can be named always passes: a replacement pays what they ask in any case.
     fn rate_above(&self, old: u64, named: Option<u64>) -> Result<u64, Error> {
-        let least = old + FEE_RATE_KVB.start();
+        let least = (old + FEE_RATE_KVB.start()).min(*FEE_RATE_KVB.end());
         match named {
             Some(rate) if rate < least => Err(Error::BadAmount(format!(
                 "a replacement needs a fee rate of at least {}",
@@ -272,6 +180,12 @@ impl Wallet {
             Some(rate) => Ok(rate),
             None => Ok(self.fee_estimate().max(least + least / 4).min(*FEE_RATE_KVB.end())),
         }
+    }
+
+    /// The fee rate of some transactions together.
+    fn rate_of(&self, txids: &[Txid]) -> u64 {
+        let (paid, vbytes) = self.weigh(txids);
+        (paid * 1000).div_ceil(vbytes)
     }
 
     /// The fees and the virtual bytes of some transactions. A fee that is not known counts as none.

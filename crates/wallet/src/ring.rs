@@ -27,6 +27,11 @@ impl Ring {
         self.upcoming(0)
     }
 
+    /// The key after all that have been handed out, for an owner who needs one that nobody has.
+    pub fn fresh(&self) -> u32 {
+        self.index(self.issued.max(self.paid))
+    }
+
     /// The key to hand out after `nth` others.
     pub fn upcoming(&self, nth: u64) -> u32 {
         self.index((self.issued.max(self.paid) + nth).min(self.paid + u64::from(GAP) - 1))
@@ -60,15 +65,16 @@ impl Ring {
     }
 
     /// The place after key `index`, if that key lies ahead of place `from`. After the first lap
-    /// every key is both ahead and behind, and only the next few count as ahead. A key outside the
-    /// ring ends the first lap.
+    /// every key is both ahead and behind, and only those that are out and the next few count as
+    /// ahead. A key outside the ring ends the first lap.
     fn past(&self, from: u64, index: u32) -> Option<u64> {
         let (size, index) = (u64::from(self.size), u64::from(index));
         if index >= from {
             return Some(size.min(index + 1)).filter(|&place| place > from);
         }
         let steps = (index + size - from % size) % size;
-        (index < size && steps < u64::from(GAP)).then_some(from + steps + 1)
+        let reach = self.issued.saturating_sub(from).max(GAP.into());
+        (index < size && steps < reach).then_some(from + steps + 1)
     }
 }
 
@@ -96,6 +102,19 @@ mod tests {
         assert_eq!(ring.next(), GAP - 11);
         ring.mark_paid(94);
         assert_eq!(ring.next(), GAP - 10);
+    }
+
+    #[test]
+    fn fresh_keys_repeat_only_after_a_lap_and_change_once_paid() {
+        let mut ring = Ring::new(100);
+        for place in 0..250 {
+            assert_eq!(ring.fresh(), place % 100);
+            ring.mark_issued(ring.fresh());
+            if place % 40 == 39 {
+                ring.mark_paid(place % 100);
+                assert_eq!(ring.unpaid(), (place + 1) % 100);
+            }
+        }
     }
 
     #[test]

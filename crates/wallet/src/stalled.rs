@@ -8,7 +8,7 @@ use crate::api::State;
 use crate::draft::Fee;
 use crate::graph::Known;
 use crate::limits::FEE_RATE_KVB;
-use crate::pending::ancestry;
+use crate::pending::{ancestry, txid_of, whole_fee};
 use crate::plan::Plan;
 use crate::postings::Part;
 use crate::record::Record;
@@ -19,13 +19,13 @@ use crate::{Error, Ledger, Wallet};
 pub enum Stalled {
     /// The maker has not signed.
     Unsigned,
-    /// Providers refuse it.
+    /// Providers refuse it, or it had failed before a fork made it possible again.
     Refused,
 }
 
 impl Wallet {
     /// The live swaps that have stalled, oldest first. One that the wallet has since shut out with
-    /// another swap is not among them.
+    /// a transaction that is likely to be mined is not among them.
     pub fn stalled_swaps(&self) -> Vec<(u64, Stalled)> {
         let stalled = |id: u64| Some((id, self.stall_of(id)?));
         self.activities.unsettled.iter().copied().filter_map(stalled).collect()
@@ -38,10 +38,13 @@ impl Wallet {
             return None;
         };
         let known = &self.graph.txs[&txid];
-        let is_other_item = |it: &Known| it.order > known.order && it.activity != Some(id);
+        let is_other_item = |it: &Known| {
+            let is_likely = self.doubts([txid_of(&self.graph, it)]).is_empty();
+            it.stamp > known.stamp && it.activity != Some(id) && is_likely
+        };
         let is_replaced = |txid: &Txid| self.graph.rivals(&self.graph.txs[txid]).any(is_other_item);
         let is_shut_out = || ancestry(&self.graph, [txid]).iter().any(is_replaced);
-        let why = match self.is_refused(known) {
+        let why = match self.is_refused(known) || self.is_written_off(known) {
             _ if !known.is_complete() => Stalled::Unsigned,
             true => Stalled::Refused,
             false => return None,
@@ -66,26 +69,34 @@ impl Wallet {
         made.map(|made| made.fee).max().unwrap_or(0)
     }
 
-    /// The items to cancel again, because a rival has spent what was to pay their cancellation's fee.
+    /// The items to cancel again, because they can still complete and no cancellation races them.
     pub fn lost_cancellations(&self) -> Vec<u64> {
         let is_lost =
             |id: &u64| self.activities.get(*id).is_ok_and(|it| self.has_lost_cancellation(it));
         self.activities.unsettled.iter().copied().filter(is_lost).collect()
     }
 
-    pub(crate) fn was_cancelled_here(&self, activity: &Activity) -> bool {
-        let is_own = |txid: &Txid| self.graph.txs[txid].made.is_some();
-        activity.txs.iter().any(|(txid, role)| *role == Role::Cancel && is_own(txid))
-    }
-
-    pub(crate) fn has_lost_cancellation(&self, activity: &Activity) -> bool {
-        self.was_cancelled_here(activity) && self.assess(activity) == (State::Cancelling, None)
-    }
-
+    /// What keeps an item from ending, if its owner has ended it or has been told that it had.
     pub(crate) fn pause_of_cancellation(&self, activity: &Activity) -> Option<&'static str> {
-        self.has_lost_cancellation(activity).then_some(match self.check_unlocked() {
-            Ok(()) => "its cancellation was lost, and is made again once there is coin for the fee",
-            Err(_) => "its cancellation was lost, and is made again once the wallet is unlocked",
+        let threats = self.threats(activity);
+        let is_missing = |txid: &Txid| self.is_missing(*txid);
+        Some(match self.check_unlocked() {
+            _ if threats.is_empty() || activity.kind.is_none() => return None,
+            Ok(()) if self.has_lost_cancellation(activity) => {
+                "its cancellation was lost, and is made again once there is coin for the fee"
+            }
+            Err(_) if self.has_lost_cancellation(activity) => {
+                "its cancellation was lost, and is made again once the wallet is unlocked"
+            }
+            _ if activity.has_ended && !self.is_called_off(activity) => {
+                "it had ended, but a reorganisation has made it possible again; the wallet does not \
+                 send or list it, and only a cancellation keeps others from completing it"
+            }
+            _ if self.doubts(threats.iter().map(|it| it.txid)).iter().any(is_missing) => {
+                "it rests on a deposit that a reorganisation removed, and that providers lack; if it \
+                 holds other coins, a cancellation frees them"
+            }
+            _ => return None,
         })
     }
 
@@ -124,12 +135,12 @@ impl Wallet {
         let quote = activity.quote.and_then(|quote| self.postings.get(quote));
         // A new version takes the place of a lost one, whose fee is then never paid.
         let budget = |it| self.fee_budget_left(it) + self.dearest_cancellation(activity);
-        let most = quote.map_or(own_fee, budget).min(self.weigh(&[swap]).0);
+        let most = quote.map_or(own_fee, budget).min(whole_fee(known).unwrap_or(u64::MAX));
         let least = *FEE_RATE_KVB.start();
         let own_rate = (own_fee * 1000 / known.tx.vsize() as u64).max(least);
         let mut refusal = Error::Changed("a cancellation would cost more than was agreed".into());
         for rate in [self.fee_estimate().max(own_rate), own_rate, least] {
-            match self.plan_cancel_with(id, None, |_| Ok(Fee::at(rate))) {
+            match self.plan_cancel_with(id, &|_| Ok(Fee::at(rate))) {
                 Ok(plan) if plan.funded.fee <= most => return Ok(plan),
                 Ok(_) => {}
                 Err(error) => refusal = error,

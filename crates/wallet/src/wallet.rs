@@ -245,11 +245,12 @@ impl Wallet {
             Record::Proven { block, outpoint, proof } => {
                 self.graph.keep_coin_proof(block, outpoint, proof)
             }
+            Record::Judged { txid, refusal } => self.outbox.load(txid, refusal),
             Record::Swept { id } => self.activities.edit(id)?.is_sweep = true,
             Record::Stocked { id, is_live } => self.activities.edit(id)?.is_live = Some(is_live),
             Record::Keyed { key, request, id } => self.requests.insert(key, request, id),
             Record::Changed { id, state, block } => {
-                self.activities.edit(id)?.state = Some(state);
+                self.activities.edit(id)?.set_state(state);
                 self.activities.announce(Change::Activity { id, state, block, item: None });
             }
             Record::Reorganised { from, to } => {
@@ -268,7 +269,7 @@ impl Wallet {
     /// Addresses to be paid at. They stay the same until they are paid, unless `fresh`.
     pub fn receive(&mut self, fresh: bool) -> Addresses {
         let [token_script, coin_script] = [Branch::Token, Branch::Coin].map(|branch| {
-            let key = if fresh { self.keys.next(branch) } else { self.keys.unpaid(branch) };
+            let key = if fresh { self.keys.fresh(branch) } else { self.keys.unpaid(branch) };
             self.issue(key);
             self.keys.script(key)
         });

@@ -204,6 +204,11 @@ impl FullNode {
         self.mempool.add(tx, self.tree.tip(), &self.tree.utxos)
     }
 
+    /// Empties the mempool, as a restart can.
+    pub fn forget_pending(&mut self) {
+        self.mempool = Mempool::default();
+    }
+
     pub fn pending(&self, txid: &Txid) -> Option<&Transaction> {
         self.mempool.get(txid)
     }

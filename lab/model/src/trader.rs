@@ -276,9 +276,7 @@ fn history(node: u32, wallet: &Wallet) -> Option<Note> {
     let history = wallet.history(None, usize::MAX, false);
     let swaps = history.items.iter().filter(|item| matches!(item.kind, Kind::Buy | Kind::Sell));
     let swaps = swaps.filter_map(|item| {
-        // An offer that is being withdrawn may name the transaction that opened it, which is no swap.
-        let opening = item.offer.as_ref().map(|offer| offer.outpoint.txid);
-        let txid = Hash(item.txid.filter(|&txid| Some(txid) != opening)?.to_byte_array());
+        let txid = Hash(item.txid?.to_byte_array());
         Some(SwapEntry { txid, height: item.depth.and(item.block).map(|block| block.height) })
     });
     let block = hash_of(history.block?.hash);

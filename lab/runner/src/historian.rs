@@ -84,10 +84,7 @@ impl Desk {
         let mut swaps = Vec::new();
         for item in history.items.iter().filter(|item| matches!(item.kind, Kind::Buy | Kind::Sell))
         {
-            // An offer that is being withdrawn may name the transaction that opened it, which is no swap.
-            let opening = item.offer.as_ref().map(|offer| offer.outpoint.txid);
-            let Some(txid) = item.txid.filter(|&txid| Some(txid) != opening) else { continue };
-            let txid = Hash(txid.to_byte_array());
+            let Some(txid) = item.txid.map(|txid| Hash(txid.to_byte_array())) else { continue };
             ensure!(item.depth.is_none_or(|depth| depth <= block.height), "a swap is too deep");
             // A cancelled item names its cancellation. One that moves only coin is unmarked,
             // and the record's blocks list no unmarked transaction.

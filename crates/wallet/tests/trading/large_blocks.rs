@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bitcoin::consensus::serialize;
 use bitcoin::hashes::Hash;
-use bitcoin::{Block, BlockHash, OutPoint, Script, ScriptBuf, Transaction, Txid};
+use bitcoin::{Block, BlockHash, OutPoint, Script, ScriptBuf, Transaction, TxOut, Txid};
 use kestrel_chain::{BlockId, Bundle, Params};
 use kestrel_wallet::api::Units;
 use kestrel_wallet::filter::Indexed;
@@ -35,9 +35,14 @@ impl Archive for Extended<'_> {
 
 /// A block on the tip with these transactions, whose coinbase has `payouts` outputs.
 fn extend(world: &World, payouts: usize, transactions: Vec<Transaction>) -> Shown {
+    let payouts = vec![output(1, &ScriptBuf::from_bytes(vec![0x51; 22])); payouts];
+    extend_paying(world, payouts, transactions)
+}
+
+pub fn extend_paying(world: &World, payouts: Vec<TxOut>, transactions: Vec<Transaction>) -> Shown {
     let (tip, params) = (world.shown().at, Params::simulated(63, 2016));
     let mut coinbase = tip.transactions[0].clone();
-    coinbase.output = vec![output(1, &ScriptBuf::from_bytes(vec![0x51; 22])); payouts];
+    coinbase.output = payouts;
     let mut block = Block { header: *tip.chain.header(), txdata: vec![coinbase] };
     block.txdata.extend(transactions);
     block.header.merkle_root = block.compute_merkle_root().unwrap();

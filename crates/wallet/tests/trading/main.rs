@@ -1,6 +1,7 @@
 //! Wallets against a simulated full node, which checks every script, lock and fee that they produce.
 
 mod annexes;
+mod cancelling;
 mod chains;
 mod changes;
 mod cheat;
@@ -10,6 +11,7 @@ mod copies;
 mod crashes;
 mod disk_faults;
 mod false_proofs;
+mod fees;
 mod figures;
 mod large_blocks;
 mod late;
@@ -23,6 +25,7 @@ mod providers;
 mod quotes;
 mod random;
 mod random_market;
+mod random_payments;
 mod replacing;
 mod restoring;
 mod searching;

@@ -71,3 +71,13 @@ fn a_split_or_a_merge_that_can_not_be_made_says_why() {
         "{refusal:?}"
     );
 }
+
+#[test]
+fn each_fresh_address_is_new_and_is_found_by_a_restore() {
+    let (mut world, mut shop, _) = market();
+    let all = Vec::from_iter((0..40).map(|_| shop.wallet.receive(true).coin_script));
+    assert_eq!(std::collections::BTreeSet::from_iter(&all).len(), all.len());
+    world.pay(&all[39], 5_000, 0);
+    world.mine(1);
+    assert_eq!(shop.restored(&mut world, 0).audit(&mut world).1, COIN as i128 + 5_000);
+}

@@ -2,7 +2,7 @@
 //! wallet's balances equal the chain's, and its history adds up to them. A copy of it agrees.
 
 use kestrel_ledger::Tokens;
-use kestrel_wallet::api::{Kind, State, Units};
+use kestrel_wallet::api::{Kind, Listed, State, Units};
 use kestrel_wallet::{Action, Error, Ledger, Posting, ProviderKey, Side, Terms};
 use proptest::prelude::*;
 
@@ -80,7 +80,6 @@ fn play(
                 .and_then(|share| {
                     let (_, psbt) =
                         me.wallet.propose(&world.shown(), 0, terms.mirrored(), &share, None)?;
-                    world.proposed.push(psbt.unsigned_tx.clone());
                     Ok((share, psbt))
                 });
             me.save();
@@ -209,7 +208,8 @@ impl Copy<'_> {
 
 /// Whatever the copy states of a mined transaction or an offer is what the original does.
 fn assert_agrees(world: &World, copy: &Trader, first: &Trader) {
-    let truth = first.items();
+    let (truth, chain) = (first.items(), Truth::of(world, first));
+    let was_opened = |offer: &Listed| chain.effect(offer.outpoint.txid).is_some();
     for item in copy.items() {
         let context = || format!("{item:#?} among {truth:#?}");
         if let Some(offer) = &item.offer {
@@ -225,7 +225,10 @@ fn assert_agrees(world: &World, copy: &Trader, first: &Trader) {
             truth.iter().find(|it| it.txid == item.txid).unwrap_or_else(|| panic!("{}", context()));
         // The chain does not tell a cancelled payment or swap from a payment to oneself.
         let (kind, state, tokens) = match same.state {
-            State::Cancelled if same.offer.is_none() => (Kind::Send, item.state, Some(Units(0))),
+            // Nor does it show an offer whose opening was replaced.
+            State::Cancelled if !same.offer.as_ref().is_some_and(was_opened) => {
+                (Kind::Send, item.state, Some(Units(0)))
+            }
             // A search that began late has the cancellation of an offer that it lacks.
             State::Cancelled if item.kind == Kind::Unknown => {
                 (item.kind, item.state, Some(Units(0)))

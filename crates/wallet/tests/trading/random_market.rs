@@ -148,7 +148,6 @@ impl Floor {
                 }
             };
             (item, _) = (Some(id), me.save());
-            world.proposed.push(psbt.unsigned_tx.clone());
             let fee = psbt.fee().unwrap().to_sat().into();
             let swap = cheat.sign_with(&psbt);
             let agreement =
@@ -194,7 +193,6 @@ impl Floor {
         outputs.last_mut()?.value =
             bitcoin::Amount::from_sat(value.checked_sub(25_000).filter(|&it| it > 1_000)?);
         let rival = self.cheat(who).sign(world, build(&inputs, outputs));
-        self.world.unexpected.push(rival.compute_txid());
         self.world.send(rival).ok()
     }
 
@@ -312,24 +310,23 @@ fn trade(moves: &[(Move, usize, u64)]) {
     }
     floor.world.mine(7);
     floor.check_chain();
-    let Floor { world, traders, .. } = &mut floor;
-    let mut total = 0;
-    for trader in traders {
+    let Floor { world, traders, agreements } = &mut floor;
+    let signers = agreements.iter().flat_map(|(txid, it)| {
+        [Some(it.taker), it.quote.map(|_| it.maker)].into_iter().flatten().map(|who| (who, *txid))
+    });
+    let (signed, mut total) = (Vec::from_iter(signers), 0);
+    for (who, trader) in traders.iter_mut().enumerate() {
         let holdings = trader.audit(world);
         let (balance, items) = (trader.balance(world), trader.items());
         assert_eq!((balance.tokens.detached, balance.block), (Units(0), world.shown().block()));
-        // An item can stay open for good if it spends only a deposit that a fork has removed.
-        // So can a swap that a cheat signed outside its wallet, whose fee the wallet does not know.
+        // Only a maker's fee budget may have kept the wallet from ending a swap that it signed.
         let is_option = |item: &&Activity| {
             matches!(item.state, State::Signed | State::Pending | State::Reorged)
                 && matches!((item.kind, &item.offer), (Kind::Buy | Kind::Sell, None))
-                && item.fee.is_some()
+                && signed.contains(&(who, item.txid.unwrap()))
+                && !item.paused.as_ref().is_some_and(|why| why.contains("fee budget"))
         };
-        for item in items.iter().filter(is_option) {
-            let refusal = trader.wallet.cancel_unattended(&world.shown(), 0, item.id);
-            let refusal = refusal.err().unwrap_or_else(|| panic!("{} in {items:#?}", item.id));
-            assert!(refusal.to_string().contains("nothing to take back"), "{refusal}: {item:?}");
-        }
+        assert_eq!(items.iter().find(is_option), None, "{items:#?}");
         trader.restart(world);
         assert_eq!((trader.audit(world), trader.items()), (holdings, items));
         assert_eq!(trader.restored(world, 0).audit(world), holdings);
@@ -373,6 +370,82 @@ fn swaps_that_lost_their_parent_are_cancelled_though_they_tie_up_all_the_coin() 
     let mined = [(buy, 2, 198), (Mine, 0, 1), (sell, 2, 75), (Revive, 0, 1)];
     let late = [(sell, 1, 1), (sell, 2, 238), (Reorganise, 0, 2), (Revive, 0, 2)];
     trade(&[&early[..], &mined, &late].concat());
+}
+
+#[test]
+fn a_swap_on_a_parent_that_its_seller_has_spent_again_ends() {
+    use {Ending::*, Move::*};
+    trade(&[
+        (Trade(Side::Sell, Completed), 2, 191),
+        (Reprice, 0, 1),
+        (Trade(Side::Sell, Completed), 2, 31),
+        (Revive, 0, 1),
+        (Trade(Side::Sell, Withheld), 0, 1),
+        (Trade(Side::Sell, Retried), 1, 18),
+        (Trade(Side::Sell, Completed), 0, 1),
+        (Reorganise, 0, 1),
+        (BackOut, 1, 1),
+        (Trade(Side::Sell, Completed), 0, 1),
+    ]);
+}
+
+#[test]
+fn a_swap_on_a_withheld_parent_that_a_fork_has_removed_ends() {
+    use {Ending::*, Move::*};
+    trade(&[
+        (Trade(Side::Buy, Retried), 2, 8),
+        (Mine, 0, 1),
+        (Trade(Side::Sell, Completed), 1, 10),
+        (Trade(Side::Buy, Withheld), 1, 1),
+        (Trade(Side::Sell, Completed), 0, 1),
+        (Reorganise, 0, 19),
+        (BackOut, 2, 1),
+        (Trade(Side::Sell, Completed), 0, 1),
+        (Trade(Side::Sell, Completed), 0, 1),
+        (Trade(Side::Sell, Completed), 0, 1),
+    ]);
+}
+
+#[test]
+fn a_restart_changes_no_item_that_rests_on_what_forks_have_removed() {
+    use {Ending::*, Move::*};
+    trade(&[
+        (Trade(Side::Sell, Completed), 2, 88),
+        (Trade(Side::Buy, Completed), 0, 280),
+        (Trade(Side::Sell, Completed), 0, 12),
+        (Trade(Side::Sell, Completed), 0, 1),
+        (Trade(Side::Sell, Completed), 0, 1),
+        (BackOut, 1, 1),
+        (Trade(Side::Sell, Completed), 0, 1),
+        (Revive, 0, 1),
+        (Mine, 0, 22),
+        (Trade(Side::Sell, Completed), 0, 1),
+        (Trade(Side::Sell, Completed), 0, 1),
+        (Reorganise, 0, 7),
+        (Revive, 0, 1),
+        (Reorganise, 0, 112),
+        (Trade(Side::Sell, Completed), 0, 1),
+        (BackOut, 0, 77),
+    ]);
+}
+
+#[test]
+fn a_swap_on_a_revived_swap_is_not_called_unsafe() {
+    use {Ending::*, Move::*};
+    trade(&[
+        (Trade(Side::Sell, Completed), 0, 33),
+        (BackOut, 0, 1),
+        (Trade(Side::Sell, Retried), 2, 44),
+        (Revive, 0, 67),
+        (Trade(Side::Sell, Completed), 3, 88),
+        (Trade(Side::Sell, Completed), 2, 253),
+        (Trade(Side::Sell, Withheld), 0, 31),
+        (Trade(Side::Sell, Retried), 0, 99),
+        (Reorganise, 0, 1),
+        (Trade(Side::Sell, Completed), 0, 1),
+        (Revive, 0, 162),
+        (Trade(Side::Buy, Completed), 1, 1),
+    ]);
 }
 
 proptest! {

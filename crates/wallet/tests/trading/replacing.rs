@@ -10,7 +10,7 @@ use crate::orders::{agree, preview};
 use crate::trader::{COIN, TOKENS, Trader, market, sell, send};
 use crate::world::World;
 
-fn at(rate: f64, action: Action) -> Order {
+pub fn at(rate: f64, action: Action) -> Order {
     Order { fee_rate: Some(rate), ..action.into() }
 }
 
@@ -19,7 +19,7 @@ fn refused(item: &Activity) -> Option<RefusedPart> {
 }
 
 /// The fee rate of some transactions together, by the chain's own figures.
-fn rate_of(world: &World, txids: &[Option<Txid>]) -> f64 {
+pub fn rate_of(world: &World, txids: &[Option<Txid>]) -> f64 {
     let txs = || txids.iter().map(|txid| world.transaction(txid.unwrap()).unwrap());
     let spent = txs().flat_map(|tx| &tx.input).map(|it| prevout(world, it.previous_output).value);
     let made = txs().flat_map(|tx| &tx.output).map(|output| output.value);

@@ -172,6 +172,8 @@ impl Trader {
                 parcel.txid,
                 verdicts.last().unwrap().as_ref().err().map(String::as_str),
             );
+            // A verdict may change an item, and nothing more is sent until that is saved.
+            self.save();
         }
     }
 
@@ -388,61 +390,26 @@ impl Trader {
             tokens.total,
             "{items:#?}"
         );
-        // Fees that are still to be paid are listed too.
-        if coin.pending == Units(0) {
-            // A swap that providers refuse is not expected, and so counts in no balance. Nor does
-            // anything built on it, at whatever remove.
-            let is_refused = |item: &Activity| item.rejected.is_some() && item.kind != Kind::Send;
-            let swaps = || {
-                items
-                    .iter()
-                    .filter(|it| matches!(it.kind, Kind::Buy | Kind::Sell) && it.offer.is_none())
+        // The items' fees include those that are expected, as `pending` does.
+        let fees: i128 = items.iter().filter_map(|item| item.fee).map(|fee| fee.0).sum();
+        let moved: i128 = done().map(|item| item.coin.unwrap().0).sum();
+        let mut possible = BTreeSet::from([moved - fees]);
+        for item in items.iter().filter(|item| item.block.is_none()) {
+            let Some(Units(leg)) = item.coin else { continue };
+            let is_in_mempool = item.txid.is_some_and(|it| world.base.pending(&it).is_some());
+            let is_swap = matches!(item.kind, Kind::Buy | Kind::Sell);
+            let counts: &[i128] = match item.state {
+                State::Negotiating | State::Cancelled | State::Conflicted => &[0],
+                State::Signed if item.offer.is_some() => &[0],
+                State::Pending if is_swap && item.rejected.is_some() => &[0],
+                State::Pending if is_in_mempool => &[1],
+                // Nothing outside the wallet tells whether it still expects one of these.
+                _ => &[0, 1],
             };
-            let is_built_on_refused = |item: &Activity| {
-                let ancestors = item.txid.map_or_else(Vec::new, |it| world.proposed_ancestors(it));
-                swaps()
-                    .any(|it| is_refused(it) && it.txid.is_some_and(|it| ancestors.contains(&it)))
-            };
-            // Nor does a stalled swap, once the other side has put its coins into a later one.
-            let is_overtaken = |item: &Activity| {
-                let mut later = swaps().filter(|it| it.id > item.id && !is_refused(it));
-                item.state == State::Signed
-                    && later.any(|it| {
-                        item.txid.zip(it.txid).is_some_and(|(a, b)| world.are_rivals(a, b))
-                    })
-            };
-            let is_gone = |item: &Activity| {
-                item.block.is_none() && item.txid.is_some_and(|it| world.unexpected.contains(&it))
-            };
-            let is_expected = |item: &&Activity| {
-                !(is_refused(item)
-                    || is_built_on_refused(item)
-                    || is_overtaken(item)
-                    || is_gone(item))
-            };
-            // An offer whose cancellation they refuse has paid for its opening, once that is mined.
-            let opening = |item: &Activity| {
-                let txid = item.offer.as_ref()?.outpoint.txid;
-                world.base.utxo(&OutPoint::new(txid, 0), false)?;
-                Some(Units(world.fee_of(txid)))
-            };
-            let fees =
-                items.iter().filter_map(|it| if is_expected(&it) { it.fee } else { opening(it) });
-            let fees: i128 = fees.map(|fee| fee.0).sum();
-            // Nothing is pending also when unmined swaps and payments cancel out.
-            let unmined = items.iter().filter(is_expected).filter(|item| {
-                matches!(item.kind, Kind::Buy | Kind::Sell | Kind::Send)
-                    && matches!(item.state, State::Signed | State::Pending | State::Reorged)
-                    && item.offer.is_none()
-                    // What other software signed with its keys is not expected back after a fork.
-                    && item.fee.is_some()
-            });
-            assert_eq!(
-                Units(done().chain(unmined).map(|item| item.coin.unwrap().0).sum::<i128>() - fees),
-                coin_total,
-                "{items:#?}"
-            );
+            possible =
+                possible.iter().flat_map(|sum| counts.iter().map(move |n| sum + n * leg)).collect();
         }
+        assert!(possible.contains(&(coin_total.0 + coin.pending.0)), "{coin:?} {items:#?}");
         (tokens.total.0, coin_total.0 - i128::from(CARRIER))
     }
 

@@ -81,10 +81,10 @@ pub struct World {
     builder: kestrel_traffic::World,
     /// Every transaction that the mempool has taken, parents first.
     pub sent: Vec<Transaction>,
-    /// What wallets have signed, whether or not the other side did or the mempool took it.
-    pub proposed: Vec<Transaction>,
-    /// What other software has signed with a wallet's keys. The wallet counts these only while mined.
-    pub unexpected: Vec<Txid>,
+    /// Every transaction that the mempool has been offered, each time.
+    pub offered: Vec<Transaction>,
+    /// The least that the mempool takes for a virtual byte, as when it is full.
+    pub fee_floor: u64,
     time: u32,
 }
 
@@ -102,8 +102,8 @@ impl World {
             blocks: BTreeMap::new(),
             builder: kestrel_traffic::World::new(&history),
             sent: Vec::new(),
-            proposed: Vec::new(),
-            unexpected: Vec::new(),
+            offered: Vec::new(),
+            fee_floor: 0,
             time: end_time,
         };
         while let Some(block) = world.builder.next_in_history() {
@@ -143,8 +143,9 @@ impl World {
     /// Offers a transaction to the mempool, which gives its reason for refusing.
     pub fn send(&mut self, tx: Transaction) -> Result<(), String> {
         let txid = tx.compute_txid();
+        self.offered.push(tx.clone());
         if self.base.pending(&txid).is_none() {
-            self.proposed.push(tx.clone());
+            self.check_fee_rate(&tx)?;
             self.base.send_transaction(tx.clone()).map_err(|reject| reject.to_string())?;
         }
         if self.transaction(txid).is_none() {
@@ -153,39 +154,33 @@ impl World {
         Ok(())
     }
 
-    fn proposed_inputs(&self, txid: Txid) -> Vec<bitcoin::OutPoint> {
-        let tx = self.proposed.iter().find(|tx| tx.compute_txid() == txid);
-        tx.iter().flat_map(|tx| &tx.input).map(|input| input.previous_output).collect()
-    }
-
-    pub fn proposed_ancestors(&self, txid: Txid) -> Vec<Txid> {
-        let mut found = vec![txid];
-        for next in 0.. {
-            let Some(&child) = found.get(next) else { break };
-            for from in self.proposed_inputs(child) {
-                if !found.contains(&from.txid) {
-                    found.push(from.txid);
-                }
+    /// Applies the floor, and the default `maxfeerate` of `sendrawtransaction`.
+    fn check_fee_rate(&self, tx: &Transaction) -> Result<(), String> {
+        let value = |from: OutPoint| {
+            let parent = self.base.pending(&from.txid);
+            let pending = parent.and_then(|it| it.output.get(from.vout as usize)).cloned();
+            Some(pending.or_else(|| Some(self.base.utxo(&from, false)?.output))?.value)
+        };
+        let spent: Option<Amount> = tx.input.iter().map(|it| value(it.previous_output)).sum();
+        let fee = spent.and_then(|it| it.checked_sub(tx.output.iter().map(|it| it.value).sum()));
+        match fee.map(Amount::to_sat) {
+            Some(fee) if fee < self.fee_floor * tx.vsize() as u64 => {
+                Err("mempool min fee not met".into())
             }
+            Some(fee) if fee > 10_000 * tx.vsize() as u64 => Err("max-fee-exceeded".into()),
+            _ => Ok(()),
         }
-        found.split_off(1)
     }
 
-    /// Whether two transactions that wallets have signed spend the same output.
-    pub fn are_rivals(&self, first: Txid, second: Txid) -> bool {
-        let theirs = self.proposed_inputs(second);
-        self.proposed_inputs(first).iter().any(|from| theirs.contains(from))
+    /// The transactions on the chain that pay `script`.
+    pub fn payments_to(&self, script: &Script) -> usize {
+        let blocks = (2..=self.base.tip().height()).map(|height| self.shown_at(height).at);
+        let pays = |tx: &&Transaction| tx.output.iter().any(|it| *it.script_pubkey == *script);
+        blocks.map(|block| block.transactions.iter().filter(pays).count()).sum()
     }
 
     pub fn transaction(&self, txid: Txid) -> Option<&Transaction> {
         self.sent.iter().find(|tx| tx.compute_txid() == txid)
-    }
-
-    pub fn fee_of(&self, txid: Txid) -> i128 {
-        let outputs = |txid| &self.transaction(txid).unwrap().output;
-        let spent = self.transaction(txid).unwrap().input.iter().map(|input| input.previous_output);
-        let spent: Amount = spent.map(|from| outputs(from.txid)[from.vout as usize].value).sum();
-        (spent - outputs(txid).iter().map(|output| output.value).sum()).to_sat().into()
     }
 
     /// The most ancestors or descendants that a transaction has in the mempool, itself included.

@@ -1,0 +1,286 @@
+//! Cancelling. An item may have several versions, and on each chain that can still mine one of
+//! them a cancellation must be valid too. One transaction usually does for all. Where it can't,
+//! the others are signed with it, so that a wallet that is locked afterwards has them.
+
+use std::collections::BTreeSet;
+
+use bitcoin::{OutPoint, TxIn, TxOut, Txid};
+use kestrel_ledger::Tokens;
+
+use crate::activity::{Activity, Role};
+use crate::api::State;
+use crate::coins::{Coins, Spendable};
+use crate::draft::{Draft, Fee, Funded};
+use crate::error::items;
+use crate::keys::Branch;
+use crate::lineage::Lineage;
+use crate::order::Item;
+use crate::pending::ancestry;
+use crate::plan::Plan;
+use crate::prospects::Threat;
+use crate::{Error, Ledger, Wallet};
+
+/// Prices a cancellation, whose inputs decide what it replaces.
+type Pricing<'a> = &'a dyn Fn(&Draft) -> Result<Fee, Error>;
+
+/// What one of the wallet's outputs rests on, best first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Basis {
+    Sound,
+    /// A deposit that a fork has removed, and that may come back.
+    Removed,
+    Doubtful,
+}
+
+impl Wallet {
+    pub(crate) fn plan_cancel(&self, id: u64, rate: Option<u64>) -> Result<Plan, Error> {
+        // What providers refuse is outbid too if that can be done, since some full node may hold it.
+        self.plan_cancel_with(id, &|draft| self.outbid(draft, rate, |_| true)).or_else(|_| {
+            self.plan_cancel_with(id, &|draft| self.outbid(draft, rate, |it| !self.is_refused(it)))
+        })
+    }
+
+    pub(crate) fn plan_cancel_with(&self, id: u64, price: Pricing<'_>) -> Result<Plan, Error> {
+        let activity = self.activities.get(id)?;
+        let (state, _) = self.assess(activity);
+        let refusal = || Error::WrongState(format!("item {id} is {state}, and can't be cancelled"));
+        let is_open = match state {
+            State::Signed | State::Pending | State::Reorged => true,
+            State::Cancelling => !self.is_being_cancelled(activity),
+            _ => false,
+        };
+        let (threats, unanswered) = (self.threats(activity), self.unanswered(activity));
+        let role = if activity.offers.is_empty() { Role::Deal } else { Role::Split };
+        let likeliest = self.version(activity, role).map(|(txid, _)| txid);
+        let is_own = |it: &&Threat| it.lot.is_some() || self.graph.txs[&it.txid].made.is_some();
+        let threat = threats.iter().filter(is_own).max_by_key(|it| {
+            let frees_coins = it.lot.is_none() && !self.inputs_of(it.txid, Basis::Sound).is_empty();
+            let is_unanswered = it.lot.is_none() && unanswered.contains(it);
+            (is_unanswered, frees_coins, Some(it.txid) == likeliest)
+        });
+        let threat = *threat.filter(|_| is_open).ok_or_else(refusal)?;
+        // A child would share the fate of an opening that can't be mined, so that is replaced.
+        let replaces_opening =
+            self.graph.txs[&threat.txid].made.is_some() && !self.doubts([threat.txid]).is_empty();
+        let draft = match threat.lot.filter(|_| !replaces_opening) {
+            Some(lot) => self.draft_withdrawal(lot),
+            None => self.draft_rival(threat.txid, &threats)?,
+        };
+
+        let (stops, mut warnings) = self.side_effects(id, &draft);
+        let is_left = |it: &Threat| {
+            let mut spent = self.graph.txs[&it.txid].spends().chain(it.lot);
+            !spent.any(|from| draft.spends().any(|drafted| drafted == from))
+        };
+        if threat.lot.is_none() && unanswered.iter().any(is_left) {
+            warnings.push(format!(
+                "Another version of item {id} rests on what a reorganisation removed. If that comes \
+                 back, it takes a second cancellation, which is signed now and has its own fee."
+            ));
+        }
+        let funded = self.fund_cancellation(draft, price)?;
+        Ok(Plan { stops, warnings, ..Plan::of(Item::Old(id), Role::Cancel, funded) })
+    }
+
+    /// Whether a cancellation of this wallet's is on its way, and another could do no more.
+    fn is_being_cancelled(&self, activity: &Activity) -> bool {
+        let cancellation = self.open_cancellation(activity);
+        !self.has_lost_cancellation(activity)
+            && cancellation.is_some_and(|it| it.1.made.is_some() && self.doubts([it.0]).is_empty())
+    }
+
+    /// Signs a cancellation against each version of an item that has none. They are sent once they
+    /// can be mined. One that can't be paid for now is left to [`Wallet::cancel_unattended`].
+    pub(crate) fn answer_threats(&mut self, ledger: &dyn Ledger, id: u64, rate: u64) {
+        let unanswered = |wallet: &Self| {
+            // What may be spent on a live swap is limited, and so is left to that too.
+            let item = wallet.activities.get(id).ok().filter(|it| it.negotiation.is_none());
+            let item = item.filter(|it| wallet.is_called_off(it));
+            item.map_or_else(Vec::new, |item| wallet.unanswered(item))
+        };
+        for threat in unanswered(self) {
+            if unanswered(self).contains(&threat) {
+                let _ = self.answer(ledger, id, threat, rate);
+            }
+        }
+    }
+
+    fn answer(
+        &mut self,
+        ledger: &dyn Ledger,
+        id: u64,
+        threat: Threat,
+        rate: u64,
+    ) -> Result<u64, Error> {
+        let draft = match threat.lot {
+            Some(lot) => self.draft_withdrawal(lot),
+            None => self.draft_rival(threat.txid, &[threat])?,
+        };
+        let funded = self.fund_cancellation(draft, &|_| Ok(Fee::at(rate)))?;
+        let plan = Plan::of(Item::Old(id), Role::Cancel, funded);
+        let checked = self.check_plan(ledger, &plan)?;
+        let made = checked.made(plan.funded.fee, plan.funded.change);
+        self.commit(ledger, 0, plan.item, plan.role, &checked, made)
+    }
+
+    /// Moves an offer's tokens. Only a marked spend takes the entry from under the offer's signature.
+    fn draft_withdrawal(&self, lot: OutPoint) -> Draft {
+        let held = self.entries.get(&lot).map(|entry| entry.amount);
+        let made = || self.graph.txs.get(&lot.txid)?.created(lot.vout);
+        let inputs = self.graph.output(&lot).map(|prevout| (self.input(lot), prevout.clone()));
+        self.draft_to_self(Vec::from_iter(inputs), held.or_else(made).unwrap_or_default().0)
+    }
+
+    /// Takes back the inputs of a transaction. It leaves out those that could sink the
+    /// cancellation, as far as the others do for all of `threats`.
+    fn draft_rival(&self, txid: Txid, threats: &[Threat]) -> Result<Draft, Error> {
+        let [sound, removed, any] =
+            [Basis::Sound, Basis::Removed, Basis::Doubtful].map(|it| self.inputs_of(txid, it));
+        let shuts_out = |threat: &Threat| {
+            let known = &self.graph.txs[&threat.txid];
+            sound.iter().any(|(input, _)| known.input_of(&input.previous_output).is_some())
+        };
+        let inputs = match () {
+            _ if threats.iter().all(shuts_out) => sound,
+            _ if !removed.is_empty() => removed,
+            _ if !any.is_empty() => any,
+            _ => {
+                let why = "it spends only tokens whose recovery a reorganisation removed; try \
+                    again once that is mined again";
+                return Err(Error::WrongState(why.into()));
+            }
+        };
+        let spent = self.graph.txs[&txid].moved.iter().flat_map(|moved| &moved.spent);
+        let spent =
+            spent.filter(|it| inputs.iter().any(|(input, _)| input.previous_output == it.0));
+        let tokens = spent.map(|(_, amount)| amount.0).sum();
+        Ok(self.draft_to_self(inputs, tokens))
+    }
+
+    fn draft_to_self(&self, inputs: Vec<(TxIn, TxOut)>, tokens: u64) -> Draft {
+        let mut draft = Draft { inputs, ..Draft::default() };
+        if tokens > 0 {
+            draft.pay_tokens(self.carrier(Branch::TokenChange), tokens);
+        }
+        draft
+    }
+
+    /// A transaction's inputs that are the wallet's and rest on nothing worse than `worst`, unsigned.
+    fn inputs_of(&self, txid: Txid, worst: Basis) -> Vec<(TxIn, TxOut)> {
+        let own = self.graph.txs[&txid].tx.input.iter().filter_map(|input| {
+            self.basis(&input.previous_output).filter(|basis| *basis <= worst)?;
+            let prevout = self.graph.output(&input.previous_output)?.clone();
+            Some((TxIn { witness: Default::default(), ..input.clone() }, prevout))
+        });
+        own.collect()
+    }
+
+    /// None if the output is another's, or has the tokens of a removed recovery, which may come back
+    /// without them.
+    fn basis(&self, from: &OutPoint) -> Option<Basis> {
+        let parent = self.graph.txs.get(&from.txid).filter(|_| self.own_key(from).is_some())?;
+        let recovers = parent.moved.as_ref().is_some_and(|moved| moved.is_recovery)
+            && parent.created(from.vout) != Some(Tokens::ZERO);
+        let is_foreign = |txid: &Txid| self.graph.txs[txid].made.is_none();
+        match () {
+            _ if recovers && parent.block.is_none() => None,
+            _ if !self.doubts([from.txid]).is_empty() => Some(Basis::Doubtful),
+            _ if ancestry(&self.graph, [from.txid]).iter().any(is_foreign) => Some(Basis::Removed),
+            _ => Some(Basis::Sound),
+        }
+    }
+
+    /// The other items that a cancellation of item `id` stops, and what to tell of all that it evicts.
+    fn side_effects(&self, id: u64, draft: &Draft) -> (Vec<u64>, Vec<String>) {
+        let evicted = self.evicted_by(draft);
+        let own = evicted.iter().map(|txid| &self.graph.txs[txid]).filter(|it| it.made.is_some());
+        let touched: BTreeSet<_> =
+            own.filter_map(|it| it.activity).filter(|it| *it != id).collect();
+        let (mut stopped, mut redone, mut slowed) = (Vec::new(), Vec::new(), Vec::new());
+        for (other, item) in
+            touched.iter().filter_map(|&it| Some((it, self.activities.get(it).ok()?)))
+        {
+            match self.threats(item).iter().all(|threat| evicted.contains(&threat.txid)) {
+                true if self.is_called_off(item) => {}
+                true => stopped.push(other),
+                false if self.is_called_off(item) => redone.push(other),
+                false => slowed.push(other),
+            }
+        }
+        let mut warnings = Vec::new();
+        if !stopped.is_empty() {
+            warnings.push(format!(
+                "This also stops {}, which can't be mined without item {id}. Order again what you \
+                 still want, once the cancellation is mined.",
+                items(&stopped)
+            ));
+        }
+        if !redone.is_empty() {
+            warnings.push(format!(
+                "This also stops the cancellation of {}, whose fee came from item {id}. That is \
+                 signed anew, at the usual fee rate.",
+                items(&redone)
+            ));
+        }
+        if !slowed.is_empty() {
+            warnings.push(format!(
+                "A version of {} rests on item {id}. Another version does not, and goes on.",
+                items(&slowed)
+            ));
+        }
+        let mut stops = [stopped, redone].concat();
+        stops.sort_unstable();
+        (stops, warnings)
+    }
+
+    /// A cancellation can't wait for a block, so it takes its fee from any coin that is no likelier
+    /// to be lost than its other inputs are.
+    fn fund_cancellation(&self, draft: Draft, price: Pricing<'_>) -> Result<Funded, Error> {
+        let doubts = self.doubts(draft.spends().map(|from| from.txid));
+        let evicted = self.evicted_by(&draft);
+        let may_join = |from: OutPoint| {
+            let lineage = Lineage::of(&self.graph, draft.spends().chain([from]), &[]);
+            self.doubts([from.txid]).is_subset(&doubts)
+                && !lineage.conflicts(&draft.unfunded())
+                && lineage.transactions().all(|(txid, _)| !evicted.contains(&txid))
+        };
+        let from = |mut coins: Vec<Spendable>| {
+            coins.retain(|coin| coin.confirmed || may_join(coin.outpoint));
+            self.fund(draft.clone(), coins, price(&draft)?)
+        };
+        let coins = Coins::of(self);
+        let free = || from(coins.for_payment().coin).or_else(|_| from(coins.for_trade().coin));
+        let tied = || {
+            let tied = self.tied_coins(&draft, &evicted).into_iter().filter(|it| may_join(it.0));
+            let best = tied.max_by_key(|(from, prevout)| {
+                let is_confirmed = !self.graph.open.contains(&from.txid);
+                (is_confirmed == doubts.is_empty(), prevout.value)
+            });
+            let ((from, prevout), mut draft) = (best?, draft.clone());
+            draft.inputs.push((self.input(from), prevout));
+            price(&draft).and_then(|fee| self.fund(draft, Vec::new(), fee)).ok()
+        };
+        // One that may never be needed should keep no free coin from other orders.
+        let spare = (!doubts.is_empty()).then(|| from(Vec::new()).ok().or_else(tied)).flatten();
+        spare.map_or_else(|| free().or_else(|refusal| tied().ok_or(refusal)), Ok)
+    }
+
+    /// The base coin that waits only for a block, or for transactions that are withdrawn or `evicted`.
+    fn tied_coins(&self, draft: &Draft, evicted: &[Txid]) -> Vec<(OutPoint, TxOut)> {
+        let pending = self.graph.pending();
+        let touched = pending.iter().flat_map(|(txid, it)| it.spends().chain(it.outpoints(*txid)));
+        let is_tied = |from: &OutPoint| {
+            self.basis(from).is_some()
+                && !self.may_hold_tokens(from)
+                && !self.graph.txs[&from.txid].dead
+                && draft.spends().all(|drafted| drafted != *from)
+                && self.graph.spenders(from).all(|(txid, it)| {
+                    it.dead
+                        || evicted.contains(&txid)
+                        || it.block.is_none() && self.is_withdrawn(txid)
+                })
+        };
+        let tied = touched.filter(is_tied);
+        tied.filter_map(|from| Some((from, self.graph.output(&from)?.clone()))).collect()
+    }
+}

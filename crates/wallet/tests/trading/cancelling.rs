@@ -1,0 +1,364 @@
+//! What can still be mined: cancellations, and the versions that forks bring back.
+
+use bitcoin::{Address, Network, OutPoint, ScriptBuf, Transaction};
+use kestrel_ledger::Tokens;
+use kestrel_wallet::api::{Activity, RefusedPart, Requote, State, Units};
+use kestrel_wallet::{Action, Error, FeeLimit, Ledger, Order, Posting, Side, Terms};
+
+use crate::cheat::{Cheat, build, output, prevout};
+use crate::orders::{agree, preview};
+use crate::replacing::at;
+use crate::trader::{COIN, TOKENS, Trader, market, offer_of, sell, send};
+use crate::world::World;
+
+/// A base-coin address that no wallet here has, and its script.
+pub fn stranger(number: u8) -> (String, ScriptBuf) {
+    let script = ScriptBuf::from_bytes([&[0, 20][..], &[number; 20]].concat());
+    (Address::from_script(&script, Network::Regtest).unwrap().to_string(), script)
+}
+
+/// Has `payer` send a deposit from an unconfirmed parent, and gives a rival of that parent.
+pub fn shaky_deposit(world: &mut World, payer: &Cheat, to: &ScriptBuf, value: u64) -> Transaction {
+    let coin = payer.coin(world);
+    let held = prevout(world, coin);
+    let keep = |spent: u64| output(held.value.to_sat() - spent, &held.script_pubkey);
+    let [parent, rival] =
+        [9_000, 8_000].map(|fee| payer.sign(world, build(&[coin], vec![keep(fee)])));
+    world.send(parent.clone()).unwrap();
+    let from = OutPoint::new(parent.compute_txid(), 0);
+    let deposit = build(&[from], vec![output(value, to), keep(value + 18_000)]);
+    world.send(payer.sign(world, deposit)).unwrap();
+    rival
+}
+
+fn signed(world: &World, item: &Activity) -> Transaction {
+    world.transaction(item.txid.unwrap()).unwrap().clone()
+}
+
+/// Lets some blocks pass, with the wallet awake but signing nothing.
+fn wait(world: &mut World, trader: &mut Trader, blocks: u32) {
+    trader.sync(world);
+    for _ in 0..blocks {
+        world.mine(1);
+        trader.sync(world);
+    }
+}
+
+fn deposit(world: &mut World, trader: &mut Trader, value: u64) {
+    world.pay(&trader.wallet.receive(true).coin_script, value, 0);
+    wait(world, trader, 1);
+}
+
+fn fork(world: &mut World, trader: &mut Trader, depth: u32, include: Vec<Transaction>) {
+    world.reorganise(depth, include);
+    trader.sync(world);
+}
+
+/// Places an order as the commands do, whatever the mempool then says.
+fn attempt(world: &mut World, trader: &mut Trader, order: impl Into<Order>) -> Activity {
+    let order = order.into();
+    let agreed = preview(trader, world, order.clone()).unwrap().agreed;
+    trader.order(world, Order { agreed, ..order }).unwrap()
+}
+
+#[track_caller]
+pub fn assert_all_free(world: &mut World, trader: &mut Trader) {
+    trader.audit(world);
+    let balance = trader.balance(world);
+    let held = (balance.coin.waiting, balance.coin.pending, balance.tokens.spendable);
+    assert_eq!(held, (Units(0), Units(0), balance.tokens.total), "{:#?}", trader.items());
+}
+
+#[test]
+fn a_cancellation_shuts_out_every_version_though_a_fork_has_removed_their_deposit() {
+    for is_deposit_lost in [false, true] {
+        let ((mut world, mut payer, other), (to, payee)) = (market(), stranger(1));
+        let script = payer.wallet.receive(true).coin_script;
+        let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 100_000);
+        wait(&mut world, &mut payer, 1);
+        let id = payer.place(&mut world, at(1.0, send(&to, 99_000))).id;
+        payer.place(&mut world, at(100.0, Action::Bump(id)));
+        fork(&mut world, &mut payer, 1, Vec::from_iter(is_deposit_lost.then_some(rival)));
+        payer.place(&mut world, Action::Cancel(id));
+        wait(&mut world, &mut payer, 3);
+        // The wallet can't tell that the deposit's parent has lost.
+        let state = if is_deposit_lost { State::Cancelling } else { State::Cancelled };
+        assert_eq!((payer.state(id), world.payments_to(&payee)), (state, 0));
+        assert_all_free(&mut world, &mut payer);
+    }
+}
+
+#[test]
+fn a_preview_does_not_say_that_it_stops_an_item_with_a_version_that_goes_on() {
+    let ((mut world, mut payer, _), (to, payee)) = (market(), stranger(1));
+    deposit(&mut world, &mut payer, 200_000);
+    let first = payer.place(&mut world, send(&stranger(2).0, 50_000)).id;
+    wait(&mut world, &mut payer, 1);
+    let bill = payer.place(&mut world, at(1.0, send(&to, COIN - 1_000))).id;
+    payer.place(&mut world, at(100.0, Action::Bump(bill)));
+    fork(&mut world, &mut payer, 1, Vec::new());
+    let (shown, _) = agree(&mut payer, &mut world, Action::Cancel(first));
+    assert_eq!((shown.agreed.stops, payer.state(bill)), (vec![], State::Pending));
+    assert!(shown.advice.warning.unwrap().contains("Another version does not, and goes on"));
+    wait(&mut world, &mut payer, 2);
+    assert_eq!((payer.state(first), world.payments_to(&payee)), (State::Cancelled, 1));
+}
+
+#[test]
+fn a_payment_that_has_read_cancelled_is_never_sent_again_and_can_be_cancelled() {
+    let ((mut world, mut payer, _), (to, payee)) = (market(), stranger(1));
+    let slip = payer.place(&mut world, send(&stranger(2).0, 100_000));
+    let rent = payer.place(&mut world, send(&to, 200_000)).id;
+    agree(&mut payer, &mut world, Action::Cancel(slip.id));
+    wait(&mut world, &mut payer, 1);
+    assert_eq!(payer.state(rent), State::Cancelled);
+    let revived = signed(&world, &slip);
+    fork(&mut world, &mut payer, 1, vec![revived]);
+    payer.restart(&world);
+    wait(&mut world, &mut payer, 2);
+    let item = payer.wallet.activity(rent).unwrap();
+    assert_eq!((item.state, world.payments_to(&payee)), (State::Reorged, 0));
+    assert!(item.paused.unwrap().contains("possible again"));
+    assert_eq!(payer.balance(&world).coin.pending, Units(0));
+    payer.place(&mut world, Action::Cancel(rent));
+    wait(&mut world, &mut payer, 1);
+    assert_eq!(payer.state(rent), State::Cancelled);
+    assert_all_free(&mut world, &mut payer);
+}
+
+#[test]
+fn a_purchase_that_has_read_conflicted_is_not_sent_again() {
+    let (mut world, mut seller, mut buyer) = market();
+    let (offered, offer) = seller.list(&mut world, 100, 9_000);
+    buyer.sync(&mut world);
+    let id = buyer.place(&mut world, Action::Take(offer.clone())).id;
+    let cancellation = seller.cancellation(&world, offered);
+    world.mine_only(vec![cancellation]);
+    buyer.sync(&mut world);
+    assert_eq!(buyer.state(id), State::Conflicted);
+    world.reorganise(1, Vec::new());
+    world.base.forget_pending();
+    wait(&mut world, &mut buyer, 2);
+    assert_eq!((buyer.state(id), buyer.audit(&mut world).0), (State::Reorged, TOKENS.into()));
+    buyer.place(&mut world, Action::Cancel(id));
+    wait(&mut world, &mut buyer, 1);
+    assert_ne!(buyer.place(&mut world, Action::Take(offer)).id, id);
+}
+
+#[test]
+fn a_replacement_that_has_lost_does_not_evict_a_later_payment_after_a_fork() {
+    for replace in [Action::Cancel, Action::Bump] {
+        let ((mut world, mut payer, _), (to, payee)) = (market(), stranger(1));
+        let first = payer.place(&mut world, send(&stranger(2).0, 100_000));
+        payer.place(&mut world, at(20.0, replace(first.id)));
+        world.mine_only(vec![signed(&world, &first)]);
+        payer.sync(&mut world);
+        payer.place(&mut world, send(&to, 200_000));
+        fork(&mut world, &mut payer, 1, Vec::new());
+        payer.restart(&world);
+        assert_eq!(payer.state(first.id), State::Reorged);
+        wait(&mut world, &mut payer, 2);
+        assert_eq!((payer.state(first.id), world.payments_to(&payee)), (State::Confirmed, 1));
+    }
+}
+
+#[test]
+fn confirmed_tokens_come_free_of_a_deposit_whose_parent_has_lost() {
+    let (mut world, mut shop, mut other) = market();
+    shop.place(&mut world, Action::Send { to: stranger(2).0, amount: None });
+    wait(&mut world, &mut shop, 1);
+    let script = shop.wallet.receive(true).coin_script;
+    let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 500_000);
+    wait(&mut world, &mut shop, 1);
+    let bill = shop.place(&mut world, send(&stranger(1).0, 100_000)).id;
+    let tokens = shop.place(&mut world, send(&other.wallet.receive(false).token_address, 10)).id;
+    fork(&mut world, &mut shop, 1, vec![rival]);
+    assert_eq!(shop.balance(&world).coin.pending, Units(0));
+    assert!(shop.wallet.activity(bill).unwrap().paused.unwrap().contains("providers lack"));
+    deposit(&mut world, &mut shop, COIN);
+    // The bill rests on the deposit alone.
+    assert_eq!(attempt(&mut world, &mut shop, Action::Cancel(bill)).state, State::Cancelling);
+    shop.place(&mut world, Action::Cancel(tokens));
+    wait(&mut world, &mut shop, 1);
+    assert_eq!(shop.state(tokens), State::Cancelled);
+    assert_all_free(&mut world, &mut shop);
+}
+
+#[test]
+fn an_offer_is_cancelled_anew_if_the_fee_came_from_a_deposit_whose_parent_has_lost() {
+    let (mut world, mut seller, other) = market();
+    let (id, _) = seller.list(&mut world, 100, 9_000);
+    let script = seller.wallet.receive(true).coin_script;
+    let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 50_000);
+    wait(&mut world, &mut seller, 1);
+    seller.place(&mut world, Action::Cancel(id));
+    wait(&mut world, &mut seller, 1);
+    fork(&mut world, &mut seller, 2, vec![rival]);
+    assert_eq!(seller.wallet.lost_cancellations(), [id]);
+    seller.wallet.cancel_unattended(&world.shown(), 0, id).unwrap();
+    wait(&mut world, &mut seller, 1);
+    assert_eq!(seller.state(id), State::Cancelled);
+    assert_all_free(&mut world, &mut seller);
+}
+
+#[test]
+fn an_offer_ends_whoever_wins_between_a_payment_and_its_cancellation() {
+    for payment_wins in [false, true] {
+        let (mut world, mut seller, _) = market();
+        let (id, _) = seller.list(&mut world, 100, 9_000);
+        let bill = seller.place(&mut world, send(&stranger(1).0, 100_000));
+        seller.place(&mut world, Action::Cancel(id));
+        let (shown, _) = agree(&mut seller, &mut world, Action::Cancel(bill.id));
+        assert_eq!(shown.agreed.stops, [id]);
+        if payment_wins {
+            world.mine_only(vec![signed(&world, &bill)]);
+        }
+        wait(&mut world, &mut seller, 2);
+        assert_eq!(seller.state(id), State::Cancelled);
+        assert_all_free(&mut world, &mut seller);
+    }
+}
+
+#[test]
+fn an_offer_that_was_bumped_and_cancelled_ends_whichever_opening_is_mined() {
+    let (mut world, mut seller, mut buyer) = market();
+    let item = seller.place(&mut world, sell(100, 9_000));
+    let first = world.transaction(offer_of(&item).outpoint.txid).unwrap().clone();
+    seller.place(&mut world, Action::Bump(item.id));
+    seller.place(&mut world, Action::Cancel(item.id));
+    world.mine_only(vec![first]);
+    wait(&mut world, &mut seller, 1);
+    buyer.sync(&mut world);
+    assert_eq!(buyer.order(&mut world, Action::Take(offer_of(&item))), Err(Error::OfferUnknown));
+    assert_all_free(&mut world, &mut seller);
+}
+
+#[test]
+fn an_offer_whose_opening_is_under_the_fee_floor_can_be_cancelled() {
+    for is_mined_anyway in [false, true] {
+        let (mut world, mut seller, _) = market();
+        world.fee_floor = 5;
+        let item = seller.order(&mut world, at(1.0, sell(100, 9_000))).unwrap();
+        let opening = world.offered.last().unwrap().clone();
+        seller.place(&mut world, at(20.0, Action::Cancel(item.id)));
+        if is_mined_anyway {
+            world.sent.push(opening.clone());
+            world.mine_only(vec![opening]);
+        }
+        wait(&mut world, &mut seller, 1);
+        assert_eq!(seller.state(item.id), State::Cancelled);
+        assert_all_free(&mut world, &mut seller);
+    }
+}
+
+#[test]
+fn a_restored_wallet_makes_again_the_cancellation_that_a_fork_has_dropped() {
+    let (mut world, mut seller, _) = market();
+    let (id, _) = seller.list(&mut world, 100, 9_000);
+    seller.place(&mut world, Action::Cancel(id));
+    world.mine(1);
+    let mut copy = seller.restored(&mut world, 0);
+    world.reorganise(1, Vec::new());
+    world.base.forget_pending();
+    copy.sync(&mut world);
+    assert_eq!(copy.wallet.lost_cancellations(), [id]);
+    copy.place(&mut world, Action::Cancel(id));
+    wait(&mut world, &mut copy, 1);
+    assert_eq!(copy.state(id), State::Cancelled);
+}
+
+#[test]
+fn an_offer_never_names_its_opening() {
+    let (mut world, mut seller, _) = market();
+    let bill = seller.place(&mut world, send(&stranger(1).0, 100_000)).id;
+    let stopped = seller.place(&mut world, sell(100, 9_000)).id;
+    agree(&mut seller, &mut world, Action::Cancel(bill));
+    let item = seller.wallet.activity(stopped).unwrap();
+    assert_eq!((item.state, item.txid), (State::Cancelling, None));
+    wait(&mut world, &mut seller, 1);
+
+    let (coin, keys) = (Cheat::new(&seller).coin(&world), Cheat::new(&seller));
+    let lost = seller.place(&mut world, sell(100, 9_000)).id;
+    world.send(keys.sign(&world, build(&[coin], vec![output(COIN / 2, &stranger(1).1)]))).unwrap();
+    wait(&mut world, &mut seller, 1);
+    let item = seller.wallet.activity(lost).unwrap();
+    assert_eq!((item.state, item.txid), (State::Conflicted, None));
+}
+
+/// A quote of 300 tokens, and its terms.
+fn quoted(world: &World, maker: &mut Trader) -> (u64, Terms) {
+    let ask = Terms { side: Side::Sell, tokens: Tokens(300), price: 90_000 };
+    (maker.wallet.quote(&world.shown(), 0, &Posting::new(ask, Tokens(1), 60)).unwrap(), ask)
+}
+
+#[test]
+fn a_swap_that_providers_refuse_reads_as_its_complete_version() {
+    let (mut world, mut maker, mut taker) = market();
+    let ((quote, ask), shown) = (quoted(&world, &mut maker), world.shown());
+    let share = maker.wallet.share(&shown, 0, (quote, ask.tokens), &Default::default()).unwrap();
+    let (id, _) = taker.wallet.propose(&shown, 0, ask.mirrored(), &share, None).unwrap();
+    let again = taker.wallet.propose_again(&shown, id, ask.mirrored(), &share, FeeLimit::default());
+    let swap = maker.wallet.accept(&shown, 0, &share, again.unwrap().1).unwrap();
+    taker.wallet.complete(id, swap.clone()).unwrap();
+    world.fee_floor = 5;
+    taker.flush(&mut world);
+    let item = taker.wallet.activity(id).unwrap();
+    assert_eq!((item.state, item.txid), (State::Pending, Some(swap.compute_txid())));
+    assert_eq!(item.refusal.unwrap().of, RefusedPart::Order);
+}
+
+#[test]
+fn a_refused_swap_holds_nothing_back_though_its_cancellation_is_refused_too() {
+    let (mut world, mut maker, mut taker) = market();
+    let ((quote, ask), shown) = (quoted(&world, &mut maker), world.shown());
+    let share = maker.wallet.share(&shown, 0, (quote, ask.tokens), &Default::default()).unwrap();
+    let (id, psbt) = taker.wallet.propose(&shown, 0, ask.mirrored(), &share, None).unwrap();
+    taker.wallet.complete(id, maker.wallet.accept(&shown, 0, &share, psbt).unwrap()).unwrap();
+    world.fee_floor = 5;
+    taker.flush(&mut world);
+    taker.wallet.cancel_unattended(&shown, 0, id).unwrap();
+    for _ in 0..2 {
+        wait(&mut world, &mut taker, 1);
+        assert_eq!(taker.state(id), State::Cancelling);
+        assert_all_free(&mut world, &mut taker);
+        taker.restart(&world);
+    }
+    maker.sync(&mut world);
+    maker.place(&mut world, at(20.0, Action::Cancel(quote)));
+    wait(&mut world, &mut taker, 1);
+    assert_eq!(taker.state(id), State::Conflicted);
+    assert_all_free(&mut world, &mut taker);
+    // The cancellation has no purpose left, and so its fee is never paid.
+    world.fee_floor = 0;
+    wait(&mut world, &mut taker, 2);
+    assert_eq!(taker.audit(&mut world).1, COIN.into());
+}
+
+#[test]
+fn cancelling_a_fill_leaves_alone_a_quote_that_has_been_opened_again() {
+    let (mut world, mut maker, mut taker) = market();
+    let ((quote, ask), shown) = (quoted(&world, &mut maker), world.shown());
+    let share = maker.wallet.share(&shown, 0, (quote, ask.tokens), &Default::default()).unwrap();
+    let (_, psbt) = taker.wallet.propose(&shown, 0, ask.mirrored(), &share, None).unwrap();
+    maker.wallet.accept(&shown, 0, &share, psbt).unwrap();
+    let more = Requote { price: Units(60_000), tokens: Some(Units(200)), ..Requote::default() };
+    maker.wallet.requote(&shown, 0, quote, &more).unwrap();
+    let reopened = maker.items()[0].id;
+    assert_eq!((reopened > quote, maker.state(reopened)), (true, State::Negotiating));
+    agree(&mut maker, &mut world, Action::Cancel(quote));
+    assert_eq!(maker.state(reopened), State::Negotiating);
+}
+
+#[test]
+fn a_mining_reward_ends_with_its_block() {
+    let (mut world, mut miner, _) = market();
+    let payout = output(COIN, &miner.wallet.receive(false).coin_script);
+    let shown = crate::large_blocks::extend_paying(&world, vec![payout], Vec::new());
+    miner.wallet.follow(&shown);
+    miner.wallet.found(&shown, shown.block(), shown.at.proofs(0)).unwrap();
+    let reward = miner.items()[0].clone();
+    assert_eq!(reward.block, Some(shown.block()));
+    world.mine(2);
+    miner.sync(&mut world);
+    assert_eq!(miner.state(reward.id), State::Conflicted);
+}

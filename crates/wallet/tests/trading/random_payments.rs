@@ -1,0 +1,246 @@
+//! Random payments, offers and their replacements, under forks, fee floors and forgetful mempools.
+//!
+//! An order pays at most once. What has read as ended is never sent again, and stays ended without
+//! a fork. Sending again evicts no wanted payment. Cancelling frees all that is confirmed, and an
+//! offer's cancellation needs no further signature.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
+
+use bitcoin::{ScriptBuf, Transaction};
+use kestrel_wallet::api::{Activity, Kind, State};
+use kestrel_wallet::{Action, Error, Order};
+use proptest::prelude::*;
+
+use crate::cancelling::{assert_all_free, shaky_deposit, stranger};
+use crate::cheat::Cheat;
+use crate::orders::preview;
+use crate::trader::{COIN, Trader, market, sell, send};
+use crate::truth::has_moved;
+use crate::world::World;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Move {
+    Pay,
+    /// So nearly all of one coin that a higher fee needs another.
+    PayNearlyAll,
+    Sell,
+    Bump,
+    Cancel,
+    /// A deposit whose parent has a rival.
+    Deposit,
+    Mine,
+    /// A miner takes any transaction that was ever signed and is valid.
+    MineAny,
+    Reorganise,
+    FeeFloor,
+    ForgetMempool,
+    Restart,
+    /// Makes the cancellations that a node would, if the wallet is unlocked.
+    Tend,
+}
+
+fn moves() -> impl Strategy<Value = Vec<(Move, u64)>> {
+    use Move::*;
+    let orders =
+        prop::sample::select(vec![Pay, Pay, PayNearlyAll, Sell, Bump, Bump, Cancel, Cancel]);
+    let events =
+        vec![Deposit, Mine, MineAny, MineAny, Reorganise, FeeFloor, ForgetMempool, Restart, Tend];
+    prop::collection::vec((prop_oneof![orders, prop::sample::select(events)], 1..300u64), 5..40)
+}
+
+struct Desk {
+    world: World,
+    me: Trader,
+    payer: &'static Cheat,
+    /// The script that each payment pays, which no other does.
+    payees: BTreeMap<u64, ScriptBuf>,
+    /// The rivals of the deposits' parents.
+    rivals: Vec<Transaction>,
+    /// The items that were cancelled or stopped since they were last confirmed.
+    unwanted: BTreeSet<u64>,
+    /// The items that have read as ended.
+    ended: BTreeSet<u64>,
+    may_fork: bool,
+}
+
+fn pays(tx: &Transaction, script: &ScriptBuf) -> bool {
+    tx.output.iter().any(|output| output.script_pubkey == *script)
+}
+
+fn has_ended(item: &Activity) -> bool {
+    matches!(item.state, State::Cancelled | State::Conflicted)
+}
+
+impl Desk {
+    fn order(&mut self, action: Action, fee_rate: Option<f64>) -> Result<u64, Error> {
+        let order = Order { fee_rate, ..action.clone().into() };
+        let agreed = preview(&mut self.me, &self.world, order.clone())?.agreed;
+        let stops = agreed.stops.clone();
+        let id = self.me.order(&mut self.world, Order { agreed, ..order }).unwrap().id;
+        if let Action::Cancel(_) = action {
+            self.unwanted.extend(stops.into_iter().chain([id]));
+        }
+        Ok(id)
+    }
+
+    fn open_items(&self) -> Vec<u64> {
+        let open = self.me.wallet.history(None, usize::MAX, true).items.into_iter();
+        open.filter(|it| it.kind != Kind::Receive && !has_moved(it)).map(|it| it.id).collect()
+    }
+
+    /// One of the transactions that could be the first in a block on top of the tip.
+    fn any_valid(&self, size: u64) -> Vec<Transaction> {
+        let is_valid = |tx: &&Transaction| {
+            tx.input.iter().all(|it| self.world.base.utxo(&it.previous_output, false).is_some())
+                && tx.input.iter().all(|it| !it.witness.is_empty())
+        };
+        let valid = self.world.offered.iter().chain(&self.rivals).filter(is_valid);
+        let distinct: BTreeMap<_, _> = valid.map(|tx| (tx.compute_txid(), tx)).collect();
+        Vec::from_iter(distinct.values().cycle().nth(size as usize).map(|&tx| tx.clone()))
+    }
+
+    fn play(&mut self, what: Move, size: u64) -> Result<(), Error> {
+        let rate = [None, Some(1.0), Some(8.0), Some(40.0)][size as usize / 7 % 4];
+        let chosen = self.open_items().into_iter().cycle().nth(size as usize).unwrap_or(1);
+        match what {
+            Move::Pay | Move::PayNearlyAll => {
+                let (to, script) = stranger(self.payees.len() as u8);
+                let outputs = self.me.wallet.outputs(&self.world.shown())?.outputs;
+                let coins = outputs.iter().map(|it| it.coin.0 as u64).filter(|&it| it > 2_000);
+                let id = match coins.min().filter(|_| what == Move::PayNearlyAll) {
+                    Some(coin) if coin < COIN / 2 => {
+                        self.order(send(&to, coin - 600), Some(1.0))?
+                    }
+                    _ => self.order(send(&to, 330 * size), rate)?,
+                };
+                self.payees.insert(id, script);
+            }
+            Move::Sell => _ = self.order(sell(size, 100 * size + 400), rate)?,
+            Move::Bump => _ = self.order(Action::Bump(chosen), rate)?,
+            Move::Cancel => _ = self.order(Action::Cancel(chosen), rate)?,
+            Move::Deposit => {
+                self.world.pay(&self.payer_script(), 3 * COIN + self.rivals.len() as u64 * COIN, 0);
+                self.world.mine(1);
+                let (to, floor) = (self.me.wallet.receive(false), self.world.fee_floor);
+                self.world.fee_floor = 0;
+                let rival =
+                    shaky_deposit(&mut self.world, self.payer, &to.coin_script, 300 * size + 3_000);
+                self.rivals.push(rival);
+                self.world.fee_floor = floor;
+                self.world.mine(1);
+            }
+            Move::Mine => self.world.mine(1),
+            Move::MineAny => {
+                let block = self.any_valid(size);
+                let new =
+                    block.iter().filter(|tx| self.world.transaction(tx.compute_txid()).is_none());
+                self.world.sent.extend(new.cloned().collect::<Vec<_>>());
+                self.world.mine_only(block);
+            }
+            Move::Reorganise if self.may_fork => {
+                self.world.reorganise(1 + size as u32 % 3, Vec::new());
+                if size.is_multiple_of(2) {
+                    self.play(Move::MineAny, size / 2)?;
+                }
+            }
+            Move::FeeFloor => self.world.fee_floor = [0, 5, 20][size as usize % 3],
+            Move::ForgetMempool => self.world.base.forget_pending(),
+            Move::Restart => self.me.restart(&self.world),
+            Move::Tend if self.may_fork => self.tend(),
+            Move::Reorganise | Move::Tend => {}
+        }
+        Ok(())
+    }
+
+    fn payer_script(&self) -> ScriptBuf {
+        crate::cheat::prevout(&self.world, self.payer.coin(&self.world)).script_pubkey
+    }
+
+    fn tend(&mut self) {
+        for id in self.me.wallet.lost_cancellations() {
+            let result = self.me.wallet.cancel_unattended(&self.world.shown(), 0, id);
+            assert!(!matches!(result, Err(Error::Unsafe(_))), "{result:?}");
+        }
+    }
+
+    /// The wanted payments that have a version in the mempool.
+    fn in_mempool(&self) -> BTreeSet<u64> {
+        let sent = self.world.sent.iter();
+        let pending =
+            Vec::from_iter(sent.filter_map(|tx| self.world.base.pending(&tx.compute_txid())));
+        let wanted = self.payees.iter().filter(|(id, _)| !self.unwanted.contains(id));
+        wanted.filter(|(_, to)| pending.iter().any(|tx| pays(tx, to))).map(|it| *it.0).collect()
+    }
+
+    fn step(&mut self, what: Move, size: u64) {
+        let (before, sent) = (self.me.items(), self.world.offered.len());
+        let outcome = self.play(what, size);
+        assert!(!matches!(outcome, Err(Error::Unsafe(_))), "{outcome:?}");
+        let mut waiting = self.in_mempool();
+        self.me.sync(&mut self.world);
+        self.me.audit(&mut self.world);
+        waiting.retain(|id| !self.ended.contains(id));
+        assert!(waiting.is_subset(&self.in_mempool()), "sending again evicted one of {waiting:?}");
+
+        for item in self.me.items() {
+            let was_ended = before.iter().any(|it| it.id == item.id && has_ended(it));
+            assert!(what == Move::Reorganise || !was_ended || has_ended(&item), "{item:?}");
+            if let Some(payee) = self.payees.get(&item.id) {
+                assert_eq!(
+                    self.world.payments_to(payee),
+                    usize::from(has_moved(&item)),
+                    "{item:?}"
+                );
+                let is_sent = self.world.offered[sent..].iter().any(|tx| pays(tx, payee));
+                assert!(!is_sent || !self.ended.contains(&item.id), "sent again: {item:?}");
+            }
+            if has_moved(&item) {
+                self.unwanted.remove(&item.id);
+            } else if has_ended(&item) {
+                self.ended.insert(item.id);
+            }
+        }
+    }
+}
+
+/// Unless it `may_fork`, the wallet is as good as locked between orders.
+fn pay(moves: &[(Move, u64)], may_fork: bool) {
+    static PAYER: OnceLock<Cheat> = OnceLock::new();
+    let (mut world, mut me, other) = market();
+    world.mine(10);
+    me.sync(&mut world);
+    let payer = PAYER.get_or_init(|| Cheat::new(&other));
+    let (payees, rivals, unwanted, ended) = Default::default();
+    let mut desk = Desk { world, me, payer, payees, rivals, unwanted, ended, may_fork };
+    moves.iter().for_each(|&(what, size)| desk.step(what, size));
+
+    if !may_fork {
+        desk.step(Move::FeeFloor, 0);
+        (0..4).for_each(|_| desk.step(Move::Mine, 0));
+        for item in desk.me.items().iter().filter(|it| it.offer.is_some()) {
+            // An offer that a cancellation was to stop goes on if that loses.
+            assert!(item.state != State::Cancelling || item.paused.is_some(), "{item:?}");
+        }
+    }
+    // The owner finds the coin for some fees, and cancels all that is open.
+    desk.world.pay(&desk.me.wallet.receive(false).coin_script, 10 * COIN, 0);
+    for _ in 0..12 {
+        desk.step(Move::Mine, 0);
+        for id in desk.open_items() {
+            let rate = preview(&mut desk.me, &desk.world, Action::Cancel(id)).map(|it| it.fee_rate);
+            let _ = rate.and_then(|rate| desk.order(Action::Cancel(id), Some(rate.max(25.0))));
+        }
+    }
+    desk.step(Move::Mine, 0);
+    assert_all_free(&mut desk.world, &mut desk.me);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 4, ..ProptestConfig::default() })]
+
+    #[test]
+    fn no_order_pays_twice_and_cancelling_frees_everything(moves in moves(), may_fork in prop::bool::weighted(0.75)) {
+        pay(&moves, may_fork);
+    }
+}
