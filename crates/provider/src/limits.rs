@@ -8,6 +8,9 @@ pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// Between two tries of a call that got no verdict.
 pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// A call that finds the full node's queue full is tried for longer than a long poll holds one of its threads.
+pub const FULL_QUEUE_TRIES: u32 = 100;
+pub const FULL_QUEUE_PAUSE: Duration = Duration::from_millis(20);
 /// With its MWEB extension a Litecoin block can have 25 MB, which is 50 MB in hex.
 pub const MAX_REPLY_BYTES: u64 = 64 << 20;
 

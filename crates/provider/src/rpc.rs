@@ -11,7 +11,9 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use ureq::Agent;
 
-use crate::limits::{CALL_TIMEOUT, CONNECT_TIMEOUT, MAX_REPLY_BYTES};
+use crate::limits::{
+    CALL_TIMEOUT, CONNECT_TIMEOUT, FULL_QUEUE_PAUSE, FULL_QUEUE_TRIES, MAX_REPLY_BYTES,
+};
 
 // From Bitcoin Core's `src/rpc/protocol.h`.
 const RPC_INVALID_ADDRESS_OR_KEY: i64 = -5;
@@ -199,10 +201,25 @@ impl Rpc {
     fn post(&self, body: &Value) -> Result<Vec<u8>, RpcError> {
         let shared = || self.agent.lock().unwrap_or_else(PoisonError::into_inner);
         let agent = shared().clone();
-        self.post_with(&agent, body).inspect_err(|_| *shared() = agent.config().clone().into())
+        let answer = self.post_when_room(&agent, body);
+        answer.inspect_err(|_| *shared() = agent.config().clone().into())
     }
 
-    fn post_with(&self, agent: &Agent, body: &Value) -> Result<Vec<u8>, RpcError> {
+    /// A full queue has not run the call, and has room again as soon as another call ends.
+    fn post_when_room(&self, agent: &Agent, body: &Value) -> Result<Vec<u8>, RpcError> {
+        for tries in 0..FULL_QUEUE_TRIES {
+            match self.post_with(agent, body) {
+                Ok(None) => std::thread::sleep(FULL_QUEUE_PAUSE),
+                Ok(Some(answer)) => return Ok(answer),
+                Err(RpcError::Unreachable { .. }) if tries > 0 => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Err(RpcError::Busy)
+    }
+
+    /// `None` if the full node's queue is full.
+    fn post_with(&self, agent: &Agent, body: &Value) -> Result<Option<Vec<u8>>, RpcError> {
         let unreachable = |cause: ureq::Error| RpcError::Unreachable {
             url: self.url.clone(),
             cause: cause.to_string(),
@@ -214,14 +231,14 @@ impl Rpc {
         match status {
             401 => return Err(RpcError::Unauthorised(self.login.clone())),
             403 => return Err(RpcError::Forbidden),
-            503 => return Err(RpcError::Busy),
             _ => {}
         }
         // JSON-RPC 1.0 errors come with status 400, 404 or 500, and their cause in the body.
         let body = reply.body_mut().with_config().limit(MAX_REPLY_BYTES);
         match body.read_to_vec().map_err(unreachable)? {
-            body if status == 500 && body == FULL_WORK_QUEUE => Err(RpcError::Busy),
-            body => Ok(body),
+            body if body == FULL_WORK_QUEUE => Ok(None),
+            _ if status == 503 => Err(RpcError::Busy),
+            body => Ok(Some(body)),
         }
     }
 

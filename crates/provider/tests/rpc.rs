@@ -125,3 +125,12 @@ fn the_largest_block_of_litecoin_can_be_read() {
     let base = BaseNode::new(full_node(vec![result(json!("00".repeat(25_000_000)))]).0);
     assert_eq!(base.raw_block(BlockHash::all_zeros()).unwrap().len(), 25_000_000);
 }
+
+#[test]
+fn a_call_that_a_full_queue_turned_away_is_made_again() {
+    for status in [500, 503] {
+        let busy = (status, "Work queue depth exceeded".to_owned());
+        let (rpc, _) = full_node(vec![busy.clone(), busy, result(json!(7))]);
+        assert_eq!(rpc.call::<u32>("getblockcount", json!([])).unwrap(), 7);
+    }
+}

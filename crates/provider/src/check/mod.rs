@@ -209,7 +209,11 @@ fn check_history(findings: &mut Findings, base: &BaseNode, network: &Network, in
     let genesis = network.genesis.block;
     let lack = match (base.raw_block(genesis.hash), info.pruneheight) {
         (Ok(_), None) => {
-            return findings.add("history", Grade::Ok, "it has every block since the genesis");
+            return findings.add(
+                "history",
+                Grade::Ok,
+                "it is not pruned, and has the genesis block",
+            );
         }
         (Ok(_), Some(_)) => "it is set to prune old blocks".to_owned(),
         (Err(_), Some(first)) => format!("it has pruned the blocks below {first}"),
