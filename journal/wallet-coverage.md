@@ -17,7 +17,7 @@ only inside that range. The coin total, the items' amounts and kinds, `incomplet
 | Any one provider, after 5 s, as before | A liar that hides everything has nothing to send, so it is always first |
 | Every provider | One volunteer's dead machine would stop all trading |
 | Most of the roster | One honest provider must be enough when 13 are down or withhold filters |
-| **Most of those that answer** | Chosen. A quick minority moves nothing, and a slow minority holds nothing back |
+| **Most of those that answer** | Chosen. A quick minority moves nothing, and a slow minority holds nothing back. Figures have since come to [wait for more](whole-blocks.md) |
 
 A provider stops counting when a search with it fails, and counts again when it moves on. Hearing its heartbeat is not enough, or liars that sign blocks
 and withhold filters would keep their majority. The height may step back when providers return, which is right: the wallet then knows less than it had thought.
@@ -56,26 +56,6 @@ test then found an old folder with a pending transaction that had long been mine
 spendable, 744 KST where 459 were. The ledger shows such a case, since it has entries that no known transaction made. Signing now waits for the search whenever it does.
 
 The price is that a trader who returns after a night can't sign until the filters are searched, where 5b2e521 signed as soon as the ledger was ready.
-
-## What is presumed
-
-A token payment to a receiving address is called a receipt as soon as it is replayed, though its block is not yet searched. Otherwise every receipt
-would be of unknown kind for a moment. It could be a purchase only if other software spent coin that the wallet has not seen yet, and took no change.
-Its coin leg stays unknown until the search has passed.
-
-## While the node shows a lower block
-
-A restored wallet works out its older token amounts from its entries at the history's block. It had one copy of the entries, which followed the shown block.
-The audit saw a dissent move that block from 450 to 449 for 0.4 s, and 74 amounts were unknown meanwhile. The wallet now keeps the copy at the history's block
-until the node is back there. Not following the node down was the other option, but the balance must be at the shown block. The kept copy is dropped
-whenever the other would be, and is not saved. So after a restart the reason names the block that the node must reach.
-
-## A sale in a proven block
-
-The audit saw an offer read `signed` for 0.16 s at block 349, with `incomplete_from` at 242, though it was sold in proven block 300. Nothing that was listed had been lost.
-A synced node already holds a history back for up to 1.5 s if the search is within 128 blocks. A longer wait would still need a limit, since providers can stall the search,
-and the history is also served while the node is unsynced. Giving the history at the searched block would make swaps that were final look shallow again whenever a search starts over.
-So the reply stays as it is, and promise 5 names proven blocks among its limits.
 
 ## The test
 

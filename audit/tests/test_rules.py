@@ -271,6 +271,7 @@ FORGERIES: dict[str, list[Forgery]] = {
         answer("export", 200, "tokens,coin,fee\n"),
         answer("export", 200, EXPORT + "10,-0.000001,0\n"),
         answer("export", 200, EXPORT + "0,0,0.00000001\n"),
+        answer("export", 200, EXPORT + ",0,0\n"),
         answer("last export", 503, {"code": "rescanning"}),
     ],
     "fees_keep_to_the_preview": [

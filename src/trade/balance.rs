@@ -2,7 +2,7 @@
 
 use kestrel_node::api::ConfirmedBalances;
 use kestrel_wallet::Asset;
-use kestrel_wallet::api::{Balance, Units};
+use kestrel_wallet::api::{Balance, Info, Units};
 
 use super::text;
 use crate::cli::Context;
@@ -16,7 +16,11 @@ pub struct Args {
 pub fn run(Args { addresses }: Args, context: &Context) -> anyhow::Result<()> {
     let client = context.client()?;
     if addresses.is_empty() {
-        return context.show(&client.get("/v1/wallet/balance", &[])?, describe);
+        let balance = client.get("/v1/wallet/balance", &[])?;
+        let Info { restored, .. } = client.get("/v1/wallet", &[])?;
+        return context.show(&balance, |balance: &Balance| {
+            describe(balance) + &if restored { omissions(balance) } else { String::new() }
+        });
     }
     let query: Vec<_> = addresses.iter().map(|address| ("address", address.as_str())).collect();
     context.show(&client.get("/v1/balances", &query)?, |ConfirmedBalances { figures, .. }| {
@@ -31,7 +35,14 @@ pub fn run(Args { addresses }: Args, context: &Context) -> anyhow::Result<()> {
     })
 }
 
-fn describe(Balance { block, tokens, coin, outside_ring }: &Balance) -> String {
+/// What a restore from words can't find, and so can't rule out.
+fn omissions(Balance { counted_from, .. }: &Balance) -> String {
+    format!(
+        "Not counted: base coin that these words received before block {counted_from}, and anything that release 5b2e521 left after over 10,000 unused keys.\n"
+    )
+}
+
+fn describe(Balance { block, tokens, coin, outside_ring, .. }: &Balance) -> String {
     let some = |units: Units| Some(units).filter(|units| units.0 != 0);
     let part = |units, asset, note: &str| some(units).map(|units| units.named(asset) + note);
     let token = Asset::TOKEN;

@@ -49,6 +49,8 @@ pub const SAVED_SEGMENT_BLOCKS: u32 = 32;
 /// The full node is asked how far it is pruned after this many blocks are indexed, or this long.
 pub const INDEX_BATCH_BLOCKS: usize = 16;
 pub const PRUNING_CHECK: Duration = Duration::from_secs(10);
+/// Tries in a row, a [`RETRY_PAUSE`] apart, after which wallets are told that a block is missing.
+pub const UNREADABLE_TRIES: u32 = 45;
 /// Lookups in the index at once. Each may wait for the disk.
 pub const PARALLEL_LOOKUPS: usize = 4;
 /// Wallets are told the fee rate that should confirm within this many blocks, as of this long ago at most.

@@ -34,6 +34,8 @@ pub(crate) struct Activity {
     /// None for what came from elsewhere, whose kind follows from its legs.
     pub kind: Option<Kind>,
     pub time: u64,
+    /// When a quote's last fill took its item over.
+    pub filled_at: Option<u64>,
     pub to: Option<String>,
     pub txs: Vec<(Txid, Role)>,
     /// One for each version of the split. A restore from words finds the outpoint alone.

@@ -43,7 +43,14 @@ impl Wallet {
             self.unsettle(txid);
             self.unlist_if_foreign(txid);
             let known = &self.graph.txs[&txid];
-            if known.activity.is_some() || is_early {
+            let lot = self.lot_in(txid, known);
+            let is_opening = lot.map_or(Some(false), |_| self.is_own_opening(known));
+            if is_early || is_opening.is_none() {
+                continue;
+            }
+            let lot = lot.filter(|_| is_opening == Some(true));
+            if let Some(id) = known.activity {
+                lot.into_iter().for_each(|lot| self.list_after_all(id, lot));
                 continue;
             }
             let cancelled = known.spends().find_map(|lot| {
@@ -51,7 +58,7 @@ impl Wallet {
             });
             if let Some(id) = cancelled {
                 self.record(Record::Linked { id, txid, role: Role::Cancel });
-            } else if let Some(lot) = self.lot_in(txid, known) {
+            } else if let Some(lot) = lot {
                 self.adopt_offer(lot, time);
             } else if self.has_own_part(known, &self.sales_in(known)) {
                 let id = self.open_activity(None, time, None);
@@ -64,32 +71,58 @@ impl Wallet {
         !self.takes(spender, lot) && self.is_to_self(spender)
     }
 
-    /// The output that a transaction sets apart for an offer.
+    /// The output that a transaction sets apart for an offer, if the wallet made it. A recovery may pay
+    /// the key of an earlier offer too, and opens none.
     fn lot_in(&self, txid: Txid, known: &Known) -> Option<OutPoint> {
         let vout = (0..).zip(&known.tx.output).find_map(|(vout, to)| {
             let key = self.keys.owner(&to.script_pubkey)?;
             (key.branch == Branch::Offer).then_some(vout)
         })?;
-        (self.is_to_self(known) && !self.is_foreign(known)).then_some(OutPoint::new(txid, vout))
+        (self.is_to_self(known) && self.is_transfer(txid)).then_some(OutPoint::new(txid, vout))
     }
 
-    /// Whether a transaction is shown not to be the wallet's alone. Strangers know the keys of
-    /// earlier offers, which come round again, so only its inputs can show that.
-    fn is_foreign(&self, known: &Known) -> bool {
+    /// Whether the wallet made a transaction that looks like an offer's opening. Strangers know the
+    /// keys of earlier offers, which come round again, so only its inputs can show that. None until they do.
+    fn is_own_opening(&self, known: &Known) -> Option<bool> {
+        if self.is_all_own(known) {
+            return Some(true);
+        }
         if let Some(moved) = &known.moved {
-            return moved.spent.is_empty();
+            // Whoever takes an offer spends the wallet's tokens too.
+            let is_taken =
+                |from| self.activities.listed.contains_key(from) && self.takes(known, from);
+            return Some(moved.spent.iter().any(|(from, _)| !is_taken(from)));
         }
         let coverage = self.coverage();
-        let is_seen =
-            |block: BlockId| coverage.gap.is_none() && block.height <= coverage.seen_by_all;
-        !self.is_all_own(known) && known.block.is_some_and(is_seen)
+        if coverage.gap.is_some() {
+            // Its inputs may never be found, and an offer that is not listed could not be cancelled.
+            return Some(true);
+        }
+        known.block.filter(|block| block.height <= coverage.corroborated()).map(|_| false)
     }
 
-    /// Takes back an offer's item if a stranger has turned out to have made its output.
+    /// Makes a plain item an offer's, once a provider that was away has shown whose its inputs are.
+    fn list_after_all(&mut self, id: u64, lot: OutPoint) {
+        let is_plain = self.activities.get(id).is_ok_and(|item| item.kind.is_none());
+        let is_own = self.is_all_own(&self.graph.txs[&lot.txid]);
+        if is_plain && is_own && self.graph.spenders(&lot).all(|(_, it)| it.activity.is_none()) {
+            self.record(Record::Linked { id, txid: lot.txid, role: Role::Split });
+            self.record(Record::Listed { id, outpoint: lot, offer: None });
+        }
+    }
+
+    /// Takes back the offers that earlier releases read into recoveries and strangers' payments.
+    pub(crate) fn unlist_invented_offers(&mut self) {
+        let openings: Vec<_> = self.activities.listed.keys().map(|lot| lot.txid).collect();
+        openings.into_iter().for_each(|txid| self.unlist_if_foreign(txid));
+    }
+
+    /// Takes back an offer's item if its transaction has turned out to be no opening of the wallet's.
     fn unlist_if_foreign(&mut self, txid: Txid) {
         let known = &self.graph.txs[&txid];
+        let is_foreign = || !self.is_transfer(txid) || self.is_own_opening(known) == Some(false);
         let listed = known.outpoints(txid).find_map(|lot| self.activities.listed.get(&lot));
-        let Some(&id) = listed.filter(|_| known.made.is_none() && self.is_foreign(known)) else {
+        let Some(&id) = listed.filter(|_| known.made.is_none() && is_foreign()) else {
             return;
         };
         let spenders = known.outpoints(txid).filter_map(|lot| self.graph.mined_spender(&lot));

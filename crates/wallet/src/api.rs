@@ -196,6 +196,9 @@ pub struct Balance {
     /// Outputs that release 5b2e521 left on keys outside the wallet's rings. `migrate` moves them in.
     #[serde(default)]
     pub outside_ring: u32,
+    /// The token's first block. Base coin that the wallet's keys got before it is not counted.
+    #[serde(default)]
+    pub counted_from: u32,
 }
 
 /// `total` + `pending` = `spendable` + `waiting` + `offered` + `detached` + `maturing`.
@@ -236,7 +239,7 @@ pub struct CoinBalance {
     /// What a swap can use now: `spendable`, and the change of unconfirmed swaps.
     #[serde(default)]
     pub swappable: Units,
-    /// Held up until an unconfirmed swap, cancellation or replacement is mined.
+    /// Held up until an unconfirmed swap, cancellation or replacement is mined, or received after `block`.
     #[serde(default)]
     pub waiting: Units,
     /// In the outputs that carry tokens, and on token addresses.
@@ -569,6 +572,9 @@ pub struct Activity {
     pub state: State,
     /// When it was ordered or, if it came from elsewhere, mined. Unix seconds.
     pub time: u64,
+    /// When an offer's sale was mined, or a quote's last fill was signed. Their `time` is the listing's.
+    #[serde(default)]
+    pub traded_at: Option<u64>,
     /// The block that confirmed or cancelled it.
     #[schema(value_type = Option<Block>)]
     pub block: Option<BlockId>,

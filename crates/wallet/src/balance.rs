@@ -72,7 +72,9 @@ impl Wallet {
             maturing: lines.of(&[Line::Maturing]),
             swappable: sum(self.swap_funds(ledger)?.tokens.iter().map(|output| output.tokens)),
         };
-        Ok(Balance { block, tokens, coin, outside_ring: self.outside_ring().count() as u32 })
+        let (outside_ring, counted_from) =
+            (self.outside_ring().count() as u32, self.network.genesis_height);
+        Ok(Balance { block, tokens, coin, outside_ring, counted_from })
     }
 
     /// The transactions above `height` that bring the wallet base coin, and all that descend from

@@ -31,12 +31,13 @@ pub(crate) struct Coverage {
     pub whole: u32,
     /// Most of the roster has been searched up to here, and not only most of those that answer.
     pub seen_by_most: u32,
-    pub seen_by_all: u32,
     /// The first height searched for a restored seed.
     pub first: Option<u32>,
     pub gap: Option<Gap>,
     /// The ledger shows that the wallet has missed transactions up to this height.
     pub missed_by: u32,
+    /// Replays have shown every token transaction above this height.
+    pub read_above: u32,
     /// The history is held at this height until those are found.
     pub horizon: Option<u32>,
     /// The search stands still, because the providers that answer have no blocks below this height.
@@ -53,6 +54,12 @@ impl Coverage {
     /// The height up to which the wallet draws conclusions from what no provider has shown.
     pub fn corroborated(&self) -> u32 {
         self.whole.min(self.seen_by_most)
+    }
+
+    /// Whether the search and the replays together have shown every token transaction up to the tip.
+    pub fn has_every_transfer(&self) -> bool {
+        let unread = self.tip.map(|tip| tip.min(self.read_above.max(self.missed_by)));
+        self.gap.is_none() && unread.is_some_and(|height| height <= self.corroborated())
     }
 
     /// How many blocks lie between the last that is seen and the tip.

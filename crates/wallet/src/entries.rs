@@ -9,6 +9,7 @@ use std::ops::Deref;
 use bitcoin::{BlockHash, OutPoint};
 use kestrel_chain::BlockId;
 use kestrel_ledger::Entry;
+use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
 use crate::limits::MAX_SEEN_BLOCKS;
@@ -24,12 +25,22 @@ pub(crate) struct Seen {
 
 pub(crate) type Held = BTreeMap<OutPoint, Entry>;
 
+/// How the entries at `block` differ from those that were saved before.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct HeldChange {
+    block: BlockId,
+    removed: Vec<OutPoint>,
+    added: Vec<(OutPoint, Entry)>,
+}
+
 #[derive(Default)]
 pub(crate) struct Entries {
     held: Held,
     block: Option<BlockId>,
-    /// The copy as it was at the history's block, while the node shows a lower one.
-    kept: Option<(BlockId, Held)>,
+    /// The copy that the wallet's file has, and its block. That is None once more keys are known.
+    saved: (Option<BlockId>, Held),
+    /// Whether the history has amounts that only the entries tell, so that they are worth saving.
+    is_needed: bool,
     seen: BTreeMap<BlockId, Seen>,
 }
 
@@ -48,21 +59,33 @@ impl Entries {
         self.block
     }
 
-    /// The entries at `block`, if the copy is of that block or was [kept](Self::keep_for) for it.
+    /// The entries at `block`, if the copy is of that block or was saved at it.
     pub fn at(&self, block: BlockId) -> Option<&Held> {
         if self.block == Some(block) {
             return Some(&self.held);
         }
-        self.kept.as_ref().filter(|(at, _)| *at == block).map(|(_, held)| held)
+        (self.saved.0 == Some(block)).then_some(&self.saved.1)
     }
 
-    /// Keeps the entries at the history's `tip`, before the copy moves to a `shown` block below it.
-    pub fn keep_for(&mut self, tip: BlockId, shown: BlockId) {
-        if tip == shown {
-            self.kept = None;
-        } else if self.block == Some(tip) {
-            self.kept = Some((tip, self.held.clone()));
-        }
+    pub fn save_from_now_on(&mut self) {
+        self.is_needed = true;
+    }
+
+    /// What to save, if the copy is of the history's `tip`.
+    pub fn unsaved(&self, tip: BlockId) -> Option<HeldChange> {
+        (self.is_needed && self.block == Some(tip)).then_some(())?;
+        let (block, saved) = &self.saved;
+        (*block != Some(tip) || *saved != self.held).then_some(())?;
+        let removed = saved.keys().filter(|outpoint| !self.held.contains_key(outpoint)).copied();
+        let added = self.held.iter().filter(|(at, entry)| saved.get(at) != Some(entry));
+        let added = added.map(|(at, entry)| (*at, *entry)).collect();
+        Some(HeldChange { block: tip, removed: removed.collect(), added })
+    }
+
+    pub fn load(&mut self, HeldChange { block, removed, added }: HeldChange) {
+        removed.iter().for_each(|outpoint| _ = self.saved.1.remove(outpoint));
+        self.saved.1.extend(added);
+        self.saved.0 = Some(block);
     }
 
     pub fn replace(&mut self, block: BlockId, entries: Vec<(OutPoint, Entry)>) {
@@ -72,7 +95,7 @@ impl Entries {
     /// Has the copy read anew, because the wallet has more keys than it was read for.
     pub fn void(&mut self) {
         self.seen.clear();
-        (self.block, self.kept) = (None, None);
+        (self.block, self.saved.0) = (None, None);
     }
 
     /// A ledger that is replayed again may come out otherwise, if a run's proof was false. So the
@@ -81,7 +104,6 @@ impl Entries {
         let is_in_doubt =
             |at: BlockId| height <= at.height && !self.seen.keys().any(|it| it.height == height);
         self.block.take_if(|at| is_in_doubt(*at));
-        self.kept.take_if(|(at, _)| is_in_doubt(*at));
     }
 
     /// Moves the copy to the ledger's block. False unless the wallet has seen every block on the way.

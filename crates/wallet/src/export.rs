@@ -69,9 +69,9 @@ impl Wallet {
 }
 
 impl Activity {
-    /// The item's time, as RFC 3339.
+    /// The time of the item's trade, or else its own, as RFC 3339.
     pub fn utc(&self) -> String {
-        utc(self.time)
+        utc(self.traded_at.unwrap_or(self.time))
     }
 }
 

@@ -2,8 +2,8 @@
 //! shows. The two are apart because a node also applies blocks that it never comes to show.
 
 use bitcoin::{BlockHash, OutPoint, Script, Transaction, Txid};
-use kestrel_chain::{BlockId, Header, TokenBlock, Tx};
-use kestrel_ledger::{Delta, Entry, Owner, SpendProof, Tokens, View};
+use kestrel_chain::{BlockId, Bundle, Header, Leaf, TokenBlock, Tx};
+use kestrel_ledger::{Delta, Entry, Owner, Payload, SpendProof, Tokens, View};
 
 use crate::Wallet;
 use crate::entries::{Held, Seen};
@@ -49,6 +49,7 @@ impl Wallet {
                 relevant.push((tx.txid(), transaction));
             }
         }
+        relevant.extend(self.known_plain_transactions(block, &data));
         let own = |entries: &[_]| self.keys.amounts(entries.iter().chain(&delta.transient));
         let (spent, created) = (own(&delta.spent), own(&delta.created));
         let has_news = !relevant.is_empty();
@@ -95,6 +96,20 @@ impl Wallet {
             self.restate_unsettled();
         }
         has_news
+    }
+
+    /// The plain transactions in a block that the wallet has already. A bundle proves every txid of its
+    /// block, so these need no search: the wallet's own payments, and what a replaced block held.
+    fn known_plain_transactions(
+        &self,
+        block: BlockId,
+        data: &TokenBlock,
+    ) -> Vec<(Txid, Transaction)> {
+        let is_near = |tip: BlockId| block.height <= tip.height.saturating_add(2 * FINAL_DEPTH);
+        let may_hold_any = !self.graph.open.is_empty() || self.search.tip().is_some_and(is_near);
+        let leaves = data.bundle().filter(|_| may_hold_any).into_iter().flat_map(Bundle::leaves);
+        let bare = leaves.filter(|leaf| matches!(leaf, Leaf::Bare(_))).map(|leaf| leaf.txid());
+        bare.filter_map(|txid| Some((txid, self.graph.txs.get(&txid)?.tx.clone()))).collect()
     }
 
     pub(crate) fn concerns(&self, tx: Tx<'_>) -> bool {
@@ -202,7 +217,9 @@ impl Wallet {
         }
         let has_skipped =
             self.entries.changes_up_to(shown).is_none() || self.entries.block() != tip;
-        self.entries.keep_for(self.search.tip().unwrap_or(shown), shown);
+        if self.search.tip() != Some(shown) {
+            self.keep_entries();
+        }
         self.read_entries(ledger);
         if self.search.tip() == Some(shown) {
             // Blocks that are still placed above a fork show that the true fork is higher.
@@ -211,6 +228,9 @@ impl Wallet {
                 fork.or(tip.map(|tip| tip.height)).max(kept).unwrap_or(self.search.front());
             if has_skipped || self.search.horizon().is_some() {
                 self.hold_history(ledger, listed);
+            }
+            if has_skipped && tip != Some(shown) {
+                self.search.skipped();
             }
             self.settle(ledger);
             if has_skipped && (self.belies_ledger() || self.awaits_branches()) {
@@ -236,8 +256,23 @@ impl Wallet {
         self.entries.block().is_some() && self.entries.block() == self.search.tip()
     }
 
-    /// The entries at the history's block. They outlast a spell in which the node shows a far lower
-    /// one, but not a restart.
+    /// Has the entries saved if they tell amounts that no replay did. The history needs them after a
+    /// restart, and while the node shows a far lower block.
+    pub(crate) fn keep_entries(&mut self) {
+        if let Some(change) = self.search.tip().and_then(|tip| self.entries.unsaved(tip)) {
+            self.record(Record::Held(change));
+        }
+    }
+
+    /// Notes a mined transaction, in case it has a payload whose effect no replay has shown.
+    pub(crate) fn note_unreplayed(&mut self, txid: Txid) {
+        let known = &self.graph.txs[&txid];
+        if known.moved.is_none() && Payload::from_transaction(&known.tx).is_ok() {
+            self.entries.save_from_now_on();
+        }
+    }
+
+    /// The entries at the wallet's tip.
     pub(crate) fn history_entries(&self) -> Option<&Held> {
         self.entries.at(self.search.tip()?)
     }

@@ -4,6 +4,7 @@ use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::{Payload, Tokens};
 
 use crate::activity::{Activity, Role};
+use crate::amounts::Amounts;
 use crate::api::{self, History, Kind, Listed, State, Units};
 use crate::graph::is_recovery;
 use crate::legs::Legs;
@@ -86,11 +87,14 @@ impl Wallet {
             _ => Legs::default(),
         };
         let is_open_offer = listing.is_some() && state == State::Signed;
+        let is_sold = listing.is_some() && matches!(state, State::Confirmed | State::Final);
+        let sold_at = block.filter(|_| is_sold).map(|block| self.graph.blocks[&block].time);
         Ok(api::Activity {
             id,
             kind: activity.kind.or(deal.map(|txid| self.kind_of(txid, legs))).unwrap_or(Kind::Send),
             state,
             time: activity.time,
+            traded_at: sold_at.map(|time| activity.time.max(time.into())).or(activity.filled_at),
             block,
             depth: block.map(|block| self.depth(block)),
             txid: txid
@@ -172,23 +176,18 @@ impl Wallet {
         let known = &self.graph.txs[&txid];
         // A swap's first output always pays the seller.
         let is_sale = || Self::is_swap(known) && self.own_key(&OutPoint::new(txid, 0)).is_some();
-        // Only other software could pay the wallet's own address with coin that it has not seen yet.
-        let is_receipt = || {
-            let coverage = self.coverage();
-            coverage.gap.is_none() && !coverage.is_far_behind() && !self.looks_own(known)
-        };
         // Its item becomes the offer's once the search has found where the offer was opened.
         let ends_unfound_offer = || {
             let mut lots = known.spends().filter(|from| !self.activities.listed.contains_key(from));
             lots.any(|from| self.is_offered(&from))
         };
-        let spends = self.spends_own(known);
+        let (spends, reattaches) = (self.spends_own(known), self.reattaches(txid));
         match (legs.tokens.map(i128::signum), legs.coin.map(i128::signum)) {
-            _ if is_recovery(&known.tx) => Kind::Reattach,
+            _ if reattaches.is_none() => Kind::Unknown,
+            _ if reattaches == Some(true) => Kind::Reattach,
             _ if self.detaches(txid) => Kind::Detach,
             (Some(-1), _) if is_sale() => Kind::Sell,
             (Some(1), _) if spends => Kind::Buy,
-            (Some(1), _) if is_receipt() => Kind::Receive,
             _ if self.may_lack_inputs(known) || ends_unfound_offer() => Kind::Unknown,
             _ if !spends => Kind::Receive,
             _ if self.is_all_own(known) => Kind::Send,
@@ -206,10 +205,11 @@ impl Wallet {
         let known = &self.graph.txs[&txid];
         let has_proof =
             known.block.is_some_and(|block| self.graph.detachment(block, txid).is_some());
+        let (is_plain, mut amounts) = (!self.is_transfer(txid), Amounts::of(self));
         known.spends().any(|from| {
-            (has_proof || self.graph.recovered.contains(&from) && !self.is_transfer(txid))
+            (has_proof || is_plain && self.graph.recovered.contains(&from))
                 && self.own_key(&from).is_some()
-                && self.amount_on(&from) != Some(Tokens::ZERO)
+                && amounts.on(&from) != Some(Tokens::ZERO)
         })
     }
 

@@ -5,6 +5,7 @@ use kestrel_chain::is_marked;
 use kestrel_ledger::{Payload, Tokens};
 
 use crate::Wallet;
+use crate::amounts::Amounts;
 use crate::graph::{Known, is_recovery};
 use crate::keys::{Branch, KeyId};
 
@@ -13,13 +14,6 @@ use crate::keys::{Branch, KeyId};
 pub(crate) struct Legs {
     pub tokens: Option<i128>,
     pub coin: Option<i128>,
-}
-
-/// What a transaction's payload gives one of its outputs, if it is valid.
-enum Claim {
-    Nothing,
-    Amount(Tokens),
-    Remainder,
 }
 
 impl Wallet {
@@ -92,14 +86,11 @@ impl Wallet {
         let known = &self.graph.txs[&txid];
         let outputs = (0..known.tx.output.len()).map(|at| (at, OutPoint::new(txid, at as u32), 1));
         let inputs = known.spends().enumerate().map(|(at, from)| (at, from, -1));
-        let mut legs = Legs { tokens: Some(0), coin: Some(0) };
+        let (mut legs, mut amounts) = (Legs { tokens: Some(0), coin: Some(0) }, Amounts::of(self));
         for (at, outpoint, sign) in inputs.chain(outputs) {
             if chosen(at) && self.own_key(&outpoint).is_some() {
-                let tokens = if sign > 0 {
-                    self.amount_on(&outpoint)
-                } else {
-                    self.amount_spent(txid, &outpoint)
-                };
+                let tokens =
+                    if sign > 0 { amounts.on(&outpoint) } else { amounts.spent(txid, &outpoint) };
                 let value = self.graph.output(&outpoint).map(|output| output.value.to_sat());
                 let add =
                     |sum: Option<i128>, more: Option<u64>| Some(sum? + sign * i128::from(more?));
@@ -117,85 +108,24 @@ impl Wallet {
     }
 
     /// The tokens that one of the wallet's outputs got.
-    ///
-    /// A restored wallet saw no replay of its past. What is still in the ledger is known exactly.
-    /// An output that is gone from it was spent in a transfer or recovered, or never held tokens.
-    /// The wallet spends an output of a token branch only if it has an entry, so the payload that
-    /// made such an output was valid, and tells the amount unless that was the remainder.
     pub(crate) fn amount_on(&self, outpoint: &OutPoint) -> Option<Tokens> {
-        let parent = self.graph.txs.get(&outpoint.txid);
-        let exact = parent.and_then(|parent| parent.created(outpoint.vout));
-        let entries = self.history_entries();
-        let entry = || entries.and_then(|it| it.get(outpoint)).or(self.entries.get(outpoint));
-        if let Some(amount) = exact.or_else(|| Some(entry()?.amount)) {
-            return Some(amount);
-        }
-        let spender = self.graph.mined_spender(outpoint);
-        let mut spent = spender.iter().flat_map(|(_, known)| &known.moved).flat_map(|it| &it.spent);
-        if let Some((_, amount)) = spent.find(|(from, _)| from == outpoint) {
-            return Some(*amount);
-        }
-        if entries.is_none() {
-            return matches!(self.claim_on(outpoint)?, Claim::Nothing).then_some(Tokens::ZERO);
-        }
-        let claimed = match (self.claim_on(outpoint)?, self.own_key(outpoint)?.branch) {
-            (Claim::Nothing, _) | (Claim::Remainder, Branch::CoinChange) => {
-                return Some(Tokens::ZERO);
-            }
-            (Claim::Amount(amount), branch) if !branch.is_coin() => Some(amount),
-            _ => None,
-        };
-        let was_moved = spender.is_some_and(|(txid, _)| {
-            self.is_transfer(txid) || self.graph.recovered.contains(outpoint)
-        });
-        if was_moved {
-            return claimed;
-        }
-        // The ledger says nothing about a transaction that a reorganisation has removed.
-        parent?.block?;
-        // Its tokens may have gone in a block that the search has yet to reach, or that liars hid.
-        let coverage = self.coverage();
-        let is_seen = |tip: &u32| coverage.has_seen(*tip) && *tip <= coverage.corroborated();
-        coverage.tip.filter(is_seen).map(|_| Tokens::ZERO)
+        Amounts::of(self).on(outpoint)
     }
 
-    /// None if the wallet lacks the transaction that made the output.
-    fn claim_on(&self, outpoint: &OutPoint) -> Option<Claim> {
-        let parent = self.graph.txs.get(&outpoint.txid)?;
-        let marked = is_marked(outpoint.txid, self.network.mark);
-        let (amounts, remainder) = match Payload::from_transaction(&parent.tx) {
-            Ok(Payload::Transfer { amounts, remainder }) if marked => (amounts, Some(remainder)),
-            Ok(Payload::Issue { amounts })
-                if parent.block?.height == self.network.genesis_height =>
-            {
-                (amounts, None)
-            }
-            Ok(Payload::Recovery { vout, .. }) if marked => (Vec::new(), Some(vout)),
-            _ => (Vec::new(), None),
-        };
-        Some(match amounts.iter().find(|(vout, _)| *vout == outpoint.vout) {
-            Some((_, amount)) => Claim::Amount(*amount),
-            None if remainder == Some(outpoint.vout) => Claim::Remainder,
-            None => Claim::Nothing,
-        })
-    }
-
-    /// The tokens that a transaction took from one of the wallet's outputs.
-    fn amount_spent(&self, txid: Txid, outpoint: &OutPoint) -> Option<Tokens> {
+    /// Whether a transaction has given detached tokens of the wallet's a live output again. Anyone can
+    /// add the payload of a recovery to a payment, so its form says nothing.
+    pub(crate) fn reattaches(&self, txid: Txid) -> Option<bool> {
         let known = &self.graph.txs[&txid];
-        if let Some(moved) = &known.moved {
-            let spent = moved.spent.iter().find(|(from, _)| from == outpoint);
-            return Some(spent.map_or(Tokens::ZERO, |(_, amount)| *amount));
+        let Ok(Payload::Recovery { vout, .. }) = Payload::from_transaction(&known.tx) else {
+            return Some(false);
+        };
+        let output = OutPoint::new(txid, vout);
+        if self.own_key(&output).is_none() {
+            return Some(false);
         }
-        if !self.is_transfer(txid) {
-            return Some(Tokens::ZERO);
-        }
-        match self.history_entries() {
-            // Only the ledger can tell whether the transfer was valid.
-            None => self.amount_on(outpoint).filter(|amount| *amount == Tokens::ZERO),
-            Some(entries) if entries.contains_key(outpoint) => Some(Tokens::ZERO),
-            Some(_) => self.amount_on(outpoint),
-        }
+        // The wallet spends an output of a token branch only if it has an entry.
+        let is_spent = || self.graph.mined_spender(&output).is_some() || self.spends_own(known);
+        self.amount_on(&output).map(|it| it > Tokens::ZERO).or_else(|| is_spent().then_some(true))
     }
 
     /// What this wallet paid. None if it shared the inputs with someone and kept no record.

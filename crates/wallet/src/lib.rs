@@ -8,6 +8,7 @@
 mod activity;
 mod adopt;
 mod amount;
+mod amounts;
 pub mod api;
 mod archive;
 pub mod backup;

@@ -256,6 +256,10 @@ impl Wallet {
         }
         let id = match item {
             Item::New { kind, to } => self.open_activity(Some(kind), time, to),
+            Item::Old(id) if self.is_negotiating(id) => {
+                self.record(Record::Dated { id, time });
+                id
+            }
             Item::Old(id) => id,
         };
         self.record(Record::Transaction { tx, made: Some(made) });

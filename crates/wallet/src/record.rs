@@ -8,10 +8,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::activity::{Negotiation, Role};
 use crate::api::{Kind, State};
+use crate::entries::HeldChange;
 use crate::graph::{Made, Moved};
 use crate::keys::{Branch, KeyId, OutputKey};
 use crate::postings::{Part, Settings};
-use crate::search::{Completeness, Findings, Position};
+use crate::search::{Completeness, Findings, Position, ProviderKey};
 use crate::{Error, Offer, Vault};
 
 const VERSION: u8 = 1;
@@ -157,6 +158,15 @@ pub(crate) enum Record {
     Judged {
         txid: Txid,
         refusal: Option<String>,
+    },
+    /// The providers that the next position speaks of.
+    Enrolled(Vec<ProviderKey>),
+    /// The wallet's entries at the block of the position that is saved with this.
+    Held(HeldChange),
+    /// A quote's item has become that of its last fill, at this time.
+    Dated {
+        id: u64,
+        time: u64,
     },
 }
 

@@ -39,6 +39,12 @@ impl Wallet {
         }
     }
 
+    pub(crate) fn enrol(&mut self, roster: Vec<ProviderKey>) {
+        if let Some(record) = self.search.enrol(roster, self.network.genesis_height) {
+            self.record(record);
+        }
+    }
+
     /// Whether there are blocks to search with `provider`. [`Wallet::conclude`] may bring more.
     pub fn is_unsearched(&self, ledger: &dyn Ledger, provider: &ProviderKey) -> bool {
         self.is_at(ledger) && !self.search.unsearched(provider).is_empty()
@@ -235,10 +241,12 @@ impl Wallet {
         overdue: u32,
         witnesses: &Witnesses,
     ) -> Option<u32> {
-        let before = self.search.front();
+        let (before, corroborated) = (self.search.front(), self.coverage().corroborated());
         let lead = self.search.advance(providers, blamed, awaited, overdue);
         self.search.complete(witnesses);
         self.adopt_searched(before, self.search.front());
+        // Only now can it be told whose the inputs in these blocks are.
+        self.adopt_searched(corroborated, self.coverage().corroborated().min(before));
         self.release_history();
         self.review();
         self.restate();

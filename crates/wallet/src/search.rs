@@ -56,6 +56,8 @@ pub(crate) struct Completeness {
     whole: u32,
     /// The ledger at this height showed token transactions that no replay had.
     missed_by: u32,
+    /// The wallet has been shown every token transaction in the blocks above this height.
+    read_above: u32,
     /// The block at which the history is [held](crate::horizon) until those are found.
     horizon: Option<BlockId>,
 }
@@ -84,6 +86,10 @@ pub(crate) struct Search {
     saved: (Position, Findings, Option<Completeness>),
     /// The height of the highest block that the wallet has ever followed.
     peak: u32,
+    /// How far the search stood when the wallet was made.
+    born: Option<u32>,
+    /// The providers that the position speaks of. One with no cursor is at the front.
+    enrolled: Vec<ProviderKey>,
     /// Such a release may have skipped the blocks from this height to its first synced one.
     skipped_from: Option<u32>,
     /// The providers that answer and are not blamed.
@@ -103,7 +109,7 @@ impl Search {
     pub fn after(height: u32) -> Self {
         let position = Position { front: height, ..Position::default() };
         let completeness = Completeness { whole: height, ..Completeness::default() };
-        Self { position, completeness, ..Self::default() }
+        Self { position, completeness, born: Some(height), ..Self::default() }
     }
 
     /// For a seed that may have been in use since the block at height `first`.
@@ -119,15 +125,34 @@ impl Search {
         if is_first_sync && first.is_none() && (1..position.front).contains(born) {
             self.skipped_from = Some(born.saturating_sub(FINAL_DEPTH) + 1);
         }
+        self.born.get_or_insert(position.front);
         (self.saved.0, self.position) = (position.clone(), position);
         self.peak = self.peak.max(self.tip().map_or(0, |tip| tip.height));
         if self.saved.2.is_none() {
             self.completeness.whole = self.behind().min().unwrap_or(self.position.front);
+            self.skipped();
         }
     }
 
     pub fn load_completeness(&mut self, completeness: Completeness) {
         (self.saved.2, self.completeness) = (Some(completeness), completeness);
+    }
+
+    pub fn load_enrolled(&mut self, providers: Vec<ProviderKey>) {
+        self.enrolled = providers;
+    }
+
+    /// Starts each provider that has joined the roster at the wallet's first block, since the others
+    /// may all have hidden something. Gives the record to save if the roster has changed.
+    pub fn enrol(&mut self, mut providers: Vec<ProviderKey>, genesis: u32) -> Option<Record> {
+        providers.sort_unstable();
+        let born = self.born.unwrap_or(0).saturating_sub(FINAL_DEPTH).max(genesis);
+        let start = self.position.first.map_or(born, |first| first.saturating_sub(1));
+        let is_new = |key: &&_| !self.enrolled.is_empty() && !self.enrolled.contains(key);
+        for key in providers.iter().filter(is_new) {
+            self.position.cursors.insert(*key, start.min(self.position.front));
+        }
+        (providers != self.enrolled && !providers.is_empty()).then_some(Record::Enrolled(providers))
     }
 
     /// The first of the blocks that the file's release may have counted as searched without
@@ -200,16 +225,15 @@ impl Search {
     pub fn coverage(&self) -> Coverage {
         let Findings { gap, seen_before, .. } = self.findings;
         let seen = self.searched().max(seen_before);
-        let unskipped = self.findings.skipped.values().map(|from| from.saturating_sub(1));
         Coverage {
             tip: self.tip().map(|tip| tip.height),
             seen,
             whole: self.completeness.whole.max(seen_before).min(seen),
             seen_by_most: self.searched_by_most().max(seen_before).min(seen),
-            seen_by_all: self.behind().chain(unskipped).min().unwrap_or(self.position.front),
             first: self.position.first,
             gap,
             missed_by: self.completeness.missed_by,
+            read_above: self.completeness.read_above,
             horizon: self.horizon().map(|block| block.height),
             pruned_below: self.pruned_below(&self.answering),
             is_rescanning: self.position.rescanning_from.is_some(),
@@ -298,6 +322,11 @@ impl Search {
         if let Some(fork) = fork {
             self.fall_back(fork);
         }
+    }
+
+    /// Notes that the node has come to the tip by way of blocks that it did not show the wallet.
+    pub fn skipped(&mut self) {
+        self.completeness.read_above = self.tip().map_or(0, |tip| tip.height);
     }
 
     /// Notes that the wallet has missed token transactions of its own, at or below the tip.

@@ -94,6 +94,7 @@ impl Wallet {
         wallet.search_skipped_blocks();
         wallet.derive();
         wallet.graph.bury();
+        wallet.unlist_invented_offers();
         wallet.activities.unsettle_all();
         wallet.upgrade_quotes();
         wallet.restate();
@@ -163,6 +164,7 @@ impl Wallet {
             self.record(record);
         }
         if !self.unsaved.is_empty() {
+            self.keep_entries();
             write(&record::encode(&self.unsaved))?;
             self.unsaved = Vec::new();
         }
@@ -200,12 +202,16 @@ impl Wallet {
             Record::Doubted { txid } => self.graph.txs.get_mut(&txid)?.moved = None,
             Record::Mined { block, time, txid, proof } => {
                 self.keys.mark_paid(&self.graph.txs.get(&txid)?.tx);
+                self.note_unreplayed(txid);
                 self.graph.note_mined(block, time, txid, proof);
             }
             Record::Placed { block, on_chain } => self.graph.place(block, on_chain),
             Record::Followed(position) => self.search.load_position(position),
             Record::Reviewed(findings) => self.search.load_findings(findings),
             Record::Completed(completeness) => self.search.load_completeness(completeness),
+            Record::Enrolled(providers) => self.search.load_enrolled(providers),
+            Record::Held(change) => self.entries.load(change),
+            Record::Dated { id, time } => self.activities.edit(id)?.filled_at = Some(time),
             Record::Missed(_) => {}
             Record::ReachedFar => self.keys.keep_far_keys(self.network.far_keys),
             Record::Ringed => self.is_ringed = true,

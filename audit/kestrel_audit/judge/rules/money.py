@@ -42,7 +42,8 @@ def exports_add_up(case: Case) -> Iterator[Check]:
                 for call in exports:
                     if call.ok and before.call.got <= call.sent <= call.got <= after.call.sent:
                         sums, true = _sums(call.reply), (before.held.tokens, before.held.coin)
-                        yield Check(sums == true, call, (purse.wallet.origin, sums, true))
+                        is_right = sums == true and _is_filled_in(call.reply, purse)
+                        yield Check(is_right, call, (purse.wallet.origin, sums, true))
         for call in exports:
             if call.sent >= case.settled:
                 yield Check(call.ok, call, call.reply)
@@ -124,6 +125,13 @@ def lost_races_cost_nothing(case: Case) -> Iterator[Check]:
 
 def _fees(items: list[Json]) -> int:
     return sum(int(item["fee"]) for item in items)
+
+
+def _is_filled_in(text: str, purse: Purse) -> bool:
+    """Only a restored wallet may leave tokens out, and it must then give their sum in a last row."""
+    rows = list(csv.DictReader(io.StringIO(text)))
+    has_rest = not purse.is_original and bool(rows) and rows[-1].get("kind") == "unknown"
+    return all(row["coin"] and (row["tokens"] or has_rest) for row in rows)
 
 
 def _sums(text: str) -> tuple[int, int]:

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kestrel_chain::RawBlock;
+use kestrel_chain::{BlockId, RawBlock};
 use kestrel_node::{Handle, Setup, blocking};
 use kestrel_wallet::filter::count_fingerprints;
 use tokio::time::{sleep, timeout};
@@ -60,16 +60,23 @@ async fn run(handle: Handle, base: BaseNode, index: Arc<Index>) {
     }
 }
 
+fn read_block(base: &BaseNode, id: BlockId, mark: u8) -> Result<RawBlock, Trouble> {
+    let block = RawBlock::read(&base.raw_block(id.hash)?).ok();
+    let is_sound = |block: &RawBlock| block.bundle(mark).is_ok_and(|it| it.block_hash() == id.hash);
+    block.filter(is_sound).ok_or(Trouble::BadBlock(id.height))
+}
+
 fn read_blocks(handle: &Handle, base: &BaseNode, index: &Index) -> Result<(), Trouble> {
     index.set_floor(base.chain_info()?.pruneheight.unwrap_or(0));
     for _ in 0..INDEX_BATCH_BLOCKS {
         let chain = handle.view().ledger;
         index.tidy(&chain)?;
         let Some(wanted) = index.wanted(&chain) else { break };
-        let block = RawBlock::read(&base.raw_block(wanted.hash)?).ok().filter(|block| {
-            block.bundle(handle.network().mark).is_ok_and(|it| it.block_hash() == wanted.hash)
-        });
-        index.add(wanted, &count_fingerprints(&block.ok_or(Trouble::BadBlock(wanted.height))?));
+        let block = read_block(base, wanted, handle.network().mark);
+        index.add(
+            wanted,
+            &count_fingerprints(&block.inspect_err(|_| index.failed_to_read(wanted))?),
+        );
     }
     Ok(())
 }

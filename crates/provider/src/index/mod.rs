@@ -24,7 +24,7 @@ use kestrel_wallet::lookup::{Fingerprint, Listing, Lookup};
 use tokio::sync::watch;
 
 use self::segment::{Damaged, MergeError, Segment, Span};
-use crate::limits::{SAVED_SEGMENT_BLOCKS, SEGMENT_BLOCKS};
+use crate::limits::{SAVED_SEGMENT_BLOCKS, SEGMENT_BLOCKS, UNREADABLE_TRIES};
 pub use builder::attach;
 
 const DRAFT: &str = "index.draft";
@@ -53,6 +53,8 @@ pub struct Index {
     segments: Mutex<BTreeMap<u32, Arc<Segment>>>,
     /// The first block that the full node still has.
     floor: AtomicU32,
+    /// The block that the full node last failed to give, and how many times in a row.
+    unreadable: Mutex<Option<(BlockId, u32)>>,
     /// Rings when a segment comes or goes.
     changes: watch::Sender<()>,
 }
@@ -60,8 +62,8 @@ pub struct Index {
 impl Index {
     /// An index with nothing in it, until it is [loaded](Index::load).
     pub fn new(disk: Arc<dyn Disk>, genesis_height: u32) -> Self {
-        let (segments, floor, changes) = Default::default();
-        Self { disk, genesis_height, segments, floor, changes }
+        let (segments, floor, unreadable, changes) = Default::default();
+        Self { disk, genesis_height, segments, floor, unreadable, changes }
     }
 
     /// Takes up the saved segments, and removes those that a crash in a merge has left behind.
@@ -121,8 +123,26 @@ impl Index {
         self.changes.subscribe()
     }
 
+    /// The first block from which the index has, or can get, every block. One that the full node keeps
+    /// failing to give counts as pruned, or wallets would wait for this provider for ever.
     pub fn floor(&self) -> u32 {
+        let lost = self.unreadable().filter(|(_, tries)| *tries >= UNREADABLE_TRIES);
+        self.pruned_below().max(lost.map_or(0, |(block, _)| block.height + 1))
+    }
+
+    fn pruned_below(&self) -> u32 {
         self.floor.load(Ordering::Relaxed).max(self.genesis_height)
+    }
+
+    fn unreadable(&self) -> MutexGuard<'_, Option<(BlockId, u32)>> {
+        self.unreadable.lock().expect("nothing panics under this lock")
+    }
+
+    /// Notes that the full node, which answers other calls, did not give the [wanted](Index::wanted) block.
+    pub fn failed_to_read(&self, block: BlockId) {
+        let mut unreadable = self.unreadable();
+        let tries = unreadable.filter(|(last, _)| *last == block).map_or(0, |(_, tries)| tries);
+        *unreadable = Some((block, tries.saturating_add(1)));
     }
 
     pub fn set_floor(&self, height: u32) {
@@ -138,11 +158,12 @@ impl Index {
             }
             height = first.checked_sub(1)?;
         }
-        chain.block_at(Some(height).filter(|&height| height >= self.floor())?)
+        chain.block_at(Some(height).filter(|&height| height >= self.pruned_below())?)
     }
 
     /// `block` must be the one that was [wanted](Index::wanted).
     pub fn add(&self, block: BlockId, counts: &[(Fingerprint, u8)]) {
+        self.unreadable().take_if(|(failed, _)| failed.height == block.height);
         self.replace(&[], Some(Segment::of_block(block, counts)));
     }
 

@@ -146,3 +146,18 @@ fn blocks_that_a_pruned_full_node_regains_are_added() {
     assert_eq!(build(&index, &chain).unwrap(), 100 - GENESIS);
     assert!(is_whole(&index, &chain, GENESIS));
 }
+
+#[test]
+fn a_block_that_the_full_node_keeps_failing_to_give_counts_as_pruned_until_it_comes() {
+    let (index, chain) = (open(&MemoryDisk::new()), Forks(vec![0; 50]));
+    while let Some(block) = index.wanted(&chain).filter(|it| it.height > 20) {
+        index.add(block, &contents(block));
+    }
+    for _ in 0..UNREADABLE_TRIES {
+        assert_eq!(index.floor(), GENESIS);
+        index.failed_to_read(index.wanted(&chain).unwrap());
+    }
+    assert_eq!((index.floor(), is_whole(&index, &chain, 21)), (21, true));
+    build(&index, &chain).unwrap();
+    assert_eq!((index.floor(), is_whole(&index, &chain, GENESIS)), (GENESIS, true));
+}

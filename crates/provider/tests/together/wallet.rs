@@ -195,7 +195,7 @@ fn the_wallet_is_guarded_and_moves_by_backup() {
         "403 wrong_passphrase"
     );
     new.ok("/restore", json!({ "backup": backup, "passphrase": "secret" }));
-    assert_eq!(new.balance(), balance);
+    assert_eq!(new.expect(|it| it.coin.total.is_some()), balance);
     assert_eq!(new.refusal("/words", json!({ "passphrase": "" })), "403 wrong_passphrase");
     assert_eq!(
         new.ok("/words", json!({ "passphrase": "secret" }))["words"]

@@ -143,6 +143,7 @@ impl Searcher {
     ) -> Vec<Request> {
         let (now, is_ready) = (situation.now, ledger.is_synced() && wallet.is_at(ledger));
         self.follow_roster(situation);
+        wallet.enrol(self.lanes.keys().copied().collect());
         self.shared.calls.begin_poll();
         let witnesses = self.witnesses(ledger, situation);
         let goal = if is_ready { ledger.block().height } else { situation.target };
@@ -210,8 +211,8 @@ impl Searcher {
             };
             match lane.absent_since {
                 None => witnesses.present.push(provider.key),
-                Some(since) if now < since + UNHEARD_AFTER => witnesses.expected.push(provider.key),
-                Some(_) => {}
+                Some(_) if lane.has_lapsed(now) => {}
+                Some(_) => witnesses.expected.push(provider.key),
             }
         }
         witnesses
@@ -254,13 +255,17 @@ impl Provider {
         self.heard_at.is_some_and(|at| now < at + UNHEARD_AFTER)
     }
 
-    /// Whether it has nothing more to show. It is neither asked nor awaited until it signs again.
+    /// Whether it has nothing more to show. Orders don't wait for it until it signs again.
     fn is_exhausted(&self, wallet: &Wallet) -> bool {
         self.stuck_at.is_some_and(|height| wallet.search.cursor(&self.key) >= height)
     }
 }
 
 impl Lane {
+    fn has_lapsed(&self, now: Duration) -> bool {
+        self.absent_since.is_some_and(|since| now >= since + UNHEARD_AFTER)
+    }
+
     /// The wait for a provider that may be dead runs beside the catch-up, and so seldom adds to it.
     fn is_awaited(&self, now: Duration, provider: &Provider) -> bool {
         self.failure.is_none() && self.silence_ends(provider).is_none_or(|end| now < end)
@@ -302,7 +307,8 @@ impl Lane {
         if listed.annex.is_some() {
             context.estimated(listed.fee_rate);
         }
-        if listed.is_exhausted(context.wallet) {
+        // While it holds the figures back it is asked all the same: only its ledger may be behind.
+        if listed.is_exhausted(context.wallet) && self.has_lapsed(context.situation.now) {
             return Ok(());
         }
         self.probe(context);

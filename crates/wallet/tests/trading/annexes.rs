@@ -112,12 +112,15 @@ fn the_annex_of_a_replaced_block_is_not_read_as_that_of_its_rival() {
 fn a_provider_that_has_not_kept_up_for_45_seconds_is_not_awaited_until_it_signs_again() {
     let (mut world, mut trader, mut line) = following();
     line.providers[0].stuck_at = Some(world.shown().block().height);
+    line.providers[0].behaviour = Box::new(|_, _| None);
     world.mine(1);
     line.providers[1..].iter_mut().for_each(|provider| provider.annex = annex(&world));
     run(&mut line, &world, &mut trader, ROUND_TRIP);
     assert_eq!((trader.wallet.scanned(), is_whole(&world, &mut trader)), (world.height(), false));
     run(&mut line, &world, &mut trader, Duration::from_secs(45));
     assert!(is_whole(&world, &mut trader));
+    line.providers[0].asked.clear();
+    run(&mut line, &world, &mut trader, 100 * SEARCH_GRACE);
     assert_eq!((trader.balance(&world).coin.unheard_providers, line.count(|_| true)), (1, 0));
 
     (line.providers[0].stuck_at, line.providers[0].annex) = (None, annex(&world));

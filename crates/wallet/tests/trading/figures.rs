@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use kestrel_wallet::api::{Kind, State, Units};
+use kestrel_wallet::api::{Change, Kind, State, Units};
 use kestrel_wallet::query::Answer;
-use kestrel_wallet::{Action, Archive, Ledger, Origin, backup};
+use kestrel_wallet::{Action, Annex, Archive, Ledger, Origin, backup};
 
 use crate::providers::{Line, Provider};
 use crate::trader::{COIN, Trader, market, send};
@@ -253,4 +253,97 @@ fn a_withdrawn_estimate_and_that_of_a_dead_provider_leave_the_median() {
         pass(&mut line, &world, &mut trader, heard, 46);
         assert_eq!(trader.wallet.info().fee_rate, 2.0);
     }
+}
+
+#[test]
+fn a_provider_that_joins_the_roster_is_searched_for_what_the_others_hid() {
+    let (world, mut trader) = missed(false, 30);
+    let mut line = Line::to([Provider::hiding()]);
+    line.run((&world, &world.shown()), &mut trader.wallet, 5 * SECOND, |_| {});
+    assert_eq!(trader.wallet.scanned(), world.height());
+    trader.save();
+    trader.restart(&world);
+    let mut line = Line::to([Provider::hiding(), Provider::honest()]);
+    pass(&mut line, &world, &mut trader, &[0, 1], 2);
+    assert!(is_current(&world, &mut trader));
+}
+
+#[test]
+fn a_provider_whose_ledger_is_behind_holds_nothing_back_if_it_can_answer() {
+    let (world, mut trader) = missed(false, 5);
+    let behind = Provider { stuck_at: Some(world.height() - 5), ..Provider::honest() };
+    let mut line = Line::to([Provider::hiding(), Provider::hiding(), behind]);
+    pass(&mut line, &world, &mut trader, &[0, 1, 2], 2);
+    assert!(is_current(&world, &mut trader));
+}
+
+#[test]
+#[should_panic(expected = "open bug N29")]
+fn a_provider_that_is_a_block_late_is_not_visited() {
+    let (mut world, mut trader, _) = market();
+    let block = world.shown().block();
+    let annex = Some(Annex { block, digest: world.digest(block.hash).hash() });
+    let mut line = Line::to([Provider::honest(), Provider { annex, ..Provider::honest() }]);
+    pass(&mut line, &world, &mut trader, &[0, 1], 2);
+    line.providers[1].asked.clear();
+    world.mine(1);
+    pass(&mut line, &world, &mut trader, &[0, 1], 5);
+    assert_eq!(line.providers[1].asked, [], "open bug N29");
+}
+
+#[test]
+#[should_panic(expected = "open bug K7")]
+fn a_restore_counts_coin_from_before_the_genesis_or_gives_no_total() {
+    let mut world = World::new();
+    let mut lost = Trader::new(&mut world, 1);
+    world.pay(&lost.wallet.receive(false).coin_script, 5_000, 0);
+    world.mine(3);
+    world.network.genesis_height = world.height();
+    let total = lost.restored(&mut world, 0).balance(&world).coin.total;
+    assert!(total.is_none_or(|it| it == Units(5_000)), "open bug K7: {total:?}");
+}
+
+#[test]
+#[should_panic(expected = "open bug N27")]
+fn no_provider_learns_that_two_addresses_are_one_wallets() {
+    let (mut world, mut trader, _) = market();
+    let paid = [(); 2].map(|()| world.pay(&trader.wallet.receive(true).coin_script, 5_000, 0).txid);
+    world.mine(1);
+    trader.skip(&world);
+    let mut line = Line::to([Provider::honest()]);
+    pass(&mut line, &world, &mut trader, &[0], 2);
+    assert!(is_current(&world, &mut trader));
+    let links = line.count(|query| {
+        let Some(Answer::Proofs { header, proofs, .. }) = world.answer(query) else { return false };
+        let shown = proofs.verify(&header).unwrap();
+        paid.iter().all(|txid| shown.iter().any(|(tx, _)| tx.txid() == *txid))
+    });
+    assert_eq!(links, 0, "open bug N27");
+}
+
+#[test]
+fn a_plain_payment_that_the_new_chain_also_holds_has_no_event() {
+    let (mut world, mut trader, mut payer) = market();
+    let paid = payer.place(&mut world, send(&trader.wallet.receive(false).coin_address, 5_000));
+    world.mine(1);
+    trader.sync(&mut world);
+    let (id, before) = (trader.items()[0].id, trader.wallet.last_event());
+    world.reorganise(1, vec![world.transaction(paid.txid.unwrap()).unwrap().clone()]);
+    trader.audit(&mut world);
+    let mut events = trader.wallet.events(before).unwrap().into_iter();
+    let event =
+        events.find(|it| matches!(it.change, Change::Activity { id: its, .. } if its == id));
+    assert_eq!(event, None);
+}
+
+#[test]
+fn a_payment_in_blocks_that_every_provider_has_pruned_is_confirmed_by_the_replay() {
+    let (mut world, mut trader, mut other) = market();
+    let id = trader.place(&mut world, send(&other.wallet.receive(false).coin_address, 5_000)).id;
+    world.mine(40);
+    trader.observe(&world, &world.shown());
+    let mut line = Line::to([Provider::pruned(30)]);
+    pass(&mut line, &world, &mut trader, &[0], 5);
+    let coin = trader.balance(&world).coin;
+    assert_eq!((coin.total, coin.pending, trader.state(id)), (None, Units(0), State::Final));
 }

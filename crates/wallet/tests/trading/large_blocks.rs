@@ -91,3 +91,17 @@ fn a_large_coinbase_beside_many_deposits_stops_no_search_by_filters_or_by_lookup
         }
     }
 }
+
+#[test]
+fn a_transaction_with_20_000_outputs_to_the_wallet_is_read_whole() {
+    let mut world = World::new();
+    let mut trader = Trader::new(&mut world, 1);
+    let mut batch = deposit(0, &trader.wallet.receive(false).coin_script);
+    batch.output = vec![batch.output[0].clone(); 20_000];
+    let shown = extend(&world, 1, vec![batch]);
+    let top = shown.at.clone();
+    let provider = Provider::new(move |world, query| Extended(world, &top).answer(query));
+    Line::to([provider]).run((&world, &shown), &mut trader.wallet, Duration::from_secs(5), |_| {});
+    let item = trader.items().remove(0);
+    assert_eq!((item.tokens, item.coin), (Some(Units(0)), Some(Units(100_000_000))));
+}

@@ -13,6 +13,7 @@ mod disk_faults;
 mod false_proofs;
 mod fees;
 mod figures;
+mod guesses;
 mod large_blocks;
 mod late;
 mod lookups;

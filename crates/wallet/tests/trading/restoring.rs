@@ -338,15 +338,20 @@ fn the_csv_is_refused_during_a_restore_and_then_sums_to_the_balances() {
 }
 
 #[test]
-fn amounts_that_need_the_ledger_say_so_after_a_restart() {
+fn amounts_that_need_the_ledger_outlast_a_restart_a_far_lower_block_and_a_replay() {
     let (mut world, lost, _) = veteran();
-    let mut found = lost.restored(&mut world, 0);
+    let (mut found, tip) = (lost.restored(&mut world, 0), world.shown().at);
+    let told = |wallet: &kestrel_wallet::Wallet| {
+        (wallet.history(None, 99, false), wallet.csv().unwrap(), wallet.info().gaps)
+    };
+    let before = told(&found.wallet);
+    assert_eq!(before.0.unknown, None);
     found.restart(&world);
-    assert!(found.items().iter().any(|item| item.tokens.is_none()));
-    assert!(found.wallet.info().gaps.iter().any(|gap| gap.contains("until the node is synced")));
-    assert!(found.wallet.history(None, 99, false).unknown.is_some());
-    assert_eq!(lost.wallet.history(None, 99, false).unknown, None);
-    assert_eq!(found.wallet.csv(), Err(Error::Unsynced));
+    assert_eq!(told(&found.wallet), before);
+    found.wallet.follow(&world.shown_at(tip.chain.height() - 7));
+    assert_eq!(told(&found.wallet), before);
+    found.wallet.observe(tip.chain.id(), &tip.bundle, &tip.delta);
+    assert_eq!(told(&found.wallet), before);
 }
 
 #[test]
@@ -364,29 +369,6 @@ fn amounts_that_need_the_ledger_stay_while_the_node_shows_a_far_lower_block() {
         found.wallet.follow(&world.shown_at(height));
         assert_eq!(told(&found.wallet), before, "at {height}");
     }
-}
-
-#[test]
-fn amounts_that_were_kept_are_dropped_when_their_ledger_is_replayed() {
-    let (mut world, lost, _) = veteran();
-    let (mut found, tip) = (lost.restored(&mut world, 0), world.shown().at);
-    found.wallet.follow(&world.shown_at(tip.chain.height() - 7));
-    // The node may have gone back because a run's proof was false.
-    found.wallet.observe(tip.chain.id(), &tip.bundle, &tip.delta);
-    assert!(found.wallet.history(None, 99, false).unknown.is_some());
-    found.wallet.follow(&world.shown());
-    assert_eq!(found.wallet.history(None, 99, false).unknown, None);
-}
-
-#[test]
-fn a_wallet_that_starts_on_a_far_lower_block_names_the_one_that_its_amounts_need() {
-    let (mut world, lost, _) = veteran();
-    let (mut found, tip) = (lost.restored(&mut world, 0), world.base.tip().height());
-    found.restart(&world);
-    found.wallet.follow(&world.shown_at(tip - 7));
-    let reason = format!("until the node is synced at block {tip} or later");
-    assert!(found.wallet.history(None, 99, false).unknown.unwrap().contains(&reason));
-    assert!(found.wallet.info().gaps.iter().any(|gap| gap.contains(&reason)));
 }
 
 #[test]

@@ -128,7 +128,11 @@ pub fn sums(csv: &str) -> (Units, Units) {
             let places = if asset == Asset::COIN { 8 } else { 0 };
             format!("{whole}{fraction:0<places$}").parse::<i128>().unwrap()
         };
-        cells.filter(|cell| index == 4 || !cell.is_empty()).map(units).sum()
+        // An empty fee is part of the coin leg. An amount of tokens may be left out only for the last row.
+        let has_rest = csv.lines().last().is_some_and(|row| row.starts_with(",,unknown,"));
+        let may_be_empty = index == 5 || index == 3 && has_rest;
+        assert!(may_be_empty || cells.clone().all(|cell| !cell.is_empty()), "{csv}");
+        cells.filter(|cell| !cell.is_empty()).map(units).sum()
     };
     (Units(column(3, Asset::TOKEN)), Units(column(4, Asset::COIN) - column(5, Asset::COIN)))
 }

@@ -1,0 +1,162 @@
+//! How many tokens the wallet's outputs held, where no replay has told it.
+//!
+//! A restored wallet saw no replay of its past. What is still in the ledger is known exactly. An output
+//! that is gone from it was spent in a transfer or recovered, or never held tokens. The wallet spends an
+//! output of a token branch only if it has an entry, so the payload that made such an output was valid,
+//! and tells the amount unless that was the remainder.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{OutPoint, Txid};
+use kestrel_chain::is_marked;
+use kestrel_ledger::{Payload, Tokens};
+
+use crate::Wallet;
+use crate::graph::Known;
+use crate::keys::Branch;
+
+/// What a transaction's payload gives one of its outputs, if it is valid.
+enum Claim {
+    Nothing,
+    Amount(Tokens),
+    Remainder,
+}
+
+/// The same for all of its outputs.
+#[derive(Default)]
+struct Claims {
+    amounts: BTreeMap<u32, Tokens>,
+    remainder: Option<u32>,
+    is_transfer: bool,
+}
+
+/// Reads each transaction once, however many of its inputs and outputs are the wallet's.
+pub(crate) struct Amounts<'a> {
+    wallet: &'a Wallet,
+    claims: BTreeMap<Txid, Claims>,
+    spelt_out: BTreeMap<Txid, bool>,
+}
+
+impl<'a> Amounts<'a> {
+    pub fn of(wallet: &'a Wallet) -> Self {
+        Self { wallet, claims: BTreeMap::new(), spelt_out: BTreeMap::new() }
+    }
+
+    /// The tokens that one of the wallet's outputs got.
+    pub fn on(&mut self, outpoint: &OutPoint) -> Option<Tokens> {
+        let (wallet, graph) = (self.wallet, &self.wallet.graph);
+        if let Some(amount) = self.recorded(outpoint) {
+            return Some(amount);
+        }
+        let (claim, branch) = (self.claim(outpoint)?, wallet.own_key(outpoint)?.branch);
+        if matches!(claim, Claim::Nothing) {
+            return Some(Tokens::ZERO);
+        }
+        wallet.history_entries()?;
+        if let Some((txid, spender)) = graph.mined_spender(outpoint) {
+            let is_transfer = self.claims(txid)?.is_transfer;
+            if is_transfer || graph.recovered.contains(outpoint) {
+                return match claim {
+                    Claim::Amount(amount) => (!branch.is_coin()).then_some(amount),
+                    _ => (is_transfer && branch == Branch::CoinChange)
+                        .then(|| self.spells_out_its_inputs(txid, spender))?
+                        .then_some(Tokens::ZERO),
+                };
+            }
+        }
+        // The ledger says nothing about a transaction that a reorganisation has removed.
+        graph.txs[&outpoint.txid].block?;
+        // Its tokens may have gone in a block that the search has yet to reach, or that liars hid.
+        wallet.coverage().has_every_transfer().then_some(Tokens::ZERO)
+    }
+
+    /// The tokens that a transaction took from one of the wallet's outputs.
+    pub fn spent(&mut self, txid: Txid, outpoint: &OutPoint) -> Option<Tokens> {
+        if let Some(moved) = &self.wallet.graph.txs[&txid].moved {
+            let spent = moved.spent.iter().find(|(from, _)| from == outpoint);
+            return Some(spent.map_or(Tokens::ZERO, |(_, amount)| *amount));
+        }
+        if !self.claims(txid)?.is_transfer {
+            return Some(Tokens::ZERO);
+        }
+        match self.wallet.history_entries() {
+            // Only the ledger can tell whether the transfer was valid.
+            None => self.on(outpoint).filter(|amount| *amount == Tokens::ZERO),
+            Some(entries) if entries.contains_key(outpoint) => Some(Tokens::ZERO),
+            Some(_) => self.on(outpoint),
+        }
+    }
+
+    /// What a replay or the ledger says of an output.
+    fn recorded(&self, outpoint: &OutPoint) -> Option<Tokens> {
+        let wallet = self.wallet;
+        let parent = wallet.graph.txs.get(&outpoint.txid);
+        let entry = || wallet.history_entries().and_then(|it| it.get(outpoint));
+        let spent = || {
+            let moved = wallet.graph.mined_spender(outpoint)?.1.moved.as_ref()?;
+            moved.spent.iter().find(|(from, _)| from == outpoint).map(|(_, amount)| *amount)
+        };
+        (parent.and_then(|parent| parent.created(outpoint.vout)))
+            .or_else(|| Some(entry().or(wallet.entries.get(outpoint))?.amount))
+            .or_else(spent)
+    }
+
+    /// Whether a transfer shows that the remainders among the wallet's inputs were all zero. The wallet
+    /// spells out all the tokens that it spends, and spends none as a buyer. So they were zero if its other
+    /// inputs add up to that, and nothing was left over.
+    fn spells_out_its_inputs(&mut self, txid: Txid, known: &Known) -> bool {
+        if let Some(&verdict) = self.spelt_out.get(&txid) {
+            return verdict;
+        }
+        let (wallet, mut brought) = (self.wallet, 0);
+        for from in known.spends().filter(|from| wallet.own_key(from).is_some()) {
+            brought += u128::from(match (self.recorded(&from), self.claim(&from)) {
+                (Some(amount), _) | (None, Some(Claim::Amount(amount))) => amount.0,
+                _ => 0,
+            });
+        }
+        let claims = &self.claims[&txid];
+        let is_purchase = Wallet::is_swap(known)
+            && !wallet.is_all_own(known)
+            && wallet.own_key(&OutPoint::new(txid, 0)).is_none();
+        let needed: u128 = claims.amounts.values().map(|it| u128::from(it.0)).sum();
+        let left = claims.remainder.and_then(|vout| self.recorded(&OutPoint::new(txid, vout)));
+        let verdict = known.moved.is_some()
+            || brought == if is_purchase { 0 } else { needed } && left <= Some(Tokens::ZERO);
+        self.spelt_out.insert(txid, verdict);
+        verdict
+    }
+
+    /// None if the wallet lacks the transaction that made the output.
+    fn claim(&mut self, outpoint: &OutPoint) -> Option<Claim> {
+        let claims = self.claims(outpoint.txid)?;
+        Some(match claims.amounts.get(&outpoint.vout) {
+            Some(amount) => Claim::Amount(*amount),
+            None if claims.remainder == Some(outpoint.vout) => Claim::Remainder,
+            None => Claim::Nothing,
+        })
+    }
+
+    fn claims(&mut self, txid: Txid) -> Option<&Claims> {
+        if !self.claims.contains_key(&txid) {
+            let (known, network) = (self.wallet.graph.txs.get(&txid)?, &self.wallet.network);
+            let marked = is_marked(txid, network.mark);
+            let claims = match Payload::from_transaction(&known.tx) {
+                Ok(Payload::Transfer { amounts, remainder }) if marked => Claims {
+                    amounts: amounts.into_iter().collect(),
+                    remainder: Some(remainder),
+                    is_transfer: true,
+                },
+                Ok(Payload::Issue { amounts }) if known.block?.height == network.genesis_height => {
+                    Claims { amounts: amounts.into_iter().collect(), ..Claims::default() }
+                }
+                Ok(Payload::Recovery { vout, .. }) if marked => {
+                    Claims { remainder: Some(vout), ..Claims::default() }
+                }
+                _ => Claims::default(),
+            };
+            self.claims.insert(txid, claims);
+        }
+        self.claims.get(&txid)
+    }
+}

@@ -1,0 +1,166 @@
+//! An item's kind, amounts and time come from what its transaction did, and never from its shape alone.
+
+use bitcoin::{OutPoint, ScriptBuf};
+use kestrel_ledger::{Payload, Tokens};
+use kestrel_wallet::api::{Activity, Kind, Units};
+use kestrel_wallet::{Action, Ledger, Posting, Side, Terms};
+
+use crate::cheat::{Cheat, build, output, payload, prevout};
+use crate::quotes::fill;
+use crate::trader::{COIN, HONEST, LIAR, Trader, market, send};
+use crate::world::World;
+
+/// Every kind and amount that a restore states is the first wallet's.
+#[track_caller]
+fn assert_restores(world: &mut World, trader: &mut Trader) {
+    trader.audit(world);
+    let (truth, found) = (trader.items(), trader.restored(world, 0).items());
+    assert_eq!(found.len(), truth.len());
+    for item in found {
+        let same = truth.iter().find(|it| it.txid == item.txid).unwrap();
+        assert_eq!((item.kind, item.tokens.or(same.tokens)), (same.kind, same.tokens), "{item:?}");
+    }
+}
+
+/// Has the trader pay some coin, and gives the script of its change.
+fn change_script(world: &mut World, trader: &mut Trader, other: &mut Trader) -> ScriptBuf {
+    let paid = trader.place(world, send(&other.wallet.receive(false).coin_address, 1_000));
+    world.mine(1);
+    world.transaction(paid.txid.unwrap()).unwrap().output.last().unwrap().script_pubkey.clone()
+}
+
+#[test]
+fn a_strangers_remainder_on_a_change_key_is_not_restored_as_zero() {
+    let (mut world, mut trader, mut other) = market();
+    let (change, payer) = (change_script(&mut world, &mut trader, &mut other), Cheat::new(&other));
+    let to = other.wallet.receive(false);
+    let outputs = vec![output(546, &change), output(900_000, &to.coin_script), payload(&[], 0)];
+    let gift = build(&[payer.tokens(&world), payer.coin(&world)], outputs);
+    world.send(payer.sign(&world, gift)).unwrap();
+    world.mine(1);
+    trader.sync(&mut world);
+    trader.place(&mut world, send(&to.token_address, 1_400));
+    world.mine(1);
+    assert_restores(&mut world, &mut trader);
+}
+
+#[test]
+fn a_reattached_lot_is_not_restored_as_an_open_offer() {
+    let (mut world, mut trader, _) = market();
+    let (_, offer) = trader.list(&mut world, 300, 9_000);
+    let cheat = Cheat::new(&trader);
+    let coin = cheat.coin(&world);
+    cheat.spend_plainly(&mut world, offer.outpoint, coin);
+    world.mine(101);
+    trader.sync(&mut world);
+    trader.place(&mut world, Action::Reattach);
+    world.mine(1);
+    trader.sync(&mut world);
+    let mut found = trader.restored(&mut world, 0);
+    assert_eq!(found.balance(&world).tokens, trader.balance(&world).tokens);
+    assert_eq!((found.items()[0].kind, &found.items()[0].offer), (Kind::Reattach, &None));
+}
+
+#[test]
+fn a_payment_with_a_void_recovery_is_a_receipt() {
+    let (mut world, mut trader, other) = market();
+    let (payer, to) = (Cheat::new(&other), trader.wallet.receive(false).coin_script);
+    let proofs = world.shown().at.proofs(1);
+    let proof = proofs.single(2, &proofs.transactions[0]).unwrap();
+    let void = output(0, &Payload::Recovery { vout: 0, input: 0, proof }.script(0));
+    let payment = build(&[payer.coin(&world)], vec![output(COIN / 2, &to), void]);
+    let payment = payer.sign(&world, payment);
+    world.sent.push(payment.clone());
+    world.mine_only(vec![payment]);
+    assert_restores(&mut world, &mut trader);
+    assert_eq!(trader.items()[0].kind, Kind::Receive);
+}
+
+#[test]
+fn tokens_are_not_called_a_receipt_before_the_search_has_shown_who_paid() {
+    let (mut world, mut trader, other) = market();
+    let (own, seller) = (Cheat::new(&trader), Cheat::new(&other));
+    let to = trader.wallet.receive(false);
+    // Other software buys tokens with a deposit that this copy has yet to find, and takes no change.
+    let deposit = build(&[seller.coin(&world)], vec![output(900_000, &to.coin_script)]);
+    let (coin, lot) = (OutPoint::new(deposit.compute_txid(), 0), seller.tokens(&world));
+    world.send(seller.sign(&world, deposit)).unwrap();
+    let price = output(890_000, &prevout(&world, lot).script_pubkey);
+    let outputs = vec![price, output(546, &to.token_script), payload(&[(1, 1_000)], 0)];
+    world.send(own.sign(&world, seller.sign(&world, build(&[lot, coin], outputs)))).unwrap();
+    world.mine(1);
+    trader.observe(&world, &world.shown());
+    trader.wallet.follow(&world.shown());
+    let Activity { id, kind, tokens, .. } = trader.items().remove(0);
+    assert_eq!((kind, tokens), (Kind::Unknown, Some(Units(1_000))));
+    trader.sync(&mut world);
+    assert_eq!(trader.wallet.activity(id).unwrap().kind, Kind::Buy);
+}
+
+#[test]
+fn a_strangers_payment_to_an_offers_key_is_never_listed_as_an_offer_though_a_provider_is_dead() {
+    let (mut world, mut trader, stranger) = market();
+    let (_, offer) = trader.list(&mut world, 100, 9_000);
+    let forger = Cheat::new(&stranger);
+    let (lot, own) = (offer.prevout().script_pubkey, trader.wallet.receive(false).coin_script);
+    let outputs = vec![output(330, &lot), payload(&[(0, 1_000)], 2), output(900_000, &own)];
+    let gift = build(&[forger.tokens(&world), forger.coin(&world)], outputs);
+    world.send(forger.sign(&world, gift)).unwrap();
+    world.mine(1);
+    let (mut found, all) = (trader.restored_unsynced(&world, 0), [LIAR, HONEST, [3; 32]]);
+    found.wallet.follow(&world.shown());
+    for provider in [LIAR, HONEST] {
+        found.search(&world, provider, true);
+        found.wallet.conclude(&all, &[], &all[..2], u32::MAX);
+        assert_eq!(found.items().iter().filter(|it| it.offer.is_some()).count(), 1);
+    }
+    assert_eq!(found.balance(&world).tokens.offered, Units(100));
+    assert_eq!(
+        (found.items()[0].kind, found.items()[0].tokens),
+        (Kind::Receive, Some(Units(1_000)))
+    );
+}
+
+#[test]
+fn a_sale_has_the_time_of_the_sale_and_not_that_of_its_offer_or_quote() {
+    let (mut world, mut seller, mut buyer) = market();
+    let (id, offer) = seller.list(&mut world, 100, 9_000);
+    world.mine(50);
+    buyer.sync(&mut world);
+    buyer.place(&mut world, Action::Take(offer));
+    world.mine(1);
+    [&mut seller, &mut buyer].into_iter().for_each(|trader| trader.sync(&mut world));
+    let (sale, mined) = (seller.wallet.activity(id).unwrap(), world.shown().at.chain.header().time);
+    assert_eq!(sale.traded_at, Some(u64::from(mined)));
+    assert!(
+        seller
+            .wallet
+            .csv()
+            .unwrap()
+            .contains(&format!("{id},{},sell", kestrel_wallet::utc(mined.into())))
+    );
+
+    let terms = Terms { side: Side::Sell, tokens: Tokens(300), price: 10_000 };
+    let posting = Posting::new(terms, Tokens(1), 600);
+    let id = seller.wallet.quote(&world.shown(), 7, &posting).unwrap();
+    fill(&mut world, &mut seller, &mut buyer, id, 300);
+    seller.restart(&world);
+    assert_eq!(
+        seller.wallet.activity(id).unwrap().traded_at,
+        Some(0),
+        "the time that `fill` signs at"
+    );
+}
+
+#[test]
+fn a_restored_wallet_keeps_its_amounts_while_new_blocks_await_the_search() {
+    let (mut world, mut lost, mut other) = market();
+    lost.place(&mut world, send(&other.wallet.receive(false).token_address, 5));
+    world.mine(1);
+    let mut found = lost.restored(&mut world, 0);
+    world.mine(1);
+    found.observe(&world, &world.shown());
+    found.wallet.follow(&world.shown());
+    assert_eq!(found.wallet.history(None, 9, false).block, Some(world.shown().block()));
+    assert_eq!(found.items()[0].tokens, Some(Units(-5)));
+}
