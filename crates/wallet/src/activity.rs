@@ -7,6 +7,7 @@ use kestrel_chain::BlockId;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Change, Event, Kind, State, Summary};
+use crate::fallback::Fallback;
 use crate::graph::Known;
 use crate::limits::{FINAL_DEPTH, MAX_EVENTS};
 use crate::postings::Quoted;
@@ -47,6 +48,7 @@ pub(crate) struct Activity {
     /// It has read `cancelled` or `conflicted` with a transaction to its name.
     pub has_ended: bool,
     pub is_sweep: bool,
+    pub fallbacks: Vec<Fallback>,
     /// The quote that it fills, splits the stock of, or has taken over from an earlier item.
     pub quote: Option<u64>,
     /// As last announced.

@@ -485,13 +485,15 @@ pub struct Preview {
     pub fee_budget: Option<Units>,
     /// For a change of a quote, how many swaps the quote has had. Pass it back with the change.
     pub fills: Option<usize>,
+    /// For a bump or a cancellation, what the item will then have cost in fees, `fee` included.
+    pub total_fee: Option<Units>,
 }
 
 impl Preview {
     pub(crate) fn new(block: BlockId, tokens: Units, coin: Units, fee: Units) -> Self {
         let agreed =
             Agreed { tokens: Some(tokens), coin: Some(coin), fee: Some(fee), stops: Vec::new() };
-        let (to, advice, psbt, fee_budget, fills) = Default::default();
+        let (to, advice, psbt, fee_budget, fills, total_fee) = Default::default();
         Self {
             block,
             tokens,
@@ -504,6 +506,7 @@ impl Preview {
             psbt,
             fee_budget,
             fills,
+            total_fee,
         }
     }
 }

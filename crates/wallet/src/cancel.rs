@@ -103,6 +103,7 @@ impl Wallet {
                 let _ = self.answer(ledger, id, threat, rate);
             }
         }
+        self.sign_fallbacks(ledger, id, rate);
     }
 
     fn answer(
@@ -124,7 +125,7 @@ impl Wallet {
     }
 
     /// Moves an offer's tokens. Only a marked spend takes the entry from under the offer's signature.
-    fn draft_withdrawal(&self, lot: OutPoint) -> Draft {
+    pub(crate) fn draft_withdrawal(&self, lot: OutPoint) -> Draft {
         let held = self.entries.get(&lot).map(|entry| entry.amount);
         let made = || self.graph.txs.get(&lot.txid)?.created(lot.vout);
         let inputs = self.graph.output(&lot).map(|prevout| (self.input(lot), prevout.clone()));
@@ -192,7 +193,7 @@ impl Wallet {
 
     /// The other items that a cancellation of item `id` stops, and what to tell of all that it evicts.
     fn side_effects(&self, id: u64, draft: &Draft) -> (Vec<u64>, Vec<String>) {
-        let evicted = self.evicted_by(draft);
+        let evicted = self.evicted_by(draft.spends());
         let own = evicted.iter().map(|txid| &self.graph.txs[txid]).filter(|it| it.made.is_some());
         let touched: BTreeSet<_> =
             own.filter_map(|it| it.activity).filter(|it| *it != id).collect();
@@ -233,11 +234,11 @@ impl Wallet {
         (stops, warnings)
     }
 
-    /// A cancellation can't wait for a block, so it takes its fee from any coin that is no likelier
-    /// to be lost than its other inputs are.
+    /// A cancellation can't wait for a block, so it takes its fee from the safest coin there is.
+    /// That may rest on nothing doubtful, unless the cancellation's other inputs do too.
     fn fund_cancellation(&self, draft: Draft, price: Pricing<'_>) -> Result<Funded, Error> {
         let doubts = self.doubts(draft.spends().map(|from| from.txid));
-        let evicted = self.evicted_by(&draft);
+        let evicted = self.evicted_by(draft.spends());
         let may_join = |from: OutPoint| {
             let lineage = Lineage::of(&self.graph, draft.spends().chain([from]), &[]);
             self.doubts([from.txid]).is_subset(&doubts)
@@ -249,7 +250,12 @@ impl Wallet {
             self.fund(draft.clone(), coins, price(&draft)?)
         };
         let coins = Coins::of(self);
-        let free = || from(coins.for_payment().coin).or_else(|_| from(coins.for_trade().coin));
+        let mut settled = coins.for_payment();
+        settled.retain(|coin| self.is_final(&self.graph.txs[&coin.outpoint.txid]));
+        let free = || {
+            let paid = from(settled.coin.clone()).or_else(|_| from(coins.for_payment().coin));
+            paid.or_else(|_| from(coins.for_trade().coin))
+        };
         let tied = || {
             let tied = self.tied_coins(&draft, &evicted).into_iter().filter(|it| may_join(it.0));
             let best = tied.max_by_key(|(from, prevout)| {

@@ -24,7 +24,7 @@ pub(crate) struct Spendable {
     pub confirmed: bool,
     /// How many unconfirmed transactions are joined to its own by spending.
     pub chain: usize,
-    /// It is in a share that a taker may still sign.
+    /// It is in a share that a taker may still sign or, for a payment, in a refused swap.
     pub is_promised: bool,
 }
 
@@ -245,7 +245,12 @@ impl Coins {
 impl Wallet {
     /// What a payment may spend.
     pub(crate) fn funds(&self) -> Funds {
-        Coins::of(self).for_payment()
+        let mut funds = Coins::of(self).for_payment();
+        for output in funds.coin.iter_mut().chain(&mut funds.tokens) {
+            // Providers may have lied about refusing a swap, and its other side can then take this.
+            output.is_promised |= self.graph.spenders(&output.outpoint).any(|(_, it)| !it.dead);
+        }
+        funds
     }
 }
 

@@ -49,6 +49,8 @@ pub enum Error {
     InsufficientTokens { needed: u64, spendable: u64 },
     #[error("this needs {} with the fee, and {} can be spent now{HELD}", coin(*.needed), coin(*.spendable))]
     InsufficientCoin { needed: u64, spendable: u64 },
+    #[error("a higher fee needs {} more, which is not free; wait, or cancel item {id} and order it again", coin(*.needed))]
+    NoCoinToBump { id: u64, needed: u64 },
     #[error("this needs more coins than fit in a transaction; send part to yourself first")]
     TooManyInputs,
     #[error("nothing was signed, because {0}; preview the order and agree to that")]
@@ -89,7 +91,7 @@ impl Error {
             Self::BadOffer(_) => "bad_offer",
             Self::OfferUnknown => "offer_unknown",
             Self::InsufficientTokens { .. } => "insufficient_tokens",
-            Self::InsufficientCoin { .. } => "insufficient_coin",
+            Self::InsufficientCoin { .. } | Self::NoCoinToBump { .. } => "insufficient_coin",
             Self::TooManyInputs => "too_many_inputs",
             Self::Changed(_) => "changed",
             Self::Unsafe(_) => "unsafe",

@@ -91,7 +91,7 @@ impl Wallet {
         clamped(tally.left - possible.map(|(tokens, _)| i128::from(tokens.0)).sum::<i128>())
     }
 
-    fn is_final(&self, known: &Known) -> bool {
+    pub(crate) fn is_final(&self, known: &Known) -> bool {
         known.block.is_some_and(|block| self.depth(block) >= FINAL_DEPTH)
     }
 

@@ -126,6 +126,7 @@ impl Wallet {
         let txid = transaction.compute_txid();
         if !self.graph.txs.contains_key(&txid) {
             self.record(Record::Transaction { tx: transaction.clone(), made: None });
+            self.link_version(txid);
         }
     }
 

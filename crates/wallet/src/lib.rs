@@ -24,6 +24,7 @@ mod draft;
 mod entries;
 mod error;
 mod export;
+mod fallback;
 mod fills;
 pub mod filter;
 mod follow;

@@ -29,10 +29,15 @@ pub(crate) const FEE_RATE_KVB: RangeInclusive<u64> = 1_000..=2_000_000;
 pub(crate) const MAX_RELAYED_FEE_KVB: u64 = 10_000_000;
 /// Full nodes relay no larger transaction.
 pub(crate) const MAX_RELAYED_VBYTES: u64 = 100_000;
+/// That leaves this much for the proof in a recovery.
+pub(crate) const MAX_RELAYED_PROOF_BYTES: usize = 99_000;
 /// The most that providers' estimates can make the wallet pay, since all of them may lie.
 pub const MAX_ESTIMATE_KVB: u64 = 100_000;
 /// The rate while no provider has an estimate.
 pub const FALLBACK_FEE_KVB: u64 = 2_000;
+
+/// Of the inputs or the outputs of one transaction, how many get a cancellation signed ahead.
+pub(crate) const FALLBACK_COINS: usize = 4;
 
 /// Inputs of each kind in one transaction. Twice this stays within the standard 100,000 vbytes.
 pub(crate) const MAX_INPUTS: usize = 700;

@@ -1,6 +1,6 @@
 //! What a trader can order: plan it, check it, and only then sign and record it.
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Transaction, Txid};
 use kestrel_ledger::Tokens;
 use serde::Serialize;
 
@@ -9,10 +9,11 @@ use crate::api::{Advice, Agreed, Holding, Kind, Outcome, Preview, Units};
 use crate::check::Checked;
 use crate::draft::Funded;
 use crate::error::items;
-use crate::graph::Made;
+use crate::graph::{Made, Moved, spends};
 use crate::keys::Branch;
 use crate::limits::FEE_RATE_KVB;
 use crate::network::tidy_address;
+use crate::pending::txid_of;
 use crate::plan::Plan;
 use crate::record::Record;
 use crate::{Asset, Error, Ledger, Offer, Wallet};
@@ -164,6 +165,13 @@ impl Wallet {
             advice: Advice::new(is_trade.then_some((tokens, coin)), plan.warnings.clone()),
             ..Preview::new(ledger.block(), tokens, coin, fee.into())
         };
+        if let Item::Old(id) = plan.item {
+            let evicted = self.evicted_by(spends(&plan.funded.psbt.unsigned_tx));
+            let counted = self.activities.get(id).into_iter().flat_map(|item| self.counted(item));
+            let kept = counted.filter(|known| !evicted.contains(&txid_of(&self.graph, known)));
+            let kept = kept.map(|known| self.fee(known)).sum::<Option<i128>>();
+            preview.total_fee = kept.map(|kept| Units(kept + i128::from(fee)));
+        }
         preview.agreed.stops.clone_from(&plan.stops);
         preview
     }
@@ -248,12 +256,6 @@ impl Wallet {
         made: Made,
     ) -> Result<u64, Error> {
         let tx = self.sign(ledger, checked)?;
-        let txid = tx.compute_txid();
-        for output in &tx.output {
-            if let Some(key) = self.keys.owner(&output.script_pubkey) {
-                self.issue(key);
-            }
-        }
         let id = match item {
             Item::New { kind, to } => self.open_activity(Some(kind), time, to),
             Item::Old(id) if self.is_negotiating(id) => {
@@ -262,15 +264,34 @@ impl Wallet {
             }
             Item::Old(id) => id,
         };
-        self.record(Record::Transaction { tx, made: Some(made) });
-        self.record(Record::Moved { txid, moved: checked.moved.clone() });
-        self.record(Record::Linked { id, txid, role });
+        let txid = self.enter(id, role, tx, made, checked.moved.clone());
         if !checked.foreign.is_empty() {
             let parents = checked.foreign.iter().map(|parent| parent.tx.clone()).collect();
             self.record(Record::Descended { txid, parents });
         }
-        self.outbox.push(txid);
         Ok(id)
+    }
+
+    /// The same for one that is already signed.
+    pub(crate) fn enter(
+        &mut self,
+        id: u64,
+        role: Role,
+        tx: Transaction,
+        made: Made,
+        moved: Moved,
+    ) -> Txid {
+        let txid = tx.compute_txid();
+        for output in &tx.output {
+            if let Some(key) = self.keys.owner(&output.script_pubkey) {
+                self.issue(key);
+            }
+        }
+        self.record(Record::Transaction { tx, made: Some(made) });
+        self.record(Record::Moved { txid, moved });
+        self.record(Record::Linked { id, txid, role });
+        self.outbox.push(txid);
+        txid
     }
 
     /// Signs away the split's first output. The check has shown that it gets exactly `tokens`.

@@ -59,7 +59,7 @@ impl Wallet {
                 known,
                 footing: if cluster > most { footing.min(Footing::Unsettled) } else { footing },
                 cluster,
-                holds_inputs: !self.is_refused_swap(known) && !self.is_spare(known),
+                holds_inputs: self.holds_inputs(known),
             });
         }
         // What a fork has removed has to come back before anything that rests on it can be mined.
@@ -117,6 +117,10 @@ impl Wallet {
         } else {
             Footing::Firm
         }
+    }
+
+    pub(crate) fn holds_inputs(&self, known: &Known) -> bool {
+        !self.is_refused_swap(known) && !self.is_spare(known)
     }
 
     fn is_refused_swap(&self, known: &Known) -> bool {

@@ -1,7 +1,7 @@
 //! The transaction that each new order needs, with its coins chosen.
 
 use bitcoin::ScriptBuf;
-use kestrel_ledger::{Payload, RECOVERY_BLOCKS, Tokens};
+use kestrel_ledger::{Payload, RECOVERY_BLOCKS, SpendProof, Tokens};
 
 use crate::activity::Role;
 use crate::api::{Kind, Units};
@@ -10,7 +10,7 @@ use crate::coins::{Coins, Funds};
 use crate::draft::{Draft, Fee, Funded, INPUT_VBYTES, output};
 use crate::error::coin;
 use crate::keys::Branch;
-use crate::limits::{MAX_COIN, MAX_INPUTS};
+use crate::limits::{MAX_COIN, MAX_INPUTS, MAX_RELAYED_PROOF_BYTES};
 use crate::order::{Item, amount};
 use crate::{Action, Destination, Error, Ledger, Offer, Wallet};
 
@@ -186,10 +186,22 @@ impl Wallet {
             let wait = (proof.height + RECOVERY_BLOCKS).saturating_sub(ledger.block().height + 1);
             (!begun).then_some((wait, entry, input, proof))
         });
-        let next =
-            detached.min_by_key(|(wait, entry, ..)| (*wait, std::cmp::Reverse(entry.amount)));
+        let proof_bytes = |proof: &SpendProof| {
+            Payload::Recovery { vout: 0, input: 0, proof: proof.clone() }.script(0).len()
+        };
+        // One whose proof no full node relays must not keep the others waiting.
+        let next = detached.min_by_key(|(wait, entry, _, proof)| {
+            (proof_bytes(proof) > MAX_RELAYED_PROOF_BYTES, *wait, std::cmp::Reverse(entry.amount))
+        });
         let (wait, entry, input, proof) =
             next.ok_or_else(|| Error::WrongState("no detached tokens wait for a recovery".into()))?;
+        if proof_bytes(proof) > MAX_RELAYED_PROOF_BYTES {
+            return Err(Error::WrongState(format!(
+                "the proof for the {} detached KST takes {} bytes, which full nodes do not relay",
+                entry.amount.0,
+                proof_bytes(proof)
+            )));
+        }
         if wait > 0 {
             return Err(Error::WrongState(format!(
                 "the detached tokens can be recovered in {wait} blocks"

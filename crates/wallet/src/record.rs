@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::activity::{Negotiation, Role};
 use crate::api::{Kind, State};
 use crate::entries::HeldChange;
+use crate::fallback::Fallback;
 use crate::graph::{Made, Moved};
 use crate::keys::{Branch, KeyId, OutputKey};
 use crate::postings::{Part, Settings};
@@ -167,6 +168,11 @@ pub(crate) enum Record {
     Dated {
         id: u64,
         time: u64,
+    },
+    /// A cancellation of an offer, for if the one that was sent loses the coin for its fee.
+    SignedAhead {
+        id: u64,
+        fallback: Box<Fallback>,
     },
 }
 

@@ -1,7 +1,7 @@
 //! Speeding up, and what a replacement must pay. A new version spends what the old one did, so that
 //! at most one of them is ever mined. Where there can be no new version, a child pays for its parent.
 
-use bitcoin::Txid;
+use bitcoin::{OutPoint, TxOut, Txid};
 use kestrel_ledger::Payload;
 
 use crate::activity::Role;
@@ -12,8 +12,9 @@ use crate::error::coin;
 use crate::graph::{Known, Made};
 use crate::limits::FEE_RATE_KVB;
 use crate::order::Item;
-use crate::pending::{ancestry, progeny, txid_of, whole_fee};
+use crate::pending::{ancestry, progeny, whole_fee};
 use crate::plan::Plan;
+use crate::record::Record;
 use crate::{Error, Ledger, Wallet};
 
 const NEW_TEXT: &str = "Raising this fee gives the offer a new text. Any text that you have copied \
@@ -68,12 +69,43 @@ impl Wallet {
             ));
             funded
         } else {
-            self.fund(draft, self.funds().coin, fee)?
+            self.fund(draft, self.funds().coin, fee).map_err(|error| match error {
+                Error::InsufficientCoin { needed, .. } => Error::NoCoinToBump { id, needed },
+                other => other,
+            })?
         };
         let offer = self.listing(activity).and_then(|(_, offer)| offer.as_ref());
         let offer = offer.filter(|_| role == Role::Split).map(|offer| (offer.tokens, offer.price));
         warnings.extend(offer.map(|_| NEW_TEXT.into()));
         Ok(Plan { least, offer, warnings, ..Plan::of(Item::Old(id), role, funded) })
+    }
+
+    /// Gives a transaction that another copy of the wallet has signed to the item that it speeds up,
+    /// if there is one. That item has not failed, and must not be ordered again.
+    pub(crate) fn link_version(&mut self, txid: Txid) {
+        let new = &self.graph.txs[&txid];
+        let amounts = |known: &Known| match Payload::from_transaction(&known.tx) {
+            Ok(Payload::Transfer { amounts, .. }) => amounts,
+            _ => Vec::new(),
+        };
+        let item = self.graph.rivals(new).find_map(|old| {
+            let (id, role) = self.purpose(old).filter(|(_, role)| *role != Role::Cancel)?;
+            let (made, is_sweep) = (old.made.as_ref()?, self.activities.get(id).ok()?.is_sweep);
+            let mut paid = payments(old, made).zip(&new.tx.output);
+            let is_same = old.spends().all(|from| new.input_of(&from).is_some())
+                && (1..=new.tx.output.len()).contains(&payments(old, made).count())
+                && paid.all(|(was, is)| {
+                    was == is || is_sweep && was.script_pubkey == is.script_pubkey
+                })
+                && amounts(old) == amounts(new);
+            is_same.then_some((id, role))
+        });
+        if let Some((id, role)) = item {
+            self.record(Record::Linked { id, txid, role });
+            if role == Role::Split {
+                self.record(Record::Listed { id, outpoint: OutPoint::new(txid, 0), offer: None });
+            }
+        }
     }
 
     /// A transaction's inputs and payments, without its change and this wallet's signatures.
@@ -88,9 +120,7 @@ impl Wallet {
             }
             draft.inputs.push((new, prevout.clone()));
         }
-        let kept = &known.tx.output[..known.tx.output.len().saturating_sub(made.change.into())];
-        draft.outputs =
-            kept.iter().filter(|output| !output.script_pubkey.is_op_return()).cloned().collect();
+        draft.outputs = payments(known, made).cloned().collect();
         match Payload::from_transaction(&known.tx) {
             Ok(Payload::Transfer { amounts, .. }) => draft.amounts = amounts,
             payload => draft.recovery = payload.ok(),
@@ -128,15 +158,15 @@ impl Wallet {
         Ok(Plan { warnings, ..Plan::new(Kind::Send, None, funded, 0, 0) })
     }
 
-    /// The open transactions that spend one of a draft's inputs.
-    fn conflicts_with<'a>(&'a self, draft: &'a Draft) -> impl Iterator<Item = &'a Known> {
-        let spenders = draft.spends().flat_map(|from| self.graph.spenders(&from));
-        spenders.filter(|(txid, _)| self.graph.open.contains(txid)).map(|(_, known)| known)
+    /// The open transactions that spend one of `inputs`.
+    fn conflicts_with(&self, inputs: impl Iterator<Item = OutPoint>) -> impl Iterator<Item = Txid> {
+        let spenders = inputs.flat_map(|from| self.graph.spenders(&from)).map(|(txid, _)| txid);
+        spenders.filter(|txid| self.graph.open.contains(txid))
     }
 
     /// Those, and their descendants.
-    pub(crate) fn evicted_by(&self, draft: &Draft) -> Vec<Txid> {
-        progeny(&self.graph, self.conflicts_with(draft).map(|it| txid_of(&self.graph, it)))
+    pub(crate) fn evicted_by(&self, inputs: impl Iterator<Item = OutPoint>) -> Vec<Txid> {
+        progeny(&self.graph, self.conflicts_with(inputs))
     }
 
     /// A fee with which full nodes take a draft in place of those of the wallet's transactions that
@@ -148,14 +178,14 @@ impl Wallet {
         rate: Option<u64>,
         may_hold: impl Fn(&Known) -> bool,
     ) -> Result<Fee, Error> {
-        let is_held = |it: &&Known| {
+        let is_held = |txid: &Txid| {
+            let it = &self.graph.txs[txid];
             let is_evicted = |txid: &Txid| self.is_outranked(&self.graph.txs[txid]);
             let ancestors = ancestry(&self.graph, it.spends().map(|from| from.txid));
             whole_fee(it).is_some() && may_hold(it) && !ancestors.iter().any(is_evicted)
         };
         let (mut mined_at, mut replaced) = (None, None::<Replaced>);
-        for known in self.conflicts_with(draft).filter(is_held) {
-            let txid = txid_of(&self.graph, known);
+        for txid in self.conflicts_with(draft.spends()).filter(is_held) {
             let own_rate = self.rate_of(&[txid]);
             // What it paid to make up for its ancestors is no part of the rate at which it is mined.
             mined_at =
@@ -193,4 +223,10 @@ impl Wallet {
         let known = || txids.iter().map(|txid| &self.graph.txs[txid]);
         (known().filter_map(whole_fee).sum(), known().map(|it| it.tx.vsize() as u64).sum())
     }
+}
+
+/// The outputs of one of the wallet's transactions, without its payload and its base-coin change.
+fn payments<'a>(known: &'a Known, made: &Made) -> impl Iterator<Item = &'a TxOut> + use<'a> {
+    let kept = &known.tx.output[..known.tx.output.len().saturating_sub(made.change.into())];
+    kept.iter().filter(|output| !output.script_pubkey.is_op_return())
 }

@@ -108,6 +108,10 @@ impl Wallet {
         id: u64,
     ) -> Result<(), Error> {
         self.ready_to_sign(ledger)?;
+        if self.check_unlocked().is_err() && self.fall_back(id) {
+            self.restate();
+            return Ok(());
+        }
         let activity = self.activities.get(id)?;
         let plan = match self.version(activity, Role::Deal) {
             Some((swap, _)) if activity.negotiation.is_some() => {

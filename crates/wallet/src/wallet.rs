@@ -252,6 +252,9 @@ impl Wallet {
                 self.graph.keep_coin_proof(block, outpoint, proof)
             }
             Record::Judged { txid, refusal } => self.outbox.load(txid, refusal),
+            Record::SignedAhead { id, fallback } => {
+                self.activities.edit(id)?.fallbacks.push(*fallback)
+            }
             Record::Swept { id } => self.activities.edit(id)?.is_sweep = true,
             Record::Stocked { id, is_live } => self.activities.edit(id)?.is_live = Some(is_live),
             Record::Keyed { key, request, id } => self.requests.insert(key, request, id),

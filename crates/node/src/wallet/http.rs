@@ -29,6 +29,7 @@ impl From<Error> for ApiError {
             OfferUnknown
             | InsufficientTokens { .. }
             | InsufficientCoin { .. }
+            | NoCoinToBump { .. }
             | TooManyInputs
             | Unsafe(_)
             | BadFile(_) => StatusCode::UNPROCESSABLE_ENTITY,

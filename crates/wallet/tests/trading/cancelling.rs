@@ -362,3 +362,92 @@ fn a_mining_reward_ends_with_its_block() {
     miner.sync(&mut world);
     assert_eq!(miner.state(reward.id), State::Conflicted);
 }
+
+/// Makes the cancellations that a node would.
+fn tend(world: &mut World, trader: &mut Trader) {
+    trader.sync(world);
+    for id in trader.wallet.lost_cancellations() {
+        let _ = trader.wallet.cancel_unattended(&world.shown(), 0, id);
+    }
+    wait(world, trader, 1);
+}
+
+#[test]
+fn a_locked_wallet_ends_an_offer_whose_cancellation_was_paid_from_a_purchase_that_loses() {
+    for is_undone_by_fork in [false, true] {
+        let (mut world, _, mut other) = market();
+        let mut seller = Trader::lockable(&mut world, 3);
+        let (id, _) = seller.list(&mut world, 400, 50_000);
+        other.sync(&mut world);
+        let (offered, offer) = other.list(&mut world, 100, 9_000);
+        seller.sync(&mut world);
+        let rival = other.cancellation(&world, offered);
+        seller.place(&mut world, Action::Take(offer));
+        wait(&mut world, &mut seller, is_undone_by_fork.into());
+        seller.place(&mut world, Action::Cancel(id));
+        seller.restart(&world);
+        world.reorganise(is_undone_by_fork.into(), vec![rival]);
+        tend(&mut world, &mut seller);
+        assert_eq!((seller.wallet.info().locked, seller.state(id)), (true, State::Cancelled));
+        assert_all_free(&mut world, &mut seller);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug K4")]
+fn a_locked_wallet_ends_an_offer_though_a_fork_has_taken_all_the_coin_that_it_had() {
+    let (mut world, _, other) = market();
+    let mut seller = Trader::lockable(&mut world, 3);
+    let (id, _) = seller.list(&mut world, 400, 50_000);
+    seller.place(&mut world, Action::Send { to: stranger(1).0, amount: None });
+    wait(&mut world, &mut seller, 1);
+    let script = seller.wallet.receive(true).coin_script;
+    let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 50_000);
+    wait(&mut world, &mut seller, 1);
+    seller.place(&mut world, Action::Cancel(id));
+    seller.wallet.lock();
+    fork(&mut world, &mut seller, 1, vec![rival]);
+    deposit(&mut world, &mut seller, COIN);
+    tend(&mut world, &mut seller);
+    assert_eq!(seller.state(id), State::Cancelled, "open bug K4");
+}
+
+#[test]
+fn an_order_that_another_copy_has_sped_up_is_the_same_item_after_a_restore() {
+    let (to, all) = (stranger(1).0, Action::Send { to: stranger(1).0, amount: None });
+    for kind in 0..5 {
+        let (mut world, mut payer, mut other) = market();
+        let (_, offer) = other.list(&mut world, 100, 9_000);
+        payer.sync(&mut world);
+        let tokens = send(&other.wallet.receive(false).token_address, 5);
+        let actions = [send(&to, 9_000), all.clone(), tokens, Action::Take(offer), sell(5, 900)];
+        let id = payer.place(&mut world, actions[kind].clone()).id;
+        let mut copy = payer.backed_up(&world);
+        payer.place(&mut world, Action::Bump(id));
+        wait(&mut world, &mut payer, 1);
+        let before = copy.wallet.last_event();
+        assert_eq!(copy.audit(&mut world), payer.audit(&mut world));
+        let facts =
+            |it: &Trader| Vec::from_iter(it.items().iter().map(|it| (it.id, it.state, it.txid)));
+        assert_eq!(facts(&copy), facts(&payer));
+        let events = format!("{:?}", copy.wallet.events(before));
+        assert!(!events.contains("Conflicted"), "{events}");
+    }
+}
+
+#[test]
+fn a_payment_spends_last_what_only_a_refusal_has_freed() {
+    let (mut world, mut maker, mut taker) = market();
+    deposit(&mut world, &mut taker, 2 * COIN);
+    maker.sync(&mut world);
+    let ((quote, ask), shown) = (quoted(&world, &mut maker), world.shown());
+    let share = maker.wallet.share(&shown, 0, (quote, ask.tokens), &Default::default()).unwrap();
+    let (id, psbt) = taker.wallet.propose(&shown, 0, ask.mirrored(), &share, None).unwrap();
+    let swap = maker.wallet.accept(&shown, 0, &share, psbt).unwrap();
+    taker.wallet.complete(id, swap.clone()).unwrap();
+    taker.flush(&mut world);
+    taker.wallet.submitted(swap.compute_txid(), Some("a lie"));
+    let bill = taker.place(&mut world, send(&stranger(1).0, 1_000)).id;
+    wait(&mut world, &mut taker, 1);
+    assert_eq!([id, bill].map(|id| taker.state(id)), [State::Confirmed; 2]);
+}

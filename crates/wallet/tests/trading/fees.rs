@@ -1,12 +1,14 @@
 //! Fees against the full node's rules.
 
+use bitcoin::ScriptBuf;
 use kestrel_wallet::api::{Holding, State, Units};
 use kestrel_wallet::{Action, Error, Order};
 
 use crate::cancelling::{assert_all_free, stranger};
+use crate::cheat::{Cheat, build, output, prevout};
 use crate::orders::{agree, preview};
 use crate::replacing::{at, rate_of};
-use crate::trader::{COIN, Trader, market, send};
+use crate::trader::{COIN, Trader, market, sell, send};
 use crate::world::World;
 
 fn deposits(world: &mut World, trader: &mut Trader, count: u32, value: u64) {
@@ -74,4 +76,57 @@ fn tiny_deposits_do_not_make_a_payment_dearer() {
     deposits(&mut world, &mut payer, 100, 3_300);
     let [first, second] = [1, 2].map(|to| payer.place(&mut world, send(&stranger(to).0, 200_000)));
     assert_eq!(second.fee, first.fee);
+}
+
+#[test]
+fn a_preview_tells_what_an_item_will_have_cost_in_all() {
+    let (mut world, mut seller, _) = market();
+    let id = seller.place(&mut world, sell(5, 900)).id;
+    for action in [Action::Bump(id), Action::Cancel(id), Action::Bump(id)] {
+        let (shown, item) = agree(&mut seller, &mut world, action);
+        assert_eq!(shown.total_fee, item.fee);
+    }
+}
+
+/// Has other software spend two token outputs as plain coin, the larger in a transaction of 100 KB.
+fn with_a_huge_detachment() -> (World, Trader) {
+    let (mut world, mut owner, _) = market();
+    world.pay(&owner.wallet.receive(true).token_script, 546, 7);
+    world.mine(1);
+    let keys = Cheat::new(&owner);
+    for padding in [2_400, 0] {
+        let held = world.shown().at.ledger.entries.clone().into_iter();
+        let mut held = held.filter(|(at, it)| {
+            owner.scripts().contains(it.owner.script()) && world.base.utxo(at, false).is_some()
+        });
+        let (tokens, _) = held.find(|(_, it)| (it.amount.0 == 7) == (padding == 0)).unwrap();
+        let coin = keys.coin(&world);
+        let kept = prevout(&world, coin);
+        let mut outputs = vec![output(kept.value.to_sat() - 5_000, &kept.script_pubkey)];
+        outputs.extend(vec![output(0, &ScriptBuf::from_bytes(vec![0x51; 34])); padding]);
+        let spender = keys.sign(&world, build(&[tokens, coin], outputs));
+        world.sent.push(spender.clone());
+        world.mine_only(vec![spender]);
+    }
+    world.mine(100);
+    owner.sync(&mut world);
+    (world, owner)
+}
+
+#[test]
+fn no_recovery_is_signed_that_is_too_large_to_relay_and_it_holds_up_no_other() {
+    let (mut world, mut owner) = with_a_huge_detachment();
+    owner.place(&mut world, Action::Reattach);
+    let refusal = owner.order(&mut world, Action::Reattach).unwrap_err();
+    assert!(refusal.to_string().contains("full nodes do not relay"), "{refusal}");
+}
+
+#[test]
+#[should_panic(expected = "open bug N14")]
+fn tokens_that_a_huge_transaction_has_detached_can_be_recovered() {
+    let (mut world, mut owner) = with_a_huge_detachment();
+    (0..2).for_each(|_| _ = owner.order(&mut world, Action::Reattach));
+    world.mine(1);
+    owner.sync(&mut world);
+    assert_eq!(owner.balance(&world).tokens.detached, Units(0), "open bug N14");
 }

@@ -15,7 +15,7 @@ use proptest::prelude::*;
 use crate::cancelling::{assert_all_free, shaky_deposit, stranger};
 use crate::cheat::Cheat;
 use crate::orders::preview;
-use crate::trader::{COIN, Trader, market, sell, send};
+use crate::trader::{COIN, Trader, sell, send};
 use crate::truth::has_moved;
 use crate::world::World;
 
@@ -36,8 +36,8 @@ enum Move {
     FeeFloor,
     ForgetMempool,
     Restart,
-    /// Makes the cancellations that a node would, if the wallet is unlocked.
-    Tend,
+    /// Until the next order. The wallet is otherwise locked between orders, as commands leave it.
+    Unlock,
 }
 
 fn moves() -> impl Strategy<Value = Vec<(Move, u64)>> {
@@ -45,7 +45,7 @@ fn moves() -> impl Strategy<Value = Vec<(Move, u64)>> {
     let orders =
         prop::sample::select(vec![Pay, Pay, PayNearlyAll, Sell, Bump, Bump, Cancel, Cancel]);
     let events =
-        vec![Deposit, Mine, MineAny, MineAny, Reorganise, FeeFloor, ForgetMempool, Restart, Tend];
+        vec![Deposit, Mine, MineAny, MineAny, Reorganise, FeeFloor, ForgetMempool, Restart, Unlock];
     prop::collection::vec((prop_oneof![orders, prop::sample::select(events)], 1..300u64), 5..40)
 }
 
@@ -77,7 +77,9 @@ impl Desk {
         let order = Order { fee_rate, ..action.clone().into() };
         let agreed = preview(&mut self.me, &self.world, order.clone())?.agreed;
         let stops = agreed.stops.clone();
+        self.me.unlock();
         let id = self.me.order(&mut self.world, Order { agreed, ..order }).unwrap().id;
+        self.me.wallet.lock();
         if let Action::Cancel(_) = action {
             self.unwanted.extend(stops.into_iter().chain([id]));
         }
@@ -147,8 +149,8 @@ impl Desk {
             Move::FeeFloor => self.world.fee_floor = [0, 5, 20][size as usize % 3],
             Move::ForgetMempool => self.world.base.forget_pending(),
             Move::Restart => self.me.restart(&self.world),
-            Move::Tend if self.may_fork => self.tend(),
-            Move::Reorganise | Move::Tend => {}
+            Move::Unlock if self.may_fork => self.me.unlock(),
+            Move::Reorganise | Move::Unlock => {}
         }
         Ok(())
     }
@@ -157,6 +159,7 @@ impl Desk {
         crate::cheat::prevout(&self.world, self.payer.coin(&self.world)).script_pubkey
     }
 
+    /// Makes the cancellations that a node would.
     fn tend(&mut self) {
         for id in self.me.wallet.lost_cancellations() {
             let result = self.me.wallet.cancel_unattended(&self.world.shown(), 0, id);
@@ -179,6 +182,7 @@ impl Desk {
         assert!(!matches!(outcome, Err(Error::Unsafe(_))), "{outcome:?}");
         let mut waiting = self.in_mempool();
         self.me.sync(&mut self.world);
+        self.tend();
         self.me.audit(&mut self.world);
         waiting.retain(|id| !self.ended.contains(id));
         assert!(waiting.is_subset(&self.in_mempool()), "sending again evicted one of {waiting:?}");
@@ -204,10 +208,11 @@ impl Desk {
     }
 }
 
-/// Unless it `may_fork`, the wallet is as good as locked between orders.
+/// Unless it `may_fork`, the wallet is never unlocked between orders either.
 fn pay(moves: &[(Move, u64)], may_fork: bool) {
     static PAYER: OnceLock<Cheat> = OnceLock::new();
-    let (mut world, mut me, other) = market();
+    let mut world = World::new();
+    let (mut me, other) = (Trader::lockable(&mut world, 1), Trader::funded(&mut world, 2));
     world.mine(10);
     me.sync(&mut world);
     let payer = PAYER.get_or_init(|| Cheat::new(&other));
@@ -220,7 +225,7 @@ fn pay(moves: &[(Move, u64)], may_fork: bool) {
         (0..4).for_each(|_| desk.step(Move::Mine, 0));
         for item in desk.me.items().iter().filter(|it| it.offer.is_some()) {
             // An offer that a cancellation was to stop goes on if that loses.
-            assert!(item.state != State::Cancelling || item.paused.is_some(), "{item:?}");
+            assert!(item.state != State::Cancelling, "{item:?}");
         }
     }
     // The owner finds the coin for some fees, and cancels all that is open.

@@ -181,7 +181,9 @@ fn only_a_sweep_pays_a_higher_fee_out_of_its_amount() {
     let exact = payee.place(&mut world, at(1.0, send(&to, 2 * COIN - shown.fee.0 as u64 - 300)));
     assert_eq!(world.transaction(exact.txid.unwrap()).unwrap().output.len(), 1);
     let refusal = payee.order(&mut world, Action::Bump(exact.id));
-    assert!(matches!(refusal, Err(Error::InsufficientCoin { .. })), "{refusal:?}");
+    let refusal = refusal.unwrap_err();
+    assert_eq!(refusal.code(), "insufficient_coin");
+    assert!(refusal.to_string().contains("cancel item"), "{refusal}");
 }
 
 #[test]

@@ -69,7 +69,26 @@ impl Trader {
     }
 
     pub fn funded(world: &mut World, number: u8) -> Self {
-        let mut trader = Self::new(world, number);
+        Self::new(world, number).with_funds(world)
+    }
+
+    /// The same with a passphrase, so that it can be locked. A restart locks it too.
+    pub fn lockable(world: &mut World, number: u8) -> Self {
+        let origin = Origin::New { height: world.base.tip().height() };
+        let mut trader = Self::with(world, number, origin);
+        let vault = Vault::seal(&trader.seed(), "secret", 8, [number; 24]).unwrap();
+        trader.wallet =
+            Wallet::create(world.network, vault, Signer::new(&trader.seed(), 1), origin);
+        trader.sync(world);
+        trader.with_funds(world)
+    }
+
+    pub fn unlock(&mut self) {
+        self.wallet.unlock(Signer::new(&self.seed(), 1)).unwrap();
+    }
+
+    fn with_funds(self, world: &mut World) -> Self {
+        let mut trader = self;
         let to = trader.wallet.receive(false);
         world.pay(&to.coin_script, COIN, 0);
         world.pay(&to.token_script, CARRIER, TOKENS);
