@@ -202,6 +202,25 @@ impl Handle {
         report.await.ok()
     }
 
+    /// Returns once a provider has signed since this call, or the node is not synced. Call it before
+    /// signing a swap, since heartbeats take up to 45 s to show that every provider is lost. A
+    /// provider follows its own full node, and does not wait.
+    pub async fn hear_provider(&self) {
+        const POLL: Duration = Duration::from_millis(10);
+        let began = self.clock().elapsed();
+        while self.config().provider_key.is_none() && self.view().is_synced() {
+            let _ = self.0.requests.send(Request::Command(Command::HearProvider)).await;
+            tokio::time::sleep(POLL).await;
+            let waited = self.clock().elapsed() - began;
+            let is_new = |it: &ProviderReport| {
+                it.heard_ms_ago.is_some_and(|ago| Duration::from_millis(ago) < waited)
+            };
+            if self.report().await.is_none_or(|it| it.providers.iter().any(is_new)) {
+                return;
+            }
+        }
+    }
+
     /// Calls a service of another node. `None` if that is unreachable, refuses or takes too long.
     pub async fn ask(&self, to: Callee, service: Service, body: Bytes) -> Option<Bytes> {
         let (reply, answer) = oneshot::channel();

@@ -170,6 +170,9 @@ pub enum Command {
     Tell { peer: PeerId, service: Service, body: Bytes },
     /// A service caught this peer misbehaving.
     Expel { peer: PeerId },
+    /// A swap is about to be signed. The node asks for a provider's new statement, and is unsynced if
+    /// none comes within [`ROUND_DEADLINE`](crate::limits::ROUND_DEADLINE).
+    HearProvider,
     /// The provider's full node rejected this block.
     Dissent { block: BlockId },
     /// Answers [`Event::Prove`] with the front of the span's run, which has its proofs. `None` if proving failed.

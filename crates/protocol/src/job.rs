@@ -64,15 +64,18 @@ pub enum Job {
     /// Ledger job: distrusts memory, and goes back to an older snapshot on this branch. The machine
     /// then applies the blocks after it again.
     Revalidate { toward: Chain },
-    /// Ledger job: goes back to the newest state that rests on no run proof.
-    DropProofs,
+    /// Ledger job: goes back to the newest state that rests on no run proof of a block above this height.
+    DropProofs { above: u32 },
 }
 
 impl Job {
     pub fn is_ledger_job(&self) -> bool {
         matches!(
             self,
-            Self::Apply { .. } | Self::Rewind { .. } | Self::Revalidate { .. } | Self::DropProofs
+            Self::Apply { .. }
+                | Self::Rewind { .. }
+                | Self::Revalidate { .. }
+                | Self::DropProofs { .. }
         )
     }
 }

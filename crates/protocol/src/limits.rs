@@ -14,8 +14,8 @@ const fn secs(seconds: u64) -> Duration {
 
 /// A roster holds at most this many providers.
 pub const MAX_PROVIDERS: usize = 64;
-/// The longest message. It fits a whole base block, witnesses included.
-pub const MAX_MESSAGE_BYTES: usize = 4_200_000;
+/// The longest message. It fits a whole base block with its witnesses, and any evidence of a false proof.
+pub const MAX_MESSAGE_BYTES: usize = 4_800_000;
 /// Branches that one statement can dissent from.
 pub const MAX_DISSENTS: usize = 4;
 /// Headers in one `Headers`.
@@ -85,6 +85,12 @@ pub const QUORUM_WAIT: Duration = ms(1_500);
 /// A provider that has not answered a round in this time has no vote until it is heard again.
 /// A node that has lacked the providers' block for as long is unsynced.
 pub const ROUND_DEADLINE: Duration = secs(10);
+/// For the nonces that it gets, a provider asks its full node for the tip this often at once...
+pub(crate) const TIP_CHECK_BURST: u32 = 16;
+/// ...and once more in each of these.
+pub(crate) const TIP_CHECK_INTERVAL: Duration = ms(20);
+/// What all callers together may send while their nonces wait for that.
+pub(crate) const HELD_MESSAGE_BYTES: usize = 8_000_000;
 /// How far a statement may run ahead of its provider's anchored clock.
 pub(crate) const CLOCK_SLACK: Duration = secs(5);
 /// With no new block for this many intervals, the providers may all be frozen.
@@ -142,8 +148,6 @@ pub const DISSENT_AFTER: Duration = secs(10);
 
 /// Hashes in one `PastHashes`. Two such answers find a block among 65,000, and three among 16 million.
 pub const PAST_HASHES: u32 = 256;
-/// The longest evidence of a false proof that fits a message.
-pub const MAX_EVIDENCE_BYTES: usize = MAX_MESSAGE_BYTES - 8;
 /// The least time between two requests for the evidence of a false proof.
 pub const EVIDENCE_GAP: Duration = secs(1);
 
@@ -165,6 +169,9 @@ pub(crate) const UNSIGNED_BRANCHES: usize = 8;
 pub(crate) const WANTED_PER_PEER: usize = 4;
 /// A header that has not come in this time is not coming.
 pub(crate) const HEADERS_TIMEOUT: Duration = secs(5);
+/// The same for a provider's full node. The reply takes three calls, and one that took longer than
+/// `SOURCE_SILENCE` would close the link anyway.
+pub(crate) const SOURCE_HEADERS_TIMEOUT: Duration = SOURCE_SILENCE.saturating_mul(4);
 /// After this much silence, the same thing is asked of another peer.
 pub(crate) const HEDGE_AFTER: Duration = ms(400);
 /// Ledger jobs queued at once. With `SHOWN_DEPTH` it stays within the views that a store keeps.

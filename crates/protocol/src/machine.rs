@@ -24,6 +24,7 @@ use crate::net::false_proofs::Witnesses;
 use crate::net::feeds::Feeds;
 use crate::net::gossip::Gossip;
 use crate::net::introducer::Introducer;
+use crate::net::nonces::HeldNonces;
 use crate::net::peers::Peers;
 use crate::net::proving::Turns;
 use crate::net::reach::Reachability;
@@ -62,6 +63,7 @@ const PARTS: &[Part] = &[
     ),
     (|it| it.alarms.replay.at(), |it| it.step(|at| &mut at.replay, Machine::advance_ledger)),
     (|it| it.headers.deadline(), |it| it.follow(HeaderSync::run)),
+    (|it| it.nonces.deadline(), Machine::answer_nonces),
     (|it| it.gossip.deadline(), |it| it.gossip.run(&mut it.out, &it.peers)),
     // A provider hears each of the others at first hand.
     (|it| it.signer.as_ref().map_or(it.feeds.deadline(), |_| Duration::MAX), Machine::choose_feeds),
@@ -97,6 +99,7 @@ pub struct Machine {
     /// The last status that was put out.
     pub(crate) published: Option<Status>,
     pub(crate) signer: Option<Box<Signer>>,
+    pub(crate) nonces: HeldNonces,
 
     pub(crate) peers: Peers,
     /// `None` on a leaf.
@@ -148,13 +151,14 @@ impl Machine {
             headers: HeaderSync::default(),
             target: tip.clone(),
             progress: ProgressMeter::default(),
-            check: CrossCheck::new(now, &rules, records, resume),
+            check: CrossCheck::new(now, &rules, records, resume, takes_proofs),
             published: None,
             replay: Replay::new(tip, held_from),
             signer: match role {
                 Role::Provider { id, key } => Some(Box::new(Signer::new(id, key, &out))),
                 Role::Leaf | Role::Listener { .. } => None,
             },
+            nonces: HeldNonces::default(),
             peers: Peers::default(),
             host,
             max_inbound,
@@ -250,7 +254,7 @@ impl Machine {
         }
     }
 
-    fn on_message(&mut self, id: PeerId, message: Message) {
+    pub(crate) fn on_message(&mut self, id: PeerId, message: Message) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         // Each statement may cost a signature check.
         let cost = match &message {
@@ -361,6 +365,7 @@ impl Machine {
             Message::Expect(caller) => self.on_expect(id, caller),
             Message::Expecting(has_punched) => self.on_expecting(id, has_punched),
             Message::Ping { padding } => self.on_ping(id, padding.len()),
+            Message::Pong { .. } if from_source => self.nonces.on_pong(),
             Message::Pong { arrived_us } => self.on_pong(id, arrived_us),
             Message::HoldsRuns(runs) => self.on_holds_runs(id, runs),
             Message::GetRun { run, parts, waited_ms } => {
@@ -437,6 +442,7 @@ impl Machine {
                 self.signer.iter_mut().for_each(|signer| signer.annex.set(block, annex));
                 self.alarms.review.ring();
             }
+            Command::HearProvider => self.check.want_contact(self.out.now),
             Command::Dissent { block } => {
                 self.signer.iter_mut().for_each(|signer| signer.on_rejected(block));
                 self.alarms.review.ring();

@@ -154,6 +154,18 @@ impl Signer {
         cx.alarm.reached(cx.out.now, at + SOURCE_SILENCE).then_some(source)
     }
 
+    /// The link to the full node, once that has named its tip.
+    pub fn live_source(&self) -> Option<PeerId> {
+        self.source.filter(|_| self.source_heard_at.is_some())
+    }
+
+    /// Whether the full node has just named a tip whose header is still on its way. Until that comes,
+    /// the provider cannot tell how far its last word is from the truth.
+    pub fn awaits_header(&mut self, cx: &mut Context) -> bool {
+        let announced = cx.source.and_then(|it| it.announced);
+        announced.is_some_and(|tip| tip != cx.target.id()) && self.admit_at > Some(cx.out.now)
+    }
+
     /// Signs if there is news or a heartbeat is due, and gives a provider's reason.
     pub fn review(&mut self, cx: &mut Context) -> Reason {
         let Some(announced) = cx.source.and_then(|it| it.announced) else {

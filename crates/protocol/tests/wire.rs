@@ -83,6 +83,11 @@ fn a_hello_of_the_last_release_is_read_far_enough_to_refuse_it() {
 }
 
 #[test]
+fn the_longest_evidence_of_a_false_proof_fits_a_message() {
+    encoded(&Message::FalseProof(vec![0; kestrel_chain::MAX_FALSE_PROOF_BYTES].into()));
+}
+
+#[test]
 fn long_and_padded_messages_are_refused() {
     let long = vec![0; MAX_MESSAGE_BYTES + 1];
     assert_eq!(Message::decode(&long), Err(DecodeError::TooLong(long.len())));

@@ -184,12 +184,18 @@ impl BaseNode {
     /// The tip, as soon as it is above `height`, or after `patience`. Unlike `waitfornewblock`, this can't miss
     /// a block that comes between two calls.
     pub fn tip_after(&self, height: u32, patience: Duration) -> Result<BlockId, RpcError> {
+        self.wait_above(height, patience)?;
+        Ok(self.chain_info()?.tip())
+    }
+
+    /// The wait of [`BaseNode::tip_after`] alone.
+    pub fn wait_above(&self, height: u32, patience: Duration) -> Result<(), RpcError> {
         // The reply is not used: older releases give a null tip until they have connected a block.
         self.rpc.call::<Value>(
             "waitforblockheight",
             json!([u64::from(height) + 1, patience.as_millis() as u64]),
         )?;
-        Ok(self.chain_info()?.tip())
+        Ok(())
     }
 
     /// The main chain's block at each height.

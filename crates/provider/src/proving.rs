@@ -46,7 +46,10 @@ pub fn attach(setup: &mut Setup) {
                 if let Some(span) = span {
                     let front = prove(&handle, &prover, span).await;
                     match &front {
-                        Ok(_) => tracing::info!(%span, "proved a run"),
+                        Ok(front) if Run::has_proofs(front) => {
+                            tracing::info!(%span, "proved a run")
+                        }
+                        Ok(_) => tracing::info!(%span, "a run is shorter without a proof"),
                         Err(error) => tracing::warn!(%span, %error, "cannot prove a run"),
                     }
                     handle.proven(span, front.ok()).await;

@@ -9,8 +9,10 @@ use kestrel_chain::{BlockId, Bundle};
 use kestrel_node::{Handle, Setup, SourceLink, blocking, finished};
 use kestrel_protocol::Message;
 use kestrel_protocol::limits::{MAX_HEADERS, SOURCE_POLL};
+use tokio::sync::Notify;
 use tokio::sync::mpsc::Sender;
 use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::{Instant, sleep_until};
 
 use crate::limits::PARALLEL_FETCHES;
 use crate::{BaseNode, RpcError, Unready};
@@ -57,41 +59,78 @@ async fn follow(
     let (node, network) = (base.clone(), handle.config().network.clone());
     let tip = blocking(move || node.ready(&network)).await?.tip();
     log.up(tip);
-    let announcer = link.outgoing.clone();
+    let (announcer, pinged) = (link.outgoing.clone(), Notify::new());
     tokio::select! {
-        ended = announce(base, tip, announcer) => Ok(ended?),
-        ended = serve(base, handle.network().mark, link) => Ok(ended?),
+        ended = announce(base, tip, announcer, &pinged) => Ok(ended?),
+        ended = serve(base, handle.network().mark, link, &pinged) => Ok(ended?),
     }
 }
 
 /// Names the tip after every long poll, new or not, which tells the machine that the full node works.
+/// It also reads the tip for each of the machine's pings. All reads are in this one loop, so that an
+/// older tip never follows a newer.
 async fn announce(
     base: &BaseNode,
     mut tip: BlockId,
     machine: Sender<Message>,
+    pinged: &Notify,
 ) -> Result<(), RpcError> {
-    loop {
+    let long_poll = |height| {
         let node = base.clone();
-        let headers = blocking(move || node.headers([tip.hash])).await?;
-        let announced = tip;
-        while tip == announced {
-            if machine.send(Message::Tip { tip, headers: headers.clone() }).await.is_err() {
+        spawn_blocking(move || node.wait_above(height, SOURCE_POLL))
+    };
+    let (mut poll, mut headers) = (long_poll(tip.height), Vec::new());
+    let (mut read_at, mut pong) = (Instant::now(), None);
+    loop {
+        if headers.is_empty() {
+            let node = base.clone();
+            headers = blocking(move || node.headers([tip.hash])).await?;
+        }
+        for message in
+            [Message::Tip { tip, headers: headers.clone() }].into_iter().chain(pong.take())
+        {
+            if machine.send(message).await.is_err() {
                 return Ok(());
             }
-            let node = base.clone();
-            tip = blocking(move || node.tip_after(announced.height, SOURCE_POLL)).await?;
+        }
+        let has_polled = tokio::select! {
+            ended = &mut poll => finished(ended).await.map(|()| true)?,
+            () = pinged.notified() => {
+                pong = Some(Message::Pong { arrived_us: 0 });
+                false
+            }
+            // A slow full node must not seem dead for the time of two calls in a row.
+            () = sleep_until(read_at + 2 * SOURCE_POLL) => false,
+        };
+        let node = base.clone();
+        read_at = Instant::now();
+        let before = std::mem::replace(&mut tip, blocking(move || node.chain_info()).await?.tip());
+        if tip != before {
+            headers.clear();
+        }
+        if has_polled {
+            poll = long_poll(tip.height);
         }
     }
 }
 
 /// Works on a few requests at once, and answers in order.
-async fn serve(base: &BaseNode, mark: u8, mut link: SourceLink) -> Result<(), RpcError> {
+async fn serve(
+    base: &BaseNode,
+    mark: u8,
+    mut link: SourceLink,
+    pinged: &Notify,
+) -> Result<(), RpcError> {
     let mut working: VecDeque<JoinHandle<Result<Option<Message>, RpcError>>> = VecDeque::new();
     let warning = Arc::new(Once::new());
     loop {
         tokio::select! {
             request = link.incoming.recv(), if working.len() < PARALLEL_FETCHES => {
                 let (Some(request), node) = (request, base.clone()) else { return Ok(()) };
+                if matches!(request, Message::Ping { .. }) {
+                    pinged.notify_one();
+                    continue;
+                }
                 let warning = warning.clone();
                 working.push_back(spawn_blocking(move || answer(&node, mark, request, &warning)));
             }

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use kestrel_chain::{BlockId, Bundle, FalseProof, Run, Span};
-use kestrel_protocol::limits::MAX_EVIDENCE_BYTES;
 use kestrel_protocol::{Finding, Heights, PastBlock};
 
 use crate::{Reader, Runs};
@@ -49,7 +48,6 @@ impl Reader {
     /// Records on disk that a proof was false, and returns what peers can be shown of that.
     pub(crate) fn end_proofs(&self, evidence: Option<FalseProof>) -> Bytes {
         let wire = evidence.map(|evidence| evidence.wire());
-        let wire = wire.filter(|wire| wire.len() <= MAX_EVIDENCE_BYTES);
         let wire = wire.or_else(|| self.notes.evidence(Run::VERSION)).unwrap_or_default();
         tracing::error!("a run proof was false, so this node takes no more proofs of its version");
         self.notes.end_version(Run::VERSION, &wire);

@@ -111,7 +111,10 @@ impl Reader {
             Job::ListRuns => {
                 Done::Runs(pieces.runs.as_ref().map(Runs::inventory).unwrap_or_default())
             }
-            Job::Apply { .. } | Job::Rewind { .. } | Job::Revalidate { .. } | Job::DropProofs => {
+            Job::Apply { .. }
+            | Job::Rewind { .. }
+            | Job::Revalidate { .. }
+            | Job::DropProofs { .. } => {
                 panic!("a ledger job was given to a reader")
             }
         })

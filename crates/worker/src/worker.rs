@@ -86,9 +86,9 @@ impl Worker {
             Job::Apply { block } => self.apply(&block, observer),
             Job::Rewind { toward } => self.go_back(Store::rewind, &toward, observer),
             Job::Revalidate { toward } => self.go_back(Store::revalidate, &toward, observer),
-            Job::DropProofs => {
+            Job::DropProofs { above } => {
                 let stood_at = self.store.chain().clone();
-                self.go_back(|store, _| store.drop_proven(), &stood_at, observer)
+                self.go_back(|store, _| store.drop_proven(above), &stood_at, observer)
             }
             other => return self.reader.run(other),
         };
@@ -247,7 +247,7 @@ impl Worker {
 
     fn go_back(
         &mut self,
-        how: fn(&mut Store, &Chain) -> Result<()>,
+        how: impl FnOnce(&mut Store, &Chain) -> Result<()>,
         toward: &Chain,
         observer: &mut dyn Observer,
     ) -> Done {

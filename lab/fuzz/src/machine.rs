@@ -256,7 +256,7 @@ impl Node {
                 None
             }
             Output::Job(job) => {
-                self.proven.take_if(|_| matches!(job, Job::DropProofs));
+                self.proven.take_if(|_| matches!(job, Job::DropProofs { .. }));
                 let mut done = self.worker.run(job, &mut ());
                 self.proven.take_if(|it| self.worker.store().chain().height() < it.last);
                 match &mut done {

@@ -60,6 +60,9 @@ impl Honest {
                 }));
                 [vec![welcome], if hello.join { self.news(who) } else { Vec::new() }].concat()
             }
+            Message::Ping { .. } if who == Target::Source => {
+                [self.news(who), vec![Message::Pong { arrived_us: 0 }]].concat()
+            }
             Message::GetHeaders { want, locator } => {
                 let chain = &FIXTURE.find(want).unwrap_or(self.tip).chain;
                 let parent = locator

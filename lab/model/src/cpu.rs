@@ -116,7 +116,7 @@ impl Cpu {
                 self.pool_ready = now.max(self.pool_ready) + work * slowdown;
                 return self.pool_ready;
             }
-            Job::Rewind { .. } | Job::Revalidate { .. } | Job::DropProofs => REWIND_NS,
+            Job::Rewind { .. } | Job::Revalidate { .. } | Job::DropProofs { .. } => REWIND_NS,
             _ => 0,
         };
         let thread = match self.checks.iter_mut().min() {

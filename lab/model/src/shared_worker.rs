@@ -251,9 +251,12 @@ impl SharedWorker {
                 return Some(Done::FalseProofChecked { from, evidence: None });
             }
             Job::ConfirmProofs(_) => return None,
-            Job::DropProofs => {
+            Job::DropProofs { above } => {
                 let Saved { tip, proven, .. } = &self.saved;
-                let below = proven.and_then(|it| tip.ancestor(it.first - 1)).unwrap_or(tip).clone();
+                let below = proven
+                    .and_then(|it| tip.ancestor(above.max(it.first - 1)))
+                    .unwrap_or(tip)
+                    .clone();
                 return Some(self.rewind(&below, false, commons));
             }
             Job::CheckRun { run, edition, parts, hold } => {

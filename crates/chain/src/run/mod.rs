@@ -78,6 +78,11 @@ impl Run {
         layout::read_front(&mut reader).map(|_| &wire[..wire.len() - reader.rest().len()])
     }
 
+    /// Whether this [`Run::front`] has any proof. Small blocks are shorter without.
+    pub fn has_proofs(front: &[u8]) -> bool {
+        layout::read_front(&mut Reader::new(front)).is_ok_and(|proofs| !proofs.is_empty())
+    }
+
     /// Checks a peer's bytes against `last`, the hash of the span's last block. A run has its own
     /// headers, so the caller needs no others. The verifier is asked only once all else has passed.
     pub fn verify(

@@ -302,7 +302,7 @@ fn phase(job: &Job) -> &'static str {
         Job::Apply { .. } => "apply",
         Job::Rewind { .. }
         | Job::Revalidate { .. }
-        | Job::DropProofs
+        | Job::DropProofs { .. }
         | Job::Pool { .. }
         | Job::Forget { .. } => "roll_back",
         _ => "serve",

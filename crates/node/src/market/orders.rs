@@ -46,6 +46,9 @@ impl Desk {
         let (Self { market, key }, Options { fee_rate, dry_run, agreed }) = (self, options);
         let (order, purse) = (Order { action, fee_rate, dry_run, key, agreed }, &market.0.purse);
         purse.let_search_catch_up().await;
+        if matches!(order.action, Action::Sell { .. } | Action::Take(_)) && !dry_run {
+            market.0.handle.hear_provider().await;
+        }
         let time = purse.time();
         let outcome = purse.reply(move |wallet, ledger| wallet.place(ledger, time, &order)).await?;
         Ok(Json(market.advised(outcome.0).await))

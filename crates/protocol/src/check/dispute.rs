@@ -37,7 +37,9 @@ pub(super) enum Outcome {
     NoHashes,
     /// Its hashes differ, and do not reach back to a block that the two sides agree on.
     CannotTell,
-    /// The provider named no block that came by a proof, or did not answer in time.
+    /// It did not answer in time.
+    Forfeited,
+    /// The provider named no block that came by a proof.
     Dropped,
     /// The bundle of the block that it named refutes it.
     Convicted,

@@ -8,6 +8,7 @@
 mod age;
 mod audit;
 mod choice;
+mod contact;
 mod dispute;
 mod dissent;
 mod growth;
@@ -32,6 +33,7 @@ use kestrel_ledger::{LedgerHash, Proven};
 
 use self::audit::Audit;
 use self::choice::{Choice, choose};
+use self::contact::Contact;
 pub(crate) use self::dispute::Question;
 pub use self::dissent::ConflictRecord;
 use self::mismatch::Mismatch;
@@ -85,8 +87,10 @@ pub(crate) enum CheckEvent {
     Mismatch(BlockId),
     /// The ledger should be replayed again from a snapshot.
     Revalidate,
-    /// The ledger should go back below its run proofs.
-    DropProofs,
+    /// The ledger should go back below its run proofs of blocks above this height.
+    DropProofs {
+        above: u32,
+    },
     /// The node has shown a ledger that rests on these proofs.
     Confirmed(Proven),
     /// This block can be shown only after the ledger has gone back to it.
@@ -100,6 +104,7 @@ pub(crate) struct CrossCheck {
     pub roster: Roster,
     audit: Audit,
     rounds: Rounds,
+    contact: Contact,
     mismatch: Mismatch,
     proofs: ProofGuard,
     showing: Showing,
@@ -110,7 +115,13 @@ pub(crate) struct CrossCheck {
 
 impl CrossCheck {
     /// The node is taken to be sending every provider a nonce, as it does after each wake too.
-    pub fn new(now: Now, rules: &Rules, records: Records, resume: Resume) -> Self {
+    pub fn new(
+        now: Now,
+        rules: &Rules,
+        records: Records,
+        resume: Resume,
+        takes_proofs: bool,
+    ) -> Self {
         let Resume { tip, ledger, proven, verified, false_proof, .. } = resume;
         let is_confirmed = verified == tip;
         let quiet = Duration::from_secs(rules.params.spacing_s.into()) * QUIET_INTERVALS;
@@ -118,8 +129,9 @@ impl CrossCheck {
         Self {
             audit: Audit::new(tip.id(), ledger),
             rounds: Rounds::starting(now.elapsed, &roster),
+            contact: Contact::default(),
             mismatch: Mismatch::default(),
-            proofs: ProofGuard::new(proven, is_confirmed, false_proof),
+            proofs: ProofGuard::new(proven, is_confirmed, false_proof, takes_proofs),
             showing: Showing::new(verified, quiet),
             met_newer_version: false,
             events: VecDeque::new(),
@@ -204,6 +216,12 @@ impl CrossCheck {
     /// A connection to this provider ended before it had answered the nonce of `asked_at`.
     pub fn on_visit_failed(&mut self, now: Duration, provider: ProviderId, asked_at: Duration) {
         self.rounds.on_visit_failed(now, provider, asked_at);
+        self.alarm.ring();
+    }
+
+    /// The node is about to sign a swap, and must hear some provider first.
+    pub fn want_contact(&mut self, now: Duration) {
+        self.events.extend(self.contact.want(now, &self.roster).iter().map(CheckEvent::Ask));
         self.alarm.ring();
     }
 
@@ -338,6 +356,8 @@ impl CrossCheck {
     pub fn review(&mut self, view: &View) -> Verdict {
         self.begin_review(view);
         let (now, applied) = (view.now.elapsed, &view.replay.tip);
+        let ask = self.contact.review(now, &mut self.alarm, &self.roster);
+        self.events.extend(ask.iter().map(CheckEvent::Ask));
         if self.is_out_of_touch(view) {
             self.rounds.forget_tip();
         }
@@ -407,7 +427,8 @@ impl CrossCheck {
         let ask =
             self.proofs.review(view.now.elapsed, &mut self.alarm, &self.roster, has_caught_up);
         self.events.extend(ask.map(CheckEvent::Ask));
-        self.events.extend(self.proofs.must_go_back().then_some(CheckEvent::DropProofs));
+        self.events
+            .extend(self.proofs.goes_back_to().map(|above| CheckEvent::DropProofs { above }));
         self.proofs.holds_ledger()
     }
 
@@ -415,6 +436,7 @@ impl CrossCheck {
     fn is_out_of_touch(&mut self, view: &View) -> bool {
         let heard = self.roster.iter().filter_map(|(_, watch)| watch.heard).max();
         heard.is_none_or(|heard| self.alarm.reached(view.now.elapsed, heard + view.silence()))
+            || self.contact.is_lost(view.now.elapsed, &mut self.alarm)
     }
 
     /// A block above the target that must be replayed before `wanted` can be shown. A dissent may
@@ -444,6 +466,8 @@ impl CrossCheck {
             let signed_since = watch.latest.iter().filter(|_| watch.news_at > blamed_at);
             signed_since.for_each(|latest| self.audit.compare(latest));
         }
+        let verified = view.replay.tip.fork_point(self.showing.block());
+        self.proofs.set_verified(verified.map_or(0, Chain::height));
         self.audit.comparisons.drain(..).for_each(|comparison| self.proofs.on_compared(comparison));
         for (provider, evidence) in self.proofs.pass_blame(std::mem::take(&mut self.audit.lies)) {
             let blame = self.roster.blame(view.now, provider, evidence);

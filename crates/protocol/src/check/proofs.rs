@@ -2,7 +2,8 @@
 //!
 //! Elsewhere a provider that contradicts the replay is simply wrong. Here it may be the only one that is
 //! right, however many agree with the node. So it gets a [`Dispute`] before it is blamed, and the ledger
-//! is shown only once every provider that is heard has agreed with it or lost.
+//! is shown only once every provider that is heard has agreed with it or lost. If a dispute settles
+//! nothing, the node takes the blocks again without proofs.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,6 +29,8 @@ struct Party {
     agreed_through: u32,
     /// It contradicts the replay, and has no hashes from far enough back to say where that began.
     cannot_tell: bool,
+    /// It let its dispute run out, so nobody knows whether it was right.
+    has_forfeited: bool,
     /// A bundle has refuted it, so it has no more say on the blocks up to this height. That is all
     /// of them, until the node has been away.
     convicted_through: u32,
@@ -49,6 +52,11 @@ impl Party {
         self.objection != self.disputed && self.has_say(proven)
     }
 
+    /// Whether its dispute has ended with neither side shown to be wrong.
+    fn is_unsettled(&self) -> bool {
+        self.cannot_tell || self.has_forfeited
+    }
+
     fn is_contesting(&self, proven: Proven) -> bool {
         self.dispute.is_some() || self.objects(proven)
     }
@@ -68,10 +76,11 @@ impl Party {
         (self.heard_through, self.disputed) = (self.heard_through.max(through), self.objection);
         self.cannot_tell = outcome == Outcome::CannotTell
             || outcome == Outcome::NoHashes && self.objection.is_some();
+        self.has_forfeited = outcome == Outcome::Forfeited;
         match outcome {
             Outcome::Agreed { through } => self.agreed_through = self.agreed_through.max(through),
             Outcome::Convicted => self.convicted_through = u32::MAX,
-            Outcome::NoHashes | Outcome::CannotTell | Outcome::Dropped => {}
+            Outcome::NoHashes | Outcome::CannotTell | Outcome::Forfeited | Outcome::Dropped => {}
         }
     }
 }
@@ -82,9 +91,12 @@ pub(crate) struct ProofGuard {
     parties: BTreeMap<ProviderId, Party>,
     /// Since when only disputes have stood between the proven blocks and their being shown.
     hearing_since: Option<Duration>,
-    /// The node could not defend its proofs, though none is known to be false. It takes no more until
-    /// it restarts, or it might come to the same ledger again and again.
-    is_condemned: bool,
+    /// The ledger may rest on no proof of a block above this height, because the node could not defend
+    /// those, or was told to take none. That lasts until it restarts, or it might come to the same
+    /// ledger again and again.
+    ceiling: Option<u32>,
+    /// The cross-check has passed the ledger up to this height.
+    verified: u32,
     /// Evidence that a proof of this version was false. It is empty if the node cannot show that to others.
     false_proof: Option<Bytes>,
     /// The proofs that the cross-check last passed.
@@ -96,10 +108,12 @@ impl ProofGuard {
         proven: Option<Proven>,
         is_confirmed: bool,
         false_proof: Option<Bytes>,
+        takes_proofs: bool,
     ) -> Self {
-        let (parties, hearing_since, is_condemned) = Default::default();
+        let (parties, hearing_since, verified) = Default::default();
+        let ceiling = (!takes_proofs || false_proof.is_some()).then_some(0);
         let confirmed = proven.filter(|_| is_confirmed);
-        Self { proven, parties, hearing_since, is_condemned, false_proof, confirmed }
+        Self { proven, parties, hearing_since, ceiling, verified, false_proof, confirmed }
     }
 
     pub fn proven(&self) -> Option<Proven> {
@@ -108,7 +122,7 @@ impl ProofGuard {
 
     /// Whether the node takes no more proofs.
     pub fn has_ended(&self) -> bool {
-        self.is_condemned || self.false_proof.is_some()
+        self.ceiling.is_some()
     }
 
     /// What the node can show others of a false proof.
@@ -122,7 +136,16 @@ impl ProofGuard {
     }
 
     pub(super) fn must_go_back(&self) -> bool {
-        self.proven.is_some() && self.has_ended()
+        self.goes_back_to().is_some()
+    }
+
+    /// The height above which the ledger has proven blocks that it must undo.
+    pub(super) fn goes_back_to(&self) -> Option<u32> {
+        self.ceiling.filter(|ceiling| self.proven.is_some_and(|proven| proven.last > *ceiling))
+    }
+
+    pub(super) fn set_verified(&mut self, height: u32) {
+        self.verified = height;
     }
 
     /// The ledger now stands at `height`, and rests on these proofs.
@@ -139,7 +162,7 @@ impl ProofGuard {
         self.adjourn();
         let has_gone_back = before.is_some_and(|before| height <= before.last);
         for party in self.parties.values_mut() {
-            (party.disputed, party.cannot_tell) = (None, false);
+            (party.disputed, party.cannot_tell, party.has_forfeited) = (None, false, false);
             // Blocks that are replayed again may come by other proofs, but a liar stays caught.
             if has_gone_back {
                 *party = Party { convicted_through: party.convicted_through, ..Party::default() };
@@ -192,19 +215,28 @@ impl ProofGuard {
         }
         let is_undecided = self.has_holding_dispute();
         let may_be_right =
-            |party: &Party| party.is_contesting(proven) || party.cannot_tell && is_undecided;
+            |party: &Party| party.is_contesting(proven) || party.is_unsettled() && is_undecided;
         let lost = self.parties.iter_mut().filter(|(_, party)| !may_be_right(party));
         lost.filter_map(|(&id, party)| Some((id, party.suspended_blame.take()?))).collect()
     }
 
-    /// No bundle can decide between the providers that cannot tell and those that agree. If the first
-    /// are as many, the node takes the blocks again without proofs, which costs only time.
+    /// No bundle has decided against a provider whose dispute is unsettled, and it may be the only
+    /// honest one. So one is enough to have the blocks that the node has yet to show taken again
+    /// without proofs. Those that it has shown may go back years, and one liar must not make every
+    /// node fetch them again. That takes as many providers as agree with the node.
     fn weigh_objections(&mut self, proven: Proven) {
+        if self.has_holding_dispute() {
+            return;
+        }
         let count =
             |test: &dyn Fn(&Party) -> bool| self.parties.values().filter(|it| test(it)).count();
         let (against, backing) =
             (count(&|it| it.cannot_tell), count(&|it| it.agreed_through >= proven.last));
-        self.is_condemned |= against >= backing.max(1) && !self.has_holding_dispute();
+        if against >= backing.max(1) {
+            self.ceiling = Some(0);
+        } else if proven.last > self.verified && count(&Party::is_unsettled) > 0 {
+            self.ceiling.get_or_insert(self.verified);
+        }
     }
 
     fn has_holding_dispute(&self) -> bool {
@@ -230,14 +262,14 @@ impl ProofGuard {
         for (provider, watch) in roster.iter() {
             let party = self.parties.entry(provider).or_default();
             let is_due = party.objects(proven) || party.owes_word(now, watch, proven);
-            if is_due && party.dispute.is_none() && watch.blamed.is_none() {
+            if is_due && party.dispute.is_none() {
                 let holds_ledger = is_timely && party.heard_through < proven.last;
                 party.dispute = Some(Dispute::open(now, provider, heights, holds_ledger));
             }
             match party.dispute.as_mut().map(|dispute| dispute.wait(now, alarm, last_signed)) {
                 Some(Wait::Open { needs_sign_of_life }) => needs_nonce |= needs_sign_of_life,
                 Some(Wait::Forfeited) => {
-                    party.end_dispute(Outcome::Dropped);
+                    party.end_dispute(Outcome::Forfeited);
                     alarm.ring();
                 }
                 None => {}
@@ -280,8 +312,9 @@ impl ProofGuard {
                 continue;
             };
             // A node that cannot read what it replayed cannot defend it.
-            self.is_condemned |= !is_whole;
-            if is_whole && let Some(outcome) = dispute.compare(own) {
+            if !is_whole {
+                self.ceiling = Some(0);
+            } else if let Some(outcome) = dispute.compare(own) {
                 party.end_dispute(outcome);
             }
         }
@@ -303,12 +336,15 @@ impl ProofGuard {
 
     /// The node cannot read what it replayed at a disputed block.
     pub(super) fn condemn(&mut self) {
-        self.is_condemned |= self.proven.is_some();
+        if self.proven.is_some() {
+            self.ceiling = Some(0);
+        }
     }
 
     /// Ends this version of the proofs, and with it every dispute.
     pub(super) fn on_false_proof(&mut self, evidence: Bytes) {
         self.parties.clear();
+        self.ceiling = Some(0);
         if self.evidence().is_none() {
             self.false_proof = Some(evidence);
         }

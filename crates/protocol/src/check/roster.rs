@@ -163,9 +163,6 @@ impl Roster {
                 watch.tip = Some(tip.clone());
                 (watch.unresolved_since, watch.failed_to_prove) = (None, false);
                 resolved.push(provider);
-            } else if latest.claim.block.height <= tree.heaviest().root_height() {
-                // Too old to look up, and too old to matter.
-                watch.failed_to_prove = true;
             }
         }
         resolved

@@ -347,6 +347,7 @@ impl Machine {
             self.alarms.disputes.ring();
         }
         self.witnesses.forget(id);
+        self.nonces.forget(id);
         self.serve(|it, cx| it.on_closed(cx, id, &peer));
     }
 }

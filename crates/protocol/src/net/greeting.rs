@@ -50,7 +50,12 @@ impl Machine {
 
     pub(crate) fn on_greeting(&mut self, id: PeerId, message: Message) {
         match (message, self.peers[&id].dialled) {
-            (Message::Hello(hello), None) => self.on_hello(id, &hello),
+            (message, _) if self.nonces.is_holding(id) => {
+                if !self.nonces.queue(id, message) {
+                    self.close(id);
+                }
+            }
+            (Message::Hello(hello), None) => self.on_hello(id, hello),
             (Message::Welcome(welcome), Some(_)) => self.on_welcome(id, *welcome),
             (Message::WrongVersion { speaks }, Some(Target::Provider(_))) => {
                 if speaks > VERSION {
@@ -62,7 +67,7 @@ impl Machine {
         }
     }
 
-    fn on_hello(&mut self, id: PeerId, hello: &Hello) {
+    fn on_hello(&mut self, id: PeerId, hello: Box<Hello>) {
         if hello.version != VERSION {
             self.out.send(id, Message::WrongVersion { speaks: VERSION });
             return self.close(id);
@@ -70,6 +75,13 @@ impl Machine {
         if hello.network != self.rules.network {
             return self.close(id);
         }
+        match hello.nonce.is_some() && self.signer.is_some() {
+            true => self.nonces.hold(id, hello),
+            false => self.welcome(id, &hello),
+        }
+    }
+
+    pub(super) fn welcome(&mut self, id: PeerId, hello: &Hello) {
         let peer = &self.peers[&id];
         let Some(seen) = peer.remote() else { return };
         if !peer.is_quic() {

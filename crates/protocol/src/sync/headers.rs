@@ -11,7 +11,7 @@ use super::tree::{Tree, blocks_after};
 use crate::check::roster::Roster;
 use crate::limits::{
     HEADER_READ_EFFORT, HEADERS_AHEAD, HEADERS_BEHIND, HEADERS_TIMEOUT, HEDGE_AFTER, MAX_HEADERS,
-    MAX_LOCATOR, MAX_TIP_HEADERS, PROOF_OF_WORK_EFFORT, WANTED_PER_PEER,
+    MAX_LOCATOR, MAX_TIP_HEADERS, PROOF_OF_WORK_EFFORT, SOURCE_HEADERS_TIMEOUT, WANTED_PER_PEER,
 };
 use crate::net::effort::Effort;
 use crate::net::peers::Peers;
@@ -116,9 +116,10 @@ impl HeaderSync {
     /// Notes that `peer` should have the header of `block`.
     pub fn want_header(&mut self, cx: &mut Context, peer: PeerId, block: BlockId) {
         let Some(peer) = cx.peers.get_mut(&peer) else { return };
-        // A branch that ends under the headers in memory is some 2,000 blocks too short to lead.
-        // Only a provider's own full node is followed there.
-        let is_too_old = block.height <= cx.applied.root_height() && !peer.is_source();
+        // A branch that ends under the headers in memory can still have the most work, if it is
+        // harder. Finding out takes a search, which only a provider or a full node may start.
+        let may_search = peer.is_source() || peer.provider().is_some();
+        let is_too_old = block.height <= cx.applied.root_height() && !may_search;
         if is_too_old || cx.tree.find(block).is_some() {
             return;
         }
@@ -316,10 +317,11 @@ impl HeaderSync {
         let mut open: Vec<(BlockId, Duration)> = Vec::new();
         let (mut idle, mut timed_out) = (Vec::new(), Vec::new());
         for (&id, peer) in cx.peers.iter_mut().filter(|(_, peer)| peer.headers.is_busy()) {
+            let timeout = if peer.is_source() { SOURCE_HEADERS_TIMEOUT } else { HEADERS_TIMEOUT };
             let (is_visiting, headers) = (peer.is_visiting(), &mut peer.headers);
             headers.wanted.retain(|block| cx.tree.find(*block).is_none());
             match headers.request {
-                Some((block, at)) if self.alarm.reached(now, at + HEADERS_TIMEOUT) => {
+                Some((block, at)) if self.alarm.reached(now, at + timeout) => {
                     (headers.request, headers.overdue) = (None, Some(block));
                     timed_out.push((id, block));
                 }

@@ -123,11 +123,11 @@ impl Replay {
         }
     }
 
-    /// Goes back below every run proof. Blocks that are queued are applied first, and undone with the rest.
-    pub fn drop_proofs(&mut self, out: &mut Outbox) {
+    /// Goes back below the run proofs of blocks above this height. Blocks that are queued are applied first, and undone with the rest.
+    pub fn drop_proofs(&mut self, out: &mut Outbox, above: u32) {
         if self.rewinding.is_none() {
             self.rewinding = Some((Rewind::Rollback(RollbackCause::Proofs), self.tip.clone()));
-            out.job(Job::DropProofs);
+            out.job(Job::DropProofs { above });
         }
     }
 

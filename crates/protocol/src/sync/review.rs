@@ -30,6 +30,7 @@ impl Machine {
         };
         self.act_on_check();
         self.alarms.replay.ring();
+        self.nonces.on_review();
         if self.check.proofs().questions().next().is_some() || !self.exchanges.is_empty() {
             self.alarms.disputes.ring();
         }
@@ -72,8 +73,8 @@ impl Machine {
                         (Rewind::Rollback(RollbackCause::Revalidation), self.replay.tip.clone());
                     self.replay.rewind(&mut self.out, why, &tip);
                 }
-                CheckEvent::DropProofs => {
-                    self.replay.drop_proofs(&mut self.out);
+                CheckEvent::DropProofs { above } => {
+                    self.replay.drop_proofs(&mut self.out, above);
                     self.on_proofs_ended();
                 }
                 CheckEvent::Confirmed(proven) => self.out.job(Job::ConfirmProofs(proven)),

@@ -90,6 +90,16 @@ fn a_node_whose_clock_is_slow_goes_by_the_providers_clocks() {
     }
 }
 
+/// `journal/bugs/N6.md` says why no node can do this.
+#[test]
+#[should_panic(expected = "open bug N6")]
+fn a_clock_that_is_slow_by_the_tips_age_does_not_make_it_younger() {
+    let mut bench = Bench::starting_after(3, 6_000);
+    bench.clock_error_s = -6_000;
+    bench.wait(1);
+    assert_eq!(bench.shows(), Err(Reason::ChainQuiet), "open bug N6");
+}
+
 #[test]
 fn providers_whose_clocks_are_fast_do_not_make_a_new_tip_old() {
     let mut bench = Bench::new(3);

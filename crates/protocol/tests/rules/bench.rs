@@ -66,7 +66,7 @@ pub struct Bench {
     pub false_statuses: usize,
     pub past_hashes_asked: usize,
     pub sent: Vec<Message>,
-    blocks: Blocks,
+    pub blocks: Blocks,
     applied: Chain,
     links: BTreeMap<PeerId, ProviderId>,
     inputs: VecDeque<Input>,

@@ -295,6 +295,28 @@ fn a_heavier_fork_below_the_release_ends_confirmations_at_once_and_is_followed()
 }
 
 #[test]
+fn a_heavier_branch_is_followed_though_it_ends_below_the_headers_in_memory() {
+    let mut fleet = Fleet::new(Role::Leaf, 3, 5_000);
+    // The branch takes its work from the landmark under it, which makes it the heavier one.
+    fleet.difficulty_rose = true;
+    let live = fleet.fork(2_100, 2_500);
+    fleet.tips.fill(live.clone());
+    fleet.wait(30);
+    assert_eq!((fleet.ledger.id(), fleet.status.map(|it| it.block)), (live.id(), Some(live.id())));
+}
+
+#[test]
+fn a_provider_that_is_frozen_below_the_headers_in_memory_costs_one_search() {
+    let mut fleet = Fleet::new(Role::Leaf, 3, 5_000);
+    fleet.tips[2] = fleet.blocks["a2500"].clone();
+    for _ in 0..60 {
+        fleet.wait(1);
+        assert_eq!((fleet.shown(), fleet.rewinds), (Some(fleet.tips[0].id()), 0));
+    }
+    assert!(fleet.headers_sent <= limits::MAX_HEADERS, "{} headers", fleet.headers_sent);
+}
+
+#[test]
 fn a_deep_fork_is_followed_from_an_older_snapshot_just_under_it() {
     let mut fleet = Fleet::new(Role::Leaf, 3, 5_000);
     let live = fleet.fork(2_100, 5_101);

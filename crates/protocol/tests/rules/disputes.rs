@@ -89,9 +89,9 @@ fn a_node_gives_up_proofs_that_nobody_agrees_with_though_no_provider_can_name_th
 }
 
 #[test]
-fn providers_that_cannot_name_the_false_block_win_unless_more_back_it() {
+fn one_provider_that_cannot_name_the_false_block_wins_however_many_back_it() {
     for started_at in [400, PROVEN.to + 20] {
-        for backers in [1, 7] {
+        for backers in [1, 7, 13] {
             let mut bench = deceived(300);
             for script in &mut bench.providers[..14 - backers] {
                 (script.wrong_from, script.started_at) = (None, started_at);
@@ -104,7 +104,7 @@ fn providers_that_cannot_name_the_false_block_win_unless_more_back_it() {
 }
 
 #[test]
-fn a_minority_that_says_it_cannot_name_a_block_causes_no_rollback() {
+fn a_minority_that_says_it_cannot_name_a_block_causes_one_rollback() {
     let mut bench = returning();
     for script in &mut bench.providers[..6] {
         (script.wrong_from, script.started_at) = (Some(300), 400);
@@ -114,7 +114,7 @@ fn a_minority_that_says_it_cannot_name_a_block_causes_no_rollback() {
         (script.replaying, script.answer_takes) = (true, Duration::from_millis(300));
     }
     bench.wait(5);
-    assert_eq!((bench.shows(), bench.rollbacks.len(), blamed(&bench).len()), (Ok(TIP), 0, 6));
+    assert_eq!((bench.shows(), bench.rollbacks.len(), blamed(&bench).len()), (Ok(TIP), 1, 6));
 }
 
 #[test]
@@ -277,7 +277,7 @@ fn silent_disputers_all_forfeit_at_one_deadline() {
     bench.wait(9);
     assert_eq!((bench.shows(), blamed(&bench)), (Err(Reason::AwaitingProviders), vec![]));
     bench.wait(1);
-    assert_eq!((bench.shows(), blamed(&bench).len(), bench.rollbacks.len()), (Ok(TIP), 13, 0));
+    assert_eq!((bench.shows(), blamed(&bench).len(), bench.rollbacks.len()), (Ok(TIP), 13, 1));
     // Their next disputes hold nothing up.
     bench.reach(0..14, "a641");
     for _ in 0..200 {
@@ -352,6 +352,67 @@ fn agreeing_with_blocks_that_are_undone_does_not_count_for_the_proofs_that_repla
     bench.change(1..14, |script| script.rations = false);
     bench.wait(3);
     assert_eq!(bench.shows(), Err(Reason::AwaitingProviders));
+}
+
+#[test]
+fn an_honest_provider_that_cannot_answer_its_dispute_in_time_still_wins() {
+    let mut bench = deceived(300);
+    bench.providers[0].shuns_disputes = true;
+    bench.wait(11);
+    assert_recovered(&bench);
+}
+
+#[test]
+fn a_provider_that_is_still_blamed_for_an_old_fault_exposes_a_false_proof() {
+    let mut bench = deceived(300);
+    bench.providers.iter_mut().for_each(|script| script.tip = "a5".into());
+    bench.providers[0].wrong_ledger = true;
+    bench.wait(1);
+    assert_eq!(bench.standing(0), Standing::Blamed);
+    bench.providers.iter_mut().for_each(|it| (it.tip, it.wrong_ledger) = (TIP.into(), false));
+    bench.now += Duration::from_secs(10);
+    bench.give(Input::Woke);
+    // Its blame must lapse before any provider is current.
+    bench.wait(60);
+    assert_eq!((bench.shows(), bench.false_statuses), (Ok(TIP), 0));
+}
+
+#[test]
+fn one_liar_sends_a_node_back_no_further_than_the_last_block_that_it_showed() {
+    let mut bench = returning();
+    bench.wait(1);
+    bench.fork("a", "a660", 60);
+    bench.ledger.heights = Some(Heights { to: 700, ..PROVEN });
+    bench.providers.iter_mut().for_each(|script| script.tip = "a720".into());
+    (bench.providers[0].wrong_from, bench.providers[0].started_at) = (Some(20), 710);
+    bench.now += Duration::from_secs(80);
+    bench.give(Input::Woke);
+    bench.wait(100);
+    assert_eq!((bench.shows(), &bench.rollbacks[..]), (Ok("a720"), &[RollbackCause::Proofs][..]));
+    assert_eq!(bench.machine.stats().blocks_applied, 720 + 80);
+}
+
+/// `journal/bugs/K12.md` says why the node does not go back here.
+#[test]
+#[should_panic(expected = "open bug K12")]
+fn an_honest_provider_that_returns_late_and_cannot_name_the_false_block_still_wins() {
+    let mut bench = deceived(300);
+    (bench.providers[0].mute, bench.providers[0].started_at) = (true, 400);
+    bench.wait(100);
+    bench.providers[0].mute = false;
+    bench.wait(60);
+    assert_eq!(bench.rollbacks, [RollbackCause::Proofs], "open bug K12");
+}
+
+#[test]
+fn a_node_that_restarts_with_proofs_off_goes_back_below_those_that_it_took() {
+    let mut bench = returning();
+    bench.wait(1);
+    bench.blocks.takes_proofs = false;
+    bench.resume();
+    bench.wait(1);
+    assert_eq!((bench.shows(), &bench.rollbacks[..]), (Ok(TIP), &[RollbackCause::Proofs][..]));
+    assert_eq!(bench.ledger.heights, None);
 }
 
 proptest! {

@@ -87,11 +87,13 @@ impl ProvenLedger {
                 Done::FalseProofChecked { from, evidence }
             }
             Job::ConfirmProofs(proven) => return self.confirmed.replace(proven).and(None),
-            Job::DropProofs => {
-                *tip = tip.ancestor(self.heights.take()?.from - 1).unwrap().clone();
-                self.forged = None;
+            Job::DropProofs { above } => {
+                let Heights { from, .. } = self.heights.take()?;
+                *tip = tip.ancestor(above.max(from - 1)).unwrap().clone();
+                self.heights = Some(Heights { from, to: above }).filter(|_| from <= above);
+                self.forged.take_if(|forged| *forged > above);
                 let (ledger, held_to) = (self.hash(tip.id()), tip.height());
-                Done::Rewound { tip: tip.clone(), ledger, held_to, proven: None }
+                Done::Rewound { tip: tip.clone(), ledger, held_to, proven: self.proven(tip) }
             }
             _ => return None,
         })

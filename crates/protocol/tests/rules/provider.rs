@@ -23,7 +23,10 @@ pub struct Provider {
     pub blocks: Blocks,
     pub now: Duration,
     /// The full node's tip, which it repeats as time passes unless it hangs.
-    full_node: Option<String>,
+    pub full_node: Option<String>,
+    /// How long the full node takes over a request for headers.
+    pub headers_take: Duration,
+    slow_answers: Vec<(Duration, Input)>,
     pub is_hung: bool,
     /// The next request for a block fails, which closes the link to the full node.
     pub fails_once: bool,
@@ -73,6 +76,8 @@ impl Provider {
             blocks,
             now: START,
             full_node: None,
+            headers_take: Duration::ZERO,
+            slow_answers: Vec::new(),
             is_hung: false,
             fails_once: false,
             source: None,
@@ -146,6 +151,11 @@ impl Provider {
     /// Its answer to the nonce of a node that starts now.
     pub fn ask(&mut self) -> Option<Brief> {
         self.visit(Hello { nonce: Some([9; 16]), ..Hello::default() });
+        self.answered()
+    }
+
+    /// The answer to a nonce that it has given since it was last asked, or looked at in this way.
+    pub fn answered(&mut self) -> Option<Brief> {
         self.answer.take().map(|statement| self.read(&statement.claim))
     }
 
@@ -161,6 +171,8 @@ impl Provider {
     pub fn pass(&mut self, time: Duration) {
         self.now += time;
         self.give(Input::Tick);
+        let due = self.slow_answers.extract_if(.., |(at, _)| *at <= self.now);
+        self.inputs.extend(due.map(|(_, input)| input));
         if let Some(tip) = self.full_node.clone().filter(|_| !self.is_hung) {
             self.full_node_reaches(&tip);
         }
@@ -200,6 +212,24 @@ impl Provider {
             Output::Send { peer, message: Message::GetBundle { .. }, .. } if self.fails_once => {
                 self.fails_once = false;
                 self.inputs.push_back(Input::Closed { peer });
+            }
+            Output::Send { peer, message: Message::Ping { .. }, .. }
+                if Some(peer) == self.source =>
+            {
+                let tip = self.full_node.iter().filter(|_| !self.is_hung);
+                let tip = tip.map(|name| self.blocks[name].id());
+                let answer = |tip| {
+                    [Message::Tip { tip, headers: Vec::new() }, Message::Pong { arrived_us: 0 }]
+                };
+                self.inputs
+                    .extend(tip.flat_map(answer).map(|message| Input::Received { peer, message }));
+            }
+            Output::Send { peer, message: Message::GetHeaders { want, locator }, .. }
+                if Some(peer) == self.source && !self.headers_take.is_zero() =>
+            {
+                let message = self.blocks.headers(want, &locator);
+                self.slow_answers
+                    .push((self.now + self.headers_take, Input::Received { peer, message }));
             }
             Output::Send { peer, message, confirm } => {
                 self.inputs.extend(confirm.then_some(Input::Flushed { peer }));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_protocol::limits::HEARTBEAT;
-use kestrel_protocol::{Input, Message, Reason, Standing};
+use kestrel_protocol::{Command, Input, Message, Reason, Standing};
 
 use crate::bench::Bench;
 
@@ -388,4 +388,41 @@ fn a_node_that_no_peer_feeds_is_unsynced_before_it_can_have_missed_20_s_of_block
         bench.wait(30);
         assert_eq!(bench.shows(), Ok("a5"));
     }
+}
+
+#[test]
+fn a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers() {
+    for (lost, shown) in [(0..0, Ok("a1")), (1..3, Ok("a1")), (0..3, Err(Reason::NoProvider))] {
+        let mut bench = Bench::new(3);
+        bench.meet_relay();
+        bench.change(0..3, |script| script.is_unrelayed = true);
+        bench.wait(2);
+        bench.change(lost, |script| script.mute = true);
+        bench.give(Input::Command(Command::HearProvider));
+        bench.wait(10);
+        assert_eq!(bench.shows(), shown);
+        bench.change(0..3, |script| (script.mute, script.is_unrelayed) = (false, false));
+        assert_eq!(bench.shows(), Ok("a1"));
+    }
+}
+
+/// `journal/bugs/K10.md` says what is left to do.
+#[test]
+#[should_panic(expected = "open bug K10")]
+fn a_node_that_has_lost_every_provider_says_so_unasked() {
+    let mut bench = Bench::new(3);
+    bench.meet_relay();
+    bench.change(0..3, |script| script.mute = true);
+    bench.wait(30);
+    assert_eq!(bench.shows(), Err(Reason::NoProvider), "open bug K10");
+}
+
+/// `journal/bugs/K9.md` says why no node can do this.
+#[test]
+#[should_panic(expected = "open bug K9")]
+fn a_node_that_starts_waits_for_the_one_honest_provider_however_slow() {
+    let mut bench = Bench::new(3);
+    (bench.providers[2].tip, bench.providers[2].dial_takes) = ("a9".into(), Duration::from_secs(5));
+    bench.wait(2);
+    assert_ne!(bench.shows(), Ok("a1"), "open bug K9");
 }

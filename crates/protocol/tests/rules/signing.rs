@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::{Command, Input, Reason};
+use kestrel_protocol::{Command, Hello, Input, Message, Reason};
 
 use crate::provider::{MEMBER, Provider, brief};
 
@@ -81,9 +81,10 @@ fn a_provider_whose_full_node_hangs_stops_signing_until_it_names_its_tip_again()
     let mut provider = Provider::new();
     provider.is_hung = true;
     provider.wait(7);
-    assert_eq!(provider.ask(), Some(brief("a1", true, &[])));
+    assert_eq!((provider.ask(), provider.reason), (None, Reason::Current));
     provider.wait(1);
-    assert_eq!(provider.ask(), None);
+    assert_eq!((provider.answered(), provider.ask()), (None, None));
+    assert_eq!(provider.reason, Reason::NoFullNode);
     provider.wait(60);
     assert_eq!(provider.told, []);
     provider.full_node_reaches("a5");
@@ -109,4 +110,44 @@ fn a_provider_confirms_nothing_after_a_short_pause_until_its_full_node_is_heard(
     assert_eq!(provider.reason, Reason::Starting);
     provider.full_node_reaches("a1");
     assert_eq!(provider.reason, Reason::Current);
+}
+
+#[test]
+fn a_nonce_is_answered_from_the_tip_that_the_full_node_has_now() {
+    for headers_s in [0, 1] {
+        let mut provider = Provider::held_up();
+        provider.full_node_reaches("a9");
+        provider.let_ledger_run();
+        provider.blocks.fork("c", "a1", 8);
+        (provider.full_node, provider.headers_take) =
+            (Some("c9".into()), Duration::from_secs(headers_s));
+        let answer = provider.ask();
+        provider.wait(headers_s);
+        assert_eq!(answer.or(provider.answered()).map(|it| it.0), Some("c9".into()));
+    }
+}
+
+#[test]
+fn what_a_caller_sends_behind_its_nonce_is_served_after_the_welcome() {
+    let mut provider = Provider::new();
+    provider.is_hung = true;
+    let caller = provider.visit(Hello { nonce: Some([9; 16]), ..Hello::default() });
+    assert_eq!(provider.hear(caller, Message::GetPeers), []);
+    let answer = provider.hear(provider.source.unwrap(), Message::Pong { arrived_us: 0 });
+    assert_eq!(
+        (provider.answered(), answer),
+        (Some(brief("a1", true, &[])), vec![Message::Peers(vec![])])
+    );
+}
+
+#[test]
+fn a_provider_waits_for_its_full_nodes_headers_longer_than_for_a_strangers() {
+    let mut provider = Provider::new();
+    provider.headers_take = Duration::from_millis(5_400);
+    provider.full_node_reaches("a3");
+    // The full node names its tip less often than it is late, so no new request covers the late reply.
+    provider.is_hung = true;
+    provider.wait(6);
+    provider.full_node_reaches("a3");
+    assert_eq!(provider.told.last(), Some(&brief("a3", true, &[])));
 }

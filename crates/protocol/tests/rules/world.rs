@@ -75,6 +75,8 @@ fn header(params: &Params, parent: BlockHash, after_s: u32, name: &str) -> Heade
 
 pub struct Blocks {
     params: Params,
+    /// The setting of the machines that are built from now on.
+    pub takes_proofs: bool,
     named: BTreeMap<String, Chain>,
 }
 
@@ -90,7 +92,8 @@ impl Blocks {
         let params = Params::simulated(63, 10_000);
         let first = header(&params, BlockHash::all_zeros(), 0, "a0");
         let genesis = Chain::from_checkpoint(Checkpoint::genesis(first));
-        let mut blocks = Self { params, named: BTreeMap::from([("a0".into(), genesis)]) };
+        let mut blocks =
+            Self { params, takes_proofs: true, named: BTreeMap::from([("a0".into(), genesis)]) };
         blocks.fork("a", "a0", 20);
         blocks
     }
@@ -190,7 +193,7 @@ impl Blocks {
             max_inbound: None,
             seed: [1; 32],
             records,
-            takes_proofs: true,
+            takes_proofs: self.takes_proofs,
             history: HistoryPolicy::default(),
             proves: true,
         };

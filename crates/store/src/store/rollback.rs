@@ -32,12 +32,13 @@ impl Store {
         self.go_back_to(&fork, toward)
     }
 
-    /// Goes back to the newest state that rests on no run proof, and removes the snapshots that do.
-    pub fn drop_proven(&mut self) -> Result<()> {
+    /// Goes back to the newest state that rests on no run proof of a block above this height, and
+    /// removes the snapshots that do.
+    pub fn drop_proven(&mut self, above: u32) -> Result<()> {
         self.finish_flushes(0);
         // A fall-back from damage may end in another snapshot that rests on proofs.
-        while let Some(proven) = self.view().proven() {
-            let (tip, height) = (self.chain().clone(), proven.first.saturating_sub(1));
+        while let Some(proven) = self.view().proven().filter(|proven| proven.last > above) {
+            let (tip, height) = (self.chain().clone(), proven.first.saturating_sub(1).max(above));
             self.go_back_to(&Fork { height, replaced: None }, &tip)?;
             if self.chain().height() >= tip.height() {
                 break;

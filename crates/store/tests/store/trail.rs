@@ -76,7 +76,7 @@ fn dropping_the_proofs_leaves_no_snapshot_that_rests_on_them() {
         let branch = world.grow(&world.genesis(), height);
         let mut store = world.open(&disk);
         catch_up(&world, &mut store, &branch);
-        store.drop_proven().unwrap();
+        store.drop_proven(0).unwrap();
         for view in [store.view(), world.open(&disk.fork()).view()] {
             assert!(view.proven().is_none() && view.block().height < *PROVEN.start(), "{view:?}");
         }

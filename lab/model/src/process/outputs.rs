@@ -37,6 +37,10 @@ impl Process {
             }
             Output::Dial { peer, target } => host.sockets.dial(peer, target, context),
             Output::Punch { to } => host.sockets.punch(to, context.now),
+            Output::Send { peer, message: Message::Ping { .. }, .. } if is_source(peer) => {
+                self.announce_tip(host, context);
+                self.source_says(Message::Pong { arrived_us: 0 }, 0, host, context);
+            }
             Output::Send { peer, message, confirm } if is_source(peer) => {
                 let answer = |tip| full_node::answer(message, tip, &world.commons.catalogue);
                 if let Some((message, cost)) = host.full_node.as_ref().and_then(answer) {

@@ -10,7 +10,7 @@ use super::providers::ProviderVisits;
 use super::{Action, AddressBook, Plan, Progress, View};
 use crate::Target;
 use crate::limits::{
-    EXTRA_SUPPLIERS, EXTRA_TCP_SUPPLIERS, LONGEST_NEW, LONGEST_RETRY, MAX_REFERRALS,
+    EXTRA_SUPPLIERS, EXTRA_TCP_SUPPLIERS, LONGEST_NEW, LONGEST_RETRY, MAX_REFERRALS, NEW_FOR,
     REINFORCE_EVERY, RESCUE_AFTER, SLOW_DIAL, TURNS_PER_DIAL,
 };
 use crate::net::peer::{Errand, Peer};
@@ -145,8 +145,10 @@ impl Rescue {
         // Most providers may be withholding, so each try asks twice as many.
         let count = if stuck_since.is_some() { 1 << self.rescues.attempts.min(6) } else { 1 };
         self.rescues.attempt(now, plan.rng, longest);
-        // One try comes just after the providers must have stopped rationing the block.
-        let unrationed = stuck_since.map(|at| at + LONGEST_NEW + self.delay).filter(|at| *at > now);
+        // One try comes just after the providers may have stopped rationing the block, and one just
+        // after they must have.
+        let ends = |since| [NEW_FOR, LONGEST_NEW].map(|ration| since + ration + self.delay);
+        let unrationed = stuck_since.into_iter().flat_map(ends).find(|at| *at > now);
         self.rescues.next = self.rescues.next.min(unrationed.unwrap_or(Duration::MAX));
         plan.alarm.set(self.rescues.next);
         providers.visit_some(view, plan, count, Errand::Rescue);

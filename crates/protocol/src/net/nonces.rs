@@ -1,0 +1,117 @@
+//! Holds a provider's answer to a nonce until its full node has named its tip afresh.
+//!
+//! A node that starts takes that answer for where the chain stands. The tip that the provider last
+//! heard may be a second old, and a reorganisation can replace it with one that is far away. So the
+//! provider sends its full node a `Ping`, which is answered with the present `Tip` and then a `Pong`.
+//! One ping serves all the callers that came before it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::limits::{HELD_MESSAGE_BYTES, SMALL_REPLY_BYTES, TIP_CHECK_BURST, TIP_CHECK_INTERVAL};
+use crate::signer::Signer;
+use crate::timing::{Alarm, Allowance};
+use crate::{Hello, Machine, Message, PeerId};
+
+struct Caller {
+    hello: Box<Hello>,
+    /// The number of the first ping that was sent after it called.
+    ping: u64,
+    /// What it has sent since, which must wait for the `Welcome`.
+    messages: Vec<Message>,
+}
+
+#[derive(Default)]
+pub(crate) struct HeldNonces {
+    callers: BTreeMap<PeerId, Caller>,
+    held_bytes: usize,
+    pings_sent: u64,
+    /// The link on which the last ping awaits its answer.
+    pinged: Option<PeerId>,
+    allowance: Allowance,
+    alarm: Alarm,
+}
+
+fn weight(message: &Message) -> usize {
+    message.wire_len().max(SMALL_REPLY_BYTES)
+}
+
+impl HeldNonces {
+    pub fn deadline(&self) -> Duration {
+        if self.callers.is_empty() { Duration::MAX } else { self.alarm.at() }
+    }
+
+    pub fn hold(&mut self, id: PeerId, hello: Box<Hello>) {
+        self.callers.insert(id, Caller { hello, ping: self.pings_sent + 1, messages: Vec::new() });
+        self.alarm.ring();
+    }
+
+    pub fn is_holding(&self, id: PeerId) -> bool {
+        self.callers.contains_key(&id)
+    }
+
+    /// Keeps a held caller's next message. Returns whether there was room.
+    pub fn queue(&mut self, id: PeerId, message: Message) -> bool {
+        let held_bytes = self.held_bytes + weight(&message);
+        let caller = self.callers.get_mut(&id).filter(|_| held_bytes <= HELD_MESSAGE_BYTES);
+        let Some(caller) = caller else { return false };
+        caller.messages.push(message);
+        self.held_bytes = held_bytes;
+        true
+    }
+
+    pub fn on_pong(&mut self) {
+        self.pinged = None;
+        self.alarm.ring();
+    }
+
+    /// What the provider would sign may have changed.
+    pub fn on_review(&mut self) {
+        self.alarm.ring();
+    }
+
+    pub fn forget(&mut self, id: PeerId) {
+        self.take(id);
+    }
+
+    fn take(&mut self, id: PeerId) -> Option<Caller> {
+        let caller = self.callers.remove(&id)?;
+        self.held_bytes -= caller.messages.iter().map(weight).sum::<usize>();
+        Some(caller)
+    }
+}
+
+impl Machine {
+    pub(crate) fn answer_nonces(&mut self) {
+        let source = self.signer.as_ref().and_then(|signer| signer.live_source());
+        let awaits_header = self.sign(Signer::awaits_header).unwrap_or(false);
+        let (now, nonces) = (self.out.now, &mut self.nonces);
+        nonces.alarm = Alarm::silent();
+        nonces.pinged.take_if(|pinged| Some(*pinged) != source);
+        // Without its full node a provider signs nothing, and has no reason to keep anyone waiting.
+        let answered = match source {
+            None => u64::MAX,
+            Some(_) if awaits_header => 0,
+            Some(_) => nonces.pings_sent - u64::from(nonces.pinged.is_some()),
+        };
+        if let Some(source) = source.filter(|_| nonces.pinged.is_none())
+            && nonces.callers.values().any(|caller| caller.ping > nonces.pings_sent)
+        {
+            if nonces.allowance.take(now, 1, TIP_CHECK_BURST, TIP_CHECK_INTERVAL) {
+                (nonces.pings_sent, nonces.pinged) = (nonces.pings_sent + 1, Some(source));
+                self.out.send(source, Message::Ping { padding: Bytes::new() });
+            } else {
+                nonces.alarm.set(now + TIP_CHECK_INTERVAL);
+            }
+        }
+        let due = nonces.callers.iter().filter(|(_, caller)| caller.ping <= answered);
+        for id in due.map(|(id, _)| *id).collect::<Vec<_>>() {
+            // Admitting one caller may have closed another.
+            let Some(Caller { hello, messages, .. }) = self.nonces.take(id) else { continue };
+            self.welcome(id, &hello);
+            messages.into_iter().for_each(|message| self.on_message(id, message));
+        }
+    }
+}
