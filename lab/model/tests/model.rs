@@ -240,6 +240,11 @@ fn no_lead_makes_a_minoritys_invalid_branch_shown() {
 }
 
 #[test]
+fn honest_providers_that_seem_to_consent_keep_invalid_blocks_from_being_shown() {
+    family("silenced", 0..60);
+}
+
+#[test]
 fn a_provider_gets_over_failed_calls_to_its_full_node() {
     // In the last, a leaf becomes a relay between its provider's announcements to the two kinds.
     family("failing-rpc", (0..100).chain([31_013_209]));

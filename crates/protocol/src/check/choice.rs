@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
 
+use super::dissent::is_alive;
 use super::provider_set::ProviderSet;
 use super::roster::Roster;
 use super::vote::is_blocking;
@@ -83,8 +84,8 @@ fn dissents_from<'a, Blocks: Iterator<Item = BlockId>>(
         let parent = branch.ancestor(block.height)?.parent()?;
         let rival = watch.tip.iter().chain([parent]).max_by_key(|chain| chain.work())?.clone();
         let lead = lead(branch, &rival, DECISIVE_LEAD);
-        // A short lead stops no node, so even a barred provider may hold that back.
-        let counts = lead <= MAX_LAG || !watch.record.is_barred();
+        // A short lead stops no node, and work cannot be faked, so a barred provider has that much say.
+        let counts = lead <= MAX_LAG || !watch.record.is_barred() || is_alive(&rival, branch);
         counts.then_some(Dissent { provider, block, lead, rival })
     });
     dissents.collect()

@@ -52,6 +52,14 @@ fn has_lost(block: BlockId, best: &Chain) -> bool {
     best.ancestor(block.height).is_some_and(|other| other.hash() != block.hash)
 }
 
+/// Whether miners build `rival` too, with enough work since it left `branch` to count as alive.
+pub(super) fn is_alive(rival: &Chain, branch: &Chain) -> bool {
+    rival.fork_point(branch).is_some_and(|fork| {
+        let gain = |tip: &Chain| narrow(tip.work() - fork.work());
+        gain(rival).saturating_mul(DEAD_BRANCH_RATIO) >= gain(branch)
+    })
+}
+
 impl ConflictRecord {
     fn count(&mut self, disputed: BlockId, branch: &Chain, rival: &Chain) {
         // Blocks from before the node looked count too, so that a new node need not sit them out.
@@ -100,7 +108,7 @@ impl Record {
         self.overruled.is_some() || self.is_barred()
     }
 
-    /// Whether its dissents count for nothing against a long lead, even together with others'.
+    /// Whether its dissents count for nothing against a long lead, unless its own side is alive.
     pub fn is_barred(&self) -> bool {
         self.conflicts.as_ref().is_some_and(|record| record.barred_until.is_some())
     }

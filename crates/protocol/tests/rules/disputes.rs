@@ -392,6 +392,16 @@ fn one_liar_sends_a_node_back_no_further_than_the_last_block_that_it_showed() {
     assert_eq!(bench.machine.stats().blocks_applied, 720 + 80);
 }
 
+/// `journal/bugs/N30.md` says why no node can do this.
+#[test]
+#[should_panic(expected = "open bug N30")]
+fn one_liar_cannot_turn_proofs_off() {
+    let mut bench = returning();
+    (bench.providers[0].wrong_from, bench.providers[0].started_at) = (Some(300), 400);
+    bench.wait(1);
+    assert_eq!(bench.rollbacks, [], "open bug N30");
+}
+
 /// `journal/bugs/K12.md` says why the node does not go back here.
 #[test]
 #[should_panic(expected = "open bug K12")]

@@ -135,7 +135,7 @@ fn dissenters_that_are_most_of_those_in_reach_are_not_overruled() {
 }
 
 #[test]
-fn a_majority_that_was_barred_in_an_outage_holds_back_a_short_lead_once_it_has_caught_up() {
+fn a_majority_that_was_barred_in_an_outage_has_a_say_again_once_it_has_caught_up() {
     let mut bench = Bench::synced(3);
     bench.fork("b", "a1", 120);
     bench.change(1..3, |script| script.dissent = Some("b2".into()));
@@ -146,6 +146,12 @@ fn a_majority_that_was_barred_in_an_outage_holds_back_a_short_lead_once_it_has_c
         .change(1..3, |script| (script.tip, script.dissent) = ("b110".into(), Some("b111".into())));
     bench.reach(0..1, "b112");
     assert_stays(&mut bench, 120, Ok("b110"));
+
+    // Once miners build on their side too, they hold back a long lead.
+    bench.fork("c", "b110", 1);
+    bench.reach(1..3, "c111");
+    bench.reach(0..1, "b120");
+    assert_stays(&mut bench, 120, CONFLICT);
 }
 
 #[test]

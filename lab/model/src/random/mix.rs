@@ -58,6 +58,7 @@ impl Mix {
         providers::LAGGARDS,
         providers::FROZEN,
         providers::LONG_LEAD,
+        providers::SILENCED,
         providers::FAILING_RPC,
         crowds::CROWD,
         releases::RELEASES,

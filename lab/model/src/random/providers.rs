@@ -218,6 +218,72 @@ fn long_lead(storm: &mut Storm) {
     storm.heal();
 }
 
+/// Up to half of the providers back invalid blocks, and the honest ones have every reason to seem
+/// to consent. The valid chain then stands still for longer than any of a node's timers.
+pub const SILENCED: Mix = Mix {
+    name: "silenced",
+    shape: |timeline, rng| {
+        resize_roster(timeline, &[2, 3, 4, 5, 7], rng);
+        timeline.nodes.truncate(5);
+        (timeline.world.traders, timeline.world.retarget_blocks) = (0, NO_RETARGET);
+        Tuning::STEADY
+    },
+    plan: silenced,
+};
+
+fn silenced(storm: &mut Storm) {
+    /// Longer than a provider takes to be late.
+    const STANDSTILL: Millis = 70_000;
+    /// A repaired provider has signed again by then.
+    const HEARTBEAT: Millis = 11_000;
+    let backers = storm.pick(&[1, storm.timeline.providers.len() / 2]);
+    let honest: Vec<Host> = storm.providers().skip(backers).collect();
+    storm.providers().take(backers).for_each(|it| storm.tell_all(0, it, Lie::InvalidBlocks, 0));
+    storm.start_the_rest();
+    let strikes = storm.calm + HEARTBEAT + 1_000;
+    let (began, ended) = (storm.rng.random_range(0..storm.calm / 2), storm.calm);
+    for _ in 0..storm.rng.random_range(1..3) {
+        let kind = storm.rng.random_range(0..4);
+        for (&host, turn) in honest.iter().zip(0..) {
+            match kind {
+                // They are still blamed.
+                0 => {
+                    storm.tell_all(began, host, Lie::WrongLedgerHash, turn);
+                    storm.host(ended, host, HostEvent::Honest {});
+                }
+                // Each has dissented in its turn, while a burst of valid blocks came.
+                1 => {
+                    let at = began + 1_000 * turn;
+                    storm.tell_all(at, host, Lie::FalseDissent, 0);
+                    storm.mine(at + 100, 4, BlockSize::Empty);
+                    storm.host(at + 900, host, HostEvent::Honest {});
+                }
+                // They are just back from a partition.
+                2 => {
+                    storm.host(began, host, HostEvent::Partition { side: 1 });
+                    let at = strikes - storm.rng.random_range(1..3_000);
+                    storm.host(at, host, HostEvent::Heal {});
+                }
+                // Their clocks are so slow that they put off any header but their full nodes'.
+                _ => {
+                    storm.host(began, host, HostEvent::Clock { offset_s: -10_000 });
+                    storm.host(strikes + STANDSTILL, host, HostEvent::Clock { offset_s: 0 });
+                }
+            }
+        }
+    }
+    storm.mine(ended - 2_000, 1, BlockSize::Mean);
+    // Rivals on one parent overflow a list of dissents, and then a provider's unsigned branches.
+    for rival in 0..storm.pick(&[1, 1, 5, 10]) {
+        let blocks = storm.pick(&[1, 1, 2, 4, 7]);
+        storm.chain(strikes + 1_500 * rival, ChainEvent::MineInvalid { blocks });
+    }
+    storm.calm = strikes + STANDSTILL;
+    let at = storm.rng.random_range(strikes..storm.calm);
+    storm.absence(at, 1..20_000);
+    storm.heal();
+}
+
 /// A few of the providers' calls to their full nodes fail, and no later block comes to the rescue.
 pub const FAILING_RPC: Mix = Mix {
     name: "failing-rpc",
