@@ -10,5 +10,6 @@ An honest provider lost if its past hashes did not reach the false block and mor
 So one honest provider that is heard during a catch-up's hearing is enough for those blocks. The cost is that one liar can make every catch-up run twice, the second time on plain bundles: see [N30](N30.md).
 
 **Open.** A provider that first objects after the node has shown those blocks, and cannot name the false one, still needs to be as many as the backers. The first test named above is the expected failure.
+That includes one with no past hashes which was replaying, or ahead of the node, during the hearing.
 Going back for it too is a one-line change, and we judged it worse than the bug. A ledger rests on its oldest proof for good, so one liar could make every node fetch months of blocks again, unsynced meanwhile. The brief forbids that, and it needs no broken proof system.
 The fix that is left to try is to check the old blocks against their plain bundles in the background, while the node stays synced.

@@ -46,6 +46,7 @@ impl Desk {
         let (Self { market, key }, Options { fee_rate, dry_run, agreed }) = (self, options);
         let (order, purse) = (Order { action, fee_rate, dry_run, key, agreed }, &market.0.purse);
         purse.let_search_catch_up().await;
+        // A market order and a maker ask providers about the other side's coins, which serves as well.
         if matches!(order.action, Action::Sell { .. } | Action::Take(_)) && !dry_run {
             market.0.handle.hear_provider().await;
         }

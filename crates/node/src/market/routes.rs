@@ -107,9 +107,6 @@ async fn sell(
 async fn trade(market: Market, side: Side, order: Order, headers: &HeaderMap) -> Reply<Traded> {
     let (key, dry_run, purse) = (idempotency_key(headers)?, order.dry_run, &market.0.purse);
     purse.let_search_catch_up().await;
-    if !dry_run {
-        market.0.handle.hear_provider().await;
-    }
     let result = market.order(side, order, key).await.ok_or_else(ApiError::stopping)?;
     let mut traded = result.map_err(|error| match error {
         OrderError::Wallet(error) => purse.refusal(error),
