@@ -76,6 +76,19 @@ impl Book {
         }
     }
 
+    pub(crate) fn network(&self) -> &Network {
+        &self.network
+    }
+
+    /// Whether a listing is in the book, or has the stake for a place in it.
+    pub(crate) fn has_room_for(&self, listing: &Listing, ledger: &dyn Ledger) -> bool {
+        let (tokens, slots) =
+            (listing.entry(ledger).map(|it| it.amount), slots(listing.measure().1));
+        tokens.zip(slots).is_none_or(|(tokens, slots)| {
+            self.room_for(listing.outpoint(), (tokens.0 / slots as u64).max(1), slots).is_some()
+        })
+    }
+
     /// The listings that stand at the last block checked.
     pub fn listings(&self) -> usize {
         self.live.len()
@@ -270,9 +283,8 @@ impl Book {
 
     /// Leaves out the offers that a transaction in this provider's mempool takes, until it should
     /// have been mined.
-    pub fn note_taken(&mut self, raw_transaction: &[u8]) {
-        let transaction = bitcoin::consensus::deserialize::<Transaction>(raw_transaction);
-        for input in transaction.iter().flat_map(|transaction| &transaction.input) {
+    pub(crate) fn note_taken(&mut self, transaction: &Transaction) {
+        for input in &transaction.input {
             let held = self.held.get_mut(&input.previous_output);
             if let Some(held) = held.filter(|held| matches!(held.listing, Listing::Offer { .. })) {
                 self.taken_until = self.height + SHUN_BLOCKS;

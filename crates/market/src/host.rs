@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kestrel_ledger::Tokens;
 use kestrel_protocol::{Origin, PeerId, Shares};
+use kestrel_wallet::Offer;
 
 use crate::limits::{CALLS_AT_MAKER, MAKER_TIMEOUT, MAX_NOTE_BYTES, WAITING_CALLS};
 use crate::message::{Call, Slot, decode, encode};
@@ -20,6 +21,8 @@ pub enum Switched {
     Deliver { caller: u64, origin: Origin, sealed: Vec<u8> },
     /// A provider replies with [`Gossip::shortlist`](crate::Gossip::shortlist), and any other node refuses.
     Shortlist { caller: u64, tokens: Tokens },
+    /// Give an empty answer if [`Gossip::expect`](crate::Gossip::expect) takes it, and otherwise refuse.
+    Expect { caller: u64, offer: Offer },
 }
 
 /// A peer has one slot, so the table is no larger than the node's connections.
@@ -61,6 +64,9 @@ impl Switchboard {
             }
             (Some(Call::Shortlist(tokens)), _) => {
                 self.outputs.push_back(Switched::Shortlist { caller, tokens })
+            }
+            (Some(Call::Expect(offer)), _) => {
+                self.outputs.push_back(Switched::Expect { caller, offer })
             }
             _ => self.refuse([caller]),
         }

@@ -13,6 +13,7 @@ pub mod api;
 mod book;
 pub mod channel;
 mod coverage;
+mod expected;
 mod gossip;
 mod host;
 pub mod limits;

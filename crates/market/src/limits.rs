@@ -17,6 +17,13 @@ pub(crate) const MAX_LISTING_BYTES: usize = 8_192;
 pub const OFFER_BLOCKS: u32 = 10_000;
 /// An offer's listing is extended in steps of this many blocks, so that nobody can do so all the time.
 pub const RENEWAL_BLOCKS: u32 = 1_000;
+/// Offers that a provider holds until their openings are mined, and openings that it remembers.
+pub(crate) const EXPECTED_OFFERS: usize = 4_096;
+/// A seller's pause before each try to give a provider such an offer.
+pub(crate) const HANDOVER_PAUSES: [Duration; 6] =
+    [ms(50), ms(200), ms(500), ms(1_000), ms(3_000), ms(10_000)];
+/// How often a maker whose wallet is still searching looks whether it can trade again.
+pub(crate) const SEARCH_POLL: Duration = ms(1_000);
 /// How long a sheet of live quotes stays listed. Its maker renews it half-way.
 pub const SHEET_BLOCKS: u32 = 12;
 /// How far a peer's chain may be ahead of this node's when it sets an expiry.
@@ -140,6 +147,8 @@ pub(crate) const MAX_CHANGES: usize = 12;
 /// A live swap is cancelled once it has been stalled for both of these.
 pub const STALLED_BLOCKS: u32 = 2;
 pub const STALLED_TIME: Duration = ms(30_000);
+/// For a refused swap, that wait begins this long after a reorganisation at the earliest.
+pub const REFILL_BLOCKS: u32 = 12;
 /// How long a maker stands by a share, and the part of that in which a taker still signs.
 pub const FIRM_FOR: Duration = ms(10_000);
 pub(crate) const SIGN_WITHIN: Duration = ms(7_000);

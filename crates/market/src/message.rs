@@ -1,7 +1,7 @@
 //! What nodes say to each other about the market.
 
 use kestrel_ledger::Tokens;
-use kestrel_wallet::{Bond, Quote, Share, Terms};
+use kestrel_wallet::{Bond, Offer, Quote, Share, Terms};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +66,8 @@ pub enum Call {
     Deliver(Vec<u8>),
     /// Buyer to provider, with the most tokens that it wants. The answer is a [`Shortlist`].
     Shortlist(Tokens),
+    /// Seller to provider: list this once its opening is mined. The answer is empty.
+    Expect(Offer),
 }
 
 /// The best asks that a buyer could take, without the offers that the provider has seen taken.

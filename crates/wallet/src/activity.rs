@@ -147,6 +147,14 @@ impl Activities {
     pub fn last_event(&self) -> u64 {
         self.events.back().map_or(0, |event| event.number)
     }
+
+    /// The block to which the newest reorganisation among the events led.
+    pub fn last_reorganisation(&self) -> Option<BlockId> {
+        self.events.iter().rev().find_map(|event| match event.change {
+            Change::Reorganisation { to, .. } => Some(to),
+            Change::Activity { .. } => None,
+        })
+    }
 }
 
 impl Wallet {

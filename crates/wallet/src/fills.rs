@@ -160,8 +160,8 @@ impl Wallet {
     }
 
     /// Makes each running quote's item show what is left of it. A quote that has some left again,
-    /// after its last fill took over its item, gets a new item. A refusal alone is not enough for
-    /// that, since a liar's may come before the honest providers' answers.
+    /// after its last fill took over its item, gets a new item. A refusal is enough for that only
+    /// once a block has gone by without the fill, since a liar's may come before the honest answers.
     pub(crate) fn review_quotes(&mut self) {
         let outdated = self.postings.running().filter(|(_, posted)| self.is_outdated(posted));
         for quote in outdated.map(|(quote, _)| quote).collect::<Vec<_>>() {
@@ -169,7 +169,7 @@ impl Wallet {
         }
         let rest = |posted: &Posted| {
             let Tally { left, refused, .. } = self.tally(posted, posted.settings.quota);
-            let is_open = self.is_negotiating(posted.item);
+            let is_open = self.is_negotiating(posted.item) || posted.filled_at != self.search.tip();
             self.rest(posted, clamped(left))
                 .filter(|_| is_open || self.rest(posted, clamped(left - refused)).is_some())
         };

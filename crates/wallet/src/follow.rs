@@ -199,6 +199,7 @@ impl Wallet {
     /// last one, as after a dissent. But only a chain with another block in its place takes a final
     /// transaction out of the history, so neither a rebuilt ledger nor stale providers can.
     pub fn follow(&mut self, ledger: &dyn Ledger) {
+        self.postings.is_synced = ledger.is_synced();
         let shown = ledger.block();
         let tip = self.search.tip();
         // A ledger that is rebuilt comes back to the same block, by way of some that were missed.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
+use kestrel_chain::BlockId;
 use kestrel_ledger::Tokens;
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +59,8 @@ pub(crate) struct Posted {
     pub cancellations: BTreeSet<u64>,
     /// How many transactions the wallet knew when the quote was first posted.
     pub known_txs: usize,
+    /// The block at which its newest fill was signed, if that was since the wallet was opened.
+    pub filled_at: Option<BlockId>,
 }
 
 /// A quote is known by the id of its first item.
@@ -70,12 +73,19 @@ pub(crate) struct Postings {
     by_item: BTreeMap<u64, u64>,
     /// The outputs in shares that takers may still sign. They are not saved.
     promised: BTreeSet<OutPoint>,
+    /// The output on which the quotes are listed, if they are.
+    pub stake: Option<OutPoint>,
+    /// Whether the node was synced when the wallet last looked.
+    pub is_synced: bool,
+    /// Whether the node's book is too full to list the quotes.
+    pub is_crowded_out: bool,
 }
 
 impl Postings {
     pub fn post(&mut self, quote: u64, settings: Settings, known_txs: usize) {
-        let (fills, splits, cancellations) = Default::default();
-        let new = || Posted { settings, item: quote, fills, splits, cancellations, known_txs };
+        let (fills, splits, cancellations, filled_at) = Default::default();
+        let new =
+            || Posted { settings, item: quote, fills, splits, cancellations, known_txs, filled_at };
         self.all.entry(quote).or_insert_with(new).settings = settings;
         self.running.insert(quote);
         self.by_item.insert(quote, quote);
@@ -94,6 +104,10 @@ impl Postings {
             }
         }
         Some(())
+    }
+
+    pub fn note_filled(&mut self, quote: u64, block: BlockId) {
+        self.all.entry(quote).and_modify(|posted| posted.filled_at = Some(block));
     }
 
     pub fn end(&mut self, quote: u64) {

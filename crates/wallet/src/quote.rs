@@ -21,8 +21,9 @@ const QUOTE_WARNING: &str = "Others can take any part at this price, and your no
     asking again. The quote is paused while the node is off or the wallet is locked, as it is after \
     a restart if it has a passphrase.";
 const NO_FUNDS: &str = "too little of what it trades is free, or that waits for a block";
-const NO_STAKE: &str = "the wallet has no confirmed output to list it against; `kestrel wallet \
-    rescan` finds one, and so does any payment to the wallet";
+const NO_STAKE: &str = "the wallet has no confirmed output that it can list a quote against, until a \
+    small payment to it is mined. The node makes one if the fee budget allows, and so does `kestrel \
+    outputs split 2 --coin`";
 
 /// A quote to post.
 #[derive(Clone, Copy, Debug)]
@@ -149,6 +150,8 @@ impl Wallet {
         }
         if self.capacity(&self.stock(ledger)?, rate) < least.min(left) {
             warnings.push(format!("The quote starts paused, because {NO_FUNDS}."));
+        } else if self.stake(None).is_none() {
+            warnings.push(format!("The quote starts paused, because {NO_STAKE}."));
         }
         Ok(Preview {
             advice: Advice::new(Some((tokens, paid)), warnings),
@@ -173,8 +176,9 @@ impl Wallet {
         };
         self.check_funds(ledger, terms)?;
         self.check_place(time)?;
-        self.stake(None)
-            .ok_or_else(|| Error::WrongState(format!("no quote can be posted, as {NO_STAKE}")))?;
+        if self.stake(None).is_none() && self.plan_stake(settings.fee_budget).is_none() {
+            return Err(Error::WrongState(format!("no quote can be posted, as {NO_STAKE}")));
+        }
         Ok(settings)
     }
 
@@ -320,6 +324,12 @@ impl Wallet {
         quotes.filter(|quote| quote.seconds > 0).take(MAX_QUOTES)
     }
 
+    /// Whether [`Wallet::quotes`] leaves out an open quote's item as one too many.
+    fn is_beyond_limit(&self, id: u64) -> bool {
+        let items = self.postings.running().map(|(_, posted)| posted.item);
+        items.filter(|&item| self.is_negotiating(item)).skip(MAX_QUOTES).any(|item| item == id)
+    }
+
     /// The quote for which an item stands, if that is open.
     fn open_quote(&self, id: u64) -> Option<&Posted> {
         self.postings.get(self.postings.of_item(id).filter(|_| self.is_negotiating(id))?)
@@ -342,14 +352,25 @@ impl Wallet {
         let Settings { quoted: Quoted { least, .. }, quota, .. } = posted.settings;
         if self.custody.is_locked() {
             Some("the wallet is locked")
-        } else if !self.has_entries_at_tip() {
+        } else if !self.postings.is_synced || !self.has_entries_at_tip() {
             Some("the node is not synced")
+        } else if self.coverage().is_far_behind() {
+            Some("the wallet is still searching the chain")
+        } else if self.is_beyond_limit(id) {
+            Some("a failed swap has brought back an older quote, and only 8 can be listed")
+        } else if self.postings.is_crowded_out {
+            Some("the book is full of listings that have more tokens behind them")
         } else if self.stake(None).is_none() {
             Some(NO_STAKE)
         } else {
             let least = least.min(self.tally(posted, quota).left());
             (self.tradable(posted, &self.likely_stock()) < least).then_some(NO_FUNDS)
         }
+    }
+
+    /// Says whether the book is too full to list the quotes, for the history to show.
+    pub fn set_crowded_out(&mut self, is_crowded_out: bool) {
+        self.postings.is_crowded_out = is_crowded_out;
     }
 
     /// The settings of an item, if it is an open quote.

@@ -174,6 +174,8 @@ pub(crate) enum Record {
         id: u64,
         fallback: Box<Fallback>,
     },
+    /// The output on which the wallet's quotes are listed, if they are.
+    Staked(Option<OutPoint>),
 }
 
 pub(crate) fn encode(records: &[Record]) -> Vec<u8> {

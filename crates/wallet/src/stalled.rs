@@ -19,8 +19,10 @@ use crate::{Error, Ledger, Wallet};
 pub enum Stalled {
     /// The maker has not signed.
     Unsigned,
-    /// Providers refuse it, or it had failed before a fork made it possible again.
+    /// Providers refuse it.
     Refused,
+    /// It had failed before a fork made it possible again.
+    Revived,
 }
 
 impl Wallet {
@@ -44,8 +46,9 @@ impl Wallet {
         };
         let is_replaced = |txid: &Txid| self.graph.rivals(&self.graph.txs[txid]).any(is_other_item);
         let is_shut_out = || ancestry(&self.graph, [txid]).iter().any(is_replaced);
-        let why = match self.is_refused(known) || self.is_written_off(known) {
+        let why = match self.is_refused(known) {
             _ if !known.is_complete() => Stalled::Unsigned,
+            _ if self.is_written_off(known) => Stalled::Revived,
             true => Stalled::Refused,
             false => return None,
         };

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use bitcoin::OutPoint;
 use kestrel_ledger::View;
 
+use crate::api::State;
 use crate::coins::{Coins, Funds};
 use crate::draft::{Fee, INPUT_VBYTES, OUTPUT_VBYTES};
 use crate::limits::{BUDGET_SHARE, BUDGET_SPLITS, FILLS_PER_OUTPUT, STOCK_OUTPUTS};
@@ -16,7 +17,7 @@ use crate::lineage::{Lineage, WithPending};
 use crate::plan::Plan;
 use crate::postings::{Part, Posted};
 use crate::record::Record;
-use crate::{Error, Ledger, Quote, Side, Terms, Wallet};
+use crate::{Error, Ledger, Offer, Quote, Side, Terms, Wallet};
 
 impl Wallet {
     /// What this wallet may bring to a swap: outputs that the other side can check against its own
@@ -54,6 +55,14 @@ impl Wallet {
         self.graph.spenders(outpoint).any(|(_, known)| !known.dead && self.is_refused(known))
     }
 
+    /// The standing offers that buyers can take once their openings are mined.
+    pub fn coming_offers(&self) -> Vec<Offer> {
+        let items = self.activities.unsettled.iter().filter_map(|&id| self.activities.get(id).ok());
+        let signed = items.filter(|it| it.state == Some(State::Signed) && !it.has_ended);
+        let offers = signed.filter_map(|it| self.listing(it)?.1.as_ref());
+        offers.filter(|offer| self.graph.open.contains(&offer.outpoint.txid)).cloned().collect()
+    }
+
     /// Names the outputs in shares that takers may still sign. The wallet's own orders use them last.
     pub fn set_promised(&mut self, outputs: BTreeSet<OutPoint>) {
         self.postings.set_promised(outputs);
@@ -67,15 +76,32 @@ impl Wallet {
             return Ok(items);
         }
         for side in [Side::Sell, Side::Buy] {
-            let quotes = quotes.iter().filter(|it| it.rate.side == side && self.wants_split(it));
-            let quotes: Vec<_> = quotes.collect();
-            let Some((quote, plan)) = self.plan_restock(side, &quotes) else { continue };
+            let own = || quotes.iter().filter(|quote| quote.rate.side == side);
+            let for_stake = |quote: &Quote| {
+                let posted = self.postings.get(quote.id).filter(|_| self.lacks_stake())?;
+                Some((quote.id, self.plan_stake(self.fee_budget_left(posted))?))
+            };
+            let shared: Vec<_> = own().filter(|quote| self.wants_split(quote)).collect();
+            let plan = self.plan_restock(side, &shared).or_else(|| own().find_map(for_stake));
+            let Some((quote, plan)) = plan else { continue };
             let id = self.carry_out(ledger, time, plan)?;
             self.record(Record::Attached { id, quote, part: Part::Split });
             self.restate();
             items.push(id);
         }
         Ok(items)
+    }
+
+    /// Whether there is no output to list quotes against, and no payment on its way that will make one.
+    fn lacks_stake(&self) -> bool {
+        self.stake(None).is_none() && self.graph.pending().is_empty() && self.coverage().lag() == 0
+    }
+
+    /// A small payment to the wallet, for one whose deposits are all too large to prove in a listing.
+    pub(crate) fn plan_stake(&self, budget: u64) -> Option<Plan> {
+        let (coins, fee) = (self.funds().coin, Fee::at(self.fee_estimate()));
+        let largest = *coins.iter().max_by_key(|coin| coin.value)?;
+        self.split(largest, 2, coins, fee).ok().filter(|plan| plan.funded.fee <= budget)
     }
 
     /// How many takers could share a quote, with those whose swaps are not yet final.

@@ -16,6 +16,7 @@
 //! output 0 pays the seller, and output 1 carries the buyer's tokens. The payment includes the coin
 //! that carried the tokens, unless the seller needs that for its token change.
 
+use bitcoin::psbt::raw::ProprietaryKey;
 use bitcoin::sighash::SighashCache;
 use bitcoin::{Psbt, Transaction, TxOut};
 use kestrel_ledger::Tokens;
@@ -27,15 +28,14 @@ use crate::coins::{Coins, Funds, Spendable};
 use crate::draft::{Draft, Fee, choose_tokens, output, value_of};
 use crate::graph::spends;
 use crate::keys::Branch;
-use crate::limits::{MAX_COIN, MAX_PAYLOAD_BYTES, MAX_QUERY_OUTPUTS, MAX_SHARE_INPUTS};
+use crate::limits::{
+    MAX_COIN, MAX_PAYLOAD_BYTES, MAX_QUERY_OUTPUTS, MAX_RELAYED_FEE_KVB, MAX_SHARE_INPUTS,
+};
 use crate::lineage::{Lineage, attach_parents, detach_parents, read_parents};
 use crate::order::Item;
 use crate::postings::Part;
 use crate::record::Record;
 use crate::{Error, Ledger, Share, Side, Terms, Wallet, error};
-
-/// The default `maxfeerate` of full nodes, in base units for 1,000 virtual bytes.
-const MAX_SWAP_FEE_KVB: u64 = 10_000_000;
 
 /// What a taker will pay in fees for one swap.
 #[derive(Clone, Copy, Debug, Default)]
@@ -186,6 +186,10 @@ impl Wallet {
                 Some(signed.witness.clone()).filter(|witness| !witness.is_empty());
         }
         attach_parents(&mut psbt, own_parents);
+        psbt.proprietary.insert(
+            block_key(),
+            postcard::to_stdvec(&ledger.block()).expect("plain data always encodes"),
+        );
         Ok((id, psbt))
     }
 
@@ -207,6 +211,11 @@ impl Wallet {
             }
         }
         draft
+    }
+
+    /// The height to which the last reorganisation led, or 0.
+    pub fn reorganised_at(&self) -> u32 {
+        self.activities.last_reorganisation().map_or(0, |block| block.height)
     }
 
     /// As the maker: the swap that it has already signed for this proposal, if any.
@@ -239,22 +248,28 @@ impl Wallet {
         if free.count() < share.inputs.len() || self.room_for(share) < terms.tokens {
             return Err(Error::Changed("the share has gone to another swap".into()));
         }
+        let theirs =
+            proposal.proprietary.get(&block_key()).and_then(|it| postcard::from_bytes(it).ok());
+        let is_behind = theirs.is_some_and(|block| ledger.contains(block) != Some(true));
         let parents = detach_parents(&mut proposal);
         let foreign = read_parents(&self.graph, spends(&proposal.unsigned_tx), &parents)?;
         let checked =
-            self.check_signed(ledger, proposal, foreign, |it| share.spends(it), terms.net()?)?;
+            self.check_signed(ledger, proposal, foreign, |it| share.spends(it), terms.net()?);
+        // The taker's tokens may have come in a block that this node has yet to see.
+        let checked = checked.map_err(|error| if is_behind { Error::Unsynced } else { error })?;
         self.check_shape(share, &checked)?;
         let signed = self.sign(ledger, &checked)?;
         fully_signed(&signed, &checked.prevouts)?;
         let fee = value_of(&checked.prevouts) - value_of(&signed.output);
         let at = |rate| Fee::at(rate).of(signed.vsize() as u64);
         require(fee >= at(share.least_fee_rate), "its fee is too low")?;
-        require(fee <= at(MAX_SWAP_FEE_KVB), "its fee is higher than full nodes take")?;
+        require(fee <= at(MAX_RELAYED_FEE_KVB), "its fee is higher than full nodes take")?;
 
         let item = self.item_for_fill(self.posted(quote)?, terms);
         let id = self.commit(ledger, time, item, Role::Deal, &checked, checked.made(0, false))?;
         // The quote shrinks in the same write as the signature, so no crash can fill it twice.
         self.record(Record::Attached { id, quote, part: Part::Fill });
+        self.postings.note_filled(quote, ledger.block());
         self.record(Record::Agreed { id, negotiation: Negotiation { terms, quoted: None } });
         self.restate();
         Ok(signed)
@@ -297,6 +312,11 @@ impl Wallet {
         }
         Ok(())
     }
+}
+
+/// The field of a proposal that names the block at which its taker checked it (BIP174).
+fn block_key() -> ProprietaryKey {
+    ProprietaryKey { prefix: b"KST block".into(), subtype: 0, key: Vec::new() }
 }
 
 /// The token outputs with which a taker gives its side of `terms`.

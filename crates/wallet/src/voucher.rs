@@ -67,6 +67,18 @@ impl Wallet {
         all.max_by_key(|&(outpoint, tokens)| (Some(outpoint) == last, tokens)).map(|it| it.0)
     }
 
+    /// The output on which the quotes were last listed, unless that listing has been emptied. It is
+    /// saved, so that a node replaces its old listing after a restart.
+    pub fn listed_stake(&self) -> Option<OutPoint> {
+        self.postings.stake
+    }
+
+    pub fn set_listed_stake(&mut self, stake: Option<OutPoint>) {
+        if self.postings.stake != stake {
+            self.record(Record::Staked(stake));
+        }
+    }
+
     /// The outputs on which a listing of this wallet's may stand.
     pub fn stakes(&self) -> Vec<OutPoint> {
         self.entries.keys().copied().chain(self.graph.coin_proofs().map(|(at, _)| at)).collect()

@@ -17,8 +17,9 @@ use std::time::Duration;
 
 use kestrel_chain::BlockId;
 use kestrel_protocol::{Allowance, PeerId};
-use kestrel_wallet::{Ledger, Side};
+use kestrel_wallet::{Ledger, Offer, Side};
 
+use crate::expected::Expected;
 use crate::limits::{AWAY_BLOCKS, BEST_FRESH, BOOK_INTEREST, BOOK_LOAD_WAIT, QUORUM};
 use crate::message::Note;
 use crate::row::better;
@@ -50,6 +51,9 @@ impl Link {
 
 pub struct Gossip {
     book: Book,
+    expected: Expected,
+    /// The block at which those were last looked for in the ledger.
+    expected_at: Option<BlockId>,
     carries: bool,
     /// Whether this node wants others' listings, as a carrier always does.
     wants: bool,
@@ -72,6 +76,8 @@ impl Gossip {
         let (wants, (interest, patience, best, block)) = (carries, Default::default());
         Self {
             book,
+            expected: Expected::default(),
+            expected_at: None,
             carries,
             wants,
             interest,
@@ -103,6 +109,7 @@ impl Gossip {
     pub fn is_idle(&self) -> bool {
         let is_fetching = self.best.is_some() || self.links.values().any(Link::is_busy);
         self.book.is_empty()
+            && self.expected.is_empty()
             && self.wants == self.carries
             && self.interest.is_none()
             && !is_fetching
@@ -241,6 +248,31 @@ impl Gossip {
         }
     }
 
+    /// Takes a raw transaction that this provider's full node has accepted.
+    pub fn note_accepted(&mut self, raw_transaction: &[u8]) {
+        if let Ok(transaction) = bitcoin::consensus::deserialize(raw_transaction) {
+            self.book.note_taken(&transaction);
+            self.expected.note_accepted(&transaction, self.book.network());
+        }
+    }
+
+    /// Says whether it will list this offer once its opening, which the full node has accepted, is mined.
+    pub fn expect(&mut self, offer: Offer, ledger: &dyn Ledger, now: Duration) -> bool {
+        let is_held = self.expected.add(offer, self.book.network());
+        // The block may have come since the seller sent it.
+        is_held.then(|| self.list_expected(ledger, now)).is_some()
+    }
+
+    fn list_expected(&mut self, ledger: &dyn Ledger, now: Duration) {
+        for offer in self.expected.take_mined(ledger) {
+            let (outpoint, listing) =
+                (offer.outpoint, Listing::offer(offer, ledger.block().height));
+            if self.book.admit(listing, false, ledger, now) == Ok(true) {
+                self.add_news(outpoint);
+            }
+        }
+    }
+
     pub fn receive(&mut self, peer: PeerId, note: Note, ledger: &dyn Ledger, now: Duration) {
         self.follow(ledger);
         let Some(link) = self.links.get_mut(&peer) else { return };
@@ -271,6 +303,9 @@ impl Gossip {
     /// any other call, and when the node shows another block.
     pub fn advance(&mut self, ledger: &dyn Ledger, now: Duration) -> Option<Duration> {
         self.follow(ledger);
+        if std::mem::replace(&mut self.expected_at, self.block) != self.block {
+            self.list_expected(ledger, now);
+        }
         self.interest.take_if(|until| *until <= now);
         self.want(self.interest.is_some());
         let (best, fetch, news) =

@@ -9,7 +9,7 @@ use kestrel_chain::BlockId;
 use kestrel_wallet::Stalled;
 
 use super::{Effect, Turn};
-use crate::limits::{STALLED_BLOCKS, STALLED_TIME};
+use crate::limits::{REFILL_BLOCKS, STALLED_BLOCKS, STALLED_TIME};
 
 #[derive(Default)]
 pub(super) struct Canceller {
@@ -43,7 +43,15 @@ impl Canceller {
         }
         // The other side of a stalled swap holds a free option. The wait lets a swap that was
         // completed or shut out after all, unknown to this node, reach a block first.
-        for (id, _) in stalled {
+        // After a fork, full nodes take a chain of swaps back 25 in a block, and refuse the rest until
+        // their turn. A taker can't see those before its own.
+        let is_refilling = !stalled.is_empty()
+            && matches!(turn.wallet.reorganised_at(), at @ 1.. if turn.height() < at + REFILL_BLOCKS);
+        for (id, why) in stalled {
+            if is_refilling && why == Stalled::Refused {
+                self.stalled.remove(&id);
+                continue;
+            }
             let (height, time) = *self.stalled.entry(id).or_insert((turn.height(), turn.now()));
             if turn.height() >= height + STALLED_BLOCKS && turn.has_reached(time + STALLED_TIME) {
                 self.cancel(turn, id, "the live swap has stalled");

@@ -9,6 +9,7 @@
 mod canceller;
 mod chooser;
 mod counter;
+mod handover;
 mod hosts;
 mod line;
 mod order;

@@ -11,15 +11,17 @@ use kestrel_chain::BlockId;
 use kestrel_wallet::Quote;
 
 use super::counter::Counter;
+use super::handover::Handover;
 use super::hosts::Hosts;
 use super::{Effect, Turn, find_own};
-use crate::limits::SHEET_BLOCKS;
+use crate::limits::{SEARCH_POLL, SHEET_BLOCKS};
 use crate::{Listing, Sheet, Stall};
 
 #[derive(Default)]
 pub(super) struct Publisher {
     stock: Option<Stock>,
     hosts: Hosts,
+    handover: Handover,
     /// The last sheet published.
     sheet: Option<Sheet>,
     published: Duration,
@@ -35,7 +37,7 @@ pub(super) struct Publisher {
 struct Stock {
     /// It holds while the block, the wallet's last event and its lock stay as they were.
     basis: (BlockId, u64, bool),
-    /// When it was worked out, and when the first of the quotes expires.
+    /// When it was worked out, and when that must be done again at the latest.
     taken: Duration,
     expires: Option<Duration>,
     /// The quotes that can be traded with.
@@ -55,6 +57,11 @@ impl Publisher {
     }
 
     pub fn poll(&mut self, turn: &mut Turn, counter: &Counter) {
+        self.list(turn, counter);
+        self.handover.poll(turn);
+    }
+
+    fn list(&mut self, turn: &mut Turn, counter: &Counter) {
         let basis = |turn: &Turn| {
             (turn.ledger.block(), turn.wallet.last_event(), turn.wallet.check_unlocked().is_ok())
         };
@@ -76,6 +83,10 @@ impl Publisher {
             self.advertise(turn, counter, stake, &stock);
         }
         self.stock = Some(stock);
+        let sheet =
+            self.sheet.clone().filter(|_| self.has_quotes()).map(|it| Listing::Sheet(it.into()));
+        let has_room = |sheet| turn.gossip.book().has_room_for(&sheet, turn.ledger);
+        turn.wallet.set_crowded_out(!sheet.is_none_or(has_room));
         if !turn.has_reached(self.sought.1) {
             turn.agenda.awaits_book = true;
             find_own(turn.wallet, turn.ledger, turn.gossip.book_mut());
@@ -96,15 +107,21 @@ impl Publisher {
         for offer in turn.wallet.open_offers() {
             turn.emit(Effect::Publish(Listing::offer(offer, turn.height())));
         }
+        self.handover.set(turn, turn.wallet.coming_offers());
         // A split that can't be made now is tried again after the next change.
         let _ = turn.wallet.restock(turn.ledger, turn.time());
         let mut quotes = turn.wallet.open_quotes(turn.time());
         let seconds = quotes.iter().map(|quote| quote.seconds).min();
         let last = self.sheet.as_ref().map(|sheet| sheet.voucher.outpoint);
+        let last = last.or(turn.wallet.listed_stake());
         let stake =
             (seconds.is_some() || last.is_some()).then(|| turn.wallet.stake(last)).flatten();
         quotes.retain(|quote| quote.least <= quote.most);
-        (quotes, seconds.map(|seconds| turn.now() + Duration::from_secs(seconds.into())), stake)
+        let lasts = seconds.map(|seconds| Duration::from_secs(seconds.into()));
+        // No event tells when the search has caught up.
+        let is_searching = turn.wallet.ready_to_sign(turn.ledger).is_err() || stake.is_none();
+        let lasts = lasts.map(|lasts| if is_searching { lasts.min(SEARCH_POLL) } else { lasts });
+        (quotes, lasts.map(|lasts| turn.now() + lasts), stake)
     }
 
     /// Publishes a sheet if the last one is out of date. An empty one withdraws it.
@@ -124,7 +141,8 @@ impl Publisher {
                 |quote: &Quote| Quote { seconds: quote.seconds.saturating_sub(age), ..*quote };
             let quotes = stock.quotes.iter().map(aged).collect();
             stall = Stall { key: counter.public_key(), routes, quotes };
-        } else if last.is_none_or(|sheet| sheet.stall == stall) {
+        } else if last.map_or(turn.wallet.listed_stake() != Some(stake), |it| it.stall == stall) {
+            turn.wallet.set_listed_stake(None);
             self.sheet = None;
             return;
         }
@@ -148,6 +166,7 @@ impl Publisher {
             };
         self.published = turn.now();
         if let Some(sheet) = self.sheet.clone() {
+            turn.wallet.set_listed_stake((!sheet.stall.quotes.is_empty()).then_some(stake));
             turn.emit(Effect::Publish(Listing::Sheet(sheet.into())));
         }
     }

@@ -41,7 +41,7 @@ impl Scene {
             let (version, lock_time) =
                 (bitcoin::transaction::Version::TWO, bitcoin::absolute::LockTime::ZERO);
             let swap = Transaction { version, lock_time, input, output: Vec::new() };
-            provider.book_mut().note_taken(&serialize(&swap));
+            provider.note_accepted(&serialize(&swap));
         }
         buyer.save();
         Self { world, buyer, provider, listings }
@@ -112,4 +112,12 @@ fn a_minority_of_providers_can_neither_hide_better_offers_nor_recommend_taken_on
 #[test]
 fn a_majority_that_calls_every_offer_taken_stops_no_purchase() {
     assert_eq!(Scene::new(0).prices(PROVIDERS - 1, &naming(&[])), [90_000]);
+}
+
+#[test]
+#[should_panic(expected = "open bug N24")]
+fn a_lying_majority_steers_no_purchase_to_a_worse_row() {
+    let mut scene = Scene::new(0);
+    let lie = naming(&scene.listings[5..6]);
+    assert_eq!(scene.prices(PROVIDERS - 1, &lie), [90_000], "open bug N24");
 }

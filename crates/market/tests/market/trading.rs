@@ -33,6 +33,8 @@ struct Node {
     /// A garbling one calls every coin unspent.
     providers: Vec<Habit>,
     provider_calls: usize,
+    /// How many of the hosts it has dialled.
+    dialled: u16,
     /// Its transactions have yet to reach the provider.
     is_sending: bool,
     /// What it sends arrives this much later.
@@ -51,6 +53,8 @@ struct Floor {
     world: World,
     nodes: Vec<Node>,
     hosts: Vec<(Switchboard, Habit)>,
+    /// The provider's book.
+    provider: Gossip,
     /// A further maker, behind a host of its own, and its reply to everything.
     liar: Option<(Key, Reply)>,
     /// Whether the maker's new sheets reach the takers.
@@ -85,6 +89,7 @@ impl Floor {
             let (is_disk_full, provider_calls, is_sending) = Default::default();
             let providers = vec![Habit::Honest];
             Node {
+                dialled: HOSTS,
                 trader,
                 trading,
                 gossip,
@@ -100,6 +105,7 @@ impl Floor {
         let (now, effects, emitted, drained, callers, results) = Default::default();
         let is_gossiping = true;
         let mut floor = Self {
+            provider: Gossip::new(Book::new(world.network, 100), true),
             world,
             nodes,
             hosts,
@@ -119,15 +125,24 @@ impl Floor {
     }
 
     fn turn(&mut self, index: usize) {
-        let Node { trader, trading, gossip, is_disk_full, is_sending, delay, providers, .. } =
-            &mut self.nodes[index];
+        let Node {
+            trader,
+            trading,
+            gossip,
+            is_disk_full,
+            is_sending,
+            delay,
+            providers,
+            dialled,
+            ..
+        } = &mut self.nodes[index];
         let host = |port| (PeerId(u64::from(port)), Target::Relay(([9, 9, 9, 9], port).into()));
         let now = Now { elapsed: self.now, unix: self.now };
         let situation = Situation {
             now,
             target: 0,
             providers: providers.len() as _,
-            dialled: (0..HOSTS).map(host).collect(),
+            dialled: (0..*dialled).map(host).collect(),
         };
         let before = trader.wallet.last_event();
         // The node's one peer has no better rows than it has been given.
@@ -181,6 +196,12 @@ impl Floor {
                 };
                 let (exchange, _) = key.open(&sealed, [1; 32]).unwrap();
                 self.nodes[index].trading.answered(call, exchange.answer(reply));
+            }
+            Effect::Ask { call, to: Callee::Provider(_), service: Service::Market, body }
+                if let Some(Call::Expect(offer)) = decode(&body) =>
+            {
+                let is_held = self.provider.expect(offer, &self.world.shown(), self.now);
+                self.nodes[index].trading.answered(call, is_held.then(Vec::new));
             }
             Effect::Ask { call, to: Callee::Provider(provider), service, body } => {
                 let habit = self.nodes[index].providers[usize::from(provider)];

@@ -8,6 +8,7 @@ use kestrel_market::limits::MAX_NOTE_BYTES;
 use kestrel_market::message::encode;
 use kestrel_market::{Switchboard, Switched};
 use kestrel_protocol::{Callee, PeerId, Service};
+use kestrel_wallet::Offer;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -47,6 +48,12 @@ pub(super) async fn run(
                         shortlists.spawn(call.origin, 1, market.clone().shortlist(call, tokens));
                     }
                 }
+                Switched::Expect { caller, offer } => {
+                    let call = callers.remove(&caller).expect("a call gets one reply");
+                    if handle.config().provider_key.is_some() {
+                        shortlists.spawn(call.origin, 1, market.clone().expect(call, offer));
+                    }
+                }
                 Switched::Deliver { caller, sealed, .. } => {
                     let call = callers.remove(&caller).expect("a call gets one reply");
                     let _ = market.0.trading.send(Input::Delivered(call, sealed));
@@ -78,6 +85,13 @@ pub(super) async fn run(
 }
 
 impl Market {
+    async fn expect(self, call: Call, offer: Offer) {
+        if self.read(|gossip, ledger, now| gossip.expect(offer, ledger, now)).await {
+            self.0.stir.notify_one();
+            call.answer(Bytes::new());
+        }
+    }
+
     async fn shortlist(self, call: Call, tokens: Tokens) {
         let shortlist = self.read(move |gossip, ledger, now| gossip.shortlist(tokens, ledger, now));
         if let Some(shortlist) = shortlist.await {

@@ -90,9 +90,7 @@ impl Market {
 
     /// Takes a raw transaction that this provider's full node has accepted.
     pub async fn note_taken(&self, transaction: &[u8]) {
-        if self.listings() > 0 {
-            self.0.gossip.lock().await.book_mut().note_taken(transaction);
-        }
+        self.0.gossip.lock().await.note_accepted(transaction);
     }
 
     /// Lists these as this node's own.

@@ -9,9 +9,10 @@ use kestrel_wallet::Parcel;
 use kestrel_wallet::query::{Answer, Query};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
 
 use super::Purse;
-use crate::limits::{SUBMISSIONS_AT_ONCE, SUBMIT_PAUSES};
+use crate::limits::{REFUSAL_PATIENCE, SUBMISSIONS_AT_ONCE, SUBMIT_PAUSES};
 
 /// One provider's queue. A silent provider holds up nobody else, and gathers no repeats.
 struct Lane {
@@ -73,21 +74,32 @@ async fn is_current(purse: &Purse, provider: ProviderId) -> bool {
     standing.await.flatten() == Some(Standing::Current)
 }
 
-/// Tells the wallet whenever the balance of the answers so far tips.
+/// Tells the wallet whenever the balance of the answers so far tips. A lie is quicker than the truth,
+/// so a refusal that the providers yet to answer could overturn waits a moment for them.
 async fn tally(purse: Purse, txid: Txid, mut answers: JoinSet<(ProviderId, Option<Answer>)>) {
     let (mut accepted, mut rejections, mut told) = (0, Vec::new(), None);
-    while let Some(answer) = answers.join_next().await {
+    let mut patience = Some(Instant::now() + REFUSAL_PATIENCE);
+    while !answers.is_empty() {
+        let answer = match patience {
+            Some(until) => timeout_at(until, answers.join_next()).await,
+            None => Ok(answers.join_next().await),
+        };
         match answer {
-            Ok((_, Some(Answer::Accepted))) => accepted += 1,
-            Ok((provider, Some(Answer::Rejected(reason))))
+            Ok(Some(Ok((_, Some(Answer::Accepted))))) => accepted += 1,
+            Ok(Some(Ok((provider, Some(Answer::Rejected(reason))))))
                 if is_current(&purse, provider).await =>
             {
                 rejections.push(reason)
             }
-            _ => continue,
+            Ok(_) => {}
+            Err(_) => patience = None,
         }
         let refused = rejections.len() > accepted;
-        if told.replace(refused) != Some(refused) {
+        let is_clear = match refused {
+            true => patience.is_none() || rejections.len() > accepted + answers.len(),
+            false => accepted > 0,
+        };
+        if is_clear && told.replace(refused) != Some(refused) {
             let reason = rejections.first().filter(|_| refused).cloned();
             let note = purse.with(move |wallet, _| {
                 wallet.submitted(txid, reason.as_deref());

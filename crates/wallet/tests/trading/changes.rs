@@ -4,8 +4,10 @@ use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Outcome, Requote, State, Units};
 use kestrel_wallet::{Action, Error, Order, Posting, Side, Terms};
 
+use crate::cheat::{Cheat, build, output, prevout};
 use crate::quotes::{fill, post, swap};
-use crate::trader::market;
+use crate::trader::{Trader, market};
+use crate::world::Shown;
 
 const ASK: Terms = Terms { side: Side::Sell, tokens: Tokens(1_000), price: 100_000 };
 
@@ -71,4 +73,55 @@ fn one_quotes_budget_pays_for_no_split_that_only_another_needs() {
         maker.wallet.quote(&world.shown(), 0, &posting).unwrap();
     }
     assert_eq!(maker.wallet.restock(&world.shown(), 0), Ok(Vec::new()));
+}
+
+#[test]
+fn a_quote_reads_paused_while_the_node_is_not_synced() {
+    let (world, mut maker, _) = market();
+    let quote = post(&mut maker, &world, ASK);
+    for (synced, paused) in [(false, Some("the node is not synced")), (true, None)] {
+        maker.wallet.follow(&Shown { synced, ..world.shown() });
+        assert_eq!(maker.wallet.activity(quote).unwrap().paused.as_deref(), paused);
+    }
+}
+
+#[test]
+fn coin_from_a_batch_that_is_too_large_to_prove_can_bid_after_one_payment() {
+    let (mut world, banker, _) = market();
+    let (cheat, mut maker) = (Cheat::new(&banker), Trader::new(&mut world, 3));
+    let coin = cheat.coin(&world);
+    let mut batch = vec![output(1_000, &prevout(&world, coin).script_pubkey); 220];
+    batch.push(output(700_000, &maker.wallet.receive(false).coin_script));
+    world.send(cheat.sign(&world, build(&[coin], batch))).unwrap();
+    world.mine(1);
+    maker.sync(&mut world);
+
+    let bid = Posting::new(Terms { side: Side::Buy, ..ASK }, ASK.tokens, 60);
+    let refusal =
+        maker.wallet.quote(&world.shown(), 0, &Posting { fee_budget: Some(Units(0)), ..bid });
+    assert!(refusal.unwrap_err().to_string().contains("outputs split"));
+    let quote = maker.wallet.quote(&world.shown(), 0, &bid).unwrap();
+    for (payments, is_paused) in [(1, true), (0, false)] {
+        let made = [(); 2].map(|()| maker.wallet.restock(&world.shown(), 0).unwrap().len());
+        assert_eq!(made, [payments, 0]);
+        assert_eq!(maker.wallet.activity(quote).unwrap().paused.is_some(), is_paused);
+        maker.flush(&mut world);
+        world.mine(1);
+        maker.sync(&mut world);
+    }
+}
+
+#[test]
+fn a_ninth_quote_reads_paused() {
+    let (mut world, mut maker, mut taker) = market();
+    let first = post(&mut maker, &world, Terms { tokens: Tokens(100), ..ASK });
+    let failed = swap(&mut world, &mut maker, &mut taker, first, 100);
+    (0..8).for_each(|_| _ = post(&mut maker, &world, Terms { tokens: Tokens(100), ..ASK }));
+    crate::making::back_out(&mut world, &taker, &failed);
+    world.mine(1);
+    maker.sync(&mut world);
+    let open = maker.items().into_iter().filter(|item| item.state == State::Negotiating);
+    let (paused, listed): (Vec<_>, Vec<_>) = open.partition(|item| item.paused.is_some());
+    assert_eq!((paused.len(), listed.len(), maker.wallet.open_quotes(0).len()), (1, 8, 8));
+    assert_eq!(paused[0].id, first + 8);
 }

@@ -3,13 +3,13 @@
 use bitcoin::{Amount, Psbt};
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Holding, State, Units};
-use kestrel_wallet::{Action, Error, Posting, Share, Side, Terms};
+use kestrel_wallet::{Action, Error, Posting, Reserved, Share, Side, Terms};
 
 use crate::cheat::{Cheat, build, output, payload, prevout};
 use crate::making::back_out;
 use crate::quotes::{post, share, swap};
 use crate::trader::{COIN, Trader, market};
-use crate::world::World;
+use crate::world::{MARK, World};
 
 const ASK: Terms = Terms { side: Side::Sell, tokens: Tokens(500), price: 50_000 };
 
@@ -191,4 +191,68 @@ fn a_withdrawal_outlasts_a_folder_that_is_put_back() {
         State::Cancelled,
         "open bug put-back-folder-forgets-a-withdrawal"
     );
+}
+
+#[test]
+fn a_maker_that_lacks_the_block_with_the_takers_tokens_waits_for_it() {
+    let (mut world, mut maker, mut taker) = market();
+    let (quote, old) = (post(&mut maker, &world, Terms { side: Side::Buy, ..ASK }), world.shown());
+    let given = share(&mut maker, &world, 0, quote, 100).unwrap();
+    world.pay(&taker.wallet.receive(false).token_script, 546, 100);
+    world.mine(1);
+    taker.sync(&mut world);
+    let (_, psbt) =
+        taker.wallet.propose(&world.shown(), 0, given.terms.mirrored(), &given, None).unwrap();
+    assert_eq!(maker.wallet.accept(&old, 0, &given, psbt.clone()), Err(Error::Unsynced));
+    maker.sync(&mut world);
+    maker.wallet.accept(&world.shown(), 0, &given, psbt).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "open bug K15")]
+fn a_taker_cannot_evade_the_least_fee_rate_with_a_cheap_parent() {
+    let (mut world, mut maker, mut taker) = market();
+    let posting = Posting { least_fee_rate: Some(50.0), ..Posting::new(ASK, Tokens(1), 60) };
+    let (shown, quote) = (world.shown(), maker.wallet.quote(&world.shown(), 0, &posting).unwrap());
+    let given = share(&mut maker, &world, 0, quote, 100).unwrap();
+    let (_, fair) =
+        taker.wallet.propose(&shown, 0, given.terms.mirrored(), &given, Some(50.0)).unwrap();
+
+    let (cheat, mut swap) = (Cheat::new(&taker), fair.unsigned_tx);
+    let pocket = prevout(&world, cheat.coin(&world)).script_pubkey;
+    let mut outputs = vec![output(COIN - 100_000, &pocket)];
+    outputs.extend(vec![output(400, &pocket); 200]);
+    let parent = cheat.sign(&world, build(&[cheat.coin(&world)], outputs));
+    world.send(parent.clone()).unwrap();
+    swap.input[1].previous_output = bitcoin::OutPoint::new(parent.compute_txid(), 0);
+    swap.output.last_mut().unwrap().value -= Amount::from_sat(100_010);
+    kestrel_ledger::find_nonce(&mut swap, MARK).unwrap();
+    let accepted = maker.wallet.accept(&shown, 0, &given, cheat.propose(&world, swap));
+    assert!(accepted.is_err(), "open bug K15");
+}
+
+#[test]
+#[should_panic(expected = "open bug N33")]
+fn no_reorganisation_however_deep_overfills_a_quote() {
+    let (mut world, mut maker, mut rogue) = market();
+    let mut honest = Trader::funded(&mut world, 3);
+    world.pay(&maker.wallet.receive(true).token_script, 546, 1_000);
+    world.mine(1);
+    [&mut maker, &mut rogue].into_iter().for_each(|it| it.sync(&mut world));
+    let quote = post(&mut maker, &world, ASK);
+    let failed = swap(&mut world, &mut maker, &mut rogue, quote, 400);
+    let cancellation = maker.copied(&world).cancellation(&world, quote + 1);
+    maker.place(&mut world, Action::Cancel(quote + 1));
+    world.mine(7);
+    [&mut maker, &mut honest].into_iter().for_each(|it| it.sync(&mut world));
+
+    let outputs = [bitcoin::OutPoint::new(cancellation.compute_txid(), 0)].into();
+    let (shown, reserved) = (world.shown(), Reserved { outputs, ..Reserved::default() });
+    let Ok(given) = maker.wallet.share(&shown, 0, (quote, ASK.tokens), &reserved) else { return };
+    let (_, psbt) = honest.wallet.propose(&shown, 0, given.terms.mirrored(), &given, None).unwrap();
+    let next = maker.wallet.accept(&shown, 0, &given, psbt).unwrap();
+    world.sent.push(next.clone());
+    world.reorganise(7, vec![failed, next]);
+    maker.sync(&mut world);
+    assert!(maker.balance(&world).tokens.total >= Units(1_500), "open bug N33");
 }

@@ -196,7 +196,7 @@ pub fn back_out(world: &mut World, taker: &Trader, swap: &bitcoin::Transaction) 
 
 #[test]
 fn a_quote_comes_back_when_a_fill_fails_and_no_fork_can_overfill_it() {
-    for (tokens, is_mined) in [(400, true), (500, true), (400, false)] {
+    for (tokens, is_mined) in [(400, true), (500, true), (400, false), (500, false)] {
         let (mut world, mut maker, mut rogue) = market();
         let mut honest = Trader::funded(&mut world, 3);
         world.pay(&maker.wallet.receive(true).token_script, 546, TOKENS);

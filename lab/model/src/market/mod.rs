@@ -158,7 +158,7 @@ impl Marketplace {
     }
 
     pub fn note_taken(&mut self, transaction: &[u8]) {
-        self.gossip.book_mut().note_taken(transaction);
+        self.gossip.note_accepted(transaction);
     }
 
     /// Takes an event that is for the market alone, and gives any other back.
@@ -294,6 +294,10 @@ impl Marketplace {
                 Switched::Reply { caller, body } => commands.push((0, self.reply(caller, body))),
                 Switched::Deliver { caller, origin, sealed } => {
                     self.trading.delivered(caller, origin, sealed);
+                }
+                Switched::Expect { caller, offer } => {
+                    let is_held = self.gossip.expect(offer, ledger, now);
+                    commands.push((0, self.reply(caller, is_held.then(Vec::new))));
                 }
                 Switched::Shortlist { caller, tokens } => {
                     let shortlist = is_provider.then(|| self.gossip.shortlist(tokens, ledger, now));

@@ -1,12 +1,14 @@
 //! Orders that meet lying makers, silent providers, a book that moves, and their own node's pauses.
 
+use bitcoin::consensus::serialize;
 use kestrel_market::api::Tranche;
+use kestrel_market::limits::REFILL_BLOCKS;
 use kestrel_market::{Host, Listing, Route, Sheet, Stall};
 use kestrel_wallet::{Action, Ledger, Quote, Share};
 
 use super::*;
 use crate::cheat::{Cheat, output, prevout};
-use crate::trader::send;
+use crate::trader::{sell, send};
 
 const ASK: Terms = Terms { side: Side::Sell, tokens: Tokens(300), price: 30_000 };
 
@@ -209,4 +211,177 @@ fn the_books_cursor_changes_exactly_when_the_rows_do() {
     floor.reprice(101);
     floor.run(Duration::ZERO);
     assert_ne!(cursor(&floor, 0.0), first);
+}
+
+#[test]
+fn providers_list_an_offer_whose_seller_has_left_unless_it_was_cancelled() {
+    for is_cancelled in [false, true] {
+        let mut floor = Floor::new();
+        let sent = floor.world.sent.len();
+        let item = floor.nodes[MAKER].trader.place(&mut floor.world, sell(100, 9_000));
+        floor.turn(MAKER);
+        // The offer gets there before its opening does.
+        floor.run(seconds(0.1));
+        let opening = floor.world.sent[sent].clone();
+        floor.provider.note_accepted(&serialize(&opening));
+        floor.run(seconds(1.0));
+        if is_cancelled {
+            let cancellation =
+                floor.nodes[MAKER].trader.copied(&floor.world).cancellation(&floor.world, item.id);
+            floor.provider.note_accepted(&serialize(&cancellation));
+        }
+        floor.provider.advance(&floor.world.shown(), floor.now);
+        assert_eq!(floor.provider.book().listings(), 0);
+        floor.world.mine(1);
+        floor.provider.advance(&floor.world.shown(), floor.now);
+        assert_eq!(floor.provider.book().listings(), usize::from(!is_cancelled));
+    }
+}
+
+#[test]
+fn a_quote_is_listed_once_the_search_has_caught_up_after_an_absence() {
+    let mut floor = Floor::new();
+    floor.world.mine(200);
+    floor.nodes[TAKER].trader.sync(&mut floor.world);
+    floor.turn(TAKER);
+    floor.nodes[MAKER].trader.observe(&floor.world, &floor.world.shown());
+    floor.nodes[MAKER].trader.wallet.follow(&floor.world.shown());
+    floor.turn(MAKER);
+    floor.run(seconds(5.0));
+    assert_eq!(floor.asks(), 0);
+    floor.nodes[MAKER].trader.sync(&mut floor.world);
+    floor.run(seconds(2.0));
+    assert_eq!(floor.asks(), 1);
+}
+
+#[test]
+fn a_quote_that_the_book_has_no_room_for_reads_paused() {
+    let mut floor = Floor::new();
+    let paused = |floor: &Floor| floor.nodes[MAKER].trader.items()[0].paused.clone();
+    assert_eq!(paused(&floor), None);
+    floor.nodes[MAKER].gossip = Gossip::new(Book::new(floor.world.network, 0), true);
+    floor.turn(MAKER);
+    assert!(paused(&floor).unwrap().contains("the book is full"));
+}
+
+#[test]
+#[should_panic(expected = "open bug full-book-quote-reads-open")]
+fn an_offer_that_the_book_has_no_room_for_reads_paused() {
+    let mut floor = Floor::new();
+    floor.nodes[MAKER].gossip = Gossip::new(Book::new(floor.world.network, 0), true);
+    floor.nodes[MAKER].trader.list(&mut floor.world, 100, 9_000);
+    floor.mine();
+    let offer = floor.nodes[MAKER].trader.items().remove(0);
+    assert!(offer.paused.is_some(), "open bug full-book-quote-reads-open");
+}
+
+#[test]
+#[should_panic(expected = "open bug K14")]
+fn a_slow_taker_pays_nothing_if_the_quote_goes_to_another_from_other_coins() {
+    let terms = Terms { side: Side::Sell, tokens: Tokens(100), price: 10_000 };
+    let mut floor = Floor::with(2, Posting::new(terms, Tokens(100), 600));
+    floor.nodes[TAKER].delay = seconds(2.0);
+    floor.buy(Duration::ZERO);
+    while !floor.has_signed() {
+        floor.run(seconds(0.1));
+    }
+    let pocket = floor.nodes[MAKER].trader.wallet.receive(false).token_script;
+    floor.world.pay(&pocket, 546, 100);
+    floor.mine();
+    floor.run(seconds(1.0));
+    floor.nodes[TAKER + 1].trading.order(Side::Buy, purchase(100, 10_000), None);
+    floor.run(seconds(30.0));
+    floor.mine();
+    assert_eq!(floor.outcome().0, 1);
+    assert_eq!(floor.outcome().1, 0, "open bug K14");
+}
+
+#[test]
+#[should_panic(expected = "open bug N25")]
+fn one_lying_provider_gets_no_signature_for_a_coin_that_does_not_exist() {
+    let mut floor = Floor::with(2, Posting::new(ASK, Tokens(300), 600));
+    floor.add_liar(|_| {});
+    let (cheat, world) = (Cheat::new(&floor.nodes[TAKER + 1].trader), &mut floor.world);
+    cheat.spend_plainly(world, cheat.tokens(world), cheat.coin(world));
+    floor.nodes[TAKER].providers = vec![Habit::Garbling, Habit::Honest, Habit::Honest];
+    let _ = floor.order(purchase(100, 10_000));
+    assert!(!floor.has_signed(), "open bug N25");
+}
+
+#[test]
+#[should_panic(expected = "open bug N12")]
+fn an_offer_whose_output_was_spent_before_it_was_listed_is_not_shown() {
+    let mut floor = Floor::new();
+    let (_, offer) = floor.nodes[MAKER].trader.list(&mut floor.world, 100, 9_000);
+    let cheat = Cheat::new(&floor.nodes[MAKER].trader);
+    let coin = cheat.coin(&floor.world);
+    cheat.spend_plainly(&mut floor.world, offer.outpoint, coin);
+    floor.world.mine(1);
+    let (shown, outpoint) = (floor.world.shown(), offer.outpoint);
+    give(&mut floor.provider, vec![Listing::offer(offer, shown.block().height)], &shown, floor.now);
+    let listed = floor.provider.book().at(&outpoint);
+    assert!(!matches!(listed, Some(Listing::Offer { .. })), "open bug N12");
+}
+
+#[test]
+#[should_panic(expected = "open bug N31")]
+fn a_maker_with_no_dialable_peer_can_be_traded_with() {
+    let mut floor = Floor::new();
+    floor.nodes[MAKER].dialled = 0;
+    floor.turn(MAKER);
+    floor.run(seconds(5.0));
+    assert!(floor.order(purchase(100, 10_000)).is_ok(), "open bug N31");
+}
+
+#[test]
+#[should_panic(expected = "open bug N32")]
+fn a_maker_with_one_output_serves_every_slow_taker() {
+    let posting = Posting { fee_budget: Some(Units(0)), ..Posting::new(ASK, Tokens(10), 600) };
+    let mut floor = Floor::with(6, posting);
+    floor.nodes[TAKER..].iter_mut().for_each(|node| node.delay = seconds(1.4));
+    floor.rush(Side::Buy, 10, 1_000);
+    floor.run(seconds(90.0));
+    floor.mine();
+    assert_eq!(floor.outcome(), (6, 0), "open bug N32");
+}
+
+#[test]
+fn after_a_restart_a_maker_replaces_or_empties_its_old_listing() {
+    for withdraws in [false, true] {
+        let mut floor = Floor::new();
+        let pocket = floor.nodes[MAKER].trader.wallet.receive(false).token_script;
+        floor.world.pay(&pocket, 546, 5_000);
+        floor.mine();
+        let maker = &mut floor.nodes[MAKER];
+        maker.trader.restart(&floor.world);
+        maker.trader.sync(&mut floor.world);
+        withdraws.then(|| maker.trader.wallet.withdraw_all());
+        (maker.trading, maker.gossip) =
+            (Trading::new([99; 32]), Gossip::new(Book::new(floor.world.network, 100), true));
+        floor.now += seconds(1.0);
+        floor.turn(MAKER);
+        floor.run(seconds(1.0));
+        assert_eq!(floor.asks(), usize::from(!withdraws));
+    }
+}
+
+#[test]
+fn a_swap_that_is_refused_after_a_fork_has_time_for_its_turn_before_it_is_cancelled() {
+    let mut floor = Floor::new();
+    floor.order(purchase(100, 10_000)).unwrap();
+    floor.mine();
+    floor.world.reorganise(1, Vec::new());
+    let mut waited = 0;
+    while floor.nodes[TAKER].trader.items()[0].state != State::Cancelling {
+        assert!(waited <= REFILL_BLOCKS + STALLED_BLOCKS);
+        let taker = &mut floor.nodes[TAKER];
+        taker.trader.sync(&mut floor.world);
+        let swap = taker.trader.items()[0].txid.unwrap();
+        taker.trader.wallet.submitted(swap, Some("too-long-mempool-chain"));
+        floor.turn(TAKER);
+        floor.run(STALLED_TIME);
+        floor.world.mine_only(Vec::new());
+        waited += 1;
+    }
+    assert!(waited > REFILL_BLOCKS, "it was cancelled after {waited} blocks");
 }
