@@ -125,6 +125,10 @@ impl Activities {
         Some(others.into_iter().map(|(txid, _)| txid).collect())
     }
 
+    pub fn unsettle_open(&mut self) {
+        self.stale.extend(&self.unsettled);
+    }
+
     pub fn unsettle_all(&mut self) {
         self.stale = (1..=self.last_id()).collect();
     }
@@ -209,8 +213,7 @@ impl Wallet {
     /// Announces the changes of every item that is still under way.
     pub(crate) fn restate_unsettled(&mut self) {
         self.graph.bury();
-        let Activities { unsettled, stale, .. } = &mut self.activities;
-        stale.extend(&*unsettled);
+        self.activities.unsettle_open();
         self.restate();
     }
 

@@ -290,6 +290,8 @@ impl Wallet {
         self.record(Record::Transaction { tx, made: Some(made) });
         self.record(Record::Moved { txid, moved });
         self.record(Record::Linked { id, txid, role });
+        // It may supersede what other items rest on.
+        self.activities.unsettle_open();
         self.outbox.push(txid);
         txid
     }

@@ -148,7 +148,7 @@ impl Wallet {
     pub(crate) fn doubts(&self, txids: impl IntoIterator<Item = Txid>) -> BTreeSet<Txid> {
         let is_doubtful = |txid: &Txid| {
             let known = &self.graph.txs[txid];
-            !known.is_complete() && known.made.is_some()
+            !known.is_complete() && known.made.is_some() && !self.is_borne_out(*txid)
                 || self.is_refused(known)
                 || self.is_superseded(known)
                 || self.is_written_off(known)

@@ -340,6 +340,14 @@ fn cancelling_an_offer_that_rests_on_a_removed_purchase_is_not_called_unsafe() {
     trade(&[&bought[..], &removed].concat());
 }
 
+#[test]
+fn what_providers_take_on_top_of_a_removed_swap_is_expected_though_its_signature_is_lacking() {
+    use Move::*;
+    let sold = [(Swap(Side::Buy), 1, 33), (Mine, 0, 1), (Sell, 1, 1), (Cancel, 1, 21)];
+    let built = [(SendTokens, 0, 1), (Swap(Side::Buy), 0, 34), (Reorganise, 0, 1), (Sync, 1, 1)];
+    trade(&[sold, built].concat());
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 4, ..ProptestConfig::default() })]
 

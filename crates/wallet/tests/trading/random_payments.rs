@@ -241,6 +241,13 @@ fn pay(moves: &[(Move, u64)], may_fork: bool) {
     assert_all_free(&mut desk.world, &mut desk.me);
 }
 
+#[test]
+fn an_event_tells_of_an_item_that_the_cancellation_of_another_has_changed() {
+    use Move::*;
+    let paid = [(Pay, 27), (Sell, 191), (Pay, 111), (MineAny, 1), (Pay, 28), (Cancel, 58)];
+    pay(&[&paid[..], &[(Mine, 1), (Reorganise, 42), (MineAny, 2), (Cancel, 71)]].concat(), true);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 4, ..ProptestConfig::default() })]
 
