@@ -35,7 +35,8 @@ just when it ends, so the copy stayed for good. Now a dialog names the feeds tha
 cancellations use the same mechanism. A preview is the one deliberate copy, and the node refuses it when it no longer holds.
 
 Errors had the same fault. Each refusal now records the fact that it rests on, such as the lock or the node's silence, and lapses when that
-changes, when its form is edited, or when the trader leaves the view. A timer was the other choice, but it would also hide an error that still holds.
+changes, when its form is edited, or when the trader leaves the view. A timer alone would also hide an error that still holds.
+What became of a confirmed order is another matter, and stays ([G12](bugs/G12.md)).
 
 ## A dialog that opens under the pointer
 
@@ -67,13 +68,12 @@ twelve. A slip in the second half would then restore another wallet silently. So
 | `localStorage` | It outlives the node, for whichever program takes the port next |
 | Opening the browser from the command | The link would stand in the browser's arguments, which other users can read |
 
-So `kestrel page` prints a link with the token in the fragment, and the page keeps it in `sessionStorage`. What is left: the
-browser's history may record the link, and a tab left open after the node stops would send the token to a program that took
-the port and answered like a node.
+So `kestrel page` prints a link with the token in the fragment. The page keeps that in a variable, and sends and stores only a token for
+one run of the node ([N21](bugs/N21.md)). The browser's history may still record the link.
 
 ## What is signed is what was shown
 
-A market order is placed for the previewed tokens, not the typed ones, with the preview's limit. Otherwise a preview that
+A market order is placed for the previewed tokens, not the typed ones, and held to the preview's swaps. Otherwise a preview that
 fills a tenth could become a full order if the book grew meanwhile. The order also carries the preview's fee, and the node refuses to pay more.
 The unit price and every warning come from the node, so the commands say the same. Each preview has one idempotency key, so confirming again
 after a lost reply trades once.

@@ -9,3 +9,7 @@ failed, and a trader or a program would order again.
 
 The totals now leave out only what is `cancelled` or `conflicted`. `undecided` has the part that may go either way, and a warning says when to order
 again. The command prints that and exits with 0.
+
+On the page the receipt follows its items. It reads "Undecided" while one is `signed` or `cancelling`, and says that no swap went through only once
+all have failed. The test is `tests/page/consent.js`, "calls a swap undecided while it can go either way, and then says which". It alters the state of
+a real swap on the way to the page.

@@ -8,3 +8,5 @@
 less.
 
 A sweep is now held to exactly the amounts in `agreed`.
+
+The page needed no change: `tests/page/consent.js`, "gives a new preview when all that can be sent has become less".

@@ -9,3 +9,5 @@ block, or of the fill's signing. The CSV and `kestrel history` give that.
 
 Changing `time` itself was built first. The lab's checker then reported lost items, since it knows an item by its time, as other programs may. A last
 fill that an earlier release signed keeps the quote's time.
+
+The page shows and sorts by `traded_at` too: `tests/page/odd-replies.js`, "lists a sale at the time of the sale, and not of its offer".

@@ -6,6 +6,7 @@
 mod bench;
 mod floor;
 mod guards;
+mod limits;
 mod making;
 mod migrating;
 mod previews;

@@ -6,7 +6,7 @@ import { readFile } from "node:fs/promises";
 import { delimiter, join } from "node:path";
 import axe from "axe-core";
 import { chromium } from "playwright-core";
-import { PATIENCE_MS } from "./world.js";
+import { eventually, PATIENCE_MS } from "./world.js";
 
 const SCREENSHOTS = "out/page";
 export const [WIDE, NARROW] = [
@@ -107,6 +107,23 @@ export class Tab {
     return this.page.getByText(text).first().waitFor({ state: "detached" });
   }
 
+  /**
+   * Leaves only some of the real rows in the book. Other tests trade meanwhile, which moves rows from page to page.
+   * @param {(row: BookRow) => boolean} keep
+   */
+  narrowBook(keep) {
+    return this.page.route("**/v1/market/book?*", async (route) => {
+      const url = route.request().url().replace(/\?.*/, "?limit=1000");
+      const response = await route.fetch({ url }).catch(() => undefined);
+      if (!response?.ok()) return response ? route.fulfill({ response }) : route.abort();
+      /** @type {Book} */
+      const book = await response.json();
+      const [asks, bids] = [book.asks.filter(keep), book.bids.filter(keep)];
+      const json = { ...book, asks, bids, ask_count: asks.length, bid_count: bids.length };
+      await route.fulfill({ json });
+    });
+  }
+
   /** Signs the preview, and closes the receipt, which must have this title. */
   async confirm(title = "Order placed", action = "Confirm and sign") {
     await this.press(action);
@@ -114,6 +131,19 @@ export class Tab {
     const text = await this.dialog.innerText();
     assert.ok(text.startsWith(title), text);
     await this.press("Done");
+  }
+
+  /**
+   * Presses a button whose call must succeed. A new block can make the node answer that it is still searching.
+   * @param {string} name
+   * @param {string} path
+   */
+  async pressOnceSearched(name, path) {
+    const reply = await eventually(async () => {
+      const [it] = await Promise.all([this.page.waitForResponse(`**${path}`), this.press(name)]);
+      return it.ok() || (await it.json()).code !== "rescanning" ? it : undefined;
+    });
+    assert.ok(reply.ok(), await reply.text());
   }
 
   /**

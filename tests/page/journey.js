@@ -138,7 +138,12 @@ export function journey(world, browser) {
     await tab.sees("not the wallet's passphrase");
     await keyboard.press("ControlOrMeta+a");
     await keyboard.type(`${PASSPHRASE}\n`);
-    await tab.sees("Order placed");
+    // The demo's quotes move, and an order that they have outrun gets a new preview.
+    await eventually(async () => {
+      const isRenewed = await tab.dialog.getByText("new preview").isVisible();
+      if (isRenewed) await tab.button("Confirm and sign").press("Enter", { timeout: 1_000 });
+      return tab.dialog.getByText("Order placed").isVisible();
+    });
     await keyboard.press("Enter");
     await holds((tokens -= 40));
   });
@@ -192,7 +197,10 @@ export function journey(world, browser) {
       await tab.press(`${action} #${id}`);
       await tab.press("Cancel");
       await tab.confirm(ended, method === "quote" ? "Withdraw the quote" : undefined);
-      await tab.sees("Cancelled", tab.page.getByRole("row", { name: `${action} #${id}` }));
+      await tab.sees(
+        method === "quote" ? "Ended" : "Cancelled",
+        tab.page.getByRole("row", { name: `${action} #${id}` }),
+      );
     }
   });
 
@@ -248,6 +256,9 @@ export function journey(world, browser) {
     assert.doesNotMatch(await tab.region("Balance").innerText(), /\d/);
     assert.ok(await tab.button("Trading is off").isDisabled());
     await node.start();
+    // The tab has been reloaded, so all that it had was a token for the last run.
+    await tab.fill({ Link: node.link });
+    await tab.press("Open");
     await holds(tokens);
   });
 
@@ -291,9 +302,7 @@ export function journey(world, browser) {
     await other.visit("Did you expect funds here?");
     await other.fill({ "This wallet’s passphrase": "new" });
     await other.review("extension");
-    const replaced = other.page.waitForResponse("**/v1/wallet/extension");
-    await other.press("Restore again");
-    assert.ok((await replaced).ok());
+    await other.pressOnceSearched("Restore again", "/v1/wallet/extension");
     await other.visit("Trade");
     await holds(tokens, other);
     await other.close();
@@ -305,7 +314,7 @@ export function journey(world, browser) {
     await other.page
       .getByLabel("Backup file")
       .setInputFiles({ name: "backup", mimeType: "text/plain", buffer: Buffer.from(backup) });
-    await other.fill({ "Its passphrase": PASSPHRASE });
+    await other.fill({ "Its passphrase, if it has one": PASSPHRASE });
     await other.press("Restore");
     await holds(tokens, other);
     await other.sees("Buy #2");

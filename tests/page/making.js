@@ -45,12 +45,15 @@ export function making(world, browser) {
     await tab.sees("whole number", card);
     await tab.fill({ "Parts to split the largest into": "4" });
     await tab.press("Split");
+    await tab.sees("your largest output of KST", tab.dialog);
     await tab.confirm("Split sent");
     await tab.sees("4 outputs.", card);
     await tab.review("outputs");
     await tab.press("Merge all");
     await tab.confirm("Merge sent");
     await tab.sees("1 output.", card);
+    await tab.visit("History");
+    await tab.sees(/^Move within the wallet #/);
   });
 
   it("shows a quote's fee budget, changes the quote in one step, and withdraws all", async () => {
@@ -62,16 +65,16 @@ export function making(world, browser) {
       Amount: "50",
       Price: "0.002",
       "Least fee rate that takers pay": "3,5",
-      "Most to spend on splitting your outputs": "0.00004",
+      "Most to spend on splitting and cancelling": "0.00004",
     });
     await tab.review("quote-form");
     await tab.press("Preview");
-    await tab.sees("Fees for splitting, at most", tab.dialog);
+    await tab.sees("Your own fees, at most", tab.dialog);
     await tab.sees(/^0.00004 coin$/, tab.dialog);
     await tab.confirm("Quote posted");
     const [{ id }] = await quotes();
 
-    await tab.press(`Send #${id + 1}`);
+    await tab.press(`Split for a quote #${id + 1}`);
     await tab.sees(`quote #${id}`, tab.dialog);
     await tab.press("Close");
     await tab.press(`Sell #${id}`);

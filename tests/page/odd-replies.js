@@ -170,6 +170,18 @@ export function oddReplies(world, browser) {
     await tab.review("refusals");
   });
 
+  it("lists a sale at the time of the sale, and not of its offer", async () => {
+    const [listed, later, sold] = [2031, 2032, 2033].map((year) => Date.UTC(year, 5) / 1000);
+    await alter("/v1/wallet/history", (real) => ({
+      items: [
+        { ...real.items[0], id: 2, time: later, traded_at: null },
+        { ...real.items[0], id: 1, time: listed, traded_at: sold },
+      ],
+    }));
+    await tab.sees("2032");
+    assert.match(await tab.region("Recent activity").innerText(), /#1\s.*2033.*#2\s.*2032/s);
+  });
+
   it("has a line for every part of a balance", async () => {
     const parts = {
       total: "100",
@@ -289,7 +301,7 @@ export function oddReplies(world, browser) {
     await tab.misses("Nothing in the book");
   });
 
-  it("shows the item and its old fee beside a new one", async () => {
+  it("shows the item and its old fee beside a new one, and what it costs in all", async () => {
     const item = { id: 1, kind: "send", state: "pending", tokens: "-5", coin: "0", fee: "300" };
     await alter("/v1/wallet/history", (real) => ({ items: [{ ...real.items[0], ...item }] }));
     await alter("/v1/wallet/history/ID", () => item);
@@ -298,6 +310,7 @@ export function oddReplies(world, browser) {
       tokens: "-5",
       coin: "0",
       fee: "700",
+      total_fee: /** @type {string | null} */ ("700"),
       fee_rate: 4,
       warnings: [],
       unit_price: null,
@@ -306,10 +319,17 @@ export function oddReplies(world, browser) {
     await tab.sees(/^Pending$/);
     await tab.press("Send #1");
     await tab.press("Raise the fee");
-    await tab.sees("New fee", tab.dialog);
-    const shown = /Send #1.*−5 KST.*Fee so far\s+0.000003 coin\s+New fee\s+0.000007 coin/s;
+    await tab.sees("Fees in all", tab.dialog);
+    const shown =
+      /Send #1.*−5 KST.*Fee so far\s+0.000003 coin.*new transaction\s+0.000007 coin\s+Fees in all, afterwards\s+0.000007 coin/s;
     assert.match(await tab.dialog.innerText(), shown);
     await tab.review("bump");
+
+    json.total_fee = null;
+    await tab.press("Close");
+    await tab.press("Send #1");
+    await tab.press("Raise the fee");
+    await tab.sees(/^0.00001 coin$/, tab.dialog);
   });
 
   it("refuses to turn a string into markup, even for a script of its own", async () => {

@@ -3,9 +3,11 @@
 import { availableParallelism } from "node:os";
 import { after, before, describe } from "node:test";
 import { launch } from "./browser.js";
+import { consent } from "./consent.js";
 import { journey } from "./journey.js";
 import { making } from "./making.js";
 import { oddReplies } from "./odd-replies.js";
+import { secrets } from "./secrets.js";
 import { slips } from "./slips.js";
 import { World } from "./world.js";
 
@@ -21,6 +23,8 @@ describe("the page", { concurrency }, () => {
 
   describe("takes a new trader", inOrder, () => journey(world, browser));
   describe("as things change and hands slip", inOrder, () => slips(world, browser));
+  describe("keeps to what was agreed", inOrder, () => consent(world, browser));
+  describe("guards the secrets", inOrder, () => secrets(world, browser));
   describe("serves a maker", inOrder, () => making(world, browser));
   describe("given replies that the demo can't produce", inOrder, () => oddReplies(world, browser));
 });

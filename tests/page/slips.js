@@ -51,18 +51,6 @@ export function slips(world, browser) {
   const bid = (buyer, price) =>
     eventually(() => buyer.call("/v1/market/quotes", { side: "buy", tokens: "20", price }));
 
-  /**
-   * Turns the book's pages until it shows a row's button.
-   * @param {string} name
-   */
-  const dearRow = (name) =>
-    eventually(async () => {
-      const row = tab.page.getByRole("button", { name, exact: true, disabled: false });
-      if (await row.isVisible()) return row;
-      await tab.button("Worse").click({ timeout: 1_000 });
-      return undefined;
-    });
-
   it("signs nothing on the second half of a double click or a double tap", async () => {
     const { page } = tab;
     const before = await newestItem();
@@ -72,7 +60,11 @@ export function slips(world, browser) {
     await page.clock.install();
     /** @type {(first: () => Promise<void>, second: (x: number, y: number) => Promise<void>) => Promise<void>} */
     const double = async (first, second) => {
-      await page.clock.pauseAt(await page.evaluate(() => Date.now() + 1_000));
+      // The moment to pause at may have passed by the time that a busy browser is told of it.
+      await eventually(async () => {
+        await page.clock.pauseAt(await page.evaluate(() => Date.now() + 500));
+        return true;
+      });
       await first();
       const box = await eventually(() => tab.button("Confirm and sign").boundingBox());
       await second(box.x + box.width / 2, box.y + box.height / 2);
@@ -81,7 +73,9 @@ export function slips(world, browser) {
     };
     // Other tests buy the demo's offers meanwhile, and nobody wants one at this price.
     await eventually(() => maker.call("/v1/wallet/sell", { tokens: "9", price: "450000" }));
-    const lot = await dearRow("Buy 9 KST for 0.0045 coin");
+    await tab.narrowBook(({ price }) => price === "450000");
+    const lot = tab.button("Buy 9 KST for 0.0045 coin");
+    await lot.click({ trial: true });
     await double(
       () => lot.click(),
       (x, y) => page.mouse.click(x, y),
@@ -191,20 +185,14 @@ export function slips(world, browser) {
     const offer = await eventually(() =>
       node.call("/v1/wallet/sell", { tokens: "7", price: "700000" }),
     );
-    // It is the dearest offer, and so on the book's last page.
-    await eventually(async () => {
-      const name = /^(Cancel your offer of 7 KST for 0.007 coin|Worse)$/;
-      const choices = tab.page.getByRole("button", { name, disabled: false });
-      if (!(await tab.dialog.isVisible())) await choices.last().click({ timeout: 1_000 });
-      return tab.dialog.isVisible();
-    });
+    await tab.narrowBook(({ own }) => own);
+    await tab.press("Cancel your offer of 7 KST for 0.007 coin");
     for (const text of [`Cancel Sell #${offer.id}`, "−7 KST", "Fee so far", "Fee to cancel"]) {
       await tab.sees(text, tab.dialog);
     }
     await tab.review("cancel");
     await tab.confirm("Cancellation sent");
 
-    await tab.page.reload();
     const { id } = await bid(node, "90000");
     await tab.press("Cancel your offer of up to 20 KST for 0.0009 coin");
     await tab.sees(`Withdraw Buy #${id}`, tab.dialog);
@@ -306,7 +294,8 @@ export function slips(world, browser) {
     const words = await tab.page.getByRole("listitem").allInnerTexts();
     await fresh.kill();
     await fresh.start();
-    await tab.page.reload();
+    await tab.page.goto("about:blank");
+    await tab.page.goto(fresh.link);
     await tab.sees("not written down yet");
     await tab.review("reminder");
     await tab.visit("Write them down");

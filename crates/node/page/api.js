@@ -16,23 +16,68 @@ export class Refusal extends Error {
 }
 
 /**
- * Keeps the token of a link from `kestrel page`, for this tab only.
- * @param {string} link
- * @returns {boolean} Whether the link had one.
+ * The API token of a link from `kestrel page`, and the address of the node that it was first used with. Another
+ * program may take the port once the node stops, so the token is neither sent nor stored. Calls carry a
+ * session token made from it, which holds for one run of the node.
+ * @typedef {{ token: string, address?: string }} Link
  */
-export function adoptToken(link) {
-  const token = /#token=([0-9a-f]+)/i.exec(link)?.[1];
-  if (token) sessionStorage.setItem("token", token);
-  return token !== undefined;
+
+/** @type {Link | undefined} */
+let link;
+
+/**
+ * @param {string} text
+ * @returns {boolean} Whether it is a link with a token.
+ */
+export function adoptToken(text) {
+  const token = /#token=([0-9a-f]+)/i.exec(text)?.[1];
+  if (!token) return false;
+  link = { token };
+  sessionStorage.removeItem("session");
+  return true;
+}
+
+/** It is another after each restart of the node. */
+export function sessionToken() {
+  return sessionStorage.getItem("session");
+}
+
+/** @param {Link} from */
+async function joinSession(from) {
+  const { run, address } = JSON.parse(await send("/v1/session", { timeoutMs: READ_TIMEOUT_MS }));
+  // With the first address, a program on this port can't get a token for a node that has moved elsewhere.
+  from.address ??= address;
+  const bytes = (/** @type {string} */ text) => new TextEncoder().encode(text);
+  const hmac = { name: "HMAC", hash: "SHA-256" };
+  const key = await crypto.subtle.importKey("raw", bytes(from.token), hmac, false, ["sign"]);
+  const tag = await crypto.subtle.sign(hmac, key, bytes(`${run} ${from.address}`));
+  const digits = [...new Uint8Array(tag)].map((byte) => byte.toString(16).padStart(2, "0"));
+  if (from === link) sessionStorage.setItem("session", digits.join(""));
+}
+
+/** @typedef {{ body?: object, key?: string, timeoutMs: number }} Options */
+
+/**
+ * @param {string} path
+ * @param {Options} options
+ */
+async function call(path, options) {
+  try {
+    return await send(path, options);
+  } catch (cause) {
+    if (!link || !(cause instanceof Refusal && cause.code === "bad_token")) throw cause;
+    await joinSession(link);
+    return send(path, options);
+  }
 }
 
 /**
  * @param {string} path
- * @param {{ body?: object, key?: string, timeoutMs: number }} options
+ * @param {Options} options
  * @returns {Promise<string>}
  */
-async function call(path, { body, key, timeoutMs }) {
-  const token = sessionStorage.getItem("token");
+async function send(path, { body, key, timeoutMs }) {
+  const token = sessionToken();
   let response, text;
   try {
     response = await fetch(path, {

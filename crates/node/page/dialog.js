@@ -9,15 +9,16 @@ const SETTLE_MS = 700;
 const element = /** @type {HTMLDialogElement} */ (document.querySelector("dialog"));
 
 /** @typedef {import("./state.js").Feed<unknown>} Feed */
+/** @typedef {string | (() => string)} Title A function gives one that follows the state. */
 
-/** @type {{ title: string, content: () => Child, feeds: Feed[] } | undefined} */
+/** @type {{ title: Title, content: () => Child, feeds: Feed[] } | undefined} */
 let shown;
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let settling;
 
 /**
  * Replaces whatever dialog is open.
- * @param {string} title
+ * @param {Title} title
  * @param {() => Child} content It is called whenever the state changes, and makes new elements each time.
  * @param {Feed[]} feeds What the dialog shows. They are kept current for as long as it is open.
  */
@@ -63,6 +64,7 @@ element.addEventListener("close", () => {
 export function drawDialog() {
   if (!shown) return;
   const close = button("✕", closeDialog, { class: "quiet", "aria-label": "Close" });
-  const head = h("header", {}, h("h2", { id: "dialog-title" }, shown.title), close);
+  const title = typeof shown.title === "string" ? shown.title : shown.title();
+  const head = h("header", {}, h("h2", { id: "dialog-title" }, title), close);
   patch(element, [head, h("div.stack", {}, shown.content())]);
 }

@@ -1,8 +1,9 @@
 // Draws the view that the address names, whenever the state changes.
 
-import { adoptToken } from "./api.js";
+import { adoptToken, sessionToken } from "./api.js";
 import { closeDialog, drawDialog } from "./dialog.js";
 import { h, keepingFocus, patch } from "./dom.js";
+import { ordersUnderWay } from "./review.js";
 import { changes, feeds, isSynced, redraw, state } from "./state.js";
 import { balance } from "./views/balance.js";
 import { book } from "./views/book.js";
@@ -15,6 +16,7 @@ import { ticket } from "./views/ticket.js";
 import { walletView } from "./views/wallet.js";
 import { welcome } from "./views/welcome.js";
 import { refresh, watch } from "./watch.js";
+import { eraseSecrets } from "./widgets.js";
 
 /** @type {Record<string, () => Child>} */
 const VIEWS = {
@@ -32,12 +34,27 @@ const VIEWS = {
 
 const app = /** @type {Element} */ (document.getElementById("app"));
 
+let last = { session: sessionToken(), locked: true };
+
+/** No secret stays on the page once the wallet has locked or the node has restarted. */
+function guardSecrets() {
+  const { value, error } = feeds.wallet;
+  const session = error?.code === "bad_token" ? null : sessionToken();
+  const locked = value?.locked ?? last.locked;
+  if ((last.session && session !== last.session) || (locked && !last.locked)) {
+    forgetSeed();
+    eraseSecrets(app);
+  }
+  last = { session, locked };
+}
+
 function draw() {
+  guardSecrets();
   // The network is public. All else waits for the token and a wallet.
   const content = (state.view !== "network" && welcome()) || VIEWS[state.view]();
   const reminder = state.view !== "wallet" && seedReminder();
   const attributes = { key: state.view, tabindex: -1, class: isSynced() ? "stack" : "stack stale" };
-  const top = h("div.top", {}, masthead(Object.keys(VIEWS)), alarm());
+  const top = h("div.top", {}, masthead(Object.keys(VIEWS)), alarm(), ordersUnderWay());
   patch(app, [top, h("main", attributes, reminder, content)]);
   drawDialog();
   document.title = isSynced() || document.hidden ? "Kestrel" : `${condition().label} · Kestrel`;

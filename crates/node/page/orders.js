@@ -2,8 +2,8 @@
 
 import { post } from "./api.js";
 import { h } from "./dom.js";
-import { amount, change, duration, sentence, unitPrice } from "./format.js";
-import { legs, titleOf } from "./views/states.js";
+import { amount, change, dateTime, duration, sentence, unitPrice } from "./format.js";
+import { isInternal, legs, titleOf } from "./views/states.js";
 import { blockTag } from "./widgets.js";
 
 /** @typedef {import("./review.js").Order} Order */
@@ -16,28 +16,32 @@ const UNDER_WAY =
  * @param {string} title
  * @param {string} path
  * @param {object} body
- * @param {string} done The receipt's title.
- * @returns {Order}
+ * @param {import("./review.js").Receipt["title"]} done The receipt's title.
+ * @param {[string, Child][]} moved What the order moves, for when it all stays in the wallet.
+ * @returns {() => Promise<import("./review.js").Plan & { preview: Preview }>}
  */
-export function walletOrder(title, path, body, done = "Order placed") {
+export function walletOrder(title, path, body, done = "Order placed", moved = []) {
   return async () => {
     /** @type {Preview} */
     const preview = await post(path, { ...body, dry_run: true });
+    /** @type {[string, Child][]} */
+    const internal = [...moved, ["Leaves your wallet", "only the fee"]];
     return {
       title,
       path,
       body: { ...body, fee_rate: preview.fee_rate, agreed: preview.agreed },
       terms: [
-        ...legs(preview),
+        ...(isInternal(preview) ? internal : legs(preview)),
         priceTerm(preview),
         ["To", preview.to && h("code", {}, preview.to)],
         ["Network fee", amount(preview.fee, "coin")],
-        ["Fee rate", `${preview.fee_rate} units a virtual byte`],
+        ["Fee rate", feeRate(preview.fee_rate)],
         ["Checked at", blockTag(preview.block)],
       ],
       warnings: preview.warnings,
       summary: summarise(preview),
       receipt: (item) => ({ title: done, items: [item] }),
+      preview,
     };
   };
 }
@@ -49,26 +53,35 @@ export function walletOrder(title, path, body, done = "Order placed") {
  * @returns {Order}
  */
 export function amendment(verb, subject) {
-  return async (isRenewal) => {
+  return async () => {
     const item = subject.value;
     if (!item) throw subject.error ?? new Error("the node does not answer");
     if (item.state === "negotiating") return withdrawal(item, subject);
     const [action, done, newFee] =
       verb === "cancel"
-        ? ["Cancel", "Cancellation sent", "Fee to cancel"]
-        : ["Raise the fee of", "Fee raised", "New fee"];
+        ? ["Cancel", cancellationOutcome, "Fee to cancel"]
+        : ["Raise the fee of", "Fee raised", "Fee of the new transaction"];
     const path = `/v1/wallet/history/${item.id}/${verb}`;
-    const plan = await walletOrder(`${action} ${titleOf(item)}`, path, {}, done)(isRenewal);
-    const term = Object.fromEntries(plan.terms);
+    const plan = await walletOrder(`${action} ${titleOf(item)}`, path, {}, done)();
+    const { fee, fee_rate: rate, total_fee: totalFee, block } = plan.preview;
+    // The node gives no total if the fee is raised by a new payment, which comes on top.
+    const total = totalFee ?? (item.fee && BigInt(item.fee) + BigInt(fee));
     /** @type {[string, Child][]} */
     const terms = [
       ["Fee so far", item.fee !== null && item.fee !== "0" && amount(item.fee, "coin")],
-      [newFee, term["Network fee"]],
-      ["Fee rate", term["Fee rate"]],
-      ["Checked at", term["Checked at"]],
+      [newFee, amount(fee, "coin")],
+      ["Fees in all, afterwards", h("strong", {}, total ? amount(total, "coin") : "unknown")],
+      ["Fee rate", feeRate(rate)],
+      ["Checked at", blockTag(block)],
     ];
     return { ...plan, terms, subject };
   };
+}
+
+/** @param {Activity[]} items */
+function cancellationOutcome([{ state, offer }]) {
+  if (state !== "confirmed" && state !== "final") return "Cancellation sent";
+  return offer ? "A buyer took it first" : "It went through before the cancellation";
 }
 
 /**
@@ -95,19 +108,19 @@ function withdrawal(quote, subject) {
 }
 
 /**
- * A trade with the book. It is placed with the preview's limit and fee. If the chosen row has gone by then,
- * the new preview is of the best that the book has.
+ * A trade with the book. The node holds it to the preview's swaps and fee. If the chosen row has gone by
+ * then, the new preview is of the best that the book has.
  * @param {Side} side
- * @param {{ tokens: Units, limit?: Units, row?: string, fee_rate?: number }} wish
+ * @param {{ tokens: Units, limit?: Units, fee_rate?: number }} wish
+ * @param {{ row: string, fee_rate?: number }} [choice] One row, and the fee rate that its maker wants.
  * @returns {Order}
  */
-export function marketOrder(side, wish) {
+export function marketOrder(side, wish, choice) {
   return async (isRenewal) => {
     const path = `/v1/market/${side}`;
-    const order = isRenewal ? { ...wish, row: undefined } : wish;
+    const order = isRenewal ? wish : { ...wish, ...choice };
     /** @type {Traded} */
     const plan = await post(path, { ...order, dry_run: true });
-    // Only what was shown may be traded, however the book changes meanwhile.
     const [planned, asked] = [BigInt(plan.tokens), BigInt(order.tokens)];
     const roundUp = side === "buy" ? asked - 1n : 0n;
     const limit = (BigInt(plan.limit) * planned + roundUp) / asked;
@@ -120,16 +133,14 @@ export function marketOrder(side, wish) {
         limit: String(limit),
         fee_rate: plan.fee_rate,
         max_fee: plan.max_fee,
+        agreed: plan.agreed,
       },
       terms: [
         ...sideLegs(side, plan),
-        [
-          side === "buy" ? "If the book moves, at most" : "If the book moves, at least",
-          limit !== BigInt(plan.price) && amount(limit, "coin"),
-        ],
         ["Swaps", plan.fills.length > 1 && String(plan.fills.length)],
         ["Network fee", `${plan.max_fee === plan.fee ? "" : "about "}${amount(plan.fee, "coin")}`],
         ["Fee at most", plan.max_fee !== plan.fee && amount(plan.max_fee, "coin")],
+        ["Fee rate", feeRate(plan.fee_rate)],
         ["Checked at", blockTag(plan.block)],
       ],
       warnings: [
@@ -145,24 +156,50 @@ export function marketOrder(side, wish) {
 }
 
 /**
+ * A swap that is undecided when the node replies can still go either way, so the receipt goes by its items.
  * @param {Side} side
  * @param {bigint} planned
  * @param {Traded} done
  * @returns {import("./review.js").Receipt}
  */
-function tradeReceipt(side, planned, done) {
-  const traded = BigInt(done.tokens);
-  const shortfall = `Only ${amount(traded, "token")} of ${amount(planned, "token")} was traded.`;
+function tradeReceipt(side, planned, { fills, skipped }) {
+  const tally = (/** @type {Activity[]} */ items) => {
+    const sum = (/** @type {"tokens" | "price"} */ leg, /** @type {string[]} */ states) =>
+      fills
+        .filter((_, at) => states.includes(items[at].state))
+        .reduce((total, fill) => total + BigInt(fill[leg]), 0n);
+    const sent = ["pending", "confirmed", "final", "reorged"];
+    const undecided = sum("tokens", ["signed", "cancelling"]);
+    return { traded: sum("tokens", sent), price: sum("price", sent), undecided };
+  };
   return {
-    title: traded > 0n ? "Order placed" : "No swap went through",
-    terms: traded > 0n && done.fills.length > 1 ? sideLegs(side, done) : [],
-    items: done.fills.flatMap(({ item }) => item ?? []),
-    notes: [...(traded < planned ? [shortfall] : []), ...done.skipped.map(leftOut)],
+    items: fills.flatMap(({ item }) => item ?? []),
+    title: (items) => {
+      const { traded, undecided } = tally(items);
+      return undecided > 0n ? "Undecided" : traded > 0n ? "Order placed" : "No swap went through";
+    },
+    terms: (items) => {
+      const { traded, price } = tally(items);
+      const total = { tokens: String(traded), price: String(price) };
+      return traded > 0n && fills.length > 1
+        ? sideLegs(side, { ...total, unit_price: Number(price) / Number(traded) })
+        : [];
+    },
+    notes: (items) => {
+      const { traded, undecided } = tally(items);
+      if (traded === planned) return [];
+      return [
+        undecided > 0n
+          ? `The swap for ${amount(undecided, "token")} may still go through. Order it again only once it reads Cancelled or Conflicted.`
+          : `Only ${amount(traded, "token")} of ${amount(planned, "token")} was traded.`,
+        ...skipped.map(sentence),
+      ];
+    },
   };
 }
 
 /**
- * @param {{ side: Side, tokens: Units, price: Units, seconds: number }} quote
+ * @param {{ side: Side, tokens: Units, price: Units, seconds: number, least?: Units, least_fee_rate?: number }} quote
  * @returns {Order}
  */
 export function liveQuote(quote) {
@@ -174,7 +211,7 @@ export function liveQuote(quote) {
       title: `Quote to ${quote.side} ${amount(quote.tokens, "token")}`,
       path,
       body: { ...quote, fee_budget: preview.fee_budget },
-      terms: [...quoteTerms(preview), ["Lasts", duration(quote.seconds)]],
+      terms: [...quoteTerms(preview, quote), ["Lasts", duration(quote.seconds)]],
       warnings: preview.warnings,
       summary: summarise(preview),
       receipt: (item) => ({ title: "Quote posted", items: [item] }),
@@ -184,24 +221,40 @@ export function liveQuote(quote) {
 }
 
 /**
- * A new amount and price for a live quote. It takes effect in one step.
+ * A new price for a live quote, and perhaps a new amount. It takes effect in one step. The node refuses a
+ * new amount if the quote has traded since the preview.
  * @param {Activity} quote
- * @param {{ tokens: Units, price: Units }} lot
+ * @param {import("./state.js").Feed<Activity>} subject
+ * @param {{ price: Units, per: Units } | { price: Units, tokens: Units }} lot
  * @returns {Order}
  */
-export function quoteChange(quote, lot) {
+export function quoteChange(quote, subject, lot) {
   return async () => {
     const path = `/v1/market/quotes/${quote.id}/change`;
     /** @type {Preview} */
     const preview = await post(path, { ...lot, dry_run: true });
+    await subject.refresh();
+    const { expires, live } = subject.value?.live ? subject.value : quote;
+    const left = preview.tokens.replace("-", "");
+    const least = live && BigInt(live.least) > BigInt(left) ? left : live?.least;
+    const onTop = `These ${amount(left, "token")} come on top of all that the quote has traded so far.`;
     return {
       title: `Change ${titleOf(quote)}`,
       path,
-      body: lot,
-      terms: quoteTerms(preview),
-      warnings: [...preview.warnings, UNDER_WAY],
+      body: { ...lot, fills: preview.fills },
+      terms: [
+        ...quoteTerms(preview, { ...live, least }),
+        ["Ends", expires !== null && dateTime(expires)],
+      ],
+      warnings: [
+        "tokens" in lot && Boolean(preview.fills) && onTop,
+        ...preview.warnings,
+        UNDER_WAY,
+      ],
       summary: summarise(preview),
       receipt: (item) => ({ title: "Quote changed", items: [item] }),
+      subject,
+      unlockS: Math.ceil((expires ?? 0) - Date.now() / 1000),
     };
   };
 }
@@ -223,21 +276,24 @@ export const withdrawalOfAll = async () => ({
 
 /**
  * @param {Preview} preview
+ * @param {{ least?: Units, least_fee_rate?: number }} settings
  * @returns {[string, Child][]}
  */
-function quoteTerms(preview) {
+function quoteTerms(preview, { least, least_fee_rate: rate }) {
   const budget = preview.fee_budget ?? "0";
   return [
     ...legs(preview),
     priceTerm(preview),
+    ["Smallest part", least ? amount(least, "token") : "any"],
     ["Network fee", "paid by the taker"],
-    ["Fees for splitting, at most", budget !== "0" && amount(budget, "coin")],
+    ["Takers pay at least", rate ? feeRate(rate) : "half the providers’ estimate"],
+    ["Your own fees, at most", budget !== "0" && amount(budget, "coin")],
   ];
 }
 
 /**
  * @param {Side} side
- * @param {Traded} traded
+ * @param {Pick<Traded, "tokens" | "price" | "unit_price">} traded
  * @returns {[string, Child][]}
  */
 function sideLegs(side, traded) {
@@ -248,11 +304,16 @@ function sideLegs(side, traded) {
 }
 
 /**
- * @param {Advice} advice
+ * @param {Pick<Advice, "unit_price">} advice
  * @returns {[string, Child]}
  */
 function priceTerm({ unit_price: units }) {
   return ["Price", units !== null && `${unitPrice(units)} coin per KST`];
+}
+
+/** @param {number} rate */
+function feeRate(rate) {
+  return `${rate} units a virtual byte`;
 }
 
 /** @param {Preview} preview */

@@ -4,7 +4,7 @@ import { post, Refusal } from "./api.js";
 import { closeDialog, openDialog } from "./dialog.js";
 import { h } from "./dom.js";
 import { duration } from "./format.js";
-import { canTrade, feeds, itemFeed } from "./state.js";
+import { canTrade, feeds, itemFeed, redraw } from "./state.js";
 import { explain, problem, Task } from "./task.js";
 import { describeState, legs, titleOf } from "./views/states.js";
 import { refresh } from "./watch.js";
@@ -17,8 +17,12 @@ const UNLOCK_MARGIN_S = 120;
 /** The refusals by which the node says that the preview no longer holds, and that it signed nothing. */
 const OUTDATED = ["changed", "no_match"];
 
-const SILENCE =
-  "The node did not answer, so this order may or may not be placed. Confirming again here is safe: it is placed only once. If you close this, look at the history before ordering again.";
+/** The failures after which the order may be placed all the same. */
+const UNCERTAIN = ["unreachable", "failed", "stopping", "in_progress", "outcome_unknown"];
+
+const IN_DOUBT =
+  "This order may or may not be placed. Confirming again here is safe: it is placed only once. If you close this, look at the history before ordering again.";
+const ONE_AT_A_TIME = "Your last order is still under way. Wait for its receipt.";
 
 /**
  * An order as the node has previewed it.
@@ -36,16 +40,19 @@ const SILENCE =
  */
 
 /**
+ * What became of an order. Its functions are given the items as they stand at each drawing.
  * @typedef {object} Receipt
- * @property {string} title
+ * @property {string | ((items: Activity[]) => string)} title
  * @property {Activity[]} items
- * @property {[string, Child][]} [terms]
- * @property {string[]} [notes]
+ * @property {(items: Activity[]) => [string, Child][]} [terms]
+ * @property {(items: Activity[]) => string[]} [notes]
  */
 
 /** @typedef {(isRenewal: boolean) => Promise<Plan>} Order It asks the node for a preview. */
 
 const starting = new Task();
+/** The titles of confirmed orders that await the node's reply, by what opens their dialogs. @type {Map<() => void, string>} */
+const underWay = new Map();
 
 /**
  * Reviews an order that has no form of its own in which to show a refusal.
@@ -63,17 +70,34 @@ export function reviewFromButton(order) {
 export async function review(order, onPlaced, outdated) {
   const plan = await order(outdated !== undefined);
   const { title, path, body, terms, warnings, subject, unsigned } = plan;
+  // Amending or withdrawing can't trade twice, and must never have to wait.
+  if (underWay.size > 0 && !subject && !unsigned) throw new Error(ONE_AT_A_TIME);
   const [key, task] = [crypto.randomUUID(), new Task()];
   const unlockS = Math.max(UNLOCK_S, (plan.unlockS ?? 0) + UNLOCK_MARGIN_S);
   const show = () => openDialog(title, content, subject && [subject]);
+  // These tell the trader what became of the order, so they stay until it is confirmed again.
+  let [refusal, isInDoubt] = ["", false];
 
-  /** @param {Record<string, string>} values */
-  const place = async ({ passphrase }) => {
+  /** @param {string | undefined} passphrase */
+  const submit = async (passphrase) => {
     if (passphrase !== undefined) {
       feeds.wallet.set(await post("/v1/wallet/unlock", { passphrase, seconds: unlockS }));
     }
     try {
-      showReceipt(plan.receipt(await post(path, body, key)));
+      return await post(path, body, key);
+    } catch (cause) {
+      isInDoubt ||= !(cause instanceof Refusal) || UNCERTAIN.includes(cause.code);
+      throw cause;
+    }
+  };
+
+  /** @param {Record<string, string>} values */
+  const place = async ({ passphrase }) => {
+    refusal = "";
+    underWay.set(show, title);
+    redraw();
+    try {
+      showReceipt(plan.receipt(await submit(passphrase).finally(() => underWay.delete(show))));
       onPlaced?.();
     } catch (cause) {
       const code = cause instanceof Refusal ? cause.code : "";
@@ -84,7 +108,8 @@ export async function review(order, onPlaced, outdated) {
       }
       // The trader may have closed the dialog while waiting, and must still learn of this.
       show();
-      throw code === "unreachable" ? new Error(SILENCE) : cause;
+      if (code === "wrong_passphrase") throw cause;
+      refusal = `${isInDoubt ? "" : "The order was not placed. "}${explain(cause)}`;
     } finally {
       void refresh();
     }
@@ -99,11 +124,30 @@ export async function review(order, onPlaced, outdated) {
       subject && progress(subject),
       facts(redrawn(terms)),
       warnings.map((warning) => warning && note(warning)),
+      refusal && problem(refusal, "refusal"),
+      isInDoubt && problem(IN_DOUBT, "doubt"),
       unsigned
         ? [task.problem(), submitButton(unsigned, task)]
         : consent(task, unlockS, plan.unlockS),
     );
   show();
+}
+
+/** Closing its dialog does not stop an order, so every view names those that are under way. */
+export function ordersUnderWay() {
+  return [...underWay].map(([show, title]) =>
+    h(
+      "section.alarm.warn",
+      { "aria-label": `Under way: ${title}` },
+      h(
+        "p",
+        { role: "status" },
+        h("strong", {}, `An order is under way: ${title}.`),
+        " Its receipt will open here. ",
+        button("Show it", show, { class: "small" }),
+      ),
+    ),
+  );
 }
 
 /**
@@ -112,8 +156,8 @@ export async function review(order, onPlaced, outdated) {
  * @param {number} neededS How long the wallet must stay unlocked. A quote is paused once it locks.
  */
 function consent(task, unlockS, neededS = 0) {
-  const { locked, locks_at: locksAt } = feeds.wallet.value ?? {};
-  const locksTooSoon = Boolean(locksAt && locksAt < Date.now() / 1000 + neededS);
+  const { locked, held, locks_at: locksAt } = feeds.wallet.value ?? {};
+  const locksTooSoon = held || Boolean(locksAt && locksAt < Date.now() / 1000 + neededS);
   const label = `Passphrase (unlocks for ${duration(unlockS)})`;
   return [
     (locked || locksTooSoon) && field(label, "passphrase", { autofocus: true, type: "password" }),
@@ -146,15 +190,17 @@ function redrawn(terms) {
 }
 
 /** @param {Receipt} receipt */
-function showReceipt({ title, items, terms = [], notes = [] }) {
+function showReceipt({ title, items, terms, notes }) {
   const followed = items.map(itemFeed);
+  let known = items;
+  const current = () => (known = followed.map((feed, at) => feed.value ?? known[at]));
   const content = () => [
-    facts(redrawn(terms)),
+    facts(terms?.(current()) ?? []),
     followed.map(progress),
-    notes.map((text) => note(text)),
+    notes?.(current()).map((text) => note(text)),
     button("Done", closeDialog, { class: "primary", autofocus: true }),
   ];
-  openDialog(title, content, followed);
+  openDialog(typeof title === "string" ? title : () => title(current()), content, followed);
 }
 
 /** @param {string} message */

@@ -35,6 +35,11 @@ export class Feed {
     this.turnBack = turnBack;
   }
 
+  /** Why there is no value. The welcome explains a missing wallet, so here that is out of date. */
+  get cause() {
+    return this.error?.code === "no_wallet" ? undefined : this.error?.message;
+  }
+
   /** @returns {Promise<void>} */
   async refresh() {
     const asking = ++this.#asked;

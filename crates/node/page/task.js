@@ -5,9 +5,12 @@ import { h } from "./dom.js";
 import { sentence } from "./format.js";
 import { canTrade, feeds, redraw, state } from "./state.js";
 
+/** A refusal's cause can pass in an instant, and the trader must still learn that nothing was done. */
+const READING_MS = 5_000;
+
 const isLocked = () => feeds.wallet.value?.locked;
 
-/** What each refusal rests on. Its message goes when that changes. @type {Record<string, () => unknown>} */
+/** What each refusal rests on. Once read, its message goes when that changes. @type {Record<string, () => unknown>} */
 const GROUNDS = {
   unreachable: () => state.unreachable,
   unsynced: canTrade,
@@ -21,7 +24,7 @@ const GROUNDS = {
 /** It has one run at a time. */
 export class Task {
   busy = false;
-  /** @type {{ message: string, code: string, grounds: string } | undefined} */
+  /** @type {{ message: string, code: string, grounds: string, visit: number, until: number } | undefined} */
   #failure;
 
   /** @param {() => Promise<unknown> | void} work */
@@ -33,7 +36,8 @@ export class Task {
       await work();
     } catch (cause) {
       const code = cause instanceof Refusal ? cause.code : "";
-      this.#failure = { message: explain(cause), code, grounds: groundsOf(code) };
+      const [message, until] = [explain(cause), Date.now() + READING_MS];
+      this.#failure = { message, code, grounds: groundsOf(code), visit: state.visit, until };
     }
     this.busy = false;
     redraw();
@@ -47,9 +51,10 @@ export class Task {
   }
 
   get error() {
-    if (this.#failure && this.#failure.grounds !== groundsOf(this.#failure.code)) {
-      this.#failure = undefined;
-    }
+    if (!this.#failure) return "";
+    const { code, grounds, visit, until } = this.#failure;
+    const hasLapsed = grounds !== groundsOf(code) && Date.now() >= until;
+    if (hasLapsed || visit !== state.visit) this.#failure = undefined;
     return this.#failure?.message ?? "";
   }
 
@@ -58,12 +63,9 @@ export class Task {
   }
 }
 
-/**
- * No message outlasts the trader's visit to a view.
- * @param {string} code
- */
+/** @param {string} code */
 function groundsOf(code) {
-  return JSON.stringify([state.visit, GROUNDS[code]?.()]);
+  return JSON.stringify([GROUNDS[code]?.()]);
 }
 
 /** @param {unknown} cause */
@@ -72,6 +74,6 @@ export function explain(cause) {
 }
 
 /** @param {string} message */
-export function problem(message) {
-  return h("p.note.bad", { role: "alert", key: "problem" }, message);
+export function problem(message, key = "problem") {
+  return h("p.note.bad", { role: "alert", key }, message);
 }

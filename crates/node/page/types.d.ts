@@ -50,7 +50,9 @@ interface WalletInfo {
   encrypted: boolean;
   locked: boolean;
   locks_at: number | null;
+  held: boolean;
   words_backed_up: boolean;
+  has_extension: boolean;
   restored: boolean;
   scanned: number;
   rescanning_from: number | null;
@@ -61,6 +63,7 @@ interface WalletInfo {
 
 interface Seed {
   words: string;
+  has_extension: boolean;
   from_height: number | null;
 }
 
@@ -71,6 +74,7 @@ interface Balance {
   tokens: Holding & Record<"total" | "offered" | "detached", Units>;
   coin: Holding & { block: Block; total: Units | null; unknown: string | null; with_tokens: Units };
   outside_ring: number;
+  counted_from: number;
 }
 
 interface Addresses {
@@ -92,6 +96,8 @@ interface Preview extends Advice {
   to: string | null;
   agreed: object;
   fee_budget: Units | null;
+  fills: number | null;
+  total_fee: Units | null;
 }
 
 interface Activity {
@@ -108,6 +114,7 @@ interface Activity {
     | "cancelling"
     | "cancelled";
   time: number;
+  traded_at: number | null;
   block: Block | null;
   depth: number | null;
   txid: string | null;
@@ -185,7 +192,8 @@ interface Traded extends Advice {
   max_fee: Units;
   fee_rate: number;
   limit: Units;
-  fills: { item: Activity | null }[];
+  fills: { tokens: Units; price: Units; item: Activity | null }[];
+  agreed: object[];
   skipped: string[];
 }
 

@@ -21,10 +21,23 @@ export function form(key, task, submit, ...children) {
   const onsubmit = (event) => {
     event.preventDefault();
     const values = [...new FormData(event.target)].map(([name, value]) => [name, String(value)]);
-    return task.run(() => submit(Object.fromEntries(values), event.target));
+    return task.run(async () => {
+      await submit(Object.fromEntries(values), event.target);
+      eraseSecrets(event.target);
+    });
   };
   const oninput = () => task.dismiss();
   return h("form.stack", { key, onsubmit, oninput, "aria-busy": task.busy }, children);
+}
+
+/**
+ * Empties the fields for passphrases and seed words, which would let a passer-by use them again.
+ * @param {ParentNode} within
+ */
+export function eraseSecrets(within) {
+  for (const control of within.querySelectorAll("[type=password], [data-secret]")) {
+    Reflect.set(control, "value", "");
+  }
 }
 
 /**
@@ -206,7 +219,7 @@ export function blockTag(block) {
  * Stands where a feed's value would, and says why there is none.
  * @param {import("./state.js").Feed<unknown>} feed
  */
-export function unknown({ error }) {
-  const cause = error?.message ?? (state.unreachable && "the node does not answer");
+export function unknown(feed) {
+  const cause = feed.cause ?? (state.unreachable && "the node does not answer");
   return h("p.empty", {}, cause ? `Unknown: ${cause}.` : "Loading…");
 }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use axum::Json;
-use axum::extract::rejection::QueryRejection;
+use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
@@ -76,7 +76,8 @@ pub(crate) fn routes() -> Routes {
         .route("/page/{*name}", get(file))
 }
 
-async fn file(Path(name): Path<String>) -> Result<impl IntoResponse, ApiError> {
+async fn file(name: Result<Path<String>, PathRejection>) -> Result<impl IntoResponse, ApiError> {
+    let Path(name) = name.map_err(|cause| ApiError::bad_request("bad_request", cause))?;
     let found = FILES.iter().find(|(its, _)| *its == name).map(|(name, text)| serve(name, text));
     found.ok_or_else(|| {
         ApiError::new(StatusCode::NOT_FOUND, "not_found", "the page has no such file")

@@ -16,7 +16,7 @@ const OUTSIDE_RING =
 export function balance() {
   const held = confirmedBalance();
   if (!held) {
-    const cause = isSynced() ? feeds.balance.error?.message : "it shows when the node is synced";
+    const cause = isSynced() ? feeds.balance.cause : "it shows when the node is synced";
     const { tone, label } = condition();
     return card(
       "Balance",
@@ -38,11 +38,18 @@ export function balance() {
       ["Detached", tokens.detached],
     ]),
     holding("coin", coin.block, coin, [["Carrying tokens", coin.with_tokens]]),
+    feeds.wallet.value?.restored &&
+      h(
+        "p.hint",
+        {},
+        `Not counted: base coin that these words received before block ${held.counted_from}.`,
+      ),
     tokens.detached !== "0" && remedy(DETACHED, "Reattach tokens", "/v1/wallet/reattach"),
     held.outside_ring > 0 && remedy(OUTSIDE_RING, "Move older funds", "/v1/wallet/migrate"),
     foundNothing() && h("a.hint", { href: "#wallet" }, "Did you expect funds here?"),
-    Boolean(feeds.wallet.value?.gaps.length) &&
-      h("a.hint", { href: "#wallet" }, "The restore left gaps"),
+    feeds.wallet.value?.rescanning_from === null &&
+      feeds.wallet.value.gaps.length > 0 &&
+      h("a.hint", { href: "#wallet" }, "The wallet’s records have gaps"),
   );
 }
 

@@ -78,7 +78,7 @@ function line(side, row) {
   const take = () =>
     isWhole
       ? reviewFromButton(
-          marketOrder(side, { tokens: row.tokens, row: row.id, fee_rate: feeRateFor(row) }),
+          marketOrder(side, { tokens: row.tokens }, { row: row.id, fee_rate: feeRateFor(row) }),
         )
       : askPart(side, verb, row.id);
   const cancel = () => reviewFromButton(async () => amendment("cancel", await itemOf(row))(false));
@@ -139,11 +139,11 @@ function askPart(side, verb, id) {
     feeds.book.value?.[side === "buy" ? "asks" : "bids"].find((it) => it.id === id);
   const preview = async (/** @type {Record<string, string>} */ { part }) =>
     review(
-      marketOrder(side, {
-        tokens: await readAmount(part, "token"),
-        row: id,
-        fee_rate: feeRateFor(find()),
-      }),
+      marketOrder(
+        side,
+        { tokens: await readAmount(part, "token") },
+        { row: id, fee_rate: feeRateFor(find()) },
+      ),
     );
   openDialog(`${verb} part of a quote`, () => {
     const row = find();

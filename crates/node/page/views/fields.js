@@ -6,9 +6,8 @@ import { field, select } from "../widgets.js";
 
 /** @typedef {Record<string, string>} Values */
 
-/** @param {string} name It must differ from that of any other field in the document. */
-export function tokensField(name = "tokens") {
-  return field("Amount", name, { inputmode: "numeric" }, "KST");
+export function tokensField() {
+  return field("Amount", "tokens", { inputmode: "numeric" }, "KST");
 }
 
 /**

@@ -7,7 +7,7 @@ import { feeds, state } from "../state.js";
 import { Task } from "../task.js";
 import { badge, blockTag, button, card, segments, table, unknown } from "../widgets.js";
 import { depth, inspect } from "./item.js";
-import { describeState, titleOf } from "./states.js";
+import { describeState, timeOf, titleOf } from "./states.js";
 
 const exporting = new Task();
 
@@ -59,11 +59,12 @@ function items(feed) {
   if (items.length === 0) {
     return [h("p.empty", {}, gap ? "Nothing found so far." : "Nothing here yet."), gap];
   }
+  const newestFirst = [...items].sort((one, other) => timeOf(other) - timeOf(one));
   const headings = ["Item", "Time", ">Tokens", ">Base coin", "State", "Depth"];
   return h(
     "div.history",
     {},
-    table("Items", headings, items.map(line)),
+    table("Items", headings, newestFirst.map(line)),
     block && h("p.hint", {}, "As of ", blockTag(block)),
     gap,
   );
@@ -83,7 +84,7 @@ function line(item) {
       {},
       button(titleOf(item), () => inspect(item), { class: "link" }),
     ),
-    h("td.muted", {}, dateTime(item.time)),
+    h("td.muted", {}, dateTime(timeOf(item))),
     leg(item.tokens, "token"),
     leg(item.coin, "coin"),
     h("td", {}, badge(tone, label)),

@@ -9,7 +9,7 @@ import { canTrade, itemFeed } from "../state.js";
 import { Task } from "../task.js";
 import { badge, blockTag, button, copyable, facts, unknown } from "../widgets.js";
 import { askChange } from "./quotes.js";
-import { describeState, FINAL_DEPTH, titleOf } from "./states.js";
+import { describeState, FINAL_DEPTH, timeOf, titleOf } from "./states.js";
 
 /** @param {Activity} item */
 export function inspect(item) {
@@ -26,7 +26,8 @@ function details(item) {
   return [
     h("p", {}, badge(tone, label), " ", meaning),
     facts([
-      ["Time", dateTime(item.time)],
+      ["Time", dateTime(timeOf(item))],
+      ["Listed", item.traded_at !== null && dateTime(item.time)],
       ["Tokens", change(item.tokens, "token")],
       ["Base coin", change(item.coin, "coin")],
       ["Network fee", item.fee === null ? unknownFee : amount(item.fee, "coin")],
@@ -35,7 +36,7 @@ function details(item) {
       ["Belongs to", item.quote !== null && item.quote !== item.id && `quote #${item.quote}`],
       ["Smallest part", item.live && amount(item.live.least, "token")],
       ["Takers pay at least", item.live && `${item.live.least_fee_rate} units a virtual byte`],
-      ["Left for splitting", item.live && amount(item.live.fee_budget, "coin")],
+      ["Left for your own fees", item.live && amount(item.live.fee_budget, "coin")],
       ["In", item.block && blockTag(item.block)],
       ["Depth", item.depth !== null && depth(item.depth)],
       ["A provider says", item.refusal && h("bdi", {}, item.refusal.reason)],
@@ -56,7 +57,8 @@ function actions(feed, task) {
   const isOpening = state === "signed" && offer?.open === false;
   const canBump =
     isOpening || (["pending", "reorged", "cancelling"].includes(state) && item.paused === null);
-  const canCancel = ["negotiating", "signed", "pending", "reorged"].includes(state);
+  const isStuck = state === "cancelling" && (item.refusal !== null || item.paused !== null);
+  const canCancel = isStuck || ["negotiating", "signed", "pending", "reorged"].includes(state);
   const amend = (/** @type {string} */ label, /** @type {"cancel" | "bump"} */ verb) =>
     button(label, () => task.run(() => review(amendment(verb, feed))), {
       key: verb,

@@ -38,12 +38,15 @@ export function outputsCard() {
         "/v1/wallet/outputs/split",
         body,
         "Split sent",
+        [["Splits", `your largest output of ${ASSETS[asset]}`]],
       ),
     );
   };
   const merge = () =>
     reviewFromButton(
-      walletOrder("Merge outputs", "/v1/wallet/outputs/merge", { asset }, "Merge sent"),
+      walletOrder("Merge outputs", "/v1/wallet/outputs/merge", { asset }, "Merge sent", [
+        ["Joins", `your outputs of ${ASSETS[asset]}`],
+      ]),
     );
   return card(
     "Outputs",

@@ -8,7 +8,7 @@ import { review, reviewFromButton } from "../review.js";
 import { canTrade } from "../state.js";
 import { Task } from "../task.js";
 import { button, card, facts, field, form, submitButton, unknown } from "../widgets.js";
-import { priceField, readLot, tokensField } from "./fields.js";
+import { priceField, readLot } from "./fields.js";
 import { legs, titleOf } from "./states.js";
 
 /** @typedef {import("./fields.js").Values} Values */
@@ -33,7 +33,7 @@ export function quoteSettings() {
         optional("Half the providers’ estimate"),
       ),
       field(
-        "Most to spend on splitting your outputs",
+        "Most to spend on splitting and cancelling",
         "budget",
         optional("Shown in the preview"),
         "coin",
@@ -58,21 +58,28 @@ export async function readQuoteSettings({ least, "least-rate": rate, budget }) {
  */
 export function askChange(quote, feed) {
   const task = new Task();
-  const preview = async (/** @type {Values} */ { amount: tokens, rate: price, basis }) =>
-    review(quoteChange(quote, await readLot({ tokens, price, basis })));
+  const preview = async (/** @type {Values} */ { amount, rate: price, basis }) => {
+    const keepsAmount = !amount.trim();
+    const left = ((feed.value ?? quote).tokens ?? "").replace("-", "");
+    const lot = await readLot({ tokens: keepsAmount ? left : amount, price, basis });
+    await review(
+      quoteChange(quote, feed, keepsAmount ? { price: lot.price, per: lot.tokens } : lot),
+    );
+  };
   const content = () =>
     form(
       "change",
       task,
       preview,
       feed.value ? facts(legs(feed.value)) : unknown(feed),
-      h(
-        "p.hint",
-        {},
-        "The quote will trade the new amount from then on, whatever has been filled.",
-      ),
-      tokensField("amount"),
       priceField("Price", true, "rate"),
+      field(
+        "New amount (optional)",
+        "amount",
+        { inputmode: "numeric", required: false, placeholder: "What is left" },
+        "KST",
+      ),
+      h("p.hint", {}, "The quote will trade a new amount from then on, whatever has been filled."),
       task.problem(),
       submitButton("Preview", task, canTrade()),
     );

@@ -2,26 +2,29 @@
 
 import { post } from "../api.js";
 import { h } from "../dom.js";
-import { feeds, redraw } from "../state.js";
-import { Task } from "../task.js";
+import { feeds, redraw, state } from "../state.js";
+import { problem, Task } from "../task.js";
 import { badge, button, card, field, form, note, submitButton } from "../widgets.js";
 
 /** Words that the trader must give back, to show that the seed is written down. */
 const CHECKED_WORDS = 3;
 
+/** The words go after this long, as a passphrase's unlocking does. */
+const SHOWN_MS = 15 * 60_000;
+
 const task = new Task();
-/** @type {{ words: string[], asked: number[], hidden: boolean } | undefined} */
+/** @type {{ words: string[], hasExtension: boolean, asked: number[], hidden: boolean, until: number } | undefined} */
 let seed;
 
 /** @param {Seed} reply */
-export function showSeed({ words: text }) {
+export function showSeed({ words: text, has_extension: hasExtension }) {
   const words = text.split(" ");
   const part = Math.floor(words.length / CHECKED_WORDS);
   const asked = Array.from(
     { length: CHECKED_WORDS },
     (_, index) => index * part + Math.floor(Math.random() * part),
   );
-  seed = { words, asked, hidden: false };
+  seed = { words, hasExtension, asked, hidden: false, until: Date.now() + SHOWN_MS };
 }
 
 export function forgetSeed() {
@@ -30,6 +33,8 @@ export function forgetSeed() {
 
 /** It takes the place of the view while the words are out. */
 export function seedStep() {
+  if (seed && Date.now() > seed.until) forgetSeed();
+  if (state.unreachable) return undefined;
   return seed && (seed.hidden ? checkCopy(seed) : writeDown(seed));
 }
 
@@ -45,7 +50,7 @@ export function seedReminder() {
 }
 
 /** @param {WalletInfo} info */
-export function seedCard({ encrypted, words_backed_up: isBackedUp }) {
+export function seedCard({ encrypted, words_backed_up: isBackedUp, has_extension: hasExtension }) {
   const reveal = async (/** @type {Record<string, string>} */ { key = "" }) =>
     showSeed(await post("/v1/wallet/words", { passphrase: key }));
   return card(
@@ -58,7 +63,7 @@ export function seedCard({ encrypted, words_backed_up: isBackedUp }) {
       h(
         "p",
         {},
-        "They get your money back on any computer. Make sure that nobody can see the screen.",
+        `${hasExtension ? "With your BIP39 extension, they" : "They"} get your money back on any computer. Make sure that nobody can see the screen.`,
       ),
       encrypted && field("Passphrase, to show them", "key", { type: "password" }),
       task.problem(),
@@ -90,7 +95,7 @@ function hide(hidden) {
 }
 
 /** @param {NonNullable<typeof seed>} shown */
-function writeDown({ words }) {
+function writeDown({ words, hasExtension }) {
   const close = () => {
     forgetSeed();
     redraw();
@@ -101,6 +106,10 @@ function writeDown({ words }) {
     note(
       "They get your money back if this computer is lost, and anyone who sees them can take it. Put them on paper, in order.",
     ),
+    hasExtension &&
+      problem(
+        "The words are not enough. This wallet also needs the BIP39 extension that was given with them, and the node can’t show that. If you are not sure of it, download a backup file.",
+      ),
     h(
       "ol.words",
       { translate: "no" },

@@ -91,18 +91,20 @@ const REFUSALS = {
  * @param {Activity} item
  * @returns {Description}
  */
-export function describeState({ state, offer, refusal, paused, expires }) {
-  if (refusal) return REFUSALS[refusal.of];
-  if (paused !== null && state === "cancelling") {
-    return { ...STATES.cancelling, meaning: `It can still go through, because ${paused}.` };
+export function describeState({ state, offer, refusal, paused, expires, txid }) {
+  if (paused !== null && state !== "negotiating") {
+    const usual = refusal ? REFUSALS[refusal.of] : STATES[state];
+    return { ...usual, meaning: `It can still go through, because ${paused}.` };
   }
+  if (refusal) return REFUSALS[refusal.of];
   if (paused !== null) {
     const meaning = `Nobody can take it now, because ${paused}. It goes on by itself after that.`;
     return { tone: "warn", label: "Paused", meaning };
   }
-  if (state === "cancelled" && expires !== null) {
-    const meaning = "The quote has ended. Any part that was taken before is an item of its own.";
-    return { ...STATES.cancelled, meaning };
+  if (state === "cancelled" && expires !== null && txid === null) {
+    const meaning =
+      "The quote has run out or was withdrawn. Any part that was taken before is an item of its own.";
+    return { tone: "plain", label: "Ended", meaning };
   }
   if (state !== "signed" || !offer) return STATES[state];
   return offer.open
@@ -111,8 +113,26 @@ export function describeState({ state, offer, refusal, paused, expires }) {
 }
 
 /** @param {Activity} item */
-export function titleOf({ kind, id }) {
-  return `${KINDS[kind]} #${id}`;
+export function titleOf(item) {
+  const { kind, id, to, quote } = item;
+  if (kind !== "send" || !isInternal(item)) return `${KINDS[kind]} #${id}`;
+  return `${to ? "Send to yourself" : quote === null ? "Move within the wallet" : "Split for a quote"} #${id}`;
+}
+
+/**
+ * A sale takes over the item of its offer or quote, whose `time` is that of the listing.
+ * @param {Activity} item
+ */
+export function timeOf({ traded_at: tradedAt, time }) {
+  return tradedAt ?? time;
+}
+
+/**
+ * Whether nothing but a fee enters or leaves the wallet.
+ * @param {{ tokens: Units | null, coin: Units | null }} order
+ */
+export function isInternal({ tokens, coin }) {
+  return tokens === "0" && coin === "0";
 }
 
 /**

@@ -2,7 +2,7 @@
 
 import { readAmount } from "../api.js";
 import { h } from "../dom.js";
-import { ASSET_NAMES } from "../format.js";
+import { amount, ASSET_NAMES } from "../format.js";
 import { liveQuote, marketOrder, walletOrder } from "../orders.js";
 import { review } from "../review.js";
 import { canTrade, confirmedBalance, redraw } from "../state.js";
@@ -169,7 +169,12 @@ function send() {
     const asset = assetOf(values.to);
     const size = values.all ? { all: true } : { amount: await readAmount(values.amount, asset) };
     const body = { to: values.to, ...size, fee_rate: await readFeeRate(values) };
-    return walletOrder(`Send ${ASSET_NAMES[asset]}`, "/v1/wallet/send", body, "Payment sent");
+    return walletOrder(`Send ${ASSET_NAMES[asset]}`, "/v1/wallet/send", body, "Payment sent", [
+      [
+        "To yourself",
+        size.amount ? amount(size.amount, asset) : `all ${ASSET_NAMES[asset]} that can be spent`,
+      ],
+    ]);
   };
   return orderForm(
     read,

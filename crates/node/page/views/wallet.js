@@ -14,16 +14,22 @@ import {
   form,
   heightField,
   note,
+  segments,
   submitButton,
   unknown,
 } from "../widgets.js";
 import { outputsCard } from "./outputs.js";
 import { quotesCard } from "./quotes.js";
 import { extensionFields, readExtension, seedCard } from "./seed.js";
+import { wordsForm } from "./welcome.js";
 
 const UNLOCK_TIMES = { 900: "15 minutes", 3600: "1 hour", always: "Until the node stops" };
+const RETRIES = { extension: "Another extension", words: "Other words" };
 
-const [locking, saving, rescanning, retrying] = Array.from({ length: 4 }, () => new Task());
+const [locking, saving, rescanning] = Array.from({ length: 3 }, () => new Task());
+let retrying = new Task();
+/** @type {keyof typeof RETRIES} */
+let retryWith = "extension";
 
 export function walletView() {
   const info = feeds.wallet.value;
@@ -52,7 +58,7 @@ async function call(path, body) {
 }
 
 /** @param {WalletInfo} info */
-function lock({ encrypted, locked, locks_at: locksAt }) {
+function lock({ encrypted, locked, held, locks_at: locksAt }) {
   if (!encrypted) {
     return card(
       "Lock",
@@ -61,6 +67,7 @@ function lock({ encrypted, locked, locks_at: locksAt }) {
     );
   }
   if (!locked) {
+    const end = held ? "a command has finished" : locksAt ? dateTime(locksAt) : "the node stops";
     return card(
       "Lock",
       badge("good", "Unlocked"),
@@ -68,7 +75,7 @@ function lock({ encrypted, locked, locks_at: locksAt }) {
         "lock",
         locking,
         () => call("/v1/wallet/lock"),
-        h("p", {}, `It stays unlocked until ${locksAt ? dateTime(locksAt) : "the node stops"}.`),
+        h("p", {}, `It stays unlocked until ${end}.`),
         h(
           "p.hint",
           {},
@@ -125,11 +132,11 @@ function backup({ encrypted }) {
 }
 
 /** @param {WalletInfo} info */
-function rescan({ scanned, gaps }) {
+function rescan({ scanned, gaps, rescanning_from: from }) {
   return card(
     "Search",
     `up to block ${scanned}`,
-    gaps.map((gap) => note(sentence(gap))),
+    from === null && gaps.map((gap) => note(sentence(gap))),
     form(
       "rescan",
       rescanning,
@@ -148,33 +155,41 @@ function rescan({ scanned, gaps }) {
 }
 
 /** @param {WalletInfo} info */
-function retry({ encrypted, rescanning_from: from }) {
+function retry(info) {
+  const choose = (/** @type {keyof typeof RETRIES} */ chosen) => {
+    [retryWith, retrying] = [chosen, new Task()];
+  };
+  return card(
+    "Nothing found",
+    info.rescanning_from !== null && "so far; the search may yet find base coin",
+    h(
+      "p",
+      {},
+      "Words in the wrong order can give an empty wallet. So does a missing or mistyped BIP39 extension, which other wallets call a passphrase or a 13th word. You can try again: the addresses change, and the empty wallet is kept as a backup in the node’s folder.",
+    ),
+    segments("Try again with", RETRIES, retryWith, choose),
+    retryWith === "words" ? wordsForm(retrying, true) : extensionForm(info),
+  );
+}
+
+/** @param {WalletInfo} info */
+function extensionForm({ encrypted, has_extension: hasExtension }) {
   const submit = async (/** @type {Record<string, string>} */ values) =>
     call("/v1/wallet/extension", {
       passphrase: values.own ?? "",
       extension: readExtension(values),
     });
-  return card(
-    "Nothing found",
-    from !== null && "so far; the search may yet find base coin",
-    h(
-      "p",
-      {},
-      "Words from another wallet may have a BIP39 extension, which it calls a passphrase or a 13th word. Without it, or with a slip in it, they give an empty wallet. You can try another.",
-    ),
-    form(
-      "retry",
-      retrying,
-      submit,
-      extensionFields(),
-      encrypted && field("This wallet’s passphrase", "own", { type: "password" }),
-      h(
-        "p.hint",
-        {},
-        "The addresses change. The empty wallet is kept as a backup in the node’s folder.",
+  return form(
+    "retry",
+    retrying,
+    submit,
+    hasExtension &&
+      note(
+        "The extension that you tried last stays in force, although it found nothing. To go back to the words alone, restore again with none.",
       ),
-      retrying.problem(),
-      submitButton("Restore again", retrying),
-    ),
+    extensionFields(),
+    encrypted && field("This wallet’s passphrase", "own", { type: "password" }),
+    retrying.problem(),
+    submitButton("Restore again", retrying),
   );
 }

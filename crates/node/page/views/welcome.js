@@ -36,7 +36,7 @@ function askLink() {
     h(
       "p",
       {},
-      "So that nobody else on this computer can use your wallet, the page needs a link with this node’s key. Run ",
+      "So that nobody else on this computer can use your wallet, the page needs a link with this node’s key, and may need it again after the node restarts. Run ",
       h("code", {}, "kestrel page"),
       " in a terminal, and open the link or paste it here.",
     ),
@@ -64,7 +64,7 @@ function setUp() {
       "Hold KST and swap it for base coin with other traders. Your keys stay on this computer, and your node checks every balance itself.",
     ),
     segments("Wallet", WAYS, way, choose),
-    { create: createForm, words: wordsForm, file: fileForm }[way](),
+    { create: createForm, words: wordsForm, file: fileForm }[way](task),
   );
 }
 
@@ -87,7 +87,8 @@ function readPassphrase({ chosen, repeated }) {
   return chosen;
 }
 
-function createForm() {
+/** @param {Task} task */
+function createForm(task) {
   const create = async (/** @type {Values} */ values) => {
     showSeed(await post("/v1/wallet", { passphrase: readPassphrase(values) }));
     await refresh();
@@ -108,18 +109,23 @@ async function restore(body) {
   await refresh();
 }
 
-function wordsForm() {
+/**
+ * @param {Task} task
+ * @param {boolean} replace Whether it takes the place of a restore that found nothing.
+ */
+export function wordsForm(task, replace = false) {
   const submit = async (/** @type {Values} */ values) =>
     restore({
       words: values.words,
       extension: readExtension(values) || undefined,
       passphrase: readPassphrase(values),
+      replace,
     });
   return form(
     "words",
     task,
     submit,
-    field("Seed words", "words", { tag: "textarea", rows: 3 }),
+    field("Seed words", "words", { tag: "textarea", rows: 3, "data-secret": true }),
     h("details", {}, h("summary", {}, "The words came from another wallet"), extensionFields()),
     passphraseFields(),
     task.problem(),
@@ -127,7 +133,8 @@ function wordsForm() {
   );
 }
 
-function fileForm() {
+/** @param {Task} task */
+function fileForm(task) {
   const submit = async (
     /** @type {Values} */ { secret },
     /** @type {HTMLFormElement} */ element,
@@ -143,7 +150,7 @@ function fileForm() {
     task,
     submit,
     field("Backup file", "file", { type: "file" }),
-    field("Its passphrase", "secret", { type: "password", required: false }),
+    field("Its passphrase, if it has one", "secret", { type: "password", required: false }),
     task.problem(),
     submitButton("Restore", task),
   );

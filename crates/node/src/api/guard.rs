@@ -1,6 +1,7 @@
 //! Keeps web pages and other users of the machine away from the API.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
@@ -10,6 +11,8 @@ use axum::response::{IntoResponse, Response};
 
 use super::ApiError;
 use super::server::Caller;
+use super::tokens::Tokens;
+use crate::limits::API_HEAD_BYTES;
 
 /// Refuses requests that a foreign web page could have made, and marks replies as not to be kept.
 pub async fn local(request: Request, next: Next) -> Response {
@@ -57,35 +60,48 @@ pub async fn no_query(request: Request, next: Next) -> Response {
     ApiError::bad_request("bad_request", message).into_response()
 }
 
-/// The token's hash, which compares in constant time.
-#[derive(Clone, PartialEq, Eq)]
-pub struct Token(blake3::Hash);
-
-impl Token {
-    pub fn new(token: &str) -> Self {
-        Self(blake3::hash(token.trim().as_bytes()))
+/// Refuses a head that is past the limit. Hyper holds to that only as far as its last read allows.
+pub async fn head_size(request: Request, next: Next) -> Response {
+    let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
+    let line = request.method().as_str().len() + target + "  HTTP/1.1\r\n".len();
+    let headers = request.headers().iter();
+    let headers = headers.map(|(name, value)| name.as_str().len() + value.len() + ": \r\n".len());
+    if line + headers.sum::<usize>() > API_HEAD_BYTES {
+        return StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE.into_response();
     }
+    next.run(request).await
 }
 
-pub async fn token(State(token): State<Token>, request: Request, next: Next) -> Response {
-    let offered = request
-        .headers()
-        .get(header::AUTHORIZATION)
-        .and_then(|value| value.to_str().ok()?.split_once(' '));
-    match offered {
-        Some((scheme, offered))
-            if scheme.eq_ignore_ascii_case("bearer") && Token::new(offered) == token =>
-        {
-            request.extensions().get().into_iter().for_each(Caller::trust);
-            next.run(request).await
-        }
-        _ => {
-            let message =
-                "send `Authorization: Bearer TOKEN`, with the token in the data folder's api.token";
-            let refusal = ApiError::new(StatusCode::UNAUTHORIZED, "bad_token", message);
-            ([(header::WWW_AUTHENTICATE, "Bearer")], refusal).into_response()
-        }
+/// The extension of a request that has a token.
+#[derive(Clone)]
+struct HasToken;
+
+/// Notes a token on any route, so that its sender's connection is never closed for a stranger's.
+pub async fn identify(
+    State(tokens): State<Arc<Tokens>>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let offered = request.headers().get(header::AUTHORIZATION);
+    let offered = offered.and_then(|value| value.to_str().ok()?.split_once(' '));
+    if offered
+        .is_some_and(|(scheme, it)| scheme.eq_ignore_ascii_case("bearer") && tokens.accept(it))
+    {
+        request.extensions().get().into_iter().for_each(Caller::trust);
+        request.extensions_mut().insert(HasToken);
     }
+    next.run(request).await
+}
+
+/// Refuses a request on which [`identify`] found no token.
+pub async fn token(request: Request, next: Next) -> Response {
+    if request.extensions().get::<HasToken>().is_some() {
+        return next.run(request).await;
+    }
+    let message =
+        "send `Authorization: Bearer TOKEN`, with the token in the data folder's api.token";
+    let refusal = ApiError::new(StatusCode::UNAUTHORIZED, "bad_token", message);
+    ([(header::WWW_AUTHENTICATE, "Bearer")], refusal).into_response()
 }
 
 #[cfg(test)]

@@ -5,7 +5,11 @@ mod guard;
 mod ledger;
 mod providers;
 mod server;
+mod tokens;
 mod types;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
 
 use axum::http::{StatusCode, header};
 use axum::routing::get;
@@ -19,6 +23,7 @@ pub use types::*;
 
 pub use crate::limits::BACKUP_BYTES;
 
+use self::tokens::Tokens;
 use crate::Handle;
 use crate::net::Bound;
 
@@ -35,17 +40,25 @@ pub(crate) struct Sections {
 }
 
 pub(crate) async fn serve(socket: Bound, sections: Sections, handle: Handle, token: String) {
+    let router = router(sections, handle, &token, Some(socket.address));
     let listener = socket.listen().expect("the runtime takes a listening socket");
-    server::serve(listener, router(sections, handle, &token)).await;
+    server::serve(listener, router).await;
 }
 
-pub(crate) fn router(sections: Sections, handle: Handle, token: &str) -> Router {
-    let check_token = middleware::from_fn_with_state(guard::Token::new(token), guard::token);
+pub(crate) fn router(
+    sections: Sections,
+    handle: Handle,
+    token: &str,
+    address: Option<SocketAddr>,
+) -> Router {
+    let tokens = Arc::new(Tokens::new(token, address));
     let guarded = |routes: Routes| {
-        routes.route_layer(middleware::from_fn(guard::no_query)).route_layer(check_token.clone())
+        routes
+            .route_layer(middleware::from_fn(guard::no_query))
+            .route_layer(middleware::from_fn(guard::token))
     };
     let private = sections.private.into_iter().map(guarded);
-    let own = ledger::routes().merge(providers::routes()).with_state(handle);
+    let own = ledger::routes().merge(providers::routes()).with_state(handle).merge(tokens.routes());
     let (router, description) =
         sections.open.into_iter().chain(private).fold(own, Routes::merge).split_for_parts();
 
@@ -66,6 +79,8 @@ pub(crate) fn router(sections: Sections, handle: Handle, token: &str) -> Router 
                 "this path takes another method",
             )
         })
+        .layer(middleware::from_fn_with_state(tokens, guard::identify))
+        .layer(middleware::from_fn(guard::head_size))
         .layer(middleware::from_fn(guard::local))
 }
 

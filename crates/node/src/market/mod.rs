@@ -8,6 +8,7 @@ mod quotes;
 mod routes;
 mod trades;
 mod trading;
+mod under_way;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -38,6 +39,7 @@ struct Shared {
     stir: Notify,
     trading: mpsc::UnboundedSender<trading::Input>,
     trades: Mutex<trades::Cache>,
+    under_way: under_way::UnderWay,
 }
 
 /// What can be known of the book without its lock.
@@ -61,6 +63,7 @@ pub(crate) fn attach(setup: &mut Setup, purse: Purse) -> Result<Market, crate::E
         stir: Notify::new(),
         trading,
         trades: Mutex::default(),
+        under_way: Default::default(),
     }));
     let (notes, inbox) = crate::fair::channel(MARKET_NOTES);
     let mailbox = setup.mailbox(Service::Market);

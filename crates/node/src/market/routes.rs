@@ -106,8 +106,9 @@ async fn sell(
 /// An order goes on if its client hangs up, so that no swap is left half done.
 async fn trade(market: Market, side: Side, order: Order, headers: &HeaderMap) -> Reply<Traded> {
     let (key, dry_run, purse) = (idempotency_key(headers)?, order.dry_run, &market.0.purse);
+    let (slot, earlier) = (market.0.under_way.admit(side, &order)?, market.0.under_way.warning());
     purse.let_search_catch_up().await;
-    let result = market.order(side, order, key).await.ok_or_else(ApiError::stopping)?;
+    let result = market.order(side, order, key, slot).await.ok_or_else(ApiError::stopping)?;
     let mut traded = result.map_err(|error| match error {
         OrderError::Wallet(error) => purse.refusal(error),
         OrderError::InProgress => ApiError::new(StatusCode::CONFLICT, "in_progress", error),
@@ -117,6 +118,7 @@ async fn trade(market: Market, side: Side, order: Order, headers: &HeaderMap) ->
     })?;
     if dry_run {
         market.advise(side, &mut traded.advice).await;
+        earlier.into_iter().for_each(|warning| traded.advice.warn(warning));
     }
     Ok(Json(*traded))
 }

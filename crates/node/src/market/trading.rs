@@ -11,14 +11,17 @@ use kestrel_wallet::Side;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
+use super::under_way::Slot;
 use super::{Market, lock};
 use crate::Call;
 
 type Outcome = Result<Box<Traded>, OrderError>;
+/// The way back to an order's client, and the order's place among those at work.
+type Reply = (oneshot::Sender<Outcome>, Slot);
 
-/// The API's connections and the peers' open calls bound how many of these can wait.
+/// The orders' slots, the API's connections and the peers' open calls bound how many of these can wait.
 pub(super) enum Input {
-    Order { side: Side, order: Order, key: Option<String>, reply: oneshot::Sender<Outcome> },
+    Order { side: Side, order: Order, key: Option<String>, reply: Reply },
     Drain(oneshot::Sender<()>),
     Delivered(Call, Vec<u8>),
     Answered(u64, Option<Bytes>),
@@ -31,9 +34,10 @@ impl Market {
         side: Side,
         order: Order,
         key: Option<String>,
+        slot: Slot,
     ) -> Option<Outcome> {
         let (reply, outcome) = oneshot::channel();
-        self.0.trading.send(Input::Order { side, order, key, reply }).ok()?;
+        self.0.trading.send(Input::Order { side, order, key, reply: (reply, slot) }).ok()?;
         outcome.await.ok()
     }
 
@@ -50,7 +54,7 @@ struct Driver {
     market: Market,
     /// The lock only carries it to the wallet's thread and back.
     trading: Arc<Mutex<Trading>>,
-    orders: BTreeMap<u64, oneshot::Sender<Outcome>>,
+    orders: BTreeMap<u64, Reply>,
     callers: BTreeMap<u64, Call>,
     waiters: BTreeMap<u64, oneshot::Sender<()>>,
     last_caller: u64,
@@ -152,7 +156,11 @@ impl Driver {
                 }
                 Effect::Publish(listing) => listings.push(listing),
                 Effect::Traded { order, result } => {
-                    self.orders.remove(&order).map(|reply| reply.send(result));
+                    self.orders.remove(&order).map(|(reply, slot)| {
+                        // A client that has its reply must not be warned of this order.
+                        drop(slot);
+                        reply.send(result)
+                    });
                 }
                 Effect::Cancelled { id, why, result: Ok(()) } => {
                     tracing::info!(id, "cancelling an item, because {why}");
