@@ -191,12 +191,15 @@ impl Wallet {
         if is_sweep {
             self.record(Record::Swept { id });
         }
-        for &id in &stops {
-            self.record(Record::Abandoned { id });
-            self.answer_threats(ledger, id, self.fee_estimate());
-        }
-        if role == Role::Cancel {
-            self.answer_threats(ledger, id, funded.rate);
+        stops.into_iter().for_each(|id| self.record(Record::Abandoned { id }));
+        // It may have taken the coin of a cancellation, and the wallet may be locked after this.
+        for its in self.activities.unsettled.clone() {
+            let is_own = its == id && role == Role::Cancel;
+            self.answer_threats(
+                ledger,
+                its,
+                if is_own { funded.rate } else { self.fee_estimate() },
+            );
         }
         Ok(id)
     }

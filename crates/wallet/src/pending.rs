@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::Txid;
 
 use crate::Wallet;
-use crate::activity::Role;
+use crate::activity::{Activity, Role};
 use crate::draft::{SIGNATURE_VBYTES, value_of};
 use crate::graph::{Graph, Known};
 use crate::limits::MAX_RELAYED_FEE_KVB;
@@ -33,7 +33,8 @@ pub(crate) struct Unmined<'a> {
     /// How many unconfirmed transactions are joined to it by spending, itself included.
     pub cluster: usize,
     /// False for a swap that providers refuse, which has mostly lost a race. Spending its coins
-    /// again is safe, since that only makes sure of the loss. False also for a spare cancellation.
+    /// again is safe, since that only makes sure of the loss.
+    /// False also for most spare cancellations: if an order takes their coin, they are made anew.
     pub holds_inputs: bool,
 }
 
@@ -120,15 +121,20 @@ impl Wallet {
     }
 
     pub(crate) fn holds_inputs(&self, known: &Known) -> bool {
-        !self.is_refused_swap(known) && !self.is_spare(known)
+        // An offer must stay cancelled whatever else is ordered, unless that could hold coin for good.
+        let guards = |item: &Activity| {
+            self.threats(item).iter().any(|threat| threat.lot.is_some())
+                && !self.inherited_doubts(known).into_iter().any(|txid| self.is_missing(txid))
+        };
+        !self.is_refused_swap(known)
+            && (!self.is_spare(known) || self.item_with(known, Role::Cancel).is_some_and(guards))
     }
 
     fn is_refused_swap(&self, known: &Known) -> bool {
         self.is_refused(known) && !self.is_all_own(known)
     }
 
-    /// Whether this is a cancellation that may never be needed, or never be possible. It keeps no
-    /// coin from other orders: if one takes its coin, the item is cancelled anew.
+    /// Whether this is a cancellation that may never be needed, or never be possible.
     fn is_spare(&self, known: &Known) -> bool {
         self.item_with(known, Role::Cancel).is_some_and(|item| {
             let is_void =

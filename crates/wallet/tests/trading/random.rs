@@ -5,6 +5,7 @@ use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Kind, Listed, State, Units};
 use kestrel_wallet::{Action, Error, Ledger, Posting, ProviderKey, Side, Terms};
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 
 use crate::trader::{Folder, HONEST, LIAR, Trader, sell, send};
 use crate::truth::{Truth, has_moved, sums};
@@ -26,6 +27,16 @@ enum Move {
     Restart,
     MissBlocks,
     Sync,
+}
+
+/// The same cases on every run, unless `PROPTEST_RNG_SEED` asks for others.
+pub fn config() -> ProptestConfig {
+    let usual = ProptestConfig::default();
+    let rng_seed = match usual.rng_seed {
+        RngSeed::Random => RngSeed::Fixed(1),
+        named => named,
+    };
+    ProptestConfig { cases: usual.cases / 4, rng_seed, ..usual }
 }
 
 fn moves() -> impl Strategy<Value = Vec<(Move, usize, u64)>> {
@@ -349,7 +360,7 @@ fn what_providers_take_on_top_of_a_removed_swap_is_expected_though_its_signature
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 4, ..ProptestConfig::default() })]
+    #![proptest_config(config())]
 
     #[test]
     fn every_wallet_ends_with_what_its_history_says(moves in moves()) {

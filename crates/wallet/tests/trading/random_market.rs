@@ -449,7 +449,7 @@ fn a_swap_on_a_revived_swap_is_not_called_unsafe() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 4, ..ProptestConfig::default() })]
+    #![proptest_config(crate::random::config())]
 
     #[test]
     fn every_swap_moves_what_was_agreed_or_nothing(moves in moves()) {

@@ -248,8 +248,19 @@ fn an_event_tells_of_an_item_that_the_cancellation_of_another_has_changed() {
     pay(&[&paid[..], &[(Mine, 1), (Reorganise, 42), (MineAny, 2), (Cancel, 71)]].concat(), true);
 }
 
+#[test]
+fn no_order_takes_the_coin_for_the_cancellation_of_an_offer_whose_opening_is_refused() {
+    use Move::*;
+    let first = [(Pay, 45), (Deposit, 9), (Sell, 253), (Bump, 175), (Mine, 1), (Cancel, 217)];
+    let second = [(Sell, 258), (PayNearlyAll, 1), (Cancel, 88), (FeeFloor, 58)];
+    pay(
+        &[&first[..], &second, &[(ForgetMempool, 86), (MineAny, 287), (Sell, 145)]].concat(),
+        false,
+    );
+}
+
 proptest! {
-    #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 4, ..ProptestConfig::default() })]
+    #![proptest_config(crate::random::config())]
 
     #[test]
     fn no_order_pays_twice_and_cancelling_frees_everything(moves in moves(), may_fork in prop::bool::weighted(0.75)) {
