@@ -6,3 +6,5 @@
 
 A maker lodges only with dialable relays and providers that it is a member of. With none, its sheet names no route, and takers pass it over at no
 cost. The dialler would have to keep one dialable peer while the wallet has quotes. That was not tried.
+
+The quote now reads paused for that time, with the reason (`a_quote_that_no_relay_can_bring_takers_to_reads_paused`).

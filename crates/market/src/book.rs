@@ -11,7 +11,8 @@ use kestrel_ledger::Tokens;
 use kestrel_wallet::{Ledger, Network, Side, Terms};
 
 use crate::limits::{
-    CLEAN_BLOCKS, DORMANT_BLOCKS, FORGIVEN_FAILURES, IDS_PER_SUM, SHUN_BLOCKS, SLOT_BYTES,
+    CLEAN_BLOCKS, DORMANT_BLOCKS, FORGIVEN_FAILURES, FORGIVEN_MISSES, IDS_PER_SUM, MISS_GAP,
+    SHUN_BLOCKS, SLOT_BYTES,
 };
 use crate::listing::{Flaw, slots};
 use crate::row::Rate;
@@ -35,6 +36,15 @@ pub(crate) struct Held {
     pub announced: Option<Duration>,
     failures: u8,
     shunned_until: u32,
+    misses: Misses,
+}
+
+/// How often in a row a maker has answered and not traded as listed, and when it last did.
+#[derive(Clone, Copy, Default)]
+struct Misses {
+    count: u8,
+    height: u32,
+    time: Duration,
 }
 
 impl Held {
@@ -164,6 +174,7 @@ impl Book {
         let (announced, failures, shunned_until) = old
             .as_ref()
             .map_or((None, 0, 0), |old| (old.announced, old.failures, old.shunned_until));
+        let misses = old.as_ref().map(|old| old.misses).unwrap_or_default();
         let is_forgiven = matches!(listing, Listing::Sheet(_)) && failures <= FORGIVEN_FAILURES;
         self.insert(Box::new(Held {
             listing,
@@ -175,6 +186,7 @@ impl Book {
             received: now,
             announced,
             failures,
+            misses,
             shunned_until: if is_forgiven { 0 } else { shunned_until },
         }));
         Ok(true)
@@ -308,6 +320,27 @@ impl Book {
             held.shunned_until = held.shunned_until.max(self.height + SHUN_BLOCKS);
             self.version += 1;
         }
+    }
+
+    /// Notes that a maker did not trade as listed. An honest one does that now and then, but one that
+    /// never trades is shunned in the end, however often it renews its sheet.
+    pub(crate) fn note_miss(&mut self, fill: &Fill, time: Duration) {
+        let Some(Held { misses, .. }) = self.held.get_mut(&fill.row.outpoint).map(Box::as_mut)
+        else {
+            return;
+        };
+        let earlier = if misses.height + CLEAN_BLOCKS < self.height { 0 } else { misses.count };
+        // Orders that were placed together miss together.
+        if earlier == 0 || misses.time + MISS_GAP <= time {
+            *misses = Misses { count: earlier.saturating_add(1), height: self.height, time };
+            if misses.count > FORGIVEN_MISSES {
+                self.shun(fill, true);
+            }
+        }
+    }
+
+    pub(crate) fn note_trade(&mut self, fill: &Fill) {
+        self.held.entry(fill.row.outpoint).and_modify(|held| held.misses = Misses::default());
     }
 
     pub(crate) fn note_announced(&mut self, outpoint: &OutPoint, now: Duration) {

@@ -36,6 +36,10 @@ pub(crate) const SHUN_BLOCKS: u32 = 2;
 pub(crate) const CLEAN_BLOCKS: u32 = 30;
 /// A maker's new sheet is tried at once after up to this many failures. A stalled swap counts as more.
 pub(crate) const FORGIVEN_FAILURES: u8 = 2;
+/// How often in a row a maker may say that its listing is out of date, or that it is busy. Only
+/// answers that are this far apart count.
+pub(crate) const FORGIVEN_MISSES: u8 = 5;
+pub(crate) const MISS_GAP: Duration = ms(2_000);
 /// A node that is this late for a deadline of its own was paused, and blames no maker for the wait.
 pub(crate) const PAUSED_AFTER: Duration = ms(1_000);
 /// Relays through which a maker can be reached.

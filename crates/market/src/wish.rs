@@ -205,7 +205,7 @@ impl Wish {
         let fits = self.changes < MAX_CHANGES
             && quote.is_sound()
             && quote.rate.side != self.side
-            && self.fit(&changed_row(id, &stall)).is_some();
+            && self.fit(&changed_row(id, &stall)).is_some_and(|(terms, _)| self.is_agreed(terms));
         if fits {
             self.changes += 1;
             self.tried.insert(id);

@@ -77,8 +77,8 @@ pub(crate) struct Postings {
     pub stake: Option<OutPoint>,
     /// Whether the node was synced when the wallet last looked.
     pub is_synced: bool,
-    /// Whether the node's book is too full to list the quotes.
-    pub is_crowded_out: bool,
+    /// Why takers can't find or reach the quotes, if the market has said so.
+    pub obstacle: Option<&'static str>,
 }
 
 impl Postings {

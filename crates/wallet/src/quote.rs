@@ -358,8 +358,8 @@ impl Wallet {
             Some("the wallet is still searching the chain")
         } else if self.is_beyond_limit(id) {
             Some("a failed swap has brought back an older quote, and only 8 can be listed")
-        } else if self.postings.is_crowded_out {
-            Some("the book is full of listings that have more tokens behind them")
+        } else if self.postings.obstacle.is_some() {
+            self.postings.obstacle
         } else if self.stake(None).is_none() {
             Some(NO_STAKE)
         } else {
@@ -368,9 +368,9 @@ impl Wallet {
         }
     }
 
-    /// Says whether the book is too full to list the quotes, for the history to show.
-    pub fn set_crowded_out(&mut self, is_crowded_out: bool) {
-        self.postings.is_crowded_out = is_crowded_out;
+    /// Says why takers can't find or reach the quotes, for the history to show.
+    pub fn set_obstacle(&mut self, obstacle: Option<&'static str>) {
+        self.postings.obstacle = obstacle;
     }
 
     /// The settings of an item, if it is an open quote.

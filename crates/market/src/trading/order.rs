@@ -429,6 +429,9 @@ impl Filling {
         }
         match made {
             Ok(stall) => {
+                if !ticket.order.dry_run && !has_stalled {
+                    turn.gossip.book_mut().note_trade(fill);
+                }
                 self.wish.filled(fill);
                 self.done.skipped.extend(stall);
             }
@@ -436,6 +439,13 @@ impl Filling {
             Err(Failure::Changed(quote)) if self.wish.follow(fill, quote) => {}
             Err(failure) => {
                 self.done.skipped.push(format!("{}: {failure}", priced(fill.terms)));
+                let is_miss = matches!(
+                    failure,
+                    Failure::Stale(_) | Failure::Changed(_) | Failure::FeeRate(_)
+                );
+                if is_miss && can_judge {
+                    turn.gossip.book_mut().note_miss(fill, turn.situation.now.elapsed);
+                }
                 match failure {
                     Failure::Short(error) => _ = self.done.shortfall.get_or_insert(error),
                     Failure::Unchecked | Failure::FeeRate(_) => {}

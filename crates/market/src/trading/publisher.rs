@@ -83,14 +83,21 @@ impl Publisher {
             self.advertise(turn, counter, stake, &stock);
         }
         self.stock = Some(stock);
-        let sheet =
-            self.sheet.clone().filter(|_| self.has_quotes()).map(|it| Listing::Sheet(it.into()));
-        let has_room = |sheet| turn.gossip.book().has_room_for(&sheet, turn.ledger);
-        turn.wallet.set_crowded_out(!sheet.is_none_or(has_room));
+        turn.wallet.set_obstacle(self.obstacle(turn));
         if !turn.has_reached(self.sought.1) {
             turn.agenda.awaits_book = true;
             find_own(turn.wallet, turn.ledger, turn.gossip.book_mut());
         }
+    }
+
+    fn obstacle(&self, turn: &Turn) -> Option<&'static str> {
+        let sheet = self.sheet.as_ref().filter(|_| self.has_quotes())?;
+        if sheet.stall.routes.is_empty() {
+            return Some("the node has no relay or provider that passes takers' calls on");
+        }
+        let has_room =
+            turn.gossip.book().has_room_for(&Listing::Sheet(sheet.clone().into()), turn.ledger);
+        (!has_room).then_some("the book is full of listings that have more tokens behind them")
     }
 
     /// Lists the standing offers, and gives the quotes, their first expiry and their stake.

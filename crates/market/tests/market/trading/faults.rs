@@ -3,6 +3,7 @@
 use bitcoin::consensus::serialize;
 use kestrel_market::api::Tranche;
 use kestrel_market::limits::REFILL_BLOCKS;
+use kestrel_market::message::Refusal;
 use kestrel_market::{Host, Listing, Route, Sheet, Stall};
 use kestrel_wallet::{Action, Ledger, Quote, Share};
 
@@ -32,6 +33,7 @@ impl Floor {
     }
 
     /// Has the second taker list a cheap quote, and answer every call with a share that `lie` has changed.
+    /// Doing so again gives it a newer sheet.
     fn add_liar(&mut self, lie: fn(&mut Share)) {
         let (key, liar) = (Key::new([9; 32]), &self.nodes[TAKER + 1].trader);
         let stake = Cheat::new(liar).tokens(&self.world);
@@ -52,7 +54,9 @@ impl Floor {
         let host = Host::Relay(([9, 9, 9, 9], HOSTS).into());
         let routes = vec![Route { host, slot: Slot::of(&[0; 32]) }];
         let (stall, shown) = (Stall { key: key.public(), routes, quotes }, self.world.shown());
-        let sheet = Sheet::sign(&liar.wallet, stake, stall, shown.block().height, 1).unwrap();
+        let sheet =
+            Sheet::sign(&liar.wallet, stake, stall, shown.block().height, self.now.as_secs())
+                .unwrap();
         give(&mut self.nodes[TAKER].gossip, vec![Listing::Sheet(sheet.into())], &shown, self.now);
         self.liar = Some((key, Reply::Firm(share.into())));
     }
@@ -384,4 +388,31 @@ fn a_swap_that_is_refused_after_a_fork_has_time_for_its_turn_before_it_is_cancel
         waited += 1;
     }
     assert!(waited > REFILL_BLOCKS, "it was cancelled after {waited} blocks");
+}
+
+#[test]
+fn a_maker_that_renews_its_sheet_and_never_trades_is_hidden_in_the_end() {
+    for refusal in [Some(Refusal::Gone), Some(Refusal::Wait), None] {
+        let mut floor = Floor::with(2, Posting::new(ASK, Tokens(100), 86_400));
+        let mut order = || {
+            floor.add_liar(|share| share.least_fee_rate = 900_000);
+            if let Some(refusal) = refusal {
+                floor.liar.as_mut().unwrap().1 = Reply::Refused(refusal);
+            }
+            let preview = floor.order(Order { dry_run: true, ..purchase(100, 10_000) }).unwrap();
+            floor.order(Order { agreed: preview.agreed, ..purchase(100, 10_000) }).is_ok()
+        };
+        assert_eq!((0..20).position(|_| order()), Some(6), "{refusal:?}");
+    }
+}
+
+#[test]
+fn a_quote_that_no_relay_can_bring_takers_to_reads_paused() {
+    let mut floor = Floor::new();
+    for dialled in [0, HOSTS] {
+        floor.nodes[MAKER].dialled = dialled;
+        floor.turn(MAKER);
+        floor.run(seconds(5.0));
+        assert_eq!(floor.nodes[MAKER].trader.items()[0].paused.is_some(), dialled == 0);
+    }
 }
