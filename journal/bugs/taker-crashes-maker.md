@@ -11,3 +11,6 @@ node would. The unasked cancellation no longer multiplies any figure of the take
 
 The case passes, with its trigger and without. It would pass with the unspent check's fix alone, so the test hands the false values straight to the
 wallet.
+
+A wallet that release 7457b59 had poisoned this way was then opened by the new build, beside `litecoind`. It ran on through three blocks, refused a
+bump in words, and cancelled the swap on request for 476 units.
