@@ -1,6 +1,6 @@
 //! A trader's typos and pasted values, and a node that does not answer.
 
-use std::io::Read;
+use std::io::{BufRead, BufReader, Write};
 use std::net::{Ipv4Addr, TcpListener};
 
 use kestrel_wallet::api::{Addresses, History, Info};
@@ -47,6 +47,16 @@ fn an_order_whose_reply_is_lost_is_not_called_refused() {
         (tempfile::tempdir().unwrap(), TcpListener::bind((Ipv4Addr::LOCALHOST, 0)));
     let node = node.unwrap();
     let line = format!("reattach --yes --key k --data-dir . --api {}", node.local_addr().unwrap());
-    std::thread::spawn(move || node.accept().unwrap().0.read(&mut [0; 1_000]));
+    // The node says that its wallet is unlocked, and hangs up on everything else.
+    std::thread::spawn(move || {
+        for mut caller in node.incoming().flatten() {
+            let lines = BufReader::new(&caller).lines().map_while(Result::ok);
+            let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+            if head.first().is_some_and(|line| line.starts_with("GET /v1/wallet ")) {
+                let info = r#"{"encrypted":false,"locked":false,"scanned":0,"gaps":[],"fee_rate":2,"descriptors":[]}"#;
+                let _ = write!(caller, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{info}");
+            }
+        }
+    });
     refuses(&mut programs::command(folder.path(), &line), "may have been placed");
 }
