@@ -128,7 +128,7 @@ def _fees(items: list[Json]) -> int:
 
 
 def _is_filled_in(text: str, purse: Purse) -> bool:
-    """Only a restored wallet may leave tokens out, and it must then give their sum in a last row."""
+    """Only a restored wallet may leave tokens out, and must then give their sum in a last row."""
     rows = list(csv.DictReader(io.StringIO(text)))
     has_rest = not purse.is_original and bool(rows) and rows[-1].get("kind") == "unknown"
     return all(row["coin"] and (row["tokens"] or has_rest) for row in rows)
