@@ -21,7 +21,7 @@ from .toy_chain import MARK, ToyChain
 WORDS = "any words will do"
 PROVIDERS = ["p0", "p1", "liar"]
 TIP, INVALID, UNSHARED = 13, 95, 375
-EXPORT = "tokens,coin,fee\n1000,0.00099,0\n-10,,0.0000051\n"
+EXPORT = "tokens,coin,fee\n1000,0.00099,0\n-10,0,0.0000051\n"
 BANK, PAYEE, DEALER = (b"\x51\x20" + bytes([byte] * 32) for byte in (1, 2, 3))
 OURS = [output_script(key) for key in islice(output_keys(WORDS, TOKEN_RECEIVING), 11)]
 FAR = output_script(next(output_keys(WORDS, TOKEN_RECEIVING, RING_KEYS)))
