@@ -13,3 +13,5 @@ made while an order is at work. It does not refuse, since programs place orders 
 
 A dialog that can't be closed was the other choice. Browsers close one on a second Escape whatever the page asks, and it would keep a maker from
 withdrawing its quotes.
+
+The steps were rerun with a paused maker. The banner showed, and after a reload the next preview had the warning.

@@ -155,6 +155,23 @@ export function oddReplies(world, browser) {
     await tab.misses("No export yet");
   });
 
+  it("keeps a refusal for long enough to read, though its cause has passed", async () => {
+    const now = Date.now();
+    await tab.page.clock.setFixedTime(now);
+    await alter("/v1/wallet/history", () => ({ incomplete_from: 51, incomplete: "searching" }));
+    const json = { code: "rescanning", message: "no export yet" };
+    await tab.page.route("**/history.csv", (route) => route.fulfill({ status: 503, json }));
+    await tab.visit("History");
+    await tab.region("History").getByText("may be missing").waitFor();
+    await tab.press("Export CSV");
+    await tab.sees("No export yet");
+    await alter("/v1/wallet/history", () => ({ incomplete_from: null }));
+    await tab.misses("may be missing");
+    assert.match(await tab.region("History").innerText(), /No export yet/);
+    await tab.page.clock.setFixedTime(now + 5_000);
+    await tab.misses("No export yet");
+  });
+
   it("says which part of an item providers refuse", async () => {
     const labels = {
       order: "Refused",

@@ -97,7 +97,9 @@ export function secrets(world, browser) {
       const real = await (await route.fetch()).json();
       await route.fulfill({ json: { ...real, gaps: ["some are unread"], rescanning_from: from } });
     });
-    await tab.page.waitForResponse(async (reply) => /some are unread/.test(await reply.text()));
+    await tab.page.waitForResponse(async (reply) =>
+      /some are unread/.test(await reply.text().catch(() => "")),
+    );
     await tab.sees("Searching the chain");
     await tab.page.getByRole("group", { name: "KST balance" }).waitFor();
     assert.doesNotMatch(await tab.region("Balance").innerText(), /gaps/);

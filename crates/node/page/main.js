@@ -40,7 +40,7 @@ let last = { session: sessionToken(), locked: true };
 function guardSecrets() {
   const { value, error } = feeds.wallet;
   const session = error?.code === "bad_token" ? null : sessionToken();
-  const locked = value?.locked ?? last.locked;
+  const locked = error?.code !== "no_wallet" && (value?.locked ?? last.locked);
   if ((last.session && session !== last.session) || (locked && !last.locked)) {
     forgetSeed();
     eraseSecrets(app);
