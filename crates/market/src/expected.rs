@@ -1,7 +1,7 @@
 //! The offers whose openings are in a provider's mempool. It lists each once the ledger has its tokens,
 //! so that a seller need not stay online for that block.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bitcoin::{OutPoint, Transaction, TxOut};
 use kestrel_chain::is_marked;
@@ -12,9 +12,17 @@ use crate::limits::EXPECTED_OFFERS;
 /// Both lists have the oldest first. A place in either costs a transaction's fee.
 #[derive(Default)]
 pub(crate) struct Expected {
-    /// The first outputs of the token transactions that the full node has lately accepted.
-    outputs: VecDeque<(OutPoint, TxOut)>,
-    offers: VecDeque<Offer>,
+    /// The token transactions that the full node has lately accepted.
+    openings: VecDeque<Opening>,
+    offers: VecDeque<(Opening, Offer)>,
+}
+
+/// A transaction whose first output may be an offer's.
+#[derive(Clone)]
+struct Opening {
+    lot: (OutPoint, TxOut),
+    /// It has the offer's tokens, so a cancellation or a new version spends it too.
+    first_input: OutPoint,
 }
 
 impl Expected {
@@ -23,33 +31,40 @@ impl Expected {
     }
 
     pub fn note_accepted(&mut self, tx: &Transaction, network: &Network) {
-        // Whatever spends an offer's output has cancelled it.
-        self.offers.retain(|offer| tx.input.iter().all(|it| it.previous_output != offer.outpoint));
         let first = OutPoint::new(tx.compute_txid(), 0);
-        let is_new = self.outputs.iter().all(|(outpoint, _)| *outpoint != first);
-        let may_be_lot =
-            |it: &&TxOut| it.script_pubkey.is_p2tr() && is_marked(first.txid, network.mark);
-        if let Some(output) = tx.output.first().filter(may_be_lot).filter(|_| is_new) {
-            push(&mut self.outputs, (first, output.clone()));
+        let spent = BTreeSet::from_iter(tx.input.iter().map(|it| it.previous_output));
+        // Whatever spends an offer's output, or replaces its opening, has withdrawn it.
+        self.offers.retain(|(Opening { lot, first_input }, _)| {
+            lot.0 == first || !spent.contains(&lot.0) && !spent.contains(first_input)
+        });
+        if let (Some(input), Some(output)) = (tx.input.first(), tx.output.first())
+            && output.script_pubkey.is_p2tr()
+            && is_marked(first.txid, network.mark)
+            && self.openings.iter().all(|it| it.lot.0 != first)
+        {
+            let opening =
+                Opening { lot: (first, output.clone()), first_input: input.previous_output };
+            push(&mut self.openings, opening);
         }
     }
 
     /// Says whether it holds the offer, which the owner of an accepted output must have signed.
     pub fn add(&mut self, offer: Offer, network: &Network) -> bool {
-        if let Some(held) = self.offers.iter().find(|it| it.outpoint == offer.outpoint) {
+        if let Some((_, held)) = self.offers.iter().find(|(_, it)| it.outpoint == offer.outpoint) {
             return *held == offer;
         }
-        let is_sound = self.outputs.contains(&(offer.outpoint, offer.prevout()))
-            && offer.verify_signature(network).is_ok();
-        is_sound.then(|| push(&mut self.offers, offer)).is_some()
+        let lot = (offer.outpoint, offer.prevout());
+        let opening = self.openings.iter().find(|it| it.lot == lot);
+        let opening = opening.filter(|_| offer.verify_signature(network).is_ok());
+        opening.map(|opening| push(&mut self.offers, (opening.clone(), offer))).is_some()
     }
 
     /// Gives up the offers whose outputs the ledger has.
-    pub fn take_mined(&mut self, ledger: &dyn Ledger) -> VecDeque<Offer> {
-        let mined;
+    pub fn take_mined(&mut self, ledger: &dyn Ledger) -> impl Iterator<Item = Offer> + use<> {
+        let mined: VecDeque<_>;
         (mined, self.offers) =
-            self.offers.drain(..).partition(|it| ledger.entry(&it.outpoint).is_some());
-        mined
+            self.offers.drain(..).partition(|(_, it)| ledger.entry(&it.outpoint).is_some());
+        mined.into_iter().map(|(_, offer)| offer)
     }
 }
 

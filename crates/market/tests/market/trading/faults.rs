@@ -9,7 +9,7 @@ use kestrel_wallet::{Action, Ledger, Quote, Share};
 
 use super::*;
 use crate::cheat::{Cheat, output, prevout};
-use crate::trader::{sell, send};
+use crate::trader::{offer_of, sell, send};
 
 const ASK: Terms = Terms { side: Side::Sell, tokens: Tokens(300), price: 30_000 };
 
@@ -415,4 +415,18 @@ fn a_quote_that_no_relay_can_bring_takers_to_reads_paused() {
         floor.run(seconds(5.0));
         assert_eq!(floor.nodes[MAKER].trader.items()[0].paused.is_some(), dialled == 0);
     }
+}
+
+#[test]
+fn providers_list_no_offer_whose_opening_was_replaced_even_if_that_is_mined_after_all() {
+    let mut floor = Floor::new();
+    let item = floor.nodes[MAKER].trader.place(&mut floor.world, sell(100, 9_000));
+    let opening = floor.world.sent.last().unwrap().clone();
+    floor.provider.note_accepted(&serialize(&opening));
+    assert!(floor.provider.expect(offer_of(&item), &floor.world.shown(), floor.now));
+    floor.nodes[MAKER].trader.place(&mut floor.world, Action::Bump(item.id));
+    floor.provider.note_accepted(&serialize(floor.world.sent.last().unwrap()));
+    floor.world.mine_only(vec![opening]);
+    floor.provider.advance(&floor.world.shown(), floor.now);
+    assert_eq!(floor.provider.book().listings(), 0);
 }
