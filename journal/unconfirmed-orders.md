@@ -25,8 +25,10 @@ so it is contested too. The rule cost some test fixtures a block between a purch
 
 ## Refusals choose among versions
 
+[What can still be mined](what-can-be-mined.md) has the rules that now decide this.
+
 Providers may lie, so their refusal ends nothing. It only ranks an item's versions: the newest that they accept is shown, counted and sent.
-A payment whose cancellation is refused is shown and counted but not sent again, since the trader no longer wants it. Refusals are not saved.
+A payment whose cancellation is refused is shown and counted but not sent again, since the trader no longer wants it. Only the refusals of what is no longer sent are saved.
 A restart sends the newest version, hears the refusal again, and then sends the one before it.
 
 ## Holding an order to its preview

@@ -557,5 +557,13 @@ fn a_reorganisation_at_each_step() {
         if fate != Fate::MinedAgain {
             assert_eq!(table.honest.balance(&table.world).coin.spendable, COIN.into());
         }
+        if fate == Fate::NeverMade {
+            // The buyer never saw the seller's parent, so only its own cancellation can end the swap.
+            assert_eq!(table.honest.wallet.stalled_swaps(), [(id, Stalled::Refused)]);
+            table.honest.wallet.cancel_unattended(&table.world.shown(), 0, id).unwrap();
+            table.honest.flush(&mut table.world);
+            table.mine(1);
+            assert_eq!(table.honest.state(id), State::Cancelled, "{step}");
+        }
     }
 }

@@ -1,0 +1,13 @@
+# K4: an offer can be taken while the wallet is locked, if its cancellation has lost the coin for its fee
+
+- **State:** open
+- **Test:** `crates/wallet/tests/trading/cancelling.rs::a_locked_wallet_ends_an_offer_though_a_fork_has_taken_all_the_coin_that_it_had`, `crates/wallet/tests/trading/cancelling.rs::a_locked_wallet_ends_an_offer_whose_cancellation_was_paid_from_a_purchase_that_loses`
+- **Found by:** a model, in the project's own journal
+
+A new cancellation needed a signature. The wallet now pays the fee from a final coin if it has one. Otherwise it signs ahead one cancellation for each coin that it would have if
+that one were lost, keeps them to itself, and sends one when it is needed. That fixes the race and the fork, and costs about half a kilobyte of the wallet's file for each.
+
+What is left is a wallet none of whose coins survive, such as one whose only coin was a deposit that a fork kills. Coin that comes later can't be signed for while it is locked.
+The first test shows that, and is expected to fail.
+
+The offer's own output could carry the fee. But every node reads a sale's price from the chain as its payout less the usual carrier, so a larger carrier would misstate each such sale, on released nodes too.

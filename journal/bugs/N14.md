@@ -1,0 +1,10 @@
+# N14: detached tokens can't be recovered without a miner if their proof is too large to relay
+
+- **State:** open
+- **Test:** `crates/wallet/tests/trading/fees.rs::tokens_that_a_huge_transaction_has_detached_can_be_recovered`, `crates/wallet/tests/trading/fees.rs::no_recovery_is_signed_that_is_too_large_to_relay_and_it_holds_up_no_other`
+- **Found by:** a model, in the project's own journal
+
+A recovery carries the whole spender and the whole coinbase, and full nodes relay at most 100,000 virtual bytes. A shorter proof needs a change to the token rules,
+which would split released nodes from new ones, so none was tried. The first test shows it, and is expected to fail.
+
+The wallet used to sign such a recovery, which then held its fee coin and stood before every smaller entry. It now recovers the others first, and refuses this one with the reason.
