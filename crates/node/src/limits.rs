@@ -155,6 +155,8 @@ pub const REFUSAL_PATIENCE: Duration = Duration::from_secs(1);
 pub const ORDER_SEARCH_WAIT: Duration = Duration::from_secs(20);
 /// How long a call for the wallet's balance or history waits for the search to reach the newest block.
 pub const BALANCE_PATIENCE: Duration = Duration::from_millis(1_500);
+/// How soon an export that waits for the search looks again.
+pub(crate) const CSV_RETRY: Duration = Duration::from_millis(100);
 /// Applied blocks that wait for a busy wallet, or one that is being opened: more than a restart
 /// replays at mean traffic. Past that, the ledger's thread waits.
 pub const UNREAD_BUNDLE_BYTES: usize = 16 << 20;

@@ -8,6 +8,7 @@ use crate::api::{Balance, CoinBalance, TokenBalance, Units};
 use crate::coins::{Coins, Line};
 use crate::coverage::Coverage;
 use crate::graph::Coin;
+use crate::pending::ancestry;
 use crate::{Error, Ledger, Wallet};
 
 impl Wallet {
@@ -48,7 +49,10 @@ impl Wallet {
         let (later, later_contested) = (later(Line::Spendable), later(Line::Contested));
         let free = [Line::Spendable, Line::Contested];
         // While the total is unknown, only the wallet's own transactions are pending.
-        let found = self.coin_at(if unknown.is_none() { searched.height } else { block.height });
+        let found = match unknown {
+            None => self.coin_at(searched.height),
+            Some(_) => Units(self.coin_at(block.height).0 + self.moved_unseen()),
+        };
         let coin = CoinBalance {
             block: searched,
             total: unknown.is_none().then_some(found),
@@ -95,6 +99,25 @@ impl Wallet {
             }
         }
         gains
+    }
+
+    /// What those transactions add to the coins found which must be mined, since a descendant is, though
+    /// the wallet has not seen their blocks.
+    fn moved_unseen(&self) -> i128 {
+        let graph = &self.graph;
+        let has_mined_child =
+            |txid: &Txid| graph.children(*txid).any(|it| graph.txs[&it].block.is_some());
+        let mined = ancestry(graph, graph.open.iter().copied().filter(has_mined_child));
+        let is_spent = |at: &OutPoint| {
+            graph.spenders(at).any(|(txid, it)| it.block.is_some() || mined.contains(&txid))
+        };
+        let made = mined.iter().flat_map(|txid| graph.txs[txid].outpoints(*txid));
+        let made = made.filter(|at| self.own_key(at).is_some() && !is_spent(at));
+        let spent = mined.iter().flat_map(|txid| graph.txs[txid].spends());
+        let spent =
+            spent.filter_map(|from| graph.coins.get(&from).filter(|it| self.counts_coin(it)));
+        sum(made.filter_map(|at| Some(graph.output(&at)?.value.to_sat()))).0
+            - sum(spent.map(|it| it.value)).0
     }
 
     /// Whether the search has covered a coin's block, and so would have found its spending.

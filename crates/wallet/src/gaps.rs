@@ -1,7 +1,7 @@
 //! Telling from what the search has found that there is more. No lite node can prove that nothing
 //! was left out, but the ledger and the shape of the wallet's own transactions often prove the opposite.
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::Payload;
 
 use crate::Wallet;
@@ -54,6 +54,14 @@ impl Wallet {
                         .and_then(|it| it.created(coin.vout))
                         .is_some_and(|it| it.0 > 0)
                 }))
+    }
+
+    /// Whether an unconfirmed transaction may be in blocks that no provider has. Full nodes refuse it
+    /// then, as they would one that had lost, so their refusal says nothing.
+    pub(crate) fn may_lie_in_gap(&self, txid: Txid) -> bool {
+        self.search.lost_below().is_some()
+            && self.graph.open.contains(&txid)
+            && self.graph.txs[&txid].order < self.search.known_before_loss
     }
 
     /// Whether a run's proof has shown a token transaction, whose Merkle branch the search has yet to

@@ -89,6 +89,9 @@ impl Wallet {
         let is_open_offer = listing.is_some() && state == State::Signed;
         let is_sold = listing.is_some() && matches!(state, State::Confirmed | State::Final);
         let sold_at = block.filter(|_| is_sold).map(|block| self.graph.blocks[&block].time);
+        let in_gap = txid.filter(|&txid| self.may_lie_in_gap(txid));
+        let in_gap =
+            in_gap.map(|_| "it may have been mined in blocks that the providers have pruned");
         Ok(api::Activity {
             id,
             kind: activity.kind.or(deal.map(|txid| self.kind_of(txid, legs))).unwrap_or(Kind::Send),
@@ -113,7 +116,11 @@ impl Wallet {
                 .filter(|txid| self.graph.open.contains(txid))
                 .and_then(|txid| self.outbox.refusal(txid).map(String::from)),
             refusal,
-            paused: self.pause_of(id).or(self.pause_of_cancellation(activity)).map(String::from),
+            paused: self
+                .pause_of(id)
+                .or(self.pause_of_cancellation(activity))
+                .or(in_gap)
+                .map(String::from),
             quote: activity.quote,
             live: self.live_quote(id),
         })

@@ -47,7 +47,7 @@ impl Wallet {
             self.search.set_horizon(None);
             self.reviewed = None;
             for block in Vec::from_iter(self.graph.placed_between(horizon.height, u32::MAX)) {
-                self.adopt(block, false);
+                self.adopt(block, block.height <= coverage.seen);
             }
             self.restate_unsettled();
         }

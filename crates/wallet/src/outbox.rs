@@ -112,6 +112,7 @@ impl Wallet {
     /// Notes why most providers refuse a parcel, or that they don't. That may be a lie, so it only
     /// chooses among an item's versions, and ends none.
     pub fn submitted(&mut self, txid: Txid, refusal: Option<&str>) {
+        let refusal = refusal.filter(|_| !self.may_lie_in_gap(txid));
         if !self.outbox.note(txid, refusal) || !self.graph.open.contains(&txid) {
             return;
         }

@@ -242,7 +242,13 @@ impl Wallet {
         witnesses: &Witnesses,
     ) -> Option<u32> {
         let (before, corroborated) = (self.search.front(), self.coverage().corroborated());
+        let lost_below = self.search.lost_below();
         let lead = self.search.advance(providers, blamed, awaited, overdue);
+        if self.search.lost_below() != lost_below {
+            self.search.known_before_loss = self.graph.txs.len();
+            // What providers have refused so far must be judged again in this light.
+            self.resend();
+        }
         self.search.complete(witnesses);
         self.adopt_searched(before, self.search.front());
         // Only now can it be told whose the inputs in these blocks are.

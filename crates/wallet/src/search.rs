@@ -92,6 +92,8 @@ pub(crate) struct Search {
     enrolled: Vec<ProviderKey>,
     /// Such a release may have skipped the blocks from this height to its first synced one.
     skipped_from: Option<u32>,
+    /// How many transactions the wallet had when it found that blocks were lost.
+    pub known_before_loss: usize,
     /// The providers that answer and are not blamed.
     answering: Vec<ProviderKey>,
     /// Providers that have not moved on since a search with them failed.
@@ -161,7 +163,11 @@ impl Search {
         self.skipped_from.filter(|_| self.saved.2.is_none())
     }
 
-    pub fn load_findings(&mut self, findings: Findings) {
+    /// `known` is the number of transactions that the wallet had then.
+    pub fn load_findings(&mut self, findings: Findings, known: usize) {
+        if findings.lost != self.findings.lost {
+            self.known_before_loss = known;
+        }
         (self.saved.1, self.findings) = (findings.clone(), findings);
     }
 

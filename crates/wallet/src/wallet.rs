@@ -207,7 +207,7 @@ impl Wallet {
             }
             Record::Placed { block, on_chain } => self.graph.place(block, on_chain),
             Record::Followed(position) => self.search.load_position(position),
-            Record::Reviewed(findings) => self.search.load_findings(findings),
+            Record::Reviewed(findings) => self.search.load_findings(findings, self.graph.txs.len()),
             Record::Completed(completeness) => self.search.load_completeness(completeness),
             Record::Enrolled(providers) => self.search.load_enrolled(providers),
             Record::Held(change) => self.entries.load(change),

@@ -5,9 +5,11 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
+use kestrel_wallet::Error;
 use kestrel_wallet::api::{Activity, Addresses, Balance, History, Outputs, Receive};
 use kestrel_wallet::limits::SEARCH_GRACE;
 use serde::Deserialize;
+use tokio::time::{Instant, sleep};
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -15,7 +17,7 @@ use utoipa_axum::routes;
 use super::Purse;
 use super::http::{Body, Refusal, Reply, bad_request};
 use crate::api::ApiError;
-use crate::limits::{BALANCE_PATIENCE, HISTORY_PAGE, LONGEST_HISTORY_PAGE};
+use crate::limits::{BALANCE_PATIENCE, CSV_RETRY, HISTORY_PAGE, LONGEST_HISTORY_PAGE};
 
 pub(super) fn routes() -> OpenApiRouter<Purse> {
     OpenApiRouter::new()
@@ -101,7 +103,13 @@ async fn history(
 #[utoipa::path(get, path = "/v1/wallet/history.csv", tag = "wallet", security(("token" = [])),
     responses((status = OK, body = String, content_type = "text/csv"), Refusal))]
 async fn history_csv(State(purse): State<Purse>) -> Result<Response, ApiError> {
-    purse.let_search_finish(SEARCH_GRACE).await;
-    let csv = purse.recall(|wallet, _| wallet.csv()).await?;
+    // A block may come between the wait and the reading, and a slow provider may be about to answer.
+    let deadline = Instant::now() + SEARCH_GRACE;
+    let csv = loop {
+        match purse.recall(|wallet, _| wallet.csv()).await {
+            Err(Error::Rescanning(_)) if Instant::now() < deadline => sleep(CSV_RETRY).await,
+            csv => break csv?,
+        }
+    };
     Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], csv).into_response())
 }

@@ -347,3 +347,33 @@ fn a_payment_in_blocks_that_every_provider_has_pruned_is_confirmed_by_the_replay
     let coin = trader.balance(&world).coin;
     assert_eq!((coin.total, coin.pending, trader.state(id)), (None, Units(0), State::Final));
 }
+
+#[test]
+fn a_payment_that_may_lie_in_skipped_and_pruned_blocks_is_not_called_refused() {
+    let (mut world, mut trader, mut other) = market();
+    let to = other.wallet.receive(false).coin_address;
+    let first = trader.place(&mut world, send(&to, 5_000));
+    world.mine(40);
+    trader.skip(&world);
+    let mut line = Line::to([Provider::pruned(30)]);
+    pass(&mut line, &world, &mut trader, &[0], 5);
+    for is_spent in [false, true] {
+        trader.save();
+        trader.restart(&world);
+        trader.wallet.follow(&world.shown());
+        trader.wallet.submitted(first.txid.unwrap(), Some("bad-txns-inputs-missingorspent"));
+        let item = trader.wallet.activity(first.id).unwrap();
+        assert_eq!((item.state, item.refusal), (State::Pending, None));
+        assert!(item.paused.unwrap().contains("may have been mined"));
+        let pending = if is_spent { 0 } else { -5_000 - first.fee.unwrap().0 };
+        assert_eq!(trader.balance(&world).coin.pending, Units(pending));
+        if !is_spent {
+            trader.wallet.place(&world.shown(), 0, &send(&to, 1_000).into()).unwrap();
+            trader.save();
+            let sent = std::iter::from_fn(|| trader.wallet.poll_send()).last().unwrap();
+            world.send(sent.transactions.last().unwrap().clone()).unwrap();
+            world.mine(1);
+            pass(&mut line, &world, &mut trader, &[0], 5);
+        }
+    }
+}
