@@ -1,10 +1,10 @@
 //! How much of a quote is left, given what has become of its fills.
 //!
 //! A fill that fails gives its amount back. But providers may lie about a refusal and a fork may
-//! undo a conflict, so until the failure is final, that amount is traded only by a swap that can't
-//! be on one chain with the failed one. No chain then holds more fills than the quote allowed.
+//! undo a conflict, so that amount is traded only by swaps that can't be on one chain with the
+//! failed one. No chain then holds more fills than the quote allowed, however deep it forks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bitcoin::{OutPoint, Txid};
 use kestrel_ledger::Tokens;
@@ -27,8 +27,37 @@ pub(crate) struct Tally {
     left: i128,
     /// The part of that which came back only on providers' word.
     refused: i128,
-    /// The failed fills that some chain may yet hold: each one's tokens, and what it spends.
-    doubtful: Vec<(Tokens, Spends)>,
+    /// The fills that have not failed and those that have, each with its tokens.
+    standing: Vec<(Txid, u64)>,
+    failed: Vec<(Txid, u64)>,
+}
+
+/// How much of a quota one more swap may trade.
+pub(crate) struct Room {
+    left: i128,
+    doubts: Vec<Doubt>,
+}
+
+/// A failed fill, which some fork may yet hold.
+struct Doubt {
+    /// The part of its amount that no swap which excludes it has traded yet.
+    tokens: u64,
+    spends: Spends,
+    /// The transactions that can't be on one chain with it.
+    excluded: BTreeSet<Txid>,
+}
+
+impl Room {
+    /// The most that a swap which spends `inputs` may trade.
+    pub fn with(&self, inputs: &[OutPoint]) -> Tokens {
+        let is_possible = |it: &&Doubt| {
+            !inputs
+                .iter()
+                .any(|from| it.spends.contains_key(from) || it.excluded.contains(&from.txid))
+        };
+        let possible = self.doubts.iter().filter(is_possible);
+        clamped(self.left - possible.map(|it| i128::from(it.tokens)).sum::<i128>())
+    }
 }
 
 /// The outputs that some transactions spend, each with its spender.
@@ -46,7 +75,8 @@ fn clamped(tokens: i128) -> Tokens {
 
 impl Wallet {
     pub(crate) fn tally(&self, posted: &Posted, quota: Quota) -> Tally {
-        let mut tally = Tally { left: quota.tokens.0.into(), refused: 0, doubtful: Vec::new() };
+        let (refused, standing, failed) = Default::default();
+        let mut tally = Tally { left: quota.tokens.0.into(), refused, standing, failed };
         let fills = posted.fills.iter().skip(quota.first_fill);
         for fill in fills.filter_map(|&id| self.activities.get(id).ok()) {
             let tokens = fill.negotiation.as_ref().map_or(Tokens::ZERO, |it| it.terms.tokens);
@@ -62,49 +92,48 @@ impl Wallet {
                 }
                 _ => false,
             };
-            if !has_failed {
-                tally.left -= i128::from(tokens.0);
-                continue;
-            }
-            let spends = self.spends_of(swap, |known| known.block.is_none());
-            let is_lost_for_good = |(from, by): (&OutPoint, &Txid)| {
-                let rival = self.graph.mined_spender(from).filter(|(txid, _)| txid != by);
-                rival.is_some_and(|(_, known)| self.is_final(known))
-            };
-            if !spends.iter().any(is_lost_for_good) {
-                tally.doubtful.push((tokens, spends));
-            }
+            let fills = if has_failed { &mut tally.failed } else { &mut tally.standing };
+            fills.extend(swap.map(|txid| (txid, tokens.0)));
+            tally.left -= if has_failed { 0 } else { tokens.0.into() };
         }
         tally
     }
 
-    /// The most that a swap which spends `inputs` may trade.
-    pub(crate) fn room(&self, tally: &Tally, inputs: &[OutPoint]) -> Tokens {
-        if tally.doubtful.is_empty() {
-            return tally.left();
-        }
-        let behind = self.spends_of(inputs.iter().map(|from| from.txid), |it| !self.is_final(it));
-        let conflicts = |(from, by): (&OutPoint, &Txid)| {
-            inputs.contains(from) || behind.get(from).is_some_and(|other| other != by)
+    /// A chain that holds a failed fill lacks the fills that exclude it. So those are set against
+    /// its amount, each token once, and only the rest is still tied to it.
+    pub(crate) fn room(&self, posted: &Posted, quota: Quota) -> Room {
+        let Tally { left, standing, failed, .. } = self.tally(posted, quota);
+        let mut spare = BTreeMap::from_iter(standing.into_iter().filter(|_| !failed.is_empty()));
+        let doubt = |&(swap, mut tokens): &(Txid, u64)| {
+            let spends = self.unmined_spends(swap);
+            let rivals = spends.iter().flat_map(|(from, by)| {
+                self.graph.spenders(from).map(|(txid, _)| txid).filter(move |txid| txid != by)
+            });
+            let (mut next, mut excluded) = (VecDeque::from_iter(rivals), BTreeSet::new());
+            while let Some(txid) = next.pop_front().filter(|_| tokens > 0) {
+                if excluded.insert(txid) {
+                    if let Some(spare) = spare.get_mut(&txid) {
+                        let used = tokens.min(*spare);
+                        (tokens, *spare) = (tokens - used, *spare - used);
+                    }
+                    next.extend(self.graph.children(txid));
+                }
+            }
+            (tokens > 0).then_some(Doubt { tokens, spends, excluded })
         };
-        let possible = tally.doubtful.iter().filter(|(_, spends)| !spends.iter().any(conflicts));
-        clamped(tally.left - possible.map(|(tokens, _)| i128::from(tokens.0)).sum::<i128>())
+        Room { left, doubts: failed.iter().filter_map(doubt).collect() }
     }
 
     pub(crate) fn is_final(&self, known: &Known) -> bool {
         known.block.is_some_and(|block| self.depth(block) >= FINAL_DEPTH)
     }
 
-    /// What `txids` and their ancestors spend, as far back as they are `wanted`.
-    fn spends_of(
-        &self,
-        txids: impl Iterator<Item = Txid>,
-        wanted: impl Fn(&Known) -> bool,
-    ) -> Spends {
-        let (mut spends, mut seen, mut next) =
-            (Spends::new(), BTreeSet::new(), Vec::from_iter(txids));
+    /// What a transaction and its unmined ancestors spend.
+    fn unmined_spends(&self, txid: Txid) -> Spends {
+        let (mut spends, mut seen, mut next) = (Spends::new(), BTreeSet::new(), vec![txid]);
         while let Some(txid) = next.pop() {
-            let known = self.graph.txs.get(&txid).filter(|it| wanted(it) && seen.insert(txid));
+            let known =
+                self.graph.txs.get(&txid).filter(|it| it.block.is_none() && seen.insert(txid));
             for (from, by) in known.into_iter().flat_map(|known| known.needs(txid)) {
                 spends.insert(from, by);
                 next.push(from.txid);

@@ -120,14 +120,14 @@ impl Wallet {
         stock: &[Spendable],
         needed: Tokens,
     ) -> Option<Vec<Spendable>> {
-        let tally = self.tally(posted, posted.settings.quota);
-        let (mut tied, mut inputs, mut room) = (Vec::new(), Vec::new(), self.room(&tally, &[]));
+        let limit = self.room(posted, posted.settings.quota);
+        let (mut tied, mut inputs, mut room) = (Vec::new(), Vec::new(), limit.with(&[]));
         for output in stock {
             if room >= needed {
                 break;
             }
             inputs.push(output.outpoint);
-            match self.room(&tally, &inputs) {
+            match limit.with(&inputs) {
                 more if more > room => {
                     room = more;
                     tied.push(*output);
@@ -210,7 +210,7 @@ impl Wallet {
     pub fn room_for(&self, share: &Share) -> Tokens {
         let Some(posted) = self.postings.get(share.quote) else { return Tokens::ZERO };
         let inputs: Vec<_> = share.outpoints().collect();
-        let room = |quota| self.room(&self.tally(posted, quota), &inputs);
+        let room = |quota| self.room(posted, quota).with(&inputs);
         room(share.quota).max(room(posted.settings.quota))
     }
 
@@ -244,7 +244,7 @@ impl Wallet {
         let Settings { quoted, quota, .. } = posted.settings;
         let outputs: Vec<_> =
             funds.of_side(quoted.rate.side).iter().map(|it| it.outpoint).collect();
-        self.capacity(funds, quoted.rate).min(self.room(&self.tally(posted, quota), &outputs))
+        self.capacity(funds, quoted.rate).min(self.room(posted, quota).with(&outputs))
     }
 
     /// The most tokens that one swap can trade at a rate.

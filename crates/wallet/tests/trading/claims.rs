@@ -232,7 +232,6 @@ fn a_taker_cannot_evade_the_least_fee_rate_with_a_cheap_parent() {
 }
 
 #[test]
-#[should_panic(expected = "open bug N33")]
 fn no_reorganisation_however_deep_overfills_a_quote() {
     let (mut world, mut maker, mut rogue) = market();
     let mut honest = Trader::funded(&mut world, 3);
@@ -248,11 +247,13 @@ fn no_reorganisation_however_deep_overfills_a_quote() {
 
     let outputs = [bitcoin::OutPoint::new(cancellation.compute_txid(), 0)].into();
     let (shown, reserved) = (world.shown(), Reserved { outputs, ..Reserved::default() });
-    let Ok(given) = maker.wallet.share(&shown, 0, (quote, ASK.tokens), &reserved) else { return };
+    let mut parts = [500, 101, 100].into_iter().map(Tokens);
+    let given =
+        parts.find_map(|it| maker.wallet.share(&shown, 0, (quote, it), &reserved).ok()).unwrap();
     let (_, psbt) = honest.wallet.propose(&shown, 0, given.terms.mirrored(), &given, None).unwrap();
     let next = maker.wallet.accept(&shown, 0, &given, psbt).unwrap();
     world.sent.push(next.clone());
     world.reorganise(7, vec![failed, next]);
     maker.sync(&mut world);
-    assert!(maker.balance(&world).tokens.total >= Units(1_500), "open bug N33");
+    assert_eq!(maker.balance(&world).tokens.total, Units(1_500));
 }

@@ -229,7 +229,7 @@ fn a_quote_comes_back_when_a_fill_fails_and_no_fork_can_overfill_it() {
 }
 
 #[test]
-fn a_failed_fill_ties_up_nothing_once_the_failure_is_final() {
+fn a_failed_fill_ties_up_nothing_once_swaps_that_exclude_it_have_traded_as_much() {
     let (mut world, mut maker, mut rogue) = market();
     world.pay(&maker.wallet.receive(true).token_script, 546, TOKENS);
     world.mine(1);
@@ -242,14 +242,56 @@ fn a_failed_fill_ties_up_nothing_once_the_failure_is_final() {
     let [(id, Stalled::Refused)] = maker.wallet.stalled_swaps()[..] else { panic!() };
     maker.wallet.cancel_unattended(&world.shown(), 0, id).unwrap();
     maker.flush(&mut world);
-    for (blocks, is_free) in [(6, false), (1, true)] {
-        world.mine(blocks);
-        maker.sync(&mut world);
-        let tied = share(&mut maker, &world, 0, quote, 500).unwrap().outpoints().collect();
+    let mut honest = Trader::funded(&mut world, 3);
+    world.mine(6);
+    // Of the quote's 500, the other output can trade only the 100 that the failed fill left.
+    for (traded, free) in [(150, 100), (250, 100)] {
+        [&mut maker, &mut honest].into_iter().for_each(|it| it.sync(&mut world));
+        let most = left(&mut maker)[0];
+        let tied = share(&mut maker, &world, 0, quote, most).unwrap().outpoints().collect();
         let reserved = kestrel_wallet::Reserved { outputs: tied, ..Default::default() };
-        let other = maker.wallet.share(&world.shown(), 0, (quote, Tokens(500)), &reserved);
-        assert_eq!(other.is_ok(), is_free);
+        for (tokens, is_free) in [(free, true), (free + 1, false)] {
+            let other = maker.wallet.share(&world.shown(), 0, (quote, Tokens(tokens)), &reserved);
+            assert_eq!(other.is_ok(), is_free);
+        }
+        swap(&mut world, &mut maker, &mut honest, quote, traded);
+        world.mine(1);
     }
+    // The tied output's last tokens leave, and the rest of the quote still trades.
+    maker.sync(&mut world);
+    let to = honest.wallet.receive(false).token_address;
+    maker.place(&mut world, crate::trader::send(&to, 600));
+    assert_eq!(left(&mut maker), [100]);
+}
+
+#[test]
+fn a_quote_sells_out_although_the_output_of_its_failed_fill_is_gone() {
+    let (mut world, mut maker, mut rogue) = market();
+    let mut honest = Trader::funded(&mut world, 3);
+    world.pay(&maker.wallet.receive(true).token_script, 546, TOKENS);
+    world.mine(1);
+    [&mut maker, &mut rogue].into_iter().for_each(|it| it.sync(&mut world));
+    let quote = post(&mut maker, &world, Terms { tokens: Tokens(2_000), price: 200_000, ..ASK });
+    let failed = swap(&mut world, &mut maker, &mut rogue, quote, 400);
+    back_out(&mut world, &rogue, &failed);
+    world.mine(1);
+    [&mut maker, &mut honest].into_iter().for_each(|it| it.sync(&mut world));
+    let (_, other) = maker
+        .wallet
+        .outputs(&world.shown())
+        .unwrap()
+        .outputs
+        .into_iter()
+        .filter(|it| it.tokens.0 > 0)
+        .map(|it| it.outpoint)
+        .partition::<Vec<_>, _>(|it| *it == failed.input[0].previous_output);
+    let reserved =
+        kestrel_wallet::Reserved { outputs: other.into_iter().collect(), ..Default::default() };
+    let (shown, whole) = (world.shown(), Tokens(TOKENS));
+    let given = maker.wallet.share(&shown, 0, (quote, whole), &reserved).unwrap();
+    let (_, psbt) = honest.wallet.propose(&shown, 0, given.terms.mirrored(), &given, None).unwrap();
+    maker.wallet.accept(&shown, 0, &given, psbt).unwrap();
+    assert_eq!(left(&mut maker), [TOKENS]);
 }
 
 #[test]
