@@ -19,4 +19,4 @@ The random tests now draw the same cases on every run. To draw others:
 
     PROPTEST_RNG_SEED=$RANDOM PROPTEST_CASES=8000 cargo test -p kestrel-wallet --test trading random
 
-RUNS
+The seed was fixed after far fewer fresh runs than the 600 that had been planned, so others may still find faults.

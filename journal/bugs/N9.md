@@ -5,4 +5,4 @@
 - **Found by:** a model, in the project's own journal
 
 The buyer never saw that parent, so it can't prove the swap dead. The node cancels it, but did not if a later swap shared an input with it, even one that providers refused,
-or if its own coins came from a removed transaction too. Both now end in a cancellation; see [K22](K22.md) and [K16](K16.md).
+or if its own coins came from a removed transaction too. Both now get a cancellation ([K22](K22.md)). In the second case it can be mined only if those coins return, which [K16](K16.md) covers.

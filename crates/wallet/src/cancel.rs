@@ -168,8 +168,19 @@ impl Wallet {
 
     /// A transaction's inputs that are the wallet's and rest on nothing worse than `worst`, unsigned.
     fn inputs_of(&self, txid: Txid, worst: Basis) -> Vec<(TxIn, TxOut)> {
-        let own = self.graph.txs[&txid].tx.input.iter().filter_map(|input| {
-            self.basis(&input.previous_output).filter(|basis| *basis <= worst)?;
+        let known = &self.graph.txs[&txid];
+        let is_passed_on = |from: &OutPoint| {
+            self.graph.spenders(from).any(|(txid, it)| {
+                let is_later =
+                    it.made.is_some() && it.stamp > known.stamp && it.activity != known.activity;
+                is_later && !it.dead && self.doubts([txid]).is_empty()
+            })
+        };
+        let own = known.tx.input.iter().filter_map(|input| {
+            let basis = self.basis(&input.previous_output)?;
+            // Taking it back from a later item would evict that for nothing.
+            let basis = if is_passed_on(&input.previous_output) { Basis::Doubtful } else { basis };
+            (basis <= worst).then_some(())?;
             let prevout = self.graph.output(&input.previous_output)?.clone();
             Some((TxIn { witness: Default::default(), ..input.clone() }, prevout))
         });

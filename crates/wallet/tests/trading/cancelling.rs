@@ -451,3 +451,35 @@ fn a_payment_spends_last_what_only_a_refusal_has_freed() {
     wait(&mut world, &mut taker, 1);
     assert_eq!([id, bill].map(|id| taker.state(id)), [State::Confirmed; 2]);
 }
+
+#[test]
+fn a_cancellation_does_not_take_back_a_coin_that_has_passed_to_a_later_item() {
+    let (mut world, mut maker, mut taker) = market();
+    deposit(&mut world, &mut taker, 2 * COIN);
+    maker.sync(&mut world);
+    let ask = Terms { side: Side::Sell, tokens: Tokens(300), price: 5 * COIN / 2 };
+    let shown = world.shown();
+    let quote = maker.wallet.quote(&shown, 0, &Posting::new(ask, Tokens(1), 60)).unwrap();
+    let share = maker.wallet.share(&shown, 0, (quote, ask.tokens), &Default::default()).unwrap();
+    let (id, psbt) = taker.wallet.propose(&shown, 0, ask.mirrored(), &share, None).unwrap();
+    taker.wallet.complete(id, maker.wallet.accept(&shown, 0, &share, psbt).unwrap()).unwrap();
+    world.fee_floor = 5;
+    taker.flush(&mut world);
+    let bill = taker.place(&mut world, at(6.0, send(&stranger(1).0, 1_000))).id;
+    let (shown, _) = agree(&mut taker, &mut world, at(20.0, Action::Cancel(id)));
+    wait(&mut world, &mut taker, 1);
+    assert_eq!((shown.agreed.stops, taker.state(bill)), (vec![], State::Confirmed));
+}
+
+#[test]
+#[should_panic(expected = "open bug K16")]
+fn a_payment_from_a_deposit_whose_parent_has_lost_ends() {
+    let (mut world, mut shop, other) = market();
+    let script = shop.wallet.receive(true).coin_script;
+    let rival = shaky_deposit(&mut world, &Cheat::new(&other), &script, 500_000);
+    wait(&mut world, &mut shop, 1);
+    let bill = shop.place(&mut world, send(&stranger(1).0, 100_000)).id;
+    fork(&mut world, &mut shop, 1, vec![rival]);
+    wait(&mut world, &mut shop, 7);
+    assert_eq!(shop.state(bill), State::Conflicted, "open bug K16");
+}

@@ -2,7 +2,7 @@
 //! wallet's balances equal the chain's, and its history adds up to them. A copy of it agrees.
 
 use kestrel_ledger::Tokens;
-use kestrel_wallet::api::{Kind, Listed, State, Units};
+use kestrel_wallet::api::{Activity, Kind, Listed, State, Units};
 use kestrel_wallet::{Action, Error, Ledger, Posting, ProviderKey, Side, Terms};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -232,8 +232,15 @@ fn assert_agrees(world: &World, copy: &Trader, first: &Trader) {
         if !has_moved(&item) {
             continue;
         }
-        let same =
-            truth.iter().find(|it| it.txid == item.txid).unwrap_or_else(|| panic!("{}", context()));
+        let Some(same) = truth.iter().find(|it| it.txid == item.txid) else {
+            // An item may need two cancellations, of which it names one and counts both fees.
+            let has_paid = |it: &Activity| {
+                matches!(it.state, State::Cancelling | State::Cancelled) && it.fee >= item.fee
+            };
+            let moves_nothing = [item.tokens, item.coin].iter().flatten().all(|leg| leg.0 == 0);
+            assert!(moves_nothing && truth.iter().any(has_paid), "{}", context());
+            continue;
+        };
         // The chain does not tell a cancelled payment or swap from a payment to oneself.
         let (kind, state, tokens) = match same.state {
             // Nor does it show an offer whose opening was replaced.
