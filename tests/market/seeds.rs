@@ -152,15 +152,23 @@ fn a_cancellation_with_a_key_stops_later_items_as_one_without_does() {
 #[test]
 fn a_command_ends_only_its_own_unlocking() {
     let floor = Floor::new();
-    let trader = floor.newcomer("trader");
-    let run = |line| {
+    let ([owner], trader) = (floor.traders(["owner"]), floor.newcomer("trader"));
+    let run = |line: &str| {
         programs::text(trader.command(line).env("KESTREL_PASSPHRASE", "secret").output().unwrap())
     };
-    run("wallet create").unwrap();
-    let body = json!({ "passphrase": "secret", "seconds": 3600, "holder": 1 });
-    assert!(trader.post::<Info>("/v1/wallet/unlock", body).held);
-    let body = json!({ "passphrase": "secret", "seconds": 60, "holder": 2 });
-    trader.post::<Info>("/v1/wallet/unlock", body);
-    assert!(!trader.post::<Info>("/v1/wallet/lock", json!({ "holder": 2 })).locked);
+    std::fs::write(trader.folder().join("words"), owner.text("wallet backup --words").unwrap())
+        .unwrap();
+    run("wallet restore words").unwrap();
+    let send = format!("send {} 1 --yes", owner.run::<Addresses>("receive").token_address);
+    run(&send).unwrap();
+    assert!(trader.run::<Info>("wallet info").locked);
+
+    // Another command is at work.
+    let other = json!({ "passphrase": "secret", "seconds": 3600, "holder": 1 });
+    assert!(trader.post::<Info>("/v1/wallet/unlock", other).held);
+    let without = trader.command(&send).env("KESTREL_PASSPHRASE", "wrong").output().unwrap();
+    assert!(!without.status.success(), "it must not lean on the other's unlocking");
+    run(&send).unwrap();
+    assert!(!trader.run::<Info>("wallet info").locked);
     assert!(trader.post::<Info>("/v1/wallet/lock", json!({ "holder": 1 })).locked);
 }

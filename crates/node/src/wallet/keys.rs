@@ -1,5 +1,6 @@
 //! Making, restoring, backing up and unlocking the wallet, over HTTP.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use axum::Json;
@@ -11,6 +12,7 @@ use kestrel_wallet::limits::{DEFAULT_KDF_MEMORY_MIB, FINAL_DEPTH, SEARCH_GRACE};
 use kestrel_wallet::{Error, Ledger, Network, Origin, Seed, Signer, Vault, Wallet, backup};
 use kestrel_worker::wallet::WalletFile;
 use serde::Deserialize;
+use tokio::sync::Mutex;
 use tower::limit::GlobalConcurrencyLimitLayer;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -59,15 +61,23 @@ fn open_vault(network: Network, vault: &Vault, passphrase: &str) -> Result<Signe
     Ok(Signer::new(&vault.open(passphrase)?, network.coin_type))
 }
 
+/// The turn goes with the work, which outlives a caller that hangs up.
+async fn in_turn<T: Send + 'static>(
+    turns: Arc<Mutex<()>>,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let turn = turns.lock_owned().await;
+    crate::blocking(move || (work(), turn).0).await
+}
+
 impl Purse {
-    /// Runs work that stretches a passphrase. The turn goes with the work, which outlives a caller
-    /// that hangs up.
+    /// Runs work that stretches a passphrase.
     async fn stretch<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
-        let (turn, purse) = (self.0.stretching.clone().lock_owned().await, self.clone());
-        crate::blocking(move || (work(&purse), turn).0).await
+        let purse = self.clone();
+        in_turn(self.0.stretching.clone(), move || work(&purse)).await
     }
 
     /// Makes `wallet` this node's. With `may_replace`, that is in place of a restored and empty one.
@@ -363,4 +373,20 @@ async fn lock(State(purse): State<Purse>, Body(body): Body<Option<Lock>>) -> Rep
     });
     lock.await;
     purse.info().await
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn work_keeps_its_turn_after_its_caller_has_hung_up() {
+        let (turns, (finish, finished)) = (Arc::new(Mutex::new(())), std::sync::mpsc::channel());
+        assert!(in_turn(turns.clone(), move || finished.recv()).now_or_never().is_none());
+        assert!(turns.try_lock().is_err());
+        finish.send(()).unwrap();
+        in_turn(turns, || ()).await;
+    }
 }
