@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use kestrel_store::Disk;
-use kestrel_wallet::api::{Activity, Addresses, Created, History, Info, State, Units};
+use kestrel_wallet::api::{Activity, Addresses, Created, History, Info, Preview, State, Units};
 use serde_json::json;
 
 use crate::floor::{COIN, Floor, TOKENS};
@@ -141,8 +141,10 @@ fn output_that_cannot_be_written_leaves_a_new_wallet_locked_and_fails_no_order()
 fn a_cancellation_with_a_key_stops_later_items_as_one_without_does() {
     let floor = Floor::new();
     let [payer, payee] = floor.traders(["payer", "payee"]);
-    let send = format!("send {} 0.0001 --yes", payee.run::<Addresses>("receive").coin_address);
-    let [first, _] = [(); 2].map(|()| payer.run::<Activity>(&send));
+    let send = format!("send {} 1 --yes", payee.run::<Addresses>("receive").token_address);
+    let [first, second] = [(); 2].map(|()| payer.run::<Activity>(&send));
+    let preview: Preview = payer.run(&format!("cancel {} --dry-run", first.id));
+    assert_eq!(preview.agreed.stops, [second.id]);
     for _ in 0..2 {
         let item: Activity = payer.run(&format!("cancel {} --yes --key stop", first.id));
         assert_eq!(item.state, State::Cancelling);
