@@ -53,8 +53,12 @@ impl ApiError {
 impl Client {
     /// Reads the API's token, and its address unless `address` gives one, from a node's data folder.
     pub fn find(folder: &Path, address: Option<SocketAddr>) -> anyhow::Result<Self> {
-        let address = address.or_else(|| read_address(folder)).with_context(|| {
-            format!("no node is running in {}; start one with `kestrel node`", folder.display())
+        let address = address.or_else(|| read_address(folder)).with_context(|| match kestrel_node::folder::is_in_use(folder) {
+            true => format!(
+                "the node in {} is starting, or its disk is too full to note its address; name the one in its log with --api",
+                folder.display()
+            ),
+            false => format!("no node is running in {}; start one with `kestrel node`", folder.display()),
         })?;
         ensure!(
             address.ip().to_canonical().is_loopback(),

@@ -141,8 +141,10 @@ fn output_that_cannot_be_written_leaves_a_new_wallet_locked_and_fails_no_order()
 fn a_cancellation_with_a_key_stops_later_items_as_one_without_does() {
     let floor = Floor::new();
     let [payer, payee] = floor.traders(["payer", "payee"]);
-    let send = format!("send {} 1 --yes", payee.run::<Addresses>("receive").token_address);
-    let [first, second] = [(); 2].map(|()| payer.run::<Activity>(&send));
+    let to = payee.run::<Addresses>("receive").token_address;
+    // The first takes both outputs of tokens, so the second must spend its change.
+    let [first, second] =
+        [600, 1].map(|tokens| payer.run::<Activity>(&format!("send {to} {tokens} --yes")));
     let preview: Preview = payer.run(&format!("cancel {} --dry-run", first.id));
     assert_eq!(preview.agreed.stops, [second.id]);
     for _ in 0..2 {

@@ -2,6 +2,7 @@
 #![cfg(all(unix, feature = "lab"))]
 
 mod bad_pages;
+mod full_disk;
 mod init;
 mod open_files;
 #[path = "../programs/mod.rs"]

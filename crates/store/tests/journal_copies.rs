@@ -177,3 +177,16 @@ mod real_folders {
         assert!(matches!(open(&folder), Err(Error::Disk { .. })));
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug K19")]
+fn a_last_batch_that_is_cut_off_both_copies_is_reported() {
+    let disk = MemoryDisk::new();
+    let (mut journal, _) = open(&disk).unwrap();
+    add(&mut journal, "a");
+    let earlier = disk.fork();
+    add(&mut journal, "b");
+    [".journal", ".mirror"].iter().for_each(|suffix| copy(&earlier, &disk, suffix));
+    let is_noticed = open(&disk).map_or(true, |(it, found)| it.was_put_back() || found == "ab");
+    assert!(is_noticed, "open bug K19");
+}

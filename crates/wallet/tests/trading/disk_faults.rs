@@ -186,3 +186,20 @@ fn a_wallet_whose_later_records_are_lost_still_gives_its_seed() {
     assert!(matches!(file.wallet(), Err(Error::BadFile(_))));
     assert_eq!(&file.vault().unwrap(), trader.wallet.vault());
 }
+
+#[test]
+#[should_panic(expected = "open bug strangers-make-backup-impossible")]
+fn a_strangers_large_transaction_adds_little_to_a_backup() {
+    let (mut world, mut trader, _) = market();
+    let (before, items) = (backup::encode(&trader.writes).len(), trader.items().len());
+    let pay = |script| kestrel_traffic::Payment { script, sats: 3_300, tokens: 0 };
+    let filler = bitcoin::ScriptBuf::from_bytes([&[0x51, 32][..], &[7; 32]].concat());
+    let mut payments = vec![pay(filler); 1_000];
+    payments[0] = pay(trader.wallet.receive(false).coin_script);
+    let txid = world.base.faucet(&payments).unwrap();
+    world.mine_only(vec![world.base.pending(&txid).unwrap().clone()]);
+    trader.sync(&mut world);
+    assert_eq!(trader.items().len(), items + 1);
+    let growth = backup::encode(&trader.writes).len() - before;
+    assert!(growth < 10_000, "open bug strangers-make-backup-impossible: {growth} bytes");
+}
