@@ -83,14 +83,15 @@ impl Wallet {
     }
 
     /// Whether a later word has gone against this very transaction. A higher fee that providers
-    /// refuse leaves the version before it in force.
+    /// refuse leaves the version before it in force. So does a version of a swap that the wallet
+    /// can't send, for lack of the other side's signature.
     pub(crate) fn is_superseded(&self, known: &Known) -> bool {
-        let is_refused_bump = |rival: &Known| {
-            rival.order > known.order
-                && self.is_refused(rival)
+        let is_futile_version = |rival: &Known| {
+            let is_refused_bump = rival.order > known.order && self.is_refused(rival);
+            (is_refused_bump || known.is_complete() && !rival.is_complete())
                 && self.purpose(rival) == self.purpose(known)
         };
-        self.contenders(known).any(|rival| rival.stamp > known.stamp && !is_refused_bump(rival))
+        self.contenders(known).any(|rival| rival.stamp > known.stamp && !is_futile_version(rival))
             || self.item_with(known, Role::Deal).is_some_and(|item| self.is_called_off(item))
     }
 

@@ -456,3 +456,20 @@ proptest! {
         trade(&moves);
     }
 }
+
+#[test]
+fn a_swap_ends_although_a_fork_has_removed_its_unsigned_version() {
+    use {Ending::*, Move::*, Side::*};
+    trade(&[
+        (Trade(Sell, Completed), 2, 62),
+        (Trade(Sell, Completed), 2, 64),
+        (Mine, 0, 1),
+        (Trade(Sell, Retried), 1, 183),
+        (Revive, 0, 50),
+        (Trade(Sell, Completed), 0, 1),
+        (Reorganise, 0, 2),
+        (BackOut, 2, 1),
+        (Trade(Sell, Completed), 0, 1),
+        (Trade(Sell, Completed), 0, 1),
+    ]);
+}
