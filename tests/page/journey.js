@@ -34,6 +34,7 @@ export function journey(world, browser) {
       await work().catch(async (cause) => {
         hasFailed = true;
         await tab.screenshot("failure");
+        test.diagnostic(await tab.page.locator("body").innerText());
         throw cause;
       });
     });

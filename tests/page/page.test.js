@@ -18,7 +18,10 @@ const inOrder = { concurrency: 1 };
 describe("the page", { concurrency }, () => {
   const world = new World();
   const browser = launch();
-  before(() => world.start());
+  before(async () => {
+    await world.start();
+    await world.keepBid();
+  });
   after(() => Promise.all([world.stop(), browser.then((it) => it.close())]));
 
   describe("takes a new trader", inOrder, () => journey(world, browser));
