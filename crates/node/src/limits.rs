@@ -163,6 +163,8 @@ pub const UNREAD_BUNDLE_BYTES: usize = 16 << 20;
 /// Items in a page of the history unless told, and at most.
 pub const HISTORY_PAGE: usize = 100;
 pub const LONGEST_HISTORY_PAGE: usize = 10_000;
+/// An order waits this long at most for a provider's new statement, should the node stay synced without one.
+pub const HEARING_TIMEOUT: Duration = Duration::from_secs(30);
 /// The largest request to restore a backup: about 350,000 swaps.
 pub const BACKUP_BYTES: usize = 256 << 20;
 /// The body of any other request to the API.

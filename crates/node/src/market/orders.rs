@@ -7,11 +7,13 @@ use axum::extract::{FromRequestParts, Path};
 use axum::http::request::Parts;
 use kestrel_wallet::api::{Merge, Options, Outcome, Sell, Send, Split, Take};
 use kestrel_wallet::{Action, Order};
+use tokio::time::timeout;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Market;
 use crate::api::ApiError;
+use crate::limits::HEARING_TIMEOUT;
 use crate::wallet::{Body, Keyed, Refusal, Reply, bad_request, idempotency_key};
 
 pub(super) fn routes() -> OpenApiRouter<Market> {
@@ -47,11 +49,16 @@ impl Desk {
         let (order, purse) = (Order { action, fee_rate, dry_run, key, agreed }, &market.0.purse);
         purse.let_search_catch_up().await;
         // A market order and a maker ask providers about the other side's coins, which serves as well.
-        if matches!(order.action, Action::Sell { .. } | Action::Take(_)) && !dry_run {
-            market.0.handle.hear_provider().await;
-        }
+        let is_unheard = matches!(order.action, Action::Sell { .. } | Action::Take(_))
+            && !dry_run
+            && timeout(HEARING_TIMEOUT, market.0.handle.hear_provider()).await.is_err();
+        // Such an order is only tried, so that a fault of its own is named first.
+        let order = Order { dry_run: dry_run || is_unheard, ..order };
         let time = purse.time();
         let outcome = purse.reply(move |wallet, ledger| wallet.place(ledger, time, &order)).await?;
+        if is_unheard {
+            return Err(kestrel_wallet::Error::Unsynced.into());
+        }
         Ok(Json(market.advised(outcome.0).await))
     }
 }
