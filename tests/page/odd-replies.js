@@ -195,7 +195,7 @@ export function oddReplies(world, browser) {
         { ...real.items[0], id: 1, time: listed, traded_at: sold },
       ],
     }));
-    await tab.sees("2032");
+    await tab.sees(/ 2032\b/, tab.region("Recent activity"));
     assert.match(await tab.region("Recent activity").innerText(), /#1\s.*2033.*#2\s.*2032/s);
   });
 
