@@ -112,6 +112,9 @@ fn a_refused_roster_is_not_kept_and_a_huge_one_is_too_large() {
 
     let bearer = format!("Bearer {}", folder::read_token(folder).unwrap());
     let request = agent().post(url(&node, "/v1/roster")).header("authorization", bearer);
+    // The node refuses by the length and hangs up, which would break a write that is under way.
+    let request =
+        request.header("expect", "100-continue").config().timeout_await_100(Some(PATIENCE)).build();
     assert_eq!(request.send_json("x".repeat(257 << 10)).unwrap().status(), 413);
 }
 
