@@ -22,7 +22,7 @@ provider that has been dead for a month does not cost each start a month-old tot
 
 - One provider that is heard and never answers holds every wallet's total at an older block, or at unknown after a restore. The CSV is refused, and newer deposits read `waiting`. KST and orders go on.
   The wallet can't tell it from the one honest provider on a bad line. The maintainer's cure is to drop it from the roster.
-- While a provider is dead, the total is up to 45 s older after each start or wake. A frozen one does the same, and once for about 90 s when it freezes.
+- While a provider is dead, the total is up to 45 s older after each start or wake. A frozen one does the same, and when it freezes, [until it is 6 blocks behind](bugs/frozen-provider-holds-totals-six-blocks.md).
 
 ## What no wallet can do
 

@@ -104,7 +104,9 @@ impl Watch {
     /// Whether it has been heard, and has since fallen silent or failed to keep up. Unlike its standing,
     /// this gives a provider that was far behind no new grace when the target changes branch.
     pub fn is_stuck(&self, now: Duration) -> bool {
-        let is_far = self.far_since.is_some_and(|since| now >= since + FAR_GRACE);
+        let unplaced_since = self.unresolved_since.filter(|_| self.tip.is_none());
+        let is_far =
+            self.far_since.or(unplaced_since).is_some_and(|since| now >= since + FAR_GRACE);
         self.heard.is_some()
             && (is_far || matches!(self.standing, Standing::Silent | Standing::Late))
     }

@@ -62,8 +62,9 @@ impl Annexes {
         now: Duration,
     ) -> Frontier {
         let stuck_at = check.roster.iter().map(|(_, watch)| {
-            let tip = watch.tip.as_ref().filter(|_| watch.is_stuck(now))?;
-            target.fork_point(tip).map(Chain::height)
+            // One that is below all the headers that the node holds has no recent block either.
+            let fork = || watch.tip.as_ref().and_then(|tip| target.fork_point(tip));
+            watch.is_stuck(now).then(|| fork().map_or(0, Chain::height))
         });
         let members = peers.iter().filter(|(_, peer)| peer.is_member() && peer.supplies());
         let mut members: Vec<_> = members.collect();

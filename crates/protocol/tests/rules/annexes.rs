@@ -65,3 +65,28 @@ fn a_provider_that_has_long_been_far_behind_stays_stuck_through_a_reorganisation
     assert_eq!(bench.shows(), Ok("b7"));
     assert_eq!(bench.machine.frontier().stuck_at, [Some(1), None, None, None, None]);
 }
+
+#[test]
+fn a_provider_that_is_too_far_behind_to_be_placed_is_stuck() {
+    let mut bench = Bench::synced(3);
+    bench.fork("b", "a1", 4_500);
+    bench.reach(1..3, "b4501");
+    bench.wait(60);
+    assert_eq!(bench.shows(), Ok("b4501"));
+    assert!(matches!(bench.machine.frontier().stuck_at[..], [Some(_), None, None]));
+    bench.resume();
+    bench.wait(60);
+    assert!(matches!(bench.machine.frontier().stuck_at[..], [Some(_), None, None]));
+}
+
+#[test]
+#[should_panic(expected = "open bug frozen-provider-holds-totals-six-blocks")]
+fn a_frozen_provider_whose_dissent_is_overruled_is_stuck() {
+    let mut bench = Bench::synced(3);
+    bench.change(0..1, |script| script.dissent = Some("a2".into()));
+    bench.reach(1..3, "a5");
+    bench.wait(130);
+    assert_eq!(bench.shows(), Ok("a5"));
+    let stuck_at = bench.machine.frontier().stuck_at[0];
+    assert_eq!(stuck_at, Some(1), "open bug frozen-provider-holds-totals-six-blocks");
+}

@@ -377,3 +377,22 @@ fn a_payment_that_may_lie_in_skipped_and_pruned_blocks_is_not_called_refused() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug deep-fork-announces-kept-deposit-reorged")]
+fn a_payment_that_the_new_chain_holds_has_no_event_though_the_wallet_saw_none_of_its_blocks() {
+    let (mut world, mut trader, mut payer) = market();
+    let paid = payer.place(&mut world, send(&trader.wallet.receive(false).coin_address, 5_000));
+    world.mine(20);
+    trader.sync(&mut world);
+    let (id, before) = (trader.items()[0].id, trader.wallet.last_event());
+    world.reorganise(20, vec![world.transaction(paid.txid.unwrap()).unwrap().clone()]);
+    trader.skip(&world);
+    trader.observe(&world, &world.shown());
+    trader.sync(&mut world);
+    assert_eq!(trader.state(id), State::Final);
+    let mut events = trader.wallet.events(before).unwrap().into_iter();
+    let event =
+        events.find(|it| matches!(it.change, Change::Activity { id: its, .. } if its == id));
+    assert_eq!(event, None, "open bug deep-fork-announces-kept-deposit-reorged");
+}
