@@ -20,4 +20,4 @@ The random tests now draw the same cases on every run. To draw others:
     PROPTEST_RNG_SEED=$RANDOM PROPTEST_CASES=8000 cargo test -p kestrel-wallet --test trading random
 
 The seed was fixed after far fewer fresh runs than the 600 that had been planned, so others may still find faults. A run has 64 cases. The last fresh 3,000 of `random_payments`
-passed, and so did 1,000 of the copy's test. The market's test failed about once in 2,000 cases, on a swap whose unsigned version a fork had removed. That is fixed, and no long run has finished since.
+passed, and so did 1,000 of the copy's test. The market's test failed about once in 2,000 cases, on a swap whose unsigned version a fork had removed. That is fixed. Of 30 fresh runs of all the tests since, three failed, on [one fault](held-history-lowers-state-with-no-event.md) and [another](locked-wallet-loses-cancellation.md).

@@ -366,6 +366,35 @@ fn what_providers_take_on_top_of_a_removed_swap_is_expected_though_its_signature
     trade(&[sold, built].concat());
 }
 
+/// The open bug held-history-lowers-state-with-no-event.
+#[test]
+#[should_panic(expected = "the events differ from the history")]
+fn an_event_tells_of_an_item_that_is_no_longer_final_in_a_history_that_is_held() {
+    use {Fate::*, Move::*};
+    let pay = [(SendTokens, 0, 1); 5];
+    let first = [&[(Move::Restart, 0, 1)][..], &pay, &[(Reorganise, 0, 230)]].concat();
+    let moves = [&first[..], &pay, &[(Mine, 0, 6), (Reorganise, 0, 1)]].concat();
+    let fates = [
+        (Replay, 0),
+        (Replay, 2046309927),
+        (Search, 1426436373),
+        (Fate::Restart, 2067530978),
+        (OldFolder, 407612186),
+        (Replay, 3399041809),
+        (Replay, 668354220),
+        (Replay, 3580132547),
+        (Search, 809734897),
+        (Outrun, 1081907580),
+        (Outrun, 1711349786),
+        (Fate::Restart, 3071942035),
+        (Skip, 3179490014),
+        (Replay, 518775752),
+    ];
+    for honest in 1..=2 {
+        trade_beside_a_copy(&[HONEST, [3; 32]][..honest], moves.iter().copied().zip(fates));
+    }
+}
+
 proptest! {
     #![proptest_config(config())]
 

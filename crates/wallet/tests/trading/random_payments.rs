@@ -259,6 +259,17 @@ fn no_order_takes_the_coin_for_the_cancellation_of_an_offer_whose_opening_is_ref
     );
 }
 
+/// The open bug locked-wallet-loses-cancellation.
+#[test]
+#[should_panic(expected = "its cancellation was lost")]
+fn a_locked_wallet_ends_an_offer_whose_cancellation_has_lost_a_race() {
+    use Move::*;
+    let first = [(Sell, 168), (Pay, 22), (Reorganise, 1), (Sell, 12), (Pay, 95), (Bump, 5)];
+    let second =
+        [(Deposit, 23), (Cancel, 77), (Sell, 72), (Mine, 1), (Pay, 12), (Pay, 1), (Pay, 1)];
+    pay(&[&first[..], &second, &[(Cancel, 117), (Cancel, 248), (MineAny, 110)]].concat(), false);
+}
+
 proptest! {
     #![proptest_config(crate::random::config())]
 

@@ -357,7 +357,7 @@ impl Trader {
             });
         let states: BTreeMap<_, _> =
             self.items().iter().map(|item| (item.id, item.state)).collect();
-        assert_eq!(told.collect::<BTreeMap<_, _>>(), states);
+        assert_eq!(told.collect::<BTreeMap<_, _>>(), states, "the events differ from the history");
     }
 
     pub fn balance(&mut self, world: &World) -> Balance {
