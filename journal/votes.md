@@ -37,3 +37,8 @@ Three more rules follow from the same idea:
 ## What no node can do
 
 These cases remain. In each, two worlds give the node the same bytes and need opposite answers: see [K11](bugs/K11.md) and [K13](bugs/K13.md).
+
+## The check
+
+The random family `silenced` makes honest providers blamed, overruled, just back from a partition, or slow of clock, and then has up to half of the roster back an invalid block.
+Under today's checker, 7457b59 fails 65 of its first 120 seeds, and the present code none of 1,000. The model cannot play five rivals of equal work, so only the scripted bench and the real case cover a full list of dissents.

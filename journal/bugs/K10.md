@@ -1,7 +1,7 @@
-# K10: a node stays synced for 45 s after it has lost every provider
+# K10: a node stays synced, and signs, after its providers are lost or frozen
 
-- **State:** open
-- **Test:** `crates/protocol/tests/rules/rounds.rs::a_node_that_has_lost_every_provider_says_so_unasked`, `crates/provider/tests/together/contact.rs::a_node_that_has_just_lost_its_providers_signs_no_offer`, `crates/protocol/tests/rules/rounds.rs::a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers`
+- **State:** no fix possible
+- **Test:** `crates/protocol/tests/rules/age.rs::a_node_whose_providers_are_all_frozen_says_so_within_three_intervals`, `crates/protocol/tests/rules/rounds.rs::a_node_that_has_lost_every_provider_is_unsynced_before_it_can_have_missed_20_s_of_blocks`, `crates/provider/tests/together/contact.rs::a_node_that_has_just_lost_its_providers_signs_no_offer`, `crates/protocol/tests/rules/rounds.rs::a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers`
 - **Found by:** a model that read the project's journal and docs
 
 A node learnt of the loss only from missing heartbeats, and signed swaps meanwhile.
@@ -10,8 +10,8 @@ A node learnt of the loss only from missing heartbeats, and signed swaps meanwhi
 That costs each such order one visit, which is about three round trips. A market order and a maker need no such wait, because they sign only once a provider has vouched for the other side's coins.
 Payments and cancellations do not wait, since a delay could only hurt them.
 
-**Open.** The status still reads `synced`, and balances are confirmed, for up to 45 s. The first test named above is the expected failure. Some lag is unavoidable, since a cut line gives no bytes, but 19 s would do, as it does for a node with no peers.
-We did not measure how often that would unsync a node with one slow provider, or a fleet whose providers are overloaded.
+A node is also unsynced after 19 s without any provider, and no longer after 45 s. That was already the rule for a node with no peers, so the special case is gone, and the checker allows 29 s in place of 55.
+A node whose providers are all paused or overloaded now refuses that much sooner.
 
-**No fix possible.** Frozen providers keep a node synced for 13 intervals. In one world every provider is frozen while miners go on, and in the other no block has been found. The node has the same bytes, and a gap of 12 intervals is a valid chain's own.
-A shorter limit would only move the line, and refuse more honest pauses.
+**No fix possible.** A cut line gives no bytes, just as the time between two heartbeats does, so a status can lag by a heartbeat and a visit. Frozen providers keep a node synced for 13 intervals. In one world every provider is frozen while miners go on, and in the other no block has been found. The node has the same bytes, and a gap of 12 intervals is a valid chain's own.
+A shorter limit would only move the line, and refuse more honest pauses. The first test named above is the expected failure.

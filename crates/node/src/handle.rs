@@ -203,7 +203,7 @@ impl Handle {
     }
 
     /// Returns once a provider has signed since this call, or the node is not synced. Call it before
-    /// signing a swap, since heartbeats take up to 45 s to show that every provider is lost. A
+    /// signing a swap, since heartbeats take up to 19 s to show that every provider is lost. A
     /// provider follows its own full node, and does not wait.
     pub async fn hear_provider(&self) {
         const POLL: Duration = Duration::from_millis(10);

@@ -78,8 +78,8 @@ pub(crate) const SOURCE_SILENCE: Duration = secs(8);
 pub const ASK_DIRECTLY: Duration = secs(15);
 /// A provider not heard for this long counts for nothing.
 pub const SILENCE: Duration = secs(45);
-/// The same for a node with no peer to push it statements, which would not hear of new blocks.
-pub(crate) const UNFED_SILENCE: Duration = secs(19);
+/// A node that has heard no provider at all for this long is unsynced. It has asked each by then.
+pub(crate) const OUT_OF_TOUCH: Duration = secs(19);
 /// How long a round waits for the rest, once most of the roster agree.
 pub const QUORUM_WAIT: Duration = ms(1_500);
 /// A provider that has not answered a round in this time has no vote until it is heard again.

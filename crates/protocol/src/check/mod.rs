@@ -42,7 +42,7 @@ use self::roster::Roster;
 use self::rounds::Rounds;
 use self::showing::{Showing, Shown};
 use self::vote::Vote;
-use crate::limits::{MAX_LAG, QUIET_INTERVALS, SILENCE, UNFED_SILENCE};
+use crate::limits::{MAX_LAG, OUT_OF_TOUCH, QUIET_INTERVALS};
 use crate::sync::replay::Replay;
 use crate::sync::tree::{Tree, distance};
 use crate::timing::Alarm;
@@ -56,15 +56,6 @@ pub(crate) struct View<'a> {
     pub now: Now,
     pub tree: &'a Tree,
     pub replay: &'a Replay,
-    /// Whether some peer pushes statements to the node, so that silence suggests a quiet chain.
-    pub is_fed: bool,
-}
-
-impl View<'_> {
-    /// How long after a provider's last word the node still takes it to know where the chain stands.
-    fn silence(&self) -> Duration {
-        if self.is_fed { SILENCE } else { UNFED_SILENCE }
-    }
 }
 
 /// What a lite node's review decides.
@@ -435,7 +426,7 @@ impl CrossCheck {
     /// Whether no provider has been heard for so long that the chain may have moved on unnoticed.
     fn is_out_of_touch(&mut self, view: &View) -> bool {
         let heard = self.roster.iter().filter_map(|(_, watch)| watch.heard).max();
-        heard.is_none_or(|heard| self.alarm.reached(view.now.elapsed, heard + view.silence()))
+        heard.is_none_or(|heard| self.alarm.reached(view.now.elapsed, heard + OUT_OF_TOUCH))
             || self.contact.is_lost(view.now.elapsed, &mut self.alarm)
     }
 
@@ -507,7 +498,7 @@ impl CrossCheck {
             (None, _) | (_, Shown::Trailing) => waiting,
             (_, Shown::Old) => Reason::ChainQuiet,
             (Some(heard), Shown::Recent { until }) => {
-                return (Reason::Current, until.min(heard + view.silence()));
+                return (Reason::Current, until.min(heard + OUT_OF_TOUCH));
             }
         };
         (reason, now)

@@ -40,8 +40,6 @@ pub(crate) struct Feeds {
     unconfirmed: Option<(BlockId, Option<Duration>)>,
     /// Heartbeats up to this time have been missed already.
     missed_until: Duration,
-    /// Whether any peer pushes statements to this node.
-    is_fed: bool,
     alarm: Alarm,
 }
 
@@ -53,10 +51,6 @@ pub(crate) enum Overdue {
 }
 
 impl Feeds {
-    pub fn is_fed(&self) -> bool {
-        self.is_fed
-    }
-
     /// When to call [`Feeds::run`], if no input comes first.
     pub fn deadline(&self) -> Duration {
         self.alarm.at()
@@ -106,7 +100,6 @@ impl Feeds {
         let wide = self.wide_until.is_some();
         let members = peers.iter_mut().filter(|(_, peer)| peer.is_member() && peer.supplies());
         let mut ranked: Vec<_> = members.collect();
-        self.is_fed = !ranked.is_empty();
         ranked.sort_by_key(|(_, peer)| {
             let news = if narrowing.is_some() { peer.feed.news } else { 0 };
             let at_source = peer.kind == Kind::Provider;

@@ -103,10 +103,6 @@ impl Machine {
     }
 
     pub(crate) fn choose_feeds(&mut self) {
-        let was_fed = self.feeds.is_fed();
         self.feeds.run(&mut self.out, &mut self.peers, self.host.is_some());
-        if self.feeds.is_fed() != was_fed {
-            self.alarms.review.ring();
-        }
     }
 }

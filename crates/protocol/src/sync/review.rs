@@ -7,15 +7,14 @@ use kestrel_ledger::{LedgerHash, Proven};
 
 use super::replay::Rewind;
 use crate::check::{CheckEvent, Verdict, View};
-use crate::limits::{AUDITED_BLOCKS, EXPIRY_STEP, SILENCE};
+use crate::limits::{AUDITED_BLOCKS, EXPIRY_STEP};
 use crate::signer::Signer;
 use crate::{Event, Job, Machine, Output, ProviderId, Reason, RollbackCause, Status};
 
 impl Machine {
     pub(crate) fn review(&mut self) {
         let source_target = self.sign(Signer::target);
-        let (now, is_fed) = (self.out.time(), self.feeds.is_fed());
-        let view = View { now, tree: &self.tree, replay: &self.replay, is_fed };
+        let view = View { now: self.out.time(), tree: &self.tree, replay: &self.replay };
         let (reason, valid_until) = match source_target {
             Some(target) => {
                 self.check.review_as_provider(&view, &target);
@@ -197,10 +196,12 @@ impl Machine {
             target: self.target.id(),
             valid_until,
         };
+        let (now, alarm) = (self.out.now, &mut self.alarms.review);
         let unchanged = self.published.is_some_and(|old| {
             let near = old.valid_until..old.valid_until.saturating_add(EXPIRY_STEP);
+            let renew_at = old.valid_until.saturating_sub(EXPIRY_STEP);
             let expiry_serves = old.valid_until == valid_until
-                || near.contains(&valid_until) && old.valid_until > self.out.now + SILENCE / 3;
+                || near.contains(&valid_until) && !alarm.reached(now, renew_at);
             Status { valid_until, ..old } == status && (reason != Reason::Current || expiry_serves)
         });
         if !unchanged {

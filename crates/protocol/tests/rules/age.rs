@@ -90,6 +90,15 @@ fn a_node_whose_clock_is_slow_goes_by_the_providers_clocks() {
     }
 }
 
+/// The providers are frozen at `a1`, and miners go on. `journal/bugs/K10.md` says why no node can tell.
+#[test]
+#[should_panic(expected = "open bug K10")]
+fn a_node_whose_providers_are_all_frozen_says_so_within_three_intervals() {
+    let mut bench = Bench::synced(3);
+    bench.wait(3 * 63);
+    assert_ne!(bench.shows(), Ok("a1"), "open bug K10");
+}
+
 /// `journal/bugs/N6.md` says why no node can do this.
 #[test]
 #[should_panic(expected = "open bug N6")]

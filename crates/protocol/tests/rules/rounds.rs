@@ -374,8 +374,8 @@ fn a_liar_that_answers_first_rolls_no_ledger_back_to_an_old_orphan() {
 }
 
 #[test]
-fn a_node_that_no_peer_feeds_is_unsynced_before_it_can_have_missed_20_s_of_blocks() {
-    for (is_fed, after_20_s) in [(true, Ok("a1")), (false, Err(Reason::NoProvider))] {
+fn a_node_that_has_lost_every_provider_is_unsynced_before_it_can_have_missed_20_s_of_blocks() {
+    for is_fed in [true, false] {
         let mut bench = Bench::new(3);
         bench.change(0..3, |script| script.full = true);
         bench.wait(1);
@@ -383,7 +383,7 @@ fn a_node_that_no_peer_feeds_is_unsynced_before_it_can_have_missed_20_s_of_block
         assert_eq!(bench.shows(), Ok("a1"));
         bench.change(0..3, |script| script.mute = true);
         bench.wait(19);
-        assert_eq!(bench.shows(), after_20_s);
+        assert_eq!(bench.shows(), Err(Reason::NoProvider));
         bench.change(0..3, |script| (script.tip, script.mute) = ("a5".into(), false));
         bench.wait(30);
         assert_eq!(bench.shows(), Ok("a5"));
@@ -404,17 +404,6 @@ fn a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers(
         bench.change(0..3, |script| (script.mute, script.is_unrelayed) = (false, false));
         assert_eq!(bench.shows(), Ok("a1"));
     }
-}
-
-/// `journal/bugs/K10.md` says what is left to do.
-#[test]
-#[should_panic(expected = "open bug K10")]
-fn a_node_that_has_lost_every_provider_says_so_unasked() {
-    let mut bench = Bench::new(3);
-    bench.meet_relay();
-    bench.change(0..3, |script| script.mute = true);
-    bench.wait(30);
-    assert_eq!(bench.shows(), Err(Reason::NoProvider), "open bug K10");
 }
 
 /// `journal/bugs/K9.md` says why no node can do this.

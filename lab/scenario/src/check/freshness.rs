@@ -9,7 +9,9 @@ use crate::{Millis, Timeline, millis};
 
 /// How long news of a block may take to reach a node from an honest provider.
 pub(super) const NEWS_MS: Millis = 20_000;
-/// A node is unsynced after 45 s without word from a provider. The rest allows for a heartbeat
+/// A node is unsynced after 19 s without word from any provider. The rest allows for a slow reply.
+const OUT_OF_TOUCH_MS: Millis = 29_000;
+/// A provider's last word counts for 45 s. The rest allows for a heartbeat
 /// that was on its way and for a slow reply.
 pub(super) const SILENCE_MS: Millis = 55_000;
 /// A node is unsynced when no block has come for this many intervals.
@@ -27,7 +29,7 @@ pub(super) fn quiet_limit(timeline: &Timeline) -> Millis {
 /// Fails if the node has been cut off for too long to call itself synced or sign a swap.
 pub(super) fn check_contact(node: &Node, outlook: &Outlook, at: Millis) -> Result<(), String> {
     let alone = outlook.deserted_since.map_or(0, |since| at.saturating_sub(since.max(node.moved)));
-    if alone > SILENCE_MS {
+    if alone > OUT_OF_TOUCH_MS {
         return Err(format!("acts as synced after {} s with no provider", alone / 1000));
     }
     Ok(())

@@ -129,10 +129,10 @@ fn without_providers_a_node_says_so() {
     let silent = Stage::new().at(10.0).liars(3, Lie::Silent);
     let cut_off = Stage::new().at(10.0).node(Partition { side: 1 });
     for alone in [down, silent, cut_off] {
-        alone.clone().at(60.0).shows(TIP).at(900.0).refuses(State::Unsynced).passes();
-        alone.clone().at(70.0).shows(TIP).breaks(Freshness, "no provider");
-        let swap = Seen::Swap { node: 0, sent: 70_000, txid: Some(SWAP) };
-        alone.at(70.0).see(swap).breaks(Freshness, "no provider");
+        alone.clone().at(39.0).shows(TIP).at(900.0).refuses(State::Unsynced).passes();
+        alone.clone().at(40.0).shows(TIP).breaks(Freshness, "no provider");
+        let swap = Seen::Swap { node: 0, sent: 40_000, txid: Some(SWAP) };
+        alone.at(40.0).see(swap).breaks(Freshness, "no provider");
     }
 }
 
@@ -435,8 +435,8 @@ fn a_node_that_changes_sides_brings_only_what_it_could_have_heard() {
         let apart = Stage::of(2, Mode::Real).node(Partition { side: 1 }).step(go(left_side), None);
         apart.at(40.0).step(go(1), None).at(at).shows(TIP)
     };
-    synced(0, 94.0).passes();
-    synced(0, 96.0).breaks(Freshness, "no provider");
+    synced(0, 68.0).passes();
+    synced(0, 70.0).breaks(Freshness, "no provider");
     synced(2, 56.0).breaks(Freshness, "no provider");
 }
 
