@@ -1,6 +1,6 @@
 # Changed checks, and the arguments that no fix is possible
 
-A model that wrote none of the changes read every removed or altered line of a test, scenario, checker, audit rule or planted fault from 7457b59 to b5c272e. It built and ran nothing,
+A model that wrote none of the changes read every removed or altered line of a test, scenario, checker, audit rule or planted fault from 7457b59 to 8360ead. It built and ran nothing,
 so the fixes that it proposes are untried. Renamings and changes of signature are left out.
 
 ## Wrongly loosened
@@ -12,6 +12,7 @@ so the fixes that it proposes are untried. Renamings and changes of signature ar
 | `Trader::audit` | It is stricter in that it always runs. But with nothing pending it was exact, and now any signed, reorged, cancelling or dropped item may count or not | Keep the new check, and put the exact one back beside it |
 | `assert_agrees` accepts a payment to oneself that the original does not list | Any cancelled item with a large enough fee excuses it, and an unknown fee always passes | Require that it spends an input of that item, whose fee covers both cancellations |
 | The lab installs the release for every real host beforehand | Real runs skip the installation, and the copy that a first start now makes | Do so only for hosts that start from a template |
+| The new family `silenced` no longer mines 5 or 10 invalid branches, and strikes 30 s later | The model is said to be unable to play such rivals, but nothing as strict replaces them, and the delay has no stated reason | Let the model mine rivals of equal work, put the loop back, and explain or remove the delay |
 
 ## Looser, as the cost of an ordered fix
 
@@ -46,6 +47,7 @@ Tests with 13 liars were to pass unchanged. Those in the second and third rows d
 | Check | What it no longer excuses, or now requires |
 |---|---|
 | The checker of conflicts, and its tests | A partition, a repair, a tie or a lead of 6 |
+| The checker of freshness, and `a_node_that_has_lost_every_provider_…` | 29 s without a provider, in place of 55 |
 | The checker of wallets, and `_has_honest_filters` | A wrong total while a provider is unheard, or just after a start |
 | The model's trader and the historian | An offer's opening listed as a swap |
 | `exports_add_up`, `sums`, `payments_are_made_once` | Empty cells, and a payment that was refused with `storage` |
@@ -73,7 +75,7 @@ Each of these is open, for the part named.
 |---|---|
 | [Whole blocks](whole-blocks.md), the dead provider | Only given that a wallet does not download every block, which the argument should say. A whole block does prove absence |
 | [K11](bugs/K11.md), second case | For a fault that no evidence shows |
-| [K10](bugs/K10.md), frozen providers; [N6](bugs/N6.md) | No clock or signature tells the worlds apart |
+| [K10](bugs/K10.md); [N6](bugs/N6.md) | No clock or signature tells the worlds apart |
 | [N24](bugs/N24.md), [N26](bugs/N26.md) | Nothing proves what a mempool holds, or who owns a key |
 | [N30](bugs/N30.md) | One honest provider must be enough against a false proof |
 | [N35](bugs/N35.md), [throttled UDP](bugs/throttled-udp-delays-sync.md) | They cost a bounded time, and no answer |
