@@ -80,3 +80,11 @@ Each of these is open, for the part named.
 | [N30](bugs/N30.md) | One honest provider must be enough against a false proof |
 | [N35](bugs/N35.md), [throttled UDP](bugs/throttled-udp-delays-sync.md) | They cost a bounded time, and no answer |
 | [Snapshots of a fork that was left](bugs/left-fork-snapshots.md) | A snapshot that was removed is not the node's newest |
+
+## What was restored
+
+A second model that wrote none of the changes gave the same verdicts on the seed, the page's bid and the wallet's audit, and named one more: the market's random test excused a swap that waits for a fee budget.
+
+- Restored: the wallet's random tests have no fixed seed, the page's tests have no bid of their own, and that excuse is gone. `assert_agrees` excuses only a payment.
+- New, and not yet judged: a random case may end early on either of two open bugs, [one](bugs/held-history-lowers-state-with-no-event.md) and [the other](bugs/locked-wallet-loses-cancellation.md).
+- Still to restore: the exact sum in `Trader::audit` when nothing is pending, the tie of `assert_agrees` to one item's inputs, the install of the release on the lab's fresh hosts, and the family `silenced`.

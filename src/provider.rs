@@ -69,7 +69,11 @@ fn init(mut settings: Settings, context: &Context) -> anyhow::Result<()> {
     let settings_file = settings.file(context)?;
     settings.anchor_paths(&std::env::current_dir()?);
     settings.config = settings.config.filter(|path| path.exists());
-    let (mut given, settings) = (settings.clone(), settings.complete(context)?);
+    let (mut given, mut settings) = (settings.clone(), settings.complete(context)?);
+    // A saved snapshot goes with the network file before this one.
+    if given.network.is_some() {
+        settings.snapshot = given.snapshot.clone();
+    }
     if settings.provider.rpc_url.is_some() {
         rpc(&settings.provider)?;
     }

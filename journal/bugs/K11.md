@@ -1,6 +1,6 @@
 # K11: an invalid block is confirmed on a tie of backers, at a lead of 3, or past a barred majority
 
-- **State:** no fix possible
+- **State:** open
 - **Test:** `crates/protocol/tests/rules/votes.rs::a_tie_of_backers_and_dissenters_is_a_conflict`, `crates/protocol/tests/rules/votes.rs::dissenters_that_are_most_of_those_in_reach_are_not_overruled`, `crates/protocol/tests/rules/votes.rs::backers_that_outnumber_the_honest_get_no_invalid_block_shown`
 - **Found by:** a model that read the project's journal and docs
 
@@ -14,3 +14,5 @@ The headers, bundles and statements can be the same. If the node refused in the 
 The bytes are again the same, and the brief requires that one honest provider be enough in the first. A node could wait longer than 100 blocks, but not for ever.
 
 The last test named above is the expected failure.
+
+An [independent reading](../changed-checks.md) found that the argument does not cover all of it: backers could supply the witnesses and spent outputs, so that a node checks a disputed block's scripts itself. That has not been tried.

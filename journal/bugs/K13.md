@@ -1,6 +1,6 @@
 # K13: a provider that is far behind has no vote against an invalid block
 
-- **State:** no fix possible
+- **State:** open
 - **Test:** `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes`, `crates/protocol/tests/rules/votes.rs::an_honest_provider_that_signs_nothing_keeps_an_invalid_block_from_being_shown`
 - **Found by:** a model that read the project's journal and docs
 
@@ -11,3 +11,5 @@ In the other, two liars say nothing while the one honest provider signs a valid 
 A provider whose headers are merely slow is no different, since a liar can claim that for ever.
 
 The second test named above is the expected failure.
+
+An [independent reading](../changed-checks.md) found that the argument does not cover all of it: backers could supply what a node needs to check a disputed block's scripts. That has not been tried.

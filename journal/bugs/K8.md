@@ -1,6 +1,6 @@
 # K8: a restore misses what release 5b2e521 left after over 10,000 unused keys
 
-- **State:** no fix possible
+- **State:** open
 - **Test:** `crates/wallet/tests/trading/upgrading.rs::a_restore_follows_the_old_release_past_its_far_keys`
 - **Found by:** a model that read the project's journal and docs
 
@@ -13,3 +13,5 @@ deriving that index, and for any bound there is a larger one. Deriving all 2^31 
 
 `kestrel balance` tells a restored wallet's owner so, and `kestrel wallet migrate` on the old folder ends the risk. The test shows the part that can
 be found.
+
+An [independent reading](../changed-checks.md) found that the argument does not cover all of it: a restore could be allowed to look further ahead. That has not been tried.

@@ -1,6 +1,6 @@
 # K9: a slow honest provider has no say at a start after 10 s, or 1.5 s if most of the roster agree
 
-- **State:** no fix possible
+- **State:** open
 - **Test:** `crates/protocol/tests/rules/rounds.rs::a_node_that_starts_waits_for_the_one_honest_provider_however_slow`
 - **Found by:** a model that read the project's journal and docs
 
@@ -11,3 +11,5 @@ The 1.5 s apply only when most of the roster are stale together. Waiting the ful
 The node does use what it can know: a relayed statement of a higher block moves its target, so the stale majority no longer ends the round. It corrects itself as soon as the slow provider answers.
 
 What the argument does not cover is fixed. A provider that missed a round used to have no say on later blocks either: see [N4](N4.md). The test is the expected failure.
+
+An [independent reading](../changed-checks.md) found that the argument does not cover all of it: a start could wait the full 10 s in place of 1.5 s. That has not been tried.

@@ -185,6 +185,7 @@ impl Settings {
         let mut file: DocumentMut = old.as_deref().unwrap_or_default().parse()?;
         if self.network.take().is_some() {
             file.remove("network");
+            file.remove("snapshot");
         }
         let mut given: DocumentMut = toml::to_string(&self)?.parse()?;
         let provider = given.remove("provider").and_then(|it| it.into_table().ok());

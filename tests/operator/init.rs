@@ -50,3 +50,14 @@ fn a_provider_takes_the_snapshot_beside_the_newest_network_file_and_then_needs_n
         assert!(fs::read(site.path("p").join(Pin(hash).file_name())).unwrap() == shipped);
     }
 }
+
+#[test]
+fn a_network_file_with_no_snapshot_beside_it_unties_a_provider_from_the_last_one() {
+    let site = Site::new();
+    fs::create_dir(site.path("v1")).unwrap();
+    fs::write(site.path("v1/release.snapshot"), "the release before").unwrap();
+    site.network.write(&site.path("v1/network.toml")).unwrap();
+    site.json("provider init --data-dir p --network v1/network.toml");
+    site.json("provider init --data-dir p --network network.toml");
+    assert!(!fs::read_to_string(site.path("p/kestrel.toml")).unwrap().contains("snapshot"));
+}

@@ -34,7 +34,6 @@ export function journey(world, browser) {
       await work().catch(async (cause) => {
         hasFailed = true;
         await tab.screenshot("failure");
-        test.diagnostic(await tab.page.locator("body").innerText());
         throw cause;
       });
     });

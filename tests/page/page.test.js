@@ -18,10 +18,7 @@ const inOrder = { concurrency: 1 };
 describe("the page", { concurrency }, () => {
   const world = new World();
   const browser = launch();
-  before(async () => {
-    await world.start();
-    await world.keepBid();
-  });
+  before(() => world.start());
   after(() => Promise.all([world.stop(), browser.then((it) => it.close())]));
 
   describe("takes a new trader", inOrder, () => journey(world, browser));

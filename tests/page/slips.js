@@ -130,7 +130,6 @@ export function slips(world, browser) {
 
   it("gives a new preview in words when the quote has moved", async () => {
     const { id } = await bid(maker, "100000");
-    await tab.narrowBook(({ price }) => price === "100000");
     await tab.press("Sell up to 20 KST for 0.001 coin");
     await tab.dialog.getByLabel("Amount").fill("10");
     await tab.dialog.getByRole("button", { name: "Preview" }).click();
@@ -139,8 +138,8 @@ export function slips(world, browser) {
     await maker.call(`/v1/market/quotes/${id}/withdraw`, {});
     await tab.press("Confirm and sign");
     await tab.sees(/10 KST for 0.0005 coin.*nothing was signed.*new preview/, tab.dialog);
-    // The best that is left is a quote of the demo's maker, at about 0.0002 coin for each, or else the lasting bid.
-    await tab.sees(/^\+0.00(15|19|2)\d* coin$/, tab.dialog);
+    // The best that is left is a quote of the demo's maker, at about 0.0002 coin for each.
+    await tab.sees(/^\+0.00(19|2)\d* coin$/, tab.dialog);
     assert.doesNotMatch(await tab.dialog.innerText(), /[0-9a-f]{64}/);
     assert.equal(await newestItem(), before);
     await tab.review("moved");

@@ -110,16 +110,6 @@ export class World {
   }
 
   /**
-   * Posts a lasting bid of 0.00015 coin for each KST, which is too low for the demo's taker. At times none of the
-   * demo's own bids can be taken, and a sale to the book must still find one.
-   */
-  async keepBid() {
-    const bidder = await this.trader("");
-    const quote = { side: "buy", tokens: "1000", price: "15000000", seconds: 86_400 };
-    await eventually(() => bidder.call("/v1/market/quotes", quote));
-  }
-
-  /**
    * The height that a full node gives a block.
    * @param {string | null} hash
    */

@@ -190,3 +190,15 @@ fn a_last_batch_that_is_cut_off_both_copies_is_reported() {
     let is_noticed = open(&disk).map_or(true, |(it, found)| it.was_put_back() || found == "ab");
     assert!(is_noticed, "open bug K19");
 }
+
+#[test]
+#[should_panic(expected = "open bug put-back-folder-opens-other-wallet")]
+fn a_copy_that_is_put_back_over_a_replaced_journal_is_noticed() {
+    let (saved, disk) = (MemoryDisk::new(), MemoryDisk::new());
+    run(&saved, "ab");
+    run(&disk, "x");
+    open(&disk).unwrap().0.rewrite(&[b"y"]).unwrap();
+    copy(&saved, &disk, "");
+    let is_noticed = open(&disk).map_or(true, |(it, found)| it.was_put_back() || found == "ab");
+    assert!(is_noticed, "open bug put-back-folder-opens-other-wallet");
+}

@@ -106,7 +106,14 @@ async fn history_csv(State(purse): State<Purse>) -> Result<Response, ApiError> {
     // A block may come between the wait and the reading, and a slow provider may be about to answer.
     let deadline = Instant::now() + SEARCH_GRACE;
     let csv = loop {
-        match purse.recall(|wallet, _| wallet.csv()).await {
+        // A CSV has no place to say that it is only as last saved.
+        let whole = |wallet: &kestrel_wallet::Wallet, fault: Option<&Error>| match fault {
+            Some(fault) => {
+                Err(Error::Storage(format!("the export would not be whole, since {fault}")))
+            }
+            None => wallet.csv(),
+        };
+        match purse.recall(whole).await {
             Err(Error::Rescanning(_)) if Instant::now() < deadline => sleep(CSV_RETRY).await,
             csv => break csv?,
         }

@@ -97,6 +97,7 @@ fn a_full_disk_still_gives_the_words_a_backup_and_the_history() {
     let history = trader.get("/history");
     assert_eq!(history["items"].as_array().unwrap().len(), items.as_array().unwrap().len());
     assert!(history["incomplete"].as_str().unwrap().contains("as last saved"));
+    assert_eq!(trader.get("/history.csv")["code"], "storage");
     let copy = Trader::start(&bench, "copy", &MemoryDisk::new());
     copy.ok(
         "/restore",

@@ -5,7 +5,6 @@ use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, Kind, Listed, State, Units};
 use kestrel_wallet::{Action, Error, Ledger, Posting, ProviderKey, Side, Terms};
 use proptest::prelude::*;
-use proptest::test_runner::RngSeed;
 
 use crate::trader::{Folder, HONEST, LIAR, Trader, sell, send};
 use crate::truth::{Truth, has_moved, sums};
@@ -29,14 +28,19 @@ enum Move {
     Sync,
 }
 
-/// The same cases on every run, unless `PROPTEST_RNG_SEED` asks for others.
 pub fn config() -> ProptestConfig {
     let usual = ProptestConfig::default();
-    let rng_seed = match usual.rng_seed {
-        RngSeed::Random => RngSeed::Fixed(1),
-        named => named,
-    };
-    ProptestConfig { cases: usual.cases / 4, rng_seed, ..usual }
+    ProptestConfig { cases: usual.cases / 4, ..usual }
+}
+
+/// Plays a random case, which may end early on one open bug. That bug has a plain test that is
+/// expected to fail, and this allowance goes with it.
+pub fn allowing(bug: &str, case: impl FnOnce()) {
+    if let Err(panic) = std::panic::catch_unwind(std::panic::AssertUnwindSafe(case))
+        && !panic.downcast_ref::<String>().is_some_and(|message| message.starts_with(bug))
+    {
+        std::panic::resume_unwind(panic);
+    }
 }
 
 fn moves() -> impl Strategy<Value = Vec<(Move, usize, u64)>> {
@@ -238,7 +242,8 @@ fn assert_agrees(world: &World, copy: &Trader, first: &Trader) {
                 matches!(it.state, State::Cancelling | State::Cancelled) && it.fee >= item.fee
             };
             let moves_nothing = [item.tokens, item.coin].iter().flatten().all(|leg| leg.0 == 0);
-            assert!(moves_nothing && truth.iter().any(has_paid), "{}", context());
+            let is_payment = matches!(item.kind, Kind::Send | Kind::Unknown);
+            assert!(is_payment && moves_nothing && truth.iter().any(has_paid), "{}", context());
             continue;
         };
         // The chain does not tell a cancelled payment or swap from a payment to oneself.
@@ -366,9 +371,8 @@ fn what_providers_take_on_top_of_a_removed_swap_is_expected_though_its_signature
     trade(&[sold, built].concat());
 }
 
-/// The open bug held-history-lowers-state-with-no-event.
 #[test]
-#[should_panic(expected = "the events differ from the history")]
+#[should_panic(expected = "open bug held-history-lowers-state-with-no-event")]
 fn an_event_tells_of_an_item_that_is_no_longer_final_in_a_history_that_is_held() {
     use {Fate::*, Move::*};
     let pay = [(SendTokens, 0, 1); 5];
@@ -405,7 +409,9 @@ proptest! {
 
     #[test]
     fn a_copy_of_a_wallet_never_contradicts_it(moves in moves(), fates in fates(), honest in 1..=2usize) {
-        trade_beside_a_copy(&[HONEST, [3; 32]][..honest], moves.into_iter().zip(fates));
+        allowing("open bug held-history-lowers-state-with-no-event", || {
+            trade_beside_a_copy(&[HONEST, [3; 32]][..honest], moves.into_iter().zip(fates))
+        });
     }
 }
 

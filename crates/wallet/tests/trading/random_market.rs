@@ -324,7 +324,6 @@ fn trade(moves: &[(Move, usize, u64)]) {
             matches!(item.state, State::Signed | State::Pending | State::Reorged)
                 && matches!((item.kind, &item.offer), (Kind::Buy | Kind::Sell, None))
                 && signed.contains(&(who, item.txid.unwrap()))
-                && !item.paused.as_ref().is_some_and(|why| why.contains("fee budget"))
         };
         assert_eq!(items.iter().find(is_option), None, "{items:#?}");
         trader.restart(world);

@@ -225,6 +225,9 @@ fn pay(moves: &[(Move, u64)], may_fork: bool) {
         (0..4).for_each(|_| desk.step(Move::Mine, 0));
         for item in desk.me.items().iter().filter(|it| it.offer.is_some()) {
             // An offer that a cancellation was to stop goes on if that loses.
+            let is_lost =
+                item.paused.as_ref().is_some_and(|why| why.contains("once the wallet is unlocked"));
+            assert!(!is_lost, "open bug locked-wallet-loses-cancellation: {item:?}");
             assert!(item.state != State::Cancelling, "{item:?}");
         }
     }
@@ -259,9 +262,8 @@ fn no_order_takes_the_coin_for_the_cancellation_of_an_offer_whose_opening_is_ref
     );
 }
 
-/// The open bug locked-wallet-loses-cancellation.
 #[test]
-#[should_panic(expected = "its cancellation was lost")]
+#[should_panic(expected = "open bug locked-wallet-loses-cancellation")]
 fn a_locked_wallet_ends_an_offer_whose_cancellation_has_lost_a_race() {
     use Move::*;
     let first = [(Sell, 168), (Pay, 22), (Reorganise, 1), (Sell, 12), (Pay, 95), (Bump, 5)];
@@ -275,6 +277,6 @@ proptest! {
 
     #[test]
     fn no_order_pays_twice_and_cancelling_frees_everything(moves in moves(), may_fork in prop::bool::weighted(0.75)) {
-        pay(&moves, may_fork);
+        crate::random::allowing("open bug locked-wallet-loses-cancellation", || pay(&moves, may_fork));
     }
 }

@@ -357,7 +357,15 @@ impl Trader {
             });
         let states: BTreeMap<_, _> =
             self.items().iter().map(|item| (item.id, item.state)).collect();
-        assert_eq!(told.collect::<BTreeMap<_, _>>(), states, "the events differ from the history");
+        let told: BTreeMap<_, _> = told.collect();
+        let mut differing = states.iter().filter(|(id, state)| told.get(id) != Some(state));
+        let is_only_lowered = told.len() == states.len()
+            && differing.all(|(id, state)| {
+                (told.get(id), *state) == (Some(&State::Final), State::Confirmed)
+            });
+        let bug = "open bug held-history-lowers-state-with-no-event";
+        assert!(told == states || !is_only_lowered, "{bug}: {told:?}, {states:?}");
+        assert_eq!(told, states);
     }
 
     pub fn balance(&mut self, world: &World) -> Balance {
