@@ -433,3 +433,16 @@ fn an_offer_two_steps_from_a_refused_swap_costs_nothing() {
     let moves = [&bought[..], &built, &lost].concat();
     trade_beside_a_copy(&[HONEST], moves.into_iter().map(|it| (it, (Fate::Replay, 0))));
 }
+
+/// The open bug pending-differs-from-items-after-fork. Only the audit of `pending` prints the balance.
+#[test]
+#[should_panic(expected = "CoinBalance {")]
+fn pending_is_the_sum_of_the_unmined_items_after_a_fork_has_removed_swaps() {
+    use Move::*;
+    let swap = Swap(Side::Sell);
+    let first =
+        [(SendTokens, 0, 1), (Bump, 0, 10), (SendTokens, 0, 1), (swap, 2, 33), (Mine, 0, 1)];
+    let second = [(swap, 2, 291), (Mine, 0, 1), (Sell, 2, 291), (Cancel, 0, 45), (swap, 1, 153)];
+    let moves = [&first[..], &second, &[(Reorganise, 2, 254), (Sync, 0, 260)]].concat();
+    trade_beside_a_copy(&[HONEST], moves.into_iter().map(|it| (it, (Fate::Replay, 0))));
+}
