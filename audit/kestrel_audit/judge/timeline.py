@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from ..record import Change, What
 
-# docs/promises.md gives a node this long to find its peers, or to notice that it has none.
+# docs/checks.md gives a node this long to find its peers, or to notice that it has none.
 SILENCE_S = 55
 # How long an order to a hooked process may take to act.
 LAG_S = 1
