@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 41 open, 5 no fix possible, 3 not a bug, 174 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 40 open, 5 no fix possible, 3 not a bug, 175 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -16,7 +16,6 @@ The index of every known bug: 41 open, 5 no fix possible, 3 not a bug, 174 fixed
 | K16 | open | [K16.md](bugs/K16.md) | `crates/wallet/tests/trading/cancelling.rs::a_payment_from_a_deposit_whose_parent_has_lost_ends`, `crates/wallet/tests/trading/cancelling.rs::confirmed_tokens_come_free_of_a_deposit_whose_parent_has_lost` |
 | K19 | open | [K19.md](bugs/K19.md) | `crates/store/tests/journal_copies.rs::a_last_batch_that_is_cut_off_both_copies_is_reported` |
 | K20 | open | [K20.md](bugs/K20.md) | none can run: the tests have only Linux |
-| K25 | open | [K25.md](bugs/K25.md) | none, since it is a fault of the text |
 | N8 | open | [N8.md](bugs/N8.md) | `crates/provider/tests/together/release.rs::a_node_confirms_no_balance_from_a_release_with_the_right_hash_and_wrong_entries` |
 | N12 | open | [N12.md](bugs/N12.md) | `crates/market/tests/market/trading/faults.rs::an_offer_whose_output_was_spent_before_it_was_listed_is_not_shown` |
 | N14 | open | [N14.md](bugs/N14.md) | `crates/wallet/tests/trading/fees.rs::tokens_that_a_huge_transaction_has_detached_can_be_recovered`, `crates/wallet/tests/trading/fees.rs::no_recovery_is_signed_that_is_too_large_to_relay_and_it_holds_up_no_other` |
@@ -80,6 +79,7 @@ The index of every known bug: 41 open, 5 no fix possible, 3 not a bug, 174 fixed
 | K21 | fixed | [K21.md](bugs/K21.md) | `tests/operator/main.rs::a_provider_proves_in_a_process_of_its_own_within_the_memory_that_it_is_given` |
 | K22 | fixed | [K22.md](bugs/K22.md) | `crates/wallet/tests/trading/random_market.rs::a_swap_on_a_parent_that_its_seller_has_spent_again_ends`, `crates/wallet/tests/trading/random_market.rs::a_swap_on_a_withheld_parent_that_a_fork_has_removed_ends`, `crates/wallet/tests/trading/random_market.rs::a_restart_changes_no_item_that_rests_on_what_forks_have_removed`, `crates/wallet/tests/trading/random_market.rs::a_swap_on_a_revived_swap_is_not_called_unsafe` |
 | K23 | fixed | [K23.md](bugs/K23.md) | `tests/page/slips.js`, "signs nothing on the second half of a double click or a double tap" |
+| K25 | fixed | [K25.md](bugs/K25.md) | None, since it is a fault of the text |
 | K26 | fixed | [K26.md](bugs/K26.md) | `lab/model/tests/model.rs::no_lead_makes_a_minoritys_invalid_branch_shown`, `crates/protocol/tests/rules/votes.rs::providers_that_are_heard_and_cannot_be_asked_keep_their_votes` |
 | K27 | fixed | [K27.md](bugs/K27.md) | `crates/chain/tests/suite/copies.rs::no_other_bytes_pass_for_a_block` |
 | N1 | fixed | [N1.md](bugs/N1.md) | `crates/store/tests/store/damage.rs::replay_never_revives_an_entry_whose_spend_is_misread_as_a_creation` |
