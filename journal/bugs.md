@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 40 open, 5 no fix possible, 3 not a bug, 175 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 39 open, 5 no fix possible, 3 not a bug, 176 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -34,7 +34,6 @@ The index of every known bug: 40 open, 5 no fix possible, 3 not a bug, 175 fixed
 | frozen-provider-holds-totals-six-blocks | open | [frozen-provider-holds-totals-six-blocks.md](bugs/frozen-provider-holds-totals-six-blocks.md) | `crates/protocol/tests/rules/annexes.rs::a_frozen_provider_whose_dissent_is_overruled_is_stuck` |
 | full-book-quote-reads-open | open | [full-book-quote-reads-open.md](bugs/full-book-quote-reads-open.md) | `crates/market/tests/market/trading/faults.rs::an_offer_that_the_book_has_no_room_for_reads_paused` |
 | full-disk-start-hides-node | open | [full-disk-start-hides-node.md](bugs/full-disk-start-hides-node.md) | `tests/operator/full_disk.rs::commands_find_a_node_that_could_not_note_its_address` |
-| held-history-lowers-state-with-no-event | open | [held-history-lowers-state-with-no-event.md](bugs/held-history-lowers-state-with-no-event.md) | `crates/wallet/tests/trading/random.rs::an_event_tells_of_an_item_that_is_no_longer_final_in_a_history_that_is_held` |
 | hidden-sweep-reads-as-receipt | open | [hidden-sweep-reads-as-receipt.md](bugs/hidden-sweep-reads-as-receipt.md) | none yet |
 | kept-deposit-reorged-after-restart | open | [kept-deposit-reorged-after-restart.md](bugs/kept-deposit-reorged-after-restart.md) | `crates/wallet/tests/trading/figures.rs::a_payment_that_the_new_chain_holds_has_no_event_though_the_wallet_saw_none_of_its_blocks` |
 | locked-wallet-loses-cancellation | open | [locked-wallet-loses-cancellation.md](bugs/locked-wallet-loses-cancellation.md) | `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_cancellation_has_lost_a_race` |
@@ -139,6 +138,7 @@ The index of every known bug: 40 open, 5 no fix possible, 3 not a bug, 175 fixed
 | full-rpc-queue-drops-provider | fixed | [full-rpc-queue-drops-provider.md](bugs/full-rpc-queue-drops-provider.md) | `crates/provider/tests/rpc.rs::a_call_that_a_full_queue_turned_away_is_made_again` |
 | genesis-block-spend-sells-phantom-tokens | fixed | [genesis-block-spend-sells-phantom-tokens.md](bugs/genesis-block-spend-sells-phantom-tokens.md) | `crates/wallet/tests/trading/claims.rs::a_buyer_counts_no_tokens_from_a_parent_that_the_genesis_block_could_hold` |
 | hard-link-clone-corrupts-wallet | fixed | [hard-link-clone-corrupts-wallet.md](bugs/hard-link-clone-corrupts-wallet.md) | `crates/store/tests/journal_copies.rs::a_hard_linked_clone_ignores_what_the_original_adds_to_their_shared_files`, `crates/wallet/tests/old_folders.rs::a_hard_linked_clone_opens_whole` |
+| held-history-lowers-state-with-no-event | fixed | [held-history-lowers-state-with-no-event.md](bugs/held-history-lowers-state-with-no-event.md) | `crates/wallet/tests/trading/random.rs::an_event_tells_of_an_item_that_is_no_longer_final_in_a_history_that_is_held` |
 | hidden-coin-total-claims-to-be-right | fixed | [hidden-coin-total-claims-to-be-right.md](bugs/hidden-coin-total-claims-to-be-right.md) | `crates/wallet/tests/trading/figures.rs::liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away`, `crates/wallet/tests/trading/figures.rs::a_provider_that_stalls_for_ever_stops_neither_tokens_nor_payments_from_proven_coins` |
 | highest-rate-cannot-be-replaced | fixed | [highest-rate-cannot-be-replaced.md](bugs/highest-rate-cannot-be-replaced.md) | `crates/wallet/tests/trading/fees.rs::a_payment_at_the_highest_rate_can_be_sped_up_and_cancelled_at_its_previews_rate` |
 | hung-up-orders-queue | fixed | [hung-up-orders-queue.md](bugs/hung-up-orders-queue.md) | `crates/node/src/market/under_way.rs::orders_past_the_limit_are_refused_until_one_ends` |

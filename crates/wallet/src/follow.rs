@@ -234,14 +234,14 @@ impl Wallet {
             if has_skipped && tip != Some(shown) {
                 self.search.skipped();
             }
-            self.settle(ledger);
+            self.place_blocks(ledger);
             if has_skipped && (self.belies_ledger() || self.awaits_branches()) {
                 self.search.missed();
             }
+            // A hold that ends here must have announced nothing.
             self.release_history();
-        } else {
-            self.restate_unsettled();
         }
+        self.restate_unsettled();
         let oldest = self.search.front().min(shown.height).saturating_sub(2 * FINAL_DEPTH);
         self.entries.forget_seen_below(oldest);
     }
@@ -298,11 +298,15 @@ impl Wallet {
 
     /// Places the blocks that are on the chain, and brings every state up to date.
     pub(crate) fn settle(&mut self, ledger: &dyn Ledger) {
+        self.place_blocks(ledger);
+        self.restate_unsettled();
+    }
+
+    fn place_blocks(&mut self, ledger: &dyn Ledger) {
         for block in self.graph.sort_unplaced(|block| ledger.contains(block)) {
             self.record(Record::Placed { block, on_chain: true });
             self.adopt(block, false);
         }
-        self.restate_unsettled();
     }
 
     /// Brings the copy of the wallet's entries to the ledger's block.

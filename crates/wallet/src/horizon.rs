@@ -27,7 +27,7 @@ impl Wallet {
     pub(crate) fn hold_history(&mut self, ledger: &dyn Ledger, height: u32) {
         let height = match self.search.horizon() {
             Some(horizon) if ledger.contains(horizon) == Some(true) => return,
-            Some(horizon) => horizon.height.min(self.search.front()),
+            Some(horizon) => horizon.height.min(height),
             None => height,
         };
         let block = ledger.hash_at(height).map(|hash| BlockId { height, hash });

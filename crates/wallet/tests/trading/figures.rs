@@ -379,6 +379,29 @@ fn a_payment_that_may_lie_in_skipped_and_pruned_blocks_is_not_called_refused() {
 }
 
 #[test]
+fn a_fork_while_the_node_was_off_has_no_event_for_what_the_new_chain_holds() {
+    let (mut world, mut trader, mut payer) = market();
+    let paid = payer.place(&mut world, send(&trader.wallet.receive(false).coin_address, 5_000));
+    world.mine(2);
+    trader.sync(&mut world);
+    let before = trader.wallet.last_event();
+    world.reorganise(2, vec![world.transaction(paid.txid.unwrap()).unwrap().clone()]);
+    trader.restart(&world);
+    trader.audit(&mut world);
+    assert_eq!(told(&trader, before), []);
+}
+
+/// The states that the events after this one have announced.
+fn told(trader: &Trader, after: u64) -> Vec<(u64, State)> {
+    let changes = trader.wallet.events(after).unwrap().into_iter().map(|event| event.change);
+    let states = changes.filter_map(|change| match change {
+        Change::Activity { id, state, .. } => Some((id, state)),
+        Change::Reorganisation { .. } => None,
+    });
+    states.collect()
+}
+
+#[test]
 #[should_panic(expected = "open bug deep-fork-announces-kept-deposit-reorged")]
 fn a_payment_that_the_new_chain_holds_has_no_event_though_the_wallet_saw_none_of_its_blocks() {
     let (mut world, mut trader, mut payer) = market();

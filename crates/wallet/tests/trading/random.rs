@@ -372,7 +372,6 @@ fn what_providers_take_on_top_of_a_removed_swap_is_expected_though_its_signature
 }
 
 #[test]
-#[should_panic(expected = "open bug held-history-lowers-state-with-no-event")]
 fn an_event_tells_of_an_item_that_is_no_longer_final_in_a_history_that_is_held() {
     use {Fate::*, Move::*};
     let pay = [(SendTokens, 0, 1); 5];
@@ -409,9 +408,7 @@ proptest! {
 
     #[test]
     fn a_copy_of_a_wallet_never_contradicts_it(moves in moves(), fates in fates(), honest in 1..=2usize) {
-        allowing("open bug held-history-lowers-state-with-no-event", || {
-            trade_beside_a_copy(&[HONEST, [3; 32]][..honest], moves.into_iter().zip(fates))
-        });
+        trade_beside_a_copy(&[HONEST, [3; 32]][..honest], moves.into_iter().zip(fates));
     }
 }
 

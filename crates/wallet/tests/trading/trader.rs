@@ -358,13 +358,6 @@ impl Trader {
         let states: BTreeMap<_, _> =
             self.items().iter().map(|item| (item.id, item.state)).collect();
         let told: BTreeMap<_, _> = told.collect();
-        let mut differing = states.iter().filter(|(id, state)| told.get(id) != Some(state));
-        let is_only_lowered = told.len() == states.len()
-            && differing.all(|(id, state)| {
-                (told.get(id), *state) == (Some(&State::Final), State::Confirmed)
-            });
-        let bug = "open bug held-history-lowers-state-with-no-event";
-        assert!(told == states || !is_only_lowered, "{bug}: {told:?}, {states:?}");
         assert_eq!(told, states);
     }
 
