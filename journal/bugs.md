@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 39 open, 5 no fix possible, 3 not a bug, 176 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 37 open, 5 no fix possible, 3 not a bug, 178 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -14,7 +14,6 @@ The index of every known bug: 39 open, 5 no fix possible, 3 not a bug, 176 fixed
 | K14 | open | [K14.md](bugs/K14.md) | `crates/market/tests/market/trading/faults.rs::a_slow_taker_pays_nothing_if_the_quote_goes_to_another_from_other_coins` |
 | K15 | open | [K15.md](bugs/K15.md) | `crates/wallet/tests/trading/claims.rs::a_taker_cannot_evade_the_least_fee_rate_with_a_cheap_parent` |
 | K16 | open | [K16.md](bugs/K16.md) | `crates/wallet/tests/trading/cancelling.rs::a_payment_from_a_deposit_whose_parent_has_lost_ends`, `crates/wallet/tests/trading/cancelling.rs::confirmed_tokens_come_free_of_a_deposit_whose_parent_has_lost` |
-| K19 | open | [K19.md](bugs/K19.md) | `crates/store/tests/journal_copies.rs::a_last_batch_that_is_cut_off_both_copies_is_reported` |
 | K20 | open | [K20.md](bugs/K20.md) | none can run: the tests have only Linux |
 | N8 | open | [N8.md](bugs/N8.md) | `crates/provider/tests/together/release.rs::a_node_confirms_no_balance_from_a_release_with_the_right_hash_and_wrong_entries` |
 | N12 | open | [N12.md](bugs/N12.md) | `crates/market/tests/market/trading/faults.rs::an_offer_whose_output_was_spent_before_it_was_listed_is_not_shown` |
@@ -39,7 +38,6 @@ The index of every known bug: 39 open, 5 no fix possible, 3 not a bug, 176 fixed
 | locked-wallet-loses-cancellation | open | [locked-wallet-loses-cancellation.md](bugs/locked-wallet-loses-cancellation.md) | `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_cancellation_has_lost_a_race` |
 | pending-differs-from-items-after-fork | open | [pending-differs-from-items-after-fork.md](bugs/pending-differs-from-items-after-fork.md) | `crates/wallet/tests/trading/random.rs::pending_is_the_sum_of_the_unmined_items_after_a_fork_has_removed_swaps` |
 | put-back-folder-forgets-a-withdrawal | open | [put-back-folder-forgets-a-withdrawal.md](bugs/put-back-folder-forgets-a-withdrawal.md) | `crates/wallet/tests/trading/claims.rs::a_withdrawal_outlasts_a_folder_that_is_put_back` |
-| put-back-folder-opens-other-wallet | open | [put-back-folder-opens-other-wallet.md](bugs/put-back-folder-opens-other-wallet.md) | `crates/store/tests/journal_copies.rs::a_copy_that_is_put_back_over_a_replaced_journal_is_noticed` |
 | strangers-make-backup-impossible | open | [strangers-make-backup-impossible.md](bugs/strangers-make-backup-impossible.md) | `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup` |
 | unbudgeted-fill-stays-open | open | [unbudgeted-fill-stays-open.md](bugs/unbudgeted-fill-stays-open.md) | `crates/wallet/tests/trading/random_market.rs::an_owner_can_end_a_fill_that_the_fee_budget_cannot` |
 | unopened-table-costs-replay | open | [unopened-table-costs-replay.md](bugs/unopened-table-costs-replay.md) | `crates/store/tests/store/damage.rs::an_unreadable_table_or_release_is_taken_out_of_use` |
@@ -75,6 +73,7 @@ The index of every known bug: 39 open, 5 no fix possible, 3 not a bug, 176 fixed
 | K5 | fixed | [K5.md](bugs/K5.md) | `crates/wallet/tests/trading/restoring.rs::amounts_that_need_the_ledger_outlast_a_restart_a_far_lower_block_and_a_replay` |
 | K6 | fixed | [K6.md](bugs/K6.md) | `crates/wallet/tests/trading/figures.rs::liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away` |
 | K17 | fixed | [K17.md](bugs/K17.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_never_names_its_opening` |
+| K19 | fixed | [K19.md](bugs/K19.md) | `crates/store/tests/journal_copies.rs::a_last_batch_that_is_cut_off_both_copies_is_reported`, `crates/store/tests/journal_copies.rs::a_lost_last_segment_and_a_copy_from_the_same_run_are_reported` |
 | K21 | fixed | [K21.md](bugs/K21.md) | `tests/operator/main.rs::a_provider_proves_in_a_process_of_its_own_within_the_memory_that_it_is_given` |
 | K22 | fixed | [K22.md](bugs/K22.md) | `crates/wallet/tests/trading/random_market.rs::a_swap_on_a_parent_that_its_seller_has_spent_again_ends`, `crates/wallet/tests/trading/random_market.rs::a_swap_on_a_withheld_parent_that_a_fork_has_removed_ends`, `crates/wallet/tests/trading/random_market.rs::a_restart_changes_no_item_that_rests_on_what_forks_have_removed`, `crates/wallet/tests/trading/random_market.rs::a_swap_on_a_revived_swap_is_not_called_unsafe` |
 | K23 | fixed | [K23.md](bugs/K23.md) | `tests/page/slips.js`, "signs nothing on the second half of a double click or a double tap" |
@@ -184,6 +183,7 @@ The index of every known bug: 39 open, 5 no fix possible, 3 not a bug, 176 fixed
 | provider-init-breaks-relative-paths | fixed | [provider-init-breaks-relative-paths.md](bugs/provider-init-breaks-relative-paths.md) | `tests/operator/init.rs::a_second_init_changes_only_what_it_is_given` |
 | provider-init-keeps-old-snapshot | fixed | [provider-init-keeps-old-snapshot.md](bugs/provider-init-keeps-old-snapshot.md) | `tests/operator/init.rs::a_provider_takes_the_snapshot_beside_the_newest_network_file_and_then_needs_neither_folder` |
 | put-back-folder-fills-quote-again | fixed | [put-back-folder-fills-quote-again.md](bugs/put-back-folder-fills-quote-again.md) | `crates/wallet/tests/trading/claims.rs::a_folder_that_is_put_back_ends_its_quotes_once_it_finds_what_it_did_not_sign`, `crates/wallet/tests/trading/claims.rs::a_folder_that_is_put_back_gives_no_share_until_it_knows_who_paid_for_a_purchase` |
+| put-back-folder-opens-other-wallet | fixed | [put-back-folder-opens-other-wallet.md](bugs/put-back-folder-opens-other-wallet.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_that_is_put_back_over_a_replaced_wallet_opens_unless_it_is_the_replaced_one`, `crates/store/tests/journal_copies.rs::a_copy_that_is_put_back_over_a_replaced_journal_is_noticed` |
 | quic-answers-too-much | fixed | [quic-answers-too-much.md](bugs/quic-answers-too-much.md) | `lab/fuzz/src/quic.rs::one_byte_more_does_not_buy_an_unproven_caller_a_whole_datagram` |
 | quote-key-not-refused | fixed | [quote-key-not-refused.md](bugs/quote-key-not-refused.md) | `tests/market/guards.rs::a_key_serves_only_the_quote_that_it_was_first_used_for` |
 | quote-reads-open-while-unsynced | fixed | [quote-reads-open-while-unsynced.md](bugs/quote-reads-open-while-unsynced.md) | `crates/wallet/tests/trading/changes.rs::a_quote_reads_paused_while_the_node_is_not_synced` |

@@ -1,10 +1,14 @@
 # K19: nobody notices if both copies of the journal lose their last batches
 
-- **State:** open
-- **Test:** `crates/store/tests/journal_copies.rs::a_last_batch_that_is_cut_off_both_copies_is_reported`
+- **State:** fixed
+- **Test:** `crates/store/tests/journal_copies.rs::a_last_batch_that_is_cut_off_both_copies_is_reported`, `crates/store/tests/journal_copies.rs::a_lost_last_segment_and_a_copy_from_the_same_run_are_reported`
 - **Found by:** a model that read the code
 
-What leaves a trace is now reported: a last batch that is damaged in both copies, and a missing segment.
+Both copies cut at the end of a batch were, byte for byte, an older journal, and opened with no notice.
 
-Both copies cut at the end of a batch are, byte for byte, an older copy of the journal, and that must open. Mined orders come back by the search.
-Not tried: a third file that names the last batch. It would catch a loss in the two copies alone, though not one of the whole folder.
+An empty file's name now says which batch was acknowledged last. If the journal lacks that batch, the wallet opens as from a backup: it withdraws its quotes, signs nothing until it has searched, and `wallet info` says so.
+That also catches a lost last segment, and a copy from the same run that is put back. A file with fixed name and changing contents lost, since a copy that is put back would overwrite it.
+It costs one rename for each write, and a copy of a running node's folder may report that this file has vanished.
+
+No fix can cover a folder that goes back as a whole. In one world the node stops after write 5. In the other it makes write 6, and the disk returns to an image from before that.
+Both give the next start the same files, and an order that was saved and not yet sent is known nowhere else. Mined orders come back by the search.

@@ -6,6 +6,7 @@
 
 mod batch;
 mod chain;
+mod marker;
 mod segment;
 
 use std::collections::BTreeSet;
@@ -19,7 +20,7 @@ use segment::{COPIES, Segment};
 
 /// More segments than this are folded into one when the journal is opened.
 const MAX_SEGMENTS: usize = 16;
-/// Added to the name of a file whose records go on from others that are gone.
+/// Added to the name of a file that does not fit the records which a start has found.
 const ORPHAN: &str = "orphan";
 /// Added to the name of any other file that may hold something which the journal lacks.
 const UNUSED: &str = "unused";
@@ -36,6 +37,10 @@ pub struct Journal {
     is_fragile: bool,
     /// The segments that the next write sets aside, since they don't follow from the records.
     orphans: BTreeSet<u32>,
+    /// The marker that the next write moves on.
+    marked: Option<BatchId>,
+    /// Acknowledged batches that markers name and the records lack.
+    lost: Vec<BatchId>,
     is_in_doubt: bool,
 }
 
@@ -50,12 +55,32 @@ impl Journal {
     /// Opens the journal called `name` and returns its records, oldest first. That needs no write
     /// to succeed. A journal that does not exist is empty, and leaves no file until it is written.
     pub fn open(disk: Arc<dyn Disk>, name: &str) -> Result<(Journal, Vec<Vec<u8>>)> {
+        Self::open_choosing(disk, name, |_| Ok(true))
+    }
+
+    /// The same, for a folder that may hold two journals since a copy was put back over it. The copy
+    /// is opened, unless its first record `is_superseded`.
+    pub fn open_choosing(
+        disk: Arc<dyn Disk>,
+        name: &str,
+        is_superseded: impl Fn(&[u8]) -> io::Result<bool>,
+    ) -> Result<(Journal, Vec<Vec<u8>>)> {
+        let markers = marker::list(&*disk, name).during("list the folder of", name)?;
         let mut segments = segment::read_all(&*disk, name)?;
-        let (chain, orphans) = chain::newest(name, &mut segments)?;
+        let litter: BTreeSet<_> =
+            segments.iter().filter(|it| it.is_litter()).map(|it| it.number).collect();
+        let is_superseded = |record: &[u8]| is_superseded(record).during("identify", name);
+        let (chain, orphans) = chain::choose(name, &mut segments, is_superseded)?;
+        let (lost, mut outdated): (Vec<_>, Vec<_>) =
+            markers.into_iter().partition(|&id| chain.lacks(id));
+        outdated.sort_by_key(|id| id.number);
+        let marked = outdated.pop();
+        outdated.into_iter().for_each(|id| discard(&*disk, &marker::file_name(name, id)));
         // The room that litter takes may be all that the disk has.
-        let is_sound = chain.last.is_some() && orphans.is_empty();
-        let (litter, kept): (Vec<_>, Vec<_>) = (segments.iter())
-            .partition(|it| is_sound && it.is_litter() && !chain.segments.contains(&it.number));
+        let is_sound = chain.last.is_some() && orphans.is_empty() && lost.is_empty();
+        let (litter, kept): (Vec<_>, Vec<_>) = segments.iter().partition(|it| {
+            is_sound && litter.contains(&it.number) && !chain.segments.contains(&it.number)
+        });
         litter.iter().flat_map(|it| &it.files).for_each(|file| discard(&*disk, &file.name));
         // A number that is left out would later look like a lost segment.
         let has_hole = kept.windows(2).any(|pair| pair[0].number + 1 != pair[1].number);
@@ -70,6 +95,8 @@ impl Journal {
             open: None,
             is_fragile: chain.is_fragile,
             orphans,
+            marked,
+            lost,
             is_in_doubt: false,
         };
         if wants_fold
@@ -90,16 +117,16 @@ impl Journal {
         firsts.pop_first().filter(|_| firsts.is_empty()).map(|record| record.to_vec())
     }
 
-    /// The names of the files that were set aside because they go on from records that are gone.
+    /// The names of the files that were set aside because they did not fit the records.
     pub fn orphans(disk: &dyn Disk, name: &str) -> io::Result<Vec<String>> {
         let names = disk.list()?.into_iter().map(|file| file.name);
         Ok(names.filter(|file| file.starts_with(name) && file.ends_with(ORPHAN)).collect())
     }
 
-    /// Whether the folder also holds later records that don't follow from these, as when an older
-    /// copy has been put back over it. It is false again after a write.
+    /// Whether the folder has held records that these lack, as when an older copy has been put back
+    /// over it. It is false again after a write.
     pub fn was_put_back(&self) -> bool {
-        !self.orphans.is_empty()
+        !self.orphans.is_empty() || !self.lost.is_empty()
     }
 
     /// Whether a failed write could not be taken back. It then may or may not have taken effect
@@ -161,7 +188,7 @@ impl Journal {
         if let Err(error) = self.retire(&old.iter().map(Vec::as_slice).collect()) {
             tracing::warn!(%error, "could not clear away the journal's older files");
         }
-        (self.is_fragile, self.orphans) = Default::default();
+        (self.is_fragile, self.orphans, self.lost) = Default::default();
         Ok(())
     }
 
@@ -171,6 +198,23 @@ impl Journal {
         let current = self.open.as_ref().map_or(0, |open| open.number);
         let listed = self.disk.list().during("list the folder of", &self.name)?;
         let is_free = |name: &String| listed.iter().all(|file| file.name != *name);
+        let set_aside = |file: &str, suffix: &str| {
+            let mut names = (1..).map(|count| format!("{file}.{count}.{suffix}"));
+            let aside = names.find(is_free).expect("files are few");
+            match self.disk.rename(file, &aside) {
+                Ok(()) => tracing::warn!(file = aside, "set a file of the journal aside"),
+                Err(error) => tracing::warn!(file, %error, "could not set a file aside"),
+            }
+        };
+        let lost = self.lost.iter().filter(|&&id| Some(id) != self.marked);
+        for marker in lost.map(|&id| marker::file_name(&self.name, id)) {
+            if self.orphans.is_empty() {
+                // It is the only trace of the loss.
+                set_aside(&marker, ORPHAN);
+            } else {
+                discard(&*self.disk, &marker);
+            }
+        }
         let is_replaced = |segment: &Segment| {
             let mut records = segment.acknowledged().flat_map(|batch| &batch.records);
             segment.flaw.is_none() && records.all(|record| replaced.contains(&record[..]))
@@ -182,14 +226,8 @@ impl Journal {
             for file in &segment.files {
                 if is_removable && file.bytes.is_some() {
                     discard(&*self.disk, &file.name);
-                    continue;
-                }
-                let suffix = if is_orphan { ORPHAN } else { UNUSED };
-                let mut names = (1..).map(|count| format!("{}.{count}.{suffix}", file.name));
-                let aside = names.find(is_free).expect("files are few");
-                match self.disk.rename(&file.name, &aside) {
-                    Ok(()) => tracing::warn!(file = aside, "set a file of the journal aside"),
-                    Err(error) => tracing::warn!(file.name, %error, "could not set a file aside"),
+                } else {
+                    set_aside(&file.name, if is_orphan { ORPHAN } else { UNUSED });
                 }
             }
         }
@@ -209,6 +247,11 @@ impl Journal {
         if written.is_ok() {
             open.acknowledged_bytes += bytes.len() as u64;
             (self.open, self.last, self.is_in_doubt) = (Some(open), Some(id), false);
+            // The batch is safe without it, and a marker that lags claims nothing false.
+            match marker::advance(&*self.disk, &self.name, self.marked, id) {
+                Ok(()) => self.marked = Some(id),
+                Err(error) => tracing::warn!(%error, "could not mark the journal's last write"),
+            }
         } else if let Err(error) = open.take_back() {
             tracing::warn!(%error, "could not take a failed write back");
             self.is_in_doubt |= may_count;

@@ -37,7 +37,7 @@ fn a_copy_that_is_put_back_opens_whole_and_the_newer_files_are_kept() {
     let saved = disk.fork();
     add(&mut journal, "c");
     run(&disk, "de");
-    let newer = files(&disk).split_off(2);
+    let newer = files(&disk)[2..4].to_vec();
     copy(&saved, &disk, "");
 
     for _ in 0..2 {
@@ -179,7 +179,6 @@ mod real_folders {
 }
 
 #[test]
-#[should_panic(expected = "open bug K19")]
 fn a_last_batch_that_is_cut_off_both_copies_is_reported() {
     let disk = MemoryDisk::new();
     let (mut journal, _) = open(&disk).unwrap();
@@ -187,18 +186,79 @@ fn a_last_batch_that_is_cut_off_both_copies_is_reported() {
     let earlier = disk.fork();
     add(&mut journal, "b");
     [".journal", ".mirror"].iter().for_each(|suffix| copy(&earlier, &disk, suffix));
-    let is_noticed = open(&disk).map_or(true, |(it, found)| it.was_put_back() || found == "ab");
-    assert!(is_noticed, "open bug K19");
+    assert_goes_back(&disk, "a");
 }
 
 #[test]
-#[should_panic(expected = "open bug put-back-folder-opens-other-wallet")]
+fn a_lost_last_segment_and_a_copy_from_the_same_run_are_reported() {
+    let disk = MemoryDisk::new();
+    run(&disk, "a");
+    let (mut journal, _) = open(&disk).unwrap();
+    add(&mut journal, "b");
+    let saved = disk.fork();
+    add(&mut journal, "c");
+
+    let cut = disk.fork();
+    cut.remove("wallet-00000002.journal").unwrap();
+    cut.remove("wallet-00000002.mirror").unwrap();
+    assert_goes_back(&cut, "a");
+    copy(&saved, &disk, "");
+    assert_goes_back(&disk, "ab");
+}
+
+#[test]
+fn a_copy_that_is_brought_up_to_date_reports_nothing() {
+    let (disk, saved) = (MemoryDisk::new(), MemoryDisk::new());
+    for runs in 1..40 {
+        run(&disk, "ab");
+        copy(&disk, &saved, "");
+        let (journal, found) = open(&saved.fork()).unwrap();
+        assert_eq!((found, journal.was_put_back()), ("ab".repeat(runs), false));
+    }
+}
+
+#[test]
+fn a_first_write_that_failed_and_stayed_is_not_taken_for_a_copy() {
+    let mut doubts = 0;
+    for operations in 0..8 {
+        let disk = MemoryDisk::new();
+        let (mut journal, _) = open(&disk).unwrap();
+        disk.fail_after(operations);
+        if journal.append(b"x").is_ok() {
+            continue;
+        }
+        doubts += u32::from(journal.is_in_doubt());
+        disk.fail_after(1000);
+        add(&mut journal, "ab");
+        let (journal, found) =
+            Journal::open_choosing(Arc::new(disk), "wallet", |_| Ok(false)).unwrap();
+        assert_eq!((found.concat(), journal.was_put_back()), (b"ab".to_vec(), false));
+    }
+    assert!(doubts > 0);
+}
+
+/// The journal opens as `letters` and reports a loss, of which a file tells after the next write.
+fn assert_goes_back(disk: &MemoryDisk, letters: &str) {
+    let (mut journal, found) = open(disk).unwrap();
+    assert_eq!((found.as_str(), journal.was_put_back()), (letters, true));
+    add(&mut journal, "z");
+    let (journal, found) = open(disk).unwrap();
+    assert_eq!((found, journal.was_put_back()), (format!("{letters}z"), false));
+    assert!(!Journal::orphans(disk, "wallet").unwrap().is_empty());
+}
+
+#[test]
 fn a_copy_that_is_put_back_over_a_replaced_journal_is_noticed() {
     let (saved, disk) = (MemoryDisk::new(), MemoryDisk::new());
     run(&saved, "ab");
     run(&disk, "x");
     open(&disk).unwrap().0.rewrite(&[b"y"]).unwrap();
     copy(&saved, &disk, "");
-    let is_noticed = open(&disk).map_or(true, |(it, found)| it.was_put_back() || found == "ab");
-    assert!(is_noticed, "open bug put-back-folder-opens-other-wallet");
+    assert_goes_back(&disk.fork(), "y");
+    let (mut journal, found) =
+        Journal::open_choosing(Arc::new(disk.clone()), "wallet", |_| Ok(false)).unwrap();
+    assert_eq!((found.concat(), journal.was_put_back()), (b"ab".to_vec(), true));
+    journal.secure().unwrap();
+    assert_eq!(open(&disk).unwrap().1, "ab");
+    assert_eq!(Journal::orphans(&disk, "wallet").unwrap().len(), 2);
 }

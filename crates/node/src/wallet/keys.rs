@@ -151,7 +151,7 @@ impl Purse {
         let orphans = self.with_file(|_, file| file.orphans()).await;
         if !orphans.is_empty() {
             info.gaps.push(format!(
-                "The wallet went back to an older copy of itself, so it has forgotten the idempotency keys and unmined orders that came after. To end this notice, move these files out of the data folder: {}.",
+                "The wallet went back to an older copy: one was put back over the data folder, or the disk lost its last writes. It may have forgotten later idempotency keys and unmined orders. Some files did not fit this wallet, and may hold another one's keys. To end this notice, move these files out of the data folder: {}.",
                 orphans.join(", ")
             ));
         }

@@ -4,7 +4,7 @@
 //! shared file, and what was newer than a copy that was put back over the folder. So the journal
 //! is found from its last batch backwards, each batch naming the one before it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::batch::BatchId;
 use super::segment::{COPIES, MISSING, Segment};
@@ -19,6 +19,25 @@ pub(super) struct Chain {
     pub segments: BTreeSet<u32>,
     /// Some batch was found in one copy only.
     pub is_fragile: bool,
+    /// The sum of each batch, by its number.
+    sums: BTreeMap<u64, u64>,
+    /// The sum of the last batch that its first one replaced.
+    replaced: Option<u64>,
+}
+
+impl Chain {
+    /// Whether it lacks a batch that was once acknowledged. A fold stands for all before it.
+    pub fn lacks(&self, id: BatchId) -> bool {
+        let is_folded = self.sums.keys().next().is_none_or(|&first| id.number < first);
+        !is_folded && self.sums.get(&id.number) != Some(&id.sum)
+    }
+
+    /// Whether `next` began anew from it, or took the place of its only batch, whose write had failed.
+    fn is_left_over_by(&self, next: &Self) -> bool {
+        let start = |chain: &Self| (chain.sums.keys().next().copied(), chain.replaced);
+        self.sums.values().any(|&sum| Some(sum) == next.replaced)
+            || self.sums.len() == 1 && start(self) == start(next)
+    }
 }
 
 enum Walk {
@@ -27,8 +46,44 @@ enum Walk {
     Orphan(usize),
 }
 
+/// The journal's chain, and the segments that are no part of its past.
+///
+/// Starting anew removes the earlier segments. So an earlier chain with another first record has been
+/// copied into the folder since, and is the one that the owner wants, unless it `is_superseded`.
+pub(super) fn choose(
+    name: &str,
+    segments: &mut [Segment],
+    is_superseded: impl Fn(&[u8]) -> Result<bool>,
+) -> Result<(Chain, BTreeSet<u32>)> {
+    let (chain, mut orphans) = newest(name, segments)?;
+    let mut passed = None;
+    loop {
+        let next = passed.as_ref().unwrap_or(&chain);
+        let Some(&start) = next.segments.first() else { break };
+        let end = segments.partition_point(|segment| segment.number < start);
+        let earlier = match newest(name, &mut segments[..end]) {
+            Ok((earlier, _)) => earlier,
+            // This is what is left of a journal that was being removed.
+            Err(Error::Damaged { .. }) => break,
+            Err(error) => return Err(error),
+        };
+        let other = earlier.records.first().filter(|&it| Some(it) != chain.records.first());
+        if let Some(first_record) = other.filter(|_| !earlier.is_left_over_by(next)) {
+            if !is_superseded(first_record)? {
+                let numbers = segments.iter().map(|segment| segment.number);
+                let later = numbers.filter(|number| Some(number) > earlier.segments.last());
+                let later = later.collect();
+                return Ok((earlier, later));
+            }
+            orphans.extend(&earlier.segments);
+        }
+        passed = Some(earlier);
+    }
+    Ok((chain, orphans))
+}
+
 /// The newest whole chain, and the later segments that go on from batches which are gone.
-pub(super) fn newest(name: &str, segments: &mut [Segment]) -> Result<(Chain, BTreeSet<u32>)> {
+fn newest(name: &str, segments: &mut [Segment]) -> Result<(Chain, BTreeSet<u32>)> {
     let (mut end, mut orphans) = (segments.len(), BTreeSet::new());
     while let Some(index) = end.checked_sub(1) {
         let segment = &mut segments[index];
@@ -73,7 +128,9 @@ fn walk(name: &str, segments: &mut [Segment], last: BatchId) -> Result<Walk> {
             chain.records.extend(batch.records.iter().rev().map(|record| record.to_vec()));
             chain.segments.insert(segment.number);
             chain.is_fragile |= *copies < COPIES.len();
+            chain.sums.insert(number, batch.id.sum);
             if batch.is_base {
+                chain.replaced = batch.previous;
                 chain.records.reverse();
                 return Ok(Walk::Whole(chain));
             }

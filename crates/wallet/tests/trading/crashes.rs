@@ -69,7 +69,7 @@ fn a_power_cut_at_any_write_loses_nothing_that_was_told_or_sent_and_repeats_noth
         run(&disk, &world, &[]);
         disk.lose_power(cut);
 
-        let (items, expected) = (history(&disk), [told.len(), told.len() + 1]);
+        let (items, expected) = (history(&disk), [told.len(), orders.len().min(told.len() + 1)]);
         let after = |count: usize| {
             let disk = start.fork();
             run(&disk, &world, &orders[..count]);

@@ -162,6 +162,30 @@ fn a_wallet_is_made_or_replaced_exactly_if_the_reply_says_so_and_no_keys_are_los
 }
 
 #[test]
+fn a_copy_that_is_put_back_over_a_replaced_wallet_opens_unless_it_is_the_replaced_one() {
+    let (mut world, owner, first_try) = market();
+    let second_try = Trader::new(&mut world, 77);
+    let [[saved, ..], [disk, ..]] = [folders(&owner), folders(&first_try)];
+    let (unreplaced, mut running) = (disk.fork(), file(&disk, &world));
+    running.wallet().unwrap().receive(true);
+    running.save().unwrap();
+    let new = Wallet::open(world.network, &second_try.writes).unwrap();
+    running.replace(new, second_try.writes.clone(), 0).unwrap();
+
+    for (copy, opened) in [(saved, &owner), (unreplaced, &second_try)] {
+        let disk = disk.fork();
+        for listed in copy.list().unwrap() {
+            disk.create(&listed.name).unwrap().append(&copy.map(&listed.name).unwrap()).unwrap();
+        }
+        for _ in 0..2 {
+            let mut file = file(&disk, &world);
+            assert_eq!(file.saved().unwrap().vault(), opened.wallet.vault());
+            assert_eq!(file.orphans().len(), 2);
+        }
+    }
+}
+
+#[test]
 fn the_seed_a_backup_and_the_history_need_no_write() {
     let (world, trader, _) = market();
     for disk in folders(&trader) {
@@ -179,7 +203,7 @@ fn a_wallet_whose_later_records_are_lost_still_gives_its_seed() {
     let disk = MemoryDisk::new();
     let (mut journal, _) = Journal::open(Arc::new(disk.clone()), "wallet").unwrap();
     trader.writes.iter().for_each(|write| journal.append(write).unwrap());
-    for listed in disk.list().unwrap() {
+    for listed in disk.list().unwrap().into_iter().filter(|file| file.bytes > 0) {
         disk.damage(&listed.name, |bytes| *bytes.last_mut().unwrap() ^= 1).unwrap();
     }
     let mut file = file(&disk, &world);

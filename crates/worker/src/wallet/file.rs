@@ -12,6 +12,8 @@ use super::Shown;
 use crate::Observer;
 
 const NAME: &str = "wallet";
+/// Starts the name of the backup of a wallet that another has replaced.
+const REPLACED: &str = "replaced-";
 
 type Writes = Vec<Vec<u8>>;
 
@@ -71,7 +73,7 @@ impl WalletFile {
         })
     }
 
-    /// The files that hold records which were newer than a copy that was put back over them.
+    /// The files that were set aside since they did not fit the wallet that a start found.
     pub fn orphans(&self) -> Vec<String> {
         Journal::orphans(&*self.disk, NAME).unwrap_or_default()
     }
@@ -94,13 +96,29 @@ impl WalletFile {
     pub fn read(&mut self) -> Result<Writes, Error> {
         let writes = match &mut self.journal {
             Some(journal) => journal.read(),
-            None => Journal::open(self.disk.clone(), NAME).map(|(journal, writes)| {
+            None => self.open_journal().map(|(journal, writes)| {
                 // Files that are put into an empty folder later must still be found.
                 self.journal = Some(journal).filter(|_| !writes.is_empty());
                 writes
             }),
         };
         writes.map_err(|error| self.refusal(error))
+    }
+
+    fn open_journal(&self) -> kestrel_store::Result<(Journal, Writes)> {
+        Journal::open_choosing(self.disk.clone(), NAME, |first| self.was_replaced(first))
+    }
+
+    /// Whether the owner has replaced the wallet that begins with this write. Its files may still lie
+    /// beside those of its successor, in a copy of the folder that is brought up to date now and then.
+    fn was_replaced(&self, first: &[u8]) -> std::io::Result<bool> {
+        for file in self.disk.list()?.iter().filter(|file| file.name.starts_with(REPLACED)) {
+            let writes = backup::decode(&String::from_utf8_lossy(&self.disk.map(&file.name)?));
+            if writes.is_ok_and(|writes| writes.first().is_some_and(|it| it == first)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn refusal(&self, error: kestrel_store::Error) -> Error {
@@ -179,8 +197,7 @@ impl WalletFile {
             Err(error) => return Err(error),
         }
         if self.journal.is_none() {
-            let opened = Journal::open(self.disk.clone(), NAME);
-            let (journal, found) = opened.map_err(|error| self.refusal(error))?;
+            let (journal, found) = self.open_journal().map_err(|error| self.refusal(error))?;
             if !found.is_empty() {
                 return Err(Error::WalletExists);
             }
@@ -194,7 +211,7 @@ impl WalletFile {
     pub fn replace(&mut self, wallet: Wallet, earlier: Writes, time: u64) -> Result<(), Error> {
         let failed = |cause: std::io::Error| Error::Storage(cause.to_string());
         let taken = self.disk.list().map_err(failed)?;
-        let mut names = (time..).map(|time| format!("replaced-{time}.backup"));
+        let mut names = (time..).map(|time| format!("{REPLACED}{time}.backup"));
         let name = names.find(|name| taken.iter().all(|file| file.name != *name));
         let (name, old) = (name.expect("files are few"), backup::encode(&self.read()?));
         let kept = replace_file(&*self.disk, &name, old.as_bytes()).map_err(failed);
