@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 37 open, 5 no fix possible, 3 not a bug, 178 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 34 open, 5 no fix possible, 4 not a bug, 181 fixed. Models found all of them. The test of an open bug is expected to fail. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -35,11 +35,8 @@ The index of every known bug: 37 open, 5 no fix possible, 3 not a bug, 178 fixed
 | full-disk-start-hides-node | open | [full-disk-start-hides-node.md](bugs/full-disk-start-hides-node.md) | `tests/operator/full_disk.rs::commands_find_a_node_that_could_not_note_its_address` |
 | hidden-sweep-reads-as-receipt | open | [hidden-sweep-reads-as-receipt.md](bugs/hidden-sweep-reads-as-receipt.md) | none yet |
 | kept-deposit-reorged-after-restart | open | [kept-deposit-reorged-after-restart.md](bugs/kept-deposit-reorged-after-restart.md) | `crates/wallet/tests/trading/figures.rs::a_payment_that_the_new_chain_holds_has_no_event_though_the_wallet_saw_none_of_its_blocks` |
-| locked-wallet-loses-cancellation | open | [locked-wallet-loses-cancellation.md](bugs/locked-wallet-loses-cancellation.md) | `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_cancellation_has_lost_a_race` |
-| pending-differs-from-items-after-fork | open | [pending-differs-from-items-after-fork.md](bugs/pending-differs-from-items-after-fork.md) | `crates/wallet/tests/trading/random.rs::pending_is_the_sum_of_the_unmined_items_after_a_fork_has_removed_swaps` |
 | put-back-folder-forgets-a-withdrawal | open | [put-back-folder-forgets-a-withdrawal.md](bugs/put-back-folder-forgets-a-withdrawal.md) | `crates/wallet/tests/trading/claims.rs::a_withdrawal_outlasts_a_folder_that_is_put_back` |
 | strangers-make-backup-impossible | open | [strangers-make-backup-impossible.md](bugs/strangers-make-backup-impossible.md) | `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup` |
-| unbudgeted-fill-stays-open | open | [unbudgeted-fill-stays-open.md](bugs/unbudgeted-fill-stays-open.md) | `crates/wallet/tests/trading/random_market.rs::an_owner_can_end_a_fill_that_the_fee_budget_cannot` |
 | unopened-table-costs-replay | open | [unopened-table-costs-replay.md](bugs/unopened-table-costs-replay.md) | `crates/store/tests/store/damage.rs::an_unreadable_table_or_release_is_taken_out_of_use` |
 | K10 | no fix possible | [K10.md](bugs/K10.md) | `crates/protocol/tests/rules/age.rs::a_node_whose_providers_are_all_frozen_says_so_within_three_intervals`, `crates/protocol/tests/rules/rounds.rs::a_node_that_has_lost_every_provider_is_unsynced_before_it_can_have_missed_20_s_of_blocks`, `crates/provider/tests/together/contact.rs::a_node_that_has_just_lost_its_providers_signs_no_offer`, `crates/protocol/tests/rules/rounds.rs::a_node_that_is_about_to_sign_asks_a_provider_and_is_unsynced_if_none_answers` |
 | N6 | no fix possible | [N6.md](bugs/N6.md) | `crates/protocol/tests/rules/age.rs::a_clock_that_is_slow_by_the_tips_age_does_not_make_it_younger` |
@@ -49,6 +46,7 @@ The index of every known bug: 37 open, 5 no fix possible, 3 not a bug, 178 fixed
 | N35 | not a bug | [N35.md](bugs/N35.md) | `crates/protocol/tests/rules/rounds.rs::a_node_that_wakes_offline_gives_the_rest_a_whole_round_after_the_first_answer`, `crates/protocol/tests/rules/rounds.rs::a_liar_that_keeps_naming_unknown_blocks_extends_no_round` |
 | left-fork-snapshots | not a bug | [left-fork-snapshots.md](bugs/left-fork-snapshots.md) | `lab/scenario/tests/checker/promises.rs::a_snapshot_on_the_winning_fork_shows_that_a_node_has_left_the_other` |
 | throttled-udp-delays-sync | not a bug | [throttled-udp-delays-sync.md](bugs/throttled-udp-delays-sync.md) | none |
+| unbudgeted-fill-stays-open | not a bug | [unbudgeted-fill-stays-open.md](bugs/unbudgeted-fill-stays-open.md) | `crates/wallet/tests/trading/random_market.rs::an_owner_can_end_a_fill_that_the_fee_budget_cannot` |
 | G1 | fixed | [G1.md](bugs/G1.md) | `crates/market/tests/market/trading/faults.rs::a_pause_of_the_takers_node_hides_no_maker_and_its_swap_is_not_reported_as_failed`, `tests/market/trading.rs::a_taker_that_crashes_after_signing_cancels_once_it_is_back` |
 | G2 | fixed | [G2.md](bugs/G2.md) | `tests/page/consent.js`, "names an order whose dialog was closed, and takes no other until it has ended", `tests/market/limits.rs::a_preview_warns_of_an_order_that_is_under_way` |
 | G3 | fixed | [G3.md](bugs/G3.md) | `crates/wallet/tests/trading/changes.rs::a_new_amount_is_refused_if_the_quote_has_traded_since_its_preview` |
@@ -151,6 +149,7 @@ The index of every known bug: 37 open, 5 no fix possible, 3 not a bug, 178 fixed
 | large-mweb-block-stops-providers | fixed | [large-mweb-block-stops-providers.md](bugs/large-mweb-block-stops-providers.md) | `crates/provider/tests/rpc.rs::the_largest_block_of_litecoin_can_be_read` |
 | leaf-tells-once | fixed | [leaf-tells-once.md](bugs/leaf-tells-once.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes` |
 | legs-are-quadratic | fixed | [legs-are-quadratic.md](bugs/legs-are-quadratic.md) | `crates/wallet/tests/trading/large_blocks.rs::a_transaction_with_20_000_outputs_to_the_wallet_is_read_whole` |
+| locked-wallet-loses-cancellation | fixed | [locked-wallet-loses-cancellation.md](bugs/locked-wallet-loses-cancellation.md) | `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_cancellation_has_lost_a_race`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_replaced_opening_is_mined_after_its_cancelled_parent` |
 | long-head-passes | fixed | [long-head-passes.md](bugs/long-head-passes.md) | `tests/market/limits.rs::a_head_past_the_limit_and_a_path_that_is_no_text_are_refused_as_documented` |
 | lost-cancellation-kills-later-payment | fixed | [lost-cancellation-kills-later-payment.md](bugs/lost-cancellation-kills-later-payment.md) | `crates/wallet/tests/trading/cancelling.rs::a_replacement_that_has_lost_does_not_evict_a_later_payment_after_a_fork` |
 | low-fee-order-refused | fixed | [low-fee-order-refused.md](bugs/low-fee-order-refused.md) | `crates/market/tests/market/trading/faults.rs::a_low_fee_rate_passes_over_only_the_makers_that_want_more` |
@@ -178,6 +177,7 @@ The index of every known bug: 37 open, 5 no fix possible, 3 not a bug, 178 fixed
 | paid-but-exit-1 | fixed | [paid-but-exit-1.md](bugs/paid-but-exit-1.md) | `tests/market/seeds.rs::output_that_cannot_be_written_leaves_a_new_wallet_locked_and_fails_no_order` |
 | payment-in-gap-reads-refused | fixed | [payment-in-gap-reads-refused.md](bugs/payment-in-gap-reads-refused.md) | `crates/wallet/tests/trading/figures.rs::a_payment_in_blocks_that_every_provider_has_pruned_is_confirmed_by_the_replay`, `crates/wallet/tests/trading/figures.rs::a_payment_that_may_lie_in_skipped_and_pruned_blocks_is_not_called_refused` |
 | payment-spends-falsely-freed-coin | fixed | [payment-spends-falsely-freed-coin.md](bugs/payment-spends-falsely-freed-coin.md) | `crates/wallet/tests/trading/cancelling.rs::a_payment_spends_last_what_only_a_refusal_has_freed` |
+| pending-differs-from-items-after-fork | fixed | [pending-differs-from-items-after-fork.md](bugs/pending-differs-from-items-after-fork.md) | `crates/wallet/tests/trading/random.rs::pending_is_the_sum_of_the_unmined_items_after_a_fork_has_removed_swaps` |
 | prompt-takes-half-of-24-words | fixed | [prompt-takes-half-of-24-words.md](bugs/prompt-takes-half-of-24-words.md) | `src/trade/secret.rs::words_are_read_up_to_an_empty_line_that_nothing_follows` |
 | proofs-never-reach-other-providers | fixed | [proofs-never-reach-other-providers.md](bugs/proofs-never-reach-other-providers.md) | `crates/provider/tests/together/runs.rs::a_provider_that_proves_nothing_gets_the_proofs_of_another` |
 | provider-init-breaks-relative-paths | fixed | [provider-init-breaks-relative-paths.md](bugs/provider-init-breaks-relative-paths.md) | `tests/operator/init.rs::a_second_init_changes_only_what_it_is_given` |
@@ -194,6 +194,7 @@ The index of every known bug: 37 open, 5 no fix possible, 3 not a bug, 178 fixed
 | refused-payment-is-sent-after-restart | fixed | [refused-payment-is-sent-after-restart.md](bugs/refused-payment-is-sent-after-restart.md) | `crates/store/tests/journal_copies.rs::a_write_that_a_full_disk_refuses_takes_no_room_and_never_comes_back` |
 | refused-roster-is-passed-on | fixed | [refused-roster-is-passed-on.md](bugs/refused-roster-is-passed-on.md) | `crates/provider/tests/together/roster.rs::a_refused_roster_is_not_kept_and_a_huge_one_is_too_large` |
 | refused-swap-reads-unsigned | fixed | [refused-swap-reads-unsigned.md](bugs/refused-swap-reads-unsigned.md) | `crates/wallet/tests/trading/cancelling.rs::a_swap_that_providers_refuse_reads_as_its_complete_version` |
+| remade-cancellation-kills-later-payment | fixed | [remade-cancellation-kills-later-payment.md](bugs/remade-cancellation-kills-later-payment.md) | `crates/wallet/tests/trading/cancelling.rs::a_cancellation_is_not_made_again_over_a_later_payment_that_has_its_coin`, `crates/wallet/tests/trading/cancelling.rs::a_refused_swap_is_not_cancelled_over_a_later_payment_that_is_refused_too` |
 | restarted-maker-leaves-ghost-row | fixed | [restarted-maker-leaves-ghost-row.md](bugs/restarted-maker-leaves-ghost-row.md) | `crates/market/tests/market/trading/faults.rs::after_a_restart_a_maker_replaces_or_empties_its_old_listing` |
 | restore-reads-remainder-as-zero | fixed | [restore-reads-remainder-as-zero.md](bugs/restore-reads-remainder-as-zero.md) | `crates/wallet/tests/trading/guesses.rs::a_strangers_remainder_on_a_change_key_is_not_restored_as_zero` |
 | restored-bumped-payment-reads-conflicted | fixed | [restored-bumped-payment-reads-conflicted.md](bugs/restored-bumped-payment-reads-conflicted.md) | `crates/wallet/tests/trading/cancelling.rs::an_order_that_another_copy_has_sped_up_is_the_same_item_after_a_restore` |

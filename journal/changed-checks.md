@@ -85,6 +85,6 @@ Each of these is open, for the part named.
 
 A second model that wrote none of the changes gave the same verdicts on the seed, the page's bid and the wallet's audit, and named one more: the market's random test excused a swap that waits for a fee budget.
 
-- Restored: the wallet's random tests have no fixed seed, the page's tests have no bid of their own, and that excuse is now [an open bug](bugs/unbudgeted-fill-stays-open.md). `assert_agrees` excuses only a payment.
-- New, and not yet judged: a random case may end early on that bug, on [a missing event](bugs/held-history-lowers-state-with-no-event.md) or on [a lost cancellation](bugs/locked-wallet-loses-cancellation.md).
-- Still to restore: the exact sum in `Trader::audit` when nothing is pending, the tie of `assert_agrees` to one item's inputs, the install of the release on the lab's fresh hosts, and the family `silenced`.
+- Restored: the wallet's random tests have no fixed seed, the page's tests have no bid of their own, and [that excuse is gone](bugs/unbudgeted-fill-stays-open.md). No random case ends early.
+- Restored: `Trader::audit` is exact when nothing is pending. `assert_agrees` excuses only a payment that spends an input of a cancelled item, whose fee covers both cancellations.
+- Still to restore: the install of the release on the lab's fresh hosts, and the family `silenced`.

@@ -21,4 +21,4 @@ The random tests draw fresh cases on every run. To draw many:
 
 The seed was fixed for a time, before 600 fresh runs had passed, and is free again. Fresh seeds may still find faults. A run has 64 cases. The last fresh 3,000 of `random_payments`
 passed, and so did 1,000 of the copy's test. The market's test failed about once in 2,000 cases, on a swap whose unsigned version a fork had removed. That is fixed. Of 30 fresh runs of all the tests since, three failed, on [one fault](held-history-lowers-state-with-no-event.md) and [another](locked-wallet-loses-cancellation.md).
-Each has an expected failure, and a random case that meets exactly that fault ends early.
+Both are fixed, and no random case ends early.

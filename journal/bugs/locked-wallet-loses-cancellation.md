@@ -1,9 +1,12 @@
 # locked-wallet-loses-cancellation: a locked wallet's cancellation of an offer can lose a race, and is not made again
 
-- **State:** open
-- **Test:** `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_cancellation_has_lost_a_race`
+- **State:** fixed
+- **Test:** `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_cancellation_has_lost_a_race`, `crates/wallet/tests/trading/random_payments.rs::a_locked_wallet_ends_an_offer_whose_replaced_opening_is_mined_after_its_cancelled_parent`
 - **Found by:** the wallet's random tests, on fresh seeds
 
-One of 30 runs showed it, with `PROPTEST_RNG_SEED` 7116. Several payments and offers were cancelled, and a miner took some of the transactions that were in play. One offer then stayed `cancelling`, and could be taken until the wallet was unlocked.
+About one run in 30 showed it. Several payments and offers were cancelled, and a miner took some of the transactions that were in play. One offer then stayed `cancelling`, and could be taken until the wallet was unlocked.
 
-It is like [K4](K4.md), but needs no fork. Why no cancellation that was signed ahead could serve is not traced, and no fix has been tried.
+| Cause | Now |
+|---|---|
+| The fee came from the cancellation of a payment, and the payment won. The wallet had signed ahead for the payment's change, but later payments spent that | It also signs ahead for the change of all that rests on such a rival |
+| The second cancellation, for an opening that had been replaced, chose a coin that this very opening spends. The check refused it, and so none was signed | A cancellation takes no coin that its own ancestors spend |

@@ -12,6 +12,7 @@ use crate::api::State;
 use crate::coins::{Coins, Spendable};
 use crate::draft::{Draft, Fee, Funded};
 use crate::error::items;
+use crate::graph::spends;
 use crate::keys::Branch;
 use crate::lineage::Lineage;
 use crate::order::Item;
@@ -250,14 +251,19 @@ impl Wallet {
     fn fund_cancellation(&self, draft: Draft, price: Pricing<'_>) -> Result<Funded, Error> {
         let doubts = self.doubts(draft.spends().map(|from| from.txid));
         let evicted = self.evicted_by(draft.spends());
+        let ancestors = Lineage::of(&self.graph, draft.spends(), &[]);
+        let used: BTreeSet<_> = ancestors.transactions().flat_map(|(_, tx)| spends(tx)).collect();
         let may_join = |from: OutPoint| {
             let lineage = Lineage::of(&self.graph, draft.spends().chain([from]), &[]);
-            self.doubts([from.txid]).is_subset(&doubts)
+            !used.contains(&from)
+                && self.doubts([from.txid]).is_subset(&doubts)
                 && !lineage.conflicts(&draft.unfunded())
                 && lineage.transactions().all(|(txid, _)| !evicted.contains(&txid))
         };
         let from = |mut coins: Vec<Spendable>| {
-            coins.retain(|coin| coin.confirmed || may_join(coin.outpoint));
+            coins.retain(|coin| {
+                coin.confirmed && !used.contains(&coin.outpoint) || may_join(coin.outpoint)
+            });
             self.fund(draft.clone(), coins, price(&draft)?)
         };
         let coins = Coins::of(self);

@@ -47,7 +47,8 @@ impl Wallet {
     }
 
     /// The coins that the wallet would have if the cancellation of `lot` lost the one for its fee:
-    /// those that its ancestors spend, the change of their rivals, and the free ones.
+    /// those that its ancestors spend, the change of their rivals and of all that rests on those,
+    /// and the free ones.
     fn coins_without(&self, cancellation: Txid, lot: OutPoint) -> Vec<OutPoint> {
         let parents = self.graph.txs[&cancellation].spends().map(|from| from.txid);
         // The offer is lost with its own ancestors.
@@ -61,8 +62,9 @@ impl Wallet {
         for known in shaky.iter().map(|txid| &self.graph.txs[txid]) {
             coins.extend(largest(known.spends().collect()));
             let spenders = known.spends().flat_map(|from| self.graph.spenders(&from));
-            for (txid, rival) in spenders.filter(|(txid, _)| *txid != txid_of(&self.graph, known)) {
-                coins.extend(largest(rival.outpoints(txid).collect()));
+            let rivals = spenders.map(|it| it.0).filter(|it| *it != txid_of(&self.graph, known));
+            for txid in self.with_descendants(rivals) {
+                coins.extend(largest(self.graph.txs[&txid].outpoints(txid).collect()));
             }
         }
         if !shaky.is_empty() {
@@ -70,6 +72,17 @@ impl Wallet {
             coins.extend(largest(free.map(|it| it.outpoint).collect()));
         }
         coins
+    }
+
+    /// `txids` and all that rests on them, also where it is dead, since a fork may bring it back.
+    fn with_descendants(&self, txids: impl IntoIterator<Item = Txid>) -> BTreeSet<Txid> {
+        let (mut found, mut next) = (BTreeSet::new(), Vec::from_iter(txids));
+        while let Some(txid) = next.pop() {
+            if found.insert(txid) {
+                next.extend(self.graph.children(txid));
+            }
+        }
+        found
     }
 
     /// Those of `txids` and their known ancestors that are not final.

@@ -76,10 +76,10 @@ impl Wallet {
     }
 
     /// Whether providers hold a transaction that the wallet does not send, as they show by taking
-    /// one that rests on it.
+    /// one that rests on it, at whatever remove.
     fn is_borne_out(&self, txid: Txid) -> bool {
-        let mut children = self.graph.children(txid).filter(|it| self.graph.open.contains(it));
-        children.any(|it| self.outbox.is_accepted(it) && !self.is_withdrawn(it))
+        let mut descendants = progeny(&self.graph, self.graph.children(txid)).into_iter();
+        descendants.any(|it| self.outbox.is_accepted(it) && !self.is_withdrawn(it))
     }
 
     /// Whether a later word has gone against this very transaction. A higher fee that providers
@@ -176,8 +176,9 @@ impl Wallet {
         lots.map(|lot| Threat { txid: lot.txid, lot: Some(lot) }).collect()
     }
 
-    /// The threats that no cancellation of this wallet's is sure to race. One that rests on a
-    /// doubtful transaction counts only against a threat that does so too.
+    /// The threats that no cancellation of this wallet's is sure to race. A later order that has
+    /// taken one of a threat's coins races it as well, and a new cancellation would stop that order.
+    /// What rests on a doubtful transaction counts only against a threat that does so too.
     pub(crate) fn unanswered(&self, activity: &Activity) -> Vec<Threat> {
         let mut threats = self.threats(activity);
         threats.retain(|threat| {
@@ -185,14 +186,16 @@ impl Wallet {
                 Some(lot) => vec![lot],
                 None => self.graph.txs[&threat.txid].spends().collect(),
             };
-            let doubts = self.doubts([threat.txid]);
+            let (doubts, item) =
+                (self.doubts([threat.txid]), self.graph.txs[&threat.txid].activity);
             let mut spenders = spent.iter().flat_map(|from| self.graph.spenders(from));
             !spenders.any(|(txid, it)| {
-                let is_cancellation = it.made.is_some()
+                let is_other_order = || it.activity != item && !self.is_given_up(it);
+                let races = it.made.is_some()
                     && !it.dead
-                    && self.item_with(it, Role::Cancel).is_some()
+                    && (self.item_with(it, Role::Cancel).is_some() || is_other_order())
                     && !self.is_superseded(it);
-                is_cancellation && self.inherited_doubts(it).is_subset(&doubts)
+                races && self.inherited_doubts(it).is_subset(&doubts)
                     // The seller has spent the proceeds of a sale that a fork has removed since.
                     || threat.lot.is_some() && it.made.is_none() && self.is_built_on(txid)
             })

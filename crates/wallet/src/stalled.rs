@@ -41,7 +41,11 @@ impl Wallet {
         };
         let known = &self.graph.txs[&txid];
         let is_other_item = |it: &Known| {
-            let is_likely = self.doubts([txid_of(&self.graph, it)]).is_empty();
+            let mut doubts = self.doubts([txid_of(&self.graph, it)]);
+            // A payment that providers refuse is sent again, and a cancellation would fare no better.
+            let is_sent = |txid: &Txid| self.is_all_own(it) && !self.is_withdrawn(*txid);
+            doubts.retain(|txid| *txid != txid_of(&self.graph, it) || !is_sent(txid));
+            let is_likely = doubts.is_empty();
             it.stamp > known.stamp && it.activity != Some(id) && is_likely
         };
         let is_replaced = |txid: &Txid| self.graph.rivals(&self.graph.txs[txid]).any(is_other_item);

@@ -3,7 +3,7 @@
 use bitcoin::{Address, Network, OutPoint, ScriptBuf, Transaction};
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, RefusedPart, Requote, State, Units};
-use kestrel_wallet::{Action, Error, FeeLimit, Ledger, Order, Posting, Side, Terms};
+use kestrel_wallet::{Action, Error, FeeLimit, Ledger, Order, Posting, Side, Stalled, Terms};
 
 use crate::cheat::{Cheat, build, output, prevout};
 use crate::orders::{agree, preview};
@@ -482,4 +482,48 @@ fn a_payment_from_a_deposit_whose_parent_has_lost_ends() {
     fork(&mut world, &mut shop, 1, vec![rival]);
     wait(&mut world, &mut shop, 7);
     assert_eq!(shop.state(bill), State::Conflicted, "open bug K16");
+}
+
+#[test]
+fn a_cancellation_is_not_made_again_over_a_later_payment_that_has_its_coin() {
+    for (is_live, rate) in [(false, 50.0), (false, 2.0), (true, 50.0), (true, 2.0)] {
+        let ((mut world, mut maker, mut taker), (to, payee)) = (market(), stranger(1));
+        let (_, offer) = maker.list(&mut world, 100, 9_000);
+        taker.sync(&mut world);
+        world.fee_floor = 20;
+        let id = match is_live {
+            true => refused_swap(&mut world, &mut maker, &mut taker),
+            false => attempt(&mut world, &mut taker, Action::Take(offer)).id,
+        };
+        assert!(attempt(&mut world, &mut taker, Action::Cancel(id)).refusal.is_some());
+        let bill = attempt(&mut world, &mut taker, at(rate, send(&to, 1_000))).id;
+        tend(&mut world, &mut taker);
+        world.fee_floor = 0;
+        wait(&mut world, &mut taker, 2);
+        assert_eq!((taker.state(bill), world.payments_to(&payee)), (State::Confirmed, 1));
+        assert_all_free(&mut world, &mut taker);
+    }
+}
+
+#[test]
+fn a_refused_swap_is_not_cancelled_over_a_later_payment_that_is_refused_too() {
+    let (mut world, mut maker, mut taker) = market();
+    world.fee_floor = 5;
+    let id = refused_swap(&mut world, &mut maker, &mut taker);
+    assert_eq!(taker.wallet.stalled_swaps(), [(id, Stalled::Refused)]);
+    let bill = attempt(&mut world, &mut taker, send(&stranger(1).0, 1_000));
+    assert_eq!((bill.rejected.is_some(), taker.wallet.stalled_swaps()), (true, vec![]));
+    world.fee_floor = 0;
+    wait(&mut world, &mut taker, 2);
+    assert_eq!([id, bill.id].map(|id| taker.state(id)), [State::Conflicted, State::Confirmed]);
+}
+
+/// Completes a live swap that pays less than the fee floor, and gives the taker's item.
+fn refused_swap(world: &mut World, maker: &mut Trader, taker: &mut Trader) -> u64 {
+    let ((quote, ask), shown) = (quoted(world, maker), world.shown());
+    let share = maker.wallet.share(&shown, 0, (quote, ask.tokens), &Default::default()).unwrap();
+    let (id, psbt) = taker.wallet.propose(&shown, 0, ask.mirrored(), &share, None).unwrap();
+    taker.wallet.complete(id, maker.wallet.accept(&shown, 0, &share, psbt).unwrap()).unwrap();
+    taker.flush(world);
+    id
 }

@@ -1,6 +1,9 @@
 //! Random trading under crashes, missed blocks and reorganisations. Whatever happens, each
 //! wallet's balances equal the chain's, and its history adds up to them. A copy of it agrees.
 
+use std::collections::BTreeSet;
+
+use bitcoin::OutPoint;
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, Kind, Listed, State, Units};
 use kestrel_wallet::{Action, Error, Ledger, Posting, ProviderKey, Side, Terms};
@@ -31,16 +34,6 @@ enum Move {
 pub fn config() -> ProptestConfig {
     let usual = ProptestConfig::default();
     ProptestConfig { cases: usual.cases / 4, ..usual }
-}
-
-/// Plays a random case, which may end early on one open bug. That bug has a plain test that is
-/// expected to fail, and this allowance goes with it.
-pub fn allowing(bug: &str, case: impl FnOnce()) {
-    if let Err(panic) = std::panic::catch_unwind(std::panic::AssertUnwindSafe(case))
-        && !panic.downcast_ref::<String>().is_some_and(|message| message.starts_with(bug))
-    {
-        std::panic::resume_unwind(panic);
-    }
 }
 
 fn moves() -> impl Strategy<Value = Vec<(Move, usize, u64)>> {
@@ -98,6 +91,7 @@ fn play(
                     Ok((share, psbt))
                 });
             me.save();
+            world.proposed.extend(swap.iter().map(|(_, psbt)| psbt.unsigned_tx.clone()));
             match swap {
                 Ok((share, psbt)) if matches!(what, Move::Swap(_)) => {
                     drop(you.wallet.accept(&world.shown(), 0, &share, psbt)?)
@@ -221,8 +215,23 @@ impl Copy<'_> {
     }
 }
 
+/// What each order of a wallet's has spent or offered, in all of its versions.
+#[derive(Default)]
+struct Inputs(BTreeSet<(u64, OutPoint)>);
+
+impl Inputs {
+    fn note(&mut self, world: &World, trader: &Trader) {
+        let is_ordered = |it: &Activity| !matches!(it.state, State::Cancelling | State::Cancelled);
+        for item in trader.items().into_iter().filter(is_ordered) {
+            let lot = item.offer.map(|offer| offer.outpoint);
+            let spent = lot.map(|it| it.txid).or(item.txid).map(|txid| world.inputs(txid));
+            self.0.extend(spent.into_iter().flatten().chain(lot).map(|from| (item.id, from)));
+        }
+    }
+}
+
 /// Whatever the copy states of a mined transaction or an offer is what the original does.
-fn assert_agrees(world: &World, copy: &Trader, first: &Trader) {
+fn assert_agrees(world: &World, copy: &Trader, first: &Trader, inputs: &Inputs) {
     let (truth, chain) = (first.items(), Truth::of(world, first));
     let was_opened = |offer: &Listed| chain.effect(offer.outpoint.txid).is_some();
     for item in copy.items() {
@@ -238,8 +247,13 @@ fn assert_agrees(world: &World, copy: &Trader, first: &Trader) {
         }
         let Some(same) = truth.iter().find(|it| it.txid == item.txid) else {
             // An item may need two cancellations, of which it names one and counts both fees.
+            let cost =
+                |it: &Activity| it.txid.and_then(|it| chain.effect(it)).map_or(0, |it| -it.1);
+            let spent = world.inputs(item.txid.unwrap());
             let has_paid = |it: &Activity| {
-                matches!(it.state, State::Cancelling | State::Cancelled) && it.fee >= item.fee
+                matches!(it.state, State::Cancelling | State::Cancelled)
+                    && spent.iter().any(|from| inputs.0.contains(&(it.id, *from)))
+                    && it.fee >= Some(Units(cost(it) + cost(&item)))
             };
             let moves_nothing = [item.tokens, item.coin].iter().flatten().all(|leg| leg.0 == 0);
             let is_payment = matches!(item.kind, Kind::Send | Kind::Unknown);
@@ -277,17 +291,19 @@ fn trade_beside_a_copy(
     world.mine(10);
     let trader = traders[0].backed_up(&world);
     let mut twin = Copy { trader, honest, folders: Vec::new(), is_misled: false };
+    let mut inputs = Inputs::default();
     for ((what, who, size), fate) in steps {
         let pair = traders.get_disjoint_mut([who % 2, 1 - who % 2]).unwrap();
         let _ = play(&mut world, pair, what, size);
         traders[0].sync(&mut world);
         traders[1].flush(&mut world);
+        inputs.note(&world, &traders[0]);
         twin.befall(&world, &traders[0], fate);
         let (copy, chain) = (&mut twin.trader, Truth::of(&world, &traders[0]));
         chain.check_searched(&world, &mut traders[0]);
         let listed_at = copy.wallet.history(None, 1, false).block;
         if !twin.is_misled && listed_at == Some(world.shown().block()) {
-            assert_agrees(&world, copy, &traders[0]);
+            assert_agrees(&world, copy, &traders[0], &inputs);
         }
         // Asking for a balance moves a wallet to the tip, which a restart is not to do.
         if !matches!(fate.0, Fate::Restart) {
@@ -311,7 +327,7 @@ fn trade_beside_a_copy(
     let mut copy = twin.trader;
     copy.sync(&mut world);
     Truth::of(&world, &traders[0]).check_searched(&world, &mut copy);
-    assert_agrees(&world, &copy, &traders[0]);
+    assert_agrees(&world, &copy, &traders[0], &inputs);
     assert!(copy.items().iter().all(|item| !has_moved(item) || item.kind != Kind::Unknown));
     let [theirs, ours] = [&mut copy, &mut traders[0]].map(|trader| trader.balance(&world));
     assert_eq!((theirs.coin.total, theirs.tokens.offered), (ours.coin.total, ours.tokens.offered));
@@ -431,9 +447,7 @@ fn an_offer_two_steps_from_a_refused_swap_costs_nothing() {
     trade_beside_a_copy(&[HONEST], moves.into_iter().map(|it| (it, (Fate::Replay, 0))));
 }
 
-/// The open bug pending-differs-from-items-after-fork. Only the audit of `pending` prints the balance.
 #[test]
-#[should_panic(expected = "CoinBalance {")]
 fn pending_is_the_sum_of_the_unmined_items_after_a_fork_has_removed_swaps() {
     use Move::*;
     let swap = Swap(Side::Sell);

@@ -10,10 +10,11 @@ use std::sync::OnceLock;
 use bitcoin::{Transaction, Txid};
 use kestrel_ledger::Tokens;
 use kestrel_wallet::api::{Activity, Holding, Kind, Requote, State, Units};
-use kestrel_wallet::{Action, Error, FeeLimit, Ledger, Posting, Side, Terms};
+use kestrel_wallet::{Action, Error, FeeLimit, Ledger, Order, Posting, Side, Terms};
 use proptest::prelude::*;
 
 use crate::cheat::{Cheat, build, output, payload, prevout};
+use crate::orders::preview;
 use crate::trader::{TOKENS, Trader, sell, send};
 use crate::truth::Truth;
 use crate::world::World;
@@ -149,6 +150,7 @@ impl Floor {
             };
             (item, _) = (Some(id), me.save());
             let fee = psbt.fee().unwrap().to_sat().into();
+            world.proposed.push(psbt.unsigned_tx.clone());
             let swap = cheat.sign_with(&psbt);
             let agreement =
                 Agreement { swap, maker, taker, terms: share.terms, fee, item: id, quote: None };
@@ -218,7 +220,11 @@ impl Floor {
         let cancel = |id| {
             // The history asks the owner to cancel a fill that the quote's budget can't pay for.
             match me.wallet.activity(id)?.paused.is_some_and(|why| why.contains("fee budget")) {
-                true => me.wallet.place(&world.shown(), 0, &Action::Cancel(id).into()).map(drop),
+                true => {
+                    let agreed = preview(me, world, Action::Cancel(id))?.agreed;
+                    let order = Order { agreed, ..Action::Cancel(id).into() };
+                    me.wallet.place(&world.shown(), 0, &order).map(drop)
+                }
                 false => me.wallet.cancel_unattended(&world.shown(), 0, id),
             }
         };
@@ -324,11 +330,6 @@ fn trade(moves: &[(Move, usize, u64)]) {
                 && matches!((item.kind, &item.offer), (Kind::Buy | Kind::Sell, None))
                 && signed.contains(&(who, item.txid.unwrap()))
         };
-        let lacks_budget =
-            |it: &Activity| it.paused.as_ref().is_some_and(|why| why.contains("fee budget"));
-        let open: Vec<_> = items.iter().filter(is_option).collect();
-        let is_known = !open.is_empty() && open.iter().all(|it| lacks_budget(it));
-        assert!(!is_known, "open bug unbudgeted-fill-stays-open: {open:?}");
         assert_eq!(items.iter().find(is_option), None, "{items:#?}");
         trader.restart(world);
         assert_eq!((trader.audit(world), trader.items()), (holdings, items));
@@ -456,12 +457,11 @@ proptest! {
 
     #[test]
     fn every_swap_moves_what_was_agreed_or_nothing(moves in moves()) {
-        crate::random::allowing("open bug unbudgeted-fill-stays-open", || trade(&moves));
+        trade(&moves);
     }
 }
 
 #[test]
-#[should_panic(expected = "open bug unbudgeted-fill-stays-open")]
 fn an_owner_can_end_a_fill_that_the_fee_budget_cannot() {
     use {Ending::*, Move::*, Side::*};
     trade(&[

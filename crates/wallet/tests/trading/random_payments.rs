@@ -225,9 +225,6 @@ fn pay(moves: &[(Move, u64)], may_fork: bool) {
         (0..4).for_each(|_| desk.step(Move::Mine, 0));
         for item in desk.me.items().iter().filter(|it| it.offer.is_some()) {
             // An offer that a cancellation was to stop goes on if that loses.
-            let is_lost =
-                item.paused.as_ref().is_some_and(|why| why.contains("once the wallet is unlocked"));
-            assert!(!is_lost, "open bug locked-wallet-loses-cancellation: {item:?}");
             assert!(item.state != State::Cancelling, "{item:?}");
         }
     }
@@ -263,7 +260,6 @@ fn no_order_takes_the_coin_for_the_cancellation_of_an_offer_whose_opening_is_ref
 }
 
 #[test]
-#[should_panic(expected = "open bug locked-wallet-loses-cancellation")]
 fn a_locked_wallet_ends_an_offer_whose_cancellation_has_lost_a_race() {
     use Move::*;
     let first = [(Sell, 168), (Pay, 22), (Reorganise, 1), (Sell, 12), (Pay, 95), (Bump, 5)];
@@ -272,11 +268,23 @@ fn a_locked_wallet_ends_an_offer_whose_cancellation_has_lost_a_race() {
     pay(&[&first[..], &second, &[(Cancel, 117), (Cancel, 248), (MineAny, 110)]].concat(), false);
 }
 
+#[test]
+fn a_locked_wallet_ends_an_offer_whose_replaced_opening_is_mined_after_its_cancelled_parent() {
+    use Move::*;
+    pay(&[(Pay, 198), (Sell, 1), (Cancel, 241), (Cancel, 216), (MineAny, 30)], false);
+}
+
+#[test]
+fn nothing_is_pending_if_a_payment_spends_all_of_a_deposit_that_a_fork_has_removed() {
+    use Move::*;
+    pay(&[&[(Pay, 1); 5][..], &[(Deposit, 200), (Pay, 187), (Reorganise, 141)]].concat(), true);
+}
+
 proptest! {
     #![proptest_config(crate::random::config())]
 
     #[test]
     fn no_order_pays_twice_and_cancelling_frees_everything(moves in moves(), may_fork in prop::bool::weighted(0.75)) {
-        crate::random::allowing("open bug locked-wallet-loses-cancellation", || pay(&moves, may_fork));
+        pay(&moves, may_fork);
     }
 }

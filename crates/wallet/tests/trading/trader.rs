@@ -430,6 +430,11 @@ impl Trader {
                 possible.iter().flat_map(|sum| counts.iter().map(move |n| sum + n * leg)).collect();
         }
         assert!(possible.contains(&(coin_total.0 + coin.pending.0)), "{coin:?} {items:#?}");
+        if coin.pending == Units(0) {
+            // Nothing is pending also when unmined swaps and payments cancel out.
+            let unmined: i128 = expected(world, &items).map(|item| item.coin.unwrap().0).sum();
+            assert_eq!(Units(moved + unmined - fees), coin_total, "{items:#?}");
+        }
         (tokens.total.0, coin_total.0 - i128::from(CARRIER))
     }
 
@@ -459,4 +464,30 @@ impl Trader {
         };
         self.wallet.info().descriptors.into_iter().flat_map(branch).collect()
     }
+}
+
+/// The unmined items that count in `pending`: payments, swaps, and the deposits that those rest on.
+fn expected<'a>(world: &World, items: &'a [Activity]) -> impl Iterator<Item = &'a Activity> {
+    let is_open = |item: &&Activity| {
+        item.offer.is_none()
+            && matches!(item.state, State::Signed | State::Pending | State::Reorged)
+    };
+    let orders = || items.iter().filter(is_open).filter(|it| it.kind != Kind::Receive);
+    let inputs = |item: &Activity| world.inputs(item.txid.unwrap());
+    let is_refused_swap =
+        |item: &Activity| item.rejected.is_some() && matches!(item.kind, Kind::Buy | Kind::Sell);
+    // The other side of a stalled swap may have put its coins into a later one.
+    let is_overtaken = |item: &Activity| {
+        let mut later = orders().filter(|it| it.id > item.id && !is_refused_swap(it));
+        item.state == State::Signed
+            && later.any(|it| inputs(it).iter().any(|from| inputs(item).contains(from)))
+    };
+    // The fee is unknown if other software signed it. An item that is paused says why it is stuck.
+    let is_lost = |it: &&Activity| {
+        is_refused_swap(it) || is_overtaken(it) || it.fee.is_none() || it.paused.is_some()
+    };
+    let lost: BTreeSet<_> = orders().filter(is_lost).filter_map(|it| it.txid).collect();
+    let chains = orders().map(|item| world.ancestry(item.txid.unwrap()));
+    let counted: BTreeSet<_> = chains.filter(|it| it.is_disjoint(&lost)).flatten().collect();
+    items.iter().filter(is_open).filter(move |it| counted.contains(&it.txid.unwrap()))
 }

@@ -83,6 +83,8 @@ pub struct World {
     pub sent: Vec<Transaction>,
     /// Every transaction that the mempool has been offered, each time.
     pub offered: Vec<Transaction>,
+    /// The swaps that takers have signed, whether or not their makers did.
+    pub proposed: Vec<Transaction>,
     /// The least that the mempool takes for a virtual byte, as when it is full.
     pub fee_floor: u64,
     time: u32,
@@ -103,6 +105,7 @@ impl World {
             builder: kestrel_traffic::World::new(&history),
             sent: Vec::new(),
             offered: Vec::new(),
+            proposed: Vec::new(),
             fee_floor: 0,
             time: end_time,
         };
@@ -181,6 +184,24 @@ impl World {
 
     pub fn transaction(&self, txid: Txid) -> Option<&Transaction> {
         self.sent.iter().find(|tx| tx.compute_txid() == txid)
+    }
+
+    /// What a transaction spends, if it was ever proposed, offered or sent.
+    pub fn inputs(&self, txid: Txid) -> Vec<OutPoint> {
+        let mut all = self.proposed.iter().chain(&self.sent).chain(&self.offered);
+        let found = all.find(|tx| tx.compute_txid() == txid);
+        found.iter().flat_map(|tx| &tx.input).map(|input| input.previous_output).collect()
+    }
+
+    /// A transaction and its ancestors.
+    pub fn ancestry(&self, txid: Txid) -> BTreeSet<Txid> {
+        let (mut found, mut next) = (BTreeSet::new(), vec![txid]);
+        while let Some(txid) = next.pop() {
+            if found.insert(txid) {
+                next.extend(self.inputs(txid).iter().map(|from| from.txid));
+            }
+        }
+        found
     }
 
     /// The most ancestors or descendants that a transaction has in the mempool, itself included.
